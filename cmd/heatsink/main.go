@@ -1,0 +1,42 @@
+// Command heatsink runs every part of a Heatsink cluster, and the tools that test one.
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"heatsink/internal/observe"
+)
+
+const description = `A partitioned, replicated key-value store in which a hot key costs only itself.
+It speaks DynamoDB's protocol. To try it, run "heatsink dev".
+
+Every flag can also be set in the environment: --access-key is HEATSINK_ACCESS_KEY.`
+
+// cli is the whole command line. Each command's flags are the Config of the package that runs it.
+type cli struct {
+	observe.Logging `embed:""`
+}
+
+func main() {
+	var commands cli
+	command := kong.Parse(&commands,
+		kong.Name("heatsink"),
+		kong.Description(description),
+		kong.DefaultEnvars("HEATSINK"),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, FlagsLast: true}),
+		kong.ShortUsageOnError(),
+	)
+	slog.SetDefault(commands.Logger(os.Stderr))
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// The first signal asks for a graceful stop. After it, a second one ends the process at once.
+	context.AfterFunc(ctx, stop)
+	command.BindTo(ctx, (*context.Context)(nil))
+	command.FatalIfErrorf(command.Run())
+}

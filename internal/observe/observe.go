@@ -1,0 +1,91 @@
+// Package observe lets a running process explain itself: structured logs,
+// Prometheus metrics, health and readiness.
+//
+// A role logs through slog's default logger, which Logging sets up once for
+// the process. It embeds Config in its own flags and calls Start.
+package observe
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+// headerTimeout keeps a silent client from holding a connection for ever.
+const headerTimeout = 10 * time.Second
+
+// Config holds the flags that every role shares. Embed it with the tag `embed:""`.
+type Config struct {
+	Metrics string `help:"Serve /metrics, /healthz and /readyz here, without authentication." placeholder:"HOST:PORT"`
+	Pprof   bool   `help:"Also serve Go's profiles under /debug/pprof/ on --metrics. Anyone who reaches that port can then read them."`
+}
+
+// A Server reports on one process. Until SetReady is called it is healthy but not ready.
+type Server struct {
+	// Registry is what /metrics serves. It starts with the Go runtime's and the process's own metrics.
+	Registry *prometheus.Registry
+
+	ready atomic.Pointer[func() error]
+	http  *http.Server
+}
+
+// Start listens at once, so that a taken port is reported before any work begins.
+// With no address in the Config it returns a Server that serves nothing.
+func Start(cfg Config) (*Server, error) {
+	s := &Server{Registry: prometheus.NewRegistry()}
+	s.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	s.SetReady(func() error { return errors.New("starting") })
+	s.http = &http.Server{Handler: s.routes(cfg.Pprof), ReadHeaderTimeout: headerTimeout}
+	if cfg.Metrics == "" {
+		if cfg.Pprof {
+			return nil, errors.New("--pprof needs --metrics")
+		}
+		return s, nil
+	}
+	listener, err := net.Listen("tcp", cfg.Metrics)
+	if err != nil {
+		return nil, fmt.Errorf("--metrics: %w", err)
+	}
+	go func() {
+		if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			slog.Error("no longer serving metrics", "err", err)
+		}
+	}()
+	return s, nil
+}
+
+// SetReady gives the check behind /readyz: nil if the process can do its job,
+// or else what it is waiting for. The check is called from any goroutine.
+func (s *Server) SetReady(check func() error) { s.ready.Store(&check) }
+
+// Close stops serving.
+func (s *Server) Close() error { return s.http.Close() }
+
+func (s *Server) routes(profiles bool) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if err := (*s.ready.Load())(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ready")
+	})
+	if profiles {
+		mux.HandleFunc("/debug/pprof/", pprof.Index)
+		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	}
+	return mux
+}
