@@ -1,0 +1,199 @@
+package sigv4
+
+import (
+	"bytes"
+	"crypto/subtle"
+	"errors"
+	"sync"
+	"time"
+)
+
+// MaxSkew is how far a request's date may lie from the verifier's clock. It bounds
+// how long a captured request can be replayed, and is what DynamoDB allows.
+const MaxSkew = 15 * time.Minute
+
+// maxCachedKeys bounds a Verifier's memory, since any holder of a key can name
+// any number of regions. Honest clients need one entry a day for each key.
+const maxCachedKeys = 4096
+
+// The ways in which a request can fail to prove who sent it.
+var (
+	ErrUnsigned  = errors.New("the request is not signed")
+	ErrMalformed = errors.New("the Authorization header needs " + algorithm + " with Credential, SignedHeaders and Signature")
+	ErrScope     = errors.New("the credential must be scoped to KEY/DAY/REGION/" + service + "/" + terminator + ", with the day of X-Amz-Date")
+	ErrDate      = errors.New("the X-Amz-Date header is missing, or is not of the form " + timeLayout)
+	ErrCoverage  = errors.New("the signature must cover the headers Host, X-Amz-Date and X-Amz-Target")
+	ErrMismatch  = errors.New("the signature does not match the request: check the secret key")
+	ErrExpired   = errors.New("signature expired: it is dated more than 15 minutes before the router's clock")
+	ErrPremature = errors.New("signature not yet current: it is dated more than 15 minutes after the router's clock")
+)
+
+// An Authorization is a parsed Authorization header. It shares the header's memory.
+type Authorization struct {
+	KeyID []byte // the access key that the request claims
+
+	credential    []byte // KeyID, then the scope
+	day, region   []byte
+	signedHeaders []byte
+	signature     []byte
+}
+
+// Parse reads an Authorization header.
+func Parse(header []byte) (Authorization, error) {
+	var a Authorization
+	if len(header) == 0 {
+		return a, ErrUnsigned
+	}
+	fields, ok := bytes.CutPrefix(header, []byte(algorithm+" "))
+	if !ok {
+		return a, ErrMalformed
+	}
+	for field := range bytes.SplitSeq(fields, []byte(",")) {
+		name, value, _ := bytes.Cut(bytes.TrimSpace(field), []byte("="))
+		switch string(name) {
+		case "Credential":
+			a.credential = value
+		case "SignedHeaders":
+			a.signedHeaders = value
+		case "Signature":
+			a.signature = value
+		}
+	}
+	if len(a.credential) == 0 || len(a.signedHeaders) == 0 || len(a.signature) == 0 {
+		return a, ErrMalformed
+	}
+	var rest []byte
+	a.KeyID, rest, _ = bytes.Cut(a.credential, []byte("/"))
+	a.day, rest, _ = bytes.Cut(rest, []byte("/"))
+	a.region, rest, _ = bytes.Cut(rest, []byte("/"))
+	if len(a.day) != dayLength || string(rest) != service+"/"+terminator {
+		return a, ErrScope
+	}
+	return a, nil
+}
+
+// Headers gives a request's header values by name, whatever their case.
+type Headers interface{ PeekBytes(name []byte) []byte }
+
+// A Verifier checks signatures. The zero Verifier is ready, and safe for concurrent use.
+type Verifier struct {
+	mu   sync.RWMutex
+	keys map[string]*signingKey // by credential; only keys that have verified a request
+}
+
+// Verify checks that a POST of the body to "/" was signed with the secret, and recently.
+func (v *Verifier) Verify(a *Authorization, secret string, headers Headers, body []byte, now time.Time) error {
+	stamp := headers.PeekBytes(dateHeader)
+	signedAt, ok := parseStamp(stamp)
+	if !ok {
+		return ErrDate
+	}
+	if !bytes.HasPrefix(stamp, a.day) {
+		return ErrScope
+	}
+
+	buffer := scratch.Get().(*[]byte)
+	defer scratch.Put(buffer)
+	canonical, err := appendCanonicalHeaders(append((*buffer)[:0], "POST\n/\n\n"...), a.signedHeaders, headers)
+	if err != nil {
+		return err
+	}
+	key, cached := v.key(a, secret)
+	if subtle.ConstantTimeCompare(key.sign(appendPayloadHash(canonical, body), stamp), a.signature) != 1 {
+		return ErrMismatch
+	}
+	if !cached {
+		v.remember(a, key)
+	}
+
+	switch age := now.Sub(signedAt); {
+	case age > MaxSkew:
+		return ErrExpired
+	case age < -MaxSkew:
+		return ErrPremature
+	}
+	return nil
+}
+
+var dateHeader = []byte("x-amz-date")
+
+func (v *Verifier) key(a *Authorization, secret string) (key *signingKey, cached bool) {
+	v.mu.RLock()
+	key = v.keys[string(a.credential)]
+	v.mu.RUnlock()
+	if key != nil && key.secret == secret {
+		return key, true
+	}
+	return deriveKey(secret, string(a.day), string(a.region)), false
+}
+
+func (v *Verifier) remember(a *Authorization, key *signingKey) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.keys == nil || len(v.keys) >= maxCachedKeys {
+		v.keys = map[string]*signingKey{} // a miss costs only microseconds
+	}
+	v.keys[string(a.credential)] = key
+}
+
+// appendCanonicalHeaders insists on ascending names, as the scheme does. That also
+// keeps a forger from making us hash one large header thousands of times.
+func appendCanonicalHeaders(canonical, signed []byte, headers Headers) ([]byte, error) {
+	var previous []byte
+	required := 0
+	for name := range bytes.SplitSeq(signed, []byte(";")) {
+		if bytes.Compare(previous, name) >= 0 || hasUpper(name) {
+			return nil, ErrMalformed
+		}
+		previous = name
+		switch string(name) {
+		case "host", "x-amz-date", "x-amz-target":
+			required++
+		}
+		canonical = append(append(canonical, name...), ':')
+		canonical = append(appendTrimmed(canonical, headers.PeekBytes(name)), '\n')
+	}
+	if required != 3 {
+		return nil, ErrCoverage
+	}
+	return append(append(append(canonical, '\n'), signed...), '\n'), nil
+}
+
+func hasUpper(name []byte) bool {
+	for _, c := range name {
+		if 'A' <= c && c <= 'Z' {
+			return true
+		}
+	}
+	return false
+}
+
+// appendTrimmed writes each run of spaces as one.
+func appendTrimmed(dst, value []byte) []byte {
+	value = bytes.TrimSpace(value)
+	for {
+		i := bytes.Index(value, []byte("  "))
+		if i < 0 {
+			return append(dst, value...)
+		}
+		dst, value = append(dst, value[:i]...), value[i+1:]
+	}
+}
+
+// parseStamp reads timeLayout several times faster than time.Parse. An impossible
+// date rolls over into a real one, which is harmless: the text itself is signed.
+func parseStamp(s []byte) (t time.Time, ok bool) {
+	if len(s) != len(timeLayout) || s[8] != 'T' || s[15] != 'Z' {
+		return t, false
+	}
+	ok = true
+	number := func(from, to int) (n int) {
+		for _, c := range s[from:to] {
+			ok = ok && '0' <= c && c <= '9'
+			n = n*10 + int(c-'0')
+		}
+		return n
+	}
+	t = time.Date(number(0, 4), time.Month(number(4, 6)), number(6, 8), number(9, 11), number(11, 13), number(13, 15), 0, time.UTC)
+	return t, ok
+}
