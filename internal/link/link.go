@@ -1,0 +1,71 @@
+// Package link carries messages between Heatsink's processes: gRPC over mutual TLS.
+//
+// Busy paths use a [Stream] of batches, fed by an [Outbox]. A stream has a
+// connection to itself, so Raft, requests and snapshots never queue behind one
+// another, and its errors say what the network did. Occasional calls use [Dial].
+package link
+
+import (
+	"crypto/tls"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+)
+
+const (
+	// MaxMessageBytes bounds one message. Batches stop far short of it; the largest
+	// messages are a node's full report and the map of a very large table.
+	MaxMessageBytes = 64 << 20
+
+	// windowBytes is what may be in flight on one connection. It is fixed, which
+	// spares the pings by which gRPC would size it, and holds a few full batches.
+	windowBytes = 4 << 20
+
+	// connectTimeout covers TCP and TLS together, on a machine that is very busy.
+	connectTimeout = 3 * time.Second
+
+	// Keepalives only free the sockets of peers that vanished. Whoever must notice
+	// silence quickly sends pings of its own.
+	keepaliveEvery   = 30 * time.Second
+	keepaliveTimeout = 20 * time.Second
+)
+
+// reconnect paces Dial's attempts: a restarted process is found within a second.
+var reconnect = backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 2, Jitter: 0.2, MaxDelay: 500 * time.Millisecond}
+
+// NewServer returns a server for Dial and Open to talk to.
+// The config must require and verify clients' certificates.
+func NewServer(config *tls.Config, more ...grpc.ServerOption) *grpc.Server {
+	return grpc.NewServer(append([]grpc.ServerOption{
+		grpc.Creds(credentials.NewTLS(config)),
+		grpc.ForceServerCodecV2(codec{}),
+		grpc.MaxRecvMsgSize(MaxMessageBytes),
+		grpc.StaticStreamWindowSize(windowBytes),
+		grpc.StaticConnWindowSize(windowBytes),
+		grpc.ConnectionTimeout(connectTimeout),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveEvery, Timeout: keepaliveTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveEvery / 2}),
+	}, more...)...)
+}
+
+// Dial returns a client for unary calls. It connects on first use, and again
+// whenever it has to; meanwhile calls fail at once. The caller closes it.
+func Dial(address string, config *tls.Config, more ...grpc.DialOption) (*grpc.ClientConn, error) {
+	options := []grpc.DialOption{
+		grpc.WithTransportCredentials(credentials.NewTLS(config)),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
+		grpc.WithStaticStreamWindowSize(windowBytes),
+		grpc.WithStaticConnWindowSize(windowBytes),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnect, MinConnectTimeout: connectTimeout}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveEvery, Timeout: keepaliveTimeout}),
+		grpc.WithNoProxy(),
+		grpc.WithDisableRetry(),
+	}
+	if config.ServerName != "" {
+		options = append(options, grpc.WithAuthority(config.ServerName))
+	}
+	return grpc.NewClient("passthrough:///"+address, append(options, more...)...)
+}
