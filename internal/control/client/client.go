@@ -1,0 +1,167 @@
+// Package client finds the elected control process and calls it.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"heatsink/internal/link"
+	"heatsink/internal/wire"
+)
+
+// Metadata that client and server exchange.
+const (
+	// CallHeader carries a random number that every try of one call repeats, so that
+	// control can tell a second try from a second call.
+	CallHeader = "heatsink-call"
+	// ElectedTrailer comes with a refusal, and names the process to ask instead.
+	ElectedTrailer = "heatsink-elected"
+)
+
+const (
+	// WatchHold is how long control keeps a Watch that has nothing to tell.
+	WatchHold = 2 * time.Second
+	// patience is how long a process may be silent before another is tried as well.
+	// A paused process accepts calls and never answers them.
+	patience = 300 * time.Millisecond
+	// Pauses between rounds of refusals. Their cap is what 800 waiting processes
+	// cost a control that comes back: about 2,000 calls a second.
+	firstPause, longestPause = 20 * time.Millisecond, 500 * time.Millisecond
+)
+
+// A Client offers the calls of control.proto. Each keeps trying until control has
+// answered or the context ends, and then fails with codes.Unavailable. A change is
+// made at most once however many tries it takes. It is safe for concurrent use.
+type Client struct {
+	wire.ControlClient
+	*failover
+}
+
+// Dial returns at once; connections are made when they are first needed.
+func Dial(addresses []string, config *tls.Config) (*Client, error) {
+	if len(addresses) == 0 {
+		return nil, errors.New("--control must name the control processes")
+	}
+	f := &failover{addresses: addresses}
+	f.favourite.Store(rand.Int32N(int32(len(addresses))))
+	for _, address := range addresses {
+		conn, err := link.Dial(address, config)
+		if err != nil {
+			return nil, errors.Join(err, f.Close())
+		}
+		f.conns = append(f.conns, conn)
+	}
+	return &Client{wire.NewControlClient(f), f}, nil
+}
+
+// failover is one connection to whichever process is elected.
+type failover struct {
+	addresses []string
+	conns     []*grpc.ClientConn
+	favourite atomic.Int32 // who answered last
+}
+
+// Close ends the calls in progress.
+func (f *failover) Close() (err error) {
+	for _, conn := range f.conns {
+		err = errors.Join(err, conn.Close())
+	}
+	return err
+}
+
+// NewStream completes grpc.ClientConnInterface. Control has no streams.
+func (f *failover) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {
+	return nil, errors.ErrUnsupported
+}
+
+type answer struct {
+	from    int
+	reply   proto.Message
+	err     error
+	elected []string
+}
+
+// Invoke tries one process after another, at most one try on each at a time. It moves on
+// after a refusal or a silence, but leaves the silent try running: that process may only be slow.
+func (f *failover) Invoke(ctx context.Context, method string, request, reply any, _ ...grpc.CallOption) error {
+	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, CallHeader, strconv.FormatUint(rand.Uint64()|1, 10)))
+	defer cancel()
+	silence := patience
+	if method == wire.Control_Watch_FullMethodName {
+		silence += WatchHold
+	}
+	var (
+		answers  = make(chan answer, len(f.conns))
+		trying   = make([]bool, len(f.conns))
+		next     = int(f.favourite.Load())
+		timer    = time.NewTimer(0)
+		refusals int
+		reason   = "no answer"
+	)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return status.Errorf(codes.Unavailable, "control is unavailable: %s", reason)
+		case <-timer.C:
+			if i := firstIdle(trying, next); i >= 0 {
+				trying[i], next = true, i+1
+				go f.try(ctx, i, method, request, reply.(proto.Message).ProtoReflect().Type().New().Interface(), answers)
+			}
+			timer.Reset(silence)
+		case a := <-answers:
+			trying[a.from] = false
+			if ctx.Err() != nil || status.Code(a.err) == codes.DeadlineExceeded {
+				continue
+			}
+			if status.Code(a.err) != codes.Unavailable {
+				f.favourite.Store(int32(a.from))
+				proto.Merge(reply.(proto.Message), a.reply)
+				return a.err
+			}
+			if refusals++; len(a.elected) == 0 {
+				reason = status.Convert(a.err).Message()
+			} else if i := slices.Index(f.addresses, a.elected[0]); i >= 0 {
+				next = i
+			}
+			timer.Reset(pause(refusals - len(f.conns)))
+		}
+	}
+}
+
+func (f *failover) try(ctx context.Context, i int, method string, request any, reply proto.Message, answers chan<- answer) {
+	var trailer metadata.MD
+	err := f.conns[i].Invoke(ctx, method, request, reply, grpc.Trailer(&trailer))
+	answers <- answer{i, reply, err, trailer.Get(ElectedTrailer)}
+}
+
+// firstIdle returns the first process, counting round from start, that has no try running, or -1.
+func firstIdle(trying []bool, start int) int {
+	for i := range trying {
+		if at := (start + i) % len(trying); !trying[at] {
+			return at
+		}
+	}
+	return -1
+}
+
+// pause grows with the refusals that came after every process had been tried once.
+func pause(refusals int) time.Duration {
+	if refusals < 0 {
+		return 0
+	}
+	limit := min(firstPause<<min(refusals/2, 8), longestPause)
+	return limit/2 + rand.N(limit/2)
+}
