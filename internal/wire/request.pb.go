@@ -30,6 +30,9 @@ const (
 	Request_WRITE Request_Kind = 1 // the body is a Write
 	Request_QUERY Request_Kind = 2 // the body is a RangeRead within one partition key
 	Request_SCAN  Request_Kind = 3 // the body is a RangeRead from hash onward, within one partition
+	// Who leads here? No key, body, cost or effect: DONE from the leader, MISADDRESSED
+	// from anyone else, at once and with the route either way.
+	Request_PROBE Request_Kind = 4
 )
 
 // Enum value maps for Request_Kind.
@@ -39,12 +42,14 @@ var (
 		1: "WRITE",
 		2: "QUERY",
 		3: "SCAN",
+		4: "PROBE",
 	}
 	Request_Kind_value = map[string]int32{
 		"GET":   0,
 		"WRITE": 1,
 		"QUERY": 2,
 		"SCAN":  3,
+		"PROBE": 4,
 	}
 )
 
@@ -575,7 +580,7 @@ const file_request_proto_rawDesc = "" +
 	"ReplyBatch\x12,\n" +
 	"\areplies\x18\x01 \x03(\v2\x12.heatsink.v1.ReplyR\areplies\x12+\n" +
 	"\x05hints\x18\x02 \x03(\v2\x15.heatsink.v1.HeatHintR\x05hints\x12\x12\n" +
-	"\x04pong\x18\x03 \x01(\x04R\x04pong\"\xae\x03\n" +
+	"\x04pong\x18\x03 \x01(\x04R\x04pong\"\xb9\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -595,12 +600,13 @@ const file_request_proto_rawDesc = "" +
 	"timeout_ms\x18\v \x01(\rR\ttimeoutMs\x12\x14\n" +
 	"\x05retry\x18\f \x01(\bR\x05retry\x12\x12\n" +
 	"\x04heat\x18\r \x01(\x02R\x04heat\x12-\n" +
-	"\x12leader_unreachable\x18\x0e \x01(\bR\x11leaderUnreachable\"/\n" +
+	"\x12leader_unreachable\x18\x0e \x01(\bR\x11leaderUnreachable\":\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03GET\x10\x00\x12\t\n" +
 	"\x05WRITE\x10\x01\x12\t\n" +
 	"\x05QUERY\x10\x02\x12\b\n" +
-	"\x04SCAN\x10\x03\"\xe2\x02\n" +
+	"\x04SCAN\x10\x03\x12\t\n" +
+	"\x05PROBE\x10\x04\"\xe2\x02\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x19.heatsink.v1.Reply.StatusR\x06status\x12\x12\n" +
