@@ -1,0 +1,139 @@
+package history
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// A Promise names one check.
+type Promise string
+
+// The promises that a history is checked against.
+const (
+	Linearizable  Promise = "writes and strong reads are linearizable"
+	WritesKept    Promise = "no acknowledged write is lost"
+	RefusalsVoid  Promise = "a refused write never shows"
+	OnlyWritten   Promise = "reads return only what was written"
+	AtMostOnce    Promise = "a write takes effect at most once"
+	CountersExact Promise = "counters are exact"
+	Answered      Promise = "every request is answered in 5 s"
+	WithinBudget  Promise = "a table stays within 110% of its budget"
+	WithinCeiling Promise = "a partition stays within its ceiling"
+	NotThrottled  Promise = "a bystander is not throttled"
+)
+
+// examplesShown bounds how many violations of one promise a report prints.
+const examplesShown = 5
+
+// A Report says what a history held and which promises it broke.
+type Report struct {
+	Seed                uint64
+	Operations          int // requests, however often each was sent
+	Outcomes            map[Outcome]int
+	Replays             int // decided answers to a write that already had one
+	Undecided           int // writes whose fate no client learned
+	BystandersThrottled int
+	BudgetPeak          float64 // the largest share of a budget used in 10 s
+	Faults              map[string]int
+	Violations          map[Promise][]string
+}
+
+type reporter func(format string, args ...any)
+
+// Check checks the history against every promise. To find lost writes, the history
+// should end with a strong read of each key.
+func Check(h *History) *Report {
+	items := itemsOf(h)
+	r := summarize(h, items)
+	for _, it := range items {
+		checkKept(it, r.reporter(WritesKept))
+		checkRefusals(it, r.reporter(RefusalsVoid))
+		checkWritten(it, r.reporter(OnlyWritten))
+		checkOnce(it, r.reporter(AtMostOnce))
+		checkCounter(it, r.reporter(CountersExact))
+		checkLinearizable(it, r.reporter(Linearizable))
+	}
+	checkAnswers(h, r.reporter(Answered))
+	checkBystanders(h, r.reporter(NotThrottled))
+	checkCeilings(h, items, r.reporter(WithinCeiling))
+	r.BudgetPeak = checkBudgets(h, items, r.reporter(WithinBudget))
+	return r
+}
+
+func summarize(h *History, items []*item) *Report {
+	r := &Report{Seed: h.Seed, Outcomes: map[Outcome]int{}, Faults: map[string]int{}, Violations: map[Promise][]string{}}
+	for _, f := range h.Faults {
+		r.Faults[f.Kind]++
+	}
+	requests := map[uint64]bool{}
+	for _, a := range h.Attempts {
+		requests[a.Op] = true
+		r.Outcomes[a.Outcome]++
+		if a.Bystander && a.Outcome == Throttled {
+			r.BystandersThrottled++
+		}
+	}
+	r.Operations = len(requests)
+	for _, it := range items {
+		r.Replays += len(it.answers)
+		for _, o := range it.ops {
+			if o.result != nil {
+				r.Replays--
+			} else if o.undecided() {
+				r.Undecided++
+			}
+		}
+	}
+	return r
+}
+
+func (r *Report) reporter(p Promise) reporter {
+	return func(format string, args ...any) { r.Breach(p, fmt.Sprintf(format, args...)) }
+}
+
+// Breach adds a violation that was found outside the history.
+func (r *Report) Breach(p Promise, evidence string) {
+	r.Violations[p] = append(r.Violations[p], evidence)
+}
+
+// Err returns nil if every promise was kept, and otherwise the first violations of each.
+func (r *Report) Err() error {
+	if len(r.Violations) == 0 {
+		return nil
+	}
+	var text strings.Builder
+	for _, p := range slices.Sorted(maps.Keys(r.Violations)) {
+		all := r.Violations[p]
+		fmt.Fprintf(&text, "\nBROKEN, %d times: %s", len(all), p)
+		for _, evidence := range all[:min(len(all), examplesShown)] {
+			fmt.Fprintf(&text, "\n    %s", evidence)
+		}
+	}
+	return fmt.Errorf("seed %d broke promises:%s", r.Seed, text.String())
+}
+
+// String gives the run's figures.
+func (r *Report) String() string {
+	violations := 0
+	for _, all := range r.Violations {
+		violations += len(all)
+	}
+	return fmt.Sprintf("faults: %s\nattempts: %s\n"+
+		"replays %d, writes left undecided %d, bystanders throttled %d, most of a budget used %.1f%%\n"+
+		"seed %d: %d operations, %d violations",
+		tally(r.Faults), tally(r.Outcomes), r.Replays, r.Undecided, r.BystandersThrottled, 100*r.BudgetPeak,
+		r.Seed, r.Operations, violations)
+}
+
+func tally[K ~string](counts map[K]int) string {
+	if len(counts) == 0 {
+		return "none"
+	}
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf("%s %d", name, counts[name]))
+	}
+	return strings.Join(parts, ", ")
+}

@@ -1,0 +1,111 @@
+// Package history records what clients send and get, and checks the record
+// against the promises in docs/promises.md. It knows nothing of how the store works.
+//
+// The workload is shaped so that answers give themselves away. Every write has a
+// number of its own. An item holds the list of the writes made to it since it was
+// last overwritten, and a counter. Every write returns the item as it was before.
+// So a value names the writes that made it, and an answered write names its
+// predecessor, which keeps checking close to linear even on one very hot key.
+package history
+
+import (
+	"fmt"
+	"time"
+)
+
+// A History is everything that clients saw in one run. Times are read from one
+// monotonic clock, which no fault touches.
+type History struct {
+	Seed     uint64
+	Ceiling  int               // units a second for one partition; 0 leaves it unchecked
+	Budgets  map[string]Budget // by table; a table without one is unchecked
+	Faults   []Fault
+	Attempts []Attempt `json:",omitempty"`
+}
+
+// A Budget is a table's units a second.
+type Budget struct{ Read, Write int }
+
+// A Fault is something done to the cluster, from its start until it was undone.
+type Fault struct {
+	Kind     string
+	Targets  []string `json:",omitempty"` // a router is named as in Attempt.Router
+	From, To time.Duration
+}
+
+// A Kind says what a request does to its item.
+type Kind string
+
+// The kinds of request.
+const (
+	StrongRead   Kind = "strong-read"
+	EventualRead Kind = "eventual-read"
+	Append       Kind = "append" // adds itself to the list, and one to the counter
+	Reset        Kind = "reset"  // leaves only itself in the list, and adds one to the counter
+	Put          Kind = "put"    // replaces the item with one that lists only itself
+	Delete       Kind = "delete"
+)
+
+// Writes reports whether the kind changes its item.
+func (k Kind) Writes() bool { return k != StrongRead && k != EventualRead }
+
+// A Request is what a client wants done. All attempts at it share a request ID.
+type Request struct {
+	Op         uint64 // unique in the history, and not zero
+	Table, Key string
+	Kind       Kind
+	IfLast     uint64 `json:",omitempty"` // if not zero, the condition that this write, which the client has seen, ends the list
+	Bystander  bool   `json:",omitempty"` // the key is never busy
+}
+
+// An Outcome is how one attempt ended.
+type Outcome string
+
+// The first five outcomes are the answers that the interface allows to a sound request.
+const (
+	Done            Outcome = "done"
+	ConditionFailed Outcome = "condition-failed"
+	Throttled       Outcome = "throttled"
+	Unavailable     Outcome = "unavailable"
+	Unknown         Outcome = "unknown"
+	Unsent          Outcome = "unsent"     // no connection could be made
+	Unanswered      Outcome = "unanswered" // the connection broke, or the client gave up
+	Malformed       Outcome = "malformed"  // any other answer
+)
+
+// Decided reports whether the attempt was admitted and returned its result.
+func (o Outcome) Decided() bool { return o == Done || o == ConditionFailed }
+
+// Harmless reports whether the attempt is promised to have no effect, ever.
+func (o Outcome) Harmless() bool { return o == Throttled || o == Unavailable || o == Unsent }
+
+// A Value is an item's content. The zero Value is no item.
+type Value struct {
+	List  []uint64 `json:",omitempty"`
+	Count uint64   `json:",omitempty"`
+}
+
+// Last returns the write that made the value, or zero if there is no item.
+func (v Value) Last() uint64 {
+	if len(v.List) == 0 {
+		return 0
+	}
+	return v.List[len(v.List)-1]
+}
+
+// An Attempt is one sending of a request, and what came of it.
+type Attempt struct {
+	Request
+	Client      string `json:",omitempty"`
+	Router      string `json:",omitempty"`
+	Sent, Ended time.Duration
+	Outcome     Outcome
+	Detail      string `json:",omitempty"` // the reason for a refusal, or what was wrong
+	Partition   string `json:",omitempty"`
+	Units       int    `json:",omitempty"` // what a decided attempt cost, if more than one
+	Saw         Value  `json:",omitzero"`  // what a read returned, or a write found
+}
+
+func (a *Attempt) String() string {
+	return fmt.Sprintf("op %d (%s of %s/%s, %v to %v, %s)", a.Op, a.Kind, a.Table, a.Key, a.Sent, a.Ended, a.Outcome)
+}

@@ -1,0 +1,216 @@
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+)
+
+const (
+	// searchLimit bounds one search. Running out of time is a violation, never a pass.
+	searchLimit = time.Minute
+	// stretchLength is how many steps a stretch has before it is cut at the next chance.
+	// Porcupine's memory grows with the square of the length.
+	stretchLength = 200
+)
+
+// A step is an operation as the model sees it.
+type step struct {
+	*operation
+	end    time.Duration
+	knows  bool     // whether we know what the step found
+	before []uint64 // if so, that list
+}
+
+// take is the sequential specification: it returns the list after the step,
+// and whether the step could have happened on the given one.
+func (s step) take(list []uint64) ([]uint64, bool) {
+	if s.knows && !slices.Equal(list, s.before) {
+		return nil, false
+	}
+	if !s.Kind.Writes() {
+		return list, true
+	}
+	holds := s.IfLast == 0 || s.IfLast == Value{List: list}.Last()
+	if s.result != nil && s.result.Outcome == ConditionFailed {
+		return list, !holds
+	}
+	switch {
+	case !holds:
+		return list, s.result == nil && s.seen == nil
+	case s.Kind == Append:
+		return append(slices.Clip(list), s.Op), true
+	case s.Kind == Delete:
+		return nil, true
+	default:
+		return []uint64{s.Op}, true
+	}
+}
+
+// steps returns, by start, the steps that decide whether the item's history is linearizable.
+//
+// An undecided write that somebody saw was made, by the time it was first seen.
+// One that nobody saw can be left out: whatever followed it directly was unseen
+// too, or a blind overwrite. Only an undecided delete, which leaves no name
+// behind, stays open for ever, and the search may put it last.
+func (it *item) steps() []step {
+	var steps []step
+	for _, o := range it.ops {
+		switch {
+		case o.Kind == EventualRead || o.start == never:
+		case o.result != nil:
+			steps = append(steps, step{o, o.result.Ended, true, o.result.Saw.List})
+		case o.seen != nil:
+			steps = append(steps, step{o, max(o.start, o.seen.Ended), o.Kind == Append, o.found})
+		case o.Kind == Delete:
+			steps = append(steps, step{operation: o, end: never})
+		}
+	}
+	steps = thinReads(steps, it.has(Delete))
+	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.start, b.start) })
+	return steps
+}
+
+// thinReads keeps, of all the reads of one value, the first to end and the last to
+// start. A value is current for one stretch of time, and if that stretch meets
+// those two it meets the rest. This spares the search every subset of a crowd of
+// reads. Absence is the one value that can come back.
+func thinReads(steps []step, absenceRecurs bool) []step {
+	var kept []step
+	edges := map[string][2]step{}
+	for _, s := range steps {
+		if s.Kind.Writes() && !s.onlyLooked() || absenceRecurs && len(s.before) == 0 {
+			kept = append(kept, s)
+			continue
+		}
+		value := fmt.Sprint(s.before)
+		e, ok := edges[value]
+		if !ok || s.end < e[0].end {
+			e[0] = s
+		}
+		if !ok || s.start > e[1].start {
+			e[1] = s
+		}
+		edges[value] = e
+	}
+	for _, e := range edges {
+		kept = append(kept, e[0])
+		if e[1].operation != e[0].operation {
+			kept = append(kept, e[1])
+		}
+	}
+	return kept
+}
+
+// onlyLooked reports whether the step is a write whose condition rightly failed, which makes it a read.
+func (s step) onlyLooked() bool {
+	if s.result == nil || s.result.Outcome != ConditionFailed {
+		return false
+	}
+	_, right := s.take(s.before)
+	return right
+}
+
+// A stretch of an item's steps can be checked by itself, from a known list.
+type stretch struct {
+	initial []uint64
+	steps   []step
+}
+
+// stretches cuts the steps after ones that overlap no other and fix the item's list.
+func stretches(steps []step) []stretch {
+	var all []stretch
+	var current stretch
+	busyUntil := time.Duration(-1)
+	for i, s := range steps {
+		current.steps = append(current.steps, s)
+		alone := busyUntil < s.start && i+1 < len(steps) && s.end < steps[i+1].start
+		if alone && s.knows && len(current.steps) >= stretchLength {
+			after, _ := s.take(s.before)
+			all, current = append(all, current), stretch{initial: after}
+		}
+		busyUntil = max(busyUntil, s.end)
+	}
+	return append(all, current)
+}
+
+func (s stretch) model() porcupine.Model {
+	return porcupine.Model{
+		Init: func() any { return s.initial },
+		Step: func(state, input, _ any) (bool, any) {
+			after, ok := input.(step).take(state.([]uint64))
+			return ok, after
+		},
+		Equal: func(a, b any) bool { return slices.Equal(a.([]uint64), b.([]uint64)) },
+		DescribeOperation: func(input, _ any) string {
+			s := input.(step)
+			if s.result == nil {
+				return fmt.Sprintf("%s %d, undecided", s.Kind, s.Op)
+			}
+			return fmt.Sprintf("%s %d after %d: %s", s.Kind, s.Op, s.result.Saw.Last(), s.result.Outcome)
+		},
+	}
+}
+
+func (s stretch) operations() []porcupine.Operation {
+	ops := make([]porcupine.Operation, len(s.steps))
+	var lanes []time.Duration // when each row of the picture is free again
+	for i, step := range s.steps {
+		lane := slices.IndexFunc(lanes, func(free time.Duration) bool { return free < step.start })
+		if lane < 0 {
+			lane, lanes = len(lanes), append(lanes, 0)
+		}
+		lanes[lane] = step.end
+		ops[i] = porcupine.Operation{ClientId: lane, Input: step, Call: int64(step.start), Return: int64(step.end)}
+	}
+	return ops
+}
+
+func checkLinearizable(it *item, breach reporter) {
+	for _, s := range stretches(it.steps()) {
+		switch porcupine.CheckOperationsTimeout(s.model(), s.operations(), searchLimit) {
+		case porcupine.Illegal:
+			breach("%s has no legal order: %s", it.name, s.obstacle())
+		case porcupine.Unknown:
+			breach("%s could not be checked in %v, from %v on", it.name, searchLimit, s.steps[0].start)
+		}
+	}
+}
+
+// obstacle names the earliest step that the longest legal order leaves out.
+func (s stretch) obstacle() string {
+	_, info := porcupine.CheckOperationsVerbose(s.model(), s.operations(), searchLimit)
+	var longest []int
+	for _, order := range info.PartialLinearizations()[0] {
+		if len(order) > len(longest) {
+			longest = order
+		}
+	}
+	left := slices.Clone(s.steps)
+	for _, i := range longest {
+		left[i].end = never
+	}
+	stuck := slices.MinFunc(left, func(a, b step) int { return cmp.Compare(a.end, b.end) })
+	if stuck.result == nil {
+		return fmt.Sprintf("undecided op %d, seen by %v, fits nowhere", stuck.Op, stuck.seen)
+	}
+	return fmt.Sprintf("%v, which saw %v, fits nowhere", stuck.result, stuck.result.Saw)
+}
+
+// Draw writes Porcupine's web page for the first stretch that has no legal order.
+// It writes nothing if there is none.
+func (h *History) Draw(page io.Writer) error {
+	for _, it := range itemsOf(h) {
+		for _, s := range stretches(it.steps()) {
+			result, info := porcupine.CheckOperationsVerbose(s.model(), s.operations(), searchLimit)
+			if result == porcupine.Illegal {
+				return porcupine.Visualize(s.model(), info, page)
+			}
+		}
+	}
+	return nil
+}
