@@ -21,6 +21,8 @@ Every flag can also be set in the environment: --access-key is HEATSINK_ACCESS_K
 // cli is the whole command line. Each command's flags are the Config of the package that runs it.
 type cli struct {
 	observe.Logging `embed:""`
+
+	Dev devCmd `cmd:"" help:"Run a whole cluster on this machine."`
 }
 
 func main() {

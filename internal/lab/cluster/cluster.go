@@ -1,0 +1,328 @@
+// Package cluster runs a whole Heatsink cluster on one machine, each member a
+// real process with its own sockets, disk and log, and lets its caller break it.
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+)
+
+// zones is as many as a partition has replicas, so that each has one in every zone.
+const zones = 3
+
+// Config describes a cluster. Only Binary and Dir are required.
+type Config struct {
+	Binary string // the heatsink program
+	Dir    string // secrets, data and logs; a cluster that is already there resumes
+
+	// The number of members in each role: by default 1, 3 and 1. A resumed
+	// cluster keeps its control processes, and at least the nodes that it had.
+	Controls, Nodes, Routers int
+
+	Ceiling              int    // by default 500
+	Port                 int    // router i listens on Port+i; 0 picks free ports
+	AccessKey, SecretKey string // by default random
+
+	CPUs     []int             // if any, every member is pinned to these
+	MaxProcs map[Role]int      // GOMAXPROCS
+	Flags    map[Role][]string // added to each command line
+
+	// Customize, if set, sees each member before any command line is made, and may
+	// change its Listen, Address, Metrics, Zone and Env. To be able to cut links,
+	// start a relay to Listen on ports from ClaimPorts, and put its address in Address.
+	Customize func(*Member) error
+}
+
+// A Cluster is a set of members. Its methods may be called from any goroutine.
+type Cluster struct {
+	cfg Config
+
+	mu      sync.Mutex
+	layout  layout
+	members []*Member
+}
+
+// Start starts every member and waits until all are ready, or ctx ends.
+// The cluster then runs until Stop or Kill; on Linux it also dies with the caller's process.
+func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
+	cfg.Controls, cfg.Nodes, cfg.Routers = cmp.Or(cfg.Controls, 1), cmp.Or(cfg.Nodes, zones), cmp.Or(cfg.Routers, 1)
+	cfg.Ceiling = cmp.Or(cfg.Ceiling, 500)
+	if cfg.Dir, err = filepath.Abs(cfg.Dir); err != nil {
+		return nil, err
+	}
+	c := &Cluster{cfg: cfg}
+	if err := c.prepare(); err != nil {
+		c.release()
+		return nil, err
+	}
+	for i, m := range c.members {
+		if err := m.Start(); err != nil {
+			each(c.members[:i], (*Member).Kill)
+			c.release()
+			return nil, err
+		}
+	}
+	if err = c.WaitReady(ctx); err == nil {
+		err = c.writeManifest()
+	}
+	if err != nil {
+		c.Kill()
+		return nil, err
+	}
+	return c, nil
+}
+
+// prepare does all that comes before the first process starts.
+func (c *Cluster) prepare() (err error) {
+	if err := os.MkdirAll(filepath.Join(c.cfg.Dir, "logs"), 0o700); err != nil {
+		return err
+	}
+	if c.layout, err = loadLayout(c.cfg); err != nil {
+		return err
+	}
+	counts := map[Role]int{
+		Control: cmp.Or(len(c.layout.Blocks[Control]), c.cfg.Controls),
+		Node:    max(len(c.layout.Blocks[Node]), c.cfg.Nodes),
+		Router:  c.cfg.Routers,
+	}
+	for _, role := range Roles {
+		for i := range counts[role] {
+			m, err := c.newMember(role, i)
+			if err != nil {
+				return err
+			}
+			c.members = append(c.members, m)
+		}
+	}
+	for _, m := range c.members {
+		m.Argv = c.commandLine(m)
+	}
+	// The ports are ours, so a manifest that is still there was left by a run that died.
+	c.removeManifest()
+	if err := writeJSON(filepath.Join(c.cfg.Dir, layoutName), c.layout); err != nil {
+		return err
+	}
+	return c.initSecrets()
+}
+
+func (c *Cluster) newMember(role Role, i int) (*Member, error) {
+	ports, err := c.layout.claim(role, i)
+	if err != nil {
+		return nil, err
+	}
+	name := fmt.Sprintf("%s-%d", role, i)
+	m := &Member{
+		Name: name, Role: role, Listen: ports.Address(0), Metrics: ports.Address(3),
+		Log: filepath.Join(c.cfg.Dir, "logs", name+".log"), Env: environment(),
+		cpus: c.cfg.CPUs, ports: ports,
+	}
+	if role == Node {
+		m.Zone = fmt.Sprintf("zone-%c", 'a'+i%zones)
+	}
+	if role != Router {
+		m.Dir = filepath.Join(c.cfg.Dir, name)
+	} else if c.cfg.Port != 0 {
+		m.Listen = loopback(c.cfg.Port + i)
+		err = checkFree(m.Listen)
+	}
+	if procs := c.cfg.MaxProcs[role]; procs > 0 {
+		m.Env = append(m.Env, "GOMAXPROCS="+strconv.Itoa(procs))
+	}
+	m.Address = m.Listen
+	if err == nil && c.cfg.Customize != nil {
+		err = c.cfg.Customize(m)
+	}
+	if err != nil {
+		ports.Release()
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return m, nil
+}
+
+// environment is our own, less the access key, which members have no use for.
+func environment() []string {
+	return slices.DeleteFunc(os.Environ(), func(v string) bool {
+		return strings.HasPrefix(v, "HEATSINK_ACCESS_KEY=") || strings.HasPrefix(v, "HEATSINK_SECRET_KEY=")
+	})
+}
+
+func (c *Cluster) commandLine(m *Member) []string {
+	var controls []string
+	for _, control := range withRole(c.members, Control) {
+		controls = append(controls, control.Address)
+	}
+	argv := []string{c.cfg.Binary, string(m.Role), "--secrets", c.Secrets(), "--listen", m.Listen,
+		"--metrics", m.Metrics, "--control", strings.Join(controls, ",")}
+	if m.Address != m.Listen {
+		argv = append(argv, "--advertise", m.Address)
+	}
+	switch m.Role {
+	case Control:
+		argv = append(argv, "--dir", m.Dir, "--ceiling", strconv.Itoa(c.cfg.Ceiling))
+	case Node:
+		argv = append(argv, "--dir", m.Dir, "--zone", m.Zone)
+	}
+	return append(argv, c.cfg.Flags[m.Role]...)
+}
+
+func (c *Cluster) initSecrets() error {
+	if _, err := os.Stat(c.Secrets()); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	cmd := exec.Command(c.cfg.Binary, "init", "--secrets", c.Secrets())
+	// In the environment, since any user of the machine can read a command line.
+	cmd.Env = append(environment(), "HEATSINK_ACCESS_KEY="+c.layout.AccessKey, "HEATSINK_SECRET_KEY="+c.layout.SecretKey)
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("heatsink init: %w: %s", err, out)
+	}
+	return nil
+}
+
+// Add starts one more node or router, and waits until it is ready.
+func (c *Cluster) Add(ctx context.Context, role Role) (*Member, error) {
+	if role == Control {
+		return nil, errors.New("the set of control processes is fixed")
+	}
+	m, err := c.startNew(role)
+	if err != nil {
+		return nil, err
+	}
+	if err := m.WaitReady(ctx); err != nil {
+		return m, err
+	}
+	return m, c.writeManifest()
+}
+
+func (c *Cluster) startNew(role Role) (*Member, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	m, err := c.newMember(role, len(withRole(c.members, role)))
+	if err != nil {
+		return nil, err
+	}
+	m.Argv = c.commandLine(m)
+	if err := m.Start(); err != nil {
+		m.ports.Release()
+		return nil, err
+	}
+	c.members = append(c.members, m)
+	return m, writeJSON(filepath.Join(c.cfg.Dir, layoutName), c.layout)
+}
+
+// Members returns the members with any of the roles, or all if none is given, dead ones included.
+func (c *Cluster) Members(roles ...Role) []*Member {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return withRole(c.members, roles...)
+}
+
+func withRole(members []*Member, roles ...Role) []*Member {
+	return slices.DeleteFunc(slices.Clone(members), func(m *Member) bool {
+		return len(roles) > 0 && !slices.Contains(roles, m.Role)
+	})
+}
+
+// MemberAt returns the member that advertises the address, or nil.
+func (c *Cluster) MemberAt(address string) *Member {
+	for _, m := range c.Members() {
+		if m.Address == address {
+			return m
+		}
+	}
+	return nil
+}
+
+// Dir returns the cluster's folder.
+func (c *Cluster) Dir() string { return c.cfg.Dir }
+
+// Secrets returns the folder that every member is given as --secrets.
+func (c *Cluster) Secrets() string { return filepath.Join(c.cfg.Dir, "secrets") }
+
+// Manifest describes the cluster as it is now: its keys, routers and processes.
+func (c *Cluster) Manifest() Manifest {
+	manifest := Manifest{AccessKey: c.layout.AccessKey, SecretKey: c.layout.SecretKey, Ceiling: c.cfg.Ceiling}
+	for _, m := range c.Members() {
+		manifest.Processes = append(manifest.Processes, Process{m.Name, m.Role, m.Pid(), m.Address, m.Metrics, m.Dir, m.Argv})
+	}
+	return manifest
+}
+
+func (c *Cluster) writeManifest() error {
+	manifest := c.Manifest()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return writeJSON(filepath.Join(c.cfg.Dir, ManifestName), manifest)
+}
+
+func (c *Cluster) removeManifest() { os.Remove(filepath.Join(c.cfg.Dir, ManifestName)) }
+
+// WaitReady waits until every member is ready. It gives up as soon as one exits.
+func (c *Cluster) WaitReady(ctx context.Context) error {
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	members := c.Members()
+	for _, m := range members {
+		go func() {
+			select {
+			case <-m.Done():
+				giveUp()
+			case <-ctx.Done():
+			}
+		}()
+	}
+	for _, m := range members {
+		if err := m.WaitReady(ctx); err != nil {
+			return cmp.Or(c.Crashed(), err)
+		}
+	}
+	return nil
+}
+
+// Crashed returns an error for each member that has exited without Kill or Stop.
+func (c *Cluster) Crashed() error {
+	var crashes []error
+	for _, m := range c.Members() {
+		crashes = append(crashes, m.Crashed())
+	}
+	return errors.Join(crashes...)
+}
+
+// Stop ends the cluster gracefully, from the clients' side inward. Its folder stays.
+func (c *Cluster) Stop() {
+	c.removeManifest()
+	for _, role := range slices.Backward(Roles) {
+		each(c.Members(role), func(m *Member) { _ = m.Stop() }) // its log has any complaint
+	}
+	c.release()
+}
+
+// Kill ends the cluster at once. Its folder stays.
+func (c *Cluster) Kill() {
+	c.removeManifest()
+	each(c.Members(), (*Member).Kill)
+	c.release()
+}
+
+func (c *Cluster) release() {
+	for _, m := range c.Members() {
+		m.ports.Release()
+	}
+}
+
+func each(members []*Member, do func(*Member)) {
+	var wg sync.WaitGroup
+	for _, m := range members {
+		wg.Go(func() { do(m) })
+	}
+	wg.Wait()
+}

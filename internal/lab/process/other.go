@@ -1,0 +1,12 @@
+//go:build !linux
+
+package process
+
+import "syscall"
+
+func attributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+
+func pinThread([]int) error { return nil }
+
+// CPUs lists the CPUs that this process may use, or none if children can't be pinned.
+func CPUs() []int { return nil }

@@ -1,0 +1,111 @@
+// Package process runs child processes for tests and benchmarks: pinned to
+// chosen CPUs, metered, and never left behind.
+//
+// Pinning, metering and dying with the parent need Linux. Elsewhere a child
+// runs unpinned, and ends only when it is stopped.
+package process
+
+import (
+	"os/exec"
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// A Process is a started child.
+type Process struct {
+	cmd  *exec.Cmd
+	done chan struct{}
+	err  error
+}
+
+// Start starts the command on the given CPUs, or on any if there are none.
+// It has a process group of its own, so that Ctrl-C reaches only the parent,
+// which can then stop its children in order.
+func Start(cmd *exec.Cmd, cpus []int) (*Process, error) {
+	p := &Process{cmd: cmd, done: make(chan struct{})}
+	cmd.SysProcAttr = attributes()
+	started := make(chan error)
+	go func() {
+		// A child inherits the affinity of the thread that forks it, and is killed
+		// when that thread ends. So it gets a thread that ends only after it has.
+		runtime.LockOSThread()
+		err := pinThread(cpus)
+		if err == nil {
+			err = cmd.Start()
+		}
+		started <- err
+		if err == nil {
+			p.err = cmd.Wait()
+			close(p.done)
+		}
+	}()
+	if err := <-started; err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// Pid returns the process's ID.
+func (p *Process) Pid() int { return p.cmd.Process.Pid }
+
+// Done is closed once the process has ended.
+func (p *Process) Done() <-chan struct{} { return p.done }
+
+// Wait waits for the process to end, and returns nil if it did so with status 0.
+func (p *Process) Wait() error {
+	<-p.done
+	return p.err
+}
+
+// Running reports whether the process has yet to end. A paused one is running.
+func (p *Process) Running() bool {
+	select {
+	case <-p.done:
+		return false
+	default:
+		return true
+	}
+}
+
+// Signal sends a signal. It does nothing if the process has ended.
+func (p *Process) Signal(sig syscall.Signal) { _ = p.cmd.Process.Signal(sig) }
+
+// Kill crashes the process and waits until it is gone.
+func (p *Process) Kill() {
+	p.Signal(syscall.SIGKILL)
+	<-p.done
+}
+
+// Stop asks the process to end, kills it if it hasn't within the grace, and returns what Wait does.
+func (p *Process) Stop(grace time.Duration) error {
+	p.Signal(syscall.SIGTERM)
+	p.Signal(syscall.SIGCONT)
+	select {
+	case <-p.done:
+	case <-time.After(grace):
+		p.Kill()
+	}
+	return p.err
+}
+
+// Usage is what a process has used.
+type Usage struct {
+	CPU    time.Duration // user and system time since it started, in steps of 10 ms
+	Memory int           // resident bytes now
+}
+
+// UsageOf meters any process on this machine.
+func UsageOf(pid int) (Usage, error) {
+	proc, err := procfs.NewProc(pid)
+	if err != nil {
+		return Usage{}, err
+	}
+	stat, err := proc.Stat()
+	if err != nil {
+		return Usage{}, err
+	}
+	return Usage{CPU: time.Duration(stat.CPUTime() * float64(time.Second)), Memory: stat.ResidentMemory()}, nil
+}
