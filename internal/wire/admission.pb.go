@@ -81,11 +81,69 @@ func (Refusal) EnumDescriptor() ([]byte, []int) {
 	return file_admission_proto_rawDescGZIP(), []int{0}
 }
 
-// A HeatHint tells a router how much of a hot key's traffic its leader will take.
+type AdmissionMessage_Kind int32
+
+const (
+	AdmissionMessage_ASK   AdmissionMessage_Kind = 0 // a borrower to the pool
+	AdmissionMessage_LOAN  AdmissionMessage_Kind = 1 // the answer
+	AdmissionMessage_CALL  AdmissionMessage_Kind = 2 // the pool to a lender
+	AdmissionMessage_SPILL AdmissionMessage_Kind = 3 // the answer
+)
+
+// Enum value maps for AdmissionMessage_Kind.
+var (
+	AdmissionMessage_Kind_name = map[int32]string{
+		0: "ASK",
+		1: "LOAN",
+		2: "CALL",
+		3: "SPILL",
+	}
+	AdmissionMessage_Kind_value = map[string]int32{
+		"ASK":   0,
+		"LOAN":  1,
+		"CALL":  2,
+		"SPILL": 3,
+	}
+)
+
+func (x AdmissionMessage_Kind) Enum() *AdmissionMessage_Kind {
+	p := new(AdmissionMessage_Kind)
+	*p = x
+	return p
+}
+
+func (x AdmissionMessage_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (AdmissionMessage_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_admission_proto_enumTypes[1].Descriptor()
+}
+
+func (AdmissionMessage_Kind) Type() protoreflect.EnumType {
+	return &file_admission_proto_enumTypes[1]
+}
+
+func (x AdmissionMessage_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use AdmissionMessage_Kind.Descriptor instead.
+func (AdmissionMessage_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_admission_proto_rawDescGZIP(), []int{1, 0}
+}
+
+// A HeatHint tells a router what a leader knows of a busy key.
 type HeatHint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
-	Hash          uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
+	Hash  uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	// The share of the key's reads, and of its writes, to refuse at the router.
+	ShedReads  float32 `protobuf:"fixed32,3,opt,name=shed_reads,json=shedReads,proto3" json:"shed_reads,omitempty"`
+	ShedWrites float32 `protobuf:"fixed32,4,opt,name=shed_writes,json=shedWrites,proto3" json:"shed_writes,omitempty"`
+	// Routers repeat these two in their requests, which is how they reach a new leader.
+	Heat          float32 `protobuf:"fixed32,5,opt,name=heat,proto3" json:"heat,omitempty"`   // zero unless the key is hot
+	Usual         float32 `protobuf:"fixed32,6,opt,name=usual,proto3" json:"usual,omitempty"` // requests a second, if the key is steady
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,69 +192,61 @@ func (x *HeatHint) GetHash() uint64 {
 	return 0
 }
 
-// A ShedReport tells a leader how much a router refused on its word.
-type ShedReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
-	Hash          uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ShedReport) Reset() {
-	*x = ShedReport{}
-	mi := &file_admission_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ShedReport) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ShedReport) ProtoMessage() {}
-
-func (x *ShedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_admission_proto_msgTypes[1]
+func (x *HeatHint) GetShedReads() float32 {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ShedReport.ProtoReflect.Descriptor instead.
-func (*ShedReport) Descriptor() ([]byte, []int) {
-	return file_admission_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *ShedReport) GetTable() uint64 {
-	if x != nil {
-		return x.Table
+		return x.ShedReads
 	}
 	return 0
 }
 
-func (x *ShedReport) GetHash() uint64 {
+func (x *HeatHint) GetShedWrites() float32 {
 	if x != nil {
-		return x.Hash
+		return x.ShedWrites
+	}
+	return 0
+}
+
+func (x *HeatHint) GetHeat() float32 {
+	if x != nil {
+		return x.Heat
+	}
+	return 0
+}
+
+func (x *HeatHint) GetUsual() float32 {
+	if x != nil {
+		return x.Usual
 	}
 	return 0
 }
 
 // An AdmissionMessage passes between two nodes that hold the same table.
 type AdmissionMessage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  AdmissionMessage_Kind  `protobuf:"varint,1,opt,name=kind,proto3,enum=heatsink.v1.AdmissionMessage_Kind" json:"kind,omitempty"`
+	Write bool                   `protobuf:"varint,2,opt,name=write,proto3" json:"write,omitempty"` // which of the two budgets
+	// The run and the clock of whoever sent the ASK or the CALL. Answers echo them.
+	Boot    uint64  `protobuf:"fixed64,3,opt,name=boot,proto3" json:"boot,omitempty"`
+	StampNs int64   `protobuf:"varint,4,opt,name=stamp_ns,json=stampNs,proto3" json:"stamp_ns,omitempty"`
+	Want    float64 `protobuf:"fixed64,5,opt,name=want,proto3" json:"want,omitempty"`    // ASK, CALL: tokens
+	Need    float64 `protobuf:"fixed64,6,opt,name=need,proto3" json:"need,omitempty"`    // ASK: the part of want that is for ordinary keys
+	Level   float32 `protobuf:"fixed32,7,opt,name=level,proto3" json:"level,omitempty"`  // LOAN, CALL: how full the table's budget is, from 0 to 1
+	Credit  bool    `protobuf:"varint,8,opt,name=credit,proto3" json:"credit,omitempty"` // ASK: may I go into debt? LOAN: you may
+	// LOAN, SPILL: tokens[i] expire life_ns, and i slots, after the stamp.
+	Tokens []float64 `protobuf:"fixed64,9,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
+	LifeNs int64     `protobuf:"varint,10,opt,name=life_ns,json=lifeNs,proto3" json:"life_ns,omitempty"`
+	// ASK, SPILL: the sender's position.
+	Slice         float64 `protobuf:"fixed64,11,opt,name=slice,proto3" json:"slice,omitempty"` // tokens minted a second
+	Stock         float64 `protobuf:"fixed64,12,opt,name=stock,proto3" json:"stock,omitempty"` // tokens held, less those owed or waited for
+	Spare         float64 `protobuf:"fixed64,13,opt,name=spare,proto3" json:"spare,omitempty"` // tokens that it would lend
+	InDebt        bool    `protobuf:"varint,14,opt,name=in_debt,json=inDebt,proto3" json:"in_debt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdmissionMessage) Reset() {
 	*x = AdmissionMessage{}
-	mi := &file_admission_proto_msgTypes[2]
+	mi := &file_admission_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -208,7 +258,7 @@ func (x *AdmissionMessage) String() string {
 func (*AdmissionMessage) ProtoMessage() {}
 
 func (x *AdmissionMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_admission_proto_msgTypes[2]
+	mi := &file_admission_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -221,22 +271,142 @@ func (x *AdmissionMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmissionMessage.ProtoReflect.Descriptor instead.
 func (*AdmissionMessage) Descriptor() ([]byte, []int) {
-	return file_admission_proto_rawDescGZIP(), []int{2}
+	return file_admission_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AdmissionMessage) GetKind() AdmissionMessage_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return AdmissionMessage_ASK
+}
+
+func (x *AdmissionMessage) GetWrite() bool {
+	if x != nil {
+		return x.Write
+	}
+	return false
+}
+
+func (x *AdmissionMessage) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *AdmissionMessage) GetStampNs() int64 {
+	if x != nil {
+		return x.StampNs
+	}
+	return 0
+}
+
+func (x *AdmissionMessage) GetWant() float64 {
+	if x != nil {
+		return x.Want
+	}
+	return 0
+}
+
+func (x *AdmissionMessage) GetNeed() float64 {
+	if x != nil {
+		return x.Need
+	}
+	return 0
+}
+
+func (x *AdmissionMessage) GetLevel() float32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *AdmissionMessage) GetCredit() bool {
+	if x != nil {
+		return x.Credit
+	}
+	return false
+}
+
+func (x *AdmissionMessage) GetTokens() []float64 {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+func (x *AdmissionMessage) GetLifeNs() int64 {
+	if x != nil {
+		return x.LifeNs
+	}
+	return 0
+}
+
+func (x *AdmissionMessage) GetSlice() float64 {
+	if x != nil {
+		return x.Slice
+	}
+	return 0
+}
+
+func (x *AdmissionMessage) GetStock() float64 {
+	if x != nil {
+		return x.Stock
+	}
+	return 0
+}
+
+func (x *AdmissionMessage) GetSpare() float64 {
+	if x != nil {
+		return x.Spare
+	}
+	return 0
+}
+
+func (x *AdmissionMessage) GetInDebt() bool {
+	if x != nil {
+		return x.InDebt
+	}
+	return false
 }
 
 var File_admission_proto protoreflect.FileDescriptor
 
 const file_admission_proto_rawDesc = "" +
 	"\n" +
-	"\x0fadmission.proto\x12\vheatsink.v1\"4\n" +
+	"\x0fadmission.proto\x12\vheatsink.v1\"\x9e\x01\n" +
 	"\bHeatHint\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\x06R\x04hash\"6\n" +
+	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1d\n" +
 	"\n" +
-	"ShedReport\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\x12\n" +
-	"\x10AdmissionMessage*k\n" +
+	"shed_reads\x18\x03 \x01(\x02R\tshedReads\x12\x1f\n" +
+	"\vshed_writes\x18\x04 \x01(\x02R\n" +
+	"shedWrites\x12\x12\n" +
+	"\x04heat\x18\x05 \x01(\x02R\x04heat\x12\x14\n" +
+	"\x05usual\x18\x06 \x01(\x02R\x05usual\"\xa1\x03\n" +
+	"\x10AdmissionMessage\x126\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\".heatsink.v1.AdmissionMessage.KindR\x04kind\x12\x14\n" +
+	"\x05write\x18\x02 \x01(\bR\x05write\x12\x12\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\x12\x19\n" +
+	"\bstamp_ns\x18\x04 \x01(\x03R\astampNs\x12\x12\n" +
+	"\x04want\x18\x05 \x01(\x01R\x04want\x12\x12\n" +
+	"\x04need\x18\x06 \x01(\x01R\x04need\x12\x14\n" +
+	"\x05level\x18\a \x01(\x02R\x05level\x12\x16\n" +
+	"\x06credit\x18\b \x01(\bR\x06credit\x12\x16\n" +
+	"\x06tokens\x18\t \x03(\x01R\x06tokens\x12\x17\n" +
+	"\alife_ns\x18\n" +
+	" \x01(\x03R\x06lifeNs\x12\x14\n" +
+	"\x05slice\x18\v \x01(\x01R\x05slice\x12\x14\n" +
+	"\x05stock\x18\f \x01(\x01R\x05stock\x12\x14\n" +
+	"\x05spare\x18\r \x01(\x01R\x05spare\x12\x17\n" +
+	"\ain_debt\x18\x0e \x01(\bR\x06inDebt\".\n" +
+	"\x04Kind\x12\a\n" +
+	"\x03ASK\x10\x00\x12\b\n" +
+	"\x04LOAN\x10\x01\x12\b\n" +
+	"\x04CALL\x10\x02\x12\t\n" +
+	"\x05SPILL\x10\x03*k\n" +
 	"\aRefusal\x12\x0f\n" +
 	"\vNOT_REFUSED\x10\x00\x12\v\n" +
 	"\aHOT_KEY\x10\x01\x12\x15\n" +
@@ -257,20 +427,21 @@ func file_admission_proto_rawDescGZIP() []byte {
 	return file_admission_proto_rawDescData
 }
 
-var file_admission_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_admission_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_admission_proto_goTypes = []any{
-	(Refusal)(0),             // 0: heatsink.v1.Refusal
-	(*HeatHint)(nil),         // 1: heatsink.v1.HeatHint
-	(*ShedReport)(nil),       // 2: heatsink.v1.ShedReport
-	(*AdmissionMessage)(nil), // 3: heatsink.v1.AdmissionMessage
+	(Refusal)(0),               // 0: heatsink.v1.Refusal
+	(AdmissionMessage_Kind)(0), // 1: heatsink.v1.AdmissionMessage.Kind
+	(*HeatHint)(nil),           // 2: heatsink.v1.HeatHint
+	(*AdmissionMessage)(nil),   // 3: heatsink.v1.AdmissionMessage
 }
 var file_admission_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: heatsink.v1.AdmissionMessage.kind:type_name -> heatsink.v1.AdmissionMessage.Kind
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_admission_proto_init() }
@@ -283,8 +454,8 @@ func file_admission_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admission_proto_rawDesc), len(file_admission_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   3,
+			NumEnums:      2,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -138,7 +138,6 @@ func (Reply_Status) EnumDescriptor() ([]byte, []int) {
 type RequestBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Requests      []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
-	Shed          []*ShedReport          `protobuf:"bytes,2,rep,name=shed,proto3" json:"shed,omitempty"`
 	Ping          uint64                 `protobuf:"varint,3,opt,name=ping,proto3" json:"ping,omitempty"` // if not zero, echoed at once in ReplyBatch.pong
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -177,13 +176,6 @@ func (*RequestBatch) Descriptor() ([]byte, []int) {
 func (x *RequestBatch) GetRequests() []*Request {
 	if x != nil {
 		return x.Requests
-	}
-	return nil
-}
-
-func (x *RequestBatch) GetShed() []*ShedReport {
-	if x != nil {
-		return x.Shed
 	}
 	return nil
 }
@@ -273,6 +265,8 @@ type Request struct {
 	TimeoutMs         uint32                 `protobuf:"varint,11,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`                         // how long the router will still wait
 	Retry             bool                   `protobuf:"varint,12,opt,name=retry,proto3" json:"retry,omitempty"`                                                  // an earlier attempt may have applied
 	Heat              float32                `protobuf:"fixed32,13,opt,name=heat,proto3" json:"heat,omitempty"`                                                   // what the router was last told of this key; zero if cold
+	Usual             float32                `protobuf:"fixed32,20,opt,name=usual,proto3" json:"usual,omitempty"`                                                 // likewise
+	Shed              float32                `protobuf:"fixed32,21,opt,name=shed,proto3" json:"shed,omitempty"`                                                   // how many requests like this the router refuses for each that it sends
 	LeaderUnreachable bool                   `protobuf:"varint,14,opt,name=leader_unreachable,json=leaderUnreachable,proto3" json:"leader_unreachable,omitempty"` // sent to a follower because the leader doesn't answer this router
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -395,6 +389,20 @@ func (x *Request) GetRetry() bool {
 func (x *Request) GetHeat() float32 {
 	if x != nil {
 		return x.Heat
+	}
+	return 0
+}
+
+func (x *Request) GetUsual() float32 {
+	if x != nil {
+		return x.Usual
+	}
+	return 0
+}
+
+func (x *Request) GetShed() float32 {
+	if x != nil {
+		return x.Shed
 	}
 	return 0
 }
@@ -571,16 +579,15 @@ var File_request_proto protoreflect.FileDescriptor
 
 const file_request_proto_rawDesc = "" +
 	"\n" +
-	"\rrequest.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x0fadmission.proto\"\x81\x01\n" +
+	"\rrequest.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x0fadmission.proto\"T\n" +
 	"\fRequestBatch\x120\n" +
-	"\brequests\x18\x01 \x03(\v2\x14.heatsink.v1.RequestR\brequests\x12+\n" +
-	"\x04shed\x18\x02 \x03(\v2\x17.heatsink.v1.ShedReportR\x04shed\x12\x12\n" +
+	"\brequests\x18\x01 \x03(\v2\x14.heatsink.v1.RequestR\brequests\x12\x12\n" +
 	"\x04ping\x18\x03 \x01(\x04R\x04ping\"{\n" +
 	"\n" +
 	"ReplyBatch\x12,\n" +
 	"\areplies\x18\x01 \x03(\v2\x12.heatsink.v1.ReplyR\areplies\x12+\n" +
 	"\x05hints\x18\x02 \x03(\v2\x15.heatsink.v1.HeatHintR\x05hints\x12\x12\n" +
-	"\x04pong\x18\x03 \x01(\x04R\x04pong\"\xb9\x03\n" +
+	"\x04pong\x18\x03 \x01(\x04R\x04pong\"\xe3\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -599,7 +606,9 @@ const file_request_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\v \x01(\rR\ttimeoutMs\x12\x14\n" +
 	"\x05retry\x18\f \x01(\bR\x05retry\x12\x12\n" +
-	"\x04heat\x18\r \x01(\x02R\x04heat\x12-\n" +
+	"\x04heat\x18\r \x01(\x02R\x04heat\x12\x14\n" +
+	"\x05usual\x18\x14 \x01(\x02R\x05usual\x12\x12\n" +
+	"\x04shed\x18\x15 \x01(\x02R\x04shed\x12-\n" +
 	"\x12leader_unreachable\x18\x0e \x01(\bR\x11leaderUnreachable\":\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03GET\x10\x00\x12\t\n" +
@@ -649,26 +658,24 @@ var file_request_proto_goTypes = []any{
 	(*Request)(nil),      // 4: heatsink.v1.Request
 	(*Reply)(nil),        // 5: heatsink.v1.Reply
 	(*Route)(nil),        // 6: heatsink.v1.Route
-	(*ShedReport)(nil),   // 7: heatsink.v1.ShedReport
-	(*HeatHint)(nil),     // 8: heatsink.v1.HeatHint
-	(Refusal)(0),         // 9: heatsink.v1.Refusal
-	(*Descriptor)(nil),   // 10: heatsink.v1.Descriptor
+	(*HeatHint)(nil),     // 7: heatsink.v1.HeatHint
+	(Refusal)(0),         // 8: heatsink.v1.Refusal
+	(*Descriptor)(nil),   // 9: heatsink.v1.Descriptor
 }
 var file_request_proto_depIdxs = []int32{
-	4,  // 0: heatsink.v1.RequestBatch.requests:type_name -> heatsink.v1.Request
-	7,  // 1: heatsink.v1.RequestBatch.shed:type_name -> heatsink.v1.ShedReport
-	5,  // 2: heatsink.v1.ReplyBatch.replies:type_name -> heatsink.v1.Reply
-	8,  // 3: heatsink.v1.ReplyBatch.hints:type_name -> heatsink.v1.HeatHint
-	0,  // 4: heatsink.v1.Request.kind:type_name -> heatsink.v1.Request.Kind
-	1,  // 5: heatsink.v1.Reply.status:type_name -> heatsink.v1.Reply.Status
-	9,  // 6: heatsink.v1.Reply.refusal:type_name -> heatsink.v1.Refusal
-	6,  // 7: heatsink.v1.Reply.routes:type_name -> heatsink.v1.Route
-	10, // 8: heatsink.v1.Route.desc:type_name -> heatsink.v1.Descriptor
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	4, // 0: heatsink.v1.RequestBatch.requests:type_name -> heatsink.v1.Request
+	5, // 1: heatsink.v1.ReplyBatch.replies:type_name -> heatsink.v1.Reply
+	7, // 2: heatsink.v1.ReplyBatch.hints:type_name -> heatsink.v1.HeatHint
+	0, // 3: heatsink.v1.Request.kind:type_name -> heatsink.v1.Request.Kind
+	1, // 4: heatsink.v1.Reply.status:type_name -> heatsink.v1.Reply.Status
+	8, // 5: heatsink.v1.Reply.refusal:type_name -> heatsink.v1.Refusal
+	6, // 6: heatsink.v1.Reply.routes:type_name -> heatsink.v1.Route
+	9, // 7: heatsink.v1.Route.desc:type_name -> heatsink.v1.Descriptor
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }

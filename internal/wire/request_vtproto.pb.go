@@ -34,13 +34,6 @@ func (m *RequestBatch) CloneVT() *RequestBatch {
 		}
 		r.Requests = tmpContainer
 	}
-	if rhs := m.Shed; rhs != nil {
-		tmpContainer := make([]*ShedReport, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Shed = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -98,6 +91,8 @@ func (m *Request) CloneVT() *Request {
 	r.TimeoutMs = m.TimeoutMs
 	r.Retry = m.Retry
 	r.Heat = m.Heat
+	r.Usual = m.Usual
+	r.Shed = m.Shed
 	r.LeaderUnreachable = m.LeaderUnreachable
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -195,23 +190,6 @@ func (this *RequestBatch) EqualVT(that *RequestBatch) bool {
 			}
 			if q == nil {
 				q = &Request{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if len(this.Shed) != len(that.Shed) {
-		return false
-	}
-	for i, vx := range this.Shed {
-		vy := that.Shed[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &ShedReport{}
-			}
-			if q == nil {
-				q = &ShedReport{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -330,6 +308,12 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.LeaderUnreachable != that.LeaderUnreachable {
+		return false
+	}
+	if this.Usual != that.Usual {
+		return false
+	}
+	if this.Shed != that.Shed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -456,18 +440,6 @@ func (m *RequestBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if len(m.Shed) > 0 {
-		for iNdEx := len(m.Shed) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Shed[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x12
-		}
-	}
 	if len(m.Requests) > 0 {
 		for iNdEx := len(m.Requests) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Requests[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -574,6 +546,22 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Shed != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Shed))))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xad
+	}
+	if m.Usual != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Usual))))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa5
 	}
 	if m.LeaderUnreachable {
 		i--
@@ -820,12 +808,6 @@ func (m *RequestBatch) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Shed) > 0 {
-		for _, e := range m.Shed {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	if m.Ping != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Ping))
 	}
@@ -908,6 +890,12 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.LeaderUnreachable {
 		n += 2
+	}
+	if m.Usual != 0 {
+		n += 6
+	}
+	if m.Shed != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1031,40 +1019,6 @@ func (m *RequestBatch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Requests = append(m.Requests, &Request{})
 			if err := m.Requests[len(m.Requests)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Shed", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Shed = append(m.Shed, &ShedReport{})
-			if err := m.Shed[len(m.Shed)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1564,6 +1518,28 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LeaderUnreachable = bool(v != 0)
+		case 20:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Usual", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Usual = float32(math.Float32frombits(v))
+		case 21:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shed", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Shed = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
