@@ -1,0 +1,177 @@
+package witness
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"heatsink/internal/lab/history"
+)
+
+// A Crowd sends requests to a set of keys at a steady rate, however slowly they are answered.
+type Crowd struct {
+	Table     string
+	Keys      []string
+	Rate      float64        // new requests a second; retries come on top
+	After     time.Duration  // how long it waits before it begins
+	Mix       []history.Kind // drawn from evenly
+	Padding   int
+	Bystander bool
+}
+
+// Mixes of requests. One write in eight empties the list, which keeps items small.
+var (
+	// Increments never reset the counter, so that it can be checked exactly.
+	Increments = append(slices.Repeat([]history.Kind{history.Append}, 7), history.Reset)
+	// Scores is increments, and as many reads.
+	Scores = slices.Concat(Increments, slices.Repeat([]history.Kind{history.StrongRead}, 6), []history.Kind{history.EventualRead, history.EventualRead})
+	// Sessions also replaces and deletes items. It is for quiet keys: on a busy one, undecided deletes make the search slow.
+	Sessions = slices.Concat(Scores, []history.Kind{history.Put, history.Put, history.Delete})
+)
+
+// Keys returns n keys that begin with the prefix.
+func Keys(prefix string, n int) []string {
+	keys := make([]string, n)
+	for i := range keys {
+		keys[i] = fmt.Sprintf("%s-%d", prefix, i)
+	}
+	return keys
+}
+
+// How clients behave, as one request in so many.
+const (
+	viaSDK         = 8
+	conditional    = 8
+	abandoned      = 4  // not retried, whatever came of it
+	doubled        = 25 // sent through two routers at once
+	replayed       = 15 // sent again later, although it was answered
+	viaQuietRouter = 50 // the last router hears little, so that its map grows old
+)
+
+const (
+	rawAttempts = 3
+	retryPause  = 50 * time.Millisecond
+	// replayDelay is long enough for a split or a failover to come between a write and its replay.
+	replayDelay = 3 * time.Second
+	// maxInFlight bounds a crowd's connections during an outage. Requests beyond it aren't made.
+	maxInFlight = 1500
+)
+
+// Play runs the crowds until ctx ends and their last requests have come back.
+func (w *Witness) Play(ctx context.Context, seed uint64, crowds ...Crowd) {
+	var players sync.WaitGroup
+	for i, c := range crowds {
+		players.Go(func() { w.play(ctx, rand.New(rand.NewPCG(seed, uint64(i))), c) })
+	}
+	players.Wait()
+}
+
+func (w *Witness) play(ctx context.Context, rng *rand.Rand, c Crowd) {
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	var inFlight atomic.Int64
+	lastSeen := make([]atomic.Uint64, len(c.Keys))
+	for next := time.Now().Add(c.After); Sleep(ctx, time.Until(next)); {
+		next = next.Add(time.Duration(rng.ExpFloat64() / c.Rate * float64(time.Second)))
+		own := rand.New(rand.NewPCG(rng.Uint64(), 0))
+		if inFlight.Load() >= maxInFlight {
+			continue
+		}
+		key := own.IntN(len(c.Keys))
+		r := w.NewRequest(c.Mix[own.IntN(len(c.Mix))], c.Table, c.Keys[key])
+		r.Padding, r.Bystander = c.Padding, c.Bystander
+		if r.Kind.Writes() && own.IntN(conditional) == 0 {
+			r.IfLast = lastSeen[key].Load()
+		}
+		inFlight.Add(1)
+		requests.Go(func() {
+			defer inFlight.Add(-1)
+			w.pursue(ctx, own, r, &lastSeen[key])
+		})
+	}
+}
+
+// pursue sends one request as one of several kinds of client would.
+func (w *Witness) pursue(ctx context.Context, rng *rand.Rand, r Request, lastSeen *atomic.Uint64) {
+	router := rng.IntN(max(1, len(w.routers)-1))
+	if rng.IntN(viaQuietRouter) == 0 {
+		router = len(w.routers) - 1
+	}
+	if rng.IntN(viaSDK) == 0 {
+		w.SendWithSDK(ctx, r, router, rng.IntN(replayed) == 0)
+		return
+	}
+	if r.Kind.Writes() && rng.IntN(doubled) == 0 {
+		var twin sync.WaitGroup
+		defer twin.Wait()
+		twin.Go(func() { w.Send(r, router+1) })
+	}
+	a := w.Send(r, router)
+	for try := 1; try < rawAttempts && !a.Outcome.Decided() && rng.IntN(abandoned) != 0 && Sleep(ctx, retryPause); try++ {
+		a = w.Send(r, router+try)
+	}
+	if a.Outcome == history.Done && r.Kind.Writes() && r.Kind != history.Delete {
+		lastSeen.Store(r.Op)
+	}
+	if r.Kind.Writes() && !a.Outcome.Harmless() && rng.IntN(replayed) == 0 && Sleep(ctx, time.Duration(rng.Int64N(int64(replayDelay)))) {
+		w.Send(r, len(w.routers)-1)
+	}
+}
+
+// ReadBack reads strongly every key that has been written to, until each has
+// answered or ctx ends. It ends a history, so that lost writes show.
+func (w *Witness) ReadBack(ctx context.Context) error {
+	const readers = 32
+	written := map[[2]string]bool{}
+	for _, a := range w.History().Attempts {
+		if a.Kind.Writes() {
+			written[[2]string{a.Table, a.Key}] = true
+		}
+	}
+	keys := make(chan [2]string, len(written))
+	for key := range written {
+		keys <- key
+	}
+	close(keys)
+	failures := make(chan error, readers)
+	var reading sync.WaitGroup
+	for router := range readers {
+		reading.Go(func() {
+			for key := range keys {
+				if a := w.Insist(ctx, w.NewRequest(history.StrongRead, key[0], key[1]), router); !a.Outcome.Decided() {
+					failures <- fmt.Errorf("%v: %s", &a, a.Detail)
+					return
+				}
+			}
+		})
+	}
+	reading.Wait()
+	close(failures)
+	return <-failures
+}
+
+// Insist sends the request through one router after another until it is decided or ctx ends.
+func (w *Witness) Insist(ctx context.Context, r Request, router int) history.Attempt {
+	for ; ; router++ {
+		if a := w.Send(r, router); a.Outcome.Decided() || !Sleep(ctx, 4*retryPause) {
+			return a
+		}
+	}
+}
+
+// Sleep waits for d, and reports whether ctx is still alive.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	if d > 0 {
+		timer := time.NewTimer(d)
+		defer timer.Stop()
+		select {
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}

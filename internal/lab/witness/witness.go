@@ -1,0 +1,150 @@
+// Package witness is the clients of a test: they send requests to routers, raw and
+// through the unmodified AWS SDK, and write every attempt into a history.
+//
+// Both kinds of client send through one recording HTTP client, so the SDK's own
+// retries are recorded one by one, and answers are judged as they were on the wire.
+package witness
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"io"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
+
+	"heatsink/internal/lab/history"
+	"heatsink/internal/sigv4"
+)
+
+const (
+	// patience is well past the promised answer, so that a late one is seen to be late.
+	patience = 2 * history.AnswerLimit
+	// idleConnections is how many are kept for each router: enough for every request
+	// in flight, or an outage would use up the machine's ports.
+	idleConnections = 8192
+	// idleLimit closes a connection before a router would, since a request sent as
+	// the router hangs up can't be told from one that it dropped.
+	idleLimit = 4 * time.Second
+)
+
+// A Witness sends requests and keeps their history. It is safe for concurrent use.
+type Witness struct {
+	routers []string
+	signer  *sigv4.Signer
+	sdk     *dynamodb.Client
+	http    *http.Client
+	began   time.Time
+	run     string // keeps this run's request IDs apart from any other's
+	lastOp  atomic.Uint64
+
+	mu     sync.Mutex
+	record history.History
+}
+
+// New returns a witness for the routers, given as HOST:PORT.
+func New(routers []string, accessKey, secretKey string) *Witness {
+	w := &Witness{
+		routers: routers,
+		signer:  sigv4.NewSigner(accessKey, secretKey),
+		http: &http.Client{
+			Timeout:   patience,
+			Transport: &http.Transport{MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: idleLimit},
+		},
+		began:  time.Now(),
+		run:    rand.Text()[:8],
+		record: history.History{Budgets: map[string]history.Budget{}},
+	}
+	w.sdk = newSDK(w, accessKey, secretKey)
+	return w
+}
+
+func (w *Witness) now() time.Duration { return time.Since(w.began) }
+
+// Fault records that a fault begins. Call the result once it has been undone.
+func (w *Witness) Fault(kind string, targets ...string) (over func()) {
+	from := w.now()
+	return func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.record.Faults = append(w.record.Faults, history.Fault{Kind: kind, Targets: targets, From: from, To: w.now()})
+	}
+}
+
+// History returns what has been recorded so far.
+func (w *Witness) History() *history.History {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return &history.History{
+		Budgets:  maps.Clone(w.record.Budgets),
+		Faults:   slices.Clone(w.record.Faults),
+		Attempts: slices.Clone(w.record.Attempts),
+	}
+}
+
+// Close drops the idle connections.
+func (w *Witness) Close() { w.http.CloseIdleConnections() }
+
+// exchange makes one attempt and records it. The response is nil if there was none.
+func (w *Witness) exchange(client string, r Request, req *http.Request) (history.Attempt, *http.Response) {
+	a := history.Attempt{Request: r.Request, Client: client, Router: req.URL.Host, Sent: w.now()}
+	response, body, err := w.roundTrip(req)
+	a.Ended = w.now()
+	var failure *net.OpError
+	switch {
+	case errors.As(err, &failure) && failure.Op == "dial":
+		a.Outcome, a.Detail = history.Unsent, err.Error()
+	case err != nil:
+		a.Outcome, a.Detail = history.Unanswered, err.Error()
+	default:
+		judge(&a, response, body)
+	}
+	if a.Outcome == history.Done && a.Kind.Writes() && a.Kind != history.Delete {
+		a.Units = r.writeUnits()
+	}
+	w.add(a)
+	return a, response
+}
+
+func (w *Witness) add(a history.Attempt) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.record.Attempts = append(w.record.Attempts, a)
+}
+
+func (w *Witness) roundTrip(req *http.Request) (*http.Response, []byte, error) {
+	// Without GetBody, net/http can't send a request again behind the record's back.
+	req.GetBody = nil
+	response, err := w.http.Do(req)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil {
+		return nil, nil, err
+	}
+	response.Body = io.NopCloser(bytes.NewReader(body))
+	return response, body, nil
+}
+
+// signed returns a request to a router. It has no context: giving up on an attempt
+// would leave a gap in the record, and patience ends it soon enough.
+func (w *Witness) signed(router int, target string, body []byte) *http.Request {
+	host := w.routers[router%len(w.routers)]
+	req, err := http.NewRequest(http.MethodPost, "http://"+host+"/", bytes.NewReader(body))
+	if err != nil {
+		panic(err) // only a router's address that isn't HOST:PORT
+	}
+	req.Header.Set("Content-Type", "application/x-amz-json-1.0")
+	req.Header.Set("X-Amz-Target", target)
+	w.signer.Sign(req.Header, host, target, body, time.Now())
+	return req
+}
