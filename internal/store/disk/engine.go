@@ -1,0 +1,223 @@
+package disk
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heatsink/internal/store"
+)
+
+// An Engine is an open store.
+type Engine struct {
+	options Options
+	fs      vfs.FS
+	lock    io.Closer
+	pebble  *pebble.Options
+	db      *pebble.DB
+	id      uint64
+	fresh   bool
+
+	full    atomic.Bool
+	starved atomic.Int32 // writes that are waiting for room
+
+	reclaims   chan []store.Span
+	stop       context.CancelFunc
+	background sync.WaitGroup
+}
+
+// ID returns the number that was drawn when the store was formatted.
+func (e *Engine) ID() uint64 { return e.id }
+
+// Fresh reports whether this run formatted the store.
+func (e *Engine) Fresh() bool { return e.fresh }
+
+// Metrics returns Pebble's account of itself.
+func (e *Engine) Metrics() *pebble.Metrics { return e.db.Metrics() }
+
+// Close makes everything durable. Every batch, view and staging must have ended.
+func (e *Engine) Close() error {
+	e.stop()
+	e.background.Wait()
+	return errors.Join(e.db.Close(), e.lock.Close())
+}
+
+// Get implements store.Reader.
+func (e *Engine) Get(key []byte) ([]byte, bool) { return reader{e, e.db}.Get(key) }
+
+// Scan implements store.Reader.
+func (e *Engine) Scan(span store.Span, reverse bool, visit func(key, value []byte) bool) {
+	reader{e, e.db}.Scan(span, reverse, visit)
+}
+
+// Sync implements store.Engine. The log is one sequence, so syncing an empty record syncs all before it.
+func (e *Engine) Sync() { e.check(e.db.LogData(nil, pebble.Sync)) }
+
+// A reader reads the database, a batch on top of it, or a snapshot of it.
+type reader struct {
+	engine *Engine
+	from   pebble.Reader
+}
+
+func (r reader) Get(key []byte) ([]byte, bool) {
+	if store.Family(key[0]) == store.Requests {
+		return r.getUnlikely(key)
+	}
+	value, closer, err := r.from.Get(key)
+	if err == pebble.ErrNotFound {
+		return nil, false
+	}
+	r.engine.check(err)
+	defer closer.Close()
+	return bytes.Clone(value), true
+}
+
+// getUnlikely is for keys that are nearly always absent. Pebble's Get ignores the filters of the
+// lowest level, where most data is, so it would read a block from the disk for every new request ID.
+func (r reader) getUnlikely(key []byte) (value []byte, ok bool) {
+	it, err := r.from.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	r.engine.check(err)
+	if ok = it.SeekPrefixGE(key); ok {
+		value = bytes.Clone(r.value(it))
+	}
+	r.engine.check(it.Close())
+	return value, ok
+}
+
+func (r reader) Scan(span store.Span, reverse bool, visit func(key, value []byte) bool) {
+	if span.End != nil && bytes.Compare(span.Start, span.End) >= 0 {
+		return
+	}
+	it, err := r.from.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+	r.engine.check(err)
+	first, next := it.First, it.Next
+	if reverse {
+		first, next = it.Last, it.Prev
+	}
+	for ok := first(); ok && visit(it.Key(), r.value(it)); {
+		ok = next()
+	}
+	r.engine.check(it.Close())
+}
+
+func (r reader) value(it *pebble.Iterator) []byte {
+	value, err := it.ValueAndErr()
+	r.engine.check(err)
+	return value
+}
+
+// NewBatch implements store.Engine.
+func (e *Engine) NewBatch() store.Batch {
+	b := e.db.NewIndexedBatch()
+	return &batch{reader{e, b}, b}
+}
+
+type batch struct {
+	reader
+	writes *pebble.Batch
+}
+
+func (b *batch) Set(key, value []byte) { b.engine.check(b.writes.Set(key, value, nil)) }
+
+func (b *batch) Delete(key []byte) { b.engine.check(b.writes.Delete(key, nil)) }
+
+// maxPointDeletes is the size up to which a span is deleted key by key. Each range tombstone
+// makes the next read sort all those in the memtable again, so small ones must not pile up.
+const maxPointDeletes = 64
+
+func (b *batch) DeleteSpan(span store.Span) {
+	var keys [][]byte
+	b.Scan(span, false, func(key, _ []byte) bool {
+		keys = append(keys, bytes.Clone(key))
+		return len(keys) <= maxPointDeletes
+	})
+	if len(keys) > maxPointDeletes {
+		b.engine.check(b.writes.DeleteRange(span.Start, span.End, nil))
+		return
+	}
+	for _, key := range keys {
+		b.Delete(key)
+	}
+}
+
+func (b *batch) Commit() {
+	if !b.writes.Empty() {
+		b.engine.check(b.writes.Commit(pebble.NoSync))
+	}
+	b.engine.check(b.writes.Close())
+	*b = batch{} // Pebble reuses the batch, so a late call must not reach it
+}
+
+// View implements store.Engine. A Pebble snapshot is enough because nothing here excises:
+// Install clears its spans with range tombstones, which snapshots are safe from.
+func (e *Engine) View(spans []store.Span) store.View {
+	return view{reader{e, e.db.NewSnapshot()}, spans}
+}
+
+type view struct {
+	reader
+	spans []store.Span
+}
+
+// viewStride is how many bytes one iterator reads. An open iterator pins memtables and
+// files, and a view is read slowly.
+const viewStride = 4 << 20
+
+func (v view) Each(visit func(key, value []byte) bool) {
+	wanted := true
+	for _, span := range v.spans {
+		for read := viewStride; wanted && read >= viewStride; {
+			read = 0
+			v.Scan(span, false, func(key, value []byte) bool {
+				wanted = visit(key, value)
+				if read += len(key) + len(value); read >= viewStride {
+					span.Start = append(bytes.Clone(key), 0)
+				}
+				return wanted && read < viewStride
+			})
+		}
+	}
+}
+
+func (v view) Close() { v.engine.check(v.from.Close()) }
+
+const (
+	// maxReclaims bounds the queue. What doesn't fit is freed by ordinary compactions, later.
+	maxReclaims = 256
+	// minReclaim is the least that is worth rewriting the neighbouring files for.
+	minReclaim = 256 << 10
+)
+
+// Reclaim implements store.Engine.
+func (e *Engine) Reclaim(spans []store.Span) {
+	select {
+	case e.reclaims <- spans:
+	default:
+	}
+}
+
+func (e *Engine) reclaimLoop(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case spans := <-e.reclaims:
+			for _, span := range spans {
+				size, err := e.db.EstimateDiskUsage(span.Start, span.End)
+				if err == nil && size >= minReclaim {
+					err = e.db.Compact(ctx, span.Start, span.End, false)
+				}
+				if err != nil && ctx.Err() == nil {
+					slog.Warn("deleted data could not be freed yet", "err", err)
+				}
+			}
+		}
+	}
+}
