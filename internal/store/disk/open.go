@@ -3,6 +3,7 @@
 //
 // A node's folder holds:
 //
+//	HEATSINK      names the cluster; package secrets checks it
 //	LOCK          keeps a second process out
 //	data/         Pebble's files
 //	staging/      snapshots on their way in; emptied at start
@@ -38,8 +39,7 @@ const format = 1
 // Options say which store to open.
 type Options struct {
 	Dir     string
-	Cluster string // the folder is refused if it was formatted for another
-	Address string // likewise
+	Address string // the folder is refused if it was formatted for another
 	Cache   int64  // bytes for blocks and memtables together
 	Reserve int64  // the disk counts as full with fewer bytes free than this
 
@@ -52,7 +52,6 @@ type Options struct {
 type label struct {
 	Format  int    `json:"format"`
 	Store   uint64 `json:"store"`
-	Cluster string `json:"cluster"`
 	Address string `json:"address"`
 }
 
@@ -136,7 +135,7 @@ func (e *Engine) openData() (err error) {
 }
 
 func (e *Engine) readLabel() error {
-	want := label{format, rand.Uint64N(math.MaxUint64) + 1, e.options.Cluster, e.options.Address}
+	want := label{format, rand.Uint64N(math.MaxUint64) + 1, e.options.Address}
 	raw, ok := e.Get(labelKey)
 	if !ok {
 		return e.writeLabel(want)
@@ -147,8 +146,6 @@ func (e *Engine) readLabel() error {
 		return fmt.Errorf("its label can't be read: %w", err)
 	case got.Format != want.Format:
 		return fmt.Errorf("it is in format %d, and this version of heatsink reads format %d", got.Format, want.Format)
-	case got.Cluster != want.Cluster:
-		return fmt.Errorf("it belongs to cluster %s, but --secrets is for cluster %s", got.Cluster, want.Cluster)
 	case got.Address != want.Address:
 		return fmt.Errorf("it belongs to the node at %s, not %s; a node at a new address needs an empty folder", got.Address, want.Address)
 	}
