@@ -1,0 +1,117 @@
+package client
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	"github.com/valyala/fasthttp"
+)
+
+// An Outcome is what became of one attempt.
+type Outcome uint8
+
+// The outcomes that a router gives, and those that only a client can see.
+const (
+	Unsent Outcome = iota
+
+	Done // admitted and decided; a failed condition counts
+
+	// Refusals: the attempt had no effect.
+	HotKey
+	PartitionCeiling
+	TableBudget
+	Unreachable
+	Busy
+
+	Unknown  // the router says that the write may have taken effect
+	NoAnswer // the connection failed or timed out, so the same holds
+	Rejected // it can never succeed
+	Wrong    // an answer that the protocol doesn't allow
+
+	// Outcomes is their number.
+	Outcomes
+)
+
+// The names of refusals are those of the X-Heatsink-Refusal header.
+var outcomeNames = [Outcomes]string{"unsent", "done", "hot-key", "partition-ceiling", "table-budget",
+	"unreachable", "busy", "unknown", "no-answer", "rejected", "wrong"}
+
+func (o Outcome) String() string { return outcomeNames[o] }
+
+// Refused reports whether the outcome is an explicit refusal.
+func (o Outcome) Refused() bool { return HotKey <= o && o <= Busy }
+
+// Retryable reports whether another attempt, under the same request ID, may do better.
+func (o Outcome) Retryable() bool { return HotKey <= o && o <= NoAnswer }
+
+// classify holds an answer to the documented outcomes: status, type and header must all agree.
+func classify(resp *fasthttp.Response) Outcome {
+	status := resp.StatusCode()
+	is := func(want int, errorType string) bool {
+		return status == want && bytes.Contains(resp.Body(), []byte(errorType))
+	}
+	if refusal := resp.Header.Peek("X-Heatsink-Refusal"); len(refusal) > 0 {
+		for o := HotKey; o <= Busy; o++ {
+			overLimit := o <= TableBudget
+			if string(refusal) == o.String() &&
+				(overLimit && is(400, "ProvisionedThroughputExceededException") || !overLimit && is(503, "ServiceUnavailable")) {
+				return o
+			}
+		}
+		return Wrong
+	}
+	switch {
+	case status == 200, is(400, "ConditionalCheckFailedException"):
+		return Done
+	case is(500, "InternalServerError") && string(resp.Header.Peek("X-Heatsink-Outcome")) == "unknown":
+		return Unknown
+	case is(400, "__type"):
+		return Rejected
+	}
+	return Wrong
+}
+
+// An Error is an answer other than success.
+type Error struct {
+	Outcome Outcome
+	Type    string // such as ResourceNotFoundException; empty if the router gave none
+	Message string
+}
+
+func (e *Error) Error() string {
+	if e.Type == "" {
+		return fmt.Sprintf("%s: %s", e.Outcome, e.Message)
+	}
+	return e.Type + ": " + e.Message
+}
+
+// An Answer is the result of Send. It can be used again, which saves allocating.
+type Answer struct {
+	Outcome Outcome
+
+	resp    fasthttp.Response
+	failure error
+}
+
+// Body returns the answer's JSON, which is valid until the Answer is used again.
+func (a *Answer) Body() []byte { return a.resp.Body() }
+
+// Err returns nil for a success, and otherwise an *Error.
+func (a *Answer) Err() error {
+	if a.failure != nil {
+		return &Error{Outcome: a.Outcome, Message: a.failure.Error()}
+	}
+	if a.Outcome == Done && a.resp.StatusCode() == 200 {
+		return nil
+	}
+	var body struct {
+		Type    string `json:"__type"`
+		Message string
+	}
+	if json.Unmarshal(a.Body(), &body) != nil || body.Type == "" {
+		body.Message = fmt.Sprintf("status %d: %.200s", a.resp.StatusCode(), a.Body())
+	}
+	return &Error{a.Outcome, body.Type[strings.LastIndexByte(body.Type, '#')+1:], body.Message}
+}
