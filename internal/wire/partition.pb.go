@@ -438,9 +438,13 @@ type PartitionState struct {
 	Applied       uint64                 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
 	AppliedTerm   uint64                 `protobuf:"varint,4,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	ClockMs       uint64                 `protobuf:"varint,5,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"` // time elapsed under this partition's leaders, and its ancestors'
-	Bytes         int64                  `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`                    // of items; an estimate after a split
+	Bytes         int64                  `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`                    // of items; an estimate while there is a census
 	Items         int64                  `protobuf:"varint,7,opt,name=items,proto3" json:"items,omitempty"`
-	Born          uint64                 `protobuf:"varint,8,opt,name=born,proto3" json:"born,omitempty"` // the generation at which the range last changed
+	Born          uint64                 `protobuf:"varint,8,opt,name=born,proto3" json:"born,omitempty"`  // the generation at which the range last changed
+	Debt          uint32                 `protobuf:"varint,20,opt,name=debt,proto3" json:"debt,omitempty"` // as of the last write
+	Ledger        *Ledger                `protobuf:"bytes,21,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	Census        *Census                `protobuf:"bytes,22,opt,name=census,proto3" json:"census,omitempty"` // absent when none is under way
+	Expiry        *Expiry                `protobuf:"bytes,23,opt,name=expiry,proto3" json:"expiry,omitempty"` // absent when items never expire
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +535,258 @@ func (x *PartitionState) GetBorn() uint64 {
 	return 0
 }
 
+func (x *PartitionState) GetDebt() uint32 {
+	if x != nil {
+		return x.Debt
+	}
+	return 0
+}
+
+func (x *PartitionState) GetLedger() *Ledger {
+	if x != nil {
+		return x.Ledger
+	}
+	return nil
+}
+
+func (x *PartitionState) GetCensus() *Census {
+	if x != nil {
+		return x.Census
+	}
+	return nil
+}
+
+func (x *PartitionState) GetExpiry() *Expiry {
+	if x != nil {
+		return x.Expiry
+	}
+	return nil
+}
+
+// A Ledger describes the records of request IDs, which are kept in two volumes.
+type Ledger struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Volumes         []*Ledger_Volume       `protobuf:"bytes,1,rep,name=volumes,proto3" json:"volumes,omitempty"`
+	Open            uint32                 `protobuf:"varint,2,opt,name=open,proto3" json:"open,omitempty"` // the volume that takes new records
+	OpenedMs        uint64                 `protobuf:"varint,3,opt,name=opened_ms,json=openedMs,proto3" json:"opened_ms,omitempty"`
+	ForgottenUuidMs uint64                 `protobuf:"varint,4,opt,name=forgotten_uuid_ms,json=forgottenUuidMs,proto3" json:"forgotten_uuid_ms,omitempty"` // the latest date of a UUIDv7 whose record is gone
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Ledger) Reset() {
+	*x = Ledger{}
+	mi := &file_partition_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ledger) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ledger) ProtoMessage() {}
+
+func (x *Ledger) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
+func (*Ledger) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Ledger) GetVolumes() []*Ledger_Volume {
+	if x != nil {
+		return x.Volumes
+	}
+	return nil
+}
+
+func (x *Ledger) GetOpen() uint32 {
+	if x != nil {
+		return x.Open
+	}
+	return 0
+}
+
+func (x *Ledger) GetOpenedMs() uint64 {
+	if x != nil {
+		return x.OpenedMs
+	}
+	return 0
+}
+
+func (x *Ledger) GetForgottenUuidMs() uint64 {
+	if x != nil {
+		return x.ForgottenUuidMs
+	}
+	return 0
+}
+
+// A Census is a walk over all items, to count them and to file their expiry entries.
+type Census struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Next          []byte                 `protobuf:"bytes,1,opt,name=next,proto3" json:"next,omitempty"`    // a key on disk
+	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"` // of the items before next
+	Items         int64                  `protobuf:"varint,3,opt,name=items,proto3" json:"items,omitempty"`
+	NotBeforeMs   uint64                 `protobuf:"varint,4,opt,name=not_before_ms,json=notBeforeMs,proto3" json:"not_before_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Census) Reset() {
+	*x = Census{}
+	mi := &file_partition_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Census) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Census) ProtoMessage() {}
+
+func (x *Census) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Census.ProtoReflect.Descriptor instead.
+func (*Census) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Census) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *Census) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Census) GetItems() int64 {
+	if x != nil {
+		return x.Items
+	}
+	return 0
+}
+
+func (x *Census) GetNotBeforeMs() uint64 {
+	if x != nil {
+		return x.NotBeforeMs
+	}
+	return 0
+}
+
+// Expiry describes the expiry entries. Its dates are Unix seconds, or zero for never.
+type Expiry struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Attribute   string                 `protobuf:"bytes,1,opt,name=attribute,proto3" json:"attribute,omitempty"`                           // that the entries were made from
+	Earliest    int64                  `protobuf:"varint,2,opt,name=earliest,proto3" json:"earliest,omitempty"`                            // no entry is earlier
+	RestUntilMs uint64                 `protobuf:"varint,3,opt,name=rest_until_ms,json=restUntilMs,proto3" json:"rest_until_ms,omitempty"` // by the partition's clock: when the next pass may start
+	// Of the pass under way:
+	Next           []byte `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`                                            // a key on disk; empty between passes
+	EarliestPassed int64  `protobuf:"varint,5,opt,name=earliest_passed,json=earliestPassed,proto3" json:"earliest_passed,omitempty"` // no entry before next is earlier
+	Passed         uint64 `protobuf:"varint,6,opt,name=passed,proto3" json:"passed,omitempty"`                                       // entries that were not yet due
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Expiry) Reset() {
+	*x = Expiry{}
+	mi := &file_partition_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Expiry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Expiry) ProtoMessage() {}
+
+func (x *Expiry) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
+func (*Expiry) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Expiry) GetAttribute() string {
+	if x != nil {
+		return x.Attribute
+	}
+	return ""
+}
+
+func (x *Expiry) GetEarliest() int64 {
+	if x != nil {
+		return x.Earliest
+	}
+	return 0
+}
+
+func (x *Expiry) GetRestUntilMs() uint64 {
+	if x != nil {
+		return x.RestUntilMs
+	}
+	return 0
+}
+
+func (x *Expiry) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *Expiry) GetEarliestPassed() int64 {
+	if x != nil {
+		return x.EarliestPassed
+	}
+	return 0
+}
+
+func (x *Expiry) GetPassed() uint64 {
+	if x != nil {
+		return x.Passed
+	}
+	return 0
+}
+
 // A Command is the payload of a log entry.
 type Command struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -550,7 +806,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_partition_proto_msgTypes[5]
+	mi := &file_partition_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +818,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[5]
+	mi := &file_partition_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +831,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{5}
+	return file_partition_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Command) GetProposal() uint64 {
@@ -685,7 +941,7 @@ type WriteCommand struct {
 	RequestId     []byte                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Body          []byte                 `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`                    // a Write
 	Paid          uint32                 `protobuf:"varint,5,opt,name=paid,proto3" json:"paid,omitempty"`                   // units; a write that would cost more applies as nothing
-	Debt          uint32                 `protobuf:"varint,6,opt,name=debt,proto3" json:"debt,omitempty"`                   // the part of paid that no token covered
+	Debt          uint32                 `protobuf:"varint,6,opt,name=debt,proto3" json:"debt,omitempty"`                   // all the units that the leader has admitted and no token has yet covered
 	WallMs        int64                  `protobuf:"varint,7,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"` // the proposer's wall clock, only to judge a UUIDv7's date
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -693,7 +949,7 @@ type WriteCommand struct {
 
 func (x *WriteCommand) Reset() {
 	*x = WriteCommand{}
-	mi := &file_partition_proto_msgTypes[6]
+	mi := &file_partition_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +961,7 @@ func (x *WriteCommand) String() string {
 func (*WriteCommand) ProtoMessage() {}
 
 func (x *WriteCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[6]
+	mi := &file_partition_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +974,7 @@ func (x *WriteCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteCommand.ProtoReflect.Descriptor instead.
 func (*WriteCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{6}
+	return file_partition_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WriteCommand) GetHash() uint64 {
@@ -781,7 +1037,7 @@ type SplitCommand struct {
 
 func (x *SplitCommand) Reset() {
 	*x = SplitCommand{}
-	mi := &file_partition_proto_msgTypes[7]
+	mi := &file_partition_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +1049,7 @@ func (x *SplitCommand) String() string {
 func (*SplitCommand) ProtoMessage() {}
 
 func (x *SplitCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[7]
+	mi := &file_partition_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +1062,7 @@ func (x *SplitCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCommand.ProtoReflect.Descriptor instead.
 func (*SplitCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{7}
+	return file_partition_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SplitCommand) GetGeneration() uint64 {
@@ -840,7 +1096,7 @@ type CreditCommand struct {
 
 func (x *CreditCommand) Reset() {
 	*x = CreditCommand{}
-	mi := &file_partition_proto_msgTypes[8]
+	mi := &file_partition_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +1108,7 @@ func (x *CreditCommand) String() string {
 func (*CreditCommand) ProtoMessage() {}
 
 func (x *CreditCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[8]
+	mi := &file_partition_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +1121,7 @@ func (x *CreditCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditCommand.ProtoReflect.Descriptor instead.
 func (*CreditCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{8}
+	return file_partition_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CreditCommand) GetGeneration() uint64 {
@@ -882,16 +1138,18 @@ func (x *CreditCommand) GetSplitCredit() uint32 {
 	return 0
 }
 
-// A SweepCommand forgets old request IDs and expired items.
+// A SweepCommand does a bounded step of a partition's chores: forgetting old
+// request IDs, counting items, and deleting those that have expired.
 type SweepCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	WallMs        int64                  `protobuf:"varint,1,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"` // a time that a majority of the group's clocks have reached
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SweepCommand) Reset() {
 	*x = SweepCommand{}
-	mi := &file_partition_proto_msgTypes[9]
+	mi := &file_partition_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +1161,7 @@ func (x *SweepCommand) String() string {
 func (*SweepCommand) ProtoMessage() {}
 
 func (x *SweepCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[9]
+	mi := &file_partition_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +1174,66 @@ func (x *SweepCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepCommand.ProtoReflect.Descriptor instead.
 func (*SweepCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{9}
+	return file_partition_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SweepCommand) GetWallMs() int64 {
+	if x != nil {
+		return x.WallMs
+	}
+	return 0
+}
+
+type Ledger_Volume struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	KeepUntilMs   uint64                 `protobuf:"varint,1,opt,name=keep_until_ms,json=keepUntilMs,proto3" json:"keep_until_ms,omitempty"`    // by the partition's clock; zero if it is empty
+	NewestUuidMs  uint64                 `protobuf:"varint,2,opt,name=newest_uuid_ms,json=newestUuidMs,proto3" json:"newest_uuid_ms,omitempty"` // the latest date of a UUIDv7 in it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ledger_Volume) Reset() {
+	*x = Ledger_Volume{}
+	mi := &file_partition_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ledger_Volume) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ledger_Volume) ProtoMessage() {}
+
+func (x *Ledger_Volume) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ledger_Volume.ProtoReflect.Descriptor instead.
+func (*Ledger_Volume) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{5, 0}
+}
+
+func (x *Ledger_Volume) GetKeepUntilMs() uint64 {
+	if x != nil {
+		return x.KeepUntilMs
+	}
+	return 0
+}
+
+func (x *Ledger_Volume) GetNewestUuidMs() uint64 {
+	if x != nil {
+		return x.NewestUuidMs
+	}
+	return 0
 }
 
 var File_partition_proto protoreflect.FileDescriptor
@@ -964,7 +1281,7 @@ const file_partition_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05hosts\x18\x03 \x03(\tR\x05hosts\x12\x1d\n" +
 	"\n" +
-	"pool_homes\x18\x04 \x03(\tR\tpoolHomes\"\x88\x02\n" +
+	"pool_homes\x18\x04 \x03(\tR\tpoolHomes\"\xa3\x03\n" +
 	"\x0ePartitionState\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x12\x18\n" +
@@ -973,7 +1290,31 @@ const file_partition_proto_rawDesc = "" +
 	"\bclock_ms\x18\x05 \x01(\x04R\aclockMs\x12\x14\n" +
 	"\x05bytes\x18\x06 \x01(\x03R\x05bytes\x12\x14\n" +
 	"\x05items\x18\a \x01(\x03R\x05items\x12\x12\n" +
-	"\x04born\x18\b \x01(\x04R\x04born\"\xcc\x02\n" +
+	"\x04born\x18\b \x01(\x04R\x04born\x12\x12\n" +
+	"\x04debt\x18\x14 \x01(\rR\x04debt\x12+\n" +
+	"\x06ledger\x18\x15 \x01(\v2\x13.heatsink.v1.LedgerR\x06ledger\x12+\n" +
+	"\x06census\x18\x16 \x01(\v2\x13.heatsink.v1.CensusR\x06census\x12+\n" +
+	"\x06expiry\x18\x17 \x01(\v2\x13.heatsink.v1.ExpiryR\x06expiry\"\xef\x01\n" +
+	"\x06Ledger\x124\n" +
+	"\avolumes\x18\x01 \x03(\v2\x1a.heatsink.v1.Ledger.VolumeR\avolumes\x12\x12\n" +
+	"\x04open\x18\x02 \x01(\rR\x04open\x12\x1b\n" +
+	"\topened_ms\x18\x03 \x01(\x04R\bopenedMs\x12*\n" +
+	"\x11forgotten_uuid_ms\x18\x04 \x01(\x04R\x0fforgottenUuidMs\x1aR\n" +
+	"\x06Volume\x12\"\n" +
+	"\rkeep_until_ms\x18\x01 \x01(\x04R\vkeepUntilMs\x12$\n" +
+	"\x0enewest_uuid_ms\x18\x02 \x01(\x04R\fnewestUuidMs\"l\n" +
+	"\x06Census\x12\x12\n" +
+	"\x04next\x18\x01 \x01(\fR\x04next\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x14\n" +
+	"\x05items\x18\x03 \x01(\x03R\x05items\x12\"\n" +
+	"\rnot_before_ms\x18\x04 \x01(\x04R\vnotBeforeMs\"\xbb\x01\n" +
+	"\x06Expiry\x12\x1c\n" +
+	"\tattribute\x18\x01 \x01(\tR\tattribute\x12\x1a\n" +
+	"\bearliest\x18\x02 \x01(\x03R\bearliest\x12\"\n" +
+	"\rrest_until_ms\x18\x03 \x01(\x04R\vrestUntilMs\x12\x12\n" +
+	"\x04next\x18\x04 \x01(\fR\x04next\x12'\n" +
+	"\x0fearliest_passed\x18\x05 \x01(\x03R\x0eearliestPassed\x12\x16\n" +
+	"\x06passed\x18\x06 \x01(\x04R\x06passed\"\xcc\x02\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x121\n" +
@@ -1002,8 +1343,9 @@ const file_partition_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12!\n" +
-	"\fsplit_credit\x18\x02 \x01(\rR\vsplitCredit\"\x0e\n" +
-	"\fSweepCommandB\x18Z\x16heatsink/internal/wireb\x06proto3"
+	"\fsplit_credit\x18\x02 \x01(\rR\vsplitCredit\"'\n" +
+	"\fSweepCommand\x12\x17\n" +
+	"\awall_ms\x18\x01 \x01(\x03R\x06wallMsB\x18Z\x16heatsink/internal/wireb\x06proto3"
 
 var (
 	file_partition_proto_rawDescOnce sync.Once
@@ -1018,7 +1360,7 @@ func file_partition_proto_rawDescGZIP() []byte {
 }
 
 var file_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_partition_proto_goTypes = []any{
 	(Member_Role)(0),       // 0: heatsink.v1.Member.Role
 	(*Descriptor)(nil),     // 1: heatsink.v1.Descriptor
@@ -1026,28 +1368,36 @@ var file_partition_proto_goTypes = []any{
 	(*Settings)(nil),       // 3: heatsink.v1.Settings
 	(*Directory)(nil),      // 4: heatsink.v1.Directory
 	(*PartitionState)(nil), // 5: heatsink.v1.PartitionState
-	(*Command)(nil),        // 6: heatsink.v1.Command
-	(*WriteCommand)(nil),   // 7: heatsink.v1.WriteCommand
-	(*SplitCommand)(nil),   // 8: heatsink.v1.SplitCommand
-	(*CreditCommand)(nil),  // 9: heatsink.v1.CreditCommand
-	(*SweepCommand)(nil),   // 10: heatsink.v1.SweepCommand
+	(*Ledger)(nil),         // 6: heatsink.v1.Ledger
+	(*Census)(nil),         // 7: heatsink.v1.Census
+	(*Expiry)(nil),         // 8: heatsink.v1.Expiry
+	(*Command)(nil),        // 9: heatsink.v1.Command
+	(*WriteCommand)(nil),   // 10: heatsink.v1.WriteCommand
+	(*SplitCommand)(nil),   // 11: heatsink.v1.SplitCommand
+	(*CreditCommand)(nil),  // 12: heatsink.v1.CreditCommand
+	(*SweepCommand)(nil),   // 13: heatsink.v1.SweepCommand
+	(*Ledger_Volume)(nil),  // 14: heatsink.v1.Ledger.Volume
 }
 var file_partition_proto_depIdxs = []int32{
 	2,  // 0: heatsink.v1.Descriptor.members:type_name -> heatsink.v1.Member
 	0,  // 1: heatsink.v1.Member.role:type_name -> heatsink.v1.Member.Role
 	1,  // 2: heatsink.v1.PartitionState.desc:type_name -> heatsink.v1.Descriptor
 	3,  // 3: heatsink.v1.PartitionState.settings:type_name -> heatsink.v1.Settings
-	7,  // 4: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
-	8,  // 5: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
-	3,  // 6: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
-	9,  // 7: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
-	10, // 8: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
-	1,  // 9: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 4: heatsink.v1.PartitionState.ledger:type_name -> heatsink.v1.Ledger
+	7,  // 5: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
+	8,  // 6: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
+	14, // 7: heatsink.v1.Ledger.volumes:type_name -> heatsink.v1.Ledger.Volume
+	10, // 8: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
+	11, // 9: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
+	3,  // 10: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
+	12, // 11: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
+	13, // 12: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
+	1,  // 13: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
@@ -1055,7 +1405,7 @@ func file_partition_proto_init() {
 	if File_partition_proto != nil {
 		return
 	}
-	file_partition_proto_msgTypes[5].OneofWrappers = []any{
+	file_partition_proto_msgTypes[8].OneofWrappers = []any{
 		(*Command_Write)(nil),
 		(*Command_Split)(nil),
 		(*Command_Settings)(nil),
@@ -1068,7 +1418,7 @@ func file_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_partition_proto_rawDesc), len(file_partition_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
