@@ -1,0 +1,41 @@
+package dispatch
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// metrics carry no label for table, partition or node: there are too many of each.
+type metrics struct {
+	retries, probes, refreshes          prometheus.Counter
+	held, joined, evicted, overCapacity prometheus.Counter
+	shed                                prometheus.Counter
+	holds, streams                      prometheus.Gauge
+}
+
+func newMetrics(registry prometheus.Registerer, c *capacity) metrics {
+	factory := promauto.With(registry)
+	opts := func(name, help string) prometheus.Opts {
+		return prometheus.Opts{Namespace: "heatsink", Subsystem: "router", Name: name, Help: help}
+	}
+	counter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts(opts(name, help)))
+	}
+	gauge := func(name, help string) prometheus.Gauge {
+		return factory.NewGauge(prometheus.GaugeOpts(opts(name, help)))
+	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts(opts("capacity_used_ratio", "Share of the router's capacity taken by unanswered requests.")),
+		func() float64 { return float64(c.taken.Load()) / places })
+	return metrics{
+		shed:         counter("shed_total", "Requests for hot keys refused here, on their leaders' word."),
+		retries:      counter("retries_total", "Tries that ended without an answer for the client."),
+		probes:       counter("probes_total", "Probes sent in search of a leader."),
+		refreshes:    counter("map_refreshes_total", "Times that a table's routes led nowhere and were fetched again."),
+		held:         counter("held_total", "Tries that had to wait for a leader."),
+		joined:       counter("joined_total", "Waiting writes that shared a try with a copy of themselves."),
+		evicted:      counter("evicted_total", "Requests turned out of a full backlog."),
+		overCapacity: counter("over_capacity_total", "Requests refused because the router was too full for their key."),
+		holds:        gauge("leaderless_partitions", "Partitions for whose leader requests are waiting."),
+		streams:      gauge("node_streams", "Open streams to storage nodes."),
+	}
+}
