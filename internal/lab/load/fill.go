@@ -1,0 +1,60 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"heatsink/internal/lab/client"
+)
+
+const (
+	fillWorkers = 128
+	fillPause   = 50 * time.Millisecond
+	// fillPatience is how long one item may go on being refused: a large one on a small budget has to wait its turn.
+	fillPatience = 2 * time.Minute
+)
+
+// Fill writes the first version of each of the keys of one of the plan's streams, retrying as needed.
+func Fill(ctx context.Context, store Store, plan *Plan, stream *Stream, keys []uint32) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for worker := range min(fillWorkers, len(keys)) {
+		group.Go(func() error {
+			call := store.Caller()
+			for i := worker; i < len(keys); i += fillWorkers {
+				s := Sample{Version: filledVersion, Table: uint32(stream.Table), Key: keys[i]}
+				err := insist(ctx, call, &Request{
+					Kind: Write, Endpoint: i, Table: plan.Tables[s.Table], Key: appendKeyName(nil, s.Key),
+					Value: appendValue(nil, &s, sizeOf(s.Key, stream.Sizes)), ID: appendRequestID(nil, plan.Seed, s.Version),
+				})
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func insist(ctx context.Context, call Caller, r *Request) error {
+	for began := time.Now(); ctx.Err() == nil; time.Sleep(fillPause) {
+		_, outcome, err := call(r)
+		if outcome == client.Done {
+			return nil
+		}
+		if !outcome.Retryable() || time.Since(began) > fillPatience {
+			return fmt.Errorf("filling %s of %s: %s", r.Key, r.Table, describe(outcome, err))
+		}
+	}
+	return ctx.Err()
+}
+
+func describe(outcome client.Outcome, err error) string {
+	if err != nil {
+		return err.Error()
+	}
+	return outcome.String()
+}

@@ -1,0 +1,289 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"heatsink/internal/lab/client"
+)
+
+const (
+	// maxWorkers bounds a stream's attempts in flight, and so its connections, to
+	// what the usual limit on open files allows. Beyond it requests go out late,
+	// which counts in their latency.
+	maxWorkers = 4096
+	// maxLag is how late a request may be sent. A later one is recorded as unsent, so that a run ends.
+	maxLag = 5 * time.Second
+	// maxComplaints is enough to show what is going wrong; the samples have the count.
+	maxComplaints = 5
+)
+
+// A Job is one generator's part of a plan.
+type Job struct {
+	Plan    Plan
+	Target  Target
+	Start   time.Time
+	Number  uint32  // from 1, and different for each of the plan's generators
+	Streams []int   // those that it sends
+	Share   float64 // of their rates and callers
+}
+
+// A Record is what a generator saw.
+type Record struct {
+	Samples    []Sample
+	Complaints []string // the first few errors and wrong answers
+}
+
+// A Tally counts answers as they come, for showing progress.
+type Tally struct{ Done, NotDone atomic.Int64 }
+
+type generator struct {
+	Job
+	start  time.Time // on the monotonic clock
+	writes atomic.Uint32
+	tally  *Tally
+
+	mu     sync.Mutex
+	logs   [][]Sample
+	record Record
+}
+
+// Generate sends the job's traffic, waits for the last answer, and checks what was read.
+func Generate(ctx context.Context, job Job, driver Driver, tally *Tally) (Record, error) {
+	g := &generator{Job: job, start: time.Now().Add(time.Until(job.Start)), tally: tally}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, index := range job.Streams {
+		group.Go(func() error {
+			store, err := driver(job.Target)
+			if err != nil {
+				return err
+			}
+			defer store.Close()
+			s := &sender{generator: g, dealer: newDealer(&g.Plan, index, job.Share, uint64(job.Number)), store: store, idle: make(chan task)}
+			if s.dealer.Callers > 0 {
+				return s.closedLoop(ctx)
+			}
+			return s.openLoop(ctx)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return Record{}, err
+	}
+	g.record.Samples = slices.Concat(g.logs...)
+	audit(g.record.Samples, job.Number, g.condemn)
+	return g.record, nil
+}
+
+func (g *generator) now() time.Duration { return time.Since(g.start) }
+
+// condemn marks an answer as wrong.
+func (g *generator) condemn(s *Sample, err error) {
+	s.Outcome = client.Wrong
+	g.complain(s, err)
+}
+
+func (g *generator) complain(s *Sample, err error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	// Wrong answers have room of their own, so that a fault's broken connections can't crowd them out.
+	if n := len(g.record.Complaints); n < maxComplaints || s.Outcome == client.Wrong && n < 2*maxComplaints {
+		g.record.Complaints = append(g.record.Complaints,
+			fmt.Sprintf("at %.3f s, %s in %s: %v", s.Sent.Seconds(), KeyName(s.Key), g.Plan.Tables[s.Table], err))
+	}
+}
+
+func (g *generator) keep(log []Sample) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.logs = append(g.logs, log)
+}
+
+// A sender sends one stream.
+type sender struct {
+	*generator
+	dealer *dealer
+	store  Store
+
+	idle    chan task // received from by each worker that has nothing to do
+	workers atomic.Int32
+	tasks   sync.WaitGroup
+	running sync.WaitGroup
+}
+
+// A task is an attempt, and any that follow from its being refused.
+type task struct {
+	Sample
+	settled *atomic.Bool // shared by attempts at one request, if they can overlap
+}
+
+func (s *sender) openLoop(ctx context.Context) error {
+	alarm, err := newAlarm()
+	if err != nil {
+		return err
+	}
+	defer alarm.close()
+	defer s.running.Wait()
+	defer close(s.idle)
+	defer s.tasks.Wait()
+	for sample := range s.dealer.schedule(s.Plan.Duration) {
+		if early := sample.Due - s.now(); early > 0 {
+			err = alarm.sleep(early)
+		}
+		if err := errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		s.tasks.Add(1)
+		if t := s.newTask(sample); !s.offer(t) {
+			s.idle <- t
+		}
+	}
+	return nil
+}
+
+// offer gives the task to an idle worker or a new one, unless there can be no more.
+func (s *sender) offer(t task) bool {
+	select {
+	case s.idle <- t:
+		return true
+	default:
+	}
+	if s.workers.Add(1) > maxWorkers {
+		s.workers.Add(-1)
+		return false
+	}
+	s.running.Go(func() {
+		w := worker{sender: s, call: s.store.Caller()}
+		for more := true; more; t, more = <-s.idle {
+			w.pursue(t)
+			s.tasks.Done()
+		}
+		s.keep(w.log)
+	})
+	return true
+}
+
+func (s *sender) closedLoop(ctx context.Context) error {
+	time.Sleep(-s.now())
+	for range max(1, int(float64(s.dealer.Callers)*s.Share)) {
+		dealer := s.dealer.fork()
+		s.running.Go(func() {
+			w := worker{sender: s, call: s.store.Caller()}
+			for now := s.now(); now < s.Plan.Duration && ctx.Err() == nil; now = s.now() {
+				w.pursue(s.newTask(dealer.draw(now)))
+			}
+			s.keep(w.log)
+		})
+	}
+	s.running.Wait()
+	return ctx.Err()
+}
+
+func (s *sender) newTask(sample Sample) task {
+	t := task{Sample: sample}
+	if t.Kind != Read {
+		t.Version = uint64(s.Number)<<32 | uint64(s.writes.Add(1))
+	}
+	if s.dealer.Patience > 0 && s.dealer.Callers == 0 {
+		t.settled = new(atomic.Bool)
+	}
+	return t
+}
+
+// A worker makes one attempt at a time.
+type worker struct {
+	*sender
+	call    Caller
+	request Request
+	scratch []byte
+	log     []Sample
+}
+
+// pursue makes attempts until the request is done, the retries are spent, or another worker has taken over.
+func (w *worker) pursue(t task) {
+	for {
+		last := int(t.Attempt) >= w.dealer.Retries
+		keptTurn := func() bool { return true }
+		if t.settled != nil && !last {
+			keptTurn = w.retryIfSlow(t)
+		}
+		w.log = append(w.log, t.Sample)
+		s := &w.log[len(w.log)-1]
+		w.attempt(s)
+		if s.Outcome == client.Done && t.settled != nil {
+			s.Replay = t.settled.Swap(true) && s.Kind != Read
+		}
+		if !keptTurn() || last || !s.Outcome.Retryable() {
+			return
+		}
+		time.Sleep(w.dealer.RetryWait)
+		if t.settled != nil && t.settled.Load() {
+			return
+		}
+		t.Attempt, t.Due = t.Attempt+1, w.now()
+	}
+}
+
+// retryIfSlow has another worker make the next attempt once our patience is up.
+// It returns a function that cancels this, and reports whether it was in time.
+func (s *sender) retryIfSlow(t task) (cancel func() bool) {
+	s.tasks.Add(1)
+	timer := time.AfterFunc(s.dealer.Patience, func() {
+		t.Attempt, t.Due = t.Attempt+1, s.now()
+		if t.settled.Load() || !s.offer(t) {
+			s.tasks.Done()
+		}
+	})
+	return func() bool {
+		stopped := timer.Stop()
+		if stopped {
+			s.tasks.Done()
+		}
+		return stopped
+	}
+}
+
+// attempt sends the sample's request and fills in what became of it.
+func (w *worker) attempt(s *Sample) {
+	size := sizeOf(s.Key, w.dealer.Sizes)
+	s.Units = uint16(s.Kind.Units(size))
+	r := &w.request
+	*r = Request{s.Kind, rand.IntN(len(w.Target.Endpoints)), w.Plan.Tables[s.Table], appendKeyName(r.Key[:0], s.Key), r.Value[:0], r.ID[:0]}
+	if s.Kind != Read {
+		r.ID = appendRequestID(r.ID, uint64(w.Start.UnixNano()), s.Version)
+	}
+	if s.Kind == Write {
+		r.Value = appendValue(r.Value, s, size)
+	}
+
+	s.Sent = w.now()
+	if s.Done = s.Sent; s.Lag() > maxLag {
+		return
+	}
+	value, outcome, err := w.call(r)
+	s.Done, s.Outcome = w.now(), outcome
+	if outcome == client.Done {
+		w.tally.Done.Add(1)
+	} else {
+		w.tally.NotDone.Add(1)
+	}
+
+	switch {
+	case err != nil:
+		w.complain(s, err)
+	case outcome != client.Done || s.Kind != Read:
+	case value == nil && len(w.dealer.Keys) > 0:
+		w.condemn(s, errors.New("an item that was filled beforehand is missing"))
+	case value == nil:
+		s.Units = 1
+	case !readValue(s, value, size, &w.scratch):
+		w.condemn(s, fmt.Errorf("read a value that was never written: %.60q", value))
+	}
+}

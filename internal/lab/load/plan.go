@@ -1,0 +1,146 @@
+// Package load sends planned traffic to a store and records every attempt.
+//
+// It is built not to flatter. Requests are due at times fixed by the plan,
+// whatever the store does, and are timed from then, so a stall counts against
+// every request that it holds up. Each stream has its own pacing, workers and
+// connections. Every value read is checked. Nothing is summed or sampled here:
+// the caller gets one Sample for each attempt.
+package load
+
+import (
+	"fmt"
+	"time"
+
+	"heatsink/internal/lab/client"
+)
+
+// A Plan is the traffic of one run.
+type Plan struct {
+	Tables   []string
+	Streams  []Stream
+	Duration time.Duration
+	Seed     uint64
+}
+
+// A Stream is one kind of traffic.
+type Stream struct {
+	Name string
+
+	// Protected streams are sent by a process of their own, so that neither
+	// the collector nor the scheduler of a flood's generator can delay them.
+	Protected bool
+
+	// It uses Plan.Tables[Table:Table+max(Tables, 1)], the first ones most if there is a Skew.
+	Table, Tables int
+
+	// Keys, if any, have been filled beforehand, and are drawn with a weight of 1/rank^Skew.
+	// Otherwise each write goes to any of Players keys, and each read to one that has been written.
+	Keys    []uint32
+	Skew    float64
+	Players uint32
+
+	Sizes []int   // of whole items, in bytes; each key keeps one of them
+	Reads float64 // the share of requests that are strong reads
+	Touch bool    // writes change a few bytes, and not the whole item
+
+	Rate    Ramp // open loop: requests arrive at random, at this rate
+	Burst   int  // if over 1, they come in runs of so many for one key
+	Callers int  // closed loop, if not zero: so many callers each send as soon as they are answered
+
+	Retries   int           // further attempts, under the same ID, at a request that isn't done
+	RetryWait time.Duration // after a refusal
+	Patience  time.Duration // if not zero, the next attempt also starts once one has gone this long unanswered
+}
+
+// A Ramp is a rate that changes in straight lines between points, and is level before and after them.
+type Ramp []Point
+
+// A Point is a rate, in requests a second, at a time since the start.
+type Point struct {
+	At   time.Duration
+	Rate float64
+}
+
+// Level returns a rate that never changes.
+func Level(rate float64) Ramp { return Ramp{{0, rate}} }
+
+// At returns the rate at a time.
+func (r Ramp) At(t time.Duration) float64 {
+	last := Point{}
+	for i, next := range r {
+		switch {
+		case t >= next.At:
+			last = next
+		case i == 0:
+			return next.Rate
+		default:
+			return last.Rate + (next.Rate-last.Rate)*float64(t-last.At)/float64(next.At-last.At)
+		}
+	}
+	return last.Rate
+}
+
+// Peak returns the highest rate.
+func (r Ramp) Peak() (peak float64) {
+	for _, p := range r {
+		peak = max(peak, p.Rate)
+	}
+	return peak
+}
+
+// A Kind is what a request does.
+type Kind uint8
+
+// The kinds of request.
+const (
+	Read  Kind = iota // strongly consistent
+	Write             // replaces the item
+	Touch             // updates a few bytes of it
+)
+
+// Units returns what DynamoDB's rules charge for an item of this size.
+// It is worked out here, so that a store that undercharges is caught.
+func (k Kind) Units(size int) int {
+	unit := 1 << 10
+	if k == Read {
+		unit = 4 << 10
+	}
+	return max(1, (size+unit-1)/unit)
+}
+
+// A Sample is one attempt. It holds no pointers, so that millions cost the collector nothing.
+type Sample struct {
+	Due, Sent, Done time.Duration // since the start
+
+	Version uint64 // the one written or read; zero if there was no item
+	Table   uint32
+	Key     uint32
+	Units   uint16 // what it cost, or would have
+	Stream  uint8
+	Kind    Kind
+	Attempt uint8 // zero for the first
+	Outcome client.Outcome
+	Replay  bool // a write that had been reported done before
+}
+
+// Latency runs from when the attempt should have been sent.
+func (s *Sample) Latency() time.Duration { return s.Done - s.Due }
+
+// Lag is the part of the latency that is the generator's own doing.
+func (s *Sample) Lag() time.Duration { return s.Sent - s.Due }
+
+// Admitted returns the units that the attempt took from its table's budget.
+func (s *Sample) Admitted() int {
+	if s.Outcome != client.Done || s.Replay {
+		return 0
+	}
+	return int(s.Units)
+}
+
+// MaxKey is the largest key, so that every key's name has the same length.
+const MaxKey = 99_999_999
+
+// KeyName returns a key as the store sees it.
+func KeyName(key uint32) string { return string(appendKeyName(nil, key)) }
+
+func appendKeyName(b []byte, key uint32) []byte { return fmt.Appendf(b, "player-%08d", key) }
