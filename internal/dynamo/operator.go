@@ -1,0 +1,175 @@
+package dynamo
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+
+	"heatsink/internal/dynamo/request"
+	"heatsink/internal/item"
+	"heatsink/internal/keyspace"
+	"heatsink/internal/wire"
+)
+
+// maxLocated is how many keys one LocateKeys takes.
+const maxLocated = 1000
+
+// operatorCalls are Heatsink's own calls, about partitions and access keys.
+type operatorCalls struct{ Backend }
+
+func (o operatorCalls) addTo(s *Server) {
+	// Only an admin may see hashes: with them one could aim keys at a partition.
+	Handle(s, Operation{heatsink + "DescribePartitions", Admin, false}, o.describePartitions)
+	Handle(s, Operation{heatsink + "LocateKeys", Admin, false}, o.locateKeys)
+	Handle(s, Operation{heatsink + "SplitPartition", Admin, true}, o.splitPartition)
+	Handle(s, Operation{heatsink + "CreateAccessKey", Cluster, true}, o.createAccessKey)
+	Handle(s, Operation{heatsink + "ListAccessKeys", Cluster, false}, o.listAccessKeys)
+	Handle(s, Operation{heatsink + "RevokeAccessKey", Cluster, true}, o.revokeAccessKey)
+}
+
+func (o operatorCalls) open(ctx context.Context, name string) (Table, error) {
+	deadline, _ := ctx.Deadline()
+	return o.Table(name, deadline)
+}
+
+func (o operatorCalls) describePartitions(ctx context.Context, scope Scope, _ *request.OnTable) (any, error) {
+	table, err := o.open(ctx, scope.Table)
+	if err != nil {
+		return nil, err
+	}
+	statuses, err := table.Partitions(ctx)
+	partitions := []Object{}
+	for _, p := range statuses {
+		desc, replicas := p.Route.Desc, []string{}
+		for _, member := range desc.Members {
+			if member.Votes() {
+				replicas = append(replicas, member.Address)
+			}
+		}
+		partitions = append(partitions, Object{
+			"Id":        keyspace.Format(desc.Id),
+			"FirstHash": keyspace.Format(desc.First),
+			"LastHash":  keyspace.Format(desc.Last),
+			"Leader":    desc.Member(p.Route.Leader).GetAddress(),
+			"Replicas":  replicas,
+			"Healthy":   p.Healthy,
+
+			"Bytes": p.Bytes, "Items": p.Items, "Load": p.Load, "SplitReason": p.SplitReason,
+		})
+	}
+	return Object{"Partitions": partitions}, err
+}
+
+func (o operatorCalls) locateKeys(ctx context.Context, scope Scope, in *struct {
+	request.OnTable
+	Keys []json.RawMessage
+}) (any, error) {
+	if len(in.Keys) > maxLocated {
+		return nil, item.Invalidf("LocateKeys takes at most %d keys", maxLocated)
+	}
+	table, err := o.open(ctx, scope.Table)
+	if err != nil {
+		return nil, err
+	}
+	statuses, err := table.Partitions(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var partitions keyspace.Map[uint64]
+	for _, p := range statuses {
+		partitions.Set(p.Route.Desc.Range(), p.Route.Desc.Id)
+	}
+	// A sort key may be given, but has no say in where an item lives.
+	schema, seed := item.Schema{Partition: request.Schema(table.Meta()).Partition}, keyspace.Seed(table.Meta().Seed)
+	locations := []Object{}
+	for _, text := range in.Keys {
+		attributes, err := item.ParseItem(text)
+		if err != nil {
+			return nil, err
+		}
+		key, err := schema.KeyOfItem(attributes)
+		if err != nil {
+			return nil, err
+		}
+		hash := seed.Hash(key)
+		id, ok := partitions.Get(hash)
+		if !ok {
+			return nil, errors.New("the table's partitions are not all known yet")
+		}
+		locations = append(locations, Object{"Hash": keyspace.Format(hash), "PartitionId": keyspace.Format(id)})
+	}
+	return Object{"Locations": locations}, nil
+}
+
+func (o operatorCalls) splitPartition(ctx context.Context, scope Scope, in *struct {
+	request.OnTable
+	AtHash string
+}) (any, error) {
+	hash, err := keyspace.Parse(in.AtHash)
+	if err != nil {
+		return nil, item.Invalidf("AtHash: %v", err)
+	}
+	table, err := o.open(ctx, scope.Table)
+	if err != nil {
+		return nil, err
+	}
+	return Object{}, table.Split(ctx, hash)
+}
+
+func (o operatorCalls) createAccessKey(ctx context.Context, scope Scope, in *struct {
+	Tables, Rights []string
+	Comment        string
+}) (any, error) {
+	key := &wire.AccessKey{Tables: in.Tables, Comment: in.Comment}
+	for _, right := range in.Rights {
+		flag, ok := rightFlags(key)[right]
+		if !ok {
+			return nil, item.Invalidf("Rights: %q is not read, write or admin", right)
+		}
+		*flag = true
+	}
+	key, err := o.Control().CreateAccessKey(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	slog.Info("created an access key", "id", key.Id, "by", scope.Caller.Id)
+	shown := showKey(key)
+	shown["SecretAccessKey"] = key.Secret
+	return Object{"AccessKey": shown}, nil
+}
+
+func (o operatorCalls) listAccessKeys(ctx context.Context, _ Scope, _ *struct{}) (any, error) {
+	list, err := o.Control().ListAccessKeys(ctx, &wire.Empty{})
+	keys := []Object{}
+	for _, key := range list.GetKeys() {
+		keys = append(keys, showKey(key))
+	}
+	return Object{"AccessKeys": keys}, err
+}
+
+func (o operatorCalls) revokeAccessKey(ctx context.Context, scope Scope, in *struct{ AccessKeyId string }) (any, error) {
+	if _, err := o.Control().RevokeAccessKey(ctx, &wire.AccessKeyId{Id: in.AccessKeyId}); err != nil {
+		return nil, err
+	}
+	slog.Info("revoked an access key", "id", in.AccessKeyId, "by", scope.Caller.Id)
+	return Object{}, nil
+}
+
+func rightFlags(key *wire.AccessKey) map[string]*bool {
+	return map[string]*bool{"read": &key.Read, "write": &key.Write, "admin": &key.Admin}
+}
+
+// showKey leaves out the secret.
+func showKey(key *wire.AccessKey) Object {
+	rights := []string{}
+	for _, right := range []string{"read", "write", "admin"} {
+		if *rightFlags(key)[right] {
+			rights = append(rights, right)
+		}
+	}
+	return Object{
+		"AccessKeyId": key.Id, "Tables": key.Tables, "Rights": rights,
+		"Comment": key.Comment, "CreationDateTime": epochSeconds(key.CreatedMs),
+	}
+}
