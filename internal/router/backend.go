@@ -1,0 +1,83 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"heatsink/internal/dispatch"
+	"heatsink/internal/wire"
+)
+
+const (
+	// watchTimeout is how long control may be out of reach before that is logged.
+	watchTimeout = 10 * time.Second
+	// watchPause keeps a control that answers with errors from being asked in a tight loop.
+	watchPause = 200 * time.Millisecond
+)
+
+var errStopping = errors.New("stopping")
+
+// A backend is the cluster as the front door sees it. What it has once
+// learned from control, it keeps until it hears otherwise, however long that takes.
+type backend struct {
+	*keys
+	*tables
+	control wire.ControlClient
+}
+
+// newBackend returns a backend that follows control until ctx ends.
+func newBackend(ctx context.Context, control wire.ControlClient, dispatcher *dispatch.Dispatcher) *backend {
+	b := &backend{newKeys(), newTables(ctx, control, dispatcher), control}
+	go b.watch(ctx)
+	go b.recheck(ctx)
+	return b
+}
+
+// Control implements dynamo.Backend.
+func (b *backend) Control() wire.ControlClient { return b.control }
+
+// watch is all that an idle router does: one long poll, whatever the number of tables.
+func (b *backend) watch(ctx context.Context) {
+	var cursor uint64
+	for inTouch := true; ctx.Err() == nil; {
+		pollCtx, cancel := context.WithTimeout(ctx, watchTimeout)
+		changes, err := b.control.Watch(pollCtx, &wire.WatchRequest{Cursor: cursor})
+		cancel()
+		if err != nil {
+			if inTouch && ctx.Err() == nil {
+				slog.Warn("out of touch with control; known tables and keys still work", "err", err)
+			}
+			inTouch = false
+			sleep(ctx, watchPause)
+			continue
+		}
+		if !inTouch {
+			slog.Info("in touch with control")
+		}
+		inTouch, cursor = true, changes.Cursor
+		b.apply(changes)
+	}
+}
+
+func (b *backend) apply(changes *wire.Changes) {
+	if changes.LostTrack {
+		b.doubtAll()
+	}
+	for _, change := range changes.Tables {
+		if change.Deleted {
+			b.deleted(change.Name, change.Id)
+		}
+	}
+	if changes.Keys != nil {
+		b.replace(changes.Keys.Keys)
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}

@@ -1,0 +1,73 @@
+package router
+
+import (
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/wire"
+)
+
+const (
+	// newKeyGrace is how long an unknown key is waited for: it may have been created a moment
+	// ago, through another router. Asking control instead would let strangers load it.
+	newKeyGrace = 250 * time.Millisecond
+	// firstKeysGrace is how long a request waits for a router that has only just started.
+	firstKeysGrace = 2 * time.Second
+)
+
+var errNoKeys = status.Error(codes.Unavailable, "this router has not yet heard from control")
+
+// keys are the valid access keys, as control last listed them.
+type keys struct{ current atomic.Pointer[keyring] }
+
+// A keyring never changes. The next one replaces it.
+type keyring struct {
+	byID     map[string]*wire.AccessKey // nil until control has been heard
+	replaced chan struct{}
+}
+
+func newKeys() *keys {
+	k := &keys{}
+	k.current.Store(&keyring{replaced: make(chan struct{})})
+	return k
+}
+
+func (k *keys) replace(list []*wire.AccessKey) {
+	ring := &keyring{make(map[string]*wire.AccessKey, len(list)), make(chan struct{})}
+	for _, key := range list {
+		ring.byID[key.Id] = key
+	}
+	close(k.current.Swap(ring).replaced)
+}
+
+func (k *keys) ready() error {
+	if k.current.Load().byID == nil {
+		return errNoKeys
+	}
+	return nil
+}
+
+// AccessKey implements dynamo.Backend.
+func (k *keys) AccessKey(id string) (*wire.AccessKey, error) {
+	ring := k.current.Load()
+	if key := ring.byID[id]; key != nil {
+		return key, nil
+	}
+	grace := newKeyGrace
+	if ring.byID == nil {
+		grace = firstKeysGrace
+	}
+	timeout := time.After(grace)
+	for ring.byID[id] == nil {
+		select {
+		case <-ring.replaced:
+			ring = k.current.Load()
+		case <-timeout:
+			return nil, k.ready()
+		}
+	}
+	return ring.byID[id], nil
+}

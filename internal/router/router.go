@@ -1,0 +1,68 @@
+// Package router is the role that clients talk to. It has no state of its own:
+// it joins the front door (package dynamo) to the partitions' leaders (package
+// dispatch), and caches what control knows of tables and access keys.
+package router
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+
+	"heatsink/internal/control/client"
+	"heatsink/internal/dispatch"
+	"heatsink/internal/dynamo"
+	"heatsink/internal/observe"
+	"heatsink/internal/secrets"
+)
+
+// Config is a router's command line.
+type Config struct {
+	Secrets   string   `required:"" help:"The folder that \"heatsink init\" wrote." placeholder:"DIR"`
+	Listen    string   `required:"" help:"Serve DynamoDB's protocol here." placeholder:"HOST:PORT"`
+	Advertise string   `help:"The address that clients use, if it isn't --listen." placeholder:"HOST:PORT"`
+	Control   []string `required:"" help:"The advertised addresses of all control processes." placeholder:"HOST:PORT"`
+
+	Door    dynamo.Config  `embed:""`
+	Observe observe.Config `embed:""`
+}
+
+// Run serves until ctx ends, and returns once the requests in hand have been answered.
+func Run(ctx context.Context, cfg Config) error {
+	cluster, err := secrets.Load(cfg.Secrets)
+	if err != nil {
+		return err
+	}
+	obs, err := observe.Start(cfg.Observe)
+	if err != nil {
+		return err
+	}
+	defer obs.Close()
+	control, err := client.Dial(cfg.Control, cluster.TLS())
+	if err != nil {
+		return err
+	}
+	defer control.Close()
+
+	// Everything behind the front door outlives it, so that it can drain.
+	behind, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	backend := newBackend(behind, control, dispatch.New(behind, dispatch.NewNetwork(behind, cluster.TLS()), obs.Registry))
+	door, err := dynamo.NewServer(cfg.Door, backend, obs.Registry)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", cfg.Listen)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	obs.SetReady(func() error {
+		if ctx.Err() != nil {
+			return errStopping
+		}
+		return backend.keys.ready()
+	})
+	slog.Info("router listening", "address", cmp.Or(cfg.Advertise, listener.Addr().String()))
+	return door.Serve(ctx, listener)
+}

@@ -1,0 +1,258 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/dispatch"
+	"heatsink/internal/dynamo"
+	"heatsink/internal/wire"
+)
+
+const (
+	// maxFetches is how many maps one router asks control for at a time. It is what makes
+	// 200 routers that start together a queue rather than a stampede.
+	maxFetches = 8
+	// maxLoads bounds the names that wait their turn, which clients can make up freely.
+	maxLoads = 4096
+	// loadTimeout leaves a request that waited for its table some time to be served.
+	loadTimeout = 3 * time.Second
+	// recheckGap is the mean pause between checks of doubted tables. When control changes
+	// hands every router doubts every table, and 200 of them then make 2,000 calls a second.
+	recheckGap = 100 * time.Millisecond
+	// maxRechecks bounds the queue for that. A table that finds it full tries again when next used.
+	maxRechecks = 64
+)
+
+var errNotLoaded = status.Error(codes.Unavailable, "this router doesn't know the table, and control hasn't answered")
+
+// tables caches, by name, the tables that this router has been asked for.
+// Nothing is ever evicted, since control may be down when it is next wanted.
+type tables struct {
+	ctx        context.Context
+	control    wire.ControlClient
+	dispatcher *dispatch.Dispatcher
+	fetching   chan struct{} // a semaphore
+	rechecks   chan *table
+
+	mu    sync.RWMutex
+	known map[string]*table
+	loads map[string]*load
+}
+
+// A table is a dynamo.Table.
+type table struct {
+	*dispatch.Table
+	meta *wire.Table
+	// doubted is set when its deletion could have been missed. It is served meanwhile: its
+	// nodes would say so. But a request that fails the old key schema never reaches them.
+	doubted atomic.Bool
+}
+
+// A load is one fetch of a table, shared by all who wait for it.
+type load struct {
+	done    chan struct{}
+	table   *table
+	err     error
+	doubted bool // a deletion was announced meanwhile
+}
+
+func newTables(ctx context.Context, control wire.ControlClient, dispatcher *dispatch.Dispatcher) *tables {
+	return &tables{
+		ctx: ctx, control: control, dispatcher: dispatcher,
+		fetching: make(chan struct{}, maxFetches), rechecks: make(chan *table, maxRechecks),
+		known: map[string]*table{}, loads: map[string]*load{},
+	}
+}
+
+// Table implements dynamo.Backend. That a table doesn't exist is never remembered,
+// so one is found the moment it has been made.
+func (ts *tables) Table(name string, deadline time.Time) (dynamo.Table, error) {
+	ts.mu.RLock()
+	t := ts.known[name]
+	ts.mu.RUnlock()
+	if t == nil || t.Dropped() {
+		return ts.await(strings.Clone(name), deadline)
+	}
+	if t.doubted.Load() && t.doubted.Swap(false) {
+		select {
+		case ts.rechecks <- t:
+		default:
+			t.doubted.Store(true)
+		}
+	}
+	return t, nil
+}
+
+func (ts *tables) await(name string, deadline time.Time) (dynamo.Table, error) {
+	timeout := time.After(time.Until(deadline))
+	for second := false; ; second = true {
+		l, began := ts.join(name)
+		if l == nil {
+			return nil, errNotLoaded
+		}
+		select {
+		case <-l.done:
+		case <-timeout:
+			return nil, errNotLoaded
+		}
+		if l.err == nil {
+			return l.table, nil
+		}
+		// A load that began before this request may have missed a table made before it.
+		if began || second {
+			return nil, l.err
+		}
+	}
+}
+
+// join returns the load of a name, and whether it began just now; or nil if there are too many.
+func (ts *tables) join(name string) (l *load, began bool) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if l := ts.loads[name]; l != nil || len(ts.loads) >= maxLoads {
+		return l, false
+	}
+	l = &load{done: make(chan struct{})}
+	if t := ts.known[name]; t != nil && !t.Dropped() {
+		l.table = t
+		close(l.done)
+	} else {
+		ts.loads[name] = l
+		go ts.run(name, l)
+	}
+	return l, true
+}
+
+func (ts *tables) run(name string, l *load) {
+	ctx, cancel := context.WithTimeout(ts.ctx, loadTimeout)
+	defer cancel()
+	found, err := ts.fetch(ctx, name)
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	delete(ts.loads, name)
+	delete(ts.known, name)
+	if l.err = err; err == nil {
+		l.table = &table{Table: ts.dispatcher.NewTable(found.Table.Id, found.Routes, ts.catalog(found.Table)), meta: found.Table}
+		l.table.doubted.Store(l.doubted)
+		ts.known[name] = l.table
+	}
+	close(l.done)
+}
+
+// fetch returns the table of this name if it can take requests.
+func (ts *tables) fetch(ctx context.Context, name string) (*wire.TableRoutes, error) {
+	select {
+	case ts.fetching <- struct{}{}:
+		defer func() { <-ts.fetching }()
+	case <-ctx.Done():
+		return nil, errNotLoaded
+	}
+	found, err := ts.control.GetRoutes(ctx, &wire.TableName{Name: name})
+	if err != nil {
+		return nil, err
+	}
+	if s := found.Table.GetStatus(); s != wire.Table_ACTIVE && s != wire.Table_UPDATING {
+		return nil, status.Errorf(codes.NotFound, "table %s is %s", name, s)
+	}
+	return found, nil
+}
+
+func (ts *tables) catalog(meta *wire.Table) dispatch.Catalog {
+	return func(ctx context.Context) ([]*wire.Route, error) {
+		found, err := ts.fetch(ctx, meta.Name)
+		if gone(meta, found.GetTable(), err) {
+			return nil, dispatch.ErrNoTable
+		}
+		return found.GetRoutes(), err
+	}
+}
+
+// gone reports whether control's answer about a name shows that the table was deleted.
+func gone(was, is *wire.Table, err error) bool {
+	return status.Code(err) == codes.NotFound || err == nil && (is.Id != was.Id || is.Status == wire.Table_DELETING)
+}
+
+// Forget implements dynamo.Backend.
+func (ts *tables) Forget(name string) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	delete(ts.known, name)
+}
+
+// deleted takes control's announcement.
+func (ts *tables) deleted(name string, id uint64) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if l := ts.loads[name]; l != nil {
+		l.doubted = true
+	}
+	if t := ts.known[name]; t != nil && t.meta.Id == id {
+		t.Drop()
+		delete(ts.known, name)
+	}
+}
+
+// doubtAll takes the news that announcements were missed. Only the tables still in use get checked.
+func (ts *tables) doubtAll() {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	for _, l := range ts.loads {
+		l.doubted = true
+	}
+	for _, t := range ts.known {
+		t.doubted.Store(true)
+	}
+}
+
+func (ts *tables) recheck(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case t := <-ts.rechecks:
+			callCtx, cancel := context.WithTimeout(ctx, loadTimeout)
+			is, err := ts.control.DescribeTable(callCtx, &wire.TableName{Name: t.meta.Name})
+			cancel()
+			if gone(t.meta, is, err) {
+				ts.deleted(t.meta.Name, t.meta.Id)
+			} else if err != nil {
+				t.doubted.Store(true)
+			}
+			sleep(ctx, rand.N(2*recheckGap))
+		}
+	}
+}
+
+// Meta implements dynamo.Table.
+func (t *table) Meta() *wire.Table { return t.meta }
+
+// Partitions implements dynamo.Table.
+func (t *table) Partitions(ctx context.Context) ([]*wire.PartitionStatus, error) {
+	partitions, err := t.Table.Partitions(ctx)
+	return partitions, asStatus(err)
+}
+
+// Split implements dynamo.Table.
+func (t *table) Split(ctx context.Context, hash uint64) error {
+	return asStatus(t.Table.Split(ctx, hash))
+}
+
+func asStatus(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, dispatch.ErrNoTable):
+		return status.Error(codes.NotFound, err.Error())
+	default:
+		return status.Error(codes.Unavailable, err.Error())
+	}
+}
