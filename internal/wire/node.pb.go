@@ -69,7 +69,7 @@ func (x AdminResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AdminResult_Status.Descriptor instead.
 func (AdminResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{14, 0}
+	return file_node_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // An Identity names one run of one store.
@@ -133,8 +133,114 @@ func (x *Identity) GetBoot() uint64 {
 	return 0
 }
 
+// A Ping is also the answer to the last one that came the other way.
+// Times are nanoseconds on a run's monotonic clock.
+type Ping struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stamp         int64                  `protobuf:"varint,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	EchoBoot      uint64                 `protobuf:"fixed64,2,opt,name=echo_boot,json=echoBoot,proto3" json:"echo_boot,omitempty"` // the run whose stamp is echoed
+	Echo          int64                  `protobuf:"varint,3,opt,name=echo,proto3" json:"echo,omitempty"`
+	Support       int64                  `protobuf:"varint,4,opt,name=support,proto3" json:"support,omitempty"` // for so long after the echoed ping arrived, the sender won't give its sender up
+	Breaks        uint64                 `protobuf:"varint,5,opt,name=breaks,proto3" json:"breaks,omitempty"`   // changes when the sender gives the receiver up, takes it back, or loses a message to it
+	WallMs        int64                  `protobuf:"varint,6,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`
+	Watching      bool                   `protobuf:"varint,7,opt,name=watching,proto3" json:"watching,omitempty"` // the sender shares a group with the receiver
+	Urgent        bool                   `protobuf:"varint,8,opt,name=urgent,proto3" json:"urgent,omitempty"`     // answer at once
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ping) Reset() {
+	*x = Ping{}
+	mi := &file_node_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ping) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ping) ProtoMessage() {}
+
+func (x *Ping) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ping.ProtoReflect.Descriptor instead.
+func (*Ping) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Ping) GetStamp() int64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *Ping) GetEchoBoot() uint64 {
+	if x != nil {
+		return x.EchoBoot
+	}
+	return 0
+}
+
+func (x *Ping) GetEcho() int64 {
+	if x != nil {
+		return x.Echo
+	}
+	return 0
+}
+
+func (x *Ping) GetSupport() int64 {
+	if x != nil {
+		return x.Support
+	}
+	return 0
+}
+
+func (x *Ping) GetBreaks() uint64 {
+	if x != nil {
+		return x.Breaks
+	}
+	return 0
+}
+
+func (x *Ping) GetWallMs() int64 {
+	if x != nil {
+		return x.WallMs
+	}
+	return 0
+}
+
+func (x *Ping) GetWatching() bool {
+	if x != nil {
+		return x.Watching
+	}
+	return false
+}
+
+func (x *Ping) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
+	}
+	return false
+}
+
+// Peer streams run one way, from whoever dialled. Pings have a stream to themselves.
 type PeerBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sender        *Identity              `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`    // in the first batch
+	Dialled       int64                  `protobuf:"varint,3,opt,name=dialled,proto3" json:"dialled,omitempty"` // likewise: on the sender's clock, so that a later stream can silence an earlier
+	Ping          *Ping                  `protobuf:"bytes,4,opt,name=ping,proto3" json:"ping,omitempty"`
 	Messages      []*PeerMessage         `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -142,7 +248,7 @@ type PeerBatch struct {
 
 func (x *PeerBatch) Reset() {
 	*x = PeerBatch{}
-	mi := &file_node_proto_msgTypes[1]
+	mi := &file_node_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -154,7 +260,7 @@ func (x *PeerBatch) String() string {
 func (*PeerBatch) ProtoMessage() {}
 
 func (x *PeerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[1]
+	mi := &file_node_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -167,7 +273,28 @@ func (x *PeerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerBatch.ProtoReflect.Descriptor instead.
 func (*PeerBatch) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{1}
+	return file_node_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PeerBatch) GetSender() *Identity {
+	if x != nil {
+		return x.Sender
+	}
+	return nil
+}
+
+func (x *PeerBatch) GetDialled() int64 {
+	if x != nil {
+		return x.Dialled
+	}
+	return 0
+}
+
+func (x *PeerBatch) GetPing() *Ping {
+	if x != nil {
+		return x.Ping
+	}
+	return nil
 }
 
 func (x *PeerBatch) GetMessages() []*PeerMessage {
@@ -197,7 +324,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_node_proto_msgTypes[2]
+	mi := &file_node_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -209,7 +336,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[2]
+	mi := &file_node_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -222,7 +349,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{2}
+	return file_node_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PeerMessage) GetTable() uint64 {
@@ -341,7 +468,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_node_proto_msgTypes[3]
+	mi := &file_node_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +480,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[3]
+	mi := &file_node_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +493,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{3}
+	return file_node_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Inquiry) GetNonce() uint64 {
@@ -394,7 +521,7 @@ type Testimony struct {
 
 func (x *Testimony) Reset() {
 	*x = Testimony{}
-	mi := &file_node_proto_msgTypes[4]
+	mi := &file_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +533,7 @@ func (x *Testimony) String() string {
 func (*Testimony) ProtoMessage() {}
 
 func (x *Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[4]
+	mi := &file_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +546,7 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
 func (*Testimony) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{4}
+	return file_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Testimony) GetNonce() uint64 {
@@ -493,7 +620,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_node_proto_msgTypes[5]
+	mi := &file_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +632,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[5]
+	mi := &file_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +645,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{5}
+	return file_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SnapshotHeader) GetSender() *Identity {
@@ -582,7 +709,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_node_proto_msgTypes[6]
+	mi := &file_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +721,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[6]
+	mi := &file_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +734,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{6}
+	return file_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotChunk) GetHeader() *SnapshotHeader {
@@ -639,7 +766,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_node_proto_msgTypes[7]
+	mi := &file_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +778,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[7]
+	mi := &file_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +791,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{7}
+	return file_node_proto_rawDescGZIP(), []int{8}
 }
 
 type AdminRequest struct {
@@ -676,7 +803,7 @@ type AdminRequest struct {
 
 func (x *AdminRequest) Reset() {
 	*x = AdminRequest{}
-	mi := &file_node_proto_msgTypes[8]
+	mi := &file_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +815,7 @@ func (x *AdminRequest) String() string {
 func (*AdminRequest) ProtoMessage() {}
 
 func (x *AdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[8]
+	mi := &file_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +828,7 @@ func (x *AdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminRequest.ProtoReflect.Descriptor instead.
 func (*AdminRequest) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{8}
+	return file_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AdminRequest) GetOps() []*AdminOp {
@@ -720,7 +847,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_node_proto_msgTypes[9]
+	mi := &file_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +859,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[9]
+	mi := &file_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +872,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{9}
+	return file_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AdminResponse) GetResults() []*AdminResult {
@@ -782,7 +909,7 @@ type AdminOp struct {
 
 func (x *AdminOp) Reset() {
 	*x = AdminOp{}
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +921,7 @@ func (x *AdminOp) String() string {
 func (*AdminOp) ProtoMessage() {}
 
 func (x *AdminOp) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +934,7 @@ func (x *AdminOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminOp.ProtoReflect.Descriptor instead.
 func (*AdminOp) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{10}
+	return file_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AdminOp) GetTable() uint64 {
@@ -1015,7 +1142,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1154,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1167,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{11}
+	return file_node_proto_rawDescGZIP(), []int{12}
 }
 
 type CreateReplica struct {
@@ -1054,7 +1181,7 @@ type CreateReplica struct {
 
 func (x *CreateReplica) Reset() {
 	*x = CreateReplica{}
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1193,7 @@ func (x *CreateReplica) String() string {
 func (*CreateReplica) ProtoMessage() {}
 
 func (x *CreateReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1206,7 @@ func (x *CreateReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateReplica.ProtoReflect.Descriptor instead.
 func (*CreateReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{12}
+	return file_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CreateReplica) GetDesc() *Descriptor {
@@ -1113,7 +1240,7 @@ type MoveReplica struct {
 
 func (x *MoveReplica) Reset() {
 	*x = MoveReplica{}
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1252,7 @@ func (x *MoveReplica) String() string {
 func (*MoveReplica) ProtoMessage() {}
 
 func (x *MoveReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1265,7 @@ func (x *MoveReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplica.ProtoReflect.Descriptor instead.
 func (*MoveReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{13}
+	return file_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MoveReplica) GetFromStore() uint64 {
@@ -1166,7 +1293,7 @@ type AdminResult struct {
 
 func (x *AdminResult) Reset() {
 	*x = AdminResult{}
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1305,7 @@ func (x *AdminResult) String() string {
 func (*AdminResult) ProtoMessage() {}
 
 func (x *AdminResult) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1318,7 @@ func (x *AdminResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResult.ProtoReflect.Descriptor instead.
 func (*AdminResult) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{14}
+	return file_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AdminResult) GetStatus() AdminResult_Status {
@@ -1234,7 +1361,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1373,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1386,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{15}
+	return file_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -1350,7 +1477,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1489,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1502,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{16}
+	return file_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeReport) GetNode() *Identity {
@@ -1444,7 +1571,7 @@ type NodeReportAck struct {
 
 func (x *NodeReportAck) Reset() {
 	*x = NodeReportAck{}
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1583,7 @@ func (x *NodeReportAck) String() string {
 func (*NodeReportAck) ProtoMessage() {}
 
 func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1596,7 @@ func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReportAck.ProtoReflect.Descriptor instead.
 func (*NodeReportAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{17}
+	return file_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeReportAck) GetWantFull() bool {
@@ -1495,8 +1622,20 @@ const file_node_proto_rawDesc = "" +
 	"\bIdentity\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x06R\x05store\x12\x12\n" +
-	"\x04boot\x18\x03 \x01(\x06R\x04boot\"A\n" +
-	"\tPeerBatch\x124\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xcc\x01\n" +
+	"\x04Ping\x12\x14\n" +
+	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12\x1b\n" +
+	"\techo_boot\x18\x02 \x01(\x06R\bechoBoot\x12\x12\n" +
+	"\x04echo\x18\x03 \x01(\x03R\x04echo\x12\x18\n" +
+	"\asupport\x18\x04 \x01(\x03R\asupport\x12\x16\n" +
+	"\x06breaks\x18\x05 \x01(\x04R\x06breaks\x12\x17\n" +
+	"\awall_ms\x18\x06 \x01(\x03R\x06wallMs\x12\x1a\n" +
+	"\bwatching\x18\a \x01(\bR\bwatching\x12\x16\n" +
+	"\x06urgent\x18\b \x01(\bR\x06urgent\"\xb1\x01\n" +
+	"\tPeerBatch\x12-\n" +
+	"\x06sender\x18\x02 \x01(\v2\x15.heatsink.v1.IdentityR\x06sender\x12\x18\n" +
+	"\adialled\x18\x03 \x01(\x03R\adialled\x12%\n" +
+	"\x04ping\x18\x04 \x01(\v2\x11.heatsink.v1.PingR\x04ping\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.heatsink.v1.PeerMessageR\bmessages\"\xd9\x02\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x1c\n" +
@@ -1631,83 +1770,86 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
 	(*Identity)(nil),         // 1: heatsink.v1.Identity
-	(*PeerBatch)(nil),        // 2: heatsink.v1.PeerBatch
-	(*PeerMessage)(nil),      // 3: heatsink.v1.PeerMessage
-	(*Inquiry)(nil),          // 4: heatsink.v1.Inquiry
-	(*Testimony)(nil),        // 5: heatsink.v1.Testimony
-	(*SnapshotHeader)(nil),   // 6: heatsink.v1.SnapshotHeader
-	(*SnapshotChunk)(nil),    // 7: heatsink.v1.SnapshotChunk
-	(*SnapshotAck)(nil),      // 8: heatsink.v1.SnapshotAck
-	(*AdminRequest)(nil),     // 9: heatsink.v1.AdminRequest
-	(*AdminResponse)(nil),    // 10: heatsink.v1.AdminResponse
-	(*AdminOp)(nil),          // 11: heatsink.v1.AdminOp
-	(*Empty)(nil),            // 12: heatsink.v1.Empty
-	(*CreateReplica)(nil),    // 13: heatsink.v1.CreateReplica
-	(*MoveReplica)(nil),      // 14: heatsink.v1.MoveReplica
-	(*AdminResult)(nil),      // 15: heatsink.v1.AdminResult
-	(*PartitionStatus)(nil),  // 16: heatsink.v1.PartitionStatus
-	(*NodeReport)(nil),       // 17: heatsink.v1.NodeReport
-	(*NodeReportAck)(nil),    // 18: heatsink.v1.NodeReportAck
-	nil,                      // 19: heatsink.v1.NodeReport.DirectoriesEntry
-	(*AdmissionMessage)(nil), // 20: heatsink.v1.AdmissionMessage
-	(*Descriptor)(nil),       // 21: heatsink.v1.Descriptor
-	(*PartitionState)(nil),   // 22: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 23: heatsink.v1.Directory
-	(*Settings)(nil),         // 24: heatsink.v1.Settings
-	(*Route)(nil),            // 25: heatsink.v1.Route
-	(*RequestBatch)(nil),     // 26: heatsink.v1.RequestBatch
-	(*ReplyBatch)(nil),       // 27: heatsink.v1.ReplyBatch
+	(*Ping)(nil),             // 2: heatsink.v1.Ping
+	(*PeerBatch)(nil),        // 3: heatsink.v1.PeerBatch
+	(*PeerMessage)(nil),      // 4: heatsink.v1.PeerMessage
+	(*Inquiry)(nil),          // 5: heatsink.v1.Inquiry
+	(*Testimony)(nil),        // 6: heatsink.v1.Testimony
+	(*SnapshotHeader)(nil),   // 7: heatsink.v1.SnapshotHeader
+	(*SnapshotChunk)(nil),    // 8: heatsink.v1.SnapshotChunk
+	(*SnapshotAck)(nil),      // 9: heatsink.v1.SnapshotAck
+	(*AdminRequest)(nil),     // 10: heatsink.v1.AdminRequest
+	(*AdminResponse)(nil),    // 11: heatsink.v1.AdminResponse
+	(*AdminOp)(nil),          // 12: heatsink.v1.AdminOp
+	(*Empty)(nil),            // 13: heatsink.v1.Empty
+	(*CreateReplica)(nil),    // 14: heatsink.v1.CreateReplica
+	(*MoveReplica)(nil),      // 15: heatsink.v1.MoveReplica
+	(*AdminResult)(nil),      // 16: heatsink.v1.AdminResult
+	(*PartitionStatus)(nil),  // 17: heatsink.v1.PartitionStatus
+	(*NodeReport)(nil),       // 18: heatsink.v1.NodeReport
+	(*NodeReportAck)(nil),    // 19: heatsink.v1.NodeReportAck
+	nil,                      // 20: heatsink.v1.NodeReport.DirectoriesEntry
+	(*AdmissionMessage)(nil), // 21: heatsink.v1.AdmissionMessage
+	(*Descriptor)(nil),       // 22: heatsink.v1.Descriptor
+	(*PartitionState)(nil),   // 23: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 24: heatsink.v1.Directory
+	(*Settings)(nil),         // 25: heatsink.v1.Settings
+	(*Route)(nil),            // 26: heatsink.v1.Route
+	(*RequestBatch)(nil),     // 27: heatsink.v1.RequestBatch
+	(*ReplyBatch)(nil),       // 28: heatsink.v1.ReplyBatch
 }
 var file_node_proto_depIdxs = []int32{
-	3,  // 0: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	4,  // 1: heatsink.v1.PeerMessage.inquiry:type_name -> heatsink.v1.Inquiry
-	5,  // 2: heatsink.v1.PeerMessage.testimony:type_name -> heatsink.v1.Testimony
-	20, // 3: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	21, // 4: heatsink.v1.PeerMessage.desc:type_name -> heatsink.v1.Descriptor
-	21, // 5: heatsink.v1.Testimony.desc:type_name -> heatsink.v1.Descriptor
-	1,  // 6: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	22, // 7: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	23, // 8: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
-	6,  // 9: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
-	11, // 10: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	15, // 11: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
-	13, // 12: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	24, // 13: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
-	12, // 14: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	14, // 15: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
-	12, // 16: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
-	12, // 17: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	23, // 18: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
-	12, // 19: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	21, // 20: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	21, // 21: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	24, // 22: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	23, // 23: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 24: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 25: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	16, // 26: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	25, // 27: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	1,  // 28: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	16, // 29: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	16, // 30: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	19, // 31: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	26, // 32: heatsink.v1.Node.Requests:input_type -> heatsink.v1.RequestBatch
-	2,  // 33: heatsink.v1.Node.Peer:input_type -> heatsink.v1.PeerBatch
-	7,  // 34: heatsink.v1.Node.Snapshot:input_type -> heatsink.v1.SnapshotChunk
-	9,  // 35: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	27, // 36: heatsink.v1.Node.Requests:output_type -> heatsink.v1.ReplyBatch
-	2,  // 37: heatsink.v1.Node.Peer:output_type -> heatsink.v1.PeerBatch
-	8,  // 38: heatsink.v1.Node.Snapshot:output_type -> heatsink.v1.SnapshotAck
-	10, // 39: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	36, // [36:40] is the sub-list for method output_type
-	32, // [32:36] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
+	2,  // 1: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
+	4,  // 2: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
+	5,  // 3: heatsink.v1.PeerMessage.inquiry:type_name -> heatsink.v1.Inquiry
+	6,  // 4: heatsink.v1.PeerMessage.testimony:type_name -> heatsink.v1.Testimony
+	21, // 5: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	22, // 6: heatsink.v1.PeerMessage.desc:type_name -> heatsink.v1.Descriptor
+	22, // 7: heatsink.v1.Testimony.desc:type_name -> heatsink.v1.Descriptor
+	1,  // 8: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
+	23, // 9: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	24, // 10: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	7,  // 11: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
+	12, // 12: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
+	16, // 13: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	14, // 14: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
+	25, // 15: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	13, // 16: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
+	15, // 17: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	13, // 18: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
+	13, // 19: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
+	24, // 20: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	13, // 21: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
+	22, // 22: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	22, // 23: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	25, // 24: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	24, // 25: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 26: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 27: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	17, // 28: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	26, // 29: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	1,  // 30: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	17, // 31: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	17, // 32: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	20, // 33: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	27, // 34: heatsink.v1.Node.Requests:input_type -> heatsink.v1.RequestBatch
+	3,  // 35: heatsink.v1.Node.Peer:input_type -> heatsink.v1.PeerBatch
+	8,  // 36: heatsink.v1.Node.Snapshot:input_type -> heatsink.v1.SnapshotChunk
+	10, // 37: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	28, // 38: heatsink.v1.Node.Requests:output_type -> heatsink.v1.ReplyBatch
+	3,  // 39: heatsink.v1.Node.Peer:output_type -> heatsink.v1.PeerBatch
+	9,  // 40: heatsink.v1.Node.Snapshot:output_type -> heatsink.v1.SnapshotAck
+	11, // 41: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	38, // [38:42] is the sub-list for method output_type
+	34, // [34:38] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -1718,13 +1860,13 @@ func file_node_proto_init() {
 	file_partition_proto_init()
 	file_request_proto_init()
 	file_admission_proto_init()
-	file_node_proto_msgTypes[2].OneofWrappers = []any{
+	file_node_proto_msgTypes[3].OneofWrappers = []any{
 		(*PeerMessage_Raft)(nil),
 		(*PeerMessage_Inquiry)(nil),
 		(*PeerMessage_Testimony)(nil),
 		(*PeerMessage_Admission)(nil),
 	}
-	file_node_proto_msgTypes[10].OneofWrappers = []any{
+	file_node_proto_msgTypes[11].OneofWrappers = []any{
 		(*AdminOp_Create)(nil),
 		(*AdminOp_Configure)(nil),
 		(*AdminOp_Split)(nil),
@@ -1743,7 +1885,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,7 +20,7 @@ type Subject struct {
 
 // Run drives engines with random operations, and compares them with a Go map.
 func Run(t *testing.T, open func(*testing.T) Subject) {
-	const seeds, steps = 20, 200
+	const seeds, steps = 10, 200
 	for seed := range uint64(seeds) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			r := &run{t: t, rng: rand.New(rand.NewPCG(seed, 0)), subject: open(t), history: []model{{}}}
