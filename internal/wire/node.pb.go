@@ -317,7 +317,7 @@ type PeerMessage struct {
 	//	*PeerMessage_Testimony
 	//	*PeerMessage_Admission
 	Kind          isPeerMessage_Kind `protobuf_oneof:"kind"`
-	Desc          *Descriptor        `protobuf:"bytes,9,opt,name=desc,proto3" json:"desc,omitempty"` // the sender's, with requests for votes
+	ToStore       uint64             `protobuf:"fixed64,9,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"` // a new store at the same address must not take its predecessor's messages
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -387,7 +387,7 @@ func (x *PeerMessage) GetKind() isPeerMessage_Kind {
 	return nil
 }
 
-func (x *PeerMessage) GetRaft() []byte {
+func (x *PeerMessage) GetRaft() *RaftMessage {
 	if x != nil {
 		if x, ok := x.Kind.(*PeerMessage_Raft); ok {
 			return x.Raft
@@ -423,11 +423,11 @@ func (x *PeerMessage) GetAdmission() *AdmissionMessage {
 	return nil
 }
 
-func (x *PeerMessage) GetDesc() *Descriptor {
+func (x *PeerMessage) GetToStore() uint64 {
 	if x != nil {
-		return x.Desc
+		return x.ToStore
 	}
-	return nil
+	return 0
 }
 
 type isPeerMessage_Kind interface {
@@ -435,7 +435,7 @@ type isPeerMessage_Kind interface {
 }
 
 type PeerMessage_Raft struct {
-	Raft []byte `protobuf:"bytes,5,opt,name=raft,proto3,oneof"` // a raftpb.Message
+	Raft *RaftMessage `protobuf:"bytes,5,opt,name=raft,proto3,oneof"`
 }
 
 type PeerMessage_Inquiry struct {
@@ -1618,7 +1618,8 @@ var File_node_proto protoreflect.FileDescriptor
 const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"node.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\rrequest.proto\x1a\x0fadmission.proto\"N\n" +
+	"node.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\rrequest.proto\x1a\x0fadmission.proto\x1a\n" +
+	"raft.proto\"N\n" +
 	"\bIdentity\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x06R\x05store\x12\x12\n" +
@@ -1636,17 +1637,17 @@ const file_node_proto_rawDesc = "" +
 	"\x06sender\x18\x02 \x01(\v2\x15.heatsink.v1.IdentityR\x06sender\x12\x18\n" +
 	"\adialled\x18\x03 \x01(\x03R\adialled\x12%\n" +
 	"\x04ping\x18\x04 \x01(\v2\x11.heatsink.v1.PingR\x04ping\x124\n" +
-	"\bmessages\x18\x01 \x03(\v2\x18.heatsink.v1.PeerMessageR\bmessages\"\xd9\x02\n" +
+	"\bmessages\x18\x01 \x03(\v2\x18.heatsink.v1.PeerMessageR\bmessages\"\xe1\x02\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x04 \x01(\x04R\x02to\x12\x14\n" +
-	"\x04raft\x18\x05 \x01(\fH\x00R\x04raft\x120\n" +
+	"\x02to\x18\x04 \x01(\x04R\x02to\x12.\n" +
+	"\x04raft\x18\x05 \x01(\v2\x18.heatsink.v1.RaftMessageH\x00R\x04raft\x120\n" +
 	"\ainquiry\x18\x06 \x01(\v2\x14.heatsink.v1.InquiryH\x00R\ainquiry\x126\n" +
 	"\ttestimony\x18\a \x01(\v2\x16.heatsink.v1.TestimonyH\x00R\ttestimony\x12=\n" +
-	"\tadmission\x18\b \x01(\v2\x1d.heatsink.v1.AdmissionMessageH\x00R\tadmission\x12+\n" +
-	"\x04desc\x18\t \x01(\v2\x17.heatsink.v1.DescriptorR\x04descB\x06\n" +
+	"\tadmission\x18\b \x01(\v2\x1d.heatsink.v1.AdmissionMessageH\x00R\tadmission\x12\x19\n" +
+	"\bto_store\x18\t \x01(\x06R\atoStoreB\x06\n" +
 	"\x04kind\"\x1f\n" +
 	"\aInquiry\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xf8\x01\n" +
@@ -1793,55 +1794,56 @@ var file_node_proto_goTypes = []any{
 	(*NodeReport)(nil),       // 18: heatsink.v1.NodeReport
 	(*NodeReportAck)(nil),    // 19: heatsink.v1.NodeReportAck
 	nil,                      // 20: heatsink.v1.NodeReport.DirectoriesEntry
-	(*AdmissionMessage)(nil), // 21: heatsink.v1.AdmissionMessage
-	(*Descriptor)(nil),       // 22: heatsink.v1.Descriptor
-	(*PartitionState)(nil),   // 23: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 24: heatsink.v1.Directory
-	(*Settings)(nil),         // 25: heatsink.v1.Settings
-	(*Route)(nil),            // 26: heatsink.v1.Route
-	(*RequestBatch)(nil),     // 27: heatsink.v1.RequestBatch
-	(*ReplyBatch)(nil),       // 28: heatsink.v1.ReplyBatch
+	(*RaftMessage)(nil),      // 21: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 22: heatsink.v1.AdmissionMessage
+	(*Descriptor)(nil),       // 23: heatsink.v1.Descriptor
+	(*PartitionState)(nil),   // 24: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 25: heatsink.v1.Directory
+	(*Settings)(nil),         // 26: heatsink.v1.Settings
+	(*Route)(nil),            // 27: heatsink.v1.Route
+	(*RequestBatch)(nil),     // 28: heatsink.v1.RequestBatch
+	(*ReplyBatch)(nil),       // 29: heatsink.v1.ReplyBatch
 }
 var file_node_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
 	2,  // 1: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
 	4,  // 2: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	5,  // 3: heatsink.v1.PeerMessage.inquiry:type_name -> heatsink.v1.Inquiry
-	6,  // 4: heatsink.v1.PeerMessage.testimony:type_name -> heatsink.v1.Testimony
-	21, // 5: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	22, // 6: heatsink.v1.PeerMessage.desc:type_name -> heatsink.v1.Descriptor
-	22, // 7: heatsink.v1.Testimony.desc:type_name -> heatsink.v1.Descriptor
+	21, // 3: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	5,  // 4: heatsink.v1.PeerMessage.inquiry:type_name -> heatsink.v1.Inquiry
+	6,  // 5: heatsink.v1.PeerMessage.testimony:type_name -> heatsink.v1.Testimony
+	22, // 6: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	23, // 7: heatsink.v1.Testimony.desc:type_name -> heatsink.v1.Descriptor
 	1,  // 8: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	23, // 9: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	24, // 10: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	24, // 9: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	25, // 10: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
 	7,  // 11: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
 	12, // 12: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
 	16, // 13: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
 	14, // 14: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	25, // 15: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	26, // 15: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
 	13, // 16: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
 	15, // 17: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
 	13, // 18: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
 	13, // 19: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	24, // 20: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	25, // 20: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
 	13, // 21: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	22, // 22: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	22, // 23: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	25, // 24: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	24, // 25: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	23, // 22: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	23, // 23: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	26, // 24: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	25, // 25: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
 	1,  // 26: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
 	0,  // 27: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
 	17, // 28: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	26, // 29: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	27, // 29: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
 	1,  // 30: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
 	17, // 31: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
 	17, // 32: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
 	20, // 33: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	27, // 34: heatsink.v1.Node.Requests:input_type -> heatsink.v1.RequestBatch
+	28, // 34: heatsink.v1.Node.Requests:input_type -> heatsink.v1.RequestBatch
 	3,  // 35: heatsink.v1.Node.Peer:input_type -> heatsink.v1.PeerBatch
 	8,  // 36: heatsink.v1.Node.Snapshot:input_type -> heatsink.v1.SnapshotChunk
 	10, // 37: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	28, // 38: heatsink.v1.Node.Requests:output_type -> heatsink.v1.ReplyBatch
+	29, // 38: heatsink.v1.Node.Requests:output_type -> heatsink.v1.ReplyBatch
 	3,  // 39: heatsink.v1.Node.Peer:output_type -> heatsink.v1.PeerBatch
 	9,  // 40: heatsink.v1.Node.Snapshot:output_type -> heatsink.v1.SnapshotAck
 	11, // 41: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
@@ -1860,6 +1862,7 @@ func file_node_proto_init() {
 	file_partition_proto_init()
 	file_request_proto_init()
 	file_admission_proto_init()
+	file_raft_proto_init()
 	file_node_proto_msgTypes[3].OneofWrappers = []any{
 		(*PeerMessage_Raft)(nil),
 		(*PeerMessage_Inquiry)(nil),

@@ -99,7 +99,7 @@ func (m *PeerMessage) CloneVT() *PeerMessage {
 	r.Partition = m.Partition
 	r.From = m.From
 	r.To = m.To
-	r.Desc = m.Desc.CloneVT()
+	r.ToStore = m.ToStore
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isPeerMessage_Kind }).CloneVT()
 	}
@@ -119,11 +119,7 @@ func (m *PeerMessage_Raft) CloneVT() isPeerMessage_Kind {
 		return (*PeerMessage_Raft)(nil)
 	}
 	r := new(PeerMessage_Raft)
-	if rhs := m.Raft; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.Raft = tmpBytes
-	}
+	r.Raft = m.Raft.CloneVT()
 	return r
 }
 
@@ -731,7 +727,7 @@ func (this *PeerMessage) EqualVT(that *PeerMessage) bool {
 	if this.To != that.To {
 		return false
 	}
-	if !this.Desc.EqualVT(that.Desc) {
+	if this.ToStore != that.ToStore {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -755,8 +751,16 @@ func (this *PeerMessage_Raft) EqualVT(thatIface isPeerMessage_Kind) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if string(this.Raft) != string(that.Raft) {
-		return false
+	if p, q := this.Raft, that.Raft; p != q {
+		if p == nil {
+			p = &RaftMessage{}
+		}
+		if q == nil {
+			q = &RaftMessage{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
 	}
 	return true
 }
@@ -1837,15 +1841,11 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
-	if m.Desc != nil {
-		size, err := m.Desc.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+	if m.ToStore != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ToStore))
 		i--
-		dAtA[i] = 0x4a
+		dAtA[i] = 0x49
 	}
 	if m.To != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.To))
@@ -1879,11 +1879,16 @@ func (m *PeerMessage_Raft) MarshalToVT(dAtA []byte) (int, error) {
 
 func (m *PeerMessage_Raft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	i -= len(m.Raft)
-	copy(dAtA[i:], m.Raft)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Raft)))
-	i--
-	dAtA[i] = 0x2a
+	if m.Raft != nil {
+		size, err := m.Raft.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
+	}
 	return len(dAtA) - i, nil
 }
 func (m *PeerMessage_Inquiry) MarshalToVT(dAtA []byte) (int, error) {
@@ -3174,9 +3179,8 @@ func (m *PeerMessage) SizeVT() (n int) {
 	if vtmsg, ok := m.Kind.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
-	if m.Desc != nil {
-		l = m.Desc.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if m.ToStore != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3188,8 +3192,10 @@ func (m *PeerMessage_Raft) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	l = len(m.Raft)
-	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if m.Raft != nil {
+		l = m.Raft.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	return n
 }
 func (m *PeerMessage_Inquiry) SizeVT() (n int) {
@@ -4267,7 +4273,7 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Raft", wireType)
 			}
-			var byteLen int
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4277,24 +4283,32 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				byteLen |= int(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if byteLen < 0 {
+			if msglen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + byteLen
+			postIndex := iNdEx + msglen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			v := make([]byte, postIndex-iNdEx)
-			copy(v, dAtA[iNdEx:postIndex])
-			m.Kind = &PeerMessage_Raft{Raft: v}
+			if oneof, ok := m.Kind.(*PeerMessage_Raft); ok {
+				if err := oneof.Raft.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &RaftMessage{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &PeerMessage_Raft{Raft: v}
+			}
 			iNdEx = postIndex
 		case 6:
 			if wireType != 2 {
@@ -4420,41 +4434,15 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 9:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Desc", wireType)
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToStore", wireType)
 			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
+			m.ToStore = 0
+			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Desc == nil {
-				m.Desc = &Descriptor{}
-			}
-			if err := m.Desc.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
+			m.ToStore = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -27,7 +27,7 @@ type Member_Role int32
 
 const (
 	Member_VOTER    Member_Role = 0
-	Member_LEARNER  Member_Role = 1 // being filled, to be promoted
+	Member_LEARNER  Member_Role = 1 // being filled, or about to be removed
 	Member_INCOMING Member_Role = 2 // votes only in the new half of a joint configuration
 	Member_OUTGOING Member_Role = 3 // votes only in the old half
 )
@@ -190,6 +190,7 @@ type Member struct {
 	// The run of the store during which this replica was conceived. While that run
 	// lasts, the replica can't have had an earlier life that its disk has forgotten.
 	Boot          uint64 `protobuf:"fixed64,5,opt,name=boot,proto3" json:"boot,omitempty"`
+	Replaces      uint64 `protobuf:"varint,6,opt,name=replaces,proto3" json:"replaces,omitempty"` // for a learner, the replica whose place it will take; zero if it is on its way out
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -255,6 +256,13 @@ func (x *Member) GetRole() Member_Role {
 func (x *Member) GetBoot() uint64 {
 	if x != nil {
 		return x.Boot
+	}
+	return 0
+}
+
+func (x *Member) GetReplaces() uint64 {
+	if x != nil {
+		return x.Replaces
 	}
 	return 0
 }
@@ -1252,13 +1260,14 @@ const file_partition_proto_rawDesc = "" +
 	"generation\x12-\n" +
 	"\amembers\x18\x06 \x03(\v2\x13.heatsink.v1.MemberR\amembers\x12!\n" +
 	"\fnext_replica\x18\a \x01(\x04R\vnextReplica\x12!\n" +
-	"\fsplit_credit\x18\b \x01(\rR\vsplitCredit\"\xd0\x01\n" +
+	"\fsplit_credit\x18\b \x01(\rR\vsplitCredit\"\xec\x01\n" +
 	"\x06Member\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x06R\x05store\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12,\n" +
 	"\x04role\x18\x04 \x01(\x0e2\x18.heatsink.v1.Member.RoleR\x04role\x12\x12\n" +
-	"\x04boot\x18\x05 \x01(\x06R\x04boot\":\n" +
+	"\x04boot\x18\x05 \x01(\x06R\x04boot\x12\x1a\n" +
+	"\breplaces\x18\x06 \x01(\x04R\breplaces\":\n" +
 	"\x04Role\x12\t\n" +
 	"\x05VOTER\x10\x00\x12\v\n" +
 	"\aLEARNER\x10\x01\x12\f\n" +

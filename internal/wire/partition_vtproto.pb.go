@@ -60,6 +60,7 @@ func (m *Member) CloneVT() *Member {
 	r.Address = m.Address
 	r.Role = m.Role
 	r.Boot = m.Boot
+	r.Replaces = m.Replaces
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -479,6 +480,9 @@ func (this *Member) EqualVT(that *Member) bool {
 		return false
 	}
 	if this.Boot != that.Boot {
+		return false
+	}
+	if this.Replaces != that.Replaces {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1136,6 +1140,11 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Replaces != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Replaces))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Boot != 0 {
 		i -= 8
@@ -2086,6 +2095,9 @@ func (m *Member) SizeVT() (n int) {
 	if m.Boot != 0 {
 		n += 9
 	}
+	if m.Replaces != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Replaces))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2764,6 +2776,25 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Boot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replaces", wireType)
+			}
+			m.Replaces = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Replaces |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
