@@ -34,7 +34,8 @@ type RaftMessage struct {
 	Reject        bool                   `protobuf:"varint,6,opt,name=reject,proto3" json:"reject,omitempty"`
 	RejectHint    uint64                 `protobuf:"varint,7,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
 	Context       []byte                 `protobuf:"bytes,8,opt,name=context,proto3" json:"context,omitempty"`
-	Entries       []*LogEntry            `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"` // from index + 1
+	Entries       []*LogEntry            `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`                     // from index + 1
+	DiskFull      bool                   `protobuf:"varint,10,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"` // in answers
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -130,6 +131,13 @@ func (x *RaftMessage) GetEntries() []*LogEntry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *RaftMessage) GetDiskFull() bool {
+	if x != nil {
+		return x.DiskFull
+	}
+	return false
 }
 
 type LogEntry struct {
@@ -343,7 +351,7 @@ var File_raft_proto protoreflect.FileDescriptor
 const file_raft_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"raft.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\"\x82\x02\n" +
+	"raft.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\"\x9f\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -354,7 +362,9 @@ const file_raft_proto_rawDesc = "" +
 	"\vreject_hint\x18\a \x01(\x04R\n" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\b \x01(\fR\acontext\x12/\n" +
-	"\aentries\x18\t \x03(\v2\x15.heatsink.v1.LogEntryR\aentries\"R\n" +
+	"\aentries\x18\t \x03(\v2\x15.heatsink.v1.LogEntryR\aentries\x12\x1b\n" +
+	"\tdisk_full\x18\n" +
+	" \x01(\bR\bdiskFull\"R\n" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1e\n" +
 	"\n" +

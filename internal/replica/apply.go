@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"heatsink/internal/partition"
+	"heatsink/internal/wire"
+)
+
+// apply carries out committed entries. Their effects and the applied index go into one batch.
+func (r *Replica) apply(now time.Duration, entries []*raftpb.Entry) {
+	for _, e := range entries {
+		r.state.Applied, r.state.AppliedTerm = e.GetIndex(), e.GetTerm()
+		own := r.office != nil && e.GetTerm() == r.term
+		switch {
+		case e.GetType() != raftpb.EntryNormal:
+			r.applyMembership(now, e)
+		case len(e.Data) > 0:
+			cmd := new(wire.Command)
+			must(cmd.UnmarshalVT(e.Data))
+			if took, outcome := r.applyCommand(cmd); own {
+				r.owner.Applied(cmd, took, outcome)
+			}
+		case own && !r.office.established:
+			r.office.established = true
+			r.office.clockOrigin = now - time.Duration(r.state.ClockMs)*time.Millisecond
+		}
+		if r.removal != nil {
+			return
+		}
+	}
+	r.saveState(r.host.Batch())
+	r.log.release(r.state.Applied)
+	r.trimLog()
+}
+
+// applyCommand checks a command against the state as it is now, which may not be as it was when proposed.
+func (r *Replica) applyCommand(cmd *wire.Command) (took bool, outcome partition.Outcome) {
+	st := r.state
+	if w := cmd.GetWrite(); w != nil && !st.Desc.Range().Contains(w.Hash) || st.Settings.Deleted {
+		return false, outcome
+	}
+	outcome = partition.Apply(r.host.Batch(), st, cmd)
+	switch kind := cmd.Kind.(type) {
+	case *wire.Command_Split:
+		return r.applySplit(kind.Split), outcome
+	case *wire.Command_Settings:
+		if kind.Settings.Version > st.Settings.Version {
+			st.Settings = kind.Settings
+		}
+	case *wire.Command_Credit:
+		if kind.Credit.Generation != st.Desc.Generation {
+			return false, outcome
+		}
+		st.Desc = successor(st.Desc)
+		st.Desc.SplitCredit = kind.Credit.SplitCredit
+	}
+	return true, outcome
+}
+
+func (r *Replica) applySplit(cmd *wire.SplitCommand) bool {
+	if cmd.Generation != r.state.Desc.Generation {
+		return false
+	}
+	applied, term := r.state.Applied, r.state.AppliedTerm
+	pieces := partition.Divide(r.state, cmd.Pieces)
+	r.state = pieces[0]
+	r.state.Applied, r.state.AppliedTerm = applied, term
+	r.owner.Divided(cmd, pieces[1:])
+	return true
+}
+
+func (r *Replica) trimLog() {
+	wanted, limit := uint64(math.MaxUint64), uint64(maxLogBytes)
+	if r.office != nil {
+		for _, f := range r.office.followers {
+			wanted = min(wanted, f.match)
+			if f.snapshotting {
+				limit = maxLogBytesInSnapshot
+			}
+		}
+	}
+	r.log.trim(r.state.Applied, wanted, limit)
+}
+
+// successor returns a copy of the descriptor, of the next generation, for the caller to change.
+func successor(desc *wire.Descriptor) *wire.Descriptor {
+	next := desc.CloneVT()
+	next.Generation++
+	return next
+}

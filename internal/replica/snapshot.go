@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"errors"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"heatsink/internal/store"
+	"heatsink/internal/wire"
+)
+
+// incoming is a snapshot that Raft is deciding on.
+type incoming struct {
+	state *wire.PartitionState
+	data  store.Staged
+}
+
+func (r *Replica) requestSnapshot(to uint64) {
+	if f := r.office.follower(to); f != nil && !f.snapshotting {
+		f.snapshotting = true
+		r.owner.Lagging(to)
+	}
+}
+
+// SnapshotFor returns the header of a snapshot of the present state, and where to send it,
+// or nil if the follower no longer wants one.
+func (r *Replica) SnapshotFor(follower uint64) (h *wire.SnapshotHeader, address string) {
+	if f := r.office.follower(follower); f == nil || !f.snapshotting {
+		return nil, ""
+	}
+	to := r.state.Desc.Member(follower)
+	return &wire.SnapshotHeader{
+		Sender: r.host.Self(), ToStore: to.Store, From: r.id, To: follower, Term: r.term, State: r.state.CloneVT(),
+	}, to.Address
+}
+
+// SnapshotSent ends what Owner.Lagging began.
+func (r *Replica) SnapshotSent(h *wire.SnapshotHeader, ok bool) {
+	f := r.office.follower(h.To)
+	if f == nil || h.Term != r.term {
+		return
+	}
+	f.snapshotting = false
+	if ok {
+		r.raft.ReportSnapshot(f.id, raft.SnapshotFinish)
+	} else {
+		r.raft.ReportSnapshot(f.id, raft.SnapshotFailure)
+	}
+}
+
+// WantsSnapshot returns why the snapshot would be of no use, or nil.
+func (r *Replica) WantsSnapshot(h *wire.SnapshotHeader) error {
+	switch {
+	case !r.vetted():
+		return errors.New("the replica has yet to rule out that its disk is an old copy")
+	case h.Term < r.term:
+		return errors.New("the sender no longer leads")
+	}
+	return nil
+}
+
+// ReceiveSnapshot offers Raft a snapshot. Nothing may be pending, neither in the replica nor in the
+// host's batch. The caller must Flush next, and then call EndSnapshot.
+func (r *Replica) ReceiveSnapshot(h *wire.SnapshotHeader, data store.Staged) {
+	r.incoming = &incoming{h.State, data}
+	r.meet(h.From, h.Sender)
+	r.step(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: &h.From, To: &r.id, Term: &h.Term, Snapshot: snapshotOf(h.State)})
+}
+
+// EndSnapshot reports whether the snapshot was installed. It isn't if the log had caught up meanwhile.
+func (r *Replica) EndSnapshot() (installed bool) {
+	if r.incoming == nil {
+		return true
+	}
+	r.incoming.data.Discard()
+	r.incoming = nil
+	return false
+}
+
+// install replaces data, state and log in one step.
+func (r *Replica) install() {
+	old, in := r.state, r.incoming
+	r.state, r.incoming = in.state, nil
+	in.data.Install(func(w store.Writer) {
+		if last := r.state.Desc.Last; old != nil && last < old.Desc.Last {
+			// The snapshot skips splits. Their pieces will come in snapshots of their own.
+			Discard(w, &wire.PartitionState{Desc: &wire.Descriptor{Table: r.table, First: last + 1, Last: old.Desc.Last}})
+		}
+		r.log.restart(w, position{r.state.AppliedTerm, r.state.Applied})
+		r.saveState(w)
+	})
+}

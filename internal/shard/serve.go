@@ -1,0 +1,207 @@
+package shard
+
+import (
+	"time"
+
+	"heatsink/internal/admission"
+	"heatsink/internal/partition"
+	"heatsink/internal/split"
+	"heatsink/internal/wire"
+)
+
+// busyRetry is how long a client is asked to wait when a queue or a disk is full.
+const busyRetry = 100 * time.Millisecond
+
+// A call is one request on its way through the shard:
+//
+//	route → admit → propose → applied    (a write)
+//	route → admit → confirmed → read     (a strong read; an eventual one skips the round)
+//
+// Whenever a step comes to nothing, as after a split, it goes back to route with what it has paid.
+type call struct {
+	req      *wire.Request
+	client   Client
+	deadline time.Duration
+	// The table that admitted it, while it holds a ticket that must be finished.
+	admitter *admission.Table
+	ticket   admission.Ticket
+	result   *result // of a read that is waiting to pay its true price
+}
+
+type result struct {
+	partition uint64
+	outcome   partition.Outcome
+}
+
+// Request takes a router's request. Exactly one reply will follow.
+func (s *Shard) Request(now time.Duration, from Client, req *wire.Request) {
+	s.now = now
+	s.stats.InFlight++
+	c := &call{req: req, client: from, deadline: now + time.Duration(req.TimeoutMs)*time.Millisecond}
+	c.ticket.Handle = c
+	s.route(c)
+}
+
+func (s *Shard) route(c *call) {
+	g := s.holder(c.req.Table, c.req.Hash)
+	switch {
+	case g == nil && s.dropped(c.req.Table), g != nil && g.replica.State().Settings.Deleted:
+		s.reply(c, &wire.Reply{Status: wire.Reply_NO_TABLE}, 0)
+	case !g.leads():
+		if g != nil && c.req.LeaderUnreachable {
+			g.replica.Plead(s.now)
+			s.agenda.add(g)
+		}
+		s.reply(c, &wire.Reply{Status: wire.Reply_MISADDRESSED}, 0)
+	case c.req.Kind == wire.Request_PROBE:
+		s.reply(c, &wire.Reply{Status: wire.Reply_DONE}, 0)
+	case c.req.TimeoutMs != 0 && s.now > c.deadline: // nobody waits for it any more
+		s.refuse(c, wire.Refusal_BUSY, busyRetry)
+	case !g.lead.open():
+		g.lead.hold(c)
+	case c.admitter == nil:
+		s.admit(g, c)
+	case c.req.Kind == wire.Request_WRITE:
+		g.lead.write(c)
+	case c.req.Strong:
+		g.lead.confirm(c)
+	default:
+		s.readSoon(c)
+	}
+}
+
+func (s *Shard) admit(g *group, c *call) {
+	if c.req.Kind == wire.Request_WRITE && c.req.Retry {
+		// A result that is on record is committed, so it needs neither tokens nor another entry.
+		if outcome, ok := partition.Recall(s.host.Reader(), g.replica.State(), c.req); ok {
+			s.answer(c, result{g.name.Partition, outcome})
+			return
+		}
+	}
+	if c.req.Kind == wire.Request_WRITE && !g.replica.HasRoom() {
+		s.refuse(c, wire.Refusal_BUSY, time.Second)
+		return
+	}
+	c.admitter = g.table.admission
+	s.decided(c, c.admitter.Admit(s.now, &c.ticket, c.req, s.pressure))
+}
+
+// decided carries a call on from a decision on its price.
+func (s *Shard) decided(c *call, d admission.Decision) {
+	switch d.Verdict {
+	case admission.Admitted:
+		if c.result != nil {
+			s.answer(c, *c.result)
+		} else {
+			s.route(c)
+		}
+	case admission.Refused:
+		c.admitter = nil
+		s.refuse(c, d.Cause, d.RetryAfter)
+	case admission.NotLed:
+		c.admitter = nil
+		s.reply(c, &wire.Reply{Status: wire.Reply_MISADDRESSED}, 0)
+	case admission.Waiting:
+	}
+}
+
+// readSoon reads now, or for a hot key once this Flush has done everything else.
+func (s *Shard) readSoon(c *call) {
+	if c.ticket.Hot {
+		s.hotReads = append(s.hotReads, c)
+	} else {
+		s.read(c)
+	}
+}
+
+func (s *Shard) answerHotReads() {
+	for i, c := range s.hotReads {
+		s.hotReads[i] = nil
+		s.read(c)
+	}
+	s.hotReads = s.hotReads[:0]
+}
+
+// read needs no second look at leadership: whatever has been applied here since the
+// call was cleared to read is committed, and no older than what it was owed.
+func (s *Shard) read(c *call) {
+	g := s.holder(c.req.Table, c.req.Hash)
+	if g == nil {
+		s.route(c)
+		return
+	}
+	r := result{g.name.Partition, partition.Read(s.host.Reader(), g.replica.State(), c.req, c.admitter.PageUnits())}
+	if r.outcome.Units <= c.ticket.Units {
+		s.answer(c, r)
+		return
+	}
+	c.result = new(r)
+	s.decided(c, c.admitter.Reprice(s.now, &c.ticket, r.outcome.Units))
+}
+
+// written carries on a write whose entry has been applied.
+func (s *Shard) written(c *call, took bool, r result) {
+	switch {
+	case !took || r.outcome.Stale:
+		s.route(c)
+	case r.outcome.Underpaid:
+		s.decided(c, c.admitter.Reprice(s.now, &c.ticket, r.outcome.Units))
+	default:
+		s.answer(c, r)
+	}
+}
+
+func (s *Shard) answer(c *call, r result) {
+	used := r.outcome.Units
+	if r.outcome.Replayed {
+		used = 0
+	}
+	s.stats.Served++
+	s.reply(c, &wire.Reply{Status: wire.Reply_DONE, Body: r.outcome.Body, Partition: r.partition, Units: r.outcome.Units}, used)
+}
+
+func (s *Shard) refuse(c *call, cause wire.Refusal, retryAfter time.Duration) {
+	s.stats.Refused[cause]++
+	s.reply(c, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: cause, RetryAfterMs: uint32(retryAfter.Milliseconds())}, 0)
+}
+
+// reply ends a call, which has cost the budget this many units.
+func (s *Shard) reply(c *call, r *wire.Reply, used uint32) {
+	if c.admitter != nil {
+		c.admitter.Finish(s.now, &c.ticket, used)
+	}
+	lost := r.Status == wire.Reply_MISADDRESSED || r.Status == wire.Reply_UNKNOWN
+	if r.Status == wire.Reply_MISADDRESSED {
+		s.stats.Misaddressed++
+	}
+	if g := s.holder(c.req.Table, c.req.Hash); g != nil && (lost || g.replica.State().Desc.Generation != c.req.Generation) {
+		r.Routes = []*wire.Route{g.route()}
+	}
+	r.Id = c.req.Id
+	s.stats.InFlight--
+	c.client.Reply(r, c.ticket.Hot)
+}
+
+// gatekeeper is the shard as its admission.Gate sees it.
+type gatekeeper struct{ s *Shard }
+
+func (k gatekeeper) MintUntil(table, partition uint64) time.Duration {
+	if g := k.s.group(table, partition); g != nil {
+		return g.replica.SupportedUntil()
+	}
+	return 0
+}
+
+func (k gatekeeper) Send(address string, table uint64, m *wire.AdmissionMessage) {
+	k.s.host.Send(address, &wire.PeerMessage{Table: table, Kind: &wire.PeerMessage_Admission{Admission: m}})
+}
+
+func (k gatekeeper) Resolve(t *admission.Ticket, d admission.Decision) {
+	k.s.decided(t.Handle.(*call), d)
+}
+
+func (k gatekeeper) Split(table, partition uint64, plan split.Plan) {
+	if g := k.s.group(table, partition); g.leads() {
+		_ = g.lead.split(plan, nil) // the gate asks again
+	}
+}
