@@ -22,8 +22,9 @@ Every flag can also be set in the environment: --access-key is HEATSINK_ACCESS_K
 type cli struct {
 	observe.Logging `embed:""`
 
-	Dev    devCmd    `cmd:"" help:"Run a whole cluster on this machine."`
-	Router routerCmd `cmd:"" help:"Run a router: the stateless process that clients talk to."`
+	Dev     devCmd     `cmd:"" help:"Run a whole cluster on this machine."`
+	Torture tortureCmd `cmd:"" help:"Break a cluster under load, and check what its clients saw against every promise."`
+	Router  routerCmd  `cmd:"" help:"Run a router: the stateless process that clients talk to."`
 }
 
 func main() {

@@ -175,3 +175,14 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 	}
 	return ctx.Err() == nil
 }
+
+// Until tries until it succeeds. If ctx ends first, it returns the last error that wasn't about that.
+func Until(ctx context.Context, try func() error) error {
+	err := try()
+	for err != nil && Sleep(ctx, 2*retryPause) {
+		if latest := try(); latest == nil || ctx.Err() == nil {
+			err = latest
+		}
+	}
+	return err
+}

@@ -8,10 +8,9 @@ import (
 	"strconv"
 	"strings"
 
+	"heatsink/internal/lab/client"
 	"heatsink/internal/lab/history"
 )
-
-const dynamoTarget = "DynamoDB_20120810."
 
 // A Request is one operation on an item, which may be sent any number of times.
 type Request struct {
@@ -85,7 +84,7 @@ func (r Request) call() (string, input) {
 func (w *Witness) Send(r Request, router int) history.Attempt {
 	name, in := r.call()
 	body, _ := json.Marshal(in) // it has only strings in it
-	req := w.signed(router, dynamoTarget+name, body)
+	req := w.signed(router, client.Dynamo+name, body)
 	if r.Kind.Writes() {
 		req.Header.Set("X-Heatsink-Request-Id", fmt.Sprintf("%s-%d", w.run, r.Op))
 	}

@@ -10,7 +10,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
-	"maps"
 	"net"
 	"net/http"
 	"slices"
@@ -58,9 +57,8 @@ func New(routers []string, accessKey, secretKey string) *Witness {
 			Timeout:   patience,
 			Transport: &http.Transport{MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: idleLimit},
 		},
-		began:  time.Now(),
-		run:    rand.Text()[:8],
-		record: history.History{Budgets: map[string]history.Budget{}},
+		began: time.Now(),
+		run:   rand.Text()[:8],
 	}
 	w.sdk = newSDK(w, accessKey, secretKey)
 	return w
@@ -83,7 +81,6 @@ func (w *Witness) History() *history.History {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return &history.History{
-		Budgets:  maps.Clone(w.record.Budgets),
 		Faults:   slices.Clone(w.record.Faults),
 		Attempts: slices.Clone(w.record.Attempts),
 	}
@@ -93,8 +90,8 @@ func (w *Witness) History() *history.History {
 func (w *Witness) Close() { w.http.CloseIdleConnections() }
 
 // exchange makes one attempt and records it. The response is nil if there was none.
-func (w *Witness) exchange(client string, r Request, req *http.Request) (history.Attempt, *http.Response) {
-	a := history.Attempt{Request: r.Request, Client: client, Router: req.URL.Host, Sent: w.now()}
+func (w *Witness) exchange(via string, r Request, req *http.Request) (history.Attempt, *http.Response) {
+	a := history.Attempt{Request: r.Request, Client: via, Router: req.URL.Host, Sent: w.now()}
 	response, body, err := w.roundTrip(req)
 	a.Ended = w.now()
 	var failure *net.OpError

@@ -1,0 +1,104 @@
+// Package e2e tests whole clusters of real processes from the outside. Most tests
+// record every attempt of their clients and check it against every promise.
+//
+// The tests run one at a time under light load, to suit a small machine.
+// HEATSINK_LONG_TESTS=1 runs them at full size, which needs about eight cores.
+package e2e
+
+import (
+	"context"
+	"math/rand/v2"
+	"os"
+	"strconv"
+	"testing"
+	"time"
+
+	"heatsink/internal/lab/client"
+	"heatsink/internal/lab/cluster"
+	"heatsink/internal/lab/cluster/clustertest"
+	"heatsink/internal/lab/history"
+	"heatsink/internal/lab/torture"
+	"heatsink/internal/lab/witness"
+)
+
+// patience bounds the wait for something that must happen, on however slow a machine.
+const patience = 90 * time.Second
+
+const table = "scores"
+
+var long = os.Getenv("HEATSINK_LONG_TESTS") != ""
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+// size picks between the light and the full size of a test.
+func size[T any](light, full T) T {
+	if long {
+		return full
+	}
+	return light
+}
+
+// seed is new in each run, unless HEATSINK_SEED repeats an earlier one.
+func seed() uint64 {
+	if n, err := strconv.ParseUint(os.Getenv("HEATSINK_SEED"), 10, 64); err == nil {
+		return n
+	}
+	return uint64(rand.Uint32()) + 1
+}
+
+// evidence returns a folder that is kept if the test fails.
+func evidence(t *testing.T) string {
+	dir, err := os.MkdirTemp("", "heatsink-e2e-")
+	check(t, err)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("the history and the logs are in %s", dir)
+		} else {
+			os.RemoveAll(dir)
+		}
+	})
+	return dir
+}
+
+// start starts a cluster with three routers and one table.
+func start(t *testing.T, cfg cluster.Config, shape client.Table) *torture.Rig {
+	t.Helper()
+	cfg.Binary, cfg.Dir, cfg.Routers, shape.Name = clustertest.Binary(t), evidence(t), 3, table
+	rig, err := torture.Start(patiently(t), cfg, seed())
+	check(t, err)
+	t.Cleanup(rig.Close)
+	check(t, rig.AddTable(t.Context(), shape))
+	check(t, rig.AwaitHealth(t.Context()))
+	return rig
+}
+
+// verdict checks the rig's history against every promise.
+func verdict(t *testing.T, rig *torture.Rig) *history.Report {
+	t.Helper()
+	report, err := rig.Verdict(t.Context())
+	splits, moves := rig.Reshaped()
+	t.Logf("splits %d, replicas moved %d\n%v", splits, moves, report)
+	check(t, err)
+	check(t, report.Err())
+	if report.Outcomes[history.Done] == 0 {
+		t.Fatal("nothing was served")
+	}
+	return report
+}
+
+func crowd(keys []string, rate float64, mix []history.Kind) []witness.Crowd {
+	return []witness.Crowd{{Table: table, Keys: keys, Rate: rate, Mix: mix}}
+}
+
+func patiently(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,147 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"heatsink/internal/lab/client"
+	"heatsink/internal/lab/cluster"
+	"heatsink/internal/lab/cluster/clustertest"
+	"heatsink/internal/lab/history"
+	"heatsink/internal/lab/torture"
+	"heatsink/internal/lab/witness"
+)
+
+// roomy is a table of one partition whose limits are never reached, on a cluster with roomyCeiling.
+var roomy = client.Table{ReadBudget: 10_000, WriteBudget: 10_000, Partitions: 1}
+
+const roomyCeiling = 50_000
+
+func TestTorture(t *testing.T) {
+	runs := map[string][]string{
+		"crashes and pauses": {"kill-leader", "kill-everything", "pause-leader-and-router"},
+		"disks and cuts":     {"forgetful-majority", "control-old-disk", "cut-one-way"},
+	}
+	if long {
+		runs = map[string][]string{"every fault": torture.Faults()}
+	}
+	for name, faults := range runs {
+		t.Run(name, func(t *testing.T) {
+			check(t, torture.Run(t.Context(), torture.Config{
+				Binary: clustertest.Binary(t), Dir: evidence(t), Seed: seed(),
+				Faults: faults, Nodes: size(4, 6), Ceiling: size(60, 500),
+			}, t.Output()))
+		})
+	}
+}
+
+func TestACounterEndsExactThroughSDKRetries(t *testing.T) {
+	const clients = 8
+	each := size(25, 250)
+	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
+	ctx := patiently(t)
+	var all sync.WaitGroup
+	for router := range clients {
+		all.Go(func() {
+			for i := range each {
+				// Every other answer is lost on its way, and the SDK retries through the next router.
+				r := rig.NewRequest(witness.Increments[i%len(witness.Increments)], table, "counter")
+				rig.SendWithSDK(ctx, r, router, i%2 == 0)
+			}
+		})
+	}
+	all.Wait()
+	made := map[uint64]bool{}
+	for _, a := range rig.History().Attempts {
+		if a.Outcome == history.Done {
+			made[a.Op] = true
+		}
+	}
+	final := rig.Insist(ctx, rig.NewRequest(history.StrongRead, table, "counter"), 0)
+	report := verdict(t, rig)
+	if report.Replays == 0 {
+		t.Error("no write was sent twice")
+	}
+	if n := int(final.Saw.Count); n < len(made) || n > len(made)+report.Undecided {
+		t.Errorf("the counter is %d after %d increments, and %d more undecided", n, len(made), report.Undecided)
+	}
+}
+
+func TestServiceFailoverAndSplitsNeedNoControl(t *testing.T) {
+	const ceiling = 60
+	rig := start(t, cluster.Config{Controls: 3, Ceiling: ceiling}, client.Table{ReadBudget: 4 * ceiling, WriteBudget: 4 * ceiling})
+	ms, ctx := rig.Machines, patiently(t)
+	hash, err := rig.Hash(ctx, table, "final")
+	check(t, err)
+	partition, err := rig.Locate(ctx, table, hash)
+	check(t, err)
+	leader, _ := ms.Group(partition)
+	for router := range ms.Members(cluster.Router) {
+		rig.Insist(ctx, rig.NewRequest(history.Append, table, "first use"), router)
+	}
+
+	over := rig.Fault("kill-control")
+	ms.Down(ms.Members(cluster.Control)...)
+	crowds := append(crowd(witness.Keys("player", 100), ceiling, witness.Sessions), crowd([]string{"final"}, 3*ceiling, witness.Scores)...)
+	rig.Under(ctx, crowds, func(ctx context.Context) error {
+		// Left with almost no slice, the hot key can be served only by borrowing.
+		err := witness.Until(ctx, func() error { return servedFromANewPartition(rig, "final") })
+		ms.Down(leader)
+		return errors.Join(err, everyRouterWrites(ctx, rig))
+	})
+	check(t, rig.ReadBack(ctx))
+	check(t, ms.Up(append(ms.Members(cluster.Control), leader)...))
+	over()
+	verdict(t, rig)
+	if splits, _ := rig.Reshaped(); splits == 0 {
+		t.Error("control never learned of the split")
+	}
+}
+
+func servedFromANewPartition(rig *torture.Rig, key string) error {
+	partitions := map[string]bool{}
+	for _, a := range rig.History().Attempts {
+		if a.Key == key && a.Outcome.Decided() {
+			partitions[a.Partition] = true
+		}
+	}
+	if len(partitions) < 2 {
+		return fmt.Errorf("%s has been served only by %v", key, partitions)
+	}
+	return nil
+}
+
+// everyRouterWrites waits until each router has written to keys all over the table.
+func everyRouterWrites(ctx context.Context, rig *torture.Rig) error {
+	for router := range rig.Machines.Members(cluster.Router) {
+		for _, key := range witness.Keys("probe", 20) {
+			r := rig.NewRequest(history.Append, table, key)
+			if err := witness.Until(ctx, func() error {
+				if a := rig.Send(r, router); a.Outcome != history.Done {
+					return fmt.Errorf("%v: %s", &a, a.Detail)
+				}
+				return nil
+			}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func TestARollingRestartRefusesNothing(t *testing.T) {
+	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, client.Table{ReadBudget: 10_000, WriteBudget: 10_000, Partitions: 12})
+	rig.Under(t.Context(), crowd(witness.Keys("player", 500), size(100.0, 2000), witness.Sessions), func(ctx context.Context) error {
+		witness.Sleep(ctx, time.Second)
+		return rig.Inflict(ctx, "rolling-restart")
+	})
+	for outcome, n := range verdict(t, rig).Outcomes {
+		if !outcome.Decided() {
+			t.Errorf("%d attempts were %s", n, outcome)
+		}
+	}
+}

@@ -1,0 +1,190 @@
+package e2e
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"heatsink/internal/lab/client"
+	"heatsink/internal/lab/cluster"
+	"heatsink/internal/lab/history"
+	"heatsink/internal/lab/torture"
+	"heatsink/internal/lab/witness"
+)
+
+// neighbours returns n keys that lie side by side in the middle of the table, in order, and their hashes.
+func neighbours(t *testing.T, rig *torture.Rig, n int) (keys []string, hashes []client.Hash) {
+	all := witness.Keys("match", 20*n)
+	places, err := rig.Operator.Hashes(t.Context(), table, all)
+	check(t, err)
+	hashOf := map[string]client.Hash{}
+	for i, key := range all {
+		hashOf[key] = places[i]
+	}
+	slices.SortFunc(all, func(a, b string) int { return cmp.Compare(hashOf[a], hashOf[b]) })
+	slices.Sort(places)
+	return all[10*n : 11*n], places[10*n : 11*n]
+}
+
+// closingIn returns n split points that approach the hashes from either side in turn. So
+// one partition keeps all their load, and is now the lower piece, now the upper.
+func closingIn(hashes []client.Hash, n int) (points []client.Hash) {
+	below, above := hashes[0], math.MaxUint64-hashes[len(hashes)-1]
+	for i := range client.Hash(n) {
+		if steps := client.Hash(n + 1); i%2 == 0 {
+			points = append(points, below/steps*(i+1))
+		} else {
+			points = append(points, math.MaxUint64-above/steps*(i+1))
+		}
+	}
+	return points
+}
+
+// split insists on a split, and on seeing it.
+func split(ctx context.Context, rig *torture.Rig, at client.Hash) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if err := witness.Until(ctx, func() error { return rig.Operator.Split(ctx, table, at) }); err != nil {
+		return err
+	}
+	return witness.Until(ctx, func() error {
+		p, err := rig.Locate(ctx, table, at)
+		if err == nil && p.FirstHash != at {
+			err = fmt.Errorf("the split at %016x was acknowledged, but the partition there is %+v", at, p)
+		}
+		return err
+	})
+}
+
+func TestSplitsUnderHeavyWrites(t *testing.T) {
+	rate := size(500.0, 5000)
+	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
+	keys, hashes := neighbours(t, rig, 100)
+	points := closingIn(hashes, size(8, 40))
+	for i := 10; i < len(hashes); i += 10 {
+		points = append(points, hashes[i])
+	}
+	began := time.Now()
+	rig.Under(t.Context(), append(crowd(keys, rate, witness.Increments), crowd(keys, rate/5, []history.Kind{history.StrongRead})...),
+		func(ctx context.Context) (err error) {
+			for _, at := range points {
+				witness.Sleep(ctx, 400*time.Millisecond)
+				err = errors.Join(err, split(ctx, rig, at))
+			}
+			return err
+		})
+	elapsed, written := time.Since(began), map[uint64]bool{}
+	for _, a := range rig.History().Attempts {
+		if a.Kind.Writes() && a.Outcome.Decided() {
+			written[a.Op] = true
+		}
+	}
+	t.Logf("%.0f writes a second, of %.0f offered", float64(len(written))/elapsed.Seconds(), rate)
+	if verdict(t, rig).Replays == 0 {
+		t.Error("no write was sent twice")
+	}
+}
+
+// A split takes a few milliseconds, so the blows fall at every stage of one. Moves go on throughout.
+func TestTheLeaderFailsDuringSplitsAndMoves(t *testing.T) {
+	blows := size(8, 60)
+	rig := start(t, cluster.Config{Nodes: 6, Ceiling: roomyCeiling}, roomy)
+	keys, hashes := neighbours(t, rig, 50)
+	rig.Under(t.Context(), crowd(keys, size(150.0, 2000), witness.Scores), func(ctx context.Context) error {
+		for i, at := range closingIn(hashes, blows) {
+			delay := 6 * time.Millisecond * time.Duration(i) / time.Duration(blows)
+			if err := splitAndStrike(ctx, rig, at, delay, i/2%2 == 0); err != nil {
+				return err
+			}
+		}
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		return witness.Until(ctx, func() error {
+			if _, moves := rig.Reshaped(); moves == 0 {
+				return errors.New("no replica has moved")
+			}
+			return nil
+		})
+	}, rig.Mover(2*time.Second))
+	verdict(t, rig)
+}
+
+func splitAndStrike(ctx context.Context, rig *torture.Rig, at client.Hash, delay time.Duration, kill bool) error {
+	partition, err := rig.Locate(ctx, table, at)
+	if err != nil {
+		return err
+	}
+	leader, _ := rig.Machines.Group(partition)
+	done := make(chan error, 1)
+	go func() { done <- split(ctx, rig, at) }()
+	time.Sleep(delay)
+	if kill {
+		defer rig.Fault("kill-leader")()
+		rig.Machines.Down(leader)
+		time.Sleep(300 * time.Millisecond)
+		err = rig.Machines.Up(leader)
+	} else {
+		defer rig.Fault("pause-leader")()
+		leader.Pause()
+		time.Sleep(1800 * time.Millisecond)
+		leader.Resume()
+	}
+	return errors.Join(err, <-done)
+}
+
+func TestAFollowerMissesSeveralSplits(t *testing.T) {
+	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
+	keys, hashes := neighbours(t, rig, 50)
+	ms := rig.Machines
+	partition, err := rig.Locate(t.Context(), table, 0)
+	check(t, err)
+	leader, followers := ms.Group(partition)
+	defer rig.Fault("kill-follower")()
+	rig.Under(t.Context(), crowd(keys, size(200.0, 3000), witness.Scores), func(ctx context.Context) (err error) {
+		ms.Down(followers[0])
+		for _, at := range append(closingIn(hashes, 4), hashes[10], hashes[30], hashes[20]) {
+			witness.Sleep(ctx, size(300*time.Millisecond, 3*time.Second))
+			err = errors.Join(err, split(ctx, rig, at))
+		}
+		if err = errors.Join(err, ms.Up(followers[0]), rig.AwaitHealth(ctx)); err != nil {
+			return err
+		}
+		// With each of the others gone in turn, nothing can be served without the one that caught up.
+		for _, other := range []*cluster.Member{leader, followers[1]} {
+			ms.Down(other)
+			err = errors.Join(err, everyRouterWrites(patiently(t), rig), rig.ReadBack(patiently(t)), ms.Up(other), rig.AwaitHealth(ctx))
+		}
+		return err
+	})
+	verdict(t, rig)
+}
+
+func TestOneKeyAtTenTimesTheCeilingSettles(t *testing.T) {
+	ceiling, watch := size(30, 500), size(10*time.Second, 2*time.Minute)
+	rig := start(t, cluster.Config{Ceiling: ceiling}, client.Table{ReadBudget: 3 * ceiling, WriteBudget: 3 * ceiling})
+	hash, err := rig.Hash(t.Context(), table, "final")
+	check(t, err)
+	crowds := append(crowd([]string{"final"}, float64(10*ceiling), witness.Scores),
+		witness.Crowd{Table: table, Keys: witness.Keys("player", 10*ceiling), Rate: float64(ceiling), Mix: witness.Sessions, Bystander: true})
+	rig.Under(t.Context(), crowds, func(ctx context.Context) error {
+		err := witness.Until(patiently(t), func() error {
+			p, err := rig.Locate(ctx, table, hash)
+			if err == nil && p.FirstHash != p.LastHash {
+				err = fmt.Errorf("the key still shares the partition %+v", p)
+			}
+			return err
+		})
+		witness.Sleep(ctx, watch)
+		return err
+	})
+	verdict(t, rig)
+	// One step cuts the key out on both sides, and nothing else is busy.
+	if splits, _ := rig.Reshaped(); splits != 2 {
+		t.Errorf("the table grew by %d partitions, not 2", splits)
+	}
+}

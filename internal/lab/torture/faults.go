@@ -1,0 +1,165 @@
+package torture
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"heatsink/internal/lab/client"
+	"heatsink/internal/lab/cluster"
+)
+
+type fault struct {
+	name    string
+	inflict func(*episode) error
+	// losesDisk makes the fault wait for a whole cluster first. Nothing is promised if two replicas lose their disks.
+	losesDisk bool
+}
+
+var faults = []fault{
+	{name: "kill-leader", inflict: func(e *episode) error { return e.crash(e.hold, e.leader) }},
+	{name: "kill-follower", inflict: func(e *episode) error { return e.crash(e.hold, e.followers[0]) }},
+	{name: "kill-majority", inflict: func(e *episode) error { return e.crash(e.hold, e.leader, e.followers[0]) }},
+	{name: "kill-router", inflict: func(e *episode) error { return e.crash(e.hold, e.any(cluster.Router)) }},
+	{name: "kill-control", inflict: func(e *episode) error { return e.crash(e.hold, e.Members(cluster.Control)...) }},
+	{name: "kill-everything", inflict: func(e *episode) error { return e.crash(func() { e.wait(0, 1000) }, e.Members()...) }},
+	{name: "rolling-restart", inflict: rollingRestart},
+	{name: "pause-leader", inflict: func(e *episode) error { e.freeze(e.hold, e.leader); return nil }},
+	{name: "pause-leader-and-router", inflict: pauseLeaderAndRouter},
+	{name: "cut-leader-off", inflict: func(e *episode) error { return isolate(e, e.leader) }},
+	{name: "cut-leader-and-router-off", inflict: func(e *episode) error { return isolate(e, e.leader, e.any(cluster.Router)) }},
+	{name: "cut-leader-from-nodes", inflict: cutFromNodes},
+	{name: "cut-one-link", inflict: func(e *episode) error { e.separate([]member{e.leader}, e.followers[:1]); return e.heal() }},
+	{name: "cut-one-way", inflict: cutOneWay},
+	{name: "cut-control-off", inflict: func(e *episode) error { return isolate(e, e.Members(cluster.Control)...) }},
+	{name: "empty-disk", losesDisk: true, inflict: func(e *episode) error { return emptyDisk(e, e.leader) }},
+	{name: "old-disk", losesDisk: true, inflict: diskOfAnEarlierRun},
+	{name: "old-disk-of-last-run", losesDisk: true, inflict: func(e *episode) error { return diskOfLastRun(e, e.leader, nil) }},
+	{name: "forgetful-majority", losesDisk: true, inflict: forgetfulMajority},
+	{name: "control-empty-disk", losesDisk: true, inflict: func(e *episode) error { return emptyDisk(e, e.any(cluster.Control)) }},
+	{name: "control-old-disk", losesDisk: true, inflict: controlOldDisk},
+}
+
+// Faults returns the name of every fault.
+func Faults() []string {
+	var all []string
+	for _, f := range faults {
+		all = append(all, f.name)
+	}
+	return all
+}
+
+// rollingRestart stops and starts each node in turn, as an upgrade would.
+func rollingRestart(e *episode) error {
+	for _, m := range e.Members(cluster.Node) {
+		if err := errors.Join(e.whole(), e.Retire(m), e.Up(m)); err != nil {
+			return err
+		}
+	}
+	return e.whole()
+}
+
+// pauseLeaderAndRouter sets the trap for a stale read. The router wakes with reads
+// that were sent after a new leader took writes, and with a map that names the old
+// one. For a moment, neither can learn better from anybody else.
+func pauseLeaderAndRouter(e *episode) error {
+	sleepers := []member{e.leader, e.Members(cluster.Router)[0]}
+	e.freeze(func() {
+		e.separate(sleepers, e.others(sleepers))
+		e.wait(2500, 4000)
+	}, sleepers...)
+	e.wait(200, 1000)
+	e.network.Heal()
+	return nil
+}
+
+func isolate(e *episode, members ...member) error {
+	e.separate(members, e.others(members))
+	return e.heal()
+}
+
+// cutFromNodes leaves a leader that routers can reach, but that can commit nothing.
+func cutFromNodes(e *episode) error {
+	leader := []member{e.leader}
+	e.separate(leader, e.others(leader, cluster.Node))
+	return e.heal()
+}
+
+func cutOneWay(e *episode) error {
+	leader := []member{e.leader}
+	if e.rng.IntN(2) == 0 {
+		e.silence(leader, e.others(leader))
+	} else {
+		e.silence(e.others(leader), leader)
+	}
+	return e.heal()
+}
+
+// swapDisk restarts the member after change has been at its disk, and waits until it has been refilled.
+func swapDisk(e *episode, m member, change func() error) error {
+	e.Down(m)
+	if err := errors.Join(change(), e.Up(m)); err != nil {
+		return err
+	}
+	return e.whole()
+}
+
+func emptyDisk(e *episode, m member) error { return swapDisk(e, m, m.Wipe) }
+
+// backUp copies the disk of a member that is dead or paused, and returns how to put the copy back.
+func backUp(e *episode, m member) (restore func() error) {
+	folder := filepath.Join(e.Dir(), m.Name+".old")
+	e.wait(100, 100) // a pause takes a moment to reach every thread
+	err := m.CopyDisk(folder)
+	return func() error { return errors.Join(err, m.RestoreDisk(folder), os.RemoveAll(folder)) }
+}
+
+func diskOfAnEarlierRun(e *episode) error {
+	var restore func() error
+	if err := errors.Join(e.crash(func() { restore = backUp(e, e.leader) }, e.leader), e.whole()); err != nil {
+		return err
+	}
+	e.hold()
+	return swapDisk(e, e.leader, restore)
+}
+
+// diskOfLastRun restores a copy that was taken while the member ran, so that nothing on it tells of a later start.
+func diskOfLastRun(e *episode, m member, meanwhile func() error) error {
+	var restore func() error
+	e.freeze(func() { restore = backUp(e, m) }, m)
+	e.hold()
+	if meanwhile != nil {
+		if err := meanwhile(); err != nil {
+			return err
+		}
+	}
+	return swapDisk(e, m, restore)
+}
+
+// controlOldDisk rolls a control process back to before a table that must not be forgotten.
+func controlOldDisk(e *episode) error {
+	return diskOfLastRun(e, e.any(cluster.Control), func() error {
+		return e.rig.AddTable(e.ctx, client.Table{Name: fmt.Sprintf("keepsake-%x", e.rng.Uint32()), ReadBudget: 10, WriteBudget: 10})
+	})
+}
+
+// forgetfulMajority sets the trap for a disk that votes too soon. Writes are made on
+// two replicas while the third sleeps. Then one of the two forgets them, and the
+// other is away. If the sleeper and the forgetful one elect a leader, the writes are lost.
+func forgetfulMajority(e *episode) error {
+	forgetful, sleeper := e.followers[0], e.followers[1]
+	forget := forgetful.Wipe
+	if e.rng.IntN(4) != 0 {
+		e.freeze(func() { forget = backUp(e, forgetful) }, forgetful)
+	}
+	e.freeze(func() {
+		e.wait(3000, 4000)
+		e.Down(e.leader, forgetful)
+	}, sleeper)
+	if err := errors.Join(forget(), e.Up(forgetful)); err != nil {
+		return err
+	}
+	e.wait(3000, 5000)
+	return errors.Join(e.Up(e.leader), e.whole())
+}

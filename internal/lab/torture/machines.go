@@ -1,0 +1,157 @@
+package torture
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"slices"
+	"sync"
+
+	"heatsink/internal/lab/client"
+	"heatsink/internal/lab/cluster"
+	"heatsink/internal/lab/relay"
+)
+
+// controlPorts is how many ports a control process may use, from its own upward.
+const controlPorts = 3
+
+type member = *cluster.Member
+
+// Machines is a local cluster whose nodes and control processes stand behind relays, so that its links can be cut.
+type Machines struct {
+	*cluster.Cluster
+	network relay.Network
+	relayed map[member]*cluster.Ports
+	crashes error // of members that have been started again since
+}
+
+func startMachines(ctx context.Context, cfg cluster.Config) (_ *Machines, err error) {
+	ms := &Machines{relayed: map[member]*cluster.Ports{}}
+	started := make(chan struct{})
+	defer close(started)
+	cfg.Customize = func(m member) error {
+		routes, err := ms.claimRelay(m)
+		if err != nil {
+			return err
+		}
+		ms.network.Add(m.Name, func() int {
+			if <-started; ms.Cluster == nil {
+				return 0
+			}
+			return m.Pid()
+		}, routes)
+		return ms.network.Open(m.Name)
+	}
+	if ms.Cluster, err = cluster.Start(ctx, cfg); err != nil {
+		ms.closeRelays()
+		return nil, err
+	}
+	return ms, nil
+}
+
+// claimRelay gives the member a new address to advertise, and returns where its ports lead.
+func (ms *Machines) claimRelay(m member) (map[string]string, error) {
+	if m.Role == cluster.Router {
+		return nil, nil
+	}
+	ports, err := cluster.ClaimPorts()
+	if err != nil {
+		return nil, err
+	}
+	ms.relayed[m], m.Address = ports, ports.Address(0)
+	listen := netip.MustParseAddrPort(m.Listen)
+	routes := map[string]string{m.Address: m.Listen}
+	for i := 1; i < controlPorts && m.Role == cluster.Control; i++ {
+		routes[ports.Address(i)] = netip.AddrPortFrom(listen.Addr(), listen.Port()+uint16(i)).String()
+	}
+	return routes, nil
+}
+
+func (ms *Machines) close() {
+	ms.Cluster.Kill()
+	ms.closeRelays()
+}
+
+func (ms *Machines) closeRelays() {
+	ms.network.Heal()
+	for m, ports := range ms.relayed {
+		ms.network.Close(m.Name)
+		ports.Release()
+	}
+}
+
+// Crashed returns an error for each time that a member exited by itself.
+func (ms *Machines) Crashed() error { return errors.Join(ms.crashes, ms.Cluster.Crashed()) }
+
+// Down kills the members, all at the same moment.
+func (ms *Machines) Down(members ...member) {
+	var all sync.WaitGroup
+	for _, m := range members {
+		all.Go(func() {
+			m.Kill()
+			ms.network.Close(m.Name)
+		})
+	}
+	all.Wait()
+}
+
+// Retire stops a member with SIGTERM.
+func (ms *Machines) Retire(m member) error {
+	defer ms.network.Close(m.Name)
+	return m.Stop()
+}
+
+// Up starts members that are down. It doesn't wait for them.
+func (ms *Machines) Up(members ...member) error {
+	for _, m := range members {
+		ms.crashes = errors.Join(ms.crashes, m.Crashed())
+		if err := errors.Join(ms.network.Open(m.Name), m.Start()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// AwaitReady waits until each of the members says that it is ready.
+func (ms *Machines) AwaitReady(ctx context.Context, members ...member) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
+	defer cancel()
+	for _, m := range members {
+		if err := m.WaitReady(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Group returns the members that hold a partition.
+func (ms *Machines) Group(p client.Partition) (leader member, followers []member) {
+	for _, address := range p.Replicas {
+		if address != p.Leader {
+			followers = append(followers, ms.MemberAt(address))
+		}
+	}
+	return ms.MemberAt(p.Leader), followers
+}
+
+// silence holds back what the first members send to the second.
+func (ms *Machines) silence(from, to []member) { ms.network.Cut(names(from), names(to)) }
+
+// separate cuts both ways.
+func (ms *Machines) separate(these, those []member) {
+	ms.silence(these, those)
+	ms.silence(those, these)
+}
+
+// others returns the members with any of the roles, or with any at all, that aren't among these.
+func (ms *Machines) others(these []member, roles ...cluster.Role) []member {
+	return slices.DeleteFunc(ms.Members(roles...), func(m member) bool { return slices.Contains(these, m) })
+}
+
+func names(members []member) []string {
+	var all []string
+	for _, m := range members {
+		all = append(all, m.Name)
+	}
+	return all
+}

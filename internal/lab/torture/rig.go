@@ -1,0 +1,193 @@
+package torture
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"heatsink/internal/lab/client"
+	"heatsink/internal/lab/cluster"
+	"heatsink/internal/lab/history"
+	"heatsink/internal/lab/witness"
+)
+
+// Promises that no history can show.
+const (
+	Recovers  history.Promise = "the cluster recovers by itself"
+	NoCrashes history.Promise = "no process exits by itself"
+)
+
+// recoveryLimit is how long the cluster may take to be whole again once a fault is undone.
+const recoveryLimit = 90 * time.Second
+
+// A Rig is a cluster, clients that record what it tells them, and the means to break it.
+type Rig struct {
+	*witness.Witness
+	Operator *client.Client // for calls that stay out of the history
+	Machines *Machines      // nil if the cluster is somebody else's
+
+	dir     string
+	seed    uint64
+	ceiling int
+	rng     *rand.Rand      // for faults, which run one at a time
+	busy    []witness.Crowd // faults and splits are aimed at these
+	shapes  shapes
+	tables  []client.Table
+	stalled error // why the script ended early
+}
+
+// Start starts a cluster in cfg.Dir, where the history will go too.
+func Start(ctx context.Context, cfg cluster.Config, seed uint64) (*Rig, error) {
+	machines, err := startMachines(ctx, cfg)
+	if err != nil {
+		return nil, err
+	}
+	r := Attach(machines.Manifest(), cfg.Dir, seed)
+	r.Machines = machines
+	return r, nil
+}
+
+// Attach returns a rig that can load and check a running cluster, but not break it.
+func Attach(m cluster.Manifest, dir string, seed uint64) *Rig {
+	return &Rig{
+		Witness:  witness.New(m.Endpoints(), m.AccessKey, m.SecretKey),
+		Operator: client.New(m.Endpoints(), m.AccessKey, m.SecretKey),
+		dir:      dir, seed: seed, ceiling: m.Ceiling, rng: rand.New(rand.NewPCG(seed, 1<<32)),
+	}
+}
+
+// Close kills the cluster, if it is the rig's own.
+func (r *Rig) Close() {
+	r.Witness.Close()
+	r.Operator.Close()
+	if r.Machines != nil {
+		r.Machines.close()
+	}
+}
+
+// AddTable creates a table, which must be whole from then on whenever the rig waits for health.
+func (r *Rig) AddTable(ctx context.Context, table client.Table) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
+	defer cancel()
+	if err := witness.Until(ctx, func() error { return r.Operator.CreateTable(ctx, table) }); err != nil {
+		return err
+	}
+	r.tables = append(r.tables, table)
+	return nil
+}
+
+// Under runs the script while the crowds play and, beside it, each of the others, whose
+// context ends with the script. If the script fails, the cluster is held not to have recovered.
+func (r *Rig) Under(ctx context.Context, crowds []witness.Crowd, script func(context.Context) error, others ...func(context.Context)) {
+	r.busy = slices.DeleteFunc(slices.Clone(crowds), func(c witness.Crowd) bool { return c.Bystander })
+	playing, stop := context.WithCancel(ctx)
+	var all sync.WaitGroup
+	all.Go(func() { r.Play(playing, r.seed, crowds...) })
+	for _, other := range others {
+		all.Go(func() { other(playing) })
+	}
+	r.stalled = errors.Join(r.stalled, script(ctx))
+	stop()
+	all.Wait()
+}
+
+// AwaitHealth waits until every partition has three replicas that are up and caught up.
+func (r *Rig) AwaitHealth(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
+	defer cancel()
+	return witness.Until(ctx, func() error {
+		for _, table := range r.tables {
+			partitions, err := r.Describe(ctx, table.Name)
+			if err != nil {
+				return err
+			}
+			if i := slices.IndexFunc(partitions, func(p client.Partition) bool { return !p.Healthy }); i >= 0 {
+				return fmt.Errorf("after %v, %s still has the partition %+v", recoveryLimit, table.Name, partitions[i])
+			}
+		}
+		return nil
+	})
+}
+
+// Describe returns a table's partitions, and notes their shape for Reshaped.
+func (r *Rig) Describe(ctx context.Context, table string) ([]client.Partition, error) {
+	partitions, err := r.Operator.Partitions(ctx, table)
+	r.shapes.note(table, partitions)
+	return partitions, err
+}
+
+// Locate returns the partition that holds a hash, once it has a leader and three voters.
+func (r *Rig) Locate(ctx context.Context, table string, hash client.Hash) (found client.Partition, err error) {
+	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
+	defer cancel()
+	err = witness.Until(ctx, func() error {
+		partitions, err := r.Describe(ctx, table)
+		for _, p := range partitions {
+			if p.FirstHash <= hash && hash <= p.LastHash {
+				found = p
+			}
+		}
+		if err == nil && (len(found.Replicas) < 3 || !slices.Contains(found.Replicas, found.Leader)) {
+			err = fmt.Errorf("%s has the partition %+v", table, found)
+		}
+		return err
+	})
+	return found, err
+}
+
+// Hash returns where a key lies in its table.
+func (r *Rig) Hash(ctx context.Context, table, key string) (hash client.Hash, err error) {
+	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
+	defer cancel()
+	err = witness.Until(ctx, func() error {
+		hashes, err := r.Operator.Hashes(ctx, table, []string{key})
+		if err == nil {
+			hash = hashes[0]
+		}
+		return err
+	})
+	return hash, err
+}
+
+// Reshaped returns how many splits and how many replaced replicas the rig has seen.
+func (r *Rig) Reshaped() (splits, moves int) { return r.shapes.counts() }
+
+// Verdict waits for the cluster to be whole, reads every key back, saves the history and checks it.
+// The error is about the rig itself; broken promises are in the report.
+func (r *Rig) Verdict(ctx context.Context) (*history.Report, error) {
+	stalled := r.stalled
+	if stalled == nil {
+		stalled = r.AwaitHealth(ctx)
+	}
+	reading, cancel := context.WithTimeout(ctx, recoveryLimit)
+	defer cancel()
+	stalled = errors.Join(stalled, r.ReadBack(reading))
+
+	h := r.History()
+	h.Seed, h.Ceiling, h.Budgets = r.seed, r.ceiling, map[string]history.Budget{}
+	for _, table := range r.tables {
+		h.Budgets[table.Name] = history.Budget{Read: table.ReadBudget, Write: table.WriteBudget}
+	}
+	err := h.Save(filepath.Join(r.dir, historyName))
+	report := history.Check(h)
+	if stalled != nil {
+		report.Breach(Recovers, stalled.Error())
+	}
+	if r.Machines != nil {
+		if crashes := r.Machines.Crashed(); crashes != nil {
+			report.Breach(NoCrashes, crashes.Error())
+		}
+	}
+	if len(report.Violations[history.Linearizable]) > 0 {
+		var page bytes.Buffer
+		err = errors.Join(err, h.Draw(&page), os.WriteFile(filepath.Join(r.dir, pictureName), page.Bytes(), 0o600))
+	}
+	return report, err
+}

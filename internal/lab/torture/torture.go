@@ -1,0 +1,181 @@
+// Package torture runs a cluster of real processes under tournament load, with
+// splits and moves going on, breaks it in ways drawn from a seed, and checks
+// everything that its clients saw against every promise.
+package torture
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"heatsink/internal/lab/client"
+	"heatsink/internal/lab/cluster"
+	"heatsink/internal/lab/history"
+	"heatsink/internal/lab/relay"
+	"heatsink/internal/lab/witness"
+)
+
+// What a run leaves in its folder, beside the members' logs.
+const (
+	historyName = "history.jsonl"
+	pictureName = "linearizability.html"
+)
+
+const (
+	// The tournament opens before the first fault, so that bystanders are checked with nothing to blame.
+	opening    = 2 * time.Second
+	firstFault = 6 * time.Second
+
+	splitInterval = 2 * time.Second
+	drainPeriod   = 8 * time.Second
+)
+
+// Config is the command line of heatsink torture.
+type Config struct {
+	Seed     uint64        `help:"Repeats an earlier run's requests and faults, though not their exact timing. Random if 0."`
+	Duration time.Duration `default:"3m" help:"How long to go on. Every fault is inflicted at least once, however long that takes."`
+	Faults   []string      `placeholder:"NAME" help:"Only these faults. A wrong name lists the right ones."`
+	Dir      string        `help:"A new folder for the history, logs and data. By default a temporary one."`
+	Nodes    int           `default:"6" help:"Storage nodes."`
+	Ceiling  int           `default:"500" help:"A partition's ceiling. The load is about five times this many requests a second."`
+
+	Cluster     string `type:"existingfile" placeholder:"cluster.json" help:"Load and check this running cluster, and leave the faults to you."`
+	RoutersFail bool   `help:"With --cluster: your faults hit routers too, so they need not answer."`
+	Check       string `type:"existingfile" placeholder:"history.jsonl" help:"Only check a saved history."`
+
+	Binary string `kong:"-"` // the program to test; by default this one
+}
+
+// Run tortures a cluster and prints the figures. It returns an error if a promise was broken.
+func Run(ctx context.Context, cfg Config, out io.Writer) error {
+	if cfg.Check != "" {
+		return recheck(cfg.Check, out)
+	}
+	if err := cfg.complete(); err != nil {
+		return err
+	}
+	fmt.Fprintf(out, "seed %d; the history goes to %s\n", cfg.Seed, filepath.Join(cfg.Dir, historyName))
+	rig, script, err := cfg.rig(ctx)
+	if err != nil {
+		return err
+	}
+	defer rig.Close()
+	crowds, err := rig.tournament(ctx)
+	if err != nil {
+		return err
+	}
+	rig.Under(ctx, crowds, script, rig.Splitter(splitInterval), rig.Mover(drainPeriod))
+	report, err := rig.Verdict(ctx)
+	splits, moves := rig.Reshaped()
+	fmt.Fprintf(out, "splits %d, replicas moved %d\n%v\n", splits, moves, report)
+	return errors.Join(err, report.Err())
+}
+
+func recheck(path string, out io.Writer) error {
+	h, err := history.Load(path)
+	if err != nil {
+		return err
+	}
+	report := history.Check(h)
+	fmt.Fprintln(out, report)
+	return report.Err()
+}
+
+func (cfg *Config) complete() (err error) {
+	cfg.Seed = cmp.Or(cfg.Seed, uint64(rand.Uint32())+1)
+	for _, name := range cfg.Faults {
+		if !slices.Contains(Faults(), name) {
+			return fmt.Errorf("there is no fault called %q; there are %v", name, Faults())
+		}
+	}
+	if len(cfg.Faults) == 0 {
+		cfg.Faults = Faults()
+	}
+	if cfg.Binary == "" {
+		if cfg.Binary, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	if cfg.Dir == "" {
+		cfg.Dir, err = os.MkdirTemp("", "heatsink-torture-")
+		return err
+	}
+	if files, _ := os.ReadDir(cfg.Dir); len(files) > 0 {
+		return fmt.Errorf("%s is not empty", cfg.Dir)
+	}
+	return os.MkdirAll(cfg.Dir, 0o700)
+}
+
+// rig returns the cluster to test, and what to do while it is under load.
+func (cfg *Config) rig(ctx context.Context) (*Rig, func(context.Context) error, error) {
+	if cfg.Cluster != "" {
+		manifest, err := cluster.ReadManifest(cfg.Cluster)
+		if err != nil || len(manifest.Endpoints()) == 0 || manifest.Ceiling == 0 {
+			return nil, nil, cmp.Or(err, fmt.Errorf("%s must list a router and the ceiling", cfg.Cluster))
+		}
+		var excused []string
+		if cfg.RoutersFail {
+			excused = manifest.Endpoints()
+		}
+		r := Attach(manifest, cfg.Dir, cfg.Seed)
+		return r, func(ctx context.Context) error {
+			defer r.Fault("from-outside", excused...)()
+			witness.Sleep(ctx, cfg.Duration)
+			return nil
+		}, nil
+	}
+	if !relay.Supported {
+		slog.Warn("links can be cut only on Linux: here the cuts do nothing")
+	}
+	starting, cancel := context.WithTimeout(ctx, recoveryLimit)
+	defer cancel()
+	r, err := Start(starting, cluster.Config{Binary: cfg.Binary, Dir: cfg.Dir, Controls: 3, Nodes: cfg.Nodes, Routers: 3, Ceiling: cfg.Ceiling}, cfg.Seed)
+	return r, func(ctx context.Context) error { return r.deal(ctx, cfg.Faults, cfg.Duration) }, err
+}
+
+// deal inflicts the faults like cards from a deck, shuffled again whenever it runs out.
+func (r *Rig) deal(ctx context.Context, deck []string, duration time.Duration) error {
+	end := time.Now().Add(duration)
+	witness.Sleep(ctx, firstFault)
+	for round := 0; round == 0 || time.Now().Before(end); round++ {
+		for _, i := range r.rng.Perm(len(deck)) {
+			if round > 0 && time.Now().After(end) {
+				return nil
+			}
+			if err := cmp.Or(ctx.Err(), r.Inflict(ctx, deck[i])); err != nil {
+				return err
+			}
+			// Often too short to recover in, so that the next fault lands on this one's aftermath.
+			witness.Sleep(ctx, time.Duration(r.rng.Int64N(int64(2*time.Second))))
+		}
+	}
+	return nil
+}
+
+// tournament makes two tables and the crowds that use them. On one the ceilings are
+// the limit, so it splits. The other is asked for twice its budget, so it borrows.
+func (r *Rig) tournament(ctx context.Context) ([]witness.Crowd, error) {
+	c := r.ceiling
+	matches, lobby := fmt.Sprint("matches-", r.seed), fmt.Sprint("lobby-", r.seed)
+	err := errors.Join(
+		r.AddTable(ctx, client.Table{Name: matches, ReadBudget: 3 * c, WriteBudget: 3 * c}),
+		r.AddTable(ctx, client.Table{Name: lobby, ReadBudget: c * 2 / 5, WriteBudget: c * 2 / 5, Partitions: 6}),
+	)
+	rate := func(ceilings float64) float64 { return ceilings * float64(c) }
+	return []witness.Crowd{
+		{Table: matches, Keys: witness.Keys("player", 4*c), Rate: rate(1), Mix: witness.Sessions, Bystander: true},
+		{Table: matches, Keys: witness.Keys("inventory", 20), Rate: rate(0.1), Mix: witness.Scores, Padding: 2500},
+		{Table: matches, Keys: witness.Keys("match", 200), Rate: rate(1.2), Mix: witness.Scores, After: opening},
+		{Table: matches, Keys: witness.Keys("final", 1), Rate: rate(1.2), Mix: witness.Scores, After: opening},
+		{Table: lobby, Keys: witness.Keys("player", c), Rate: rate(0.15), Mix: witness.Sessions, Bystander: true},
+		{Table: lobby, Keys: witness.Keys("queue", 10), Rate: rate(1.45), Mix: witness.Scores, After: opening},
+	}, err
+}
