@@ -1,0 +1,101 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"heatsink/internal/shard"
+	"heatsink/internal/wire"
+)
+
+const (
+	// adminPatience is how long the other results of a call wait for an operation that is stuck,
+	// as one is in a group that has no majority.
+	adminPatience = 2 * time.Second
+
+	reportEvery   = time.Second
+	reportTimeout = 3 * time.Second
+)
+
+// Admin carries out operations for control or a router, all at once, so that they share syncs.
+func (n *node) Admin(ctx context.Context, req *wire.AdminRequest) (*wire.AdminResponse, error) {
+	type outcome struct {
+		op     int
+		result *wire.AdminResult
+	}
+	outcomes := make(chan outcome, len(req.Ops))
+	unfinished := &wire.AdminResult{Error: "not finished yet"}
+	results := slices.Repeat([]*wire.AdminResult{unfinished}, len(req.Ops))
+	for i, op := range req.Ops {
+		w := n.workerOf(op.Table)
+		w.inbox.post(func(now time.Duration) {
+			w.shard.Admin(now, op, func(r *wire.AdminResult) { outcomes <- outcome{i, r} })
+		})
+	}
+	ctx, cancel := context.WithTimeout(ctx, adminPatience)
+	defer cancel()
+	for range req.Ops {
+		select {
+		case o := <-outcomes:
+			results[o.op] = o.result
+		case <-ctx.Done():
+		}
+	}
+	return &wire.AdminResponse{Results: results}, nil
+}
+
+// reportTo keeps control informed. Nothing else in the node ever waits for it.
+func (n *node) reportTo(control wire.ControlClient) {
+	full, failing := true, false
+	for {
+		ack, err := n.report(control, full)
+		if n.life.Err() != nil {
+			return
+		}
+		if err != nil && !failing {
+			slog.Warn("can't report to control; serving on without it", "err", err)
+		} else if err == nil {
+			n.acknowledged(ack, failing)
+		}
+		// What a lost report said has to be said again.
+		wasFull := full
+		full, failing = err != nil || ack.WantFull, err != nil
+		if full && !wasFull && !failing {
+			continue
+		}
+		select {
+		case <-n.life.Done():
+			return
+		case <-n.reportNow:
+		case <-time.After(reportEvery*9/10 + rand.N(reportEvery/5)): // nodes that started together drift apart
+		}
+	}
+}
+
+func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAck, error) {
+	c := n.currentConditions()
+	report := &wire.NodeReport{Node: n.self, Zone: n.cfg.Zone, Full: full, Stopping: c.Stopping, DiskFull: c.DiskFull}
+	for _, w := range n.workers {
+		if _, err := ask(n.life, w, func(now time.Duration) any { w.shard.Report(now, report); return nil }); err != nil {
+			return nil, err
+		}
+	}
+	// A node whose disk has stalled must look dead to control too, or it would be given more to do.
+	for n.stalled.Load() && sleep(n.life, reportEvery) {
+	}
+	ctx, cancel := context.WithTimeout(n.life, reportTimeout)
+	defer cancel()
+	return control.Report(ctx, report)
+}
+
+func (n *node) acknowledged(ack *wire.NodeReportAck, afterFailure bool) {
+	if !n.registered.Swap(true) || afterFailure {
+		slog.Info("reporting to control")
+	}
+	if !slices.Equal(ack.LostStores, n.currentConditions().LostStores) {
+		n.changeConditions(func(c *shard.Conditions) { c.LostStores = ack.LostStores })
+	}
+}

@@ -1,0 +1,148 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"heatsink/internal/link"
+	"heatsink/internal/wire"
+)
+
+const (
+	// Each lane holds about a tenth of a second of a shard's work. A longer queue would only
+	// turn a refusal into a timeout. Hot keys get less, so they are the first to be told.
+	maxColdQueued = 8192
+	maxHotQueued  = 1024
+	maxLaneBytes  = 64 * mib
+
+	// A turn ends with a flush, so these bound how long a new cold request can wait behind others.
+	turnRequests = 256
+	turnHot      = 32
+	// minTurnHot keeps the hot lane moving under a flood of cold requests: all get an answer.
+	minTurnHot = 4
+
+	// maxPeerBytes bounds the messages from other nodes. Beyond it their streams wait.
+	maxPeerBytes = 64 * mib
+)
+
+// An inbox is all that waits for one worker. Events go first and keep their order;
+// then cold requests; then hot ones.
+type inbox struct {
+	wake chan struct{}
+
+	mu        sync.Mutex
+	events    []event
+	peerBytes int
+	drained   chan struct{} // if not nil, closed when events are next taken
+	lanes     [2]lane
+}
+
+// An event is a message from a peer, or else a function to call. Functions aren't counted:
+// whoever posts one waits for it, or has only so many to post, such as one for each sync.
+type event struct {
+	from    *wire.Identity
+	message *wire.PeerMessage
+	call    func(now time.Duration)
+}
+
+type queued struct {
+	from    *routerStream
+	request *wire.Request
+}
+
+type lane struct {
+	waiting []queued
+	bytes   int
+}
+
+func laneOf(hot bool) link.Lane {
+	if hot {
+		return link.Hot
+	}
+	return link.Cold
+}
+
+func (in *inbox) post(call func(now time.Duration)) {
+	in.mu.Lock()
+	in.events = append(in.events, event{call: call})
+	in.mu.Unlock()
+	signal(in.wake)
+}
+
+// deliver queues a peer's message, waiting for room if need be. The caller signals wake.
+func (in *inbox) deliver(ctx context.Context, from *wire.Identity, m *wire.PeerMessage) error {
+	size := m.SizeVT()
+	in.mu.Lock()
+	for in.peerBytes >= maxPeerBytes {
+		if in.drained == nil {
+			in.drained = make(chan struct{})
+		}
+		drained := in.drained
+		in.mu.Unlock()
+		signal(in.wake)
+		select {
+		case <-drained:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		in.mu.Lock()
+	}
+	in.events = append(in.events, event{from: from, message: m})
+	in.peerBytes += size
+	in.mu.Unlock()
+	return nil
+}
+
+// offer queues a request, or reports that its lane is full. The caller signals wake.
+func (in *inbox) offer(from *routerStream, req *wire.Request) bool {
+	which := laneOf(req.Heat > 0)
+	limit := [...]int{link.Cold: maxColdQueued, link.Hot: maxHotQueued}[which]
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	l := &in.lanes[which]
+	if len(l.waiting) >= limit || l.bytes >= maxLaneBytes {
+		return false
+	}
+	l.waiting, l.bytes = append(l.waiting, queued{from, req}), l.bytes+len(req.Body)
+	return true
+}
+
+// A turn is what a worker does between two flushes.
+type turn struct {
+	events   []event
+	requests []queued
+	backlog  int // requests left in the inbox
+}
+
+// take refills the turn.
+func (in *inbox) take(t *turn) {
+	clear(t.events)
+	clear(t.requests)
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	t.events, in.events, in.peerBytes = in.events, t.events[:0], 0
+	if in.drained != nil {
+		close(in.drained)
+		in.drained = nil
+	}
+	cold, hot := &in.lanes[link.Cold], &in.lanes[link.Hot]
+	t.requests = cold.take(t.requests[:0], turnRequests-minTurnHot)
+	t.requests = hot.take(t.requests, min(turnHot, turnRequests-len(t.requests)))
+	t.backlog = len(cold.waiting) + len(hot.waiting)
+}
+
+func (l *lane) take(to []queued, most int) []queued {
+	taken := l.waiting[:min(most, len(l.waiting))]
+	for _, q := range taken {
+		l.bytes -= len(q.request.Body)
+	}
+	to = append(to, taken...)
+	clear(taken)
+	if len(taken) == len(l.waiting) {
+		l.waiting = l.waiting[:0]
+	} else {
+		l.waiting = l.waiting[len(taken):]
+	}
+	return to
+}

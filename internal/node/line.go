@@ -1,0 +1,80 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"heatsink/internal/link"
+	"heatsink/internal/peers"
+	"heatsink/internal/wire"
+)
+
+// Redials start quickly and slow down. A dying process may close its connections a moment
+// before its port, and only a refusal proves it gone.
+const firstRedial, lastRedial = 2 * time.Millisecond, peers.Interval
+
+// A line is the queue and the connection for one kind of traffic to one address.
+type line[T any] struct {
+	node    *node
+	address string
+	outbox  *link.Outbox[T]
+	fill    func(*wire.PeerBatch, []T)
+	used    atomic.Bool // since the mesh last looked
+
+	ctx   context.Context
+	close context.CancelFunc
+}
+
+func newLine[T any](n *node, address string, limits link.Limits) *line[T] {
+	l := &line[T]{node: n, address: address, outbox: link.NewOutbox[T](limits)}
+	l.ctx, l.close = context.WithCancel(n.life)
+	context.AfterFunc(l.ctx, func() { l.outbox.Close() })
+	return l
+}
+
+// run keeps the line connected until it is closed, and reports each failure.
+func (l *line[T]) run(failed func(error)) {
+	pause := time.Duration(0)
+	for sleep(l.ctx, pause) {
+		began := time.Now()
+		err := l.connect()
+		if l.ctx.Err() != nil {
+			return
+		}
+		failed(err)
+		if pause = min(max(2*pause, firstRedial), lastRedial); time.Since(began) > lastRedial {
+			pause = 0
+		}
+	}
+}
+
+// connect sends what is queued, until the connection fails.
+func (l *line[T]) connect() error {
+	ctx, hangUp := context.WithCancelCause(l.ctx)
+	defer hangUp(nil)
+	batch := wire.PeerBatch{Sender: l.node.self, Dialled: int64(l.node.now())}
+	stream, err := link.Open[wire.PeerBatch, wire.PeerBatch](ctx, l.address, l.node.tls, wire.Node_Peer_FullMethodName)
+	if err != nil {
+		l.outbox.Wake()
+		l.outbox.Take(nil) // it would be stale by the time it could be sent
+		return err
+	}
+	go func() {
+		_, err := stream.Recv() // nothing comes this way but the end
+		hangUp(errors.Join(errors.New("the stream ended"), err))
+		l.outbox.Wake()
+	}()
+	for queued := []T(nil); ctx.Err() == nil; clear(queued) {
+		if queued, _ = l.outbox.Take(queued[:0]); len(queued) == 0 {
+			continue
+		}
+		l.fill(&batch, queued)
+		if err := stream.Send(&batch); err != nil {
+			return err
+		}
+		batch.Sender, batch.Dialled = nil, 0
+	}
+	return context.Cause(ctx)
+}

@@ -1,0 +1,252 @@
+package node
+
+import (
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"heatsink/internal/keyspace"
+	"heatsink/internal/link"
+	"heatsink/internal/peers"
+	"heatsink/internal/replica"
+	"heatsink/internal/wire"
+)
+
+var (
+	// Raft bounds what each group has in flight, but not the sum. Past these limits messages are
+	// dropped and the groups repair themselves.
+	messageLimits = link.Limits{Count: 1 << 16, Bytes: 64 * mib, BatchBytes: 256 << 10}
+	// Only the newest ping is ever sent.
+	pingLimits = link.Limits{Count: 16, Bytes: 16, BatchBytes: 16}
+)
+
+// idleLimit is how long an unused connection is kept to a node that is no peer, such as a lender.
+const idleLimit = 30 * time.Second
+
+// The mesh joins a node to the others. It dials each twice, for pings and for everything else,
+// so that no load can delay a ping. It is the peers.Env of its tracker.
+type mesh struct {
+	node *node
+
+	mu       sync.RWMutex
+	tracker  *peers.Tracker
+	pings    map[string]*line[*wire.Ping]
+	messages map[string]*line[*wire.PeerMessage]
+	inbound  map[string]*inbound
+	alive    map[string]uint64 // the boots last logged
+}
+
+func newMesh(n *node) *mesh {
+	m := &mesh{
+		node: n, alive: map[string]uint64{}, inbound: map[string]*inbound{},
+		pings: map[string]*line[*wire.Ping]{}, messages: map[string]*line[*wire.PeerMessage]{},
+	}
+	m.tracker = peers.NewTracker(n.self.Boot, m)
+	return m
+}
+
+func (m *mesh) run() {
+	timer := time.NewTimer(0)
+	sweepAt := idleLimit
+	for {
+		select {
+		case <-m.node.life.Done():
+			return
+		case <-timer.C:
+		}
+		m.track(func(now time.Duration) {
+			timer.Reset(m.tracker.Tick(now) - now)
+			if now >= sweepAt {
+				sweepAt = now + idleLimit
+				m.sweep()
+			}
+		})
+	}
+}
+
+// track calls f with the tracker to itself.
+func (m *mesh) track(f func(now time.Duration)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	f(m.node.now())
+}
+
+func (m *mesh) sweep() {
+	for address, l := range m.messages {
+		if !l.used.Swap(false) && !m.tracker.Knows(address) {
+			closeLine(m.messages, address)
+		}
+	}
+}
+
+func (m *mesh) watch(address string, on bool) {
+	m.track(func(now time.Duration) { m.tracker.Watch(now, address, on) })
+}
+
+func (m *mesh) support(address string) (epoch uint64, until time.Duration) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.tracker.Support(address)
+}
+
+func (m *mesh) wallClock(address string) int64 {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.tracker.WallClock(address)
+}
+
+func (m *mesh) count() (alive, dead int) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.tracker.Count()
+}
+
+func (m *mesh) Changed(p replica.Peer) {
+	for _, w := range m.node.workers {
+		w.inbox.post(func(time.Duration) { w.view.Learn(p) })
+	}
+	switch logged := m.alive[p.Address]; {
+	case p.Boot == 0:
+		delete(m.alive, p.Address)
+		closeLine(m.pings, p.Address)
+	case p.Alive && logged != p.Boot:
+		m.alive[p.Address] = p.Boot
+		slog.Info("a peer is up", "peer", p.Address, "store", keyspace.Format(p.Store))
+	case !p.Alive:
+		delete(m.alive, p.Address)
+		slog.Warn("a peer is down", "peer", p.Address)
+	}
+}
+
+func (m *mesh) HangUp(address string) {
+	closeLine(m.pings, address)
+	closeLine(m.messages, address)
+}
+
+func (m *mesh) Ping(address string, p *wire.Ping) {
+	if m.node.stalled.Load() {
+		return
+	}
+	l := m.pings[address]
+	if l == nil {
+		l = m.openPings(address)
+		m.pings[address] = l
+	}
+	p.WallMs = time.Now().UnixMilli()
+	l.outbox.Put(link.Cold, p, 1)
+}
+
+func (m *mesh) send(address string, message *wire.PeerMessage) {
+	m.mu.RLock()
+	l := m.messages[address]
+	m.mu.RUnlock()
+	if l == nil {
+		m.track(func(time.Duration) {
+			if l = m.messages[address]; l == nil {
+				l = m.openMessages(address)
+				m.messages[address] = l
+			}
+		})
+	}
+	l.used.Store(true)
+	// Loans go first, since cold requests wait on them. A group's messages must all keep to one lane.
+	if !l.outbox.Put(laneOf(message.GetAdmission() == nil), message, message.SizeVT()) {
+		m.track(func(time.Duration) { m.tracker.Lost(address) })
+	}
+}
+
+func closeLine[T any](lines map[string]*line[T], address string) {
+	if l := lines[address]; l != nil {
+		l.close()
+		delete(lines, address)
+	}
+}
+
+func (m *mesh) openPings(address string) *line[*wire.Ping] {
+	l := newLine[*wire.Ping](m.node, address, pingLimits)
+	l.fill = func(b *wire.PeerBatch, queued []*wire.Ping) { b.Ping = queued[len(queued)-1] }
+	go l.run(func(err error) {
+		m.track(func(now time.Duration) {
+			if errors.Is(err, link.ErrRefused) && m.pings[address] == l {
+				m.tracker.Refused(now, address)
+			}
+		})
+	})
+	return l
+}
+
+func (m *mesh) openMessages(address string) *line[*wire.PeerMessage] {
+	l := newLine[*wire.PeerMessage](m.node, address, messageLimits)
+	l.fill = func(b *wire.PeerBatch, queued []*wire.PeerMessage) { b.Messages = queued }
+	go l.run(func(error) { m.track(func(time.Duration) { m.tracker.Lost(address) }) })
+	return l
+}
+
+// An inbound is the latest stream of messages from one address.
+type inbound struct {
+	boot     uint64
+	dialled  int64
+	replaced atomic.Bool
+}
+
+// admit keeps messages in order across a reconnection, by silencing the earlier stream.
+func (m *mesh) admit(hello *wire.PeerBatch) (in *inbound, leave func()) {
+	address := hello.Sender.Address
+	in = &inbound{boot: hello.Sender.Boot, dialled: hello.Dialled}
+	m.track(func(time.Duration) {
+		old := m.inbound[address]
+		if old != nil && old.boot == in.boot && old.dialled > in.dialled {
+			in.replaced.Store(true)
+			return
+		}
+		if old != nil && old.boot == in.boot {
+			old.replaced.Store(true)
+		}
+		m.inbound[address] = in
+	})
+	return in, func() {
+		m.track(func(time.Duration) {
+			if m.inbound[address] == in {
+				delete(m.inbound, address)
+			}
+		})
+	}
+}
+
+// Peer takes another node's pings, or its messages.
+func (n *node) Peer(stream wire.Node_PeerServer) error {
+	batch, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	from := batch.Sender
+	if from.GetBoot() == 0 {
+		return errors.New("the first batch must name its sender")
+	}
+	if batch.Ping == nil {
+		return n.takeMessages(stream, batch)
+	}
+	for ; err == nil && batch.Ping != nil; batch, err = stream.Recv() {
+		n.mesh.track(func(now time.Duration) { n.mesh.tracker.Receive(now, from, batch.Ping) })
+	}
+	return err
+}
+
+func (n *node) takeMessages(stream wire.Node_PeerServer, batch *wire.PeerBatch) (err error) {
+	from := batch.Sender
+	in, leave := n.mesh.admit(batch)
+	defer leave()
+	for ; err == nil && !in.replaced.Load(); batch, err = stream.Recv() {
+		for _, m := range batch.Messages {
+			if err := n.workerOf(m.Table).inbox.deliver(stream.Context(), from, m); err != nil {
+				return err
+			}
+		}
+		for _, m := range batch.Messages { // afterwards, so that one turn takes them all
+			signal(n.workerOf(m.Table).inbox.wake)
+		}
+	}
+	return err
+}

@@ -1,0 +1,262 @@
+// Package node is the storage role: the goroutines, sockets and clock around the
+// shards, which make every decision.
+//
+//	routers ──▶ requests.go ──▶ ┐                      ┌ ──▶ syncer (worker.go) ──▶ disk
+//	peers   ──▶ mesh.go     ──▶ ├ inbox ──▶ worker ──▶ ┤ ──▶ mesh.go, snapshots.go ──▶ peers
+//	control ──▶ admin.go    ──▶ ┘          (a shard)   └ ──▶ requests.go ──▶ routers
+//
+// A worker never waits for anything but its own reads of the disk.
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"heatsink/internal/control/client"
+	"heatsink/internal/heat"
+	"heatsink/internal/keyspace"
+	"heatsink/internal/link"
+	"heatsink/internal/observe"
+	"heatsink/internal/secrets"
+	"heatsink/internal/shard"
+	"heatsink/internal/store/disk"
+	"heatsink/internal/wire"
+)
+
+// Config holds a node's flags.
+type Config struct {
+	Secrets   string   `help:"The folder that 'heatsink init' wrote." required:"" placeholder:"DIR"`
+	Listen    string   `help:"Serve routers and other nodes here." required:"" placeholder:"HOST:PORT"`
+	Advertise string   `help:"The address by which others reach this node, and its name (default: --listen)." placeholder:"HOST:PORT"`
+	Dir       string   `help:"Keep the data here." required:"" placeholder:"DIR"`
+	Control   []string `help:"The addresses of all control processes." required:"" placeholder:"HOST:PORT"`
+	Zone      string   `help:"This node's zone. A partition's replicas go to different zones." placeholder:"NAME"`
+
+	Cache        int  `help:"MiB of memory for data read and written lately." default:"256" placeholder:"MIB"`
+	Reserve      int  `help:"Refuse writes when the disk has fewer MiB free than this." default:"256" placeholder:"MIB"`
+	SnapshotRate int  `help:"MiB a second for rebuilding replicas, each way." default:"32" placeholder:"MIB"`
+	Shards       int  `help:"Threads that serve tables (default: one for each core, up to 4)." placeholder:"N"`
+	TrustDisk    bool `help:"Vouch that --dir is not an old copy, so that replicas need not wait to hear from a dead peer. If it is one, acknowledged writes can be lost."`
+
+	observe.Config `embed:""`
+}
+
+const (
+	mib = 1 << 20
+	// defaultShards leaves a large machine's other cores to sockets and compactions.
+	defaultShards = 4
+
+	// handoverLimit is how long a stopping node tries to give its partitions to others.
+	handoverLimit = 3 * time.Second
+	// farewell is how long it then goes on answering, to point routers to the new leaders.
+	farewell = 300 * time.Millisecond
+)
+
+func (c Config) validate() error {
+	if c.Cache < 1 || c.SnapshotRate < 1 {
+		return errors.New("--cache and --snapshot-rate must be at least 1")
+	}
+	if c.Reserve < 0 || c.Shards < 0 {
+		return errors.New("--reserve and --shards can't be negative")
+	}
+	address := cmp.Or(c.Advertise, c.Listen)
+	host, port, err := net.SplitHostPort(address)
+	if err != nil || host == "" || port == "0" || net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("others can't reach this node at %q: give --listen or --advertise as HOST:PORT", address)
+	}
+	return nil
+}
+
+type node struct {
+	wire.UnimplementedNodeServer
+
+	cfg     Config
+	self    *wire.Identity
+	tls     *tls.Config
+	started time.Time
+	disk    *disk.Engine
+	hints   heat.Bulletin
+
+	workers   []*worker
+	syncer    *syncer
+	mesh      *mesh
+	snapshots *snapshots
+
+	// life ends after the handover. Everything in tasks returns when it does.
+	life  context.Context
+	tasks sync.WaitGroup
+
+	stalled    atomic.Bool   // the disk doesn't answer, so neither do we
+	registered atomic.Bool   // control has heard of this run
+	overflowed atomic.Uint64 // requests refused for a full inbox
+	reportNow  chan struct{}
+
+	mu         sync.Mutex
+	conditions shard.Conditions
+}
+
+// Run serves until ctx ends, then hands over what it leads and stops.
+func Run(ctx context.Context, cfg Config) (err error) {
+	if err := cfg.validate(); err != nil {
+		return err
+	}
+	keys, err := secrets.Load(cfg.Secrets)
+	if err != nil {
+		return err
+	}
+	obs, err := observe.Start(cfg.Config)
+	if err != nil {
+		return err
+	}
+	defer obs.Close()
+	control, err := client.Dial(cfg.Control, keys.TLS())
+	if err != nil {
+		return err
+	}
+	defer control.Close()
+	if err := keys.Claim(cfg.Dir, "node"); err != nil {
+		return err
+	}
+	n, err := open(cfg, keys.TLS())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, n.disk.Close()) }()
+	return n.serve(ctx, control, obs)
+}
+
+func open(cfg Config, config *tls.Config) (*node, error) {
+	address := cmp.Or(cfg.Advertise, cfg.Listen)
+	engine, err := disk.Open(disk.Options{Dir: cfg.Dir, Address: address, Cache: int64(cfg.Cache) * mib, Reserve: int64(cfg.Reserve) * mib})
+	if err != nil {
+		return nil, err
+	}
+	self := &wire.Identity{Address: address, Store: engine.ID(), Boot: engine.ID()}
+	if !engine.Fresh() {
+		self.Boot = rand.Uint64N(math.MaxUint64) + 1
+	}
+	return &node{cfg: cfg, self: self, tls: config, started: time.Now(), disk: engine, reportNow: make(chan struct{}, 1)}, nil
+}
+
+func (n *node) serve(ctx context.Context, control wire.ControlClient, obs *observe.Server) error {
+	life, end := context.WithCancel(context.Background())
+	defer n.tasks.Wait()
+	defer end()
+	n.start(life)
+
+	// Not before the replicas are loaded: until then a refused connection tells peers the truth.
+	listener, err := net.Listen("tcp", n.cfg.Listen)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	server := link.NewServer(n.tls, grpc.WaitForHandlers(true))
+	wire.RegisterNodeServer(server, n)
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(listener) }()
+	defer server.Stop()
+
+	n.tasks.Go(func() { n.reportTo(control) })
+	obs.Registry.MustRegister(collector{n})
+	obs.SetReady(n.ready)
+	slog.Info("serving", "address", n.self.Address, "store", keyspace.Format(n.self.Store), "replicas", n.stats(life).Replicas)
+
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+		n.handOver()
+		return nil
+	}
+}
+
+func (n *node) start(life context.Context) {
+	n.life = life
+	n.mesh, n.snapshots = newMesh(n), newSnapshots(n)
+	count := cmp.Or(n.cfg.Shards, min(runtime.GOMAXPROCS(0), defaultShards))
+	for range count {
+		n.workers = append(n.workers, newWorker(n))
+	}
+	n.syncer = newSyncer(n.disk, n.workers)
+	var loading sync.WaitGroup
+	for i, w := range n.workers {
+		loading.Go(func() { w.load(i, count) })
+	}
+	loading.Wait()
+	for _, w := range n.workers {
+		n.tasks.Go(func() { w.run(life) })
+	}
+	n.tasks.Go(func() { n.syncer.run(life) })
+	n.tasks.Go(n.mesh.run)
+	n.tasks.Go(n.watchDisk)
+}
+
+// now is the one clock of the node's decisions.
+func (n *node) now() time.Duration { return time.Since(n.started) }
+
+func (n *node) workerOf(table uint64) *worker { return n.workers[shard.Of(table, len(n.workers))] }
+
+// changeConditions tells the shards, and control, of a change in the node's circumstances.
+func (n *node) changeConditions(change func(*shard.Conditions)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	change(&n.conditions)
+	c := n.conditions
+	for _, w := range n.workers {
+		w.inbox.post(func(now time.Duration) { w.shard.SetConditions(now, c) })
+	}
+	signal(n.reportNow)
+}
+
+func (n *node) currentConditions() shard.Conditions {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.conditions
+}
+
+func (n *node) handOver() {
+	const pollEvery = 10 * time.Millisecond
+	n.changeConditions(func(c *shard.Conditions) { c.Stopping = true })
+	ctx, cancel := context.WithTimeout(n.life, handoverLimit)
+	defer cancel()
+	s := n.stats(ctx)
+	for s.Leaders+s.InFlight > 0 && sleep(ctx, pollEvery) {
+		// With nobody to hand over to, as when a whole cluster stops, waiting is no use.
+		if alive, _ := n.mesh.count(); alive == 0 {
+			break
+		}
+		s = n.stats(ctx)
+	}
+	slog.Info("stopping", "still_leading", s.Leaders)
+	sleep(n.life, farewell)
+}
+
+// signal wakes the channel's reader, now or when it next looks. The channel holds one.
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// sleep reports false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

@@ -1,0 +1,86 @@
+package node
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"heatsink/internal/link"
+	"heatsink/internal/wire"
+)
+
+// replyLimits bound what waits for one router. Only a router that has stopped reading can reach
+// them, and it loses its stream. A batch is small so that a cold reply never waits long behind one.
+var replyLimits = link.Limits{Count: 1 << 16, Bytes: 128 * mib, BatchBytes: 256 << 10}
+
+// replyOverhead stands for all of a reply but its body.
+const replyOverhead = 48
+
+var errNotReading = errors.New("the router has stopped reading its replies")
+
+// A routerStream is one router's connection, and a shard.Client.
+type routerStream struct {
+	replies *link.Outbox[*wire.Reply]
+	pong    atomic.Uint64
+	broken  chan error
+}
+
+func (r *routerStream) Reply(reply *wire.Reply, hot bool) {
+	if !r.replies.Put(laneOf(hot), reply, replyOverhead+len(reply.Body)) {
+		r.fail(errNotReading)
+	}
+}
+
+func (r *routerStream) fail(err error) {
+	select {
+	case r.broken <- err:
+	default:
+	}
+}
+
+// Requests serves one router until its stream breaks.
+func (n *node) Requests(stream wire.Node_RequestsServer) error {
+	r := &routerStream{replies: link.NewOutbox[*wire.Reply](replyLimits), broken: make(chan error, 1)}
+	defer r.replies.Close()
+	// Both run apart from the handler, since only its return can unblock them.
+	go func() { r.fail(n.readRequests(stream, r)) }()
+	go func() { r.fail(n.writeReplies(stream, r)) }()
+	return <-r.broken
+}
+
+func (n *node) readRequests(stream wire.Node_RequestsServer, r *routerStream) error {
+	for {
+		batch, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if batch.Ping != 0 && !n.stalled.Load() {
+			r.pong.Store(batch.Ping)
+			r.replies.Wake()
+		}
+		for _, req := range batch.Requests {
+			if !n.workerOf(req.Table).inbox.offer(r, req) {
+				n.overflowed.Add(1)
+				r.Reply(&wire.Reply{Id: req.Id, Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY}, req.Heat > 0)
+			}
+		}
+		for _, req := range batch.Requests { // afterwards, so that one turn takes them all
+			signal(n.workerOf(req.Table).inbox.wake)
+		}
+	}
+}
+
+func (n *node) writeReplies(stream wire.Node_RequestsServer, r *routerStream) error {
+	var batch wire.ReplyBatch
+	var cursor uint64
+	for {
+		var open bool
+		if batch.Replies, open = r.replies.Take(batch.Replies[:0]); !open {
+			return nil
+		}
+		batch.Pong, batch.Hints = r.pong.Swap(0), n.hints.Since(n.now(), &cursor)
+		if err := stream.Send(&batch); err != nil {
+			return err
+		}
+		clear(batch.Replies)
+	}
+}

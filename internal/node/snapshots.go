@@ -1,0 +1,221 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"heatsink/internal/link"
+	"heatsink/internal/shard"
+	"heatsink/internal/store"
+	"heatsink/internal/wire"
+)
+
+const (
+	// A few transfers at a time finish sooner, one by one, than many at once, and each
+	// holds back its partition's log while it lasts.
+	maxSending, maxReceiving = 4, 4
+	// maxQueuedSnapshots bounds the views held open. A leader whose snapshot doesn't fit tries again.
+	maxQueuedSnapshots = 1024
+	// chunkBytes keeps the bursts on the network and the disk short.
+	chunkBytes = 128 << 10
+	// snapshotPatience is how long a transfer may go without progress.
+	snapshotPatience = 10 * time.Second
+)
+
+var (
+	errTooManySnapshots = errors.New("too many snapshots are under way")
+	errNoProgress       = errors.New("the snapshot stopped making progress")
+	errSenderGone       = errors.New("the snapshot's sender has restarted, or is out of touch")
+)
+
+// snapshots moves partitions between nodes, each on its own connection, slowly enough not to be felt.
+type snapshots struct {
+	node    *node
+	out, in direction
+	queued  atomic.Int32
+}
+
+type direction struct {
+	slots chan struct{}
+	pace  *rate.Limiter
+	bytes atomic.Uint64
+}
+
+func newSnapshots(n *node) *snapshots {
+	s := &snapshots{node: n}
+	s.out.slots, s.in.slots = make(chan struct{}, maxSending), make(chan struct{}, maxReceiving)
+	for _, d := range []*direction{&s.out, &s.in} {
+		d.pace = rate.NewLimiter(rate.Limit(n.cfg.SnapshotRate*mib), 2*chunkBytes)
+	}
+	return s
+}
+
+func (d *direction) enter(ctx context.Context) error {
+	select {
+	case d.slots <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return errTooManySnapshots
+	}
+}
+
+func (d *direction) leave() { <-d.slots }
+
+// pass waits until the chunk fits the pace.
+func (d *direction) pass(ctx context.Context, chunk *wire.SnapshotChunk) (err error) {
+	size := chunk.SizeVT()
+	d.bytes.Add(uint64(size))
+	for ; size > 0 && err == nil; size -= chunkBytes {
+		err = d.pace.WaitN(ctx, min(size, chunkBytes))
+	}
+	return err
+}
+
+// impatient returns a context that ends unless progress is called often enough.
+func impatient(parent context.Context) (ctx context.Context, progress, done func()) {
+	ctx, cancel := context.WithCancelCause(parent)
+	timer := time.AfterFunc(snapshotPatience, func() { cancel(errNoProgress) })
+	return ctx, func() { timer.Reset(snapshotPatience) }, func() { timer.Stop(); cancel(nil) }
+}
+
+func (s *snapshots) send(w *worker, snap *shard.Snapshot) {
+	fits := s.queued.Add(1) <= maxQueuedSnapshots
+	s.node.tasks.Go(func() {
+		err := errTooManySnapshots
+		if fits && s.out.enter(s.node.life) == nil {
+			err = s.stream(snap)
+			s.out.leave()
+		}
+		snap.View.Close()
+		s.queued.Add(-1)
+		w.inbox.post(func(now time.Duration) { w.shard.SnapshotSent(now, snap, err) })
+	})
+}
+
+func (s *snapshots) stream(snap *shard.Snapshot) error {
+	// Without this, those queued for a node that has since died would each hold a slot until they timed out.
+	if _, until := s.node.mesh.support(snap.Address); until == 0 {
+		return fmt.Errorf("%s is down", snap.Address)
+	}
+	ctx, progress, done := impatient(s.node.life)
+	defer done()
+	stream, err := link.Open[wire.SnapshotChunk, wire.SnapshotAck](ctx, snap.Address, s.node.tls, wire.Node_Snapshot_FullMethodName)
+	if err != nil {
+		return err
+	}
+	chunk, size := &wire.SnapshotChunk{Header: snap.Header}, 0
+	flush := func() error {
+		if err := s.out.pass(ctx, chunk); err != nil {
+			return err
+		}
+		// The first and the last are acknowledged. After a failed Send, Recv has the reason.
+		if err := stream.Send(chunk); err != nil || chunk.Header != nil || chunk.Last {
+			if _, err := stream.Recv(); err != nil {
+				return err
+			}
+		}
+		progress()
+		chunk, size = &wire.SnapshotChunk{}, 0
+		return nil
+	}
+	if err := flush(); err != nil {
+		return err
+	}
+	snap.View.Each(func(key, value []byte) bool {
+		chunk.Pairs = append(chunk.Pairs, bytes.Clone(key), bytes.Clone(value))
+		if size += len(key) + len(value); size >= chunkBytes {
+			err = flush()
+		}
+		return err == nil
+	})
+	if err != nil {
+		return err
+	}
+	chunk.Last = true
+	return flush()
+}
+
+// Snapshot takes a partition's data from its leader.
+func (n *node) Snapshot(stream wire.Node_SnapshotServer) error {
+	ctx, progress, done := impatient(stream.Context())
+	defer done()
+	result := make(chan error, 1)
+	n.tasks.Go(func() { result <- n.snapshots.receive(ctx, stream, progress) })
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done(): // only the handler's return can unblock a Recv
+		return context.Cause(ctx)
+	}
+}
+
+func (s *snapshots) receive(ctx context.Context, stream wire.Node_SnapshotServer, progress func()) error {
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	header := first.Header
+	if header.GetState().GetDesc() == nil {
+		return errors.New("a snapshot must begin with its header")
+	}
+	if err := s.in.enter(ctx); err != nil {
+		return err
+	}
+	defer s.in.leave()
+
+	w := s.node.workerOf(header.State.Desc.Table)
+	var spans []store.Span
+	refusal, err := ask(ctx, w, func(now time.Duration) (err error) {
+		if !w.view.Current(header.Sender) {
+			return errSenderGone
+		}
+		spans, err = w.shard.OfferSnapshot(now, header)
+		return err
+	})
+	if err := errors.Join(refusal, err); err != nil {
+		return err
+	}
+	data := s.node.disk.Stage(spans)
+	if err := s.stage(ctx, stream, data, progress); err != nil {
+		data.Discard()
+		return err
+	}
+	refusal, err = ask(ctx, w, func(now time.Duration) error {
+		if !w.view.Current(header.Sender) {
+			data.Discard()
+			return errSenderGone
+		}
+		return w.shard.InstallSnapshot(now, header, data)
+	})
+	if err := errors.Join(refusal, err); err != nil {
+		return err
+	}
+	return stream.Send(&wire.SnapshotAck{})
+}
+
+func (s *snapshots) stage(ctx context.Context, stream wire.Node_SnapshotServer, data store.Staged, progress func()) error {
+	if err := stream.Send(&wire.SnapshotAck{}); err != nil {
+		return err
+	}
+	for {
+		chunk, err := stream.Recv()
+		if err == nil {
+			err = s.in.pass(ctx, chunk)
+		}
+		for i := 1; err == nil && i < len(chunk.Pairs); i += 2 {
+			err = data.Add(chunk.Pairs[i-1], chunk.Pairs[i])
+		}
+		if err != nil {
+			return err
+		}
+		if progress(); chunk.Last {
+			return data.Finish()
+		}
+	}
+}

@@ -1,0 +1,181 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"heatsink/internal/peers"
+	"heatsink/internal/replica"
+	"heatsink/internal/shard"
+	"heatsink/internal/store"
+	"heatsink/internal/wire"
+)
+
+// A worker is the goroutine that owns one shard, and that shard's shard.Env.
+// Others touch only its inbox and its atomics.
+type worker struct {
+	node  *node
+	inbox inbox
+	shard *shard.Shard
+	view  *peers.View
+
+	ticket atomic.Uint64 // the latest sync asked for
+	busy   activity
+}
+
+func newWorker(n *node) *worker {
+	return &worker{node: n, inbox: inbox{wake: make(chan struct{}, 1)}, view: peers.NewView(n.self)}
+}
+
+func (w *worker) load(index, count int) {
+	n := w.node
+	w.shard = shard.Open(n.now(), shard.Config{
+		Self: n.self, Index: index, Count: count,
+		Engine: n.disk, Env: w, Hints: &n.hints,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: slog.Default(),
+		TrustDisk: n.cfg.TrustDisk,
+	})
+}
+
+func (w *worker) run(ctx context.Context) {
+	// The timer only ever moves earlier. Deadlines mostly recede, and a needless flush is
+	// cheaper than resetting it at every turn.
+	timer := time.AfterFunc(0, func() { signal(w.inbox.wake) })
+	defer timer.Stop()
+	defer context.AfterFunc(ctx, func() { signal(w.inbox.wake) })()
+	var t turn
+	var alarm time.Duration
+	for ctx.Err() == nil {
+		w.inbox.take(&t)
+		next := w.play(&t)
+		if t.backlog > 0 || w.view.HasNews() {
+			continue
+		}
+		if now := w.node.now(); next != 0 && (alarm <= now || next < alarm) {
+			alarm = next
+			timer.Reset(next - now)
+		}
+		<-w.inbox.wake
+	}
+}
+
+func (w *worker) play(t *turn) (next time.Duration) {
+	w.busy.begin()
+	defer w.busy.end()
+	for _, e := range t.events {
+		now := w.node.now()
+		w.tellNews(now)
+		if e.call != nil {
+			e.call(now)
+		} else if w.view.Delivers(e.from, e.message) {
+			w.shard.Deliver(now, e.from, e.message)
+		}
+	}
+	w.tellNews(w.node.now())
+	w.shard.SetPressure(min(1, float64(t.backlog)/maxHotQueued))
+	for _, q := range t.requests {
+		// The time is read afresh: after a pause, an old reading would spend expired tokens.
+		w.shard.Request(w.node.now(), q.from, q.request)
+	}
+	return w.shard.Flush(w.node.now())
+}
+
+func (w *worker) tellNews(now time.Duration) {
+	w.view.Tell(func(p replica.Peer) { w.shard.PeerChanged(now, p) })
+}
+
+// ask calls f on the worker's goroutine and returns its result, unless ctx ends first.
+func ask[T any](ctx context.Context, w *worker, f func(now time.Duration) T) (result T, err error) {
+	answer := make(chan T, 1)
+	w.inbox.post(func(now time.Duration) { answer <- f(now) })
+	select {
+	case result = <-answer:
+		return result, nil
+	case <-ctx.Done():
+		return result, ctx.Err()
+	}
+}
+
+func (w *worker) Send(address string, m *wire.PeerMessage) {
+	if self := w.node.self; address == self.Address {
+		w.inbox.post(func(now time.Duration) { w.shard.Deliver(now, self, m) })
+	} else if w.view.Sends(address, m) {
+		w.node.mesh.send(address, m)
+	}
+}
+
+func (w *worker) Watch(address string, on bool) {
+	if w.view.Watch(address, on) {
+		w.node.mesh.watch(address, on)
+	}
+}
+
+func (w *worker) Support(address string) (epoch uint64, until time.Duration) {
+	return w.node.mesh.support(address)
+}
+
+func (w *worker) WallClock(address string) int64 {
+	if address == w.node.self.Address {
+		return time.Now().UnixMilli()
+	}
+	return w.node.mesh.wallClock(address)
+}
+
+func (w *worker) Sync(ticket uint64) {
+	w.ticket.Store(ticket)
+	signal(w.node.syncer.wake)
+}
+
+func (w *worker) SendSnapshot(snap *shard.Snapshot) { w.node.snapshots.send(w, snap) }
+
+// A syncer keeps one sync in flight. Whatever any shard asks for meanwhile shares the next,
+// so the number of syncs follows the disk's speed and not the load.
+type syncer struct {
+	engine  store.Engine
+	workers []*worker
+	wake    chan struct{}
+
+	busy  activity
+	spent atomic.Int64 // nanoseconds
+}
+
+func newSyncer(engine store.Engine, workers []*worker) *syncer {
+	return &syncer{engine: engine, workers: workers, wake: make(chan struct{}, 1)}
+}
+
+func (s *syncer) run(ctx context.Context) {
+	asked, told := make([]uint64, len(s.workers)), make([]uint64, len(s.workers))
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.wake:
+		}
+		wanted := false
+		for i, w := range s.workers {
+			asked[i] = w.ticket.Load() // before the sync begins, so that it covers them
+			wanted = wanted || asked[i] != told[i]
+		}
+		if !wanted {
+			continue
+		}
+		s.sync()
+		for i, w := range s.workers {
+			if ticket := asked[i]; ticket != told[i] {
+				told[i] = ticket
+				w.inbox.post(func(now time.Duration) { w.shard.Synced(now, ticket) })
+			}
+		}
+	}
+}
+
+func (s *syncer) sync() {
+	s.busy.begin()
+	defer s.busy.end()
+	began := time.Now()
+	s.engine.Sync()
+	s.spent.Add(int64(time.Since(began)))
+}

@@ -1,0 +1,253 @@
+package peers
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"heatsink/internal/replica"
+	"heatsink/internal/wire"
+)
+
+const ms = time.Millisecond
+
+// A pair is two nodes that watch each other, stepped a millisecond at a time.
+type pair struct {
+	now   time.Duration
+	a, b  *end
+	boots uint64
+}
+
+type end struct {
+	pair    *pair
+	id      *wire.Identity
+	started time.Duration
+	tracker *Tracker
+	due     time.Duration
+	sees    replica.Peer
+	deaths  int
+	sent    int
+
+	paused bool
+	cut    bool // what it sends is lost
+	delay  func() time.Duration
+	inbox  []letter
+}
+
+type letter struct {
+	at   time.Duration
+	from *wire.Identity
+	ping *wire.Ping
+}
+
+func newPair() *pair {
+	p := &pair{}
+	p.a, p.b = &end{pair: p}, &end{pair: p}
+	for name, e := range map[string]*end{"a": p.a, "b": p.b} {
+		e.id, e.delay = &wire.Identity{Address: name, Store: 7}, func() time.Duration { return ms }
+	}
+	p.a.restart()
+	p.b.restart()
+	p.run(10 * ms)
+	return p
+}
+
+func (e *end) other() *end {
+	if e == e.pair.a {
+		return e.pair.b
+	}
+	return e.pair.a
+}
+
+func (e *end) clock() time.Duration { return e.pair.now - e.started }
+
+func (e *end) restart() {
+	e.pair.boots++
+	e.id = &wire.Identity{Address: e.id.Address, Store: 7, Boot: e.pair.boots}
+	e.started, e.due, e.sees = e.pair.now, 0, replica.Peer{}
+	e.tracker = NewTracker(e.id.Boot, e)
+	e.tracker.Watch(0, e.other().id.Address, true)
+}
+
+func (e *end) Ping(_ string, ping *wire.Ping) {
+	if e.sent++; !e.cut {
+		e.other().inbox = append(e.other().inbox, letter{e.pair.now + e.delay(), e.id, ping})
+	}
+}
+
+func (e *end) Changed(p replica.Peer) {
+	if e.sees.Alive && !p.Alive {
+		e.deaths++
+	}
+	e.sees = p
+}
+
+func (*end) HangUp(string) {}
+
+func (e *end) step() {
+	if e.paused {
+		return
+	}
+	if e.clock() >= e.due {
+		e.due = e.tracker.Tick(e.clock())
+	}
+	e.inbox = slices.DeleteFunc(e.inbox, func(l letter) bool {
+		if l.at <= e.pair.now {
+			e.tracker.Receive(e.clock(), l.from, l.ping)
+		}
+		return l.at <= e.pair.now
+	})
+}
+
+func (p *pair) run(d time.Duration) {
+	for range d / ms {
+		p.now += ms
+		p.a.step()
+		p.b.step()
+	}
+}
+
+func (p *pair) want(t *testing.T, alive bool, when string) {
+	t.Helper()
+	if p.a.sees.Alive != alive || p.b.sees.Alive != alive {
+		t.Fatalf("%s: a sees %+v, b sees %+v; want alive to be %v", when, p.a.sees, p.b.sees, alive)
+	}
+}
+
+func TestCalmCostsOnePingEachWayAndChangesNothing(t *testing.T) {
+	p := newPair()
+	p.want(t, true, "after a few round trips")
+	p.run(time.Second)
+	sees, sent := p.a.sees, p.a.sent
+	for range 1000 {
+		p.run(10 * ms)
+		if epoch, until := p.a.tracker.Support("b"); epoch != sees.Epoch || until < p.a.clock()+Interval {
+			t.Fatalf("at %v support is until %v, in epoch %d", p.a.clock(), until, epoch)
+		}
+	}
+	if p.a.sees != sees || p.a.sent-sent != 50 {
+		t.Errorf("ten seconds took %d pings, and turned %+v into %+v", p.a.sent-sent, sees, p.a.sees)
+	}
+}
+
+func TestAOneWayCutIsDeathOnBothSides(t *testing.T) {
+	p := newPair()
+	p.a.cut = true
+	p.run(750 * ms)
+	p.want(t, true, "early in the cut")
+	p.run(500 * ms)
+	p.want(t, false, "after 1.25 s")
+	p.a.cut = false
+	p.run(Interval + 10*ms)
+	p.want(t, true, "once healed")
+}
+
+func TestAPausedNodeBlamesNobodyButLearnsThatItWasGivenUp(t *testing.T) {
+	p := newPair()
+	p.run(time.Second)
+	before := p.a.sees
+	p.a.paused = true
+	p.run(5 * time.Second)
+	p.a.paused = false
+	p.run(time.Second)
+	p.want(t, true, "after the pause")
+	if p.a.deaths != 0 || p.b.deaths != 1 || p.a.sees.Epoch == before.Epoch {
+		t.Errorf("a saw %d deaths and b %d; a's epoch went from %d to %d", p.a.deaths, p.b.deaths, before.Epoch, p.a.sees.Epoch)
+	}
+}
+
+func TestARefusalIsDeathAtOnceAndLatePingsDontUndoIt(t *testing.T) {
+	p := newPair()
+	p.b.delay = func() time.Duration { return 300 * ms }
+	p.run(time.Second)
+	p.b.paused = true
+	p.a.tracker.Refused(p.a.clock(), "b")
+	for range 500 {
+		if p.a.sees.Alive {
+			t.Fatal("a refused peer is alive")
+		}
+		p.run(ms)
+	}
+}
+
+func TestALostMessageChangesTheEpochOnBothSides(t *testing.T) {
+	p := newPair()
+	p.run(time.Second)
+	a, b := p.a.sees, p.b.sees
+	p.a.tracker.Lost("b")
+	p.run(Interval + 10*ms)
+	if p.a.sees.Epoch == a.Epoch || p.b.sees.Epoch == b.Epoch || p.a.deaths+p.b.deaths > 0 {
+		t.Errorf("%+v became %+v, and %+v became %+v", a, p.a.sees, b, p.b.sees)
+	}
+}
+
+func TestPingsLastWhileEitherSideWatches(t *testing.T) {
+	p := newPair()
+	p.a.tracker.Watch(p.a.clock(), "b", false)
+	p.run(3 * linger)
+	p.want(t, true, "while b watches")
+	p.b.tracker.Watch(p.b.clock(), "a", false)
+	p.run(linger + time.Second)
+	if p.a.tracker.Knows("b") || p.b.tracker.Knows("a") {
+		t.Error("they still ping each other")
+	}
+}
+
+// Under any mix of delays, cuts, pauses and restarts: support is never claimed from a run that has given
+// the claimant up, a boot once replaced never returns, and the two find each other when the faults end.
+func TestPromisesHoldUnderRandomFaults(t *testing.T) {
+	for seed := range uint64(100) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			rng, p := rand.New(rand.NewPCG(seed, 0)), newPair()
+			for range 60 {
+				disturb(rng, []*end{p.a, p.b}[rng.IntN(2)])
+				for range rng.IntN(1500) {
+					boot := p.a.sees.Boot
+					p.run(ms)
+					if _, until := p.a.tracker.Support("b"); until > p.a.clock() && p.a.sees.Boot == p.b.id.Boot && !p.b.sees.Alive {
+						t.Fatalf("at %v a counts on b until %v, but b has given it up", p.a.clock(), until)
+					}
+					if p.a.sees.Boot < boot {
+						t.Fatalf("boot %d came back after %d", p.a.sees.Boot, boot)
+					}
+				}
+			}
+			for _, e := range []*end{p.a, p.b} {
+				e.paused, e.cut, e.delay = false, false, func() time.Duration { return ms }
+			}
+			p.run(2 * time.Second)
+			p.want(t, true, "after the faults")
+		})
+	}
+}
+
+func disturb(rng *rand.Rand, e *end) {
+	switch rng.IntN(6) {
+	case 0:
+		e.restart()
+	case 1:
+		e.paused = true
+	case 2:
+		e.cut = true
+	case 3:
+		most := 1 + rng.IntN(1200)
+		e.delay = func() time.Duration { return time.Duration(rng.IntN(most)) * ms }
+	default:
+		e.paused, e.cut = false, false
+	}
+}
+
+func TestAViewDeliversOnlyFromTheRunThatItAnnounced(t *testing.T) {
+	v := NewView(&wire.Identity{Address: "a", Boot: 1})
+	old, current := &wire.Identity{Address: "b", Boot: 2}, &wire.Identity{Address: "b", Boot: 3}
+	v.Learn(replica.Peer{Address: "b", Boot: 2, Alive: true})
+	v.Learn(replica.Peer{Address: "b", Boot: 3, Alive: true})
+	v.Watch("b", true)
+	var told []uint64
+	v.Tell(func(p replica.Peer) { told = append(told, p.Boot) })
+	if m := (&wire.PeerMessage{}); !slices.Equal(told, []uint64{3}) || v.Delivers(old, m) || !v.Delivers(current, m) {
+		t.Errorf("told of boots %v; delivers the old: %v", told, v.Delivers(old, m))
+	}
+}
