@@ -1618,8 +1618,7 @@ var File_node_proto protoreflect.FileDescriptor
 const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"node.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\rrequest.proto\x1a\x0fadmission.proto\x1a\n" +
-	"raft.proto\"N\n" +
+	"node.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\rrequest.proto\x1a\x0fadmission.proto\x1a\rreplica.proto\"N\n" +
 	"\bIdentity\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x06R\x05store\x12\x12\n" +
@@ -1862,7 +1861,7 @@ func file_node_proto_init() {
 	file_partition_proto_init()
 	file_request_proto_init()
 	file_admission_proto_init()
-	file_raft_proto_init()
+	file_replica_proto_init()
 	file_node_proto_msgTypes[3].OneofWrappers = []any{
 		(*PeerMessage_Raft)(nil),
 		(*PeerMessage_Inquiry)(nil),

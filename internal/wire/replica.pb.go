@@ -5,7 +5,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: raft.proto
+// source: replica.proto
 
 package wire
 
@@ -42,7 +42,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_raft_proto_msgTypes[0]
+	mi := &file_replica_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -54,7 +54,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_raft_proto_msgTypes[0]
+	mi := &file_replica_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -67,7 +67,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_raft_proto_rawDescGZIP(), []int{0}
+	return file_replica_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -151,7 +151,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_raft_proto_msgTypes[1]
+	mi := &file_replica_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -163,7 +163,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_raft_proto_msgTypes[1]
+	mi := &file_replica_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -176,7 +176,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_raft_proto_rawDescGZIP(), []int{1}
+	return file_replica_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -216,7 +216,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_raft_proto_msgTypes[2]
+	mi := &file_replica_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -228,7 +228,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_raft_proto_msgTypes[2]
+	mi := &file_replica_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -241,7 +241,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_raft_proto_rawDescGZIP(), []int{2}
+	return file_replica_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReplicaRecord) GetReplica() uint64 {
@@ -304,7 +304,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_raft_proto_msgTypes[3]
+	mi := &file_replica_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +316,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_raft_proto_msgTypes[3]
+	mi := &file_replica_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +329,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_raft_proto_rawDescGZIP(), []int{3}
+	return file_replica_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Tombstone) GetNextReplica() uint64 {
@@ -346,12 +346,11 @@ func (x *Tombstone) GetProof() *Descriptor {
 	return nil
 }
 
-var File_raft_proto protoreflect.FileDescriptor
+var File_replica_proto protoreflect.FileDescriptor
 
-const file_raft_proto_rawDesc = "" +
+const file_replica_proto_rawDesc = "" +
 	"\n" +
-	"\n" +
-	"raft.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\"\x9f\x02\n" +
+	"\rreplica.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\"\x9f\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -384,26 +383,26 @@ const file_raft_proto_rawDesc = "" +
 	"\x05proof\x18\x02 \x01(\v2\x17.heatsink.v1.DescriptorR\x05proofB\x18Z\x16heatsink/internal/wireb\x06proto3"
 
 var (
-	file_raft_proto_rawDescOnce sync.Once
-	file_raft_proto_rawDescData []byte
+	file_replica_proto_rawDescOnce sync.Once
+	file_replica_proto_rawDescData []byte
 )
 
-func file_raft_proto_rawDescGZIP() []byte {
-	file_raft_proto_rawDescOnce.Do(func() {
-		file_raft_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_raft_proto_rawDesc), len(file_raft_proto_rawDesc)))
+func file_replica_proto_rawDescGZIP() []byte {
+	file_replica_proto_rawDescOnce.Do(func() {
+		file_replica_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)))
 	})
-	return file_raft_proto_rawDescData
+	return file_replica_proto_rawDescData
 }
 
-var file_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
-var file_raft_proto_goTypes = []any{
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_replica_proto_goTypes = []any{
 	(*RaftMessage)(nil),   // 0: heatsink.v1.RaftMessage
 	(*LogEntry)(nil),      // 1: heatsink.v1.LogEntry
 	(*ReplicaRecord)(nil), // 2: heatsink.v1.ReplicaRecord
 	(*Tombstone)(nil),     // 3: heatsink.v1.Tombstone
 	(*Descriptor)(nil),    // 4: heatsink.v1.Descriptor
 }
-var file_raft_proto_depIdxs = []int32{
+var file_replica_proto_depIdxs = []int32{
 	1, // 0: heatsink.v1.RaftMessage.entries:type_name -> heatsink.v1.LogEntry
 	4, // 1: heatsink.v1.ReplicaRecord.heard:type_name -> heatsink.v1.Descriptor
 	4, // 2: heatsink.v1.Tombstone.proof:type_name -> heatsink.v1.Descriptor
@@ -414,9 +413,9 @@ var file_raft_proto_depIdxs = []int32{
 	0, // [0:3] is the sub-list for field type_name
 }
 
-func init() { file_raft_proto_init() }
-func file_raft_proto_init() {
-	if File_raft_proto != nil {
+func init() { file_replica_proto_init() }
+func file_replica_proto_init() {
+	if File_replica_proto != nil {
 		return
 	}
 	file_partition_proto_init()
@@ -424,17 +423,17 @@ func file_raft_proto_init() {
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_raft_proto_rawDesc), len(file_raft_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_raft_proto_goTypes,
-		DependencyIndexes: file_raft_proto_depIdxs,
-		MessageInfos:      file_raft_proto_msgTypes,
+		GoTypes:           file_replica_proto_goTypes,
+		DependencyIndexes: file_replica_proto_depIdxs,
+		MessageInfos:      file_replica_proto_msgTypes,
 	}.Build()
-	File_raft_proto = out.File
-	file_raft_proto_goTypes = nil
-	file_raft_proto_depIdxs = nil
+	File_replica_proto = out.File
+	file_replica_proto_goTypes = nil
+	file_replica_proto_depIdxs = nil
 }
