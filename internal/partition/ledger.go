@@ -135,6 +135,10 @@ func forgetOldRecords(w store.Writer, st *wire.PartitionState) {
 
 // date returns the Unix milliseconds of an ID that is a UUIDv7. It is never zero, which the ledger keeps for none.
 func (q request) date() (ms uint64, ok bool) {
+	const hyphenated = 36 // in bare hex, one random ID in 64 would pass for a UUIDv7
+	if len(q.id) != hyphenated {
+		return 0, false
+	}
 	id, err := uuid.ParseBytes(q.id)
 	if err != nil || id.Version() != 7 || id.Variant() != uuid.RFC4122 {
 		return 0, false
