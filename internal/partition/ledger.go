@@ -23,9 +23,9 @@ const (
 
 	// promisedMs is how long clients are told that an ID is remembered.
 	promisedMs = 10 * 60_000
-	// maxProposalAgeMs is how far the clock may have passed a write's proposal when
-	// it applies. Keeping records that much longer means that a retry proposed in
-	// time either finds its record or doesn't apply.
+	// maxProposalAgeMs is the age, by the partition's clock, at which a proposal can
+	// no longer apply. Records are kept that much longer than promised, so a retry
+	// that was proposed in time either finds its record or has no effect.
 	maxProposalAgeMs = 60_000
 	keepMs           = promisedMs + maxProposalAgeMs
 

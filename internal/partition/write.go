@@ -15,7 +15,7 @@ func applyWrite(rw store.ReadWriter, st *wire.PartitionState, cmd *wire.WriteCom
 	if first, ok := req.recall(rw, st); ok {
 		return first
 	}
-	if st.ClockMs-proposedMs > maxProposalAgeMs {
+	if st.ClockMs-proposedMs >= maxProposalAgeMs {
 		return Outcome{Stale: true}
 	}
 	if err := req.checkDate(st, cmd.WallMs); err != nil {
