@@ -1,0 +1,237 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"heatsink/internal/wire"
+)
+
+func TestIdleGroupIsSilent(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	st.wantSettled(1, "a", "b", "c")
+	st.sent = 0
+	st.run(time.Minute)
+	if st.sent != 0 || st.actors["b"].due != 0 {
+		t.Fatalf("an idle group sent %d messages; its follower's next wake is %v", st.sent, st.actors["b"].due)
+	}
+}
+
+func TestWriteWaitsForAMajorityToSync(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.actors["b"].stuck, st.actors["c"].stuck = true, true
+	write := st.send("a", st.increment(1))
+	st.run(time.Second)
+	if write.reply != nil {
+		t.Fatalf("answered with one copy on disk: %v", write.reply)
+	}
+	st.actors["c"].unstick()
+	st.run(time.Millisecond)
+	if write.reply.GetStatus() != wire.Reply_DONE {
+		t.Fatalf("got %v with two copies on disk", write.reply)
+	}
+}
+
+func TestSleepingGroupElectsWhenItsLeaderDies(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	st.run(time.Minute)
+	st.kill("a")
+	if !st.runUntil(100*time.Millisecond, func() bool { return st.leader(1) != "" }) {
+		t.Fatal("no new leader")
+	}
+	st.wantCount(1, 1)
+}
+
+func TestDeposedLeaderGivesNoStrongRead(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	// The others give a up for dead, and a hears nothing, as when it is paused.
+	st.cut[pair("a", "b")], st.cut[pair("a", "c")] = true, true
+	st.actors["b"].learn("a")
+	st.actors["c"].learn("a")
+	st.do(st.increment(1), "a")
+	if r := st.ask("a", get(1)); r.GetStatus() == wire.Reply_DONE {
+		t.Fatal("the old leader answered a strong read")
+	}
+}
+
+func TestWriteOnALeaderThatIsCutOffIsUnknownAndAppliesOnce(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	// The entry reaches both followers, and their answers are lost.
+	st.drop = func(_, to string, _ *wire.PeerMessage) bool { return to == "a" }
+	req := st.increment(1)
+	write := st.send("a", req)
+	st.run(10 * time.Millisecond)
+	st.sever("a", "b", "c")
+	st.run(time.Second)
+	if write.reply == nil || write.reply.Status != wire.Reply_UNKNOWN {
+		t.Fatalf("got %v, want UNKNOWN", write.reply)
+	}
+	st.wantCount(1, 1)
+	st.do(req)
+	st.wantCount(1, 1)
+}
+
+func TestOneCutLinkCausesNoElection(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.sever("a", "b")
+	st.run(time.Minute)
+	if _, term := st.holder("a", 1).replica.Leader(); st.leader(1) != "a" || term != 2 {
+		t.Fatalf("%q leads; a is in term %d", st.leader(1), term)
+	}
+	st.do(st.increment(1))
+	st.heal("a", "b")
+	st.wantSettled(1, "a", "b", "c")
+}
+
+func TestLostMessagesAreSentAgain(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.drop = func(string, string, *wire.PeerMessage) bool { return true }
+	write, read := st.send("a", st.increment(1)), st.send("a", get(2))
+	st.run(50 * time.Millisecond)
+	st.drop = nil
+	st.run(time.Second)
+	if write.reply.GetStatus() != wire.Reply_DONE || read.reply.GetStatus() != wire.Reply_DONE {
+		t.Fatalf("got %v and %v", write.reply, read.reply)
+	}
+}
+
+func TestPowerCutEverywhere(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	for range 3 {
+		st.do(st.increment(1))
+	}
+	for _, name := range st.names {
+		st.kill(name)
+	}
+	for _, name := range st.names {
+		st.restart(name, nil)
+	}
+	st.wantCount(1, 3)
+	st.wantSettled(1, "a", "b", "c")
+}
+
+// Without vetting, b and c would elect one of themselves, and the write would be gone.
+func TestOldDiskWaitsForTheOnlyWitness(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	old := st.actors["b"].disk.Clone()
+	st.sever("c", "a", "b")
+	st.do(st.increment(1))
+	st.kill("a")
+	st.restart("b", old)
+	st.heal("c", "a", "b")
+	st.run(time.Minute)
+	if leader := st.leader(1); leader != "" {
+		t.Fatalf("%s leads without the acknowledged write", leader)
+	}
+	if why := st.holder("b", 1).status().WaitingFor; why != "word from a, to rule out that this disk is an old copy" {
+		t.Fatalf("b waits for %q", why)
+	}
+	st.restart("a", nil)
+	st.wantCount(1, 1)
+	st.wantSettled(1, "a", "b", "c")
+}
+
+// Having heard of the write is not holding it: until it does, b must not help c to lead.
+func TestOldDiskSupportsNoCandidateBelowItsFloor(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	old := st.actors["b"].disk.Clone()
+	st.drop = func(from, to string, m *wire.PeerMessage) bool { return from == "a" && to == "c" }
+	st.do(st.increment(1))
+	st.drop = func(from, _ string, m *wire.PeerMessage) bool { return from == "a" && m.GetRaft() != nil }
+	st.restart("b", old)
+	st.run(time.Second)
+	if st.holder("b", 1).replica.Waiting() {
+		t.Fatal("b has heard from both witnesses, and still waits")
+	}
+	st.kill("a")
+	st.drop = nil
+	st.run(time.Minute)
+	if leader := st.leader(1); leader != "" {
+		t.Fatalf("%s leads without the acknowledged write", leader)
+	}
+	st.restart("a", nil)
+	st.wantCount(1, 1)
+}
+
+func TestOldDiskCatchesUpUnderALiveLeader(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	old := st.actors["b"].disk.Clone()
+	st.do(st.increment(1))
+	st.admin(100, splitOp())
+	st.do(st.increment(200))
+	st.restart("b", old)
+	st.wantSettled(1, "a", "b", "c")
+	st.wantSettled(200, "a", "b", "c")
+	st.kill("a")
+	st.wantCount(1, 1)
+	st.wantCount(200, 1)
+}
+
+func TestOrdinaryRestartCausesNoElection(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	st.restart("b", nil)
+	st.wantSettled(1, "a", "b", "c")
+	if _, term := st.holder("a", 1).replica.Leader(); term != 2 {
+		t.Fatalf("the term rose to %d", term)
+	}
+}
+
+func TestLostStoreIsNotWaitedFor(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	st.kill("a")
+	st.restart("b", nil)
+	st.run(time.Minute)
+	b := st.actors["b"]
+	b.do(func() { b.shard.SetConditions(st.now, Conditions{LostStores: []uint64{st.actors["a"].self.Store}}) })
+	st.wantCount(1, 1)
+}
+
+func TestEmptyDiskIsRefilledWithoutControl(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.admin(100, splitOp())
+	st.do(st.increment(1))
+	st.do(st.increment(200))
+	for _, name := range st.names {
+		st.format(name)
+		st.wantSettled(1, "a", "b", "c")
+		st.wantSettled(200, "a", "b", "c")
+	}
+	st.wantCount(1, 1)
+	st.wantCount(200, 1)
+}
+
+func TestStoppingNodeHandsOverAndLeavesNothingUnknown(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	a := st.actors["a"]
+	write := st.send("a", st.increment(1))
+	a.do(func() { a.shard.SetConditions(st.now, Conditions{Stopping: true}) })
+	st.run(10 * time.Millisecond)
+	if leader := st.leader(1); leader == "a" || leader == "" || write.reply.GetStatus() != wire.Reply_DONE {
+		t.Fatalf("%q leads, and the write got %v", leader, write.reply)
+	}
+}
+
+func TestFullDisksRefuseWritesUntilThereIsRoom(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	fill := func(name string, full bool) {
+		a := st.actors[name]
+		a.do(func() { a.shard.SetConditions(st.now, Conditions{DiskFull: full}) })
+	}
+	fill("b", true)
+	st.do(st.increment(1))
+	st.do(st.increment(1))
+	fill("c", true)
+	st.do(st.increment(1)) // tells the leader
+	if r := st.ask("a", st.increment(1)); r.GetRefusal() != wire.Refusal_BUSY {
+		t.Fatalf("got %v with two disks full", r)
+	}
+	st.wantCount(1, 3)
+	fill("b", false)
+	fill("c", false)
+	st.do(st.increment(1))
+	st.wantSettled(1, "a", "b", "c")
+}

@@ -1,0 +1,51 @@
+# Old disks: suspect every restart
+
+## The problem
+
+A node may come back with an earlier copy of its disk, even one taken during its last run. Raft
+assumes that never happens. If B acknowledged a write with A, and returns without it while A is
+away, B and C elect a leader that lacks it. `TestOldDiskWaitsForTheOnlyWitness` tells that story.
+
+## Options
+
+1. **Detect it, and replace the store.** This was the plan. Every sync advances a stamp, every
+   message carries it, peers save the stamps they have seen, and a booting node asks them. A proven
+   rollback retires the whole store, which is then refilled. Since a witness can lose its last stamps
+   in a power cut, the plan also needed a *floor*: adopt the peers' term, and support no candidate
+   whose log trails theirs.
+2. **Keep only the floor.** Working through why the floor was needed showed that it is enough alone.
+   It makes a replica safe whatever it has forgotten, so nothing has to be detected.
+
+We built the second; the first was only reasoned about. It drops the stamps, the witnesses' records
+and the verdict. The rollback path also becomes the path of *every* restart, so it can't rot. And an
+old copy catches up from where it is, where the first plan would have copied 225 GB again.
+
+The argument is above the type, in `internal/replica/vetting.go`.
+
+## What the floor didn't cover
+
+- **The leader's memory.** A leader that believes B holds entry 100 never sends it again, and its
+  heartbeat tells B to apply whatever it has there. Comparing indexes is not enough, since an old
+  copy can hold a *different* entry 100. The leader's testimony gives index and term, and on a mismatch B
+  moves to the next term, which makes the leader forget. An ordinary restart causes no election.
+- **Replicas that the old copy lacks.** They look new, and a new replica may vote. Vetting every new
+  replica would stop splits and repairs whenever one node is down. So a descriptor records, for each
+  member, the run of its node in which it was conceived. In that run it can't have had an earlier
+  life, and needs no vetting.
+- **A floor that nobody can reach.** A witness may report entries that it then loses in a power cut,
+  so testimonies are asked for again while there is no leader. A learner may hold the best log and be
+  unable to campaign, so a learner's log doesn't count.
+
+## Empty disks
+
+An empty disk is a new store at an old address. Messages name the store, so it takes nothing meant
+for its predecessor. Each leader that sees it replaces the old member with a learner, without control.
+
+## The price
+
+A replica that restarts while another voter is down waits, since that voter may hold the only evidence.
+Its status says for whom. The overrides are to declare the other node lost, or to vouch for the disk
+with `--trust-disk`. A timeout would be a way of losing acknowledged writes, so there is none.
+
+Not covered: two copies of one write rolled back together, and a machine restored with its memory,
+which is noticed only if a leader's heartbeat points past the end of its log.
