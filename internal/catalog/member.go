@@ -1,0 +1,309 @@
+// Package catalog is a small replicated store for control's records: etcd, embedded.
+//
+// etcd believes its disk. Started on an old copy it votes with promises forgotten, and
+// on an empty one it may found a second cluster. So here no member ever resumes. A
+// process starts out waiting, with etcd off, and leaves that state in one of two ways:
+//
+//   - Someone leads: it has its old member removed, and joins as an empty learner.
+//   - Everyone waits: the one with the best log founds the cluster anew, alone and
+//     with that whole log, and the others join it.
+//
+// A running member that can never again be part of a quorum goes back to waiting.
+// Nothing is written until a quorum of the voters is a majority of all the processes.
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"heatsink/internal/link"
+	"heatsink/internal/secrets"
+	"heatsink/internal/wire"
+)
+
+const (
+	// lookEvery paces a member that waits for others. It sets how long a start takes.
+	lookEvery = 25 * time.Millisecond
+	// askTimeout is how long a paused process can delay one look at the others.
+	askTimeout = 500 * time.Millisecond
+	// joinTimeout covers the transfer of the largest catalog.
+	joinTimeout = 2 * time.Minute
+	// retryAfter follows a failure to found or to join.
+	retryAfter = 200 * time.Millisecond
+)
+
+// Config says where a member lives. etcd uses the port after each address's.
+type Config struct {
+	Dir       string
+	Listen    string
+	Advertise string
+	Controls  []string // every member's advertised address
+	Secrets   *secrets.Secrets
+	// TrustDisk lets a majority found the cluster anew without hearing from the rest.
+	// If one of that majority has an old disk, the latest changes may be lost.
+	TrustDisk bool
+}
+
+// A Member is one control process's part in the catalog.
+type Member struct {
+	cfg    Config
+	self   int // in cfg.Controls
+	others []*grpc.ClientConn
+
+	etcd     atomic.Pointer[etcd]                 // nil while it waits
+	standing atomic.Pointer[wire.CatalogStanding] // nil between waiting and running
+	status   atomic.Pointer[string]               // what it waits for; empty once it is a voter
+	door     door
+}
+
+// New prepares a member, and registers the calls that members make to each other.
+func New(cfg Config, server grpc.ServiceRegistrar) (*Member, error) {
+	cfg.Controls = slices.Compact(slices.Sorted(slices.Values(cfg.Controls)))
+	m := &Member{cfg: cfg, self: slices.Index(cfg.Controls, cfg.Advertise)}
+	if len(cfg.Controls)%2 == 0 {
+		return nil, fmt.Errorf("--control must name 1, 3 or 5 different addresses, not %d", len(cfg.Controls))
+	}
+	if m.self < 0 {
+		return nil, fmt.Errorf("--control must include this process's own address, %s (see --advertise)", cfg.Advertise)
+	}
+	if err := checkPeerPort(cfg.Listen); err != nil {
+		return nil, err
+	}
+	for _, address := range cfg.Controls {
+		if _, err := peerAddress(address); err != nil {
+			return nil, fmt.Errorf("--control: %w", err)
+		}
+		conn, err := link.Dial(address, cfg.Secrets.TLS(), quickReconnect)
+		if err != nil {
+			return nil, err
+		}
+		m.others = append(m.others, conn)
+	}
+	m.waitsFor("starting")
+	wire.RegisterCatalogServer(server, service{m: m})
+	return m, nil
+}
+
+// Run keeps the member in the cluster until the context ends.
+func (m *Member) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		e, err := m.enter(ctx)
+		if e != nil {
+			if err == nil {
+				m.waitsFor("")
+				err = m.stay(ctx, e)
+			}
+			m.etcd.Store(nil)
+			e.Close()
+		}
+		if ctx.Err() == nil {
+			m.waitsFor("rejoining the catalog: " + err.Error())
+			sleep(ctx, retryAfter/2+rand.N(retryAfter))
+		}
+	}
+	for _, conn := range m.others {
+		conn.Close()
+	}
+}
+
+// Ready returns nil if this member votes in a cluster that can take writes, or else what it waits for.
+func (m *Member) Ready() error {
+	e := m.etcd.Load()
+	switch status := *m.status.Load(); {
+	case status != "":
+		return errors.New(status)
+	case e == nil || e.Server.Lead() == 0:
+		return errors.New("the catalog has no leader")
+	case !e.redundant(len(m.cfg.Controls)):
+		return errors.New("waiting for more control processes to join the catalog")
+	}
+	return nil
+}
+
+// Elected returns the address of the catalog's leader, or "" if none is known.
+func (m *Member) Elected() string {
+	if e := m.etcd.Load(); e != nil {
+		if leader := e.Server.Cluster().Member(e.Server.Leader()); leader != nil {
+			if i := m.indexOf(leader.PeerURLs[0]); i >= 0 {
+				return m.cfg.Controls[i]
+			}
+		}
+	}
+	return ""
+}
+
+func (m *Member) indexOf(url string) int {
+	return slices.IndexFunc(m.cfg.Controls, func(address string) bool { return peerURL(address) == url })
+}
+
+func (m *Member) waitsFor(status string) {
+	if old := m.status.Swap(&status); old != nil && *old != status && status != "" {
+		slog.Info("catalog: " + status)
+	}
+}
+
+// enter waits until it is safe to run etcd, and returns once this member votes.
+// If it fails after starting etcd, it returns that too.
+func (m *Member) enter(ctx context.Context) (*etcd, error) {
+	best := bestLog(m.cfg.Dir)
+	m.standing.Store(&wire.CatalogStanding{
+		Controls: m.cfg.Controls, Spell: rand.Uint64() | 1,
+		LastTerm: best.term, LastIndex: best.index, TrustDisk: m.cfg.TrustDisk,
+	})
+	defer m.standing.Store(nil)
+	for before := (view)(nil); sleep(ctx, lookEvery); {
+		now := m.look(ctx)
+		if leader := now.leader(); leader >= 0 {
+			sponsor := wire.NewCatalogClient(m.others[leader])
+			if roster, err := m.knock(ctx, sponsor); err == nil {
+				m.standing.Store(nil)
+				return m.join(ctx, sponsor, roster)
+			}
+			m.waitsFor("waiting for its turn to join")
+			// Two looks that agree prove an instant at which everyone was waiting.
+		} else if now.founder() == m.self && now.sameSpells(before) {
+			m.standing.Store(nil)
+			return m.found(ctx, best)
+		} else if absent := now.absent(m.cfg.Controls); len(absent) > 0 {
+			m.waitsFor("waiting for " + strings.Join(absent, " and ") +
+				", which may hold the latest changes, or may have another --control or --secrets; if gone for good, restart with --trust-disk")
+		}
+		before = now
+	}
+	return nil, ctx.Err()
+}
+
+func (m *Member) knock(ctx context.Context, sponsor wire.CatalogClient) (*wire.CatalogRoster, error) {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	return sponsor.Join(ctx, &wire.CatalogJoin{Address: m.cfg.Advertise})
+}
+
+func (m *Member) found(ctx context.Context, best log) (*etcd, error) {
+	slog.Info("catalog: founding the cluster on this process's log", "term", best.term, "index", best.index)
+	e, err := startFounder(m.cfg, best)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(e.awaitReady(ctx), e.correctOwnURL(ctx, peerURL(m.cfg.Advertise))); err != nil {
+		return e, err
+	}
+	m.etcd.Store(e)
+	return e, discardLogs(m.cfg.Dir, e.dir)
+}
+
+// join keeps the older logs until the new one has caught up, since the sponsor may be alone.
+func (m *Member) join(ctx context.Context, sponsor wire.CatalogClient, roster *wire.CatalogRoster) (*etcd, error) {
+	m.waitsFor("copying the catalog from its leader")
+	e, err := startLearner(m.cfg, roster)
+	if err != nil {
+		return nil, err
+	}
+	m.etcd.Store(e)
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	me := &wire.CatalogMember{Id: uint64(e.Server.MemberID())}
+	for leaderless := 0; !e.ready() || e.Server.IsLearner() || e.catchUp(ctx) != nil; sleep(ctx, lookEvery) {
+		if leaderless++; e.Server.Lead() != 0 {
+			leaderless = 0
+		}
+		if err := errors.Join(ctx.Err(), m.check(ctx, e, leaderless)); err != nil {
+			return e, err
+		}
+		if leader := m.indexOf(peerURL(m.Elected())); leader >= 0 {
+			sponsor = wire.NewCatalogClient(m.others[leader])
+		}
+		if e.ready() && e.Server.IsLearner() {
+			ask, cancel := context.WithTimeout(ctx, changeTimeout)
+			_, _ = sponsor.Promote(ask, me) // the outcome shows in our own log
+			cancel()
+		}
+	}
+	slog.Info("catalog: joined as a voter")
+	return e, discardLogs(m.cfg.Dir, e.dir)
+}
+
+// stay returns when the member has to wait again.
+func (m *Member) stay(ctx context.Context, e *etcd) error {
+	for leaderless := 0; sleep(ctx, 4*lookEvery); {
+		if leaderless++; e.Server.Lead() != 0 {
+			leaderless = 0
+		}
+		if err := m.check(ctx, e, leaderless); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// check says why etcd should stop, given for how many checks it has known no leader.
+func (m *Member) check(ctx context.Context, e *etcd, leaderless int) error {
+	select {
+	case <-e.Server.StopNotify():
+		return errors.New("this member was removed")
+	default:
+	}
+	if leaderless < 2 || e.Server.Lead() != 0 {
+		return nil
+	}
+	voters := make([]uint64, len(m.cfg.Controls))
+	for _, member := range e.Server.Cluster().VotingMembers() {
+		if i := m.indexOf(member.PeerURLs[0]); i >= 0 {
+			voters[i] = uint64(member.ID)
+		}
+	}
+	if m.look(ctx).doomed(voters) {
+		return errors.New("too many voters have restarted")
+	}
+	return nil
+}
+
+// look asks every process, this one included, where it stands.
+func (m *Member) look(ctx context.Context) view {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	v := make(view, len(m.others))
+	var asking sync.WaitGroup
+	for i, conn := range m.others {
+		asking.Go(func() {
+			if i == m.self {
+				v[i] = m.ownStanding()
+			} else if s, err := wire.NewCatalogClient(conn).Standing(ctx, &wire.Empty{}); err == nil && slices.Equal(s.Controls, m.cfg.Controls) {
+				v[i] = s
+			}
+		})
+	}
+	asking.Wait()
+	return v
+}
+
+func (m *Member) ownStanding() *wire.CatalogStanding {
+	if s := m.standing.Load(); s != nil {
+		return s
+	}
+	s := &wire.CatalogStanding{Controls: m.cfg.Controls}
+	if e := m.etcd.Load(); e != nil {
+		s.Member, s.Leading = uint64(e.Server.MemberID()), e.leading()
+	}
+	return s
+}
+
+// sleep reports whether the context lasted.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

@@ -1,0 +1,118 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+const (
+	// termKey is rewritten by each elected process, which fences off those before it.
+	termKey = "term"
+	// Records lie between these two keys.
+	recordPrefix, recordsEnd = "r/", "r0"
+	// commitTimeout ends a term whose writes go nowhere.
+	commitTimeout = 5 * time.Second
+	// pageRecords bounds the memory that etcd uses for one read of a load.
+	pageRecords = 20000
+)
+
+// ErrDeposed means that the term is over.
+var ErrDeposed = errors.New("no longer the elected control process")
+
+// A Record is a key and its value. Committing a nil value deletes the key.
+type Record struct {
+	Key   string
+	Value []byte
+}
+
+// A Term is one process's sole right to the records, so it can keep them all in memory.
+// After any error the term is over, and a failed Commit may or may not have taken effect.
+type Term struct {
+	etcd      *etcd
+	processes int
+	revision  int64
+}
+
+// Lead calls serve for each term that this member leads, until the context ends. The
+// context that serve gets ends soon after its term does. The elected process is simply
+// etcd's leader: that needs no lease, and its reads and writes take no extra hop.
+func (m *Member) Lead(ctx context.Context, serve func(context.Context, *Term)) {
+	for sleep(ctx, lookEvery) {
+		e := m.etcd.Load()
+		if e == nil || m.Ready() != nil || !e.leading() {
+			continue
+		}
+		term, err := e.beginTerm(ctx, len(m.cfg.Controls))
+		if err != nil {
+			continue
+		}
+		ctx, end := context.WithCancel(ctx)
+		go func() {
+			defer end()
+			for m.etcd.Load() == e && e.leading() && sleep(ctx, lookEvery) {
+			}
+		}()
+		serve(ctx, term)
+		end()
+	}
+}
+
+func (e *etcd) beginTerm(ctx context.Context, processes int) (*Term, error) {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	put, err := e.Server.Put(ctx, &etcdserverpb.PutRequest{Key: []byte(termKey)})
+	if err != nil {
+		return nil, err
+	}
+	return &Term{e, processes, put.Header.Revision}, nil
+}
+
+// Load returns every record, in the order of their keys.
+func (t *Term) Load(ctx context.Context) (records []Record, err error) {
+	for from := recordPrefix; ; {
+		page, err := t.etcd.Server.Range(ctx, &etcdserverpb.RangeRequest{
+			Key: []byte(from), RangeEnd: []byte(recordsEnd), Limit: pageRecords, Revision: t.revision,
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, kv := range page.Kvs {
+			records = append(records, Record{string(kv.Key[len(recordPrefix):]), kv.Value})
+			from = string(kv.Key) + "\x00"
+		}
+		if !page.More {
+			return records, nil
+		}
+	}
+}
+
+// Commit writes the records, all or none. Success also proves that no later term had
+// begun when it was called; with no records that is all it does, and it touches no disk.
+func (t *Term) Commit(ctx context.Context, records []Record) error {
+	if !t.etcd.redundant(t.processes) {
+		return ErrDeposed
+	}
+	txn := &etcdserverpb.TxnRequest{Compare: []*etcdserverpb.Compare{{
+		Key: []byte(termKey), Target: etcdserverpb.Compare_MOD, Result: etcdserverpb.Compare_EQUAL,
+		TargetUnion: &etcdserverpb.Compare_ModRevision{ModRevision: t.revision},
+	}}}
+	for _, r := range records {
+		key, op := []byte(recordPrefix+r.Key), &etcdserverpb.RequestOp{}
+		if r.Value == nil {
+			op.Request = &etcdserverpb.RequestOp_RequestDeleteRange{RequestDeleteRange: &etcdserverpb.DeleteRangeRequest{Key: key}}
+		} else {
+			op.Request = &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: key, Value: r.Value}}
+		}
+		txn.Success = append(txn.Success, op)
+	}
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	response, err := t.etcd.Server.Txn(ctx, txn)
+	if err == nil && !response.Succeeded {
+		return ErrDeposed
+	}
+	return err
+}

@@ -1,0 +1,73 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	"heatsink/internal/wire"
+)
+
+// A view is where each process stands, in the order of their addresses; nil if it
+// didn't answer. One that neither waits nor runs is on its way from one to the other.
+type view []*wire.CatalogStanding
+
+func waits(s *wire.CatalogStanding) bool { return s.GetSpell() != 0 }
+
+// leader returns a process that believes that it leads, or -1.
+func (v view) leader() int { return slices.IndexFunc(v, (*wire.CatalogStanding).GetLeading) }
+
+// founder returns the process that may found the cluster anew, or -1 if none may.
+//
+// It takes everyone. Whoever is absent might hold the only copy of a change, if the
+// disk of the other that held it has been replaced; and nobody can tell that it has.
+func (v view) founder() int {
+	best, waiting := -1, 0
+	for i, s := range v {
+		if s == nil {
+			continue
+		}
+		if !waits(s) {
+			return -1
+		}
+		waiting++
+		if best < 0 || cmp.Or(cmp.Compare(s.LastTerm, v[best].LastTerm), cmp.Compare(s.LastIndex, v[best].LastIndex)) > 0 {
+			best = i
+		}
+	}
+	if waiting == len(v) || v.trusting() && waiting > len(v)/2 {
+		return best
+	}
+	return -1
+}
+
+// trusting reports whether an operator has said to do without those that are absent.
+func (v view) trusting() bool { return slices.ContainsFunc(v, (*wire.CatalogStanding).GetTrustDisk) }
+
+func (v view) sameSpells(other view) bool {
+	return slices.EqualFunc(v, other, func(a, b *wire.CatalogStanding) bool { return a.GetSpell() == b.GetSpell() })
+}
+
+func (v view) absent(addresses []string) (absent []string) {
+	for i, s := range v {
+		if s == nil {
+			absent = append(absent, addresses[i])
+		}
+	}
+	return absent
+}
+
+// doomed reports whether these voters (one ID for each process, zero if it isn't one)
+// can never form a quorum again. A member that has stopped never comes back.
+func (v view) doomed(voters []uint64) bool {
+	all, possible := 0, 0
+	for i, id := range voters {
+		if id == 0 {
+			continue
+		}
+		all++
+		if v[i].GetMember() == id || v[i] == nil && !v.trusting() {
+			possible++
+		}
+	}
+	return possible <= all/2 && v.leader() < 0
+}

@@ -1,0 +1,212 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// A weight is what a partition costs a node, in idle partitions. Bulk and heat are kept
+// apart so that idle partitions aren't shuffled about to make up for one hot one.
+type weight struct{ bulk, heat float64 }
+
+const (
+	bytesUnit = 64 << 20 // weighs as much as an idle partition
+	loadUnit  = 25       // and so do this many units a second
+)
+
+// Why balancing comes to rest. A step must narrow the gap between two nodes without
+// reversing it, so each one lowers the sum of the squares of all nodes' weights. And it
+// isn't set off by noise: the gap must be wide, and must last.
+const (
+	bulkTolerance = 0.1 // as a part of the heavier node's weight
+	heatTolerance = 0.25
+	margin        = 1.5 // times the weight that would move
+
+	leaderPatience  = 3 * time.Second // leaders go first, since they move no data
+	replicaPatience = 8 * time.Second
+	leaderRest      = 20 * time.Second // of a partition, after a step
+	replicaRest     = time.Minute
+)
+
+const (
+	// transfersPerPlan is the weight of the leaders that one node gives up at a time.
+	transfersPerPlan = 16
+	// targetsPerZone is how many of a zone's lightest nodes are offered replicas.
+	targetsPerZone = 8
+	// searchRest, for each of its replicas, follows a search of a node that found nothing.
+	// It bounds the work spent on an imbalance that can't be mended.
+	searchRest = 10 * time.Millisecond
+)
+
+func (w weight) total() float64 { return w.bulk + w.heat }
+
+func (w *weight) add(other weight, sign int) {
+	w.bulk += float64(sign) * other.bulk
+	w.heat += float64(sign) * other.heat
+}
+
+func (p *partition) ledWeight() weight { return weight{1, p.Load / loadUnit} }
+func (p *partition) heldWeight() weight {
+	return weight{1 + float64(p.Bytes)/bytesUnit, p.Load / loadUnit}
+}
+
+// gain is how much better the balance would be if w went from one node to the other,
+// or zero if that isn't worth a step.
+func gain(w, from, to weight) float64 {
+	wide := func(w, from, to, tolerance float64) bool { return from-to > max(margin*w, tolerance*from) }
+	forBulk := wide(w.bulk, from.bulk, to.bulk, bulkTolerance)
+	forHeat := w.heat >= 1 && wide(w.heat, from.heat, to.heat, heatTolerance)
+	if !forBulk && !forHeat || !wide(w.total(), from.total(), to.total(), 0) {
+		return 0
+	}
+	return w.total() * (from.total() - to.total() - w.total())
+}
+
+// mayGain reports whether any weight could be worth a step.
+func mayGain(from, to weight) bool {
+	return gain(weight{1, 0}, from, to) > 0 || gain(weight{1, 1}, from, to) > 0
+}
+
+// An urge is a node's wish to shed something, which is acted on only once it has lasted.
+type urge struct {
+	felt      bool
+	since     time.Duration
+	restUntil time.Duration
+}
+
+// ripe notes whether a search of n found a step, and reports whether to take it.
+func (u *urge) ripe(found bool, n *node, now, patience time.Duration) bool {
+	if !found {
+		*u = urge{restUntil: now + time.Duration(len(n.partitions))*searchRest}
+	} else if !u.felt {
+		*u = urge{felt: true, since: now}
+	}
+	return found && now-u.since >= patience
+}
+
+// A choice is the best step that a search has found so far.
+type choice struct {
+	p      *partition
+	to     *node
+	gain   float64
+	reason string
+}
+
+func (c *choice) consider(other choice) {
+	if other.gain > c.gain {
+		*c = other
+	}
+}
+
+func (pl *plan) balance() {
+	nodes := slices.DeleteFunc(slices.Clone(pl.nodes), func(n *node) bool { return !n.condition.running() })
+	slices.SortStableFunc(nodes, func(a, b *node) int { return cmp.Compare(a.held.total(), b.held.total()) })
+	var targets []*node
+	inZone := map[string]int{}
+	for _, n := range nodes {
+		if n.condition == Up && inZone[n.zone] < targetsPerZone {
+			inZone[n.zone]++
+			targets = append(targets, n)
+		}
+	}
+	for _, n := range slices.Backward(nodes) {
+		pl.shedLeaders(n)
+		pl.shedReplicas(n, targets)
+	}
+}
+
+// search calls visit with those of n's partitions that may be disturbed. It starts at a
+// random one, so that ties don't send a whole table the same way.
+func (pl *plan) search(n *node, visit func(*partition)) {
+	start := pl.rand.IntN(len(n.partitions) + 1)
+	for i := range n.partitions {
+		if p := n.partitions[(start+i)%len(n.partitions)]; p.Healthy && pl.now >= p.restUntil && p.steerable() {
+			visit(p)
+		}
+	}
+}
+
+func (pl *plan) shedLeaders(n *node) {
+	if pl.now < n.leaderUrge.restUntil {
+		return
+	}
+	for shed := 0.0; shed < transfersPerPlan; {
+		c := pl.bestTransfer(n)
+		if !n.leaderUrge.ripe(c.p != nil, n, pl.now, leaderPatience) {
+			return
+		}
+		pl.take(Transfer, c.p, n, c.to, c.reason)
+		c.p.restUntil = pl.now + leaderRest
+		shed += min(c.p.ledWeight().total(), transfersPerPlan/2)
+	}
+}
+
+func (pl *plan) bestTransfer(n *node) (best choice) {
+	pl.search(n, func(p *partition) {
+		if p.leader != n {
+			return
+		}
+		for _, to := range p.seats {
+			if to.condition != Up {
+				continue
+			}
+			if n.condition == Draining {
+				best.consider(choice{p, to, 1 / (1 + to.led.total()), "its node is being drained"})
+			} else {
+				best.consider(choice{p, to, gain(p.ledWeight(), n.led, to.led), "its node leads more than its share"})
+			}
+		}
+	})
+	return best
+}
+
+func (pl *plan) shedReplicas(n *node, targets []*node) {
+	if pl.now < n.replicaUrge.restUntil {
+		return
+	}
+	for shed := 0; shed < balanceTraffic && pl.moves < maxMoves/2; {
+		c, blocked := pl.bestMove(n, targets)
+		if !n.replicaUrge.ripe(c.p != nil || blocked, n, pl.now, replicaPatience) || c.p == nil {
+			return
+		}
+		pl.take(Move, c.p, n, c.to, c.reason)
+		c.p.restUntil = pl.now + replicaRest
+		shed += c.p.traffic()
+	}
+}
+
+// bestMove also reports whether a step was passed over only because others are under way.
+// It leaves leaders' replicas alone, since moving one would cost a transfer as well.
+func (pl *plan) bestMove(n *node, targets []*node) (best choice, blocked bool) {
+	lighter := slices.DeleteFunc(slices.Clone(targets), func(to *node) bool { return !mayGain(n.held, to.held) })
+	pl.search(n, func(p *partition) {
+		crowded, candidates := n.sharesZone(p.seats), lighter
+		if crowded > 0 {
+			candidates = targets
+		}
+		if p.leader == n || len(candidates) == 0 {
+			return
+		}
+		others := p.without(n)
+		for _, to := range candidates {
+			c := choice{p, to, gain(p.heldWeight(), n.held, to.held), "its node holds more than its share"}
+			if shared := to.sharesZone(others); shared > crowded || slices.Contains(p.seats, to) {
+				continue
+			} else if shared < crowded {
+				c.gain, c.reason = zoneGain-to.held.total(), "another replica is in the same zone"
+			} else if c.gain <= best.gain || to.extraPeers(others, MaxPeers) > 0 {
+				continue
+			}
+			if to.hasRoom(p, balanceTraffic) && p.leader.hasRoom(p, balanceTraffic) {
+				best.consider(c)
+			} else {
+				blocked = true
+			}
+		}
+	})
+	return best, blocked
+}
+
+// zoneGain puts separating two replicas ahead of any gain in balance.
+const zoneGain = 1e12

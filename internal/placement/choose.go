@@ -1,0 +1,114 @@
+package placement
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+)
+
+// A node pings each of its peers, and its death wakes them all. Random placement would give
+// it hundreds. New tables stop at the first limit, which leaves moves room to make new pairs.
+const (
+	peersForNewTables = 24
+	MaxPeers          = 48
+)
+
+// ErrTooFewNodes means that a new partition could not have three members, two of them running.
+var ErrTooFewNodes = errors.New("a table needs three storage nodes, of which two must be up")
+
+// CanPlace reports whether Place would succeed.
+func (c *Cluster) CanPlace() bool {
+	running := 0
+	for _, n := range c.nodes {
+		if n.condition.running() {
+			running++
+		}
+	}
+	return len(c.nodes) >= Replicas && running > Replicas/2
+}
+
+// Place adds a new table's partitions, and returns the nodes of each, its leader first.
+// It spreads them over as many nodes as it can, the lightest first.
+func (c *Cluster) Place(ids []ID) ([][]string, error) {
+	if !c.CanPlace() {
+		return nil, ErrTooFewNodes
+	}
+	held, led := map[*node]int{}, map[*node]int{} // of this table
+	placed := make([][]string, len(ids))
+	for i, id := range ids {
+		var seats []*node
+		for range Replicas {
+			n := c.choose(seats, peersForNewTables, func(n *node) int { return held[n] })
+			seats = append(seats, n)
+			held[n]++
+		}
+		slices.SortStableFunc(seats, func(a, b *node) int {
+			return cmp.Or(cmp.Compare(a.condition, b.condition), cmp.Compare(led[a], led[b]), cmp.Compare(a.led.total(), b.led.total()))
+		})
+		led[seats[0]]++
+		for _, n := range seats {
+			placed[i] = append(placed[i], n.address)
+		}
+		c.Set(id, Partition{Voters: placed[i], Leader: placed[i][0]})
+	}
+	return placed, nil
+}
+
+// A fit is how well a node suits a replica. Lower is better, and earlier fields decide.
+type fit struct {
+	condition  Condition
+	sharesZone int
+	extraPeers int
+	crowding   int
+	weight     float64
+}
+
+func (f fit) better(than fit) bool {
+	return cmp.Or(cmp.Compare(f.condition, than.condition), f.sharesZone-than.sharesZone,
+		f.extraPeers-than.extraPeers, f.crowding-than.crowding, cmp.Compare(f.weight, than.weight)) < 0
+}
+
+// choose returns the best node to join the others, or nil if there is no other node.
+func (c *Cluster) choose(others []*node, maxPeers int, crowding func(*node) int) *node {
+	var best *node
+	var bestFit fit
+	start := c.rand.IntN(len(c.nodes))
+	for i := range c.nodes {
+		n := c.nodes[(start+i)%len(c.nodes)]
+		f := fit{condition: n.condition, sharesZone: n.sharesZone(others)}
+		if best != nil && bestFit.better(f) || slices.Contains(others, n) {
+			continue // ruled out before the costly part
+		}
+		f.extraPeers, f.crowding, f.weight = n.extraPeers(others, maxPeers), crowding(n), n.held.total()
+		if best == nil || f.better(bestFit) {
+			best, bestFit = n, f
+		}
+	}
+	return best
+}
+
+// sharesZone counts the others that would fail together with n.
+func (n *node) sharesZone(others []*node) (count int) {
+	for _, other := range others {
+		if other != n && n.zone != "" && other.zone == n.zone {
+			count++
+		}
+	}
+	return count
+}
+
+// extraPeers counts the pairs that n would form with the others beyond either's limit.
+func (n *node) extraPeers(others []*node, limit int) (extra int) {
+	peers := len(n.peers)
+	for _, other := range others {
+		if n.peers[other] == 0 {
+			if peers++; peers > limit || len(other.peers) >= limit {
+				extra++
+			}
+		}
+	}
+	return extra
+}
+
+// without returns the partition's other seats.
+func (p *partition) without(n *node) []*node { return remove(slices.Clone(p.seats), n) }

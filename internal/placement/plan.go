@@ -1,0 +1,159 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// A Kind is a kind of step.
+type Kind int
+
+// The kinds of step.
+const (
+	Move     Kind = iota // a replica
+	Transfer             // the leadership
+)
+
+// A Step is something for a partition's leader to do.
+type Step struct {
+	Kind      Kind
+	Partition ID
+	From, To  string
+	Reason    string
+}
+
+// Moves are paced by the traffic that they cause on the node that sends the snapshot and on
+// the one that receives it: one point for each, and more for a large or busy partition.
+const (
+	urgentTraffic  = 16 // for repair and draining
+	balanceTraffic = 4
+	heaviestMove   = urgentTraffic / 2
+	// maxMoves bounds the load on the network between zones when many nodes are lost at once.
+	maxMoves = 512
+	// maxAttempts bounds the searches for a target in one Plan.
+	maxAttempts = 2 * maxMoves
+)
+
+const (
+	// stepTimeout is how long a step may go without showing in a report.
+	stepTimeout = 10 * time.Second
+	// retryRest follows a step that failed.
+	retryRest = 2 * time.Second
+)
+
+type step struct {
+	kind     Kind
+	from, to *node // from is nil if the move wasn't planned here
+	deadline time.Duration
+	begun    bool
+}
+
+// over reports whether the step has succeeded, or was given up.
+func (s *step) over(p Partition) bool {
+	if s.kind == Transfer {
+		return p.Leader != "" && p.Leader != s.from.address
+	}
+	return !p.Changing && (s.begun || !slices.Contains(p.Voters, s.from.address))
+}
+
+func (p *partition) traffic() int { return min(int(p.heldWeight().total()), heaviestMove) }
+
+// Plan returns the steps to take now: repairs, then drains, then whatever improves the balance.
+func (c *Cluster) Plan(now time.Duration) []Step {
+	for _, p := range slices.Clone(c.stepping) {
+		if !p.step.begun && now > p.step.deadline {
+			c.Abandon(p.id, now)
+		}
+	}
+	plan := &plan{Cluster: c, now: now}
+	plan.evacuate()
+	plan.balance()
+	return plan.steps
+}
+
+// Abandon takes back a step that was refused.
+func (c *Cluster) Abandon(id ID, now time.Duration) {
+	if p := c.partitions[id]; p != nil && p.step != nil && !p.step.begun {
+		c.change(p, func() { p.step, p.restUntil = nil, now+retryRest })
+	}
+}
+
+type plan struct {
+	*Cluster
+	now   time.Duration
+	steps []Step
+}
+
+func (pl *plan) take(kind Kind, p *partition, from, to *node, reason string) {
+	pl.change(p, func() { p.step = &step{kind: kind, from: from, to: to, deadline: pl.now + stepTimeout} })
+	pl.steps = append(pl.steps, Step{kind, p.id, from.address, to.address, reason})
+}
+
+// steerable reports whether the partition has a leader that could start a step.
+func (p *partition) steerable() bool {
+	return p.step == nil && !p.Changing && p.leader != nil && p.leader.condition.running()
+}
+
+// hasRoom reports whether n may take part in one more move. One is always allowed.
+func (n *node) hasRoom(p *partition, limit int) bool {
+	return n.traffic == 0 || n.traffic+p.traffic() <= limit
+}
+
+type evacuee struct {
+	*partition
+	from   *node
+	danger int
+}
+
+// evacuees returns the replicas that must leave their nodes: first those whose partitions
+// are nearest to losing their quorum, and among equals the busiest.
+func (pl *plan) evacuees() (list []evacuee) {
+	for _, n := range pl.nodes {
+		if n.condition != Dead && n.condition != Draining {
+			continue
+		}
+		for _, p := range n.partitions {
+			if !p.steerable() || !p.leader.hasRoom(p, urgentTraffic) {
+				continue
+			}
+			danger, worst := 0, Up
+			for _, seat := range p.seats {
+				danger += int(seat.condition * seat.condition)
+				worst = max(worst, seat.condition)
+			}
+			if n.condition == worst { // a running replica stays while another is down
+				list = append(list, evacuee{p, n, danger})
+			}
+		}
+	}
+	slices.SortStableFunc(list, func(a, b evacuee) int { return cmp.Or(b.danger-a.danger, cmp.Compare(b.Load, a.Load)) })
+	return list
+}
+
+func (pl *plan) evacuate() {
+	attempts := 0
+	for _, e := range pl.evacuees() {
+		if pl.moves >= maxMoves || attempts >= maxAttempts {
+			return
+		}
+		if !e.steerable() || !e.leader.hasRoom(e.partition, urgentTraffic) {
+			continue
+		}
+		attempts++
+		to := pl.choose(e.without(e.from), MaxPeers, func(n *node) int {
+			if n.hasRoom(e.partition, urgentTraffic) {
+				return 0
+			}
+			return 1
+		})
+		if to.condition != Up || !to.hasRoom(e.partition, urgentTraffic) {
+			continue
+		}
+		reason := "its node is being drained"
+		if e.from.condition == Dead {
+			reason = "its node is dead"
+		}
+		pl.take(Move, e.partition, e.from, to, reason)
+	}
+}
