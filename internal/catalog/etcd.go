@@ -8,12 +8,14 @@ import (
 	"log/slog"
 	"net"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
@@ -24,8 +26,8 @@ import (
 const (
 	// A failover takes one to two election timeouts. No request for items waits for it.
 	heartbeatMs, electionMs = 50, 750
-	// maxRequestBytes holds a full batch of writes, and then the largest table.
-	maxRequestBytes = 32 << 20
+	// maxRequestBytes holds a commit that rewrites every record of the largest cluster.
+	maxRequestBytes = 128 << 20
 	// quotaBytes is etcd's own suggested maximum, some hundred times what 100,000 partitions need.
 	quotaBytes = 8 << 30
 	// snapshotEvery keeps short the log that a joining member replays.
@@ -116,7 +118,11 @@ func (e *etcd) leading() bool { return e.Server.Leader() == e.Server.MemberID() 
 
 // redundant reports whether every write would reach a majority of this many processes.
 func (e *etcd) redundant(processes int) bool {
-	return len(e.Server.Cluster().VotingMemberIDs())/2 >= processes/2
+	return len(e.voters())/2 >= processes/2
+}
+
+func (e *etcd) voters() []*membership.Member {
+	return slices.DeleteFunc(e.Server.Cluster().Members(), func(m *membership.Member) bool { return m.IsLearner })
 }
 
 // catchUp returns once this member has applied everything committed before the call.
@@ -230,4 +236,3 @@ func (b logBridge) Write(entry zapcore.Entry, fields []zapcore.Field) error {
 }
 
 func (logBridge) Sync() error { return nil }
-

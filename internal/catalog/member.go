@@ -18,12 +18,15 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"google.golang.org/grpc"
 
 	"heatsink/internal/link"
@@ -59,6 +62,7 @@ type Member struct {
 	cfg    Config
 	self   int // in cfg.Controls
 	others []*grpc.ClientConn
+	lock   *fileutil.LockedFile
 
 	etcd     atomic.Pointer[etcd]                 // nil while it waits
 	standing atomic.Pointer[wire.CatalogStanding] // nil between waiting and running
@@ -78,6 +82,10 @@ func New(cfg Config, server grpc.ServiceRegistrar) (*Member, error) {
 	}
 	if err := checkPeerPort(cfg.Listen); err != nil {
 		return nil, err
+	}
+	var err error
+	if m.lock, err = fileutil.TryLockFile(filepath.Join(cfg.Dir, "lock"), os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
+		return nil, fmt.Errorf("%s can't be locked; is another process using it? %w", cfg.Dir, err)
 	}
 	for _, address := range cfg.Controls {
 		if _, err := peerAddress(address); err != nil {
@@ -114,6 +122,7 @@ func (m *Member) Run(ctx context.Context) {
 	for _, conn := range m.others {
 		conn.Close()
 	}
+	m.lock.Close()
 }
 
 // Ready returns nil if this member votes in a cluster that can take writes, or else what it waits for.
@@ -257,7 +266,7 @@ func (m *Member) check(ctx context.Context, e *etcd, leaderless int) error {
 		return nil
 	}
 	voters := make([]uint64, len(m.cfg.Controls))
-	for _, member := range e.Server.Cluster().VotingMembers() {
+	for _, member := range e.voters() {
 		if i := m.indexOf(member.PeerURLs[0]); i >= 0 {
 			voters[i] = uint64(member.ID)
 		}

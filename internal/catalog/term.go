@@ -22,12 +22,6 @@ const (
 // ErrDeposed means that the term is over.
 var ErrDeposed = errors.New("no longer the elected control process")
 
-// A Record is a key and its value. Committing a nil value deletes the key.
-type Record struct {
-	Key   string
-	Value []byte
-}
-
 // A Term is one process's sole right to the records, so it can keep them all in memory.
 // After any error the term is over, and a failed Commit may or may not have taken effect.
 type Term struct {
@@ -70,8 +64,9 @@ func (e *etcd) beginTerm(ctx context.Context, processes int) (*Term, error) {
 	return &Term{e, processes, put.Header.Revision}, nil
 }
 
-// Load returns every record, in the order of their keys.
-func (t *Term) Load(ctx context.Context) (records []Record, err error) {
+// Load returns every record.
+func (t *Term) Load(ctx context.Context) (map[string][]byte, error) {
+	records := map[string][]byte{}
 	for from := recordPrefix; ; {
 		page, err := t.etcd.Server.Range(ctx, &etcdserverpb.RangeRequest{
 			Key: []byte(from), RangeEnd: []byte(recordsEnd), Limit: pageRecords, Revision: t.revision,
@@ -80,7 +75,7 @@ func (t *Term) Load(ctx context.Context) (records []Record, err error) {
 			return nil, err
 		}
 		for _, kv := range page.Kvs {
-			records = append(records, Record{string(kv.Key[len(recordPrefix):]), kv.Value})
+			records[string(kv.Key[len(recordPrefix):])] = kv.Value
 			from = string(kv.Key) + "\x00"
 		}
 		if !page.More {
@@ -89,9 +84,9 @@ func (t *Term) Load(ctx context.Context) (records []Record, err error) {
 	}
 }
 
-// Commit writes the records, all or none. Success also proves that no later term had
-// begun when it was called; with no records that is all it does, and it touches no disk.
-func (t *Term) Commit(ctx context.Context, records []Record) error {
+// Commit writes the records, all or none; a nil value deletes. Success also proves that no later
+// term had begun when it was called; with no records that is all it does, and it touches no disk.
+func (t *Term) Commit(ctx context.Context, records map[string][]byte) error {
 	if !t.etcd.redundant(t.processes) {
 		return ErrDeposed
 	}
@@ -99,12 +94,12 @@ func (t *Term) Commit(ctx context.Context, records []Record) error {
 		Key: []byte(termKey), Target: etcdserverpb.Compare_MOD, Result: etcdserverpb.Compare_EQUAL,
 		TargetUnion: &etcdserverpb.Compare_ModRevision{ModRevision: t.revision},
 	}}}
-	for _, r := range records {
-		key, op := []byte(recordPrefix+r.Key), &etcdserverpb.RequestOp{}
-		if r.Value == nil {
+	for name, value := range records {
+		key, op := []byte(recordPrefix+name), &etcdserverpb.RequestOp{}
+		if value == nil {
 			op.Request = &etcdserverpb.RequestOp_RequestDeleteRange{RequestDeleteRange: &etcdserverpb.DeleteRangeRequest{Key: key}}
 		} else {
-			op.Request = &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: key, Value: r.Value}}
+			op.Request = &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: key, Value: value}}
 		}
 		txn.Success = append(txn.Success, op)
 	}

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 )
@@ -77,6 +78,31 @@ func (c *Cluster) Abandon(id ID, now time.Duration) {
 	if p := c.partitions[id]; p != nil && p.step != nil && !p.step.begun {
 		c.change(p, func() { p.step, p.restUntil = nil, now+retryRest })
 	}
+}
+
+// Force plans a move that an operator asked for, whatever it does to zones and balance.
+func (c *Cluster) Force(id ID, from, to string, now time.Duration) (Step, error) {
+	p, source, target := c.partitions[id], c.byAddress[from], c.byAddress[to]
+	switch {
+	case p == nil || !p.steerable():
+		return Step{}, errors.New("the partition has no leader, or is in the middle of another change")
+	case !slices.Contains(p.seats, source):
+		return Step{}, errors.New("the partition has no replica on " + from)
+	case target == nil || target.condition != Up || slices.Contains(p.seats, target):
+		return Step{}, errors.New(to + " isn't a node that can take a replica of the partition")
+	}
+	plan := &plan{Cluster: c, now: now}
+	plan.take(Move, p, source, target, "an operator asked for it")
+	p.restUntil = now + replicaRest
+	return plan.steps[0], nil
+}
+
+// Destination returns the node to which the partition is being moved, or "".
+func (c *Cluster) Destination(id ID) string {
+	if p := c.partitions[id]; p != nil && p.step != nil && p.step.kind == Move {
+		return p.step.to.address
+	}
+	return ""
 }
 
 type plan struct {

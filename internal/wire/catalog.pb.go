@@ -333,8 +333,8 @@ func (x *TableRecord) GetDeletedBy() uint64 {
 	return 0
 }
 
-// A Tombstone is the only proof on which a table's data is dropped.
-type Tombstone struct {
+// A TableTombstone is the only proof on which a table's data is dropped.
+type TableTombstone struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
@@ -344,20 +344,20 @@ type Tombstone struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Tombstone) Reset() {
-	*x = Tombstone{}
+func (x *TableTombstone) Reset() {
+	*x = TableTombstone{}
 	mi := &file_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Tombstone) String() string {
+func (x *TableTombstone) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Tombstone) ProtoMessage() {}
+func (*TableTombstone) ProtoMessage() {}
 
-func (x *Tombstone) ProtoReflect() protoreflect.Message {
+func (x *TableTombstone) ProtoReflect() protoreflect.Message {
 	mi := &file_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -369,33 +369,33 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
-func (*Tombstone) Descriptor() ([]byte, []int) {
+// Deprecated: Use TableTombstone.ProtoReflect.Descriptor instead.
+func (*TableTombstone) Descriptor() ([]byte, []int) {
 	return file_catalog_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Tombstone) GetId() uint64 {
+func (x *TableTombstone) GetId() uint64 {
 	if x != nil {
 		return x.Id
 	}
 	return 0
 }
 
-func (x *Tombstone) GetName() string {
+func (x *TableTombstone) GetName() string {
 	if x != nil {
 		return x.Name
 	}
 	return ""
 }
 
-func (x *Tombstone) GetChanged() uint64 {
+func (x *TableTombstone) GetChanged() uint64 {
 	if x != nil {
 		return x.Changed
 	}
 	return 0
 }
 
-func (x *Tombstone) GetDeletedBy() uint64 {
+func (x *TableTombstone) GetDeletedBy() uint64 {
 	if x != nil {
 		return x.DeletedBy
 	}
@@ -648,8 +648,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\tdirectory\x18\x03 \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\x12\x18\n" +
 	"\achanged\x18\x04 \x01(\x04R\achanged\x12\x1d\n" +
 	"\n" +
-	"deleted_by\x18\x05 \x01(\x06R\tdeletedBy\"h\n" +
-	"\tTombstone\x12\x0e\n" +
+	"deleted_by\x18\x05 \x01(\x06R\tdeletedBy\"m\n" +
+	"\x0eTableTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\achanged\x18\x03 \x01(\x04R\achanged\x12\x1d\n" +
@@ -694,7 +694,7 @@ var file_catalog_proto_goTypes = []any{
 	(*CatalogMember)(nil),   // 2: heatsink.v1.CatalogMember
 	(*CatalogRoster)(nil),   // 3: heatsink.v1.CatalogRoster
 	(*TableRecord)(nil),     // 4: heatsink.v1.TableRecord
-	(*Tombstone)(nil),       // 5: heatsink.v1.Tombstone
+	(*TableTombstone)(nil),  // 5: heatsink.v1.TableTombstone
 	(*NodeRecord)(nil),      // 6: heatsink.v1.NodeRecord
 	(*Keyring)(nil),         // 7: heatsink.v1.Keyring
 	(*KeyCall)(nil),         // 8: heatsink.v1.KeyCall

@@ -126,11 +126,11 @@ func (m *TableRecord) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Tombstone) CloneVT() *Tombstone {
+func (m *TableTombstone) CloneVT() *TableTombstone {
 	if m == nil {
-		return (*Tombstone)(nil)
+		return (*TableTombstone)(nil)
 	}
-	r := new(Tombstone)
+	r := new(TableTombstone)
 	r.Id = m.Id
 	r.Name = m.Name
 	r.Changed = m.Changed
@@ -142,7 +142,7 @@ func (m *Tombstone) CloneVT() *Tombstone {
 	return r
 }
 
-func (m *Tombstone) CloneMessageVT() proto.Message {
+func (m *TableTombstone) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -383,7 +383,7 @@ func (this *TableRecord) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Tombstone) EqualVT(that *Tombstone) bool {
+func (this *TableTombstone) EqualVT(that *TableTombstone) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -404,8 +404,8 @@ func (this *Tombstone) EqualVT(that *Tombstone) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Tombstone) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Tombstone)
+func (this *TableTombstone) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*TableTombstone)
 	if !ok {
 		return false
 	}
@@ -825,7 +825,7 @@ func (m *TableRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Tombstone) MarshalVT() (dAtA []byte, err error) {
+func (m *TableTombstone) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -838,12 +838,12 @@ func (m *Tombstone) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Tombstone) MarshalToVT(dAtA []byte) (int, error) {
+func (m *TableTombstone) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Tombstone) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *TableTombstone) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1201,7 +1201,7 @@ func (m *TableRecord) SizeVT() (n int) {
 	return n
 }
 
-func (m *Tombstone) SizeVT() (n int) {
+func (m *TableTombstone) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1930,7 +1930,7 @@ func (m *TableRecord) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Tombstone) UnmarshalVT(dAtA []byte) error {
+func (m *TableTombstone) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1953,10 +1953,10 @@ func (m *Tombstone) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Tombstone: wiretype end group for non-group")
+			return fmt.Errorf("proto: TableTombstone: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Tombstone: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: TableTombstone: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

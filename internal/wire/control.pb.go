@@ -1427,6 +1427,74 @@ func (x *NodeChange) GetAction() NodeChange_Action {
 	return NodeChange_DRAIN
 }
 
+type PartitionMove struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Partition     uint64                 `protobuf:"fixed64,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	From          string                 `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"` // addresses
+	To            string                 `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartitionMove) Reset() {
+	*x = PartitionMove{}
+	mi := &file_control_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartitionMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartitionMove) ProtoMessage() {}
+
+func (x *PartitionMove) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartitionMove.ProtoReflect.Descriptor instead.
+func (*PartitionMove) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *PartitionMove) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *PartitionMove) GetPartition() uint64 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *PartitionMove) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *PartitionMove) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
 var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
@@ -1569,7 +1637,12 @@ const file_control_proto_rawDesc = "" +
 	"\aUNDRAIN\x10\x01\x12\n" +
 	"\n" +
 	"\x06REMOVE\x10\x02\x12\x10\n" +
-	"\fDECLARE_LOST\x10\x032\x86\a\n" +
+	"\fDECLARE_LOST\x10\x03\"g\n" +
+	"\rPartitionMove\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
+	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x04 \x01(\tR\x02to2\xc7\a\n" +
 	"\aControl\x12=\n" +
 	"\x06Report\x12\x17.heatsink.v1.NodeReport\x1a\x1a.heatsink.v1.NodeReportAck\x125\n" +
 	"\vCreateTable\x12\x12.heatsink.v1.Table\x1a\x12.heatsink.v1.Table\x12;\n" +
@@ -1586,7 +1659,8 @@ const file_control_proto_rawDesc = "" +
 	"\x0fRevokeAccessKey\x12\x18.heatsink.v1.AccessKeyId\x1a\x12.heatsink.v1.Empty\x12A\n" +
 	"\x0fDescribeCluster\x12\x12.heatsink.v1.Empty\x1a\x1a.heatsink.v1.ClusterStatus\x12>\n" +
 	"\n" +
-	"ChangeNode\x12\x17.heatsink.v1.NodeChange\x1a\x17.heatsink.v1.NodeStatusB\x18Z\x16heatsink/internal/wireb\x06proto3"
+	"ChangeNode\x12\x17.heatsink.v1.NodeChange\x1a\x17.heatsink.v1.NodeStatus\x12?\n" +
+	"\rMovePartition\x12\x1a.heatsink.v1.PartitionMove\x1a\x12.heatsink.v1.EmptyB\x18Z\x16heatsink/internal/wireb\x06proto3"
 
 var (
 	file_control_proto_rawDescOnce sync.Once
@@ -1601,7 +1675,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_control_proto_goTypes = []any{
 	(Table_Status)(0),         // 0: heatsink.v1.Table.Status
 	(NodeChange_Action)(0),    // 1: heatsink.v1.NodeChange.Action
@@ -1623,34 +1697,35 @@ var file_control_proto_goTypes = []any{
 	(*ClusterStatus)(nil),     // 17: heatsink.v1.ClusterStatus
 	(*NodeStatus)(nil),        // 18: heatsink.v1.NodeStatus
 	(*NodeChange)(nil),        // 19: heatsink.v1.NodeChange
-	nil,                       // 20: heatsink.v1.Table.TagsEntry
-	nil,                       // 21: heatsink.v1.TableUpdate.SetTagsEntry
-	(*Route)(nil),             // 22: heatsink.v1.Route
-	(*PartitionStatus)(nil),   // 23: heatsink.v1.PartitionStatus
-	(*Identity)(nil),          // 24: heatsink.v1.Identity
-	(*NodeReport)(nil),        // 25: heatsink.v1.NodeReport
-	(*Empty)(nil),             // 26: heatsink.v1.Empty
-	(*NodeReportAck)(nil),     // 27: heatsink.v1.NodeReportAck
+	(*PartitionMove)(nil),     // 20: heatsink.v1.PartitionMove
+	nil,                       // 21: heatsink.v1.Table.TagsEntry
+	nil,                       // 22: heatsink.v1.TableUpdate.SetTagsEntry
+	(*Route)(nil),             // 23: heatsink.v1.Route
+	(*PartitionStatus)(nil),   // 24: heatsink.v1.PartitionStatus
+	(*Identity)(nil),          // 25: heatsink.v1.Identity
+	(*NodeReport)(nil),        // 26: heatsink.v1.NodeReport
+	(*Empty)(nil),             // 27: heatsink.v1.Empty
+	(*NodeReportAck)(nil),     // 28: heatsink.v1.NodeReportAck
 }
 var file_control_proto_depIdxs = []int32{
 	3,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
 	3,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
 	4,  // 2: heatsink.v1.Table.billing:type_name -> heatsink.v1.Billing
-	20, // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
+	21, // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
 	0,  // 4: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
 	4,  // 5: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
-	21, // 6: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
+	22, // 6: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
 	2,  // 7: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
 	2,  // 8: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	22, // 9: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
-	23, // 10: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	23, // 9: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	24, // 10: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
 	13, // 11: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
 	16, // 12: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
 	14, // 13: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
 	18, // 14: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	24, // 15: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	25, // 15: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
 	1,  // 16: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	25, // 17: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	26, // 17: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
 	2,  // 18: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
 	6,  // 19: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
 	5,  // 20: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
@@ -1660,26 +1735,28 @@ var file_control_proto_depIdxs = []int32{
 	5,  // 24: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
 	11, // 25: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
 	14, // 26: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	26, // 27: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	27, // 27: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
 	15, // 28: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	26, // 29: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	27, // 29: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
 	19, // 30: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	27, // 31: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	2,  // 32: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	2,  // 33: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	2,  // 34: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	2,  // 35: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	8,  // 36: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	9,  // 37: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.TableRoutes
-	10, // 38: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	12, // 39: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	14, // 40: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	16, // 41: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	26, // 42: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	17, // 43: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	18, // 44: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	31, // [31:45] is the sub-list for method output_type
-	17, // [17:31] is the sub-list for method input_type
+	20, // 31: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	28, // 32: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	2,  // 33: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	2,  // 34: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	2,  // 35: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	2,  // 36: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	8,  // 37: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	9,  // 38: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.TableRoutes
+	10, // 39: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	12, // 40: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	14, // 41: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	16, // 42: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	27, // 43: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	17, // 44: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	18, // 45: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	27, // 46: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	32, // [32:47] is the sub-list for method output_type
+	17, // [17:32] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
 	17, // [17:17] is the sub-list for extension extendee
 	0,  // [0:17] is the sub-list for field type_name
@@ -1699,7 +1776,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -44,6 +44,7 @@ const (
 	Control_RevokeAccessKey_FullMethodName    = "/heatsink.v1.Control/RevokeAccessKey"
 	Control_DescribeCluster_FullMethodName    = "/heatsink.v1.Control/DescribeCluster"
 	Control_ChangeNode_FullMethodName         = "/heatsink.v1.Control/ChangeNode"
+	Control_MovePartition_FullMethodName      = "/heatsink.v1.Control/MovePartition"
 )
 
 // ControlClient is the client API for Control service.
@@ -69,6 +70,8 @@ type ControlClient interface {
 	RevokeAccessKey(ctx context.Context, in *AccessKeyId, opts ...grpc.CallOption) (*Empty, error)
 	DescribeCluster(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ClusterStatus, error)
 	ChangeNode(ctx context.Context, in *NodeChange, opts ...grpc.CallOption) (*NodeStatus, error)
+	// MovePartition starts a move and doesn't wait for it. Balancing may undo it a minute later.
+	MovePartition(ctx context.Context, in *PartitionMove, opts ...grpc.CallOption) (*Empty, error)
 }
 
 type controlClient struct {
@@ -219,6 +222,16 @@ func (c *controlClient) ChangeNode(ctx context.Context, in *NodeChange, opts ...
 	return out, nil
 }
 
+func (c *controlClient) MovePartition(ctx context.Context, in *PartitionMove, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Control_MovePartition_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ControlServer is the server API for Control service.
 // All implementations must embed UnimplementedControlServer
 // for forward compatibility.
@@ -242,6 +255,8 @@ type ControlServer interface {
 	RevokeAccessKey(context.Context, *AccessKeyId) (*Empty, error)
 	DescribeCluster(context.Context, *Empty) (*ClusterStatus, error)
 	ChangeNode(context.Context, *NodeChange) (*NodeStatus, error)
+	// MovePartition starts a move and doesn't wait for it. Balancing may undo it a minute later.
+	MovePartition(context.Context, *PartitionMove) (*Empty, error)
 	mustEmbedUnimplementedControlServer()
 }
 
@@ -293,6 +308,9 @@ func (UnimplementedControlServer) DescribeCluster(context.Context, *Empty) (*Clu
 }
 func (UnimplementedControlServer) ChangeNode(context.Context, *NodeChange) (*NodeStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChangeNode not implemented")
+}
+func (UnimplementedControlServer) MovePartition(context.Context, *PartitionMove) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method MovePartition not implemented")
 }
 func (UnimplementedControlServer) mustEmbedUnimplementedControlServer() {}
 func (UnimplementedControlServer) testEmbeddedByValue()                 {}
@@ -567,6 +585,24 @@ func _Control_ChangeNode_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_MovePartition_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PartitionMove)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).MovePartition(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_MovePartition_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).MovePartition(ctx, req.(*PartitionMove))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Control_ServiceDesc is the grpc.ServiceDesc for Control service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -629,6 +665,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ChangeNode",
 			Handler:    _Control_ChangeNode_Handler,
+		},
+		{
+			MethodName: "MovePartition",
+			Handler:    _Control_MovePartition_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -96,7 +96,7 @@ type answer struct {
 // Invoke tries one process after another, at most one try on each at a time. It moves on
 // after a refusal or a silence, but leaves the silent try running: that process may only be slow.
 func (f *failover) Invoke(ctx context.Context, method string, request, reply any, _ ...grpc.CallOption) error {
-	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, CallHeader, strconv.FormatUint(rand.Uint64()|1, 10)))
+	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, CallHeader, strconv.FormatUint(max(rand.Uint64(), 1), 10)))
 	defer cancel()
 	silence := patience
 	if method == wire.Control_Watch_FullMethodName {

@@ -1,0 +1,82 @@
+// Package control is the control role: a member of the catalog which, while it is
+// elected, answers for tables, keys and nodes, and steers the storage nodes.
+//
+// The decisions are in packages steward and placement. Here are their goroutines and sockets.
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+
+	"heatsink/internal/catalog"
+	"heatsink/internal/control/steward"
+	"heatsink/internal/link"
+	"heatsink/internal/observe"
+	"heatsink/internal/secrets"
+	"heatsink/internal/wire"
+)
+
+// Config holds the flags of `heatsink control`.
+type Config struct {
+	Secrets   string   `required:"" placeholder:"DIR" help:"The folder that \"heatsink init\" wrote."`
+	Listen    string   `required:"" placeholder:"HOST:PORT" help:"Listen here, and on the next port."`
+	Advertise string   `placeholder:"HOST:PORT" help:"Where others reach this process (default: --listen)."`
+	Dir       string   `required:"" placeholder:"DIR" help:"Keep the catalog here."`
+	Control   []string `required:"" placeholder:"HOST:PORT" help:"The advertised addresses of all control processes: 1, 3 or 5."`
+	TrustDisk bool     `help:"If the catalog has lost its quorum, go on with a majority of the control processes instead of waiting for all. Only when the rest are gone for good, and no --dir is an old copy."`
+
+	steward.Policy `embed:""`
+	observe.Config `embed:""`
+}
+
+// Run runs a control process until the context ends.
+func Run(ctx context.Context, cfg Config) error {
+	cfg.Advertise = cmp.Or(cfg.Advertise, cfg.Listen)
+	if cfg.Ceiling == 0 || cfg.DefaultBudget == 0 || cfg.SplitBytes == 0 {
+		return errors.New("--ceiling, --default-budget and --split-bytes must be at least 1")
+	}
+	keys, err := secrets.Load(cfg.Secrets)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", cfg.Listen)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	defer listener.Close()
+	if err := keys.Claim(cfg.Dir, "control"); err != nil {
+		return err
+	}
+	server := link.NewServer(keys.TLS())
+	member, err := catalog.New(catalog.Config{
+		Dir: cfg.Dir, Listen: cfg.Listen, Advertise: cfg.Advertise, Controls: cfg.Control, Secrets: keys, TrustDisk: cfg.TrustDisk,
+	}, server)
+	if err != nil {
+		return err
+	}
+	obs, err := observe.Start(cfg.Config)
+	if err != nil {
+		return err
+	}
+	defer obs.Close()
+
+	s := &service{cfg: cfg, secrets: keys, member: member}
+	wire.RegisterControlServer(server, s)
+	s.metrics = newMetrics(obs.Registry, s)
+	obs.SetReady(s.ready)
+	slog.Info("control is listening", "address", cfg.Advertise, "cluster", keys.ClusterID)
+
+	ctx, stop := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { err = server.Serve(listener); stop() })
+	running.Go(func() { member.Lead(ctx, s.serveTerm) })
+	member.Run(ctx)
+	server.Stop()
+	running.Wait()
+	return err
+}

@@ -1,0 +1,125 @@
+package control
+
+import (
+	"context"
+	"crypto/tls"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"heatsink/internal/control/steward"
+	"heatsink/internal/link"
+	"heatsink/internal/wire"
+)
+
+const (
+	// maxBatch bounds what one call puts ahead of requests in a node's queues.
+	maxBatch = 256
+	// maxQueued holds a node's part of the largest table, twice. Errands beyond it fail, and are repeated.
+	maxQueued = 2 * steward.MaxPartitions
+	// callTimeout is how long a paused node holds up the errands that are waiting for it.
+	callTimeout = 3 * time.Second
+	// callsPerLane lets new errands pass a batch that is stuck.
+	callsPerLane = 2
+)
+
+// A lane is the errands of one kind for one node. A batch is answered as a whole, so those that
+// wait for a quorum, which may be lost, travel apart from those that the node can answer alone.
+type laneID struct {
+	address string
+	logged  bool
+}
+
+type lane struct {
+	queue []steward.Errand
+	calls int
+}
+
+// couriers carry errands to nodes, batching whatever has queued. An idle lane has no goroutine.
+type couriers struct {
+	ctx    context.Context
+	tls    *tls.Config
+	answer func([]steward.Errand, []*wire.AdminResult)
+
+	mu      sync.Mutex
+	conns   map[string]*grpc.ClientConn
+	lanes   map[laneID]*lane
+	running sync.WaitGroup
+}
+
+func (c *couriers) dispatch(errands []steward.Errand) {
+	var overflow []steward.Errand
+	c.mu.Lock()
+	for _, errand := range errands {
+		_, credit := errand.Op.Kind.(*wire.AdminOp_SetSplitCredit)
+		id := laneID{errand.Address, credit || errand.Op.GetConfigure() != nil}
+		if c.lanes[id] == nil {
+			c.lanes[id] = &lane{}
+		}
+		l := c.lanes[id]
+		if len(l.queue) == maxQueued {
+			overflow = append(overflow, errand)
+		} else if l.queue = append(l.queue, errand); len(l.queue) == 1 && l.calls < callsPerLane {
+			l.calls++
+			c.running.Go(func() { c.drain(id, l) })
+		}
+	}
+	c.mu.Unlock()
+	if len(overflow) > 0 {
+		c.answer(overflow, nil)
+	}
+}
+
+func (c *couriers) drain(id laneID, l *lane) {
+	for batch := c.take(id, l); len(batch) > 0; batch = c.take(id, l) {
+		c.answer(batch, c.call(id.address, batch))
+	}
+}
+
+// take returns the next batch. If there is none, the caller must leave the lane.
+func (c *couriers) take(id laneID, l *lane) (batch []steward.Errand) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n := min(len(l.queue), maxBatch)
+	if batch, l.queue = l.queue[:n:n], l.queue[n:]; n == 0 {
+		if l.calls--; l.calls == 0 {
+			delete(c.lanes, id)
+		}
+	}
+	return batch
+}
+
+func (c *couriers) call(address string, batch []steward.Errand) []*wire.AdminResult {
+	conn, err := c.conn(address)
+	if err != nil {
+		return nil
+	}
+	request := &wire.AdminRequest{}
+	for _, errand := range batch {
+		request.Ops = append(request.Ops, errand.Op)
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, callTimeout)
+	defer cancel()
+	response, _ := wire.NewNodeClient(conn).Admin(ctx, request) // every failure means the same: no results
+	return response.GetResults()
+}
+
+func (c *couriers) conn(address string) (conn *grpc.ClientConn, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if conn = c.conns[address]; conn == nil {
+		if conn, err = link.Dial(address, c.tls); err == nil {
+			c.conns[address] = conn
+		}
+	}
+	return conn, err
+}
+
+// close must follow the end of the context.
+func (c *couriers) close() {
+	c.running.Wait()
+	for _, conn := range c.conns {
+		conn.Close()
+	}
+}

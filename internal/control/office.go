@@ -1,0 +1,144 @@
+package control
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"heatsink/internal/catalog"
+	"heatsink/internal/control/steward"
+	"heatsink/internal/wire"
+)
+
+// longestTick is the most that the steward's time advances at once. After a longer gap it
+// was this process that stood still, and the nodes must not all be taken for dead.
+const longestTick = 500 * time.Millisecond
+
+// An office is one term of the elected process. Calls take turns on the steward, and then wait
+// for the next commit, which carries all their changes together and proves that the term lasts.
+type office struct {
+	ctx      context.Context // ends with the term
+	term     *catalog.Term
+	couriers *couriers
+	metrics  *metrics
+	wake     chan struct{}
+
+	mu        sync.Mutex
+	steward   *steward.Steward
+	now       time.Duration
+	lastTick  time.Time
+	committed chan struct{}            // closed by the next commit; nil if nobody waits
+	news      chan struct{}            // closed when the steward's cursor has moved
+	settling  map[uint64]chan struct{} // closed when that table settles
+	lost      []uint64                 // as committed
+}
+
+// with gives f sole use of the steward. What it learns there may not be committed yet.
+func (o *office) with(f func(s *steward.Steward, now time.Duration)) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	tick := time.Now()
+	o.now, o.lastTick = o.now+min(tick.Sub(o.lastTick), longestTick), tick
+	f(o.steward, o.now)
+}
+
+func (o *office) nudge() {
+	select {
+	case o.wake <- struct{}{}:
+	default:
+	}
+}
+
+// decide returns f's answer once everything that it rests on is committed.
+func decide[T any](ctx context.Context, o *office, f func(*steward.Steward, time.Duration) (T, error)) (answer T, err error) {
+	var committed chan struct{}
+	o.with(func(s *steward.Steward, now time.Duration) {
+		if answer, err = f(s, now); o.committed == nil {
+			o.committed = make(chan struct{})
+		}
+		committed = o.committed
+	})
+	o.nudge()
+	select {
+	case <-committed:
+		return answer, err
+	case <-o.ctx.Done():
+	case <-ctx.Done():
+	}
+	var none T
+	return none, errDeposed
+}
+
+// await waits for an event, but not for long, and not beyond the call or the term.
+func (o *office) await(ctx context.Context, event <-chan struct{}, limit time.Duration) {
+	select {
+	case <-event:
+	case <-time.After(limit):
+	case <-ctx.Done():
+	case <-o.ctx.Done():
+	}
+}
+
+// run commits and sends what the steward has decided, until the term ends.
+func (o *office) run() error {
+	ticker := time.NewTicker(steward.RetryEvery)
+	defer ticker.Stop()
+	for cursor := uint64(0); ; {
+		var out steward.Output
+		var lost []uint64
+		var waiting []chan struct{}
+		o.with(func(s *steward.Steward, now time.Duration) {
+			out, lost = s.Flush(now), s.Lost()
+			waiting = o.takeWaiting(out.Settled, cursor != s.Cursor())
+			cursor = s.Cursor()
+		})
+		if len(out.Records)+len(out.Errands)+len(waiting) > 0 {
+			if err := o.term.Commit(o.ctx, out.Records); err != nil {
+				return err
+			}
+			o.metrics.records.Add(float64(len(out.Records)))
+			o.metrics.errands.Add(float64(len(out.Errands)))
+		}
+		o.with(func(*steward.Steward, time.Duration) { o.lost = lost })
+		o.couriers.dispatch(out.Errands)
+		for _, event := range waiting {
+			close(event)
+		}
+		select {
+		case <-o.wake:
+		case <-ticker.C:
+		case <-o.ctx.Done():
+			return o.ctx.Err()
+		}
+	}
+}
+
+// takeWaiting returns the events that the coming commit will bring about.
+func (o *office) takeWaiting(settled []uint64, news bool) (events []chan struct{}) {
+	if o.committed != nil {
+		events, o.committed = append(events, o.committed), nil
+	}
+	if news {
+		events, o.news = append(events, o.news), make(chan struct{})
+	}
+	for _, table := range settled {
+		if event := o.settling[table]; event != nil {
+			events = append(events, event)
+			delete(o.settling, table)
+		}
+	}
+	return events
+}
+
+// answer takes the results of a batch of errands, or nil if there are none.
+func (o *office) answer(errands []steward.Errand, results []*wire.AdminResult) {
+	if len(results) != len(errands) {
+		results = make([]*wire.AdminResult, len(errands))
+	}
+	o.with(func(s *steward.Steward, now time.Duration) {
+		for i, errand := range errands {
+			s.Answer(now, errand, results[i])
+		}
+	})
+	o.nudge()
+}

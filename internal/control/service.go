@@ -1,0 +1,277 @@
+package control
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/catalog"
+	"heatsink/internal/control/client"
+	"heatsink/internal/control/steward"
+	"heatsink/internal/secrets"
+	"heatsink/internal/wire"
+)
+
+const (
+	// settleWait lets a caller's first DescribeTable find the table ACTIVE. The waiters
+	// in AWS's SDKs would otherwise sleep for 20 seconds.
+	settleWait = 2 * time.Second
+	// surveyWait is how long a paused leader can delay DescribePartitions.
+	surveyWait = 500 * time.Millisecond
+	// watchGap bounds each router's calls while tables are changing fast.
+	watchGap = 50 * time.Millisecond
+	// reopenAfter follows a failure to read the catalog.
+	reopenAfter = time.Second
+)
+
+var errDeposed = status.Error(codes.Unavailable, "no control process is elected")
+
+// service answers control.proto's calls from the present office, if there is one.
+type service struct {
+	wire.UnimplementedControlServer
+	cfg     Config
+	secrets *secrets.Secrets
+	member  *catalog.Member
+	metrics *metrics
+	office  atomic.Pointer[office]
+}
+
+func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	began := time.Now()
+	st, err := s.openSteward(ctx, term)
+	if err != nil {
+		slog.Error("elected, but can't read the catalog", "err", err)
+		select {
+		case <-time.After(reopenAfter):
+		case <-ctx.Done():
+		}
+		return
+	}
+	o := &office{
+		ctx: ctx, term: term, metrics: s.metrics, steward: st, lastTick: time.Now(), lost: st.Lost(),
+		wake: make(chan struct{}, 1), news: make(chan struct{}), settling: map[uint64]chan struct{}{},
+	}
+	o.couriers = &couriers{ctx: ctx, tls: s.secrets.TLS(), answer: o.answer, conns: map[string]*grpc.ClientConn{}, lanes: map[laneID]*lane{}}
+	s.office.Store(o)
+	slog.Info("elected", "loaded_in", time.Since(began))
+	err = o.run()
+	s.office.Store(nil)
+	end()
+	o.couriers.close()
+	slog.Info("no longer elected", "because", err)
+}
+
+func (s *service) openSteward(ctx context.Context, term *catalog.Term) (*steward.Steward, error) {
+	records, err := term.Load(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var seed [32]byte
+	cryptorand.Read(seed[:])
+	return steward.Open(steward.Config{
+		Policy: s.cfg.Policy, Rand: rand.New(rand.NewChaCha8(seed)), Log: slog.Default(),
+		FirstKey: &wire.AccessKey{
+			Id: s.secrets.AccessKey, Secret: string(s.secrets.SecretKey), Tables: []string{"*"}, Read: true, Write: true, Admin: true,
+			Comment: "made by heatsink init", CreatedMs: time.Now().UnixMilli(),
+		},
+	}, records)
+}
+
+func (s *service) ready() error {
+	if err := s.member.Ready(); err != nil {
+		return err
+	}
+	if s.member.Elected() == s.cfg.Advertise && s.office.Load() == nil {
+		return errors.New("reading the catalog")
+	}
+	return nil
+}
+
+// elected returns the office, or an error that sends the caller elsewhere.
+func (s *service) elected(ctx context.Context) (*office, error) {
+	if o := s.office.Load(); o != nil {
+		return o, nil
+	}
+	if address := s.member.Elected(); address != "" && address != s.cfg.Advertise {
+		_ = grpc.SetTrailer(ctx, metadata.Pairs(client.ElectedTrailer, address)) // only a hint
+	}
+	return nil, errDeposed
+}
+
+// call is decide for a call that may have come to the wrong process.
+func call[T any](ctx context.Context, s *service, f func(*steward.Steward, time.Duration) (T, error)) (none T, _ error) {
+	o, err := s.elected(ctx)
+	if err != nil {
+		return none, err
+	}
+	return decide(ctx, o, f)
+}
+
+// callID returns the number that every try of this call carries.
+func callID(ctx context.Context) uint64 {
+	for _, value := range metadata.ValueFromIncomingContext(ctx, client.CallHeader) {
+		if id, err := strconv.ParseUint(value, 10, 64); err == nil && id != 0 {
+			return id
+		}
+	}
+	return max(rand.Uint64(), 1)
+}
+
+// Report doesn't wait for a commit: if what it brings is lost, the next steward asks again.
+func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.NodeReportAck, error) {
+	o, err := s.elected(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if report.GetNode().GetAddress() == "" {
+		return nil, status.Error(codes.InvalidArgument, "a report must name its node")
+	}
+	ack := &wire.NodeReportAck{}
+	o.with(func(st *steward.Steward, now time.Duration) {
+		ack.WantFull, ack.LostStores = st.Report(now, report), o.lost
+	})
+	s.metrics.reports.Inc()
+	return ack, nil
+}
+
+// changeTable makes a change, and gives the table's partitions a moment to follow.
+func (s *service) changeTable(ctx context.Context, change func(*steward.Steward, time.Duration) (*wire.Table, error)) (*wire.Table, error) {
+	o, err := s.elected(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var settled chan struct{}
+	table, err := decide(ctx, o, func(st *steward.Steward, now time.Duration) (*wire.Table, error) {
+		table, err := change(st, now)
+		if err == nil && !st.Settled(table.Id) {
+			if o.settling[table.Id] == nil {
+				o.settling[table.Id] = make(chan struct{})
+			}
+			settled = o.settling[table.Id]
+		}
+		return table, err
+	})
+	if err == nil && settled != nil {
+		o.await(ctx, settled, settleWait)
+	}
+	return table, err
+}
+
+func (s *service) CreateTable(ctx context.Context, table *wire.Table) (*wire.Table, error) {
+	return s.changeTable(ctx, func(st *steward.Steward, now time.Duration) (*wire.Table, error) {
+		return st.CreateTable(now, callID(ctx), time.Now().UnixMilli(), table)
+	})
+}
+
+func (s *service) UpdateTable(ctx context.Context, update *wire.TableUpdate) (*wire.Table, error) {
+	return s.changeTable(ctx, func(st *steward.Steward, _ time.Duration) (*wire.Table, error) { return st.UpdateTable(update) })
+}
+
+func (s *service) DeleteTable(ctx context.Context, table *wire.TableName) (*wire.Table, error) {
+	return s.changeTable(ctx, func(st *steward.Steward, _ time.Duration) (*wire.Table, error) {
+		return st.DeleteTable(callID(ctx), table.Name)
+	})
+}
+
+func (s *service) DescribeTable(ctx context.Context, table *wire.TableName) (*wire.Table, error) {
+	return call(ctx, s, func(st *steward.Steward, _ time.Duration) (*wire.Table, error) { return st.DescribeTable(table.Name) })
+}
+
+func (s *service) ListTables(ctx context.Context, request *wire.ListTablesRequest) (*wire.TableList, error) {
+	return call(ctx, s, func(st *steward.Steward, _ time.Duration) (*wire.TableList, error) {
+		return st.ListTables(request), nil
+	})
+}
+
+func (s *service) GetRoutes(ctx context.Context, table *wire.TableName) (*wire.TableRoutes, error) {
+	return call(ctx, s, func(st *steward.Steward, _ time.Duration) (*wire.TableRoutes, error) { return st.Routes(table.Name) })
+}
+
+func (s *service) DescribePartitions(ctx context.Context, table *wire.TableName) (*wire.PartitionList, error) {
+	o, err := s.elected(ctx)
+	if err != nil {
+		return nil, err
+	}
+	survey, err := decide(ctx, o, func(st *steward.Steward, now time.Duration) (*steward.Survey, error) {
+		return st.Survey(now, table.Name)
+	})
+	if err != nil {
+		return nil, err
+	}
+	o.await(ctx, survey.Done, surveyWait)
+	return decide(ctx, o, func(*steward.Steward, time.Duration) (*wire.PartitionList, error) { return survey.Result(), nil })
+}
+
+func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.Changes, error) {
+	o, err := s.elected(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if request.Cursor != 0 {
+		o.await(ctx, nil, watchGap)
+	}
+	var news chan struct{}
+	o.with(func(st *steward.Steward, _ time.Duration) {
+		if st.Cursor() == request.Cursor {
+			news = o.news
+		}
+	})
+	if news != nil {
+		o.await(ctx, news, client.WatchHold-watchGap)
+	}
+	return decide(ctx, o, func(st *steward.Steward, _ time.Duration) (*wire.Changes, error) {
+		return st.Changes(request.Cursor), nil
+	})
+}
+
+func (s *service) CreateAccessKey(ctx context.Context, key *wire.AccessKey) (*wire.AccessKey, error) {
+	key.Id, key.Secret = secrets.NewAccessKey()
+	key.CreatedMs = time.Now().UnixMilli()
+	return call(ctx, s, func(st *steward.Steward, _ time.Duration) (*wire.AccessKey, error) {
+		return st.CreateAccessKey(callID(ctx), key)
+	})
+}
+
+func (s *service) ListAccessKeys(ctx context.Context, _ *wire.Empty) (*wire.AccessKeyList, error) {
+	return call(ctx, s, func(st *steward.Steward, _ time.Duration) (*wire.AccessKeyList, error) {
+		return st.ListAccessKeys(), nil
+	})
+}
+
+func (s *service) RevokeAccessKey(ctx context.Context, key *wire.AccessKeyId) (*wire.Empty, error) {
+	return call(ctx, s, func(st *steward.Steward, _ time.Duration) (*wire.Empty, error) {
+		return &wire.Empty{}, st.RevokeAccessKey(callID(ctx), key.Id)
+	})
+}
+
+func (s *service) DescribeCluster(ctx context.Context, _ *wire.Empty) (*wire.ClusterStatus, error) {
+	return call(ctx, s, func(st *steward.Steward, now time.Duration) (*wire.ClusterStatus, error) {
+		cluster := st.DescribeCluster(now)
+		cluster.Elected, cluster.Controls = s.cfg.Advertise, s.cfg.Control
+		return cluster, nil
+	})
+}
+
+func (s *service) ChangeNode(ctx context.Context, change *wire.NodeChange) (*wire.NodeStatus, error) {
+	return call(ctx, s, func(st *steward.Steward, now time.Duration) (*wire.NodeStatus, error) {
+		return st.ChangeNode(now, change)
+	})
+}
+
+func (s *service) MovePartition(ctx context.Context, move *wire.PartitionMove) (*wire.Empty, error) {
+	return call(ctx, s, func(st *steward.Steward, now time.Duration) (*wire.Empty, error) {
+		return &wire.Empty{}, st.MovePartition(now, move)
+	})
+}

@@ -1,0 +1,58 @@
+package steward
+
+import (
+	"heatsink/internal/split"
+	"heatsink/internal/wire"
+)
+
+// Leaders split for heat without asking anyone, each within its own credit. Control keeps the
+// table's partitions plus their credit within the limit, and steers the rest to where it is wanted.
+
+// splitLimit is the most partitions that splits for heat may leave a table with.
+func splitLimit(settings *wire.Settings, bytes int64) int {
+	needed := min(split.InitialPartitions(settings, 1), MaxPartitions)
+	return 1000 + 4*max(needed, int(uint64(max(bytes, 0))/settings.SplitBytes)+1)
+}
+
+// firstCredit hands out three quarters of the room, so that splits go on with control down.
+func firstCredit(settings *wire.Settings, partitions int) uint32 {
+	return uint32(max(0, splitLimit(settings, 0)-partitions) * 3 / 4 / partitions)
+}
+
+// grantCredit serves the table's partitions that have run out.
+func (s *Steward) grantCredit(t *table) {
+	var wanting []*partition
+	var richest *partition
+	var bytes int64
+	used := 0
+	for p := range t.all() {
+		if p.standsIn() {
+			return // its pieces can't be counted yet
+		}
+		credit := p.route.Desc.SplitCredit
+		bytes, used = bytes+p.bytes, used+1+int(max(credit, p.granting))
+		if p.wantsCredit {
+			wanting = append(wanting, p)
+		} else if credit > 0 && p.leader() != "" && (richest == nil || credit > richest.route.Desc.SplitCredit) {
+			richest = p
+		}
+	}
+	spare := splitLimit(t.Settings, bytes) - used
+	switch {
+	case len(wanting) == 0:
+		delete(s.wanting, t)
+	case spare > 0:
+		for _, p := range wanting[:min(len(wanting), spare)] {
+			if p.granting == 0 {
+				p.granting = p.route.Desc.SplitCredit + uint32(max(1, spare/2/len(wanting)))
+			}
+			s.setCredit(p, p.granting)
+		}
+	case richest != nil:
+		s.setCredit(richest, richest.route.Desc.SplitCredit/4) // spare again once its descriptor says so
+	}
+}
+
+func (s *Steward) setCredit(p *partition, credit uint32) {
+	s.ask(p, &wire.AdminOp{Generation: p.route.Desc.Generation, Kind: &wire.AdminOp_SetSplitCredit{SetSplitCredit: credit}})
+}
