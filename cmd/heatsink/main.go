@@ -24,6 +24,9 @@ type cli struct {
 
 	Dev     devCmd     `cmd:"" help:"Run a whole cluster on this machine."`
 	Torture tortureCmd `cmd:"" help:"Break a cluster under load, and check what its clients saw against every promise."`
+	Init    initCmd    `cmd:"" help:"Make the certificates and the first access key of a new cluster."`
+	Control controlCmd `cmd:"" help:"Run a control process: the catalog of tables, keys and nodes, and placement."`
+	Node    nodeCmd    `cmd:"" help:"Run a storage node."`
 	Router  routerCmd  `cmd:"" help:"Run a router: the stateless process that clients talk to."`
 }
 

@@ -1,0 +1,20 @@
+package main
+
+import (
+	"context"
+
+	"heatsink/internal/control"
+	"heatsink/internal/secrets"
+)
+
+type initCmd struct {
+	secrets.Config `embed:""`
+}
+
+func (c *initCmd) Run(ctx context.Context) error { return secrets.Run(ctx, c.Config) }
+
+type controlCmd struct {
+	control.Config `embed:""`
+}
+
+func (c *controlCmd) Run(ctx context.Context) error { return control.Run(ctx, c.Config) }
