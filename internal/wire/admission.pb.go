@@ -228,18 +228,19 @@ type AdmissionMessage struct {
 	// The run and the clock of whoever sent the ASK or the CALL. Answers echo them.
 	Boot    uint64  `protobuf:"fixed64,3,opt,name=boot,proto3" json:"boot,omitempty"`
 	StampNs int64   `protobuf:"varint,4,opt,name=stamp_ns,json=stampNs,proto3" json:"stamp_ns,omitempty"`
-	Want    float64 `protobuf:"fixed64,5,opt,name=want,proto3" json:"want,omitempty"`    // ASK, CALL: tokens
-	Need    float64 `protobuf:"fixed64,6,opt,name=need,proto3" json:"need,omitempty"`    // ASK: the part of want that is for ordinary keys
-	Level   float32 `protobuf:"fixed32,7,opt,name=level,proto3" json:"level,omitempty"`  // LOAN, CALL: how full the table's budget is, from 0 to 1
-	Credit  bool    `protobuf:"varint,8,opt,name=credit,proto3" json:"credit,omitempty"` // ASK: may I go into debt? LOAN: you may
+	Want    float64 `protobuf:"fixed64,5,opt,name=want,proto3" json:"want,omitempty"`                   // ASK, CALL: tokens
+	Need    float64 `protobuf:"fixed64,6,opt,name=need,proto3" json:"need,omitempty"`                   // ASK: the part of want that is for ordinary keys
+	Least   float64 `protobuf:"fixed64,7,opt,name=least,proto3" json:"least,omitempty"`                 // ASK: a smaller loan would be of no use
+	Level   float32 `protobuf:"fixed32,8,opt,name=level,proto3" json:"level,omitempty"`                 // LOAN, CALL: how full the table's budget is, from 0 to 1
+	Credit  bool    `protobuf:"varint,9,opt,name=credit,proto3" json:"credit,omitempty"`                // ASK: may I go into debt? LOAN: you may
+	InDebt  bool    `protobuf:"varint,10,opt,name=in_debt,json=inDebt,proto3" json:"in_debt,omitempty"` // ASK, SPILL
 	// LOAN, SPILL: tokens[i] expire life_ns, and i slots, after the stamp.
-	Tokens []float64 `protobuf:"fixed64,9,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
-	LifeNs int64     `protobuf:"varint,10,opt,name=life_ns,json=lifeNs,proto3" json:"life_ns,omitempty"`
-	// ASK, SPILL: the sender's position.
-	Slice         float64 `protobuf:"fixed64,11,opt,name=slice,proto3" json:"slice,omitempty"` // tokens minted a second
-	Stock         float64 `protobuf:"fixed64,12,opt,name=stock,proto3" json:"stock,omitempty"` // tokens held, less those owed or waited for
-	Spare         float64 `protobuf:"fixed64,13,opt,name=spare,proto3" json:"spare,omitempty"` // tokens that it would lend
-	InDebt        bool    `protobuf:"varint,14,opt,name=in_debt,json=inDebt,proto3" json:"in_debt,omitempty"`
+	Tokens []float64 `protobuf:"fixed64,11,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
+	LifeNs int64     `protobuf:"varint,12,opt,name=life_ns,json=lifeNs,proto3" json:"life_ns,omitempty"`
+	// SPILL: the lender's position when it was called.
+	Slice         float64 `protobuf:"fixed64,13,opt,name=slice,proto3" json:"slice,omitempty"` // tokens minted a second
+	Stock         float64 `protobuf:"fixed64,14,opt,name=stock,proto3" json:"stock,omitempty"` // tokens held, less those owed or waited for
+	Spare         float64 `protobuf:"fixed64,15,opt,name=spare,proto3" json:"spare,omitempty"` // tokens that it would have lent
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +317,13 @@ func (x *AdmissionMessage) GetNeed() float64 {
 	return 0
 }
 
+func (x *AdmissionMessage) GetLeast() float64 {
+	if x != nil {
+		return x.Least
+	}
+	return 0
+}
+
 func (x *AdmissionMessage) GetLevel() float32 {
 	if x != nil {
 		return x.Level
@@ -326,6 +334,13 @@ func (x *AdmissionMessage) GetLevel() float32 {
 func (x *AdmissionMessage) GetCredit() bool {
 	if x != nil {
 		return x.Credit
+	}
+	return false
+}
+
+func (x *AdmissionMessage) GetInDebt() bool {
+	if x != nil {
+		return x.InDebt
 	}
 	return false
 }
@@ -365,13 +380,6 @@ func (x *AdmissionMessage) GetSpare() float64 {
 	return 0
 }
 
-func (x *AdmissionMessage) GetInDebt() bool {
-	if x != nil {
-		return x.InDebt
-	}
-	return false
-}
-
 var File_admission_proto protoreflect.FileDescriptor
 
 const file_admission_proto_rawDesc = "" +
@@ -385,7 +393,7 @@ const file_admission_proto_rawDesc = "" +
 	"\vshed_writes\x18\x04 \x01(\x02R\n" +
 	"shedWrites\x12\x12\n" +
 	"\x04heat\x18\x05 \x01(\x02R\x04heat\x12\x14\n" +
-	"\x05usual\x18\x06 \x01(\x02R\x05usual\"\xa1\x03\n" +
+	"\x05usual\x18\x06 \x01(\x02R\x05usual\"\xb7\x03\n" +
 	"\x10AdmissionMessage\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".heatsink.v1.AdmissionMessage.KindR\x04kind\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\bR\x05write\x12\x12\n" +
@@ -393,15 +401,16 @@ const file_admission_proto_rawDesc = "" +
 	"\bstamp_ns\x18\x04 \x01(\x03R\astampNs\x12\x12\n" +
 	"\x04want\x18\x05 \x01(\x01R\x04want\x12\x12\n" +
 	"\x04need\x18\x06 \x01(\x01R\x04need\x12\x14\n" +
-	"\x05level\x18\a \x01(\x02R\x05level\x12\x16\n" +
-	"\x06credit\x18\b \x01(\bR\x06credit\x12\x16\n" +
-	"\x06tokens\x18\t \x03(\x01R\x06tokens\x12\x17\n" +
-	"\alife_ns\x18\n" +
-	" \x01(\x03R\x06lifeNs\x12\x14\n" +
-	"\x05slice\x18\v \x01(\x01R\x05slice\x12\x14\n" +
-	"\x05stock\x18\f \x01(\x01R\x05stock\x12\x14\n" +
-	"\x05spare\x18\r \x01(\x01R\x05spare\x12\x17\n" +
-	"\ain_debt\x18\x0e \x01(\bR\x06inDebt\".\n" +
+	"\x05least\x18\a \x01(\x01R\x05least\x12\x14\n" +
+	"\x05level\x18\b \x01(\x02R\x05level\x12\x16\n" +
+	"\x06credit\x18\t \x01(\bR\x06credit\x12\x17\n" +
+	"\ain_debt\x18\n" +
+	" \x01(\bR\x06inDebt\x12\x16\n" +
+	"\x06tokens\x18\v \x03(\x01R\x06tokens\x12\x17\n" +
+	"\alife_ns\x18\f \x01(\x03R\x06lifeNs\x12\x14\n" +
+	"\x05slice\x18\r \x01(\x01R\x05slice\x12\x14\n" +
+	"\x05stock\x18\x0e \x01(\x01R\x05stock\x12\x14\n" +
+	"\x05spare\x18\x0f \x01(\x01R\x05spare\".\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03ASK\x10\x00\x12\b\n" +
 	"\x04LOAN\x10\x01\x12\b\n" +

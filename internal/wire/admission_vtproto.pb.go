@@ -54,13 +54,14 @@ func (m *AdmissionMessage) CloneVT() *AdmissionMessage {
 	r.StampNs = m.StampNs
 	r.Want = m.Want
 	r.Need = m.Need
+	r.Least = m.Least
 	r.Level = m.Level
 	r.Credit = m.Credit
+	r.InDebt = m.InDebt
 	r.LifeNs = m.LifeNs
 	r.Slice = m.Slice
 	r.Stock = m.Stock
 	r.Spare = m.Spare
-	r.InDebt = m.InDebt
 	if rhs := m.Tokens; rhs != nil {
 		tmpContainer := make([]float64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -135,10 +136,16 @@ func (this *AdmissionMessage) EqualVT(that *AdmissionMessage) bool {
 	if this.Need != that.Need {
 		return false
 	}
+	if this.Least != that.Least {
+		return false
+	}
 	if this.Level != that.Level {
 		return false
 	}
 	if this.Credit != that.Credit {
+		return false
+	}
+	if this.InDebt != that.InDebt {
 		return false
 	}
 	if len(this.Tokens) != len(that.Tokens) {
@@ -160,9 +167,6 @@ func (this *AdmissionMessage) EqualVT(that *AdmissionMessage) bool {
 		return false
 	}
 	if this.Spare != that.Spare {
-		return false
-	}
-	if this.InDebt != that.InDebt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -274,38 +278,28 @@ func (m *AdmissionMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.InDebt {
-		i--
-		if m.InDebt {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x70
-	}
 	if m.Spare != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.Spare))))
 		i--
-		dAtA[i] = 0x69
+		dAtA[i] = 0x79
 	}
 	if m.Stock != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.Stock))))
 		i--
-		dAtA[i] = 0x61
+		dAtA[i] = 0x71
 	}
 	if m.Slice != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.Slice))))
 		i--
-		dAtA[i] = 0x59
+		dAtA[i] = 0x69
 	}
 	if m.LifeNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LifeNs))
 		i--
-		dAtA[i] = 0x50
+		dAtA[i] = 0x60
 	}
 	if len(m.Tokens) > 0 {
 		for iNdEx := len(m.Tokens) - 1; iNdEx >= 0; iNdEx-- {
@@ -315,7 +309,17 @@ func (m *AdmissionMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tokens)*8))
 		i--
-		dAtA[i] = 0x4a
+		dAtA[i] = 0x5a
+	}
+	if m.InDebt {
+		i--
+		if m.InDebt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Credit {
 		i--
@@ -325,13 +329,19 @@ func (m *AdmissionMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0
 		}
 		i--
-		dAtA[i] = 0x40
+		dAtA[i] = 0x48
 	}
 	if m.Level != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Level))))
 		i--
-		dAtA[i] = 0x3d
+		dAtA[i] = 0x45
+	}
+	if m.Least != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.Least))))
+		i--
+		dAtA[i] = 0x39
 	}
 	if m.Need != 0 {
 		i -= 8
@@ -426,10 +436,16 @@ func (m *AdmissionMessage) SizeVT() (n int) {
 	if m.Need != 0 {
 		n += 9
 	}
+	if m.Least != 0 {
+		n += 9
+	}
 	if m.Level != 0 {
 		n += 5
 	}
 	if m.Credit {
+		n += 2
+	}
+	if m.InDebt {
 		n += 2
 	}
 	if len(m.Tokens) > 0 {
@@ -446,9 +462,6 @@ func (m *AdmissionMessage) SizeVT() (n int) {
 	}
 	if m.Spare != 0 {
 		n += 9
-	}
-	if m.InDebt {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -689,6 +702,17 @@ func (m *AdmissionMessage) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 			m.Need = float64(math.Float64frombits(v))
 		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Least", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Least = float64(math.Float64frombits(v))
+		case 8:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Level", wireType)
 			}
@@ -699,7 +723,7 @@ func (m *AdmissionMessage) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.Level = float32(math.Float32frombits(v))
-		case 8:
+		case 9:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Credit", wireType)
 			}
@@ -719,7 +743,27 @@ func (m *AdmissionMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Credit = bool(v != 0)
-		case 9:
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InDebt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InDebt = bool(v != 0)
+		case 11:
 			if wireType == 1 {
 				var v uint64
 				if (iNdEx + 8) > l {
@@ -773,7 +817,7 @@ func (m *AdmissionMessage) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Tokens", wireType)
 			}
-		case 10:
+		case 12:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LifeNs", wireType)
 			}
@@ -792,7 +836,7 @@ func (m *AdmissionMessage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 11:
+		case 13:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Slice", wireType)
 			}
@@ -803,7 +847,7 @@ func (m *AdmissionMessage) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Slice = float64(math.Float64frombits(v))
-		case 12:
+		case 14:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stock", wireType)
 			}
@@ -814,7 +858,7 @@ func (m *AdmissionMessage) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Stock = float64(math.Float64frombits(v))
-		case 13:
+		case 15:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Spare", wireType)
 			}
@@ -825,26 +869,6 @@ func (m *AdmissionMessage) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Spare = float64(math.Float64frombits(v))
-		case 14:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InDebt", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.InDebt = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

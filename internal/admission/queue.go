@@ -1,0 +1,171 @@
+package admission
+
+import (
+	"time"
+
+	"heatsink/internal/budget"
+	"heatsink/internal/wire"
+)
+
+const (
+	// An ordinary request would rather wait than be refused, for long enough to
+	// outlast the loss of the pool. A hot one waits only for a loan or a turn.
+	patience    = 2500 * time.Millisecond
+	hotPatience = 200 * time.Millisecond
+	// When ordinary requests have been waiting for patience without a break, the table
+	// is simply over a limit, and a long wait would only delay the refusal. They then wait
+	// for shortPatience, or on a tiny budget for as long as it takes to mint tinyTokens.
+	shortPatience = 50 * time.Millisecond
+	tinyTokens    = 16
+
+	// maxWaiting bounds the queue of one table on one node. Hot keys may fill a quarter.
+	maxWaiting = 4096
+
+	// Waiting requests are tried again this often, and at once when something changes.
+	// A long queue is tried less often, so that its cost stays small.
+	retryGap     = 2 * time.Millisecond
+	longQueue    = 128
+	longRetryGap = 10 * time.Millisecond
+
+	// retryAfter is what the client of an ordinary key is told to wait.
+	retryAfter = 100 * time.Millisecond
+)
+
+// A queue holds the requests that are waiting. It needs no order but that of arrival:
+// as tokens trickle in, they reach the lowest grades first.
+type queue struct {
+	tickets  []*Ticket
+	retryAt  time.Duration
+	crowded  bool          // somebody waits for work in flight to finish
+	ordinary bool          // an ordinary request waits
+	standing time.Duration // since when that has been so
+}
+
+// A wait is a ticket's part in the queue.
+type wait struct {
+	since    time.Duration
+	giveUp   time.Duration // by when its router must have the answer
+	queued   bool
+	overload bool // it arrived at a standing queue
+	cleared  bool // it is hot, and the table's level has already let it by
+}
+
+// patienceOf leaves a request time to be served after it is admitted.
+func patienceOf(req *wire.Request) time.Duration {
+	if req.TimeoutMs == 0 {
+		return patience
+	}
+	return min(patience, time.Duration(req.TimeoutMs)*time.Millisecond*3/4)
+}
+
+// hold queues a new ticket that met an obstacle, or refuses it.
+func (t *Table) hold(now time.Duration, tk *Ticket, in obstacle) Decision {
+	q, room := &t.live.queue, maxWaiting
+	if tk.Hot {
+		room /= 4
+	}
+	tk.wait.since, tk.wait.overload = now, q.ordinary && now-q.standing > patience
+	if len(q.tickets) >= room || !t.mayWait(now, tk, in) {
+		return t.refuse(now, tk, in)
+	}
+	if len(q.tickets) == 0 {
+		q.retryAt = now + retryGap
+		t.schedule(q.retryAt)
+	}
+	if !tk.Hot && !q.ordinary {
+		q.standing = now
+	}
+	q.tickets = append(q.tickets, tk)
+	t.await(tk, in)
+	t.gate.counters.Waited++
+	return Decision{Verdict: Waiting}
+}
+
+func (t *Table) mayWait(now time.Duration, tk *Ticket, in obstacle) bool {
+	waited := now - tk.wait.since
+	minting := func(tokens float64) time.Duration {
+		return time.Duration(tokens / max(1, t.live.terms[tk.kind].Budget) * float64(time.Second))
+	}
+	switch {
+	case now >= tk.wait.giveUp:
+		return false
+	case tk.scan:
+		return true
+	case !tk.Hot:
+		return !tk.wait.overload || waited < max(shortPatience, minting(tinyTokens))
+	case in == atAccount:
+		return t.live.accounts[tk.kind].CanBorrow(now) && waited < hotPatience+minting(float64(tk.Units))
+	default:
+		return in == atFlight && waited < hotPatience
+	}
+}
+
+// await tells the limit that the ticket is waiting for it.
+func (t *Table) await(tk *Ticket, in obstacle) {
+	q := &t.live.queue
+	q.ordinary = q.ordinary || !tk.Hot
+	switch onCeiling, onBudget := tk.claims(); {
+	case in == atFlight:
+		q.crowded = true
+	case in == atAccount:
+		t.live.accounts[tk.kind].Await(onBudget)
+	case in == atCeiling && !tk.Hot:
+		tk.partition.ceiling.Awaited += onCeiling.Units
+	}
+}
+
+// retry has the queue served at the next tick, because something has changed.
+func (t *Table) retry(now time.Duration) {
+	if t.live != nil && len(t.live.queue.tickets) > 0 {
+		t.live.queue.retryAt = now
+		t.schedule(now)
+	}
+}
+
+// serve tries every waiting ticket again, ordinary ones first.
+func (t *Table) serve(now time.Duration) {
+	q := &t.live.queue
+	for i := range t.live.accounts {
+		t.live.accounts[i].Backlog = budget.Backlog{}
+	}
+	for _, tk := range q.tickets {
+		tk.partition.ceiling.Awaited, tk.wait.queued = 0, true
+	}
+	q.crowded, q.ordinary = false, false
+	for _, hot := range []bool{false, true} {
+		for _, tk := range q.tickets {
+			if tk.rank().Hot == hot {
+				t.revisit(now, tk)
+			}
+		}
+	}
+	waiting := q.tickets[:0]
+	for _, tk := range q.tickets {
+		if tk.wait.queued {
+			waiting = append(waiting, tk)
+		}
+	}
+	clear(q.tickets[len(waiting):])
+	q.tickets, q.retryAt = waiting, now+retryGap
+	if len(waiting) > longQueue {
+		q.retryAt = now + longRetryGap
+	}
+}
+
+func (t *Table) revisit(now time.Duration, tk *Ticket) {
+	d := Decision{Verdict: NotLed}
+	if p, ok := t.partitions.Get(tk.hash); ok {
+		tk.partition = p
+		switch in := t.try(now, tk); {
+		case in == none:
+			d.Verdict = Admitted
+		case t.mayWait(now, tk, in):
+			t.await(tk, in)
+			return
+		default:
+			d = t.refuse(now, tk, in)
+		}
+	}
+	tk.wait.queued = false
+	t.gate.owed = append(t.gate.owed, func() { t.gate.host.Resolve(tk, d) })
+}

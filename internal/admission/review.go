@@ -1,0 +1,163 @@
+package admission
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"heatsink/internal/budget"
+	"heatsink/internal/heat"
+	"heatsink/internal/split"
+)
+
+const (
+	// reviewGap is how often a table with traffic measures its partitions and advises routers.
+	reviewGap = 250 * time.Millisecond
+	// loadSmoothing is the weight of the latest review in a partition's rates.
+	loadSmoothing = 0.5
+	// A table counts as contended for this long after a refusal.
+	contention = 5 * time.Second
+	// A budget counts as spent for spentFor after its level was seen below spentLevel.
+	spentLevel = heat.MaxGrade
+	spentFor   = 2 * reviewGap
+	// idleAfter is how long a table stays live without traffic. It must exceed
+	// budget.Life, or tokens would be dropped with it.
+	idleAfter = 5 * budget.Life
+)
+
+// A load is a partition's reads or its writes, in units.
+type load struct {
+	offered, admitted             float64 // since the last review; offered includes what routers shed
+	demand, served                float64 // a second
+	ordinaryInFlight, hotInFlight float64
+}
+
+// Status is what a leader's admission knows of its partition.
+type Status struct {
+	Load        float64 // units admitted a second
+	Demand      float64 // units offered a second, counting those that routers shed
+	SplitReason string  // the latest decision to split for heat, or not to
+	WantsCredit bool
+}
+
+// Status describes a partition that is led here.
+func (t *Table) Status(_ time.Duration, partition uint64) Status {
+	if p := t.find(partition); p != nil {
+		return p.status
+	}
+	return Status{}
+}
+
+// A KeyStatus describes a busy key. Rates are in units a second.
+type KeyStatus struct {
+	Hash           uint64
+	Hot            bool
+	Demand, Served float64
+}
+
+// TopKeys returns up to n of the table's keys on this node, the most wanted first.
+func (t *Table) TopKeys(n int) []KeyStatus {
+	if t.live == nil {
+		return nil
+	}
+	var keys []KeyStatus
+	for k := range t.live.keys.Keys() {
+		keys = append(keys, KeyStatus{
+			Hash: k.Hash, Hot: k.Rank.Hot,
+			Demand: k.Demand(heat.Read) + k.Demand(heat.Write), Served: k.Served(heat.Read) + k.Served(heat.Write),
+		})
+	}
+	slices.SortFunc(keys, func(a, b KeyStatus) int { return cmp.Compare(b.Demand, a.Demand) })
+	return keys[:min(n, len(keys))]
+}
+
+func (t *Table) review(now time.Duration) {
+	l := t.live
+	period := now - l.reviewed
+	l.reviewed = now
+	for kind := range heat.Kinds {
+		if l.accounts[kind].Level(now) < spentLevel {
+			l.spentUntil[kind], l.contendedUntil = now+spentFor, now+contention
+		}
+	}
+	l.keys.Age(now)
+	t.advise(now)
+	for _, p := range t.led {
+		// A late review follows a stall, which says nothing of how long the demand has lasted.
+		if p.watch.Observe(min(period, 2*reviewGap), p.measure(period), float64(t.settings.Ceiling)) {
+			t.considerSplit(now, p)
+		}
+	}
+}
+
+// advise posts hints for the keys that are still led here.
+func (t *Table) advise(now time.Duration) {
+	if t.gate.cfg.Hints == nil {
+		return
+	}
+	for k := range t.live.keys.Keys() {
+		if hint := k.Hint(now, t.id, now < t.live.contendedUntil); hint != nil {
+			if _, led := t.partitions.Get(k.Hash); led {
+				t.gate.cfg.Hints.Post(now, hint)
+			}
+		}
+	}
+}
+
+// measure closes a period, and returns its demand.
+func (p *partition) measure(period time.Duration) (demand float64) {
+	p.status.Load, p.status.Demand = 0, 0
+	for i := range p.load {
+		l := &p.load[i]
+		demand += l.offered / period.Seconds()
+		l.demand += loadSmoothing * (l.offered/period.Seconds() - l.demand)
+		l.served += loadSmoothing * (max(0, l.admitted)/period.Seconds() - l.served)
+		l.offered, l.admitted = 0, 0
+		if l.demand < 0.01 {
+			l.demand, l.served = 0, 0
+		}
+		p.status.Load += l.served
+		p.status.Demand += l.demand
+	}
+	return demand
+}
+
+func (t *Table) considerSplit(now time.Duration, p *partition) {
+	plan := split.ForHeat(p.desc, t.settings, t.demand(now, p))
+	p.status.SplitReason, p.status.WantsCredit = plan.Reason, plan.WantsCredit
+	if id := p.desc.Id; len(plan.Pieces) > 0 {
+		t.gate.owed = append(t.gate.owed, func() { t.gate.host.Split(t.id, id, plan) })
+	}
+}
+
+// demand is what is asked of a partition, scaled to what each budget could pay for.
+func (t *Table) demand(now time.Duration, p *partition) split.Demand {
+	var d split.Demand
+	var payable [heat.Kinds]float64
+	var unspent float64
+	for kind, l := range p.load {
+		rate := l.served
+		if now >= t.live.spentUntil[kind] {
+			rate = min(l.demand, t.live.terms[kind].Budget)
+			unspent += rate
+		}
+		if l.demand > 0 {
+			payable[kind] = rate / l.demand
+		}
+		d.Total += rate
+	}
+	d.BudgetSpent = unspent < d.Total/10
+	for k := range t.live.keys.Keys() {
+		if p.desc.Range().Contains(k.Hash) {
+			rate := k.Demand(heat.Read)*payable[heat.Read] + k.Demand(heat.Write)*payable[heat.Write]
+			d.Keys = append(d.Keys, split.Key{Hash: k.Hash, Rate: rate})
+		}
+	}
+	return d
+}
+
+func (t *Table) idle(now time.Duration) bool {
+	l := t.live
+	return now-l.touched >= idleAfter && l.keys.Empty() && len(l.queue.tickets) == 0 &&
+		(len(t.led) == 0 || l.accounts[heat.Read].Owed()+l.accounts[heat.Write].Owed() == 0)
+}

@@ -1,0 +1,214 @@
+package budget
+
+import (
+	"time"
+
+	"heatsink/internal/heat"
+	"heatsink/internal/wire"
+)
+
+const (
+	// A table's level is 1 when it holds this many seconds of its budget. It is well
+	// under Life, since tokens that pass through the pool spend some of theirs on the way.
+	fullShared = 0.4
+	fullAlone  = 0.6
+
+	// An item dearer than this many seconds of the budget pays that much and owes
+	// the rest. It is about as much as can be gathered in one place.
+	downPaymentShared = 0.3
+	downPaymentAlone  = 0.6
+
+	// An account keeps a reserve for ordinary keys, so that they don't wait for loans:
+	// reserveSeconds of its use plus reserveTokens, if the table can afford that.
+	reserveSeconds = 0.05
+	reserveTokens  = 32
+
+	// levelLife is how long a level is believed. The pool repeats it for as long as it is below 1.
+	levelLife = 300 * time.Millisecond
+)
+
+// Terms are what an account, or a pool, is told about its table and its node.
+type Terms struct {
+	Write  bool    // which budget
+	Budget float64 // units a second, for the whole table
+	Alone  bool    // this node leads the whole table, and needs no pool
+	Boot   uint64  // this run of the process
+	Hosts  []string
+	Homes  []string // one of these keeps the pool
+	Send   func(address string, m *wire.AdmissionMessage)
+}
+
+// A Backlog is what requests are waiting for an account to pay.
+type Backlog struct {
+	ordinary, hot float64
+	least         float64 // what the first in line needs
+	credit        bool    // one of them can only be paid by going into debt
+}
+
+// An Account holds one node's tokens of one budget of one table. All the partitions
+// that the node leads share it, so a split divides no tokens, and a range too narrow to
+// have a slice lives off its neighbours without a message.
+type Account struct {
+	Terms *Terms
+	Slice float64 // tokens minted here a second
+	// Backlog is rebuilt by its owner: set to zero, then Await for each request that waits.
+	Backlog Backlog
+
+	purse purse
+	use   meter
+	used  time.Duration // when a request last came
+	owed  float64
+
+	level      float64
+	levelUntil time.Duration
+	loans      borrower
+}
+
+// A Receipt records a payment, for the sake of a refund.
+type Receipt struct {
+	tokens, debt float64
+	expiry       time.Duration
+}
+
+// Mint adds the tokens of a share of the hash space, for a time that is past.
+// The caller must be sure that nobody else mints for that share and time.
+func (a *Account) Mint(now, from, to time.Duration, share float64) {
+	a.purse.expire(now)
+	a.purse.mint(max(from, now-Life), to, share*a.Terms.Budget)
+}
+
+// Owe takes over a debt that was logged by an earlier leader.
+func (a *Account) Owe(debt float64) { a.owed = max(a.owed, debt) }
+
+// Owed is the debt still to be repaid.
+func (a *Account) Owed() float64 { return a.owed }
+
+// advance expires tokens, and repays debt from what ordinary keys have left.
+func (a *Account) advance(now time.Duration) {
+	a.purse.expire(now)
+	a.use.fade(now)
+	if a.owed > 0 {
+		repaid := max(0, min(a.owed, a.purse.total-a.reserve()))
+		a.purse.take(repaid)
+		a.owed -= repaid
+	}
+}
+
+// reserve is what hot keys must leave in this account.
+func (a *Account) reserve() float64 {
+	if a.Terms.Alone {
+		return heat.OrdinaryGrade * fullAlone * a.Terms.Budget
+	}
+	// The reserves of all the nodes must add up to a small part of the table's tokens.
+	affordable := max(0.12*max(a.use.rate, a.Slice), 0.01*a.Terms.Budget)
+	return min(reserveSeconds*a.use.rate+reserveTokens, affordable)
+}
+
+// stock is the tokens that are not spoken for. It may be negative.
+func (a *Account) stock() float64 {
+	return a.purse.total - a.owed - a.Backlog.ordinary - a.Backlog.hot
+}
+
+// Level says how full the table's budget is, from 0 to 1. A hot key is served only while
+// this is at least its grade, on every node alike, which is what makes their shares equal.
+func (a *Account) Level(now time.Duration) float64 {
+	switch {
+	case a.Terms.Alone:
+		a.advance(now)
+		return max(0, min(1, a.stock()/(fullAlone*a.Terms.Budget)))
+	case now < a.levelUntil:
+		return a.level
+	default:
+		return 1
+	}
+}
+
+// floor is what a claim must leave in this account.
+func (a *Account) floor(claim Claim) float64 {
+	switch {
+	case claim.Hot && a.Terms.Alone:
+		return a.reserve() + a.Backlog.ordinary
+	case claim.Hot:
+		return a.reserve()*(1+claim.Grade)/2 + a.Backlog.ordinary
+	default:
+		return a.reserve() * claim.Grade / heat.OrdinaryGrade / 2
+	}
+}
+
+func (a *Account) downPayment(claim Claim) float64 {
+	if a.Terms.Alone {
+		return min(claim.Units, downPaymentAlone*a.Terms.Budget)
+	}
+	return min(claim.Units, downPaymentShared*a.Terms.Budget)
+}
+
+// Pay charges a claim, if it can be paid now. It doesn't look at the table's level.
+func (a *Account) Pay(now time.Duration, claim Claim) (Receipt, bool) {
+	a.advance(now)
+	a.used = now
+	room := a.purse.total - a.floor(claim) + epsilon
+	if room < claim.Units {
+		if room < a.downPayment(claim) || a.owed > 0 || !a.Terms.Alone && now >= a.loans.creditUntil {
+			return Receipt{}, false
+		}
+		a.loans.creditUntil = 0
+	}
+	r := Receipt{tokens: min(room, claim.Units)}
+	r.debt = claim.Units - r.tokens
+	r.expiry = a.purse.take(r.tokens)
+	a.owed += r.debt
+	a.use.add(r.tokens)
+	return r, true
+}
+
+// Await adds a claim that Pay has just turned down to the backlog.
+func (a *Account) Await(claim Claim) {
+	b, down := &a.Backlog, a.downPayment(claim)
+	if b.least == 0 || b.ordinary == 0 && !claim.Hot {
+		b.least = down
+	}
+	b.credit = b.credit || down < claim.Units
+	if claim.Hot {
+		b.hot += down
+	} else {
+		b.ordinary += down
+	}
+}
+
+// Refund returns some of a payment. Tokens come back no younger than they left.
+func (a *Account) Refund(now time.Duration, r Receipt, units float64) {
+	a.advance(now)
+	a.owed -= min(units, r.debt, a.owed)
+	a.purse.add(r.expiry, min(units-r.debt, r.tokens))
+}
+
+// Receive takes a LOAN or a CALL, and returns how many tokens it brought. Call Tick after it.
+func (a *Account) Receive(now time.Duration, from string, m *wire.AdmissionMessage) (borrowed float64) {
+	a.advance(now)
+	a.level, a.levelUntil = float64(m.Level), now+levelLife
+	if m.Kind == wire.AdmissionMessage_CALL {
+		a.lend(now, from, m)
+	} else if m.Boot == a.Terms.Boot {
+		borrowed = a.borrow(now, from, m)
+	}
+	return borrowed
+}
+
+// Decline is the answer to a CALL from a node that leads none of the table.
+func Decline(call *wire.AdmissionMessage) *wire.AdmissionMessage {
+	return &wire.AdmissionMessage{Kind: wire.AdmissionMessage_SPILL, Write: call.Write, Boot: call.Boot, StampNs: call.StampNs}
+}
+
+// lend answers a call with what this node isn't about to use. It keeps nothing for its
+// backlog: on a tiny budget every node could be holding part of a token, for ever.
+func (a *Account) lend(now time.Duration, to string, call *wire.AdmissionMessage) {
+	keep := a.reserve() * (0.5 + 2*a.level)
+	spill := Decline(call)
+	spill.Slice, spill.Stock, spill.InDebt = a.Slice, a.stock(), a.inDebt(now)
+	spill.Spare = max(0, min(a.purse.total-keep, a.purse.lasting(now+lendLife)))
+	a.purse.give(spill, now, now+lendLife, min(call.Want, spill.Spare))
+	a.Terms.Send(to, spill)
+}
+
+// inDebt reports whether the account owes, or has leave to.
+func (a *Account) inDebt(now time.Duration) bool { return a.owed > 0 || now < a.loans.creditUntil }

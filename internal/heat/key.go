@@ -1,0 +1,220 @@
+// Package heat knows which keys are busy, and ranks them.
+//
+// A leader's Tracker follows its keys and gives each request a Rank. Every shared
+// limit then applies one rule: a request may take from it only while it is fuller
+// than the request's grade. So cold keys can reach the bottom, hot keys share what
+// is left on top, and nothing has to be detected first.
+//
+// The rest carries a leader's knowledge to routers: the Tracker writes hints, a
+// node's Bulletin hands them out, and a router's Shedder acts on them.
+package heat
+
+import (
+	"math"
+	"time"
+)
+
+// A Kind names one of a table's two budgets.
+type Kind int
+
+// The kinds, and how many there are.
+const (
+	Read Kind = iota
+	Write
+	Kinds
+)
+
+const (
+	// memory is the time constant of heat. It must be long enough to tell a key at
+	// one request a second from a cold one, since a fair share can be that small.
+	memory = 5 * time.Second
+	// recent is the time constant of the rates that steer shedding and splits.
+	recent = 700 * time.Millisecond
+
+	// A key is ordinary until it has sent about this many requests within memory.
+	ordinaryRequests = 4
+	// A player's burst is over before a hot key has shown itself, so a key that was
+	// quiet stays ordinary for burstRequests within burstTime.
+	burstRequests = 16
+	burstTime     = 250 * time.Millisecond
+	wakeBelow     = 0.8 // recent requests; one request fades to this in a second
+	// A key also stays ordinary up to usualFactor times its usual rate, but not above
+	// usualLimit requests a second. Without this, a key that has always sent 5 a
+	// second looks hotter than the keys that have just begun to flood.
+	usualFactor = 3
+	usualLimit  = 25
+	// The usual rate averages up to usualEpochs epochs. It leaves out the latest,
+	// so that a surge can't pass itself off as usual.
+	usualEpoch  = 2 * time.Second
+	usualEpochs = 30
+	// A key that has been refused this often within memory has no usual rate:
+	// hot keys share equally, whatever their past.
+	usualRefusals = 3
+
+	// Up to this many refused units count as heat, which sets hot keys apart from
+	// ordinary ones even when next to nothing is left to admit.
+	refusedHeat = 32
+)
+
+// Grades of ordinary keys run from 0 to OrdinaryGrade, and those of hot keys from
+// HotGrade to MaxGrade. What lies below HotGrade is the ordinary keys' reserve.
+const (
+	OrdinaryGrade = 0.25
+	HotGrade      = 0.3
+	MaxGrade      = 0.9
+)
+
+// A Rank says how much of each shared limit a request must leave to cooler keys.
+// The zero Rank is that of a cold key.
+type Rank struct {
+	// Hot keys are refused when a limit is reached. Ordinary ones wait.
+	Hot bool
+	// Grade applies to limits that reads and writes share, and Budget to the
+	// budget of each kind, so that a key's reads don't cost it its writes.
+	Grade  float64
+	Budget [Kinds]float64
+}
+
+// A Key is a partition key that has been asked for more than once lately.
+type Key struct {
+	Hash     uint64
+	Rank     Rank          // of its latest request
+	Price    [Kinds]uint32 // what its latest request truly cost, if more than it said
+	InFlight float64       // units admitted and not finished; the key is kept while there are any
+
+	at       time.Duration // when the counts below were last faded
+	woke     time.Duration // its first request after a silence
+	requests float64       // offered, within memory
+	units    float64       // likewise
+	refusals float64       // requests, within memory
+	flows    [Kinds]flow
+	habit    habit
+	told     told
+	informed bool // a router has repeated what an earlier leader knew
+}
+
+// A flow is a key's reads or its writes, in units.
+type flow struct {
+	admitted, refused float64 // within memory
+	demand, served    float64 // a second, recently
+	balked            bool    // refused here since the last review
+	allowed           float64 // what routers should let through, a second; zero for all
+}
+
+func (k *Key) fade(now time.Duration) {
+	if now <= k.at {
+		return
+	}
+	slow := math.Exp(float64(k.at-now) / float64(memory))
+	fast := math.Exp(float64(k.at-now) / float64(recent))
+	k.at = now
+	k.requests *= slow
+	k.units *= slow
+	k.refusals *= slow
+	for i := range k.flows {
+		f := &k.flows[i]
+		f.admitted *= slow
+		f.refused *= slow
+		f.demand *= fast
+		f.served *= fast
+	}
+}
+
+// offer counts a request, and those that a router shed in its place.
+func (k *Key) offer(now time.Duration, kind Kind, units, shed float64) {
+	if k.requests < wakeBelow {
+		k.woke = now
+	}
+	k.requests += 1 + shed
+	k.refusals += shed
+	k.flows[kind].refused += units * shed
+	k.Want(kind, units*(1+shed))
+	k.habit.count(now, k.refusals >= usualRefusals)
+}
+
+// Want counts demand beyond what a request was first offered at.
+func (k *Key) Want(kind Kind, units float64) {
+	k.units += units
+	k.flows[kind].demand += units / recent.Seconds()
+}
+
+// Admit counts admitted units, or takes them back if negative.
+func (k *Key) Admit(kind Kind, units float64) {
+	f := &k.flows[kind]
+	f.admitted = max(0, f.admitted+units)
+	f.served = max(0, f.served+units/recent.Seconds())
+}
+
+// Refuse counts a refused request.
+func (k *Key) Refuse(kind Kind, units float64) {
+	k.refusals++
+	k.flows[kind].refused += units
+	k.flows[kind].balked = true
+}
+
+// Demand is the units a second that were recently asked of the key, shed ones included.
+func (k *Key) Demand(kind Kind) float64 { return k.flows[kind].demand }
+
+// Served is the units a second that were recently admitted.
+func (k *Key) Served(kind Kind) float64 { return k.flows[kind].served }
+
+func (f *flow) heat() float64 { return f.admitted + min(f.refused, refusedHeat) }
+
+func (k *Key) heat() float64 { return k.flows[Read].heat() + k.flows[Write].heat() }
+
+// busy reports whether the key sends more than its past excuses.
+func (k *Key) busy() bool {
+	return k.requests >= ordinaryRequests+min(usualFactor*k.habit.usual, usualLimit)*memory.Seconds()
+}
+
+// rank ranks the key's next request. Hot keys' grades span this many doublings of heat.
+func (k *Key) rank(now time.Duration, octaves float64) Rank {
+	switch {
+	case now-k.woke < burstTime && k.requests < burstRequests:
+		return ordinary(k.units / 4)
+	case k.busy():
+		return Rank{Hot: true, Grade: hotGrade(k.heat(), octaves), Budget: [Kinds]float64{
+			hotGrade(k.flows[Read].heat(), octaves), hotGrade(k.flows[Write].heat(), octaves),
+		}}
+	case k.requests >= ordinaryRequests: // excused by its usual rate
+		return ordinary(k.units / 16)
+	default:
+		return ordinary(k.units)
+	}
+}
+
+// ordinary ranks by recent units, discounted for whatever excuses them. Every hot key
+// is ordinary for its first few requests, and these must not get ahead of bystanders.
+func ordinary(units float64) Rank {
+	const octaves = 6
+	grade := OrdinaryGrade * min(1, math.Log2(1+units)/octaves)
+	return Rank{Grade: grade, Budget: [Kinds]float64{grade, grade}}
+}
+
+func hotGrade(heat, octaves float64) float64 {
+	return HotGrade + (MaxGrade-HotGrade)*min(1, math.Log2(1+heat/ordinaryRequests)/octaves)
+}
+
+// A habit learns a key's usual rate of requests.
+type habit struct {
+	usual    float64 // a second
+	latest   float64 // the rate of the last whole epoch, not yet part of usual
+	epochs   int     // whole ones seen
+	began    time.Duration
+	requests int // since began
+}
+
+func (h *habit) count(now time.Duration, refused bool) {
+	if refused {
+		*h = habit{began: now}
+		return
+	}
+	if elapsed := now - h.began; elapsed >= usualEpoch {
+		if h.epochs > 0 {
+			h.usual += (h.latest - h.usual) / float64(min(h.epochs, usualEpochs))
+		}
+		h.latest = float64(h.requests) / elapsed.Seconds()
+		h.epochs, h.began, h.requests = h.epochs+1, now, 0
+	}
+	h.requests++
+}
