@@ -41,7 +41,7 @@ type Status struct {
 }
 
 // Status describes a partition that is led here.
-func (t *Table) Status(_ time.Duration, partition uint64) Status {
+func (t *Table) Status(partition uint64) Status {
 	if p := t.find(partition); p != nil {
 		return p.status
 	}

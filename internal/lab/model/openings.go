@@ -1,0 +1,58 @@
+package model
+
+import "time"
+
+// An Opening is a named scenario.
+type Opening struct {
+	Name string
+	Scenario
+}
+
+// Tournament is an opening within budget, on a table of 10,000 units a second
+// and 40 partitions that may not split: 70% of its traffic moves onto 300 keys.
+func Tournament() Scenario {
+	return Scenario{
+		ReadBudget: 7000, WriteBudget: 3000, Ceiling: 500, Partitions: 40, Nodes: 6, Routers: 4,
+		Traffic: Traffic{
+			Duration: 25 * time.Second, Writes: 0.3,
+			Cold: 2360, BurstShare: 0.2, BurstSize: 8, SteadyKeys: 60,
+			SurgeAt: 8 * time.Second, Ramp: 2 * time.Second, Hot: 6300, HotKeys: 300, Skew: 1,
+		},
+	}
+}
+
+// Openings are variations on Tournament, each hard in its own way.
+func Openings() []Opening {
+	vary := func(name string, changes ...func(*Scenario)) Opening {
+		s := Tournament()
+		for _, change := range changes {
+			change(&s)
+		}
+		return Opening{name, s}
+	}
+	twice := func(s *Scenario) { s.Traffic.Cold, s.Traffic.Hot = 5660, 14000 }
+	packed := func(s *Scenario) { s.Traffic.Packing = 0.1 }
+	small := func(s *Scenario) {
+		s.ReadBudget, s.WriteBudget, s.Partitions = 700, 300, 4
+		s.Traffic.Cold, s.Traffic.Hot, s.Traffic.Skew, s.Traffic.SteadyKeys = 600, 1400, 0, 0
+	}
+	return []Opening{
+		vary("within budget"),
+		vary("within budget, packed", packed),
+		vary("within budget, packed, splitting", packed, func(s *Scenario) { s.Reshape = true }),
+		vary("twice the budget", twice),
+		vary("twice, packed", twice, packed),
+		vary("twice, packed, splitting", twice, packed, func(s *Scenario) { s.Reshape = true }),
+		vary("twice, in one step", twice, func(s *Scenario) { s.Traffic.Ramp = 0 }),
+		vary("twice, hot keys retry tenfold", twice, func(s *Scenario) { s.Traffic.Hot *= 10 }),
+		vary("twice, 200 routers", twice, func(s *Scenario) { s.Routers = 200 }),
+		vary("twice, 40 nodes", twice, func(s *Scenario) { s.Nodes = 40 }),
+		vary("twice, hot items of 20 units", twice, func(s *Scenario) { s.Traffic.HotUnits = 20 }),
+		vary("twice, mixed item sizes", twice, func(s *Scenario) {
+			s.Traffic.Cold, s.Traffic.ColdUnits = 2360, []uint32{1, 1, 1, 1, 1, 1, 2, 8}
+		}),
+		vary("small table, twice", small, func(s *Scenario) { s.Traffic.BurstShare = 0 }),
+		vary("small table, twice, bursts of 8", small, func(s *Scenario) { s.Traffic.BurstShare = 1 }),
+		vary("the same, in one step", small, func(s *Scenario) { s.Traffic.BurstShare, s.Traffic.Ramp = 1, 0 }),
+	}
+}

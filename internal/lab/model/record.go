@@ -1,0 +1,171 @@
+package model
+
+import (
+	"slices"
+	"time"
+
+	"heatsink/internal/keyspace"
+)
+
+// An Outcome is what became of a request.
+type Outcome struct {
+	Request
+	Admitted bool
+	Shed     bool          // refused by a router
+	Decided  time.Duration // when
+	Waited   time.Duration // at the leader
+}
+
+// A Record is all that happened in a run.
+type Record struct {
+	Scenario Scenario
+	Outcomes []Outcome
+	Ranges   []keyspace.Range // of the partitions, at the end
+	Splits   []time.Duration
+	Reasons  []string // the partitions' latest decisions on splitting
+	Messages int      // between nodes
+	Hints    int      // delivered to routers
+	Ticks    int
+	LastTick time.Duration
+}
+
+// Bystanders sums up the ordinary keys from the surge on.
+type Bystanders struct {
+	Requests, Refused, Waited int
+	Longest                   time.Duration
+}
+
+// Bystanders counts requests of these classes, or by default of all but Hot.
+func (r *Record) Bystanders(of ...Class) (b Bystanders) {
+	for _, o := range r.Outcomes {
+		if o.Class == Hot || o.At < r.Scenario.Traffic.SurgeAt || len(of) > 0 && !slices.Contains(of, o.Class) {
+			continue
+		}
+		b.Requests++
+		if !o.Admitted {
+			b.Refused++
+		} else if o.Waited > 0 {
+			b.Waited++
+			b.Longest = max(b.Longest, o.Waited)
+		}
+	}
+	return b
+}
+
+// Peak is the most units of one kind admitted in any 10 seconds.
+func (r *Record) Peak(write bool) float64 {
+	type spend struct {
+		at    time.Duration
+		units float64
+	}
+	var spends []spend
+	for _, o := range r.Outcomes {
+		if o.Admitted && o.Write == write {
+			spends = append(spends, spend{o.Decided, float64(o.Units)})
+		}
+	}
+	slices.SortFunc(spends, func(a, b spend) int { return int(a.at - b.at) })
+	var peak, sum float64
+	oldest := 0
+	for _, s := range spends {
+		for sum += s.units; s.at-spends[oldest].at > 10*time.Second; oldest++ {
+			sum -= spends[oldest].units
+		}
+		peak = max(peak, sum)
+	}
+	return peak
+}
+
+// PeakShare is the larger of the two kinds' peaks, as a share of 10 seconds of its budget.
+func (r *Record) PeakShare() float64 {
+	s := r.Scenario
+	return max(r.Peak(false)/s.ReadBudget, r.Peak(true)/s.WriteBudget) / 10
+}
+
+// Served is the units a second admitted from this time on.
+func (r *Record) Served(from time.Duration) (units float64) {
+	for _, o := range r.Outcomes {
+		if o.Admitted && o.At >= from {
+			units += float64(o.Units)
+		}
+	}
+	return units / (r.Scenario.Traffic.Duration - from).Seconds()
+}
+
+// HotShare is what hot keys were served from this time on, out of the room that budgets
+// and ceilings leave once every bystander is served. If the table may split, the
+// ceilings are those of one partition for each key.
+func (r *Record) HotShare(from time.Duration) float64 {
+	s := r.Scenario
+	seconds := (s.Traffic.Duration - from).Seconds()
+	type demand struct{ cold, hot float64 }
+	var ranges keyspace.Map[uint64]
+	for _, each := range r.Ranges {
+		ranges.Set(each, each.First)
+	}
+	byCeiling, byKind, served := map[uint64]demand{}, map[bool]demand{}, 0.0
+	for _, o := range r.Outcomes {
+		if o.At < from {
+			continue
+		}
+		place := o.Hash
+		if !s.Reshape {
+			place, _ = ranges.Get(o.Hash)
+		}
+		c, k, units := byCeiling[place], byKind[o.Write], float64(o.Units)
+		if o.Class == Hot {
+			c.hot, k.hot = c.hot+units, k.hot+units
+			if o.Admitted {
+				served += units
+			}
+		} else {
+			c.cold, k.cold = c.cold+units, k.cold+units
+		}
+		byCeiling[place], byKind[o.Write] = c, k
+	}
+	room := func(d demand, rate float64) float64 { return max(0, min(d.hot, rate*seconds-d.cold)) }
+	var underCeilings float64
+	for _, d := range byCeiling {
+		underCeilings += room(d, s.Ceiling)
+	}
+	return served / min(underCeilings, room(byKind[false], s.ReadBudget)+room(byKind[true], s.WriteBudget))
+}
+
+// Spread compares the hot keys that wanted at least twice what they got, from this time
+// on: what the one at the 90th percentile was served, over the one at the 10th.
+func (r *Record) Spread(from time.Duration) float64 {
+	wanted, got := map[uint64]float64{}, map[uint64]float64{}
+	for _, o := range r.Outcomes {
+		if o.Class == Hot && o.At >= from {
+			wanted[o.Hash] += float64(o.Units)
+			if o.Admitted {
+				got[o.Hash] += float64(o.Units)
+			}
+		}
+	}
+	var shares []float64
+	for hash, units := range wanted {
+		if units >= 2*got[hash] {
+			shares = append(shares, got[hash])
+		}
+	}
+	if len(shares) == 0 {
+		return 1
+	}
+	slices.Sort(shares)
+	return shares[len(shares)*9/10] / shares[len(shares)/10]
+}
+
+// ShedShare is the share of refusals, from this time on, that cost a storage node nothing.
+func (r *Record) ShedShare(from time.Duration) float64 {
+	var shed, refused float64
+	for _, o := range r.Outcomes {
+		if !o.Admitted && o.At >= from {
+			refused++
+			if o.Shed {
+				shed++
+			}
+		}
+	}
+	return shed / max(1, refused)
+}

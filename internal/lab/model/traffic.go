@@ -1,0 +1,123 @@
+// Package model runs the production admission code in simulated time: routers that shed,
+// nodes with clocks of their own, and a network that delays and loses. A minute of a
+// tournament takes about a second, and a seed replays it exactly.
+//
+// It leaves out replication, disks and CPU. Admitted work takes a fixed time, and
+// the latency that it reports is only the wait for admission.
+package model
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"time"
+)
+
+// A Class says whose request it is.
+type Class uint8
+
+// Every class but Hot is a bystander.
+const (
+	Cold   Class = iota // a player seen once
+	Burst               // a player who sends several requests in a row
+	Steady              // a key that always sends 2, 5 or 10 a second
+	Hot
+	classes
+)
+
+// Traffic is what clients offer, open loop. Rates are requests a second.
+type Traffic struct {
+	Duration time.Duration
+	Writes   float64 // the share of requests that are writes
+
+	Cold       float64 // of cold and bursting players together
+	BurstShare float64 // of that
+	BurstSize  int     // requests, 10 ms apart
+	SteadyKeys int
+	ColdUnits  []uint32 // a bystander's item costs one of these; by default 1
+
+	SurgeAt, Ramp time.Duration
+	SurgeFor      time.Duration // zero: to the end
+	Hot           float64
+	HotKeys       int
+	Skew          float64 // Zipf's exponent; zero for equal heat
+	Packing       float64 // hot keys lie in this share of the hash space; zero for all of it
+	HotUnits      uint32  // by default 1
+}
+
+// A Request is one arrival.
+type Request struct {
+	At    time.Duration
+	Hash  uint64
+	Units uint32
+	Class Class
+	Write bool
+}
+
+// Arrivals returns the traffic's requests in order of time.
+func (t Traffic) Arrivals(seed uint64) []Request {
+	g := generator{Traffic: t, random: rand.New(rand.NewPCG(seed, 1))}
+	g.poisson(t.Cold*(1-t.BurstShare), 0, t.Duration, func(at time.Duration) {
+		g.add(at, g.random.Uint64(), Cold)
+	})
+	g.poisson(t.Cold*t.BurstShare/float64(max(1, t.BurstSize)), 0, t.Duration, func(at time.Duration) {
+		hash := g.random.Uint64()
+		for i := range t.BurstSize {
+			g.add(at+time.Duration(i)*10*time.Millisecond, hash, Burst)
+		}
+	})
+	for i := range t.SteadyKeys {
+		hash := g.random.Uint64()
+		g.poisson([]float64{2, 5, 10}[i%3], 0, t.Duration, func(at time.Duration) { g.add(at, hash, Steady) })
+	}
+	g.surge()
+	slices.SortStableFunc(g.requests, func(a, b Request) int { return cmp.Compare(a.At, b.At) })
+	return g.requests
+}
+
+type generator struct {
+	Traffic
+	random   *rand.Rand
+	requests []Request
+}
+
+func (g *generator) surge() {
+	hashes, weights, sum := make([]uint64, g.HotKeys), make([]float64, g.HotKeys), 0.0
+	for i := range hashes {
+		hashes[i] = g.random.Uint64()
+		if g.Packing > 0 {
+			hashes[i] = 1<<63 + uint64(float64(hashes[i])*min(g.Packing, 0.5))
+		}
+		sum += math.Pow(float64(i+1), -g.Skew)
+		weights[i] = sum
+	}
+	end := g.Duration
+	if g.SurgeFor > 0 {
+		end = g.SurgeAt + g.SurgeFor
+	}
+	g.poisson(g.Hot, g.SurgeAt, end, func(at time.Duration) {
+		if g.random.Float64()*float64(g.Ramp) <= float64(at-g.SurgeAt) {
+			g.add(at, hashes[sort.SearchFloat64s(weights, g.random.Float64()*sum)], Hot)
+		}
+	})
+}
+
+func (g *generator) poisson(rate float64, from, to time.Duration, arrive func(time.Duration)) {
+	for at := from; rate > 0; arrive(at) {
+		if at += time.Duration(g.random.ExpFloat64() / rate * float64(time.Second)); at >= to {
+			return
+		}
+	}
+}
+
+func (g *generator) add(at time.Duration, hash uint64, class Class) {
+	r := Request{At: at, Hash: hash, Units: 1, Class: class, Write: g.random.Float64() < g.Writes}
+	if class == Hot {
+		r.Units = max(1, g.HotUnits)
+	} else if len(g.ColdUnits) > 0 {
+		r.Units = g.ColdUnits[hash%uint64(len(g.ColdUnits))]
+	}
+	g.requests = append(g.requests, r)
+}
