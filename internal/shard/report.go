@@ -109,7 +109,7 @@ func (g *group) status() *wire.PartitionStatus {
 		SettingsVersion: st.GetSettings().GetVersion(), Bytes: st.GetBytes(), Items: st.GetItems(),
 	}
 	if status.Leading {
-		admission := g.table.admission.Status(g.s.now, g.name.Partition)
+		admission := g.table.admission.Status(g.name.Partition)
 		status.Healthy, status.Load, status.WantsCredit = g.replica.Healthy(), float32(admission.Load), admission.WantsCredit
 		if status.SplitReason = admission.SplitReason; status.SplitReason == "" {
 			status.SplitReason = g.lead.splitReason
