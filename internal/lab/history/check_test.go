@@ -144,13 +144,13 @@ func honest(rng *rand.Rand, n, overlap int, kinds []Kind) *History {
 }
 
 func TestAnHonestHotKeyPasses(t *testing.T) {
-	kinds := append(slices.Repeat([]Kind{Append, Append, StrongRead, EventualRead}, 8), Reset)
+	kinds := append(slices.Repeat([]Kind{Append, Append, StrongRead, StrongRead, EventualRead}, 4), Reset)
 	if err := Check(honest(rand.New(rand.NewPCG(1, 1)), 10_000, 40, kinds)).Err(); err != nil {
 		t.Fatal(err)
 	}
 }
 
-// plainSearch gives Porcupine every operation, with none left out, shortened or cut apart.
+// plainSearch gives Porcupine every operation, with none left out, shortened or cut apart, and no hint.
 func plainSearch(it *item) bool {
 	var all stretch
 	for _, o := range it.ops {
@@ -160,7 +160,14 @@ func plainSearch(it *item) bool {
 			all.steps = append(all.steps, step{operation: &operation{Request: o.Request, start: o.start}, end: never})
 		}
 	}
-	return porcupine.CheckOperations(all.model(), all.operations())
+	return porcupine.CheckOperations(porcupine.Model{
+		Init: func() any { return []uint64(nil) },
+		Step: func(list, input, _ any) (bool, any) {
+			after, ok := input.(step).take(list.([]uint64))
+			return ok, after
+		},
+		Equal: func(a, b any) bool { return slices.Equal(a.([]uint64), b.([]uint64)) },
+	}, all.operations())
 }
 
 func TestShortcutsAgreeWithThePlainSearch(t *testing.T) {

@@ -86,11 +86,13 @@ type Value struct {
 }
 
 // Last returns the write that made the value, or zero if there is no item.
-func (v Value) Last() uint64 {
-	if len(v.List) == 0 {
+func (v Value) Last() uint64 { return last(v.List) }
+
+func last(list []uint64) uint64 {
+	if len(list) == 0 {
 		return 0
 	}
-	return v.List[len(v.List)-1]
+	return list[len(list)-1]
 }
 
 // An Attempt is one sending of a request, and what came of it.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -35,7 +36,7 @@ func (s step) take(list []uint64) ([]uint64, bool) {
 	if !s.Kind.Writes() {
 		return list, true
 	}
-	holds := s.IfLast == 0 || s.IfLast == Value{List: list}.Last()
+	holds := s.IfLast == 0 || s.IfLast == last(list)
 	if s.result != nil && s.result.Outcome == ConditionFailed {
 		return list, !holds
 	}
@@ -138,14 +139,38 @@ func stretches(steps []step) []stretch {
 	return append(all, current)
 }
 
+// A state is an item's list, and how many steps have found it so.
+type state struct {
+	list  []uint64
+	found int
+}
+
+// model is the specification, with one hint. A list never comes back, so it may be
+// replaced only once every step that found it has been taken. Without that, the
+// search learns of a skipped read only after trying every subset of the later ones.
 func (s stretch) model() porcupine.Model {
+	finders := map[uint64]int{} // by the list's last write
+	for _, step := range s.steps {
+		if step.knows && len(step.before) > 0 {
+			finders[last(step.before)]++
+		}
+	}
 	return porcupine.Model{
-		Init: func() any { return s.initial },
-		Step: func(state, input, _ any) (bool, any) {
-			after, ok := input.(step).take(state.([]uint64))
-			return ok, after
+		Init: func() any { return state{list: s.initial} },
+		Step: func(current, input, _ any) (bool, any) {
+			now, step := current.(state), input.(step)
+			if step.knows && len(now.list) > 0 {
+				now.found++
+			}
+			after, ok := step.take(now.list)
+			if last(after) == last(now.list) {
+				return ok, now
+			}
+			return ok && now.found == finders[last(now.list)], state{list: after}
 		},
-		Equal: func(a, b any) bool { return slices.Equal(a.([]uint64), b.([]uint64)) },
+		Equal: func(a, b any) bool {
+			return a.(state).found == b.(state).found && slices.Equal(a.(state).list, b.(state).list)
+		},
 		DescribeOperation: func(input, _ any) string {
 			s := input.(step)
 			if s.result == nil {
@@ -195,10 +220,20 @@ func (s stretch) obstacle() string {
 		left[i].end = never
 	}
 	stuck := slices.MinFunc(left, func(a, b step) int { return cmp.Compare(a.end, b.end) })
-	if stuck.result == nil {
-		return fmt.Sprintf("undecided op %d, seen by %v, fits nowhere", stuck.Op, stuck.seen)
+	text := stuck.String() + " fits nowhere"
+	for _, rival := range left {
+		if rival.end != never && rival.operation != stuck.operation && rival.knows && stuck.knows && slices.Equal(rival.before, stuck.before) {
+			return text + "; see also " + strings.TrimSuffix(rival.String(), ",")
+		}
 	}
-	return fmt.Sprintf("%v, which saw %v, fits nowhere", stuck.result, stuck.result.Saw)
+	return text
+}
+
+func (s step) String() string {
+	if s.result == nil {
+		return fmt.Sprintf("undecided op %d, seen by %v,", s.Op, s.seen)
+	}
+	return fmt.Sprintf("%v, which saw %v,", s.result, s.before)
 }
 
 // Draw writes Porcupine's web page for the first stretch that has no legal order.
