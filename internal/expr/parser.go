@@ -19,12 +19,17 @@ const (
 	maxIndex            = math.MaxInt32
 )
 
+// maxFilledBytes bounds a request's expressions once their placeholders are filled in.
+// A short text can use one large value a thousand times, and Compile copies each use.
+const maxFilledBytes = 2 << 20
+
 // A Parser parses the expressions of one request, which share their placeholders.
 // All its errors are item.Invalid.
 type Parser struct {
 	names  map[string]string
 	values item.Item
 	used   map[string]bool // placeholders of both kinds
+	filled int             // bytes that they have stood for
 
 	// Of the expression being parsed:
 	lexer
@@ -313,8 +318,15 @@ func (p *Parser) constant() Expr {
 	if !v.Exists() {
 		p.failf("An expression attribute value used in expression is not defined; attribute value: %s", placeholder)
 	}
-	p.used[placeholder] = true
+	p.use(placeholder, len(v.Bytes()))
 	return Const(v)
+}
+
+func (p *Parser) use(placeholder string, bytes int) {
+	p.used[placeholder] = true
+	if p.filled += bytes; p.filled > maxFilledBytes {
+		p.failf("Expression size has exceeded the maximum allowed size of %d bytes, with its placeholders filled in", maxFilledBytes)
+	}
 }
 
 func (p *Parser) path() Path {
@@ -343,7 +355,7 @@ func (p *Parser) name() string {
 		if !ok {
 			p.failf("An expression attribute name used in the document path is not defined; attribute name: %s", word)
 		}
-		p.used[p.advance()] = true
+		p.use(p.advance(), len(name))
 		return name
 	case !isIdentifier(word):
 		p.unexpected()

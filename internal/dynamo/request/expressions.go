@@ -89,6 +89,8 @@ func (p *Params) placeholderValues() item.Item {
 	values, err := item.ParseExpressionValues(p.raw(param))
 	if p.fail(err); len(values) == 0 {
 		p.fail(item.Invalid(param + " must not be empty"))
+	} else if values.Len() > maxEntries {
+		p.fail(errTooManyEntries)
 	}
 	return values
 }

@@ -119,8 +119,8 @@ func (p *Params) bareWrite(kind wire.Write_Kind) Write {
 // Reveals reports whether the write asks for stored attributes in return.
 func (w *Write) Reveals() bool { return w.returns != wire.Write_NONE || w.returnOldOnFailure }
 
-// maxWriteBytes bounds a compiled write, which becomes a log entry. One placeholder
-// may be used many times, so the size of the request's body doesn't bound it.
+// maxWriteBytes bounds a compiled write, which becomes a log entry. It has room
+// for an item and the largest expressions, but the older parameters have no other limit.
 const maxWriteBytes = 4 << 20
 
 // Compile returns the request, without its hash and ID.
@@ -145,7 +145,7 @@ func (w *Write) Compile(schema item.Schema) (*wire.Request, error) {
 	}
 	body.Condition, body.Update = w.condition.Compile(), w.update.Compile()
 	if body.SizeVT() > maxWriteBytes {
-		return nil, item.Invalidf("The expressions, with their values filled in, are larger than %d bytes", maxWriteBytes)
+		return nil, item.Invalidf("The write, with its conditions and updates, is larger than %d bytes", maxWriteBytes)
 	}
 	request.Body, err = body.MarshalVT()
 	return request, err

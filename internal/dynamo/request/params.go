@@ -11,6 +11,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/go-faster/jx"
@@ -49,7 +50,7 @@ func (p *Params) Read(text []byte) error {
 			p.members = append(p.members, member{name: name, value: value})
 		}
 	})
-	if p.err == nil && p.decoder.Next() != jx.Invalid {
+	if p.err == nil && p.decoder.Skip() != io.EOF {
 		p.fail(item.Malformed("Unexpected text after the request"))
 	}
 	return p.err
