@@ -223,3 +223,17 @@ func BenchmarkAppendJSON(b *testing.B) {
 		it.AppendJSON(out)
 	}
 }
+
+// BenchmarkTree is the usual way, for comparison: only as far as a tree, unchecked and not yet encoded.
+func BenchmarkTree(b *testing.B) {
+	type value struct {
+		S, N *string
+		BOOL *bool
+		SS   []string
+		M    map[string]value
+	}
+	for b.Loop() {
+		var tree map[string]value
+		_ = json.Unmarshal(session, &tree)
+	}
+}

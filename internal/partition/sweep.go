@@ -33,7 +33,7 @@ type Sweeper struct {
 //
 // clockMs is the partition's clock now. wallMs is a time that a majority of the
 // group's wall clocks have reached, so that one wrong clock deletes nothing early.
-func (s *Sweeper) Next(_ store.Reader, st *wire.PartitionState, clockMs uint64, wallMs int64) (cmd *wire.SweepCommand, again time.Duration) {
+func (s *Sweeper) Next(st *wire.PartitionState, clockMs uint64, wallMs int64) (cmd *wire.SweepCommand, again time.Duration) {
 	waitMs, ok := untilChore(st, clockMs, wallMs)
 	if !ok {
 		return nil, 0

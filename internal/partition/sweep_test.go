@@ -47,7 +47,7 @@ func TestASweepSparesWhatChangedAfterItWasProposed(t *testing.T) {
 			tb.setTTL("ttl")
 			tb.do(put(key, expiring(-time.Minute)))
 			p := tb.parts[0]
-			cmd, _ := p.sweeper.Next(p.disk, p.state, 0, epoch.UnixMilli())
+			cmd, _ := p.sweeper.Next(p.state, 0, epoch.UnixMilli())
 			expect(t, cmd != nil, true)
 			change(tb)
 			p.apply(&wire.Command{Kind: &wire.Command_Sweep{Sweep: cmd}})
@@ -59,6 +59,12 @@ func TestASweepSparesWhatChangedAfterItWasProposed(t *testing.T) {
 }
 
 func TestAPassTakesBoundedStepsAndMissesNothing(t *testing.T) {
+	t.Run("whole", func(t *testing.T) { interruptPass(t) })
+	t.Run("split", func(t *testing.T) { interruptPass(t, 1<<58, 1<<63) })
+}
+
+// interruptPass files an entry behind a pass that is under way, and then splits at these hashes.
+func interruptPass(t *testing.T, splits ...uint64) {
 	tb := newTable()
 	tb.setTTL("ttl")
 	for i := range 1000 {
@@ -68,14 +74,14 @@ func TestAPassTakesBoundedStepsAndMissesNothing(t *testing.T) {
 	if left := tb.stored(store.Items); left < 500 || left == 1000 {
 		t.Fatalf("%d items are left after ten steps", left)
 	}
-	// An entry is filed behind the pass, which then splits.
 	behind := 0
 	for len(tb.get(keyOf(behind, 0))) > 0 {
 		behind++
 	}
 	tb.do(put(keyOf(behind, 0), expiring(time.Minute)))
-	tb.split(1 << 60)
-	tb.split(1 << 63)
+	for _, hash := range splits {
+		tb.split(hash)
+	}
 	expect(t, tb.wait(2*time.Minute), true)
 	expect(t, tb.stored(store.Items)+tb.stored(store.Expiries), 0)
 }
@@ -92,6 +98,9 @@ func TestCountsBecomeExactAfterASplitWhileWritesGoOn(t *testing.T) {
 	for i := 0; crowded.state.Census != nil; i++ {
 		tb.do(remove(keyOf(1, i*37%2000)))
 		tb.do(put(keyOf(1, i*53%3000), padding(i)))
+		if next := place(crowded.state.Census.Next); next != nil {
+			tb.do(put(next.key(), padding(900))) // the very item that the census will count next
+		}
 		tb.wait(10 * time.Millisecond)
 	}
 	expect(t, tb.wait(time.Minute), true)

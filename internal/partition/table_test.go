@@ -211,7 +211,7 @@ func (t *table) wait(d time.Duration) (asleep bool) {
 	for end := t.elapsed + d; ; {
 		soonest := time.Duration(math.MaxInt64)
 		for _, p := range t.parts {
-			cmd, again := p.sweeper.Next(p.disk, p.state, t.clockMs(), t.now().UnixMilli())
+			cmd, again := p.sweeper.Next(p.state, t.clockMs(), t.now().UnixMilli())
 			if cmd != nil {
 				p.apply(&wire.Command{ClockMs: t.clockMs(), Kind: &wire.Command_Sweep{Sweep: cmd}})
 				t.sweeps++

@@ -110,7 +110,9 @@ func TestUnderSteadyWritesRecordsLastLongEnoughAndNoLonger(t *testing.T) {
 		if n := tb.stored(store.Requests); time.Duration(n-2)*gap > 2*keepMs*time.Millisecond {
 			t.Fatalf("%d records after %v", n, tb.elapsed)
 		}
-		tb.wait(gap)
+		if tb.wait(gap); i%100 == 99 {
+			tb.split(hashOf(key) - uint64(1000-i)) // both volumes must travel
+		}
 	}
 }
 

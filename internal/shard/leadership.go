@@ -280,7 +280,7 @@ func (l *leadership) doChores() {
 		l.choresAt(now + choreDelay)
 	}
 	wall := min(l.s.host.wallClock(st.Desc), l.s.cfg.Env.WallClock(l.s.cfg.Self.Address))
-	sweep, again := l.sweeper.Next(l.s.host.Reader(), st, r.Clock(now), wall)
+	sweep, again := l.sweeper.Next(st, r.Clock(now), wall)
 	if sweep != nil {
 		l.command(&wire.Command{Kind: &wire.Command_Sweep{Sweep: sweep}}, nil)
 	}
