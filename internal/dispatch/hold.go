@@ -16,9 +16,9 @@ const (
 	// strangersFor is how long every member may deny all knowledge of the range, or be out
 	// of reach, before the route is taken to be wholly stale.
 	strangersFor = 250 * time.Millisecond
-	// complainAfter is when followers that still name a leader that we can't reach are
+	// complainAfter is how long a leader is shunned before followers that still name it are
 	// told so. Had it gone silent for them too, they would have replaced it by now.
-	complainAfter = time.Second
+	complainAfter = 900 * time.Millisecond
 	// lostAfter is when members that know the range but find no leader may
 	// themselves be out of date, having been removed from it.
 	lostAfter = 2 * time.Second
@@ -145,7 +145,8 @@ func (h *hold) search(waited time.Duration) {
 	}
 	route := t.routes.at(h.hash).route
 	leader := route.Desc.Member(route.Leader)
-	complain := waited >= complainAfter && leader != nil && t.nodeAt(leader.Address).shunned.Load()
+	// A node may have been shunned long ago and not tried since, so it gets some probes first.
+	complain := waited >= strangersFor && leader != nil && t.nodeAt(leader.Address).shunnedFor() >= complainAfter
 	for _, m := range route.Desc.Members {
 		if n := t.nodeAt(m.Address); !h.probing[n] {
 			h.probing[n] = true

@@ -36,9 +36,10 @@ type node struct {
 	// Meanwhile it is sent only probes.
 	shunned atomic.Bool
 
-	mu       sync.Mutex // also guards conn's fields
-	conn     *conn
-	nextDial time.Time
+	mu        sync.Mutex // also guards conn's fields
+	conn      *conn
+	nextDial  time.Time
+	shunnedAt time.Time
 }
 
 // A conn is one stream, from dialling to failure.
@@ -223,9 +224,22 @@ func (s *conn) recall(id uint64, c *call) {
 }
 
 func (n *node) shun(why error) {
-	if !n.shunned.Swap(true) && n.ctx.Err() == nil {
+	if n.shunned.Swap(true) {
+		return
+	}
+	n.shunnedAt = time.Now()
+	if n.ctx.Err() == nil {
 		slog.Warn("node is out of reach", "node", n.address, "err", why)
 	}
+}
+
+func (n *node) shunnedFor() time.Duration {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !n.shunned.Load() {
+		return 0
+	}
+	return time.Since(n.shunnedAt)
 }
 
 func (n *node) hangUp(s *conn, why error) {

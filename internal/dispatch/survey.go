@@ -84,10 +84,11 @@ func (s *survey) aboutTheLeaderless() (q questions, lost bool) {
 
 // current returns the status of the range, unless it is known to be out of date.
 func current(statuses map[uint64]*wire.PartitionStatus, r keyspace.Range, route *wire.Route) *wire.PartitionStatus {
-	if status := statuses[route.Desc.Id]; status != nil && status.Route.Desc.Range() == r {
-		return status
+	status := statuses[route.Desc.Id]
+	if status == nil || status.Route.Desc.Range() != r || route.Leader != 0 && route.Term > status.Route.Term {
+		return nil
 	}
-	return nil
+	return status
 }
 
 // ask puts the questions, all at once, and reports whether the answers changed any route.
