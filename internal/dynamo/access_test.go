@@ -89,6 +89,8 @@ func TestRights(t *testing.T) {
 		{"CreateTable UpdateTable DeleteTable UpdateTimeToLive", players, "admin ruler"},
 		{"TagResource UntagResource", arn, "admin ruler"},
 		{"Heatsink.DescribePartitions Heatsink.LocateKeys Heatsink.SplitPartition", players, "admin ruler"},
+		{"Heatsink.MovePartition", players, "ruler"},
+		{"Heatsink.DrainNode Heatsink.UndrainNode Heatsink.RemoveNode Heatsink.DeclareNodeLost", `{}`, "ruler"},
 		{"Heatsink.CreateAccessKey Heatsink.ListAccessKeys Heatsink.RevokeAccessKey", `{}`, "ruler"},
 	} {
 		for call := range strings.FieldsSeq(c.calls) {

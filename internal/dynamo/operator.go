@@ -15,7 +15,7 @@ import (
 // maxLocated is how many keys one LocateKeys takes.
 const maxLocated = 1000
 
-// operatorCalls are Heatsink's own calls, about partitions and access keys.
+// operatorCalls are Heatsink's own calls, about partitions, nodes and access keys.
 type operatorCalls struct{ Backend }
 
 func (o operatorCalls) addTo(s *Server) {
@@ -23,6 +23,15 @@ func (o operatorCalls) addTo(s *Server) {
 	Handle(s, Operation{heatsink + "DescribePartitions", Admin, false}, o.describePartitions)
 	Handle(s, Operation{heatsink + "LocateKeys", Admin, false}, o.locateKeys)
 	Handle(s, Operation{heatsink + "SplitPartition", Admin, true}, o.splitPartition)
+	Handle(s, Operation{heatsink + "MovePartition", Cluster, true}, o.movePartition)
+	for name, action := range map[string]wire.NodeChange_Action{
+		"DrainNode": wire.NodeChange_DRAIN, "UndrainNode": wire.NodeChange_UNDRAIN,
+		"RemoveNode": wire.NodeChange_REMOVE, "DeclareNodeLost": wire.NodeChange_DECLARE_LOST,
+	} {
+		Handle(s, Operation{heatsink + name, Cluster, true}, func(ctx context.Context, scope Scope, in *struct{ Node string }) (any, error) {
+			return o.changeNode(ctx, scope, &wire.NodeChange{Address: in.Node, Action: action})
+		})
+	}
 	Handle(s, Operation{heatsink + "CreateAccessKey", Cluster, true}, o.createAccessKey)
 	Handle(s, Operation{heatsink + "ListAccessKeys", Cluster, false}, o.listAccessKeys)
 	Handle(s, Operation{heatsink + "RevokeAccessKey", Cluster, true}, o.revokeAccessKey)
@@ -115,6 +124,27 @@ func (o operatorCalls) splitPartition(ctx context.Context, scope Scope, in *stru
 		return nil, err
 	}
 	return Object{}, table.Split(ctx, hash)
+}
+
+func (o operatorCalls) movePartition(ctx context.Context, scope Scope, in *struct {
+	request.OnTable
+	PartitionId, From, To string
+}) (any, error) {
+	id, err := keyspace.Parse(in.PartitionId)
+	if err != nil {
+		return nil, item.Invalidf("PartitionId: %v", err)
+	}
+	_, err = o.Control().MovePartition(ctx, &wire.PartitionMove{Table: scope.Table, Partition: id, From: in.From, To: in.To})
+	return Object{}, err
+}
+
+func (o operatorCalls) changeNode(ctx context.Context, scope Scope, change *wire.NodeChange) (any, error) {
+	node, err := o.Control().ChangeNode(ctx, change)
+	if err != nil {
+		return nil, err
+	}
+	slog.Info("changed a node", "node", change.Address, "action", change.Action, "by", scope.Caller.Id)
+	return Object{"Replicas": node.Replicas}, nil
 }
 
 func (o operatorCalls) createAccessKey(ctx context.Context, scope Scope, in *struct {
