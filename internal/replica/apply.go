@@ -74,7 +74,7 @@ func (r *Replica) applySplit(cmd *wire.SplitCommand) bool {
 }
 
 func (r *Replica) trimLog() {
-	wanted, limit := uint64(math.MaxUint64), uint64(maxLogBytes)
+	wanted, limit := uint64(math.MaxUint64), r.host.LogLimits().Bytes
 	if r.office != nil {
 		for _, f := range r.office.followers {
 			wanted = min(wanted, f.match)

@@ -11,16 +11,23 @@ import (
 	"heatsink/internal/wire"
 )
 
-const (
-	// A log is cut once this much of it is no longer needed. Each cut is a range
-	// deletion, which reads must step over until it is compacted, so cuts are few.
-	cutEntries = 1024
-	cutBytes   = 4 << 20
+// LogLimits say when a log is cut. Only a simulation has reason to differ from DefaultLogLimits.
+type LogLimits struct {
+	// A log is cut once this many entries, or cutBytes, are no longer needed. Each cut is a
+	// range deletion, which reads must step over until it is compacted, so cuts are few.
+	Cut uint64
 	// This many applied entries stay, so that a new leader can bring a slower follower up to date.
-	spareEntries = 128
+	Spare uint64
 	// A leader keeps this much for a follower that is away, since a snapshot costs far more.
-	maxLogBytes = 32 << 20
-	// And this much for one that is receiving a snapshot, which would otherwise need another.
+	Bytes uint64
+}
+
+// DefaultLogLimits are those of a real node.
+var DefaultLogLimits = LogLimits{Cut: 1024, Spare: 128, Bytes: 32 << 20}
+
+const (
+	cutBytes = 4 << 20
+	// A leader keeps this much for a follower that is receiving a snapshot, which would otherwise need another.
 	maxLogBytesInSnapshot = 512 << 20
 )
 
@@ -110,12 +117,13 @@ func (l *raftLog) release(applied uint64) {
 // trim cuts the log if that is worthwhile. It keeps the entries after wanted while the log is under limit.
 // The cut goes into the batch after what was applied, so no crash can keep the one without the other.
 func (l *raftLog) trim(applied, wanted, limit uint64) {
+	limits := l.r.host.LogLimits()
 	length := l.last.index - l.record.Truncated
-	if length < cutEntries && l.bytes < cutBytes {
+	if length < limits.Cut && l.bytes < cutBytes {
 		return
 	}
 	perEntry := l.bytes/length + 1
-	to := applied - min(applied, spareEntries, cutBytes/perEntry)
+	to := applied - min(applied, limits.Spare, cutBytes/perEntry)
 	if l.bytes < limit {
 		to = min(to, wanted)
 	}
@@ -123,7 +131,7 @@ func (l *raftLog) trim(applied, wanted, limit uint64) {
 		return
 	}
 	cut := to - l.record.Truncated
-	if cut < cutEntries && cut*perEntry < cutBytes {
+	if cut < limits.Cut && cut*perEntry < cutBytes {
 		return
 	}
 	term, err := l.Term(to)

@@ -43,6 +43,7 @@ type Host interface {
 	// MayLead is false while the node is stopping, or otherwise unfit.
 	MayLead() bool
 	DiskFull() bool
+	LogLimits() LogLimits
 	Send(address string, m *wire.PeerMessage)
 	// Reader sees everything that has been written to Batch.
 	Reader() store.Reader

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -44,6 +45,10 @@ func (h *host) MayLead() bool                            { return !h.conditions.
 func (h *host) DiskFull() bool                           { return h.conditions.DiskFull }
 func (h *host) Lost(store uint64) bool                   { return slices.Contains(h.conditions.LostStores, store) }
 func (h *host) Send(address string, m *wire.PeerMessage) { h.cfg.Env.Send(address, m) }
+
+func (h *host) LogLimits() replica.LogLimits {
+	return cmp.Or(h.cfg.LogLimits, replica.DefaultLogLimits)
+}
 
 func (h *host) Support(address string) (epoch uint64, until time.Duration) {
 	return h.cfg.Env.Support(address)

@@ -53,7 +53,8 @@ type Config struct {
 	Hints        *heat.Bulletin // shared by the node's shards
 	Rand         *rand.Rand
 	Log          *slog.Logger
-	TrustDisk    bool // the operator vouches that the disk is not an old copy
+	TrustDisk    bool              // the operator vouches that the disk is not an old copy
+	LogLimits    replica.LogLimits // zero for the default
 }
 
 // Of returns the shard that owns a table.

@@ -1,0 +1,199 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"heatsink/internal/keyspace"
+	"heatsink/internal/lab/history"
+	"heatsink/internal/partition"
+	"heatsink/internal/wire"
+)
+
+const groupMessages = "messages within groups"
+
+// checkEnding waits for the cluster to be whole, reads everything back, and looks inside.
+func (w *world) checkEnding() {
+	whole := func() string {
+		if why := w.unwell(); why != "" {
+			return why
+		}
+		return w.untidy()
+	}
+	if !w.await(Recovers, whole) || !w.readBack() {
+		return
+	}
+	w.await(FallsSilent, func() string {
+		before := w.counts[groupMessages]
+		if w.runFor(3 * time.Second); w.counts[groupMessages] != before || w.clients.pending > 0 {
+			return "messages are still being sent"
+		}
+		return ""
+	})
+	for _, m := range w.machines {
+		m.process.countStats()
+		if m.process.owed != 0 {
+			w.breach(AnswersOnce, "%s owes %d replies", m.address, m.process.owed)
+		}
+	}
+	for _, t := range w.control.tables {
+		for _, status := range w.leaders(t) {
+			w.compareReplicas(status.Route.Desc)
+		}
+	}
+}
+
+// await lets time pass until there is no complaint.
+func (w *world) await(p history.Promise, complaint func() string) bool {
+	for deadline := w.now + recoveryLimit; ; w.runFor(250 * ms) {
+		why := complaint()
+		if why == "" {
+			return true
+		}
+		if w.now >= deadline {
+			w.breach(p, "%s", why)
+			return false
+		}
+	}
+}
+
+// inspect asks a shard something that changes nothing, behind the back of the network.
+func inspect(p *process, op *wire.AdminOp) (known []*wire.PartitionStatus) {
+	p.workerOf(op.Table).shard.Admin(p.now(), op, func(r *wire.AdminResult) { known = r.Partitions })
+	return known
+}
+
+// leaders returns, in hash order, every partition of the table that some node believes it leads.
+func (w *world) leaders(t *table) (led []*wire.PartitionStatus) {
+	for _, m := range w.machines {
+		if m.process != nil {
+			led = append(led, inspect(m.process, &wire.AdminOp{Table: t.id, Kind: &wire.AdminOp_DescribeTable{}})...)
+		}
+	}
+	slices.SortStableFunc(led, func(a, b *wire.PartitionStatus) int {
+		return cmp.Compare(a.Route.Desc.First, b.Route.Desc.First)
+	})
+	return led
+}
+
+// unwell returns "" if each hash has one leader, and three voters that hold all its data.
+func (w *world) unwell() string {
+	for _, t := range w.control.tables {
+		next, covered := uint64(0), false
+		for _, status := range w.leaders(t) {
+			desc := status.Route.Desc
+			if desc.First != next || covered {
+				break
+			}
+			if !status.Healthy || len(desc.Members) != 3 || !w.followed(status.Route) {
+				return fmt.Sprintf("%s is not healthy:%s", describe(desc), w.opinions(t, next))
+			}
+			next, covered = desc.Last+1, desc.Last == math.MaxUint64
+		}
+		if !covered {
+			return fmt.Sprintf("hash %s of %s has no leader, or two:%s", keyspace.Format(next), t.name, w.opinions(t, next))
+		}
+	}
+	return ""
+}
+
+// followed checks a leader's opinion of its group, which may be out of date, with the members and their disks.
+func (w *world) followed(route *wire.Route) bool {
+	for _, member := range route.Desc.Members {
+		p := w.machine(member.Address).process
+		if p == nil || p.self.Store != member.Store {
+			return false
+		}
+		leader := w.machine(route.Desc.Member(route.Leader).Address).process
+		known := inspect(p, &wire.AdminOp{Table: route.Desc.Table, Hash: route.Desc.First, Kind: &wire.AdminOp_Describe{}})
+		if len(known) == 0 || !known[0].Route.EqualVT(route) || p != leader && !leader.workerOf(route.Desc.Table).view.Current(p.self) {
+			return false
+		}
+	}
+	return true
+}
+
+func (w *world) opinions(t *table, hash uint64) (text string) {
+	for _, m := range w.machines {
+		if m.process == nil {
+			continue
+		}
+		for _, s := range inspect(m.process, &wire.AdminOp{Table: t.id, Hash: hash, Kind: &wire.AdminOp_Describe{}}) {
+			text += fmt.Sprintf("\n\t%s has %s, led by %d in term %d %s", m.address, describe(s.Route.Desc), s.Route.Leader, s.Route.Term, s.WaitingFor)
+		}
+	}
+	return text
+}
+
+// untidy returns "" if no node holds a replica that its group has done with.
+func (w *world) untidy() string {
+	wanted, held := 0, 0
+	for _, t := range w.control.tables {
+		wanted += 3 * len(w.leaders(t))
+	}
+	for _, m := range w.machines {
+		for _, k := range m.process.workers {
+			s := k.shard.Stats()
+			if held += s.Replicas; s.Waiting+s.Leaderless > 0 {
+				return fmt.Sprintf("%s has %d replicas waiting and %d without a leader", m.address, s.Waiting, s.Leaderless)
+			}
+		}
+	}
+	if held != wanted {
+		return fmt.Sprintf("%d replicas are held, and %d wanted", held, wanted)
+	}
+	return ""
+}
+
+// readBack ends the history with a strong read of each key, so that a lost write shows.
+func (w *world) readBack() bool {
+	var reads []*operation
+	for _, t := range w.control.tables {
+		for key := range keysPerTable {
+			reads = append(reads, w.clients.newOperation(t, key, history.StrongRead))
+		}
+	}
+	return w.await(Recovers, func() string {
+		if reads = slices.DeleteFunc(reads, func(o *operation) bool { return o.decided }); len(reads) == 0 {
+			return ""
+		}
+		for _, o := range reads {
+			w.clients.try(o)
+		}
+		return fmt.Sprintf("%s of %s can't be read", reads[0].Key, reads[0].Table)
+	})
+}
+
+func (w *world) compareReplicas(desc *wire.Descriptor) {
+	var first []string
+	for i, member := range desc.Members {
+		var pairs []string
+		w.machine(member.Address).disk.View(partition.Spans(&wire.PartitionState{Desc: desc})).Each(func(key, value []byte) bool {
+			pairs = append(pairs, string(key), string(value))
+			return true
+		})
+		if i == 0 {
+			first = pairs
+		} else if !slices.Equal(pairs, first) {
+			w.breach(Agrees, "in %s, %s differs from %s", describe(desc), member.Address, desc.Members[0].Address)
+		}
+	}
+}
+
+func describeMessage(m *wire.PeerMessage) string {
+	text := fmt.Sprintf("p%04x %d>%d ", m.Partition>>48, m.From, m.To)
+	if r := m.GetRaft(); r != nil {
+		return text + fmt.Sprintf("%v term %d at %d/%d +%d commit %d reject %v",
+			raftpb.MessageType(r.Type), r.Term, r.LogTerm, r.Index, len(r.Entries), r.Commit, r.Reject)
+	}
+	if t := m.GetTestimony(); t != nil {
+		return text + fmt.Sprintf("Testimony term %d last %d/%d leading %v match %d/%d %s",
+			t.Term, t.LastTerm, t.LastIndex, t.Leading, t.MatchTerm, t.MatchIndex, describe(t.Desc))
+	}
+	return text + "Inquiry"
+}

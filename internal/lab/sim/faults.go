@@ -1,0 +1,242 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"heatsink/internal/lab/history"
+	"heatsink/internal/store/memory"
+)
+
+// faults overlap freely: any number of nodes may be down, paused or cut off at once.
+// Only the loss of data is rationed, to one disk until the cluster is whole again.
+// With two, a write's whole majority could forget it, and no system could bring it back.
+type faults struct {
+	w       *world
+	undo    []*func() // nil once done
+	ended   bool
+	damaged *machine // whose lost data may not have been made good yet
+}
+
+// A fault begins at once, and returns what ends it, or nil if it can't happen now.
+type fault struct {
+	name  string
+	begin func(f *faults, m *machine) (undo func())
+}
+
+var allFaults = []fault{
+	{"kill", func(_ *faults, m *machine) func() { m.crash(false); return m.start }},
+	{"power cut", func(_ *faults, m *machine) func() { m.crash(true); return m.start }},
+	{"blackout", (*faults).blackout},
+	{"graceful stop", (*faults).stop},
+	{"pause", (*faults).pause},
+	{"isolation", (*faults).isolate},
+	{"one-way cut", (*faults).cutOneWay},
+	{"partial cut", (*faults).cutPair},
+	{"firewall", (*faults).firewall},
+	{"bad network", (*faults).degrade},
+	{"slow disk", func(f *faults, m *machine) func() { return raise(&m.syncTime, f.w.between(20*ms, 600*ms)) }},
+	{"overload", func(f *faults, m *machine) func() { return raise(&m.stall, f.w.between(10*ms, 1500*ms)) }},
+	{"clock jump", func(f *faults, m *machine) func() {
+		return raise(&m.wallError, f.w.between(-48*time.Hour, 48*time.Hour))
+	}},
+	{"full disk", (*faults).fillDisk},
+	{"empty disk", func(f *faults, m *machine) func() { return f.swap(m, disk{Engine: memory.New()}) }},
+	{"old disk", func(f *faults, m *machine) func() { return f.swap(m, pick(f.w, m.backups...)) }},
+	{"betrayal", (*faults).betray},
+}
+
+// newFaults draws some of the kinds for this run. A few kinds at a time meet each other far more often than all would.
+func newFaults(w *world) *faults {
+	f := &faults{w: w}
+	var kinds []fault
+	for range 2 + w.rng.IntN(6) {
+		kinds = append(kinds, pick(w, allFaults...))
+	}
+	longest := pick(w, 300*ms, 2*time.Second, 4*time.Second)
+	w.after(w.between(0, time.Second), func() {
+		w.every(w.around(pick(w, 400*ms, time.Second, 2*time.Second)), func() bool {
+			if !f.ended {
+				f.inject(pick(w, kinds...), f.victim(), w.between(ms, longest))
+			}
+			return !f.ended
+		})
+	})
+	w.every(w.around(500*ms), func() bool {
+		pick(w, w.machines...).backUp()
+		if f.damaged != nil && f.damaged.process != nil && w.unwell() == "" {
+			f.damaged = nil
+		}
+		return !f.ended
+	})
+	return f
+}
+
+// victim is a leader half of the time.
+func (f *faults) victim() *machine {
+	_, route := f.w.control.somePartition()
+	if leader := route.Desc.Member(route.Leader); leader != nil && f.w.oneIn(2) {
+		return f.w.machine(leader.Address)
+	}
+	return pick(f.w, f.w.machines...)
+}
+
+func (f *faults) inject(kind fault, m *machine, length time.Duration) {
+	if undo := kind.begin(f, m); undo != nil {
+		f.w.log("FAULT %s of %s for %v", kind.name, m.address, length)
+		f.w.history.Faults = append(f.w.history.Faults, history.Fault{Kind: kind.name, From: f.w.now, To: f.w.now + length})
+		f.later(length, undo)
+	}
+}
+
+// later calls undo after a time, or when the faults end if that is sooner.
+func (f *faults) later(d time.Duration, undo func()) {
+	f.undo = append(f.undo, &undo)
+	f.w.after(d, func() { callOnce(&undo) })
+}
+
+func callOnce(f *func()) {
+	if call := *f; call != nil {
+		*f = nil
+		call()
+	}
+}
+
+func (f *faults) end() {
+	f.w.log("FAULTS END")
+	f.ended = true
+	for i := 0; i < len(f.undo); i++ { // undoing one step of a fault may begin its next
+		callOnce(f.undo[i])
+	}
+}
+
+func raise[T int | time.Duration](value *T, by T) (undo func()) {
+	*value += by
+	return func() { *value -= by }
+}
+
+func together(undo ...func()) func() {
+	return func() {
+		for _, f := range undo {
+			f()
+		}
+	}
+}
+
+// toOthers applies a fault between the machine and each other one.
+func (f *faults) toOthers(m *machine, begin func(other *machine) func()) func() {
+	var undo []func()
+	for _, other := range f.w.machines {
+		if other != m {
+			undo = append(undo, begin(other))
+		}
+	}
+	return together(undo...)
+}
+
+func (f *faults) blackout(*machine) func() {
+	for _, m := range f.w.machines {
+		m.crash(true)
+	}
+	return func() {
+		for _, m := range f.w.machines {
+			f.later(f.w.between(0, 500*ms), m.start)
+		}
+	}
+}
+
+func (f *faults) stop(m *machine) func() {
+	p := m.process
+	if p == nil {
+		return nil
+	}
+	p.stopping = true
+	p.tellConditions()
+	return func() {
+		if m.process == p {
+			m.crash(false)
+			f.later(f.w.between(0, 500*ms), m.start)
+		}
+	}
+}
+
+func (f *faults) pause(m *machine) func() {
+	if m.process == nil {
+		return nil
+	}
+	m.process.pauses++
+	return m.process.resume
+}
+
+func (f *faults) cutBothWays(a, b *machine) func() {
+	return together(f.w.network.cut(a, b), f.w.network.cut(b, a))
+}
+
+func (f *faults) isolate(m *machine) func() {
+	return f.toOthers(m, func(other *machine) func() { return f.cutBothWays(m, other) })
+}
+
+func (f *faults) cutPair(m *machine) func() { return f.cutBothWays(m, pick(f.w, f.w.machines...)) }
+
+func (f *faults) cutOneWay(m *machine) func() {
+	deaf := f.w.oneIn(2)
+	return f.toOthers(m, func(other *machine) func() {
+		if deaf {
+			return f.w.network.cut(other, m)
+		}
+		return f.w.network.cut(m, other)
+	})
+}
+
+// firewall makes the others believe at once that the machine has died, while it has no idea.
+func (f *faults) firewall(m *machine) func() {
+	return f.toOthers(m, func(other *machine) func() {
+		return together(raise(&f.w.network.path(other, m).rejects, 1), f.w.network.cut(m, other))
+	})
+}
+
+func (f *faults) degrade(m *machine) func() {
+	n := f.w.network
+	return f.toOthers(m, func(other *machine) func() {
+		path := pick(f.w, n.path(m, other), n.path(other, m))
+		return together(raise(&path.lossy, f.w.rng.IntN(2)), raise(&path.delay, pick(f.w, 0, 30*ms, 700*ms)))
+	})
+}
+
+func (f *faults) fillDisk(m *machine) func() {
+	set := func(full bool) {
+		if m.diskFull = full; m.process != nil {
+			m.process.tellConditions()
+		}
+	}
+	set(true)
+	return func() { set(false) }
+}
+
+func (f *faults) swap(m *machine, d disk) func() {
+	if f.ended || f.damaged != nil && f.damaged != m {
+		return nil
+	}
+	f.damaged = m
+	m.swapDisk(d)
+	return m.start
+}
+
+// betray is the sequence that an old disk needs to do harm, which chance alone seldom finds.
+// One replica misses some writes. A second forgets them. The third, which has them, is cut off.
+func (f *faults) betray(*machine) func() {
+	w := f.w
+	_, route := w.control.somePartition()
+	members := slices.Clone(route.Desc.Members)
+	w.rng.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	ignorant, traitor, witness := w.machine(members[0].Address), w.machine(members[1].Address), w.machine(members[2].Address)
+	backup, heal := traitor.backUp(), f.isolate(ignorant)
+	return func() {
+		defer heal()
+		if restart := f.swap(traitor, backup); restart != nil {
+			w.log("FAULT %s is rolled back, %s is cut off and %s returns", traitor.address, witness.address, ignorant.address)
+			f.later(w.between(time.Second, 3*time.Second), f.isolate(witness))
+			restart()
+		}
+	}
+}

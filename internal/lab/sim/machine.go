@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"heatsink/internal/replica"
+	"heatsink/internal/store/memory"
+	"heatsink/internal/wire"
+)
+
+// A machine is an address, a disk and two clocks, on which one process after another runs.
+type machine struct {
+	w       *world
+	address string
+	disk    disk
+	backups []disk
+
+	process *process // nil while it is down
+	dark    bool     // down and without power: nothing answers, not even with a refusal
+
+	rate      float64 // of its monotonic clock
+	wallError time.Duration
+	syncTime  time.Duration
+	stall     time.Duration // how long a shard may take to get round to its work
+	diskFull  bool
+	logLimits replica.LogLimits
+}
+
+type disk struct {
+	*memory.Engine
+	store uint64 // zero until it is formatted
+}
+
+func newMachine(w *world, index int) *machine {
+	m := &machine{w: w, address: fmt.Sprint("n", index), disk: disk{Engine: memory.New()}}
+	m.rate = 1 + (w.rng.Float64()-0.5)/500
+	m.syncTime = pick(w, ms/5, 2*ms, 15*ms)
+	// Logs are cut hundreds of times sooner than in production, so that short outages need snapshots.
+	m.logLimits = replica.LogLimits{Cut: pick[uint64](w, 2, 16, 200), Spare: pick[uint64](w, 0, 4), Bytes: pick[uint64](w, 1, 4<<10, 1<<20)}
+	m.start()
+	m.backUp()
+	return m
+}
+
+func (m *machine) start() {
+	if m.process != nil {
+		return
+	}
+	boot := m.w.id()
+	if m.disk.store == 0 {
+		m.disk.store = boot
+	}
+	m.w.log("%s starts as store %04x, boot %04x", m.address, m.disk.store>>48, boot>>48)
+	m.dark = false
+	m.process = newProcess(m, &wire.Identity{Address: m.address, Store: m.disk.store, Boot: boot})
+}
+
+// crash ends the process, and with it some of what wasn't synced.
+func (m *machine) crash(powerCut bool) {
+	if m.process == nil {
+		return
+	}
+	m.process.end()
+	m.process, m.dark = nil, powerCut
+	unsynced := m.disk.Unsynced()
+	keep := pick(m.w, 0, unsynced, m.w.rng.IntN(unsynced+1))
+	m.w.log("%s is down, and loses %d batches", m.address, unsynced-keep)
+	m.w.counts["batches lost"] += unsynced - keep
+	m.disk.Engine = m.disk.Crash(keep)
+	m.w.network.closed(m)
+}
+
+func (m *machine) backUp() disk {
+	m.backups = append(m.backups, disk{m.disk.Clone(), m.disk.store})
+	return m.backups[len(m.backups)-1]
+}
+
+// swapDisk crashes the machine and gives it a copy of the disk.
+func (m *machine) swapDisk(d disk) {
+	m.crash(m.w.oneIn(2))
+	m.disk = disk{d.Clone(), d.store}
+}
+
+func (m *machine) wallMs() int64 {
+	const someDayMs = 1_800_000_000_000
+	return someDayMs + (m.w.now + m.wallError).Milliseconds()
+}

@@ -1,0 +1,288 @@
+package sim
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"heatsink/internal/heat"
+	"heatsink/internal/peers"
+	"heatsink/internal/replica"
+	"heatsink/internal/shard"
+	"heatsink/internal/wire"
+)
+
+// A process is one run of a node: what package node does with goroutines, done with events.
+type process struct {
+	w       *world
+	machine *machine
+	self    *wire.Identity
+	started time.Duration
+	ended   bool
+
+	tracker *peers.Tracker
+	workers []*worker
+	hints   heat.Bulletin
+	syncing bool
+
+	pauses   int
+	deferred []func() // until the pause ends
+	stopping bool
+	owed     int // replies
+}
+
+func newProcess(m *machine, self *wire.Identity) *process {
+	w := m.w
+	p := &process{w: w, machine: m, self: self, started: w.now - ms}
+	p.tracker = peers.NewTracker(self.Boot, p)
+	count := pick(w, 1, 2)
+	for i := range count {
+		k := &worker{process: p, view: peers.NewView(self)}
+		p.workers = append(p.workers, k)
+		k.shard = shard.Open(p.now(), shard.Config{
+			Self: self, Index: i, Count: count, Engine: m.disk.Engine, Env: k, Hints: &p.hints, LogLimits: m.logLimits,
+			Rand: rand.New(rand.NewPCG(w.id(), 0)), Log: slog.New(slog.DiscardHandler),
+		})
+	}
+	p.tellConditions()
+	p.after(0, p.tick)
+	return p
+}
+
+func (p *process) end() {
+	p.ended = true
+	p.countStats()
+}
+
+func (p *process) countStats() {
+	for _, k := range p.workers {
+		s := k.shard.Stats()
+		p.w.counts["elections"] += int(s.Elections)
+		p.w.counts["splits"] += int(s.Splits)
+		p.w.counts["snapshots"] += int(s.Snapshots)
+		p.w.counts["units borrowed"] += int(s.Admission.Borrowed)
+	}
+}
+
+func (p *process) now() time.Duration {
+	return time.Duration(float64(p.w.now-p.started) * p.machine.rate)
+}
+
+// until returns the world's time that passes before the process's clock reads at.
+func (p *process) until(at time.Duration) time.Duration {
+	return time.Duration(float64(at-p.now())/p.machine.rate) + time.Microsecond
+}
+
+// run calls f unless the process has ended, and not while it is paused.
+func (p *process) run(f func()) {
+	switch {
+	case p.ended:
+	case p.pauses > 0:
+		p.deferred = append(p.deferred, f)
+	default:
+		f()
+	}
+}
+
+func (p *process) after(d time.Duration, f func()) { p.w.after(d, func() { p.run(f) }) }
+
+func (p *process) resume() {
+	p.pauses--
+	deferred := p.deferred
+	p.deferred = nil
+	for _, f := range deferred {
+		p.run(f)
+	}
+}
+
+func (p *process) tick() { p.after(p.until(p.tracker.Tick(p.now())), p.tick) }
+
+func (p *process) workerOf(table uint64) *worker { return p.workers[shard.Of(table, len(p.workers))] }
+
+func (p *process) tellConditions() {
+	c := shard.Conditions{DiskFull: p.machine.diskFull, Stopping: p.stopping}
+	for _, k := range p.workers {
+		k.post(func() { k.shard.SetConditions(p.now(), c) })
+	}
+}
+
+// sync keeps one sync in flight, which covers only what was committed when it began.
+func (p *process) sync() {
+	if p.syncing {
+		return
+	}
+	disk, tickets, wanted := p.machine.disk, make([]uint64, len(p.workers)), false
+	for i, k := range p.workers {
+		tickets[i], k.ticket, wanted = k.ticket, 0, wanted || k.ticket != 0
+	}
+	if p.syncing = wanted; !wanted {
+		return
+	}
+	upTo := disk.Committed()
+	p.after(p.w.around(p.machine.syncTime)(), func() {
+		disk.SyncTo(upTo)
+		for i, k := range p.workers {
+			if tickets[i] != 0 {
+				k.post(func() { k.shard.Synced(p.now(), tickets[i]) })
+			}
+		}
+		p.syncing = false
+		p.sync()
+	})
+}
+
+// The three methods below make a process its tracker's peers.Env.
+
+func (p *process) Ping(address string, ping *wire.Ping) {
+	ping.WallMs = p.machine.wallMs()
+	p.w.network.send(p, address, pings, func(to *process) { to.tracker.Receive(to.now(), p.self, ping) })
+}
+
+func (p *process) Changed(peer replica.Peer) {
+	p.w.log("%s sees %s: alive %v, boot %04x, epoch %d", p.self.Address, peer.Address, peer.Alive, peer.Boot>>48, peer.Epoch)
+	for _, k := range p.workers {
+		k.post(func() { k.view.Learn(peer) })
+	}
+}
+
+func (p *process) HangUp(address string) { p.w.network.hangUp(p, address) }
+
+// A worker owns a shard, and is its shard.Env.
+type worker struct {
+	*process
+	shard *shard.Shard
+	view  *peers.View
+
+	inbox  []func()
+	awake  bool
+	alarm  time.Duration
+	ticket uint64
+}
+
+func (k *worker) post(f func()) {
+	k.inbox = append(k.inbox, f)
+	k.wake()
+}
+
+func (k *worker) wake() {
+	if !k.awake {
+		k.awake = true
+		k.after(k.w.between(10*time.Microsecond, 300*time.Microsecond+k.machine.stall), k.turn)
+	}
+}
+
+func (k *worker) turn() {
+	inbox := k.inbox
+	k.inbox, k.awake = nil, false
+	for _, f := range inbox {
+		k.tellNews()
+		f()
+	}
+	k.tellNews()
+	next := k.shard.Flush(k.now())
+	if k.view.HasNews() {
+		k.wake()
+	}
+	if next != 0 && (k.alarm <= k.now() || next < k.alarm) {
+		k.alarm = next
+		k.after(k.until(next), k.wake)
+	}
+}
+
+func (k *worker) tellNews() {
+	k.view.Tell(func(p replica.Peer) { k.shard.PeerChanged(k.now(), p) })
+}
+
+func (k *worker) Send(address string, m *wire.PeerMessage) {
+	if m.GetAdmission() == nil {
+		k.w.counts[groupMessages]++
+	}
+	deliver := func(to *process) {
+		r := to.workerOf(m.Table)
+		r.post(func() {
+			if r.view.Delivers(k.self, m) {
+				if k.w.trace != nil && m.GetAdmission() == nil {
+					k.w.log("%s -> %s %s", k.self.Address, address, describeMessage(m))
+				}
+				r.shard.Deliver(r.now(), k.self, m)
+			}
+		})
+	}
+	if address == k.self.Address {
+		deliver(k.process)
+	} else if k.view.Sends(address, m) {
+		m = m.CloneVT() // as a socket would
+		k.w.network.send(k.process, address, messages, deliver)
+	}
+}
+
+func (k *worker) Watch(address string, on bool) {
+	if k.view.Watch(address, on) {
+		k.tracker.Watch(k.now(), address, on)
+	}
+}
+
+func (k *worker) Support(address string) (uint64, time.Duration) { return k.tracker.Support(address) }
+
+func (k *worker) WallClock(address string) int64 {
+	if address == k.self.Address {
+		return k.machine.wallMs()
+	}
+	return k.tracker.WallClock(address)
+}
+
+func (k *worker) Sync(ticket uint64) {
+	k.ticket = ticket
+	k.sync()
+}
+
+var errSnapshotLost = errors.New("the connection broke, or the sender is out of touch")
+
+// SendSnapshot offers the snapshot, lets time pass, and installs it. The sender may give up at any point.
+func (k *worker) SendSnapshot(snap *shard.Snapshot) {
+	w, header, finished := k.w, snap.Header.CloneVT(), false
+	finish := func(err error) {
+		if !finished {
+			finished = true
+			w.log("%s -> %s snapshot of %s at %d: %v", k.self.Address, snap.Address, describe(header.State.Desc), header.State.Applied, err)
+			k.post(func() { k.shard.SnapshotSent(k.now(), snap, err) })
+		}
+	}
+	k.after(pick(w, 5*ms, 2*time.Second, 3*time.Second, 3*time.Second), func() { finish(errSnapshotLost) })
+	w.network.send(k.process, snap.Address, snapshots, func(to *process) {
+		r := to.workerOf(header.State.Desc.Table)
+		r.post(func() { r.receiveSnapshot(header, snap, finish) })
+	})
+}
+
+func (k *worker) receiveSnapshot(header *wire.SnapshotHeader, snap *shard.Snapshot, finish func(error)) {
+	if !k.view.Current(header.Sender) {
+		finish(errSnapshotLost)
+		return
+	}
+	spans, err := k.shard.OfferSnapshot(k.now(), header)
+	if err != nil {
+		finish(err)
+		return
+	}
+	data := k.machine.disk.Stage(spans)
+	snap.View.Each(func(key, value []byte) bool {
+		must(data.Add(key, value))
+		return true
+	})
+	must(data.Finish())
+	k.after(k.w.between(ms, pick(k.w, 5*ms, 50*ms, 500*ms)), func() {
+		k.post(func() {
+			if k.view.Current(header.Sender) {
+				finish(k.shard.InstallSnapshot(k.now(), header, data))
+			}
+		})
+	})
+}
+
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

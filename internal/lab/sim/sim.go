@@ -1,0 +1,190 @@
+// Package sim runs a cluster of production shards in one goroutine, on a fake network,
+// fake disks and separate clocks, under faults that are all drawn from one seed.
+// The same seed and commit give the same run, event for event:
+//
+//	go test ./internal/lab/sim -run Seeds -first 4711 -seeds 1 -trace
+//
+// What is real: packages shard, replica, partition, admission and peers. What stands in
+// for the rest: process.go for package node, client.go for routers, control.go for control.
+package sim
+
+import (
+	"container/heap"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"heatsink/internal/lab/history"
+)
+
+const (
+	ms = time.Millisecond
+
+	machines = 5
+	// The faults last long enough to hold several ten-second windows of the budget.
+	faultsEnd = 20 * time.Second
+	// Once they end, everything must be whole again within this time, with nobody's help.
+	recoveryLimit = 30 * time.Second
+	// maxEvents is some fifty times what a run takes. Only a livelock reaches it.
+	maxEvents = 10_000_000
+)
+
+// The promises that only a simulation can check, since it sees inside.
+const (
+	Recovers     history.Promise = "the cluster recovers by itself once faults end"
+	Agrees       history.Promise = "replicas hold the same bytes"
+	AnswersOnce  history.Promise = "a node answers each request exactly once"
+	FallsSilent  history.Promise = "idle groups send nothing"
+	DoesNotCrash history.Promise = "no node panics"
+)
+
+// A Result is what one run came to.
+type Result struct {
+	*history.Report
+	// Counts says how often the run met each thing worth testing: elections, splits, snapshots and so on.
+	Counts map[string]int
+	// Digest sums up the time of every event. Two runs that differ at all are all but sure to differ in it.
+	Digest uint64
+}
+
+// A world is one run.
+type world struct {
+	rng    *rand.Rand
+	now    time.Duration
+	events eventHeap
+	serial uint64
+	digest uint64
+	trace  io.Writer // may be nil
+
+	machines []*machine
+	network  *network
+	control  *control
+	clients  *clients
+	faults   *faults
+
+	history  history.History
+	counts   map[string]int
+	breaches []breach
+}
+
+type breach struct {
+	promise  history.Promise
+	evidence string
+}
+
+// Run simulates one seed. If trace isn't nil, it is told of every fault and message.
+func Run(seed uint64, trace io.Writer) Result {
+	w := &world{rng: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: map[string]int{}}
+	w.history = history.History{Seed: seed, Ceiling: ceiling, Budgets: map[string]history.Budget{}}
+	w.play()
+	report := history.Check(&w.history)
+	for _, b := range w.breaches {
+		report.Breach(b.promise, b.evidence)
+	}
+	return Result{report, w.counts, w.digest}
+}
+
+func (w *world) play() {
+	defer func() {
+		if p := recover(); p != nil {
+			w.breach(DoesNotCrash, "%v\n%s", p, debug.Stack())
+		}
+	}()
+	w.network = newNetwork(w)
+	for i := range machines {
+		w.machines = append(w.machines, newMachine(w, i))
+	}
+	w.control = newControl(w)
+	w.clients = newClients(w)
+	w.faults = newFaults(w)
+	w.runFor(faultsEnd)
+	w.faults.end()
+	w.runFor(time.Second) // the load goes on into the recovery
+	w.clients.stop()
+	w.checkEnding()
+}
+
+// runFor lets time pass.
+func (w *world) runFor(d time.Duration) {
+	end := w.now + d
+	for len(w.events) > 0 && w.events[0].at <= end {
+		e := heap.Pop(&w.events).(*event)
+		const prime = 1099511628211
+		w.now, w.digest = e.at, (w.digest^uint64(e.at)^e.serial)*prime
+		e.do()
+		if w.serial > maxEvents {
+			panic("the run is making events without end")
+		}
+	}
+	w.now = end
+}
+
+func (w *world) after(d time.Duration, do func()) {
+	w.serial++
+	heap.Push(&w.events, &event{w.now + max(d, 0), w.serial, do})
+}
+
+// every calls do now and then at intervals, for as long as it returns true.
+func (w *world) every(interval func() time.Duration, do func() bool) {
+	if do() {
+		w.after(interval(), func() { w.every(interval, do) })
+	}
+}
+
+func (w *world) between(least, most time.Duration) time.Duration {
+	return least + time.Duration(w.rng.Int64N(int64(most-least)+1))
+}
+
+// around returns intervals from half to one and a half times d.
+func (w *world) around(d time.Duration) func() time.Duration {
+	return func() time.Duration { return w.between(d/2, d*3/2) }
+}
+
+func (w *world) oneIn(n int) bool { return w.rng.IntN(n) == 0 }
+
+func (w *world) id() uint64 { return max(1, w.rng.Uint64()) }
+
+func pick[T any](w *world, from ...T) T { return from[w.rng.IntN(len(from))] }
+
+func (w *world) machine(address string) *machine {
+	for _, m := range w.machines {
+		if m.address == address {
+			return m
+		}
+	}
+	panic("no machine at " + address)
+}
+
+func (w *world) log(format string, args ...any) {
+	if w.trace != nil {
+		fmt.Fprintf(w.trace, "%10.6f %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) breach(p history.Promise, format string, args ...any) {
+	w.breaches = append(w.breaches, breach{p, fmt.Sprintf("at %v: %s", w.now, fmt.Sprintf(format, args...))})
+}
+
+type event struct {
+	at     time.Duration
+	serial uint64 // breaks ties
+	do     func()
+}
+
+type eventHeap []*event
+
+func (h eventHeap) Len() int      { return len(h) }
+func (h eventHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h *eventHeap) Push(e any)   { *h = append(*h, e.(*event)) }
+
+func (h eventHeap) Less(i, j int) bool {
+	return h[i].at < h[j].at || h[i].at == h[j].at && h[i].serial < h[j].serial
+}
+
+func (h *eventHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}

@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"flag"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	first = flag.Uint64("first", 1, "the first seed")
+	seeds = flag.Uint64("seeds", defaultSeeds(), "how many seeds to run")
+	trace = flag.Bool("trace", false, "print every fault and message; use it with -seeds 1")
+)
+
+// defaultSeeds spares the race detector, which makes a run ten times slower and has only one goroutine to watch.
+func defaultSeeds() uint64 {
+	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		return 20
+	}
+	return 200
+}
+
+func TestSeeds(t *testing.T) {
+	var out io.Writer
+	if *trace {
+		out = os.Stdout
+	}
+	var (
+		taken   atomic.Uint64
+		runners sync.WaitGroup
+		mu      sync.Mutex
+		totals  = map[string]int{}
+		peak    float64
+	)
+	for range runtime.GOMAXPROCS(0) {
+		runners.Go(func() {
+			for n := taken.Add(1); n <= *seeds; n = taken.Add(1) {
+				r := Run(*first+n-1, out)
+				if err := r.Err(); err != nil {
+					t.Error(err)
+				}
+				mu.Lock()
+				tally(totals, r)
+				peak = max(peak, r.BudgetPeak)
+				mu.Unlock()
+			}
+		})
+	}
+	runners.Wait()
+	for _, name := range slices.Sorted(maps.Keys(totals)) {
+		t.Logf("%10d %s", totals[name], name)
+	}
+	t.Logf("the most of a budget used in 10 s: %.1f%%", 100*peak)
+
+	// A simulation in which nothing happens would pass too.
+	for _, name := range []string{"elections", "splits", "moves", "snapshots", "batches lost", "units borrowed", "replays", "attempts done", "attempts unknown", "attempts throttled"} {
+		if *seeds >= 20 && totals[name] < int(*seeds) {
+			t.Errorf("%d seeds made only %d %s", *seeds, totals[name], name)
+		}
+	}
+}
+
+func tally(totals map[string]int, r Result) {
+	totals["replays"] += r.Replays
+	for name, n := range r.Counts {
+		totals[name] += n
+	}
+	for name, n := range r.Faults {
+		totals["faults: "+name] += n
+	}
+	for outcome, n := range r.Outcomes {
+		totals["attempts "+string(outcome)] += n
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	for seed := range defaultSeeds() / 20 {
+		if a, b := Run(seed, nil), Run(seed, nil); a.Digest != b.Digest {
+			t.Errorf("seed %d ran in two ways:\n%v\n%v", seed, a, b)
+		}
+	}
+}
