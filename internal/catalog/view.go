@@ -69,5 +69,5 @@ func (v view) doomed(voters []uint64) bool {
 			possible++
 		}
 	}
-	return possible <= all/2 && v.leader() < 0
+	return possible <= all/2
 }

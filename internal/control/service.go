@@ -104,10 +104,12 @@ func (s *service) elected(ctx context.Context) (*office, error) {
 	if o := s.office.Load(); o != nil {
 		return o, nil
 	}
-	if address := s.member.Elected(); address != "" && address != s.cfg.Advertise {
-		_ = grpc.SetTrailer(ctx, metadata.Pairs(client.ElectedTrailer, address)) // only a hint
-	}
+	hint(ctx, s.member.Elected())
 	return nil, errDeposed
+}
+
+func hint(ctx context.Context, elected string) {
+	_ = grpc.SetTrailer(ctx, metadata.Pairs(client.ElectedTrailer, elected)) // the client can do without
 }
 
 // call is decide for a call that may have come to the wrong process.
@@ -165,6 +167,8 @@ func (s *service) changeTable(ctx context.Context, change func(*steward.Steward,
 	})
 	if err == nil && settled != nil {
 		o.await(ctx, settled, settleWait)
+	} else if status.Code(err) == codes.Unavailable && err != errDeposed {
+		hint(ctx, client.Self)
 	}
 	return table, err
 }

@@ -195,7 +195,7 @@ func (pl *plan) bestMove(n *node, targets []*node) (best choice, blocked bool) {
 				continue
 			} else if shared < crowded {
 				c.gain, c.reason = zoneGain-to.held.total(), "another replica is in the same zone"
-			} else if c.gain <= best.gain || to.extraPeers(others, MaxPeers) > 0 {
+			} else if c.gain <= best.gain || to.extraPeers(others, maxPeers) > 0 {
 				continue
 			}
 			if to.hasRoom(p, balanceTraffic) && p.leader.hasRoom(p, balanceTraffic) {

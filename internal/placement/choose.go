@@ -7,10 +7,12 @@ import (
 )
 
 // A node pings each of its peers, and its death wakes them all. Random placement would give
-// it hundreds. New tables stop at the first limit, which leaves moves room to make new pairs.
+// it hundreds. Each limit leaves room for the next kind of step to make new pairs. Zones and
+// repair come before the limits: if every node is over, the one that is least over is taken.
 const (
 	peersForNewTables = 24
-	MaxPeers          = 48
+	peersForRepair    = 36
+	maxPeers          = 48 // for balance, which a new node needs most of to reach its share
 )
 
 // ErrTooFewNodes means that a new partition could not have three members, two of them running.
@@ -69,7 +71,7 @@ func (f fit) better(than fit) bool {
 }
 
 // choose returns the best node to join the others, or nil if there is no other node.
-func (c *Cluster) choose(others []*node, maxPeers int, crowding func(*node) int) *node {
+func (c *Cluster) choose(others []*node, peerLimit int, crowding func(*node) int) *node {
 	var best *node
 	var bestFit fit
 	start := c.rand.IntN(len(c.nodes))
@@ -79,7 +81,7 @@ func (c *Cluster) choose(others []*node, maxPeers int, crowding func(*node) int)
 		if best != nil && bestFit.better(f) || slices.Contains(others, n) {
 			continue // ruled out before the costly part
 		}
-		f.extraPeers, f.crowding, f.weight = n.extraPeers(others, maxPeers), crowding(n), n.held.total()
+		f.extraPeers, f.crowding, f.weight = n.extraPeers(others, peerLimit), crowding(n), n.held.total()
 		if best == nil || f.better(bestFit) {
 			best, bestFit = n, f
 		}
@@ -97,14 +99,13 @@ func (n *node) sharesZone(others []*node) (count int) {
 	return count
 }
 
-// extraPeers counts the pairs that n would form with the others beyond either's limit.
+// extraPeers says how far over the limit the new pairs that n would form with the others would take them.
 func (n *node) extraPeers(others []*node, limit int) (extra int) {
 	peers := len(n.peers)
 	for _, other := range others {
 		if n.peers[other] == 0 {
-			if peers++; peers > limit || len(other.peers) >= limit {
-				extra++
-			}
+			peers++
+			extra += max(0, peers-limit) + max(0, len(other.peers)+1-limit)
 		}
 	}
 	return extra

@@ -167,7 +167,7 @@ func (pl *plan) evacuate() {
 			continue
 		}
 		attempts++
-		to := pl.choose(e.without(e.from), MaxPeers, func(n *node) int {
+		to := pl.choose(e.without(e.from), peersForRepair, func(n *node) int {
 			if n.hasRoom(e.partition, urgentTraffic) {
 				return 0
 			}

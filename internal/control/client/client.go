@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -26,8 +27,9 @@ const (
 	// CallHeader carries a random number that every try of one call repeats, so that
 	// control can tell a second try from a second call.
 	CallHeader = "heatsink-call"
-	// ElectedTrailer comes with a refusal, and names the process to ask instead.
+	// ElectedTrailer comes with a refusal, and names the process to ask instead, or is Self.
 	ElectedTrailer = "heatsink-elected"
+	Self           = "self"
 )
 
 const (
@@ -90,7 +92,7 @@ type answer struct {
 	from    int
 	reply   proto.Message
 	err     error
-	elected []string
+	elected string
 }
 
 // Invoke tries one process after another, at most one try on each at a time. It moves on
@@ -105,10 +107,11 @@ func (f *failover) Invoke(ctx context.Context, method string, request, reply any
 	var (
 		answers  = make(chan answer, len(f.conns))
 		trying   = make([]bool, len(f.conns))
+		refused  = make([]bool, len(f.conns)) // in this round
 		next     = int(f.favourite.Load())
 		timer    = time.NewTimer(0)
 		refusals int
-		reason   = "no answer"
+		reason   = "no elected control process could be reached"
 	)
 	defer timer.Stop()
 	for {
@@ -131,10 +134,13 @@ func (f *failover) Invoke(ctx context.Context, method string, request, reply any
 				proto.Merge(reply.(proto.Message), a.reply)
 				return a.err
 			}
-			if refusals++; len(a.elected) == 0 {
-				reason = status.Convert(a.err).Message()
-			} else if i := slices.Index(f.addresses, a.elected[0]); i >= 0 {
+			if a.elected == Self {
+				next, reason = a.from, status.Convert(a.err).Message()
+			} else if i := slices.Index(f.addresses, a.elected); i >= 0 && !refused[i] {
 				next = i
+			}
+			if refused[a.from], refusals = true, refusals+1; refusals%len(f.conns) == 0 {
+				clear(refused) // followers go on naming a leader that has died, so each round tries all
 			}
 			timer.Reset(pause(refusals - len(f.conns)))
 		}
@@ -144,7 +150,7 @@ func (f *failover) Invoke(ctx context.Context, method string, request, reply any
 func (f *failover) try(ctx context.Context, i int, method string, request any, reply proto.Message, answers chan<- answer) {
 	var trailer metadata.MD
 	err := f.conns[i].Invoke(ctx, method, request, reply, grpc.Trailer(&trailer))
-	answers <- answer{i, reply, err, trailer.Get(ElectedTrailer)}
+	answers <- answer{i, reply, err, strings.Join(trailer.Get(ElectedTrailer), "")}
 }
 
 // firstIdle returns the first process, counting round from start, that has no try running, or -1.

@@ -1,12 +1,18 @@
 package steward
 
 import (
+	"cmp"
+	"slices"
+
 	"heatsink/internal/split"
 	"heatsink/internal/wire"
 )
 
 // Leaders split for heat without asking anyone, each within its own credit. Control keeps the
 // table's partitions plus their credit within the limit, and steers the rest to where it is wanted.
+
+// maxReclaims is how many partitions are asked at a time to give up credit that others want.
+const maxReclaims = 16
 
 // splitLimit is the most partitions that splits for heat may leave a table with.
 func splitLimit(settings *wire.Settings, bytes int64) int {
@@ -21,8 +27,7 @@ func firstCredit(settings *wire.Settings, partitions int) uint32 {
 
 // grantCredit serves the table's partitions that have run out.
 func (s *Steward) grantCredit(t *table) {
-	var wanting []*partition
-	var richest *partition
+	var wanting, holding []*partition
 	var bytes int64
 	used := 0
 	for p := range t.all() {
@@ -33,8 +38,8 @@ func (s *Steward) grantCredit(t *table) {
 		bytes, used = bytes+p.bytes, used+1+int(max(credit, p.granting))
 		if p.wantsCredit {
 			wanting = append(wanting, p)
-		} else if credit > 0 && p.leader() != "" && (richest == nil || credit > richest.route.Desc.SplitCredit) {
-			richest = p
+		} else if credit > 0 && p.leader() != "" {
+			holding = append(holding, p)
 		}
 	}
 	spare := splitLimit(t.Settings, bytes) - used
@@ -48,8 +53,11 @@ func (s *Steward) grantCredit(t *table) {
 			}
 			s.setCredit(p, p.granting)
 		}
-	case richest != nil:
-		s.setCredit(richest, richest.route.Desc.SplitCredit/4) // spare again once its descriptor says so
+	default:
+		slices.SortStableFunc(holding, func(a, b *partition) int { return cmp.Compare(b.route.Desc.SplitCredit, a.route.Desc.SplitCredit) })
+		for _, p := range holding[:min(len(holding), maxReclaims)] {
+			s.setCredit(p, p.route.Desc.SplitCredit/4) // the rest is spare once its descriptor says so
+		}
 	}
 }
 

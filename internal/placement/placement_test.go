@@ -1,0 +1,275 @@
+package placement
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestNewTablesNeedNoRebalancing(t *testing.T) {
+	w := newWorld(t, 120, 3)
+	w.fill(12000)
+	w.wantZones(3)
+	w.wantSpread("replicas", replicas, 285, 315)
+	w.wantSpread("leaders", leaders, 90, 110)
+	w.wantSpread("peers", peers, 2, peersForNewTables+2)
+	if steps := w.settle(); len(steps) > 120 {
+		t.Errorf("%d steps followed the creation of 12,000 partitions", len(steps))
+	}
+}
+
+func TestOneTableSpreadsOverManyNodes(t *testing.T) {
+	w := newWorld(t, 120, 3)
+	w.fill(6000)
+	leads := map[string]int{}
+	for _, id := range w.addTable(40) {
+		leads[w.truth[id].Leader]++
+	}
+	if len(leads) < 38 {
+		t.Errorf("40 partitions are led by %d nodes", len(leads))
+	}
+}
+
+func TestPlacingWithNodesDown(t *testing.T) {
+	w := newWorld(t, 2, 3)
+	if _, err := w.Place([]ID{{1, 0}}); !errors.Is(err, ErrTooFewNodes) {
+		t.Errorf("with two nodes: %v", err)
+	}
+	w.set(w.addNode(3), Silent)
+	for _, id := range w.addTable(6) {
+		if p := w.truth[id]; len(p.Voters) != 3 || p.Voters[0] == name(2) {
+			t.Errorf("with one of three down, placed on %v", p.Voters)
+		}
+	}
+	w.set(name(1), Silent)
+	if _, err := w.Place([]ID{{9, 0}}); !errors.Is(err, ErrTooFewNodes) {
+		t.Errorf("with two of three down: %v", err)
+	}
+}
+
+func TestZonesAreSeparatedOnceTheyCanBe(t *testing.T) {
+	w := newWorld(t, 6, 3)
+	w.set(name(2), Silent)
+	w.set(name(5), Silent)
+	w.addTable(30)
+	w.wantZones(2)
+	w.set(name(2), Up)
+	w.set(name(5), Up)
+	w.settle()
+	w.wantZones(3)
+}
+
+func TestANewNodeTakesItsShare(t *testing.T) {
+	for _, c := range []struct{ nodes, zones int }{{3, 0}, {6, 3}, {120, 3}} {
+		w := newWorld(t, c.nodes, c.zones)
+		w.fill(100 * c.nodes)
+		w.settle()
+		address := w.addNode(c.zones)
+		steps := w.settle()
+		u, among := w.Usage(address), c.nodes/max(c.zones, 1)
+		share := 300 * among / (among + 1)
+		t.Logf("after %d nodes: %+v, in %d moves and %d transfers", c.nodes, u, count(steps, Move), count(steps, Transfer))
+		if u.Replicas < share*85/100 || u.Leaders < 100*c.nodes/(c.nodes+1)*80/100 || count(steps, Move) > share*3/2 {
+			t.Errorf("its share is %d replicas", share)
+		}
+		w.wantSpread("peers", peers, 2, maxPeers)
+		w.wantZones(max(c.zones, 1))
+	}
+}
+
+// heat splits a partition into hot pieces, which start on the same nodes with the same leader.
+func (w *world) heat(pieces int, load float64) []ID {
+	ids := w.addTable(1)
+	parent := w.truth[ids[0]]
+	parent.Load = load
+	for i := 1; i < pieces; i++ {
+		ids = append(ids, ID{ids[0].Table, uint64(i)})
+	}
+	for _, id := range ids {
+		w.edit(id, func(p *Partition) { *p = parent })
+	}
+	return ids
+}
+
+func TestHotPiecesSpreadLeadersFirst(t *testing.T) {
+	w := newWorld(t, 60, 3)
+	w.fill(6000)
+	w.settle()
+	hot := w.heat(30, 400)
+	steps := w.settle()
+	if steps[0].Kind != Transfer {
+		t.Errorf("the first step is %+v", steps[0])
+	}
+	cold := slices.DeleteFunc(slices.Clone(steps), func(s Step) bool { return s.Partition.Table == hot[0].Table })
+	t.Logf("%d moves and %d transfers, %d of them of idle partitions", count(steps, Move), count(steps, Transfer), len(cold))
+	w.wantSpread("load", load, 0, 2*400)
+	w.wantZones(3)
+	if len(cold) > len(hot) {
+		t.Error("too many idle partitions were disturbed")
+	}
+}
+
+func TestOneHotPartitionIsLeftWhereItIs(t *testing.T) {
+	w := newWorld(t, 6, 3)
+	w.fill(120)
+	w.settle()
+	w.edit(ID{1, 0}, func(p *Partition) { p.Load = 5000 })
+	if steps := w.settle(); len(steps) > 0 {
+		t.Errorf("no step can help, yet: %+v", steps)
+	}
+}
+
+func TestSpikesAndNoiseMoveNothing(t *testing.T) {
+	w := newWorld(t, 6, 3)
+	ids := w.addTable(60)
+	for second := range 600 {
+		for _, id := range ids {
+			w.edit(id, func(p *Partition) {
+				if p.Load = 200 * (0.7 + 0.6*w.rand.Float64()); p.Leader == name(0) && second%20 < 2 {
+					p.Load *= 3
+				}
+			})
+		}
+		if steps := w.second(); len(steps) > 0 {
+			t.Fatalf("after %v: %+v", w.now, steps)
+		}
+	}
+}
+
+func TestLargePartitionsAreSpreadBySize(t *testing.T) {
+	w := newWorld(t, 9, 3)
+	w.addTable(90)
+	for _, p := range slices.Clone(w.byAddress[name(0)].partitions) {
+		w.edit(p.id, func(p *Partition) { p.Bytes = 1 << 30 })
+	}
+	w.settle()
+	w.wantSpread("GiB", func(u Usage) int { return int(u.Bytes >> 30) }, 8, 12)
+}
+
+func TestRepairWaitsForDeath(t *testing.T) {
+	w := newWorld(t, 9, 3)
+	w.fill(300)
+	w.settle()
+	w.set(name(0), Silent)
+	if moves := count(w.settle(), Move); moves > 0 {
+		t.Errorf("%d moves for a node that is only silent", moves)
+	}
+	w.set(name(0), Dead)
+	w.settle()
+	w.wantZones(3)
+	if !w.RemoveNode(name(0)) {
+		t.Errorf("the dead node still has %+v", w.Usage(name(0)))
+	}
+}
+
+func TestTheMostEndangeredAreRepairedFirst(t *testing.T) {
+	w := newWorld(t, 8, 0)
+	big := Partition{Voters: []string{name(0), name(1), name(2)}, Leader: name(0), Bytes: 1 << 40}
+	for i := range uint64(20) {
+		w.edit(ID{1, i}, func(p *Partition) { *p = big })
+	}
+	w.edit(ID{1, 7}, func(p *Partition) { p.Load = 100 })
+	w.edit(ID{1, 13}, func(p *Partition) { p.Voters[1] = name(3) })
+	w.set(name(2), Dead)
+	w.set(name(3), Draining)
+	steps := w.second()
+	if len(steps) != 2 || steps[0].Partition.First != 13 || steps[0].From != name(2) || steps[1].Partition.First != 7 {
+		t.Errorf("want the one with a second replica leaving, then the busy one, and no room for more: %+v", steps)
+	}
+}
+
+func TestLosingManyNodesCausesNoStampede(t *testing.T) {
+	w := newWorld(t, 300, 3)
+	w.fill(15000)
+	lost := 0
+	for i := range 30 { // all of one zone, so that every partition keeps its quorum
+		lost += w.Usage(name(3 * i)).Replicas
+		w.set(name(3*i), Dead)
+	}
+	for left := lost; left > 0; {
+		traffic, steps := map[string]int{}, w.second()
+		for _, s := range steps {
+			if s.Kind == Move {
+				traffic[s.To]++
+				traffic[w.truth[s.Partition].Leader]++
+			}
+			if s.Kind == Move && w.byAddress[s.From].condition == Dead {
+				left--
+			}
+		}
+		for address, moves := range traffic {
+			if moves > urgentTraffic {
+				t.Fatalf("%s takes part in %d moves at once", address, moves)
+			}
+		}
+		if count(steps, Move) > maxMoves || w.now > time.Minute {
+			t.Fatalf("%d moves at once, with %d of %d left after %v", count(steps, Move), left, lost, w.now)
+		}
+	}
+	t.Logf("%d replicas rebuilt in %v, if each takes a second", lost, w.now)
+	w.second()
+	w.wantZones(3)
+	w.wantSpread("peers", peers, 2, maxPeers)
+}
+
+func TestDrain(t *testing.T) {
+	w := newWorld(t, 3, 3)
+	w.fill(90)
+	w.set(name(0), Draining)
+	w.settle()
+	if u := w.Usage(name(0)); u.Leaders != 0 || u.Replicas != len(w.truth) || w.RemoveNode(name(0)) {
+		t.Errorf("with nowhere to go, it should give up only its leaders: %+v", u)
+	}
+	w.addNode(3)
+	w.settle()
+	if !w.RemoveNode(name(0)) {
+		t.Errorf("it still has %+v", w.Usage(name(0)))
+	}
+}
+
+func TestAStepThatComesToNothingIsPlannedAgain(t *testing.T) {
+	w := newWorld(t, 4, 0)
+	id := w.addTable(1)[0]
+	w.set(w.truth[id].Voters[1], Dead)
+	first := w.Plan(time.Second)
+	if again := w.Plan(stepTimeout); len(first) != 1 || len(again) != 0 {
+		t.Fatalf("planned %+v and then %+v", first, again)
+	}
+	if again := w.Plan(2 * stepTimeout); !slices.Equal(again, first) {
+		t.Fatalf("after silence, planned %+v", again)
+	}
+	w.edit(id, func(p *Partition) { p.Changing, p.Joining = true, first[0].To })
+	if again := w.Plan(time.Hour); len(again) != 0 || w.Moves() != 1 {
+		t.Fatalf("during a long move, planned %+v", again)
+	}
+	w.edit(id, func(p *Partition) { p.Changing, p.Joining = false, "" })
+	if again := w.Plan(time.Hour); !slices.Equal(again, first) {
+		t.Fatalf("after its leader gave up, planned %+v", again)
+	}
+}
+
+// quarrystone is the size that Heatsink is designed for.
+func quarrystone(b *testing.B) *world {
+	w := newWorld(b, 600, 3)
+	w.fill(100000)
+	return w
+}
+
+func BenchmarkPlace(b *testing.B) {
+	w := quarrystone(b)
+	for b.Loop() {
+		w.addTable(1)
+	}
+}
+
+func BenchmarkPlanInCalm(b *testing.B) {
+	w := quarrystone(b)
+	b.Logf("%d steps to settle", len(w.settle()))
+	w.wantSpread("replicas", replicas, 0, 1000)
+	w.wantSpread("leaders", leaders, 0, 1000)
+	w.wantSpread("peers", peers, 0, maxPeers)
+	for b.Loop() {
+		w.second()
+	}
+}
