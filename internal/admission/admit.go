@@ -59,6 +59,7 @@ type Ticket struct {
 	partition *partition
 	receipt   budget.Receipt
 	inFlight  bool
+	heavy     bool
 	weight    float64 // requests that it stands for, counting those that were shed
 	asked     uint32  // the request's own estimate of its price
 	wait      wait
@@ -119,9 +120,9 @@ func (tk *Ticket) rank() heat.Rank {
 	case tk.scan:
 		return heat.Rank{Hot: true, Grade: scanGrade, Budget: [heat.Kinds]float64{scanGrade}}
 	case tk.key != nil:
-		return tk.key.Rank
+		return tk.key.Rank.For(tk.Units)
 	default:
-		return heat.Rank{}
+		return heat.Rank{}.For(tk.Units)
 	}
 }
 
@@ -171,25 +172,26 @@ func (t *Table) try(now time.Duration, tk *Ticket) obstacle {
 	return none
 }
 
-// crowded reports whether too much is in flight. Hot keys' work never counts against ordinary keys.
+// crowded reports whether too much is in flight. Heavy work, which is a hot key's
+// or a large item's, never counts against light work.
 func (t *Table) crowded(tk *Ticket) bool {
 	load, whole := &tk.partition.load[tk.kind], t.live.terms[tk.kind].Budget
 	limit := max(flightSeconds*max(whole*tk.partition.share, load.served), min(flightUnits, whole/20))
-	if !tk.Hot {
-		return load.ordinaryInFlight >= limit
+	if tk.heavy = tk.Hot || float64(tk.Units) > max(1, limit/4); !tk.heavy {
+		return load.lightInFlight >= limit
 	}
-	return load.ordinaryInFlight+load.hotInFlight >= limit ||
-		tk.key != nil && tk.key.InFlight >= hotFlightSeconds*float64(t.settings.Ceiling)
+	return load.lightInFlight+load.heavyInFlight >= limit ||
+		tk.Hot && tk.key != nil && tk.key.InFlight >= hotFlightSeconds*float64(t.settings.Ceiling)
 }
 
 // fly counts the ticket into flight (+1) or out of it (-1).
 func (tk *Ticket) fly(sign float64) {
 	tk.inFlight = sign > 0
 	load, units := &tk.partition.load[tk.kind], sign*float64(tk.Units)
-	if tk.Hot {
-		load.hotInFlight += units
+	if tk.heavy {
+		load.heavyInFlight += units
 	} else {
-		load.ordinaryInFlight += units
+		load.lightInFlight += units
 	}
 	if tk.key != nil {
 		tk.key.InFlight += units
@@ -215,7 +217,7 @@ func (t *Table) refuse(now time.Duration, tk *Ticket, in obstacle) Decision {
 		d.Cause = wire.Refusal_BUSY
 	}
 	if tk.key != nil {
-		tk.key.Refuse(tk.kind, float64(tk.Units))
+		tk.key.Refuse(tk.kind)
 	}
 	t.live.contendedUntil = now + contention
 	t.gate.counters.Refused[d.Cause]++

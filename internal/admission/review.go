@@ -27,9 +27,9 @@ const (
 
 // A load is a partition's reads or its writes, in units.
 type load struct {
-	offered, admitted             float64 // since the last review; offered includes what routers shed
-	demand, served                float64 // a second
-	ordinaryInFlight, hotInFlight float64
+	offered, admitted            float64 // since the last review; offered includes what routers shed
+	demand, served               float64 // a second
+	lightInFlight, heavyInFlight float64
 }
 
 // Status is what a leader's admission knows of its partition.

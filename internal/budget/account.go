@@ -19,9 +19,11 @@ const (
 	downPaymentAlone  = 0.6
 
 	// An account keeps a reserve for ordinary keys, so that they don't wait for loans:
-	// reserveSeconds of its use plus reserveTokens, if the table can afford that.
+	// reserveSeconds of its use plus reserveTokens, but at most reserveLimit seconds of
+	// its part in the table, since all reserves together must fit below a hot key's grade.
 	reserveSeconds = 0.05
 	reserveTokens  = 32
+	reserveLimit   = 0.1
 
 	// levelLife is how long a level is believed. The pool repeats it for as long as it is below 1.
 	levelLife = 300 * time.Millisecond
@@ -99,8 +101,7 @@ func (a *Account) reserve() float64 {
 	if a.Terms.Alone {
 		return heat.OrdinaryGrade * fullAlone * a.Terms.Budget
 	}
-	// The reserves of all the nodes must add up to a small part of the table's tokens.
-	affordable := max(0.12*max(a.use.rate, a.Slice), 0.01*a.Terms.Budget)
+	affordable := reserveLimit * max(a.use.rate, a.Slice, a.Terms.Budget/float64(2*len(a.Terms.Hosts)))
 	return min(reserveSeconds*a.use.rate+reserveTokens, affordable)
 }
 
@@ -206,7 +207,7 @@ func (a *Account) lend(now time.Duration, to string, call *wire.AdmissionMessage
 	spill := Decline(call)
 	spill.Slice, spill.Stock, spill.InDebt = a.Slice, a.stock(), a.inDebt(now)
 	spill.Spare = max(0, min(a.purse.total-keep, a.purse.lasting(now+lendLife)))
-	a.purse.give(spill, now, now+lendLife, min(call.Want, spill.Spare))
+	a.purse.give(spill, now, now+lendLife, max(min(call.Want, spill.Spare), min(call.Need, a.purse.total-a.reserve()/2)))
 	a.Terms.Send(to, spill)
 }
 

@@ -189,9 +189,9 @@ func (p *Pool) Tick(now time.Duration) time.Duration {
 	p.purse.expire(now)
 	p.lent.fade(now)
 	p.asks = slices.DeleteFunc(p.asks, func(a *ask) bool { return now-a.at > askLife })
-	target, unmet := poolSeconds*p.lent.rate, 0.0
+	target, unmet, needed := poolSeconds*p.lent.rate, 0.0, 0.0
 	for _, a := range p.asks {
-		unmet += a.want
+		unmet, needed = unmet+a.want, needed+a.needed()
 	}
 	have, contended := p.purse.lasting(now+loanLife+slot), p.levelAt(now) < 1
 	if !contended && have >= unmet+target/2-epsilon || unmet == 0 && target < 1 && !contended {
@@ -215,13 +215,13 @@ func (p *Pool) Tick(now time.Duration) time.Duration {
 	case since > roundGap:
 		p.fan = max(firstFan, p.fan/2)
 	}
-	p.call(now, max(0, unmet+target-have))
+	p.call(now, max(0, unmet+target-have), max(0, needed-have))
 	return now + gap
 }
 
 // call asks each lender for a part of the shortfall in proportion to what it has to
 // spare. That keeps tokens equally old everywhere, so that few expire.
-func (p *Pool) call(now time.Duration, shortfall float64) {
+func (p *Pool) call(now time.Duration, shortfall, needed float64) {
 	hosts := p.terms.Hosts
 	n := min(p.fan, len(hosts))
 	p.round = round{at: now, census: n == len(hosts), awaited: n, stock: p.purse.total}
@@ -238,7 +238,7 @@ func (p *Pool) call(now time.Duration, shortfall float64) {
 		}
 		p.terms.Send(host, &wire.AdmissionMessage{
 			Kind: wire.AdmissionMessage_CALL, Write: p.terms.Write, Boot: p.terms.Boot, StampNs: int64(now),
-			Want: shortfall * min(1, 1.5*part), Level: float32(p.levelAt(now)),
+			Want: shortfall * min(1, 1.5*part), Need: needed * min(1, 2/float64(n)), Level: float32(p.levelAt(now)),
 		})
 	}
 }

@@ -51,9 +51,10 @@ const (
 	// hot keys share equally, whatever their past.
 	usualRefusals = 3
 
-	// Up to this many refused units count as heat, which sets hot keys apart from
-	// ordinary ones even when next to nothing is left to admit.
-	refusedHeat = 32
+	// Being refused adds this much heat, which keeps a flooding key behind a merely
+	// lively one even when next to nothing is left to admit. It is the same for all
+	// that are refused: if it grew with their demand, their shares would be unequal.
+	refusedHeat = 8
 )
 
 // Grades of ordinary keys run from 0 to OrdinaryGrade, and those of hot keys from
@@ -95,10 +96,10 @@ type Key struct {
 
 // A flow is a key's reads or its writes, in units.
 type flow struct {
-	admitted, refused float64 // within memory
-	demand, served    float64 // a second, recently
-	balked            bool    // refused here since the last review
-	allowed           float64 // what routers should let through, a second; zero for all
+	admitted       float64 // within memory
+	demand, served float64 // a second, recently
+	balked         bool    // refused here since the last review
+	allowed        float64 // what routers should let through, a second; zero for all
 }
 
 func (k *Key) fade(now time.Duration) {
@@ -114,7 +115,6 @@ func (k *Key) fade(now time.Duration) {
 	for i := range k.flows {
 		f := &k.flows[i]
 		f.admitted *= slow
-		f.refused *= slow
 		f.demand *= fast
 		f.served *= fast
 	}
@@ -127,7 +127,6 @@ func (k *Key) offer(now time.Duration, kind Kind, units, shed float64) {
 	}
 	k.requests += 1 + shed
 	k.refusals += shed
-	k.flows[kind].refused += units * shed
 	k.Want(kind, units*(1+shed))
 	k.habit.count(now, k.refusals >= usualRefusals)
 }
@@ -146,9 +145,8 @@ func (k *Key) Admit(kind Kind, units float64) {
 }
 
 // Refuse counts a refused request.
-func (k *Key) Refuse(kind Kind, units float64) {
+func (k *Key) Refuse(kind Kind) {
 	k.refusals++
-	k.flows[kind].refused += units
 	k.flows[kind].balked = true
 }
 
@@ -158,9 +156,9 @@ func (k *Key) Demand(kind Kind) float64 { return k.flows[kind].demand }
 // Served is the units a second that were recently admitted.
 func (k *Key) Served(kind Kind) float64 { return k.flows[kind].served }
 
-func (f *flow) heat() float64 { return f.admitted + min(f.refused, refusedHeat) }
+func (k *Key) penalty() float64 { return refusedHeat * min(1, k.refusals/usualRefusals) }
 
-func (k *Key) heat() float64 { return k.flows[Read].heat() + k.flows[Write].heat() }
+func (k *Key) heat() float64 { return k.flows[Read].admitted + k.flows[Write].admitted + k.penalty() }
 
 // busy reports whether the key sends more than its past excuses.
 func (k *Key) busy() bool {
@@ -174,7 +172,8 @@ func (k *Key) rank(now time.Duration, octaves float64) Rank {
 		return ordinary(k.units / 4)
 	case k.busy():
 		return Rank{Hot: true, Grade: hotGrade(k.heat(), octaves), Budget: [Kinds]float64{
-			hotGrade(k.flows[Read].heat(), octaves), hotGrade(k.flows[Write].heat(), octaves),
+			hotGrade(k.flows[Read].admitted+k.penalty(), octaves),
+			hotGrade(k.flows[Write].admitted+k.penalty(), octaves),
 		}}
 	case k.requests >= ordinaryRequests: // excused by its usual rate
 		return ordinary(k.units / 16)
@@ -189,6 +188,17 @@ func ordinary(units float64) Rank {
 	const octaves = 6
 	grade := OrdinaryGrade * min(1, math.Log2(1+units)/octaves)
 	return Rank{Grade: grade, Budget: [Kinds]float64{grade, grade}}
+}
+
+// For returns the rank of a request of this price. A hot key with large items does its harm
+// within its first few requests, so among ordinary requests the dearer ones yield.
+func (r Rank) For(units uint32) Rank {
+	if !r.Hot && units > 1 {
+		if dear := ordinary(float64(units - 1)); dear.Grade > r.Grade {
+			return dear
+		}
+	}
+	return r
 }
 
 func hotGrade(heat, octaves float64) float64 {

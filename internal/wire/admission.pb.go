@@ -229,7 +229,7 @@ type AdmissionMessage struct {
 	Boot    uint64  `protobuf:"fixed64,3,opt,name=boot,proto3" json:"boot,omitempty"`
 	StampNs int64   `protobuf:"varint,4,opt,name=stamp_ns,json=stampNs,proto3" json:"stamp_ns,omitempty"`
 	Want    float64 `protobuf:"fixed64,5,opt,name=want,proto3" json:"want,omitempty"`                   // ASK, CALL: tokens
-	Need    float64 `protobuf:"fixed64,6,opt,name=need,proto3" json:"need,omitempty"`                   // ASK: the part of want that is for ordinary keys
+	Need    float64 `protobuf:"fixed64,6,opt,name=need,proto3" json:"need,omitempty"`                   // ASK, CALL: the part of want that is for ordinary keys
 	Least   float64 `protobuf:"fixed64,7,opt,name=least,proto3" json:"least,omitempty"`                 // ASK: a smaller loan would be of no use
 	Level   float32 `protobuf:"fixed32,8,opt,name=level,proto3" json:"level,omitempty"`                 // LOAN, CALL: how full the table's budget is, from 0 to 1
 	Credit  bool    `protobuf:"varint,9,opt,name=credit,proto3" json:"credit,omitempty"`                // ASK: may I go into debt? LOAN: you may
