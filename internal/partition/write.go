@@ -1,7 +1,7 @@
 package partition
 
 import (
-	"errors"
+	"cmp"
 
 	"heatsink/internal/expr"
 	"heatsink/internal/item"
@@ -61,7 +61,7 @@ func decide(body []byte, old row) (verdict, error) {
 	}
 	condition, conditionErr := expr.Load(w.Condition)
 	update, updateErr := expr.Load(w.Update)
-	if err := errors.Join(conditionErr, updateErr); err != nil {
+	if err := cmp.Or(conditionErr, updateErr, expr.CheckEffort(old.item, condition, update)); err != nil {
 		return verdict{}, err
 	}
 	if !condition.Holds(old.item) {

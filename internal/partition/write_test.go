@@ -2,6 +2,8 @@ package partition
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -61,6 +63,16 @@ func TestAnUpdateCannotOutgrowTheLimit(t *testing.T) {
 	expect(t, tb.do(put(key, padding(item.MaxSize-7))), "OK {} for 400")
 	expect(t, tb.do(increment(key)), string(expr.ErrTooLarge))
 	expect(t, tb.get(key).Size(), item.MaxSize)
+}
+
+func TestAWriteThatWouldStallItsNeighboursIsRejected(t *testing.T) {
+	tb := newTable()
+	probe := put(key)
+	probe.Condition = expr.New(expr.Or, slices.Repeat([]expr.Expr{expr.New(expr.Exists, expr.Attr("gone"))}, 200)...).Compile()
+	for values, want := range map[int]string{19_000: "CONDITION_FAILED", 21_000: "too many document paths"} {
+		tb.do(put(key, item.Attribute{Name: "l", Value: item.List(slices.Repeat([]item.Value{item.Int(1)}, values)...)}))
+		expect(t, strings.Contains(tb.do(probe), want), true)
+	}
 }
 
 func TestDebtOutlivesTheLeaderAndASplit(t *testing.T) {
