@@ -29,28 +29,32 @@ func firstCredit(settings *wire.Settings, partitions int) uint32 {
 func (s *Steward) grantCredit(t *table) {
 	var wanting, holding []*partition
 	var bytes int64
-	used := 0
+	used, granting := 0, false
 	for p := range t.all() {
 		if p.standsIn() {
 			return // its pieces can't be counted yet
 		}
 		credit := p.route.Desc.SplitCredit
 		bytes, used = bytes+p.bytes, used+1+int(max(credit, p.granting))
-		if p.wantsCredit {
+		switch {
+		case p.granting > 0: // it counts as spent, so it has to arrive
+			granting = true
+			s.setCredit(p, p.granting)
+		case p.wantsCredit:
 			wanting = append(wanting, p)
-		} else if credit > 0 && p.leader() != "" {
+		case credit > 0 && p.leader() != "":
 			holding = append(holding, p)
 		}
 	}
 	spare := splitLimit(t.Settings, bytes) - used
 	switch {
 	case len(wanting) == 0:
-		delete(s.wanting, t)
+		if !granting {
+			delete(s.wanting, t)
+		}
 	case spare > 0:
 		for _, p := range wanting[:min(len(wanting), spare)] {
-			if p.granting == 0 {
-				p.granting = p.route.Desc.SplitCredit + uint32(max(1, spare/2/len(wanting)))
-			}
+			p.granting = p.route.Desc.SplitCredit + uint32(max(1, spare/2/len(wanting)))
 			s.setCredit(p, p.granting)
 		}
 	default:

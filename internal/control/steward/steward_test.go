@@ -113,12 +113,10 @@ func TestSplitCreditReachesTheLimitAndStopsThere(t *testing.T) {
 	hot := []*group{w.groups[0]}
 	for range 100 { // a quarter of the table splits whenever it has credit
 		for _, g := range hot {
-			for g.wants = true; g.desc.SplitCredit > 0 && g.desc.Range().Share() > 1e-12; {
+			for g.desc.SplitCredit > 0 && g.desc.First < g.desc.Last {
 				hot = append(hot, w.split(g))
 			}
-			if g.desc.SplitCredit > 0 {
-				g.wants = false
-			}
+			g.wants = g.desc.First < g.desc.Last
 		}
 		w.run(time.Second)
 		total := 0
