@@ -112,9 +112,16 @@ func (r *Replica) considerCandidate(now time.Duration, from uint64, m *wire.Raft
 	if poll {
 		r.hearSeeker(now, from)
 	}
-	if poll && m.Term > r.term+1 || !poll && m.Term > r.term {
-		// Somebody has already left our leader's term, and so a majority was ready to.
-		r.forgetLeader()
+	theirTerm := m.Term
+	if poll {
+		theirTerm-- // a poll names the term that its sender would start
+	}
+	if theirTerm > r.term {
+		// Somebody has already left our leader's term, and so a majority was ready to. If we are
+		// that leader this may be the only sign: every member that we know of may be gone.
+		if r.forgetLeader(); r.office != nil {
+			r.adoptTerm(theirTerm)
+		}
 	}
 	if r.vetting != nil && (!poll && m.Term <= r.vetting.spentTerm || position{m.LogTerm, m.Index}.before(r.floor())) {
 		return false

@@ -41,8 +41,10 @@ type inquiry struct{ from, nonce uint64 }
 // maxInquiries is a few from each member; they are asked again.
 const maxInquiries = 16
 
+// beginVetting also holds back a replica that knows no descriptor. Were that one to write
+// anything and then restart, it would know nobody to ask whether it is still a member.
 func (r *Replica) beginVetting() {
-	if !r.conceivedInThisRun(r.Descriptor()) {
+	if desc := r.Descriptor(); desc == nil || !r.conceivedInThisRun(desc) {
 		r.vetting = &vetting{nonce: r.host.Rand().Uint64() | 1, testimonies: map[uint64]*wire.Testimony{}}
 	}
 }
