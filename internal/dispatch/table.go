@@ -22,6 +22,7 @@ type Table struct {
 	*Dispatcher
 	id      uint64
 	catalog Catalog
+	doubts  doubts
 
 	mu          sync.RWMutex
 	routes      routes
@@ -67,7 +68,7 @@ type call struct {
 // Shed returns a refusal if the key's leader has said that it would refuse this
 // request anyway, and otherwise nil. Ask once, before any work is spent on the request.
 func (t *Table) Shed(hash uint64, write bool) *wire.Reply {
-	if !t.shedder.Shed(t.now(), t.id, hash, write) {
+	if !t.shedder.Shed(t.now(), t.id, hash, write) && !(write && t.doubts.about(hash)) {
 		return nil
 	}
 	t.metrics.shed.Inc()
@@ -90,15 +91,28 @@ func (t *Table) Do(req *wire.Request, deadline time.Time) *wire.Reply {
 	c := t.calls.Get().(*call)
 	defer t.calls.Put(c)
 	c.req, c.deadline = req, deadline
+	answer := t.pursue(c)
+	c.req = nil // or the pool would keep its body
+	return answer
+}
 
-	o := outcome{write: req.Kind == wire.Request_WRITE}
-	for time.Until(deadline) > lastTry {
-		answer, pause := o.after(t.try(c))
+// pursue makes tries until one settles the call, or its time is up.
+func (t *Table) pursue(c *call) *wire.Reply {
+	o := outcome{write: c.req.Kind == wire.Request_WRITE}
+	outbid := false
+	for time.Until(c.deadline) > lastTry {
+		reply := t.try(c)
+		answer, pause := o.after(reply)
 		if answer != nil {
 			return answer
 		}
+		if reply.Refusal == wire.Refusal_HOT_KEY && !outbid {
+			outbid = true
+			t.doubts.add(c.req.Hash, 1)
+			defer t.doubts.add(c.req.Hash, -1)
+		}
 		t.metrics.retries.Inc()
-		time.Sleep(min(pause, time.Until(deadline)-lastTry))
+		time.Sleep(min(pause, time.Until(c.deadline)-lastTry))
 		c.req = c.req.CloneVT() // a connection may still be marshalling the last
 		if o.doubt {
 			c.req.Retry, c.req.Shed = true, 0 // those shed for it are demand only once

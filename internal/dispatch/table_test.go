@@ -78,6 +78,22 @@ func TestWriteInDoubtIsNeverRefused(t *testing.T) {
 	}
 }
 
+func TestFreshWritesToAHotKeyGiveWayToOneInDoubt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		pending := w.swallow(put(1, "x"), always(hotKey))
+		w.elect(1, "b")
+		time.Sleep(100 * ms)
+		if w.Shed(1, true) == nil || w.Shed(1, false) != nil || w.Shed(2, true) != nil {
+			t.Fatal("want that key's writes shed, and nothing else")
+		}
+		w.with(func() { w.answer = nil })
+		w.expect(pending, done, patience)
+		if w.Shed(1, true) != nil {
+			t.Fatal("still shedding")
+		}
+	})
+}
+
 func TestWithNoLeaderOnlyWhatWasSentIsUnknown(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.with(func() { w.answer = always(nil) })
@@ -158,14 +174,14 @@ func TestFollowersAreToldOfALeaderThatOnlyWeCannotReach(t *testing.T) {
 
 func TestRetryStormReachesTheNewLeaderOnceAndColdKeysFirst(t *testing.T) {
 	inWorld(t, func(w *world) {
-		const hotKey, writes, copies, bystanders = 1, 200, 10, 100
-		w.hints = []*wire.HeatHint{{Table: tableID, Hash: hotKey, Heat: 100}}
-		w.expect(w.start(get(hotKey)), done, roundTrip)
+		const hot, writes, copies, bystanders = 1, 200, 10, 100
+		w.hints = []*wire.HeatHint{{Table: tableID, Hash: hot, Heat: 100}}
+		w.expect(w.start(get(hot)), done, roundTrip)
 		w.set("a", dead)
 		w.elect(1, "")
 		var all []<-chan result
 		for i := range writes * copies {
-			all = append(all, w.start(put(hotKey, i%writes)))
+			all = append(all, w.start(put(hot, i%writes)))
 		}
 		for i := range uint64(bystanders) {
 			all = append(all, w.start(put(1000+i, "cold")))
@@ -183,7 +199,7 @@ func TestRetryStormReachesTheNewLeaderOnceAndColdKeysFirst(t *testing.T) {
 			t.Fatalf("the new leader got %d writes", len(tries))
 		}
 		// The window reaches the hot lane in its third round trip: 16 + 32 + 64.
-		if first := slices.IndexFunc(tries, func(r receipt) bool { return r.Hash == hotKey }); first < 3*firstWindow {
+		if first := slices.IndexFunc(tries, func(r receipt) bool { return r.Hash == hot }); first < 3*firstWindow {
 			t.Errorf("a hot write came %dth", first)
 		}
 		if last := tries[len(tries)-1]; last.Heat == 0 {
