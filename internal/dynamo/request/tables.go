@@ -306,22 +306,16 @@ func (r *UpdateTable) Build(table *wire.Table) (*wire.TableUpdate, error) {
 	return update, nil
 }
 
-// DynamoDB's limits on a tag.
-const maxTagKey, maxTagValue = 128, 256
-
-// Tags checks a list of tags, and returns them by key.
+// Tags returns a list of tags by key. Control checks what they say.
 func Tags(list []Tag) (map[string]string, error) {
-	var broken violations
 	tags := map[string]string{}
-	for i, tag := range list {
-		broken.length(fmt.Sprintf("tags.%d.member.key", i+1), tag.Key, len(tag.Key), 1, maxTagKey)
-		broken.length(fmt.Sprintf("tags.%d.member.value", i+1), tag.Value, len(tag.Value), 0, maxTagValue)
+	for _, tag := range list {
 		tags[tag.Key] = tag.Value
 	}
 	if len(tags) < len(list) {
 		return nil, item.BadParameter("Duplicate tag keys are not allowed")
 	}
-	return tags, broken.err()
+	return tags, nil
 }
 
 // ListTables is the call of that name.

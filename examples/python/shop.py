@@ -1,0 +1,65 @@
+"""A player's inventory in Heatsink, through boto3. See ../README.md."""
+
+import os
+
+import boto3
+from boto3.dynamodb.conditions import Key
+
+dynamodb = boto3.resource(
+    "dynamodb",
+    endpoint_url=os.environ.get("AWS_ENDPOINT_URL", "http://127.0.0.1:8000"),
+    region_name="local",
+)
+
+
+def buy(table, player, thing, price):
+    try:
+        paid = table.update_item(
+            Key={"player": player, "thing": "gold"},
+            UpdateExpression="SET amount = amount - :price",
+            ConditionExpression="amount >= :price",
+            ExpressionAttributeValues={":price": price},
+            ReturnValues="UPDATED_NEW",
+        )
+    except dynamodb.meta.client.exceptions.ConditionalCheckFailedException:
+        print(f"{player} can't afford a {thing}")
+        return
+    table.put_item(Item={"player": player, "thing": thing, "amount": 1})
+    print(f"{player} buys a {thing}: {paid['Attributes']['amount']} gold left")
+
+
+def inventory(table, player):
+    query = {"KeyConditionExpression": Key("player").eq(player), "ConsistentRead": True}
+    while True:
+        page = table.query(**query)
+        yield from (item["thing"] for item in page["Items"])
+        if "LastEvaluatedKey" not in page:
+            return
+        query["ExclusiveStartKey"] = page["LastEvaluatedKey"]
+
+
+def main():
+    table = dynamodb.create_table(
+        TableName="shop-python",
+        KeySchema=[
+            {"AttributeName": "player", "KeyType": "HASH"},
+            {"AttributeName": "thing", "KeyType": "RANGE"},
+        ],
+        AttributeDefinitions=[
+            {"AttributeName": "player", "AttributeType": "S"},
+            {"AttributeName": "thing", "AttributeType": "S"},
+        ],
+        ProvisionedThroughput={"ReadCapacityUnits": 100, "WriteCapacityUnits": 100},
+    )
+    try:
+        table.wait_until_exists(WaiterConfig={"Delay": 1})
+        table.put_item(Item={"player": "ada", "thing": "gold", "amount": 100})
+        buy(table, "ada", "sword", 60)
+        buy(table, "ada", "shield", 50)
+        print("ada has:", ", ".join(inventory(table, "ada")))
+    finally:
+        table.delete()
+
+
+if __name__ == "__main__":
+    main()
