@@ -97,6 +97,9 @@ func (t *Table) Admit(now time.Duration, tk *Ticket, req *wire.Request, pressure
 		t.observe(now, tk, req)
 	}
 	p.load[tk.kind].offered += float64(tk.Units) * tk.weight
+	if tk.key == nil {
+		p.load[tk.kind].offeredCold += float64(tk.Units)
+	}
 	if rank := tk.rank(); pressure >= 1 || rank.Hot && rank.Grade > 1-pressure {
 		return t.refuse(now, tk, atNode)
 	}

@@ -28,6 +28,7 @@ const (
 // A load is a partition's reads or its writes, in units.
 type load struct {
 	offered, admitted            float64 // since the last review; offered includes what routers shed
+	offeredCold, demandCold      float64 // the parts that belong to no tracked key
 	demand, served               float64 // a second
 	lightInFlight, heavyInFlight float64
 }
@@ -112,9 +113,10 @@ func (p *partition) measure(period time.Duration) (demand float64) {
 		demand += l.offered / period.Seconds()
 		l.demand += loadSmoothing * (l.offered/period.Seconds() - l.demand)
 		l.served += loadSmoothing * (max(0, l.admitted)/period.Seconds() - l.served)
-		l.offered, l.admitted = 0, 0
+		l.demandCold += loadSmoothing * (l.offeredCold/period.Seconds() - l.demandCold)
+		l.offered, l.offeredCold, l.admitted = 0, 0, 0
 		if l.demand < 0.01 {
-			l.demand, l.served = 0, 0
+			l.demand, l.demandCold, l.served = 0, 0, 0
 		}
 		p.status.Load += l.served
 		p.status.Demand += l.demand
@@ -132,27 +134,34 @@ func (t *Table) considerSplit(now time.Duration, p *partition) {
 
 // demand is what is asked of a partition, scaled to what each budget could pay for.
 func (t *Table) demand(now time.Duration, p *partition) split.Demand {
-	var d split.Demand
-	var payable [heat.Kinds]float64
-	var unspent float64
-	for kind, l := range p.load {
-		rate := l.served
-		if now >= t.live.spentUntil[kind] {
-			rate = min(l.demand, t.live.terms[kind].Budget)
-			unspent += rate
-		}
-		if l.demand > 0 {
-			payable[kind] = rate / l.demand
-		}
-		d.Total += rate
-	}
-	d.BudgetSpent = unspent < d.Total/10
+	var keys []*heat.Key
 	for k := range t.live.keys.Keys() {
 		if p.desc.Range().Contains(k.Hash) {
-			rate := k.Demand(heat.Read)*payable[heat.Read] + k.Demand(heat.Write)*payable[heat.Write]
-			d.Keys = append(d.Keys, split.Key{Hash: k.Hash, Rate: rate})
+			keys = append(keys, k)
 		}
 	}
+	d, unspent := split.Demand{Keys: make([]split.Key, len(keys))}, 0.0
+	for kind := range heat.Kinds {
+		l := p.load[kind]
+		payable := l.served
+		if now >= t.live.spentUntil[kind] {
+			payable = min(l.demand, t.live.terms[kind].Budget)
+			unspent += payable
+		}
+		d.Total += payable
+		// The keys' own rates trail a surge, so they give only the proportions.
+		var tracked float64
+		for _, k := range keys {
+			tracked += k.Demand(kind)
+		}
+		for i, k := range keys {
+			d.Keys[i].Hash = k.Hash
+			if tracked > 0 && l.demand > 0 {
+				d.Keys[i].Rate += payable * (1 - l.demandCold/l.demand) * k.Demand(kind) / tracked
+			}
+		}
+	}
+	d.BudgetSpent = unspent < d.Total/10
 	return d
 }
 

@@ -207,7 +207,11 @@ func (a *Account) lend(now time.Duration, to string, call *wire.AdmissionMessage
 	spill := Decline(call)
 	spill.Slice, spill.Stock, spill.InDebt = a.Slice, a.stock(), a.inDebt(now)
 	spill.Spare = max(0, min(a.purse.total-keep, a.purse.lasting(now+lendLife)))
-	a.purse.give(spill, now, now+lendLife, max(min(call.Want, spill.Spare), min(call.Need, a.purse.total-a.reserve()/2)))
+	amount, life := max(min(call.Want, spill.Spare), min(call.Need, a.purse.total-a.reserve()/2)), lendLife
+	if a.level == 1 && a.purse.lasting(now+freshLife) >= 2*amount {
+		life = freshLife // there is plenty, and the borrower will have to ask less often
+	}
+	a.purse.give(spill, now, now+life, amount)
 	a.Terms.Send(to, spill)
 }
 

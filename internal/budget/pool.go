@@ -9,8 +9,9 @@ import (
 
 const (
 	// Tokens are passed on only if they have the life left to be of use.
-	lendLife = 200 * time.Millisecond // from a lender to the pool
-	loanLife = 80 * time.Millisecond  // from the pool to a borrower
+	lendLife  = 200 * time.Millisecond // from a lender to the pool
+	freshLife = 600 * time.Millisecond // the same, if tokens are plentiful
+	loanLife  = 80 * time.Millisecond  // from the pool to a borrower
 
 	// The pool aims to hold this many seconds of its lending: a few rounds' worth.
 	// The table's other spare tokens stay where they were minted, at no cost.

@@ -169,16 +169,16 @@ func (k *Key) busy() bool {
 func (k *Key) rank(now time.Duration, octaves float64) Rank {
 	switch {
 	case now-k.woke < burstTime && k.requests < burstRequests:
-		return ordinary(k.units / 4)
+		return ordinary(k.units / 16)
 	case k.busy():
 		return Rank{Hot: true, Grade: hotGrade(k.heat(), octaves), Budget: [Kinds]float64{
 			hotGrade(k.flows[Read].admitted+k.penalty(), octaves),
 			hotGrade(k.flows[Write].admitted+k.penalty(), octaves),
 		}}
 	case k.requests >= ordinaryRequests: // excused by its usual rate
-		return ordinary(k.units / 16)
+		return ordinary(k.units / 64)
 	default:
-		return ordinary(k.units)
+		return ordinary(k.units * 2)
 	}
 }
 
@@ -203,6 +203,15 @@ func (r Rank) For(units uint32) Rank {
 
 func hotGrade(heat, octaves float64) float64 {
 	return HotGrade + (MaxGrade-HotGrade)*min(1, math.Log2(1+heat/ordinaryRequests)/octaves)
+}
+
+// relent lets the heat of a key that is being starved fade faster. The hottest key of
+// a surge takes much before the rest arrive, and would get nothing for many seconds.
+func (f *flow) relent() {
+	const noticeable, starved, fade = 20, 0.25, 0.8
+	if f.balked && f.admitted > noticeable && f.served < starved*f.admitted/memory.Seconds() {
+		f.admitted *= fade
+	}
 }
 
 // A habit learns a key's usual rate of requests.

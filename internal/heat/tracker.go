@@ -155,12 +155,15 @@ func (t *Tracker) rotate(now time.Duration) {
 }
 
 // Age brings every key's counts up to date, and forgets the keys that have cooled.
+// Call it a few times a second.
 func (t *Tracker) Age(now time.Duration) {
 	if now-t.generation >= glimpseTime {
 		t.rotate(now)
 	}
 	t.keys = slices.DeleteFunc(t.keys, func(k *Key) bool {
 		k.fade(now)
+		k.flows[Read].relent()
+		k.flows[Write].relent()
 		cooled := k.requests < forgetBelow && k.InFlight == 0
 		if cooled {
 			delete(t.byHash, k.Hash)

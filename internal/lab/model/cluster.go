@@ -5,6 +5,7 @@ import (
 	"container/heap"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"heatsink/internal/heat"
@@ -31,6 +32,8 @@ type Scenario struct {
 	ReadBudget, WriteBudget, Ceiling float64
 	Partitions, Nodes, Routers       int
 	Reshape                          bool
+	// Carved starts the table with its first hot key in a range of its own, led by the last node.
+	Carved bool
 	// Replan, if set, replaces the plan of each split for heat.
 	Replan func(d *wire.Descriptor, plan split.Plan, now time.Duration) split.Plan
 
@@ -93,6 +96,9 @@ func Run(s Scenario) *Record {
 		c.at(f.At, func() { c.nodes[f.Node].suffer(f) })
 	}
 	arrivals := s.Traffic.Arrivals(s.Seed)
+	if s.Carved {
+		c.carve(arrivals[slices.IndexFunc(arrivals, func(r Request) bool { return r.Class == Hot })].Hash)
+	}
 	c.record.Outcomes = make([]Outcome, len(arrivals))
 	for i, r := range arrivals {
 		c.runUntil(r.At)
@@ -134,6 +140,13 @@ func (c *cluster) newGroup(r keyspace.Range, credit uint32, id uint64) *group {
 	c.routes.Set(r, g)
 	c.groups[id] = g
 	return g
+}
+
+func (c *cluster) carve(hash uint64) {
+	g, _ := c.routes.Get(hash)
+	g.leader.divide(g.desc.Id, split.ForHeat(g.desc, &wire.Settings{Ceiling: 1}, split.Demand{Total: 1, Keys: []split.Key{{Hash: hash, Rate: 1}}}))
+	g, _ = c.routes.Get(hash)
+	g.leader.handOver(g.desc.Id, len(c.nodes)-2)
 }
 
 func (c *cluster) arrive(o *Outcome) {

@@ -147,7 +147,17 @@ func (n *node) Split(_, partition uint64, plan split.Plan) {
 	if c.Replan != nil {
 		plan = c.Replan(c.groups[partition].desc, plan, c.now)
 	}
-	var pieces []*wire.Descriptor
+	if len(plan.Pieces) < 2 {
+		return
+	}
+	c.record.Splits = append(c.record.Splits, c.now)
+	for _, d := range n.divide(partition, plan)[1:] {
+		c.at(c.now+2*time.Second, func() { n.handOver(d.Id, c.random.IntN(len(c.nodes))) })
+	}
+}
+
+func (n *node) divide(partition uint64, plan split.Plan) (pieces []*wire.Descriptor) {
+	c := n.c
 	for i, piece := range plan.Pieces {
 		id := partition
 		if i > 0 {
@@ -155,14 +165,9 @@ func (n *node) Split(_, partition uint64, plan split.Plan) {
 		}
 		g := c.newGroup(piece.Range, piece.Credit, id)
 		g.leader, n.leases[id], pieces = n, budget.Never, append(pieces, g.desc)
-		if i > 0 {
-			c.at(c.now+2*time.Second, func() { n.handOver(id, c.random.IntN(len(c.nodes))) })
-		}
 	}
-	if len(pieces) > 1 {
-		n.table().Reshape(n.clock(), pieces...)
-		c.record.Splits = append(c.record.Splits, c.now)
-	}
+	n.table().Reshape(n.clock(), pieces...)
+	return pieces
 }
 
 func (n *node) handOver(id uint64, after int) {

@@ -85,7 +85,7 @@ func (r *Record) PeakShare() float64 {
 // Served is the units a second admitted from this time on.
 func (r *Record) Served(from time.Duration) (units float64) {
 	for _, o := range r.Outcomes {
-		if o.Admitted && o.At >= from {
+		if o.Admitted && o.Decided >= from && o.Decided < r.Scenario.Traffic.Duration {
 			units += float64(o.Units)
 		}
 	}

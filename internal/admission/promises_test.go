@@ -1,0 +1,215 @@
+package admission_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"heatsink/internal/lab/model"
+)
+
+// These tests play whole clusters in simulated time, so none depends on the machine's speed.
+
+const second = time.Second
+
+func opening(t *testing.T, name string) model.Scenario {
+	for _, o := range model.Openings() {
+		if o.Name == name {
+			o.Traffic.Duration = o.Traffic.SurgeAt + 12*second
+			return o.Scenario
+		}
+	}
+	t.Fatalf("no opening is named %q", name)
+	panic("unreachable")
+}
+
+// even is a table under writes to keys that never repeat.
+func even(budget float64, partitions, nodes int, load float64, d time.Duration) model.Scenario {
+	return model.Scenario{
+		ReadBudget: budget, WriteBudget: budget, Ceiling: 500, Partitions: partitions, Nodes: nodes, Routers: 200,
+		Traffic: model.Traffic{Duration: d, Writes: 1, Cold: load * budget},
+	}
+}
+
+func TestAHotKeyCostsOnlyItself(t *testing.T) {
+	for _, name := range []string{
+		"within budget, packed", "twice the budget", "twice, packed, splitting", "twice, 200 routers",
+		"twice, hot items of 20 units", "small table, twice, bursts of 8",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := opening(t, name)
+			r, settled := model.Run(s), s.Traffic.SurgeAt+5*second
+			if b := r.Bystanders(); b.Refused > 0 || b.Waited*50 > b.Requests {
+				t.Errorf("bystanders: %+v", b)
+			}
+			if share := r.HotShare(settled); share < 0.95 {
+				t.Errorf("hot keys got %.1f%% of the room", 100*share)
+			}
+			if spread := r.Spread(settled); spread > 2.5 {
+				t.Errorf("hot keys' shares differ by a factor of %.1f", spread)
+			}
+			if peak := r.PeakShare(); peak > 1.1 {
+				t.Errorf("admitted %.1f%% of the budget", 100*peak)
+			}
+		})
+	}
+}
+
+func TestRoutersShedMostOfARetryStorm(t *testing.T) {
+	t.Parallel()
+	s := opening(t, "small table, twice")
+	s.Routers, s.Traffic.HotKeys, s.Traffic.Hot = 200, 20, 14000
+	r, settled := model.Run(s), s.Traffic.SurgeAt+3*second
+	if b := r.Bystanders(); b.Refused > 0 {
+		t.Errorf("bystanders: %+v", b)
+	}
+	if shed, share := r.ShedShare(settled), r.HotShare(settled); shed < 0.9 || share < 0.95 {
+		t.Errorf("routers made %.0f%% of the refusals, and hot keys got %.0f%% of the room", 100*shed, 100*share)
+	}
+}
+
+func TestNoScheduleOverspends(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		between := func(name string, low, high time.Duration) time.Duration {
+			return time.Duration(rapid.Int64Range(int64(low), int64(high)).Draw(t, name))
+		}
+		budget := float64(rapid.SampledFrom([]int{3, 20, 50, 100}).Draw(t, "budget"))
+		s := even(budget, rapid.IntRange(1, 9).Draw(t, "partitions"), rapid.IntRange(2, 6).Draw(t, "nodes"), 1.5, 16*second)
+		s.Seed, s.Routers, s.Reshape, s.Ceiling = rapid.Uint64().Draw(t, "seed"), 2, true, max(10, budget/2)
+		s.Delay, s.Jitter = between("delay", 1, 100*time.Millisecond), between("jitter", 0, second)
+		s.Loss = rapid.SampledFrom([]float64{0, 0.1, 0.5}).Draw(t, "loss")
+		if rapid.Bool().Draw(t, "quiet at first") {
+			s.Traffic.Cold /= 100
+		}
+		s.Traffic.SurgeAt, s.Traffic.Hot = between("surge", 0, 5*second), 3*budget
+		s.Traffic.HotKeys = rapid.IntRange(1, 50).Draw(t, "hot keys")
+		for range rapid.IntRange(0, 8).Draw(t, "faults") {
+			s.Faults = append(s.Faults, model.Fault{
+				At: between("at", 0, 15*second), For: between("for", 0, 4*second),
+				Node: rapid.IntRange(0, s.Nodes-1).Draw(t, "node"), Kind: model.FaultKind(rapid.IntRange(0, 3).Draw(t, "kind")),
+			})
+		}
+		r := model.Run(s)
+		if peak := r.PeakShare(); peak > 1.1 {
+			t.Fatalf("admitted %.1f%% of the budget", 100*peak)
+		}
+		if i := slices.IndexFunc(r.Outcomes, func(o model.Outcome) bool { return o.Decided == 0 }); i >= 0 {
+			t.Fatalf("never answered: %+v", r.Outcomes[i])
+		}
+	})
+}
+
+func TestTheWholeBudgetIsServed(t *testing.T) {
+	t.Parallel()
+	for _, s := range []model.Scenario{even(50, 1, 3, 3, 30*second), even(50, 4, 3, 3, 30*second), even(1000, 12, 12, 3, 15*second)} {
+		r := model.Run(s)
+		if served, peak := r.Served(3*second)/s.WriteBudget, r.PeakShare(); served < 0.95 || peak > 1.1 {
+			t.Errorf("budget %v in %d partitions: served %.1f%%, and at most %.1f%%", s.WriteBudget, s.Partitions, 100*served, 100*peak)
+		}
+	}
+}
+
+func TestEvenLoadWithinBudgetIsNeverRefused(t *testing.T) {
+	t.Parallel()
+	for _, partitions := range []int{1, 4, 16} {
+		fresh := even(50, partitions, 6, 0.8, 120*second)
+		few := fresh // the same 40 keys, again and again
+		few.Traffic.Cold, few.Traffic.Hot, few.Traffic.HotKeys = 0, 40, 40
+		for _, s := range []model.Scenario{fresh, few} {
+			if i := slices.IndexFunc(model.Run(s).Outcomes, func(o model.Outcome) bool { return !o.Admitted }); i >= 0 {
+				t.Errorf("%d partitions, %d keys: request %d was refused", partitions, s.Traffic.HotKeys, i)
+			}
+		}
+	}
+}
+
+func TestAnOversizedItemOvershootsByOneItemAtMost(t *testing.T) {
+	t.Parallel()
+	const budget, item = 50, 200
+	for _, partitions := range []int{1, 6} {
+		s := even(budget, partitions, 3, 0.2, 60*second)
+		s.Traffic.Hot, s.Traffic.HotKeys, s.Traffic.HotUnits = 20, 6, item
+		r := model.Run(s)
+		if b := r.Bystanders(); b.Refused > 0 {
+			t.Errorf("%d partitions: bystanders: %+v", partitions, b)
+		}
+		if peak, share := r.Peak(true), r.HotShare(0); peak > 11*budget+item || share < 0.6 {
+			t.Errorf("%d partitions: %v units in 10 s, and large items got %.0f%% of the room", partitions, peak, 100*share)
+		}
+	}
+}
+
+func TestBystandersOutliveThePool(t *testing.T) {
+	for kind, name := range []string{"crash", "pause", "cut", "handover"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := opening(t, "small table, twice")
+			s.Partitions, s.Reshape, s.Ceiling = 6, true, 200
+			s.Traffic.Cold, s.Traffic.SteadyKeys, s.Traffic.Skew, s.Traffic.Packing = 300, 30, 1, 0.1
+			s.Faults = []model.Fault{{At: s.Traffic.SurgeAt + 7*second, For: 2 * second, Kind: model.FaultKind(kind)}}
+			r := model.Run(s)
+			if b := r.Bystanders(); b.Refused > 0 || r.PeakShare() > 1.1 {
+				t.Errorf("bystanders: %+v, of which steady: %+v; peak %.1f%%", b, r.Bystanders(model.Steady), 100*r.PeakShare())
+			}
+		})
+	}
+}
+
+func TestSplits(t *testing.T) {
+	oneKey := func(budget, rate float64, lasting time.Duration) model.Scenario {
+		s := even(budget, 4, 3, 0, 20*second)
+		s.Reshape, s.Routers = true, 2
+		s.Traffic.Cold, s.Traffic.Hot, s.Traffic.HotKeys = 100, rate, 1
+		s.Traffic.SurgeAt, s.Traffic.SurgeFor = second, lasting
+		return s
+	}
+	for _, c := range []struct {
+		name       string
+		scenario   model.Scenario
+		partitions int
+		reason     string
+	}{
+		{"one key at ten times the ceiling is cut out once", oneKey(2000, 5000, 0), 6, "a single key"},
+		{"not for a passing spike", oneKey(2000, 5000, second), 4, ""},
+		{"not when the budget is the limit", oneKey(400, 5000, 0), 4, "budget is the limit"},
+		{"not below the ceiling", oneKey(2000, 300, 0), 4, ""},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			r := model.Run(c.scenario)
+			if reasons := fmt.Sprint(r.Reasons); len(r.Ranges) != c.partitions || !strings.Contains(reasons, c.reason) {
+				t.Errorf("%d partitions, because %s", len(r.Ranges), reasons)
+			}
+		})
+	}
+	t.Run("an opening is split within 5 s", func(t *testing.T) {
+		t.Parallel()
+		s := opening(t, "within budget, packed, splitting")
+		r, settled := model.Run(s), s.Traffic.SurgeAt+5*second
+		if len(r.Splits) == 0 || slices.Max(r.Splits) > settled || r.HotShare(settled) < 0.95 {
+			t.Errorf("splits at %v; hot keys then got %.1f%%", r.Splits, 100*r.HotShare(settled))
+		}
+	})
+}
+
+func TestWorkFollowsTraffic(t *testing.T) {
+	t.Parallel()
+	calm := even(10000, 100, 50, 0.3, 5*second)
+	if r := model.Run(calm); r.Messages > 0 || r.LastTick > calm.Traffic.Duration+15*second {
+		t.Errorf("a calm table sent %d messages, and last ticked at %v", r.Messages, r.LastTick)
+	}
+
+	// One node leads only the range of one key, which was hot and now sends a request a second.
+	cooled := even(10000, 200, 201, 0, 20*second)
+	cooled.Traffic.Hot, cooled.Traffic.HotKeys, cooled.Carved = 1, 1, true
+	r := model.Run(cooled)
+	if perSecond := r.Messages / 20; perSecond == 0 || perSecond > 100 || r.HotShare(0) < 1 {
+		t.Errorf("%d messages a second served %.0f%% of one cooled key", perSecond, 100*r.HotShare(0))
+	}
+}
