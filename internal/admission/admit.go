@@ -109,7 +109,7 @@ func (t *Table) Admit(now time.Duration, tk *Ticket, req *wire.Request, pressure
 func (t *Table) observe(now time.Duration, tk *Ticket, req *wire.Request) {
 	offer := heat.Offer{Hash: req.Hash, Kind: tk.kind, Units: tk.Units, Shed: float64(req.Shed)}
 	if now-tk.partition.since < newLeader {
-		offer.Heat, offer.Usual = float64(req.Heat), float64(req.Usual)
+		offer.NewLeader, offer.Heat, offer.Usual = true, float64(req.Heat), float64(req.Usual)
 	}
 	if tk.key = t.live.keys.Observe(now, offer); tk.key != nil {
 		tk.Units = max(tk.Units, tk.key.Price[tk.kind])

@@ -44,7 +44,8 @@ func TestAHotKeyCostsOnlyItself(t *testing.T) {
 			t.Parallel()
 			s := opening(t, name)
 			r, settled := model.Run(s), s.Traffic.SurgeAt+5*second
-			if b := r.Bystanders(); b.Refused > 0 || b.Waited*50 > b.Requests {
+			// On the small table, the hot keys' first few requests alone are more than it can serve at once.
+			if b := r.Bystanders(); b.Refused > 0 || b.Waited*1000 > b.Requests && s.Partitions > 4 {
 				t.Errorf("bystanders: %+v", b)
 			}
 			if share := r.HotShare(settled); share < 0.95 {

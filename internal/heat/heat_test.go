@@ -46,6 +46,7 @@ func TestWhoIsHot(t *testing.T) {
 		{"a first request", []phase{{1, 1}}, false},
 		{"a few requests", []phase{{3, 2}}, false},
 		{"a burst of eight", []phase{{8, 100}}, false},
+		{"another, two seconds later", []phase{{8, 100}, {1, 0.5}, {7, 100}}, false},
 		{"a burst that doesn't end", []phase{{20, 100}}, true},
 		{"a newcomer at 5 a second", []phase{{10, 5}}, true},
 		{"a key that has long sent 10 a second", []phase{{100, 10}}, false},

@@ -34,10 +34,10 @@ const (
 	// A key is ordinary until it has sent about this many requests within memory.
 	ordinaryRequests = 4
 	// A player's burst is over before a hot key has shown itself, so a key that was
-	// quiet stays ordinary for burstRequests within burstTime.
+	// quiet for burstSilence stays ordinary for burstRequests within burstTime.
 	burstRequests = 16
 	burstTime     = 250 * time.Millisecond
-	wakeBelow     = 0.8 // recent requests; one request fades to this in a second
+	burstSilence  = 800 * time.Millisecond
 	// A key also stays ordinary up to usualFactor times its usual rate, but not above
 	// usualLimit requests a second. Without this, a key that has always sent 5 a
 	// second looks hotter than the keys that have just begun to flood.
@@ -61,7 +61,7 @@ const (
 // HotGrade to MaxGrade. What lies below HotGrade is the ordinary keys' reserve.
 const (
 	OrdinaryGrade = 0.25
-	HotGrade      = 0.3
+	HotGrade      = 0.45
 	MaxGrade      = 0.9
 )
 
@@ -84,6 +84,7 @@ type Key struct {
 	InFlight float64       // units admitted and not finished; the key is kept while there are any
 
 	at       time.Duration // when the counts below were last faded
+	last     time.Duration // its latest request
 	woke     time.Duration // its first request after a silence
 	requests float64       // offered, within memory
 	units    float64       // likewise
@@ -122,9 +123,7 @@ func (k *Key) fade(now time.Duration) {
 
 // offer counts a request, and those that a router shed in its place.
 func (k *Key) offer(now time.Duration, kind Kind, units, shed float64) {
-	if k.requests < wakeBelow {
-		k.woke = now
-	}
+	k.last = now
 	k.requests += 1 + shed
 	k.refusals += shed
 	k.Want(kind, units*(1+shed))

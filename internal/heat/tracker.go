@@ -48,7 +48,8 @@ type Offer struct {
 	Kind  Kind
 	Units uint32  // the least that it can cost
 	Shed  float64 // requests that a router refused for this one
-	// What an earlier leader said of the key. Only a new leader has use for it.
+	// NewLeader says that the key's past was seen by another node, which said this of it.
+	NewLeader   bool
 	Heat, Usual float64
 }
 
@@ -65,9 +66,15 @@ func (t *Tracker) Observe(now time.Duration, o Offer) *Key {
 			t.note(now, o)
 			return nil
 		}
-		k = t.Track(now, o.Hash)
+		if k = t.Track(now, o.Hash); o.NewLeader {
+			// It knows no habits, and routers name the hot keys: the rest get the benefit of the doubt.
+			k.habit.usual = usualLimit
+		}
 	}
 	k.fade(now)
+	if now-k.last >= burstSilence {
+		k.woke = now
+	}
 	k.inherit(o)
 	k.Rank = k.rank(now, t.octaves)
 	k.offer(now, o.Kind, float64(max(o.Units, k.Price[o.Kind])), o.Shed)
@@ -80,8 +87,8 @@ func (k *Key) inherit(o Offer) {
 		return
 	}
 	k.informed = true
-	if o.Usual > 0 {
-		k.habit.usual, k.habit.latest, k.habit.epochs = o.Usual, o.Usual, usualEpochs/4
+	if k.habit.usual = o.Usual; o.Usual > 0 {
+		k.habit.latest, k.habit.epochs = o.Usual, usualEpochs/4
 	}
 	if missing := o.Heat - k.heat(); missing > 0 {
 		k.requests = max(k.requests, burstRequests)
@@ -96,13 +103,13 @@ func (t *Tracker) Track(now time.Duration, hash uint64) *Key {
 	if k := t.byHash[hash]; k != nil {
 		return k
 	}
-	k := &Key{Hash: hash, at: now, woke: now, habit: habit{began: now}}
+	k := &Key{Hash: hash, at: now, last: now, woke: now, habit: habit{began: now}}
 	if g, seen := t.glimpse(hash); seen {
 		kind := Read
 		if g.write {
 			kind = Write
 		}
-		k.at, k.habit.began = g.at, g.at
+		k.at, k.woke, k.habit.began = g.at, g.at, g.at
 		k.offer(g.at, kind, float64(g.units), 0)
 		k.Admit(kind, float64(g.units))
 	}

@@ -18,10 +18,10 @@ const (
 	sustained   = 1500 * time.Millisecond
 
 	// A key that wants aloneShare of the ceiling gets a range to itself.
-	aloneShare = 0.5
+	aloneShare = 0.4
 	// Other pieces are sized for pieceShare of the ceiling. The slack is for a surge
 	// that is still growing when it is measured: a second split would come too late.
-	pieceShare = 0.45
+	pieceShare = 0.4
 )
 
 // A Watch notices when a partition has stayed hot. The zero Watch is ready.
