@@ -1,0 +1,71 @@
+# Request IDs: remembering every write for ten minutes, cheaply
+
+## The problem
+
+A retried write must take effect at most once and get its first result, through any router, across failovers and
+splits. So each write leaves a record, in the same batch as the item, filed under the item's hash. That part is
+plain. The difficulty is the quantity: at 2,000 writes a second there are over a million live records, each of
+which is written once, almost never read, and has to be deleted again.
+
+## How to forget
+
+- **Sweep.** One span of records, each with its date. Every five minutes, walk them and delete the old ones. One lookup a write.
+- **Two volumes.** New records go into the open volume. When the other one's newest record is old enough, one range
+  deletion drops it, and they change places. No record is dated or visited, but a write has to look in both.
+- *An index by time* would tell a sweep just what to delete. It can't be divided by hash at a split, and it doubles the
+  keys. Reasoned, not run.
+- *A compaction filter* would be free, but Pebble has none, and replicas would forget at different moments.
+
+We built the first two on the real engine (`experiments/request-id-expiry`): 16 partitions, 100,000 items of 256 bytes,
+a 128 MiB cache, 2,000 writes a second for 50 simulated minutes, of which the last 25 were measured. CPU includes
+compactions and the item's own read and write. Three runs each, on a busy machine, so take the times as rough.
+
+| | CPU a write, µs | bytes to disk a write | peak size, MB | expiry steps |
+|---|---|---|---|---|
+| no records at all | 13.7 to 15.8 | 781 | 54 to 58 | 0 |
+| sweep | 53.1 to 54.5 | 2,266 to 2,358 | 179 to 182 | 18,792 |
+| **two volumes** | 37.9 to 40.8 | 1,229 to 1,234 | 178 to 193 | 32 |
+| two volumes, lookups left out | 25.5 to 26.3 | 1,211 to 1,233 | 192 to 200 | 32 |
+
+Two volumes won, in spite of the second lookup: the records cost about a third less CPU and 70% fewer bytes written.
+We expected to pay for that in space, since a record lives up to 22 minutes instead of about 16. The peaks hardly
+differ, probably because a sweep's deleted records linger until they are compacted.
+
+Each expiry step of a sweep would also be an entry in the log. With volumes, ordinary writes do the dropping as they
+pass. A partition that has gone idle logs one entry after 11 minutes, and then nothing.
+
+**Still, the records cost more than the write that they protect:** about 25 µs on each replica, over half of it in
+lookups that nearly always find nothing. A leader could look once and mark the entry as new, which would spare both
+followers. We haven't built that. It would make at-most-once depend on the leader's list of writes in flight, where today it
+depends only on the log.
+
+## What a record holds
+
+A key of 34 bytes, in which 16 bytes of SHA-256 stand for the item's key and the ID. A digest of the request, to tell a
+retry from a different write. The units. And the result, which is empty unless the client asked for attributes or the
+write failed. A write that returns an item was priced by that item's size, so the budget bounds these bytes too.
+
+Failed conditions are recorded, and so are rejections found at apply, such as adding to a string. The second is easy to
+miss. Two copies of a proposal can be in the log. If the first is rejected, and the item then changes, the second could
+succeed after the client has been told that nothing happened.
+
+## Time
+
+Records expire by the partition's clock: the time that its leaders have measured, carried in the log. It stops while there
+is no leader, and a new one goes on from the last entry, so it only ever errs toward remembering.
+
+A retry might be proposed in time and applied after its record has gone. So records are kept for 11 minutes, and a
+proposal that the clock has passed by one minute can't apply. We first wrote "by more than one minute". A test that
+retried at exactly ten minutes and applied at exactly eleven then counted twice.
+
+## UUIDv7
+
+Each volume knows the latest date among its UUIDv7s. Dropping the volume raises a watermark, and a UUIDv7 at or below it
+that has no record is rejected. That compares only dates that clients wrote, so none of our clocks can make one apply twice.
+
+A wall clock is needed for one thing: an ID dated next year would bar everybody's IDs until then, so one more than five
+minutes ahead is rejected. The entry carries the time that a majority of the group's clocks have reached. If a majority
+are far wrong, good IDs can be rejected; none is applied twice.
+
+Only the hyphenated form counts as a UUID. The library that parses it also takes 32 bare hex digits, and one random ID of
+that shape in 64 would have passed for a UUIDv7, usually dated thousands of years ahead.
