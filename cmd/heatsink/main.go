@@ -10,6 +10,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"heatsink/internal/lab/bench"
 	"heatsink/internal/observe"
 )
 
@@ -22,12 +23,13 @@ Every flag can also be set in the environment: --access-key is HEATSINK_ACCESS_K
 type cli struct {
 	observe.Logging `embed:""`
 
-	Dev     devCmd     `cmd:"" help:"Run a whole cluster on this machine."`
-	Torture tortureCmd `cmd:"" help:"Break a cluster under load, and check what its clients saw against every promise."`
-	Init    initCmd    `cmd:"" help:"Make the certificates and the first access key of a new cluster."`
-	Control controlCmd `cmd:"" help:"Run a control process: the catalog of tables, keys and nodes, and placement."`
-	Node    nodeCmd    `cmd:"" help:"Run a storage node."`
-	Router  routerCmd  `cmd:"" help:"Run a router: the stateless process that clients talk to."`
+	Dev     devCmd         `cmd:"" help:"Run a whole cluster on this machine."`
+	Bench   bench.Commands `cmd:"" help:"Measure a cluster: one of its own, or one that is running."`
+	Torture tortureCmd     `cmd:"" help:"Break a cluster under load, and check what its clients saw against every promise."`
+	Init    initCmd        `cmd:"" help:"Make the certificates and the first access key of a new cluster."`
+	Control controlCmd     `cmd:"" help:"Run a control process: the catalog of tables, keys and nodes, and placement."`
+	Node    nodeCmd        `cmd:"" help:"Run a storage node."`
+	Router  routerCmd      `cmd:"" help:"Run a router: the stateless process that clients talk to."`
 }
 
 func main() {
@@ -38,6 +40,7 @@ func main() {
 		kong.DefaultEnvars("HEATSINK"),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, FlagsLast: true}),
 		kong.ShortUsageOnError(),
+		kong.Bind(bench.Heatsink),
 	)
 	slog.SetDefault(commands.Logger(os.Stderr))
 

@@ -67,7 +67,7 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	}
 	for i, m := range c.members {
 		if err := m.Start(); err != nil {
-			each(c.members[:i], (*Member).Kill)
+			Each(c.members[:i], (*Member).Kill)
 			c.release()
 			return nil, err
 		}
@@ -301,7 +301,7 @@ func (c *Cluster) Crashed() error {
 func (c *Cluster) Stop() {
 	c.removeManifest()
 	for _, role := range slices.Backward(Roles) {
-		each(c.Members(role), func(m *Member) { _ = m.Stop() }) // its log has any complaint
+		Each(c.Members(role), func(m *Member) { _ = m.Stop() }) // its log has any complaint
 	}
 	c.release()
 }
@@ -309,7 +309,7 @@ func (c *Cluster) Stop() {
 // Kill ends the cluster at once. Its folder stays.
 func (c *Cluster) Kill() {
 	c.removeManifest()
-	each(c.Members(), (*Member).Kill)
+	Each(c.Members(), (*Member).Kill)
 	c.release()
 }
 
@@ -319,7 +319,8 @@ func (c *Cluster) release() {
 	}
 }
 
-func each(members []*Member, do func(*Member)) {
+// Each does something to all the members at the same time, and waits for it.
+func Each(members []*Member, do func(*Member)) {
 	var wg sync.WaitGroup
 	for _, m := range members {
 		wg.Go(func() { do(m) })

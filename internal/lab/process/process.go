@@ -109,3 +109,14 @@ func UsageOf(pid int) (Usage, error) {
 	}
 	return Usage{CPU: time.Duration(stat.CPUTime() * float64(time.Second)), Memory: stat.ResidentMemory()}, nil
 }
+
+// MachineCPU returns the time that all of the machine's CPUs have spent on any process.
+func MachineCPU() (time.Duration, error) {
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, err
+	}
+	stat, err := fs.Stat()
+	total := stat.CPUTotal
+	return time.Duration((total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ) * float64(time.Second)), err
+}

@@ -25,7 +25,8 @@ type Machines struct {
 	crashes error // of members that have been started again since
 }
 
-func startMachines(ctx context.Context, cfg cluster.Config) (_ *Machines, err error) {
+// StartMachines starts the cluster and its relays.
+func StartMachines(ctx context.Context, cfg cluster.Config) (_ *Machines, err error) {
 	ms := &Machines{relayed: map[member]*cluster.Ports{}}
 	started := make(chan struct{})
 	defer close(started)
@@ -67,7 +68,8 @@ func (ms *Machines) claimRelay(m member) (map[string]string, error) {
 	return routes, nil
 }
 
-func (ms *Machines) close() {
+// Close kills the cluster and ends its relays.
+func (ms *Machines) Close() {
 	ms.Cluster.Kill()
 	ms.closeRelays()
 }
@@ -142,6 +144,9 @@ func (ms *Machines) separate(these, those []member) {
 	ms.silence(these, those)
 	ms.silence(those, these)
 }
+
+// Isolate cuts a member off from all the others, both ways.
+func (ms *Machines) Isolate(m *cluster.Member) { ms.separate([]member{m}, ms.others([]member{m})) }
 
 // others returns the members with any of the roles, or with any at all, that aren't among these.
 func (ms *Machines) others(these []member, roles ...cluster.Role) []member {

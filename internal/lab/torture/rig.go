@@ -45,7 +45,7 @@ type Rig struct {
 
 // Start starts a cluster in cfg.Dir, where the history will go too.
 func Start(ctx context.Context, cfg cluster.Config, seed uint64) (*Rig, error) {
-	machines, err := startMachines(ctx, cfg)
+	machines, err := StartMachines(ctx, cfg)
 	if err != nil {
 		return nil, err
 	}
@@ -68,7 +68,7 @@ func (r *Rig) Close() {
 	r.Witness.Close()
 	r.Operator.Close()
 	if r.Machines != nil {
-		r.Machines.close()
+		r.Machines.Close()
 	}
 }
 

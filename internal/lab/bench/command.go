@@ -1,0 +1,222 @@
+// Package bench holds the benchmarks of heatsink bench. docs/benchmarks.md says what each measures, and how.
+//
+// A benchmark has two halves. Its play half drives a rig, which runs trials
+// against a store. Its judge half turns the recorded trials into a report, and does no I/O.
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"heatsink/internal/lab/client"
+	"heatsink/internal/lab/load"
+	"heatsink/internal/lab/process"
+	"heatsink/internal/lab/report"
+)
+
+// Commands are those of heatsink bench. Their Run methods need a context and a Subject bound in kong.
+type Commands struct {
+	Tournament Tournament `cmd:"" help:"Pile traffic onto a few keys, and see what it costs the keys beside them."`
+	Budget     Budget     `cmd:"" help:"Offer a table more than its budget, and see how much is admitted."`
+	Failover   Failover   `kong:"cmd,help='Take down the leader of a hot partition while clients retry.',set='pack=1',set='retries=9',set='patience=100ms',set='reshape=off',set='calm=1s',set='surge=18s'"`
+	Peak       Peak       `kong:"cmd,help='Measure peak throughput, and the CPU that a request and a refusal cost.',set='nodes=3',set='routers=1',set='ceiling=10000000'"`
+	Scale      Scale      `kong:"cmd,help='Hold a tournament among many tables, nodes and routers.',set='nodes=30',set='routers=10'"`
+	Merge      Merge      `cmd:"" help:"Report on a run whose load came from several machines."`
+	Generate   Generate   `cmd:"" hidden:""`
+}
+
+// A benchmark is a command's flags, which are all that it needs to know.
+type benchmark interface {
+	flags() *Flags
+	check() error
+	play(context.Context, *rig) error
+	judge(*report.Report, []*trial)
+}
+
+// Flags are those that every benchmark has.
+type Flags struct {
+	Preset []string `help:"Start from these sets of flags, which are listed above." placeholder:"NAME"`
+	Seed   uint64   `help:"The same seed sends the same requests at the same times." default:"1"`
+
+	ClusterFlags   `embed:""`
+	Cores          int `group:"A cluster of its own (the default)" help:"Pin the cluster to so many cores (default: all that the generators leave)." placeholder:"N"`
+	GeneratorCores int `group:"A cluster of its own (the default)" help:"Keep so many cores for the load generators (default: a quarter)." placeholder:"N"`
+
+	Output `embed:""`
+
+	Machines int           `group:"Load from several machines" help:"How many machines run this same command." default:"1"`
+	Machine  int           `group:"Load from several machines" help:"Which of them this is, counted from 0." placeholder:"I"`
+	StartAt  int64         `group:"Load from several machines" help:"Start the first run at this time, in seconds since 1970." placeholder:"TIME"`
+	Gap      time.Duration `group:"Load from several machines" help:"With --start-at, the time between one run's end and the next one's start." default:"20s"`
+	Record   string        `group:"Load from several machines" help:"Save every attempt here, for the merge command." type:"path" placeholder:"FILE"`
+}
+
+func (f *Flags) flags() *Flags { return f }
+
+// Output says where a report goes, besides the terminal.
+type Output struct {
+	JSON     string `group:"Output" help:"Also write the report here as JSON." type:"path" placeholder:"FILE"`
+	HTML     string `group:"Output" help:"Also write it here as one page, with plots over time." type:"path" placeholder:"FILE"`
+	BySecond bool   `group:"Output" help:"Print what the plots show, as tables."`
+}
+
+// need returns an error unless the condition holds.
+func need(holds bool, complaint string) error {
+	if holds {
+		return nil
+	}
+	return errors.New(complaint)
+}
+
+func (f *Flags) checkShared() error {
+	return cmp.Or(
+		need(f.Nodes >= 3 && f.Routers >= 1 && f.Controls >= 1 && f.Ceiling >= 1, "a cluster needs 3 nodes, a router, a control process and a ceiling"),
+		need(f.Cores >= 0 && f.GeneratorCores >= 0, "--cores and --generator-cores can't be negative"),
+		need(0 <= f.Machine && f.Machine < f.Machines, "--machine must be from 0 to one less than --machines"),
+		need(f.Machines == 1 || f.StartAt != 0 && f.Record != "" && !f.own(), "--machines needs --start-at, --record and a running cluster"),
+	)
+}
+
+// run plays a benchmark and reports on it.
+func run(ctx context.Context, cli *kong.Context, subject Subject, b benchmark) error {
+	flags := b.flags()
+	if err := cmp.Or(flags.checkShared(), b.check()); err != nil {
+		return err
+	}
+	r, err := newRig(flags, subject, strings.Fields(cli.Command()))
+	if err != nil {
+		return err
+	}
+	if err := b.play(ctx, r); err != nil {
+		if ctx.Err() != nil {
+			err = errors.New("interrupted")
+		}
+		return errors.Join(err, r.stop())
+	}
+	crashed := r.stop()
+
+	rec := recording{Name: cli.Selected().Name, Setup: r.describe(), Machine: flags.Machine, Machines: flags.Machines, Run: r.run, Trials: r.trials}
+	if flags.own() && len(r.cpus.store) == 0 {
+		rec.Warnings = append(rec.Warnings, "The generators had no cores of their own, so they competed with the cluster.")
+	}
+	if flags.Machines > 1 {
+		return errors.Join(crashed, rec.save(b))
+	}
+	if flags.Record != "" {
+		err = rec.save(b)
+	}
+	return errors.Join(err, publish(cli.Stdout, flags.Output, b, rec), crashed)
+}
+
+func newRig(flags *Flags, subject Subject, command []string) (*rig, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	r := &rig{
+		flags: flags, subject: subject, progress: newProgress(os.Stderr),
+		generator: slices.Concat([]string{self}, command[:len(command)-1], []string{"generate"}),
+		run:       strconv.FormatInt(cmp.Or(flags.StartAt, time.Now().UnixMicro()), 36),
+	}
+	if flags.StartAt != 0 {
+		r.nextStart = time.Unix(flags.StartAt, 0)
+	}
+	if flags.own() {
+		r.cpus, err = planCPUs(process.CPUs(), flags.Cores, flags.GeneratorCores)
+	}
+	return r, err
+}
+
+func (r *rig) describe() string {
+	text := r.Description + "."
+	if len(r.cpus.store) > 0 {
+		text += fmt.Sprintf(" It had %d cores, and the generators %d others.", len(r.cpus.store), len(r.cpus.protected)+len(r.cpus.others))
+	}
+	if len(r.flags.Preset) > 0 {
+		text += " Presets: " + strings.Join(r.flags.Preset, ", ") + "."
+	}
+	return fmt.Sprintf("%s Seed %d.", text, r.flags.Seed)
+}
+
+// publish shows the report. A missed target is a result; a wrong answer is an error.
+func publish(terminal io.Writer, output Output, b benchmark, rec recording) error {
+	r := &report.Report{Name: rec.Name, Setup: []string{rec.Setup}, Warnings: rec.Warnings}
+	b.judge(r, rec.Trials)
+	wrong := judgeTrust(r, rec.Trials)
+	fmt.Fprint(terminal, "\n", r.Text(output.BySecond))
+	return errors.Join(
+		writeFile(output.JSON, r.WriteJSON), writeFile(output.HTML, r.WriteHTML),
+		need(wrong == 0, "the store gave wrong answers"),
+	)
+}
+
+// judgeTrust adds what every benchmark says of its own soundness, and returns the number of wrong answers.
+func judgeTrust(r *report.Report, trials []*trial) (wrong float64) {
+	const (
+		lagLimit       = 1.0  // ms: about what a whole request takes
+		strangersLimit = 0.15 // of the machine
+		shownErrors    = 5
+	)
+	total := func(match func(*load.Sample) bool) float64 {
+		return spreadOf(trials, func(t *trial) float64 { return t.Samples.count(match) }).sum()
+	}
+	wrong = total(func(s *load.Sample) bool { return s.Outcome == client.Wrong || s.Outcome == client.Rejected })
+	r.Check(wrong == 0, "Every answer is right", "%v wrong or rejected in %v", wrong, total(isAny))
+
+	lag := spreadOf(trials, func(t *trial) float64 { return t.Samples.where(isFirst).lag(0.99) }).most()
+	if lag > lagLimit {
+		r.Warn("The generators sent late (p99 %v ms in the worst run). That is counted in the latencies. Give them more cores, or less to send.", lag)
+	}
+	if unsent := total(func(s *load.Sample) bool { return s.Outcome == client.Unsent }); unsent > 0 {
+		r.Warn("%v requests were too late to be sent at all. They are counted as refused.", unsent)
+	}
+	if others := spreadOf(trials, func(t *trial) float64 { return t.cores(strangers) }).most(); others > max(1, strangersLimit*float64(runtime.NumCPU())) {
+		r.Warn("Other programs kept %v cores busy. Noise raises the calm p99 too, so it can hide a difference as well as make one.", others)
+	}
+	var complaints []string
+	for _, t := range trials {
+		for _, complaint := range t.Complaints {
+			complaints = append(complaints, t.Name+", "+complaint)
+		}
+	}
+	if wrong == 0 {
+		complaints = complaints[:min(len(complaints), shownErrors)]
+	}
+	r.Warnings = append(r.Warnings, complaints...)
+
+	r.Figure("lag_p99_ms", lag)
+	r.Figure("wrong", wrong)
+	r.Figure("missed", float64(r.Missed()))
+	return wrong
+}
+
+// writeFile does nothing if the path is empty.
+func writeFile(path string, write func(io.Writer) error) error {
+	if path == "" {
+		return nil
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(file), file.Close())
+}
+
+// Generate is the command of a load generator, which a benchmark starts for itself.
+type Generate struct{}
+
+// Run sends the job on standard input.
+func (Generate) Run(ctx context.Context, subject Subject) error {
+	return load.Serve(ctx, os.Stdin, os.Stdout, subject.Driver)
+}

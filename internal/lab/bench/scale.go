@@ -1,0 +1,240 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"heatsink/internal/lab/client"
+	"heatsink/internal/lab/cluster"
+	"heatsink/internal/lab/load"
+	"heatsink/internal/lab/report"
+)
+
+// The targets at scale.
+const (
+	creationTarget = 500 // tables a second
+	replicaLimit   = 20  // KiB of memory for an idle replica
+	idleLimit      = 5   // percent of a core, for an idle node
+	controlLimit   = 1   // cores
+	restartLimit   = 10  // seconds until a restarted node is ready
+)
+
+// The facts that are measured with no traffic, and kept with the first trial.
+const (
+	creationRate  = "tables_per_s"
+	replicaMemory = "replica_kib"
+	idleNode      = "idle_node_pct"
+	idleControl   = "idle_control_cores"
+	nodeRestart   = "node_restart_s"
+)
+
+const (
+	background = "background" // the stream over the many tables
+	// An upset comes upsetAt into a trial of upsetLength.
+	upsetAt, upsetLength = 6 * time.Second, 18 * time.Second
+	// backgroundLoad is the most of its budget that one of the many tables uses, and backgroundBudget the least that it has.
+	backgroundLoad, backgroundBudget = 0.5, 50
+)
+
+// Scale is the benchmark of a cluster in production's shape: many tables, mostly idle, on many processes.
+type Scale struct {
+	Openings        int           `help:"How many tournament openings to run among the tables." default:"3"`
+	Tables          int           `group:"The many tables" help:"How many." default:"1500"`
+	TotalPartitions int           `group:"The many tables" help:"Their partitions in all, at the least." default:"5000"`
+	Rate            float64       `group:"The many tables" help:"Requests a second to them." default:"5000"`
+	TableSkew       float64       `group:"The many tables" help:"A table's share of those is 1/rank^skew." default:"1"`
+	Idle            time.Duration `group:"The many tables" help:"Time to settle, and then as long to measure, with no traffic." default:"10s"`
+	Lose            int           `group:"The many tables" help:"In the end, kill so many nodes of one zone at once." default:"2"`
+	Opening         `embed:""`
+	Flags           `embed:"" json:"-"`
+}
+
+var scalePresets = presets{
+	{"production", "--tables=30000 --total-partitions=100000 --nodes=600 --routers=200 --lose=30 --procs=2 --node-flag=--cache=16", "The full shape. It takes tens of gigabytes."},
+	{"dense", "--tables=3000 --total-partitions=10000 --nodes=3 --routers=2 --lose=1", "10,000 replicas on each node."},
+}
+
+// Help lists the presets.
+func (*Scale) Help() string { return scalePresets.help() }
+
+// BeforeResolve applies the presets.
+func (*Scale) BeforeResolve(cli *kong.Context) error { return scalePresets.apply(cli) }
+
+// Run runs the benchmark.
+func (b *Scale) Run(ctx context.Context, cli *kong.Context, s Subject) error {
+	return run(ctx, cli, s, b)
+}
+
+func (b *Scale) check() error {
+	return cmp.Or(
+		need(b.own(), "this benchmark needs a cluster of its own"),
+		need(b.Openings > 0 && b.Tables > 0 && b.Rate > 0 && b.Idle > 0, "--openings, --tables, --rate and --idle must be positive"),
+		need(b.TotalPartitions >= b.Tables, "--total-partitions must be at least --tables"),
+		need(0 <= b.Lose && b.Lose <= b.Nodes/3, "--lose can be at most one zone's nodes, a third of them"),
+		b.checkShape(),
+	)
+}
+
+func (b *Scale) play(ctx context.Context, r *rig) error {
+	if err := r.start(ctx, false); err != nil {
+		return err
+	}
+	if r.members == nil {
+		return fmt.Errorf("%s has no nodes and routers to scale", r.Description)
+	}
+	tables := b.manyTables(r)
+	facts, err := b.measureIdle(ctx, r, tables)
+	if err != nil {
+		return err
+	}
+	addBackground := func(t *trial) {
+		t.addStream(load.Stream{
+			Name: background, Table: len(t.Tables), Tables: len(tables), Skew: b.TableSkew,
+			Players: b.Players, Sizes: b.ItemSizes, Reads: b.Reads, Rate: load.Level(b.Rate),
+		})
+		for _, table := range tables {
+			t.addTable(table)
+		}
+	}
+	if err := b.hold(ctx, r, b.Openings, addBackground); err != nil {
+		return err
+	}
+	r.trials[0].Facts = facts
+	return b.upset(ctx, r, addBackground)
+}
+
+func (b *Scale) manyTables(r *rig) []client.Table {
+	units := unitsOf(b.Reads, b.ItemSizes...)
+	tables := make([]client.Table, b.Tables)
+	for i, share := range load.Weights(b.Tables, b.TableSkew) {
+		t := tableFor(r.tableName(strconv.Itoa(i)), share*b.Rate/backgroundLoad, units)
+		t.ReadBudget, t.WriteBudget = max(t.ReadBudget, backgroundBudget), max(t.WriteBudget, backgroundBudget)
+		// A busy table gets the partitions that its budget calls for, at half a ceiling each.
+		even := b.TotalPartitions*(i+1)/b.Tables - b.TotalPartitions*i/b.Tables
+		t.Partitions = max(even, 2*(t.ReadBudget+t.WriteBudget)/r.Ceiling+1)
+		tables[i] = t
+	}
+	return tables
+}
+
+// measureIdle creates the tables, measures what they cost with no traffic, and restarts a node.
+func (b *Scale) measureIdle(ctx context.Context, r *rig, tables []client.Table) (map[string]float64, error) {
+	const node, control = string(cluster.Node), string(cluster.Control)
+	empty := startMeter(r.roles())()
+	began := clock(time.Now())
+	if err := r.createTables(ctx, tables); err != nil {
+		return nil, err
+	}
+	facts := map[string]float64{creationRate: float64(len(tables)) / began.now().Seconds()}
+	r.progress.say("created %d tables in %.1f s; leaving them idle", len(tables), began.now().Seconds())
+
+	began.waitUntil(ctx, began.now()+b.Idle)
+	meter := startMeter(r.roles())
+	began.waitUntil(ctx, began.now()+b.Idle)
+	idle := meter()
+	replicas := 3 * spreadOf(tables, func(t client.Table) float64 { return float64(t.Partitions) }).sum()
+	facts[replicaMemory] = float64(idle[node].Memory-empty[node].Memory) / replicas / 1024
+	facts[idleNode] = 100 * idle[node].CPU.Seconds() / b.Idle.Seconds() / float64(b.Nodes)
+	facts[idleControl] = idle[control].CPU.Seconds() / b.Idle.Seconds()
+
+	began = clock(time.Now())
+	err := r.restart(ctx, r.members.Members(cluster.Node)[:1])
+	facts[nodeRestart] = began.now().Seconds()
+	r.Processes = r.members.Manifest().Processes
+	return facts, err
+}
+
+// restart crashes the members all at once, and waits until they are ready again.
+func (r *rig) restart(ctx context.Context, members []*cluster.Member) error {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	var err error
+	cluster.Each(members, (*cluster.Member).Kill)
+	for _, m := range members {
+		err = errors.Join(err, m.Start())
+	}
+	for _, m := range members {
+		err = cmp.Or(err, m.WaitReady(ctx))
+	}
+	return err
+}
+
+// upset runs a trial in which every router restarts, and then one in which nodes are lost.
+func (b *Scale) upset(ctx context.Context, r *rig, addBackground func(*trial)) error {
+	play := func(name string, event func() error) error {
+		t := r.newTrial(name, upsetLength)
+		t.Metered.From, t.FaultAt = upsetAt, upsetAt
+		addBackground(t)
+		return r.play(ctx, t, func(ctx context.Context, clock clock) error {
+			if !clock.waitUntil(ctx, upsetAt) {
+				return nil
+			}
+			return event()
+		})
+	}
+	err := play("every router restarts", func() error { return r.restart(ctx, r.members.Members(cluster.Router)) })
+	if err != nil || b.Lose == 0 {
+		return err
+	}
+	r.Processes = r.members.Manifest().Processes
+	nodes := r.members.Members(cluster.Node)
+	zone := nodes[0].Zone
+	nodes = slices.DeleteFunc(nodes, func(m *cluster.Member) bool { return m.Zone != zone })
+	return play(fmt.Sprintf("%d nodes are lost", b.Lose), func() error {
+		cluster.Each(nodes[:b.Lose], (*cluster.Member).Kill)
+		return nil
+	})
+}
+
+func (b *Scale) judge(r *report.Report, trials []*trial) {
+	openings, upsets, facts := trials[:b.Openings], trials[b.Openings:], trials[0].Facts
+	r.Describe("%v tables with at least %v partitions take %v requests a second throughout, with a skew of %v. Among them:", b.Tables, b.TotalPartitions, b.Rate, b.TableSkew)
+	b.judgeOpenings(r, openings)
+
+	many := compare("the many tables", openings, func(t *trial) (samples, window, window) { return t.of(background), b.calm(), b.surge() })
+	comparisonTable(r, "The many tables during the openings (ms)", "calm", "surge", many)
+	r.Figure("background_refused", checkServed(r, "None of the many tables is refused", many.measured))
+
+	control := func(t *trial) float64 { return t.cores(string(cluster.Control)) }
+	busiest := max(facts[idleControl], spreadOf(trials, control).most())
+	r.Check(facts[creationRate] >= creationTarget, "500 tables are created a second", "%v", facts[creationRate])
+	r.Check(facts[replicaMemory] <= replicaLimit, "An idle replica takes at most 20 KiB", "%v KiB of resident memory", facts[replicaMemory])
+	r.Check(facts[idleNode] <= idleLimit, "An idle node uses under 5% of a core", "%v%% with %v replicas", facts[idleNode], 3*b.TotalPartitions/b.Nodes)
+	r.Check(facts[nodeRestart] <= restartLimit, "A node is ready within 10 s of a restart", "%v s", facts[nodeRestart])
+	r.Check(busiest <= controlLimit, "Control uses under one core", "%v when idle, and %v in the busiest run", facts[idleControl], busiest)
+	for _, fact := range []string{creationRate, replicaMemory, idleNode, nodeRestart} {
+		r.Figure(fact, facts[fact])
+	}
+	r.Figure("control_cores", busiest)
+	judgeUpsets(r, upsets, control)
+}
+
+func judgeUpsets(r *report.Report, upsets []*trial, control func(*trial) float64) {
+	r.Table("Upsets, under the many tables' traffic", "refused", "the last of them, s after", "longest wait, ms", "p99 ms: before", "in the last 4 s", "control's cores")
+	for _, t := range upsets {
+		after := t.Samples.during(window{t.FaultAt, upsetLength})
+		refused, last := after.where(isRefused), math.NaN()
+		if len(refused) > 0 {
+			last = (refused[len(refused)-1].Due - t.FaultAt).Seconds()
+		}
+		p99Until := func(end time.Duration) float64 { return t.Samples.during(window{end - 4*time.Second, end}).p99() }
+		r.Row(t.Name, len(refused), last, after.longestWait(), p99Until(t.FaultAt), p99Until(upsetLength), control(t))
+
+		p := plotter{t, 1}
+		r.Sections = append(r.Sections, report.Section{
+			Title: "Second by second: " + t.Name, Marks: []report.Mark{{Second: t.FaultAt.Seconds(), Label: t.Name}},
+			Charts: []report.Chart{
+				chart("Answers a second", p.rate("served", t.Samples, isDone), p.rate("refused", t.Samples, isRefused)),
+				chart("Latency of served requests, ms", p.line("p99", t.Samples, samples.p99), p.line("p50", t.Samples, median)),
+			},
+		})
+	}
+}

@@ -1,0 +1,74 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/alecthomas/kong"
+)
+
+// Tournament is the main benchmark: a surge onto a few keys, and what it does to their neighbours.
+type Tournament struct {
+	Openings int `help:"How many openings to run, each on fresh tables." default:"5"`
+	Opening  `embed:""`
+	Flags    `embed:"" json:"-"`
+}
+
+var tournamentPresets = presets{
+	{"packed", "--pack=4", "Hot keys in four partitions, whose ceilings can't serve them until they split."},
+	{"fixed", "--reshape=off", "No splits: admission alone must protect the bystanders."},
+	{"twice", "--overload=2", "Traffic grows to twice the budget."},
+	{"retries", "--overload=2 --retries=9", "The same, and hot keys' clients try ten times."},
+	{"hot-reads", "--hot-reads=1", "The hot keys are only read."},
+	{"hot-writes", "--hot-reads=0", "The hot keys are only written."},
+	{"large-items", "--hot-size=32000", "The hot keys have large items."},
+	{"small-table", "--budget=1000 --overload=2 --skew=0 --burst-share=1 --steady=0", "A hot key's fair share looks like one player's burst."},
+	{"one-key", "--hot-keys=1 --budget=11200 --surge=2m --openings=1", "One key at ten times the ceiling: the splits must stop."},
+	{"no-surge", "--hot-keys=0", "Nothing happens, so the ratios show the machine's noise."},
+	{"laptop", "--budget=2000 --steady=2 --quiet-rate=200 --nodes=3 --routers=1 --controls=1 --openings=3", "Small enough for a few cores."},
+}
+
+// Help lists the presets.
+func (*Tournament) Help() string { return tournamentPresets.help() }
+
+// BeforeResolve applies the presets.
+func (*Tournament) BeforeResolve(cli *kong.Context) error { return tournamentPresets.apply(cli) }
+
+// Run runs the benchmark.
+func (b *Tournament) Run(ctx context.Context, cli *kong.Context, s Subject) error {
+	return run(ctx, cli, s, b)
+}
+
+func (b *Tournament) check() error {
+	return cmp.Or(need(b.Openings > 0, "--openings must be positive"), b.checkShape())
+}
+
+func (b *Tournament) play(ctx context.Context, r *rig) error {
+	if err := r.start(ctx, false); err != nil {
+		return err
+	}
+	return b.hold(ctx, r, b.Openings, func(*trial) {})
+}
+
+// hold runs openings, each with whatever traffic is added to it.
+func (o *Opening) hold(ctx context.Context, r *rig, openings int, add func(*trial)) error {
+	for i := range openings {
+		t, err := o.prepare(ctx, r, fmt.Sprintf("opening %d", i+1))
+		if err != nil {
+			return err
+		}
+		own := t.Tables
+		if err := o.plan(ctx, r, t, shuffled(t)); err != nil {
+			return err
+		}
+		add(t)
+		if err := o.play(ctx, r, t); err != nil {
+			return err
+		}
+		if err := r.deleteTables(ctx, own); err != nil {
+			return err
+		}
+	}
+	return nil
+}
