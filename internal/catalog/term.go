@@ -94,6 +94,11 @@ func (t *Term) Commit(ctx context.Context, records map[string][]byte) error {
 		Key: []byte(termKey), Target: etcdserverpb.Compare_MOD, Result: etcdserverpb.Compare_EQUAL,
 		TargetUnion: &etcdserverpb.Compare_ModRevision{ModRevision: t.revision},
 	}}}
+	if len(records) == 0 {
+		// Without a read in it, etcd would answer from this member's own copy, however stale.
+		read := &etcdserverpb.RequestOp_RequestRange{RequestRange: &etcdserverpb.RangeRequest{Key: []byte(termKey)}}
+		txn.Success = append(txn.Success, &etcdserverpb.RequestOp{Request: read})
+	}
 	for name, value := range records {
 		key, op := []byte(recordPrefix+name), &etcdserverpb.RequestOp{}
 		if value == nil {
