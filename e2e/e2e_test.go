@@ -46,12 +46,12 @@ func seed() uint64 {
 	return uint64(rand.Uint32()) + 1
 }
 
-// evidence returns a folder that is kept if the test fails.
+// evidence returns a folder that is kept if the test fails, or HEATSINK_KEEP is set.
 func evidence(t *testing.T) string {
 	dir, err := os.MkdirTemp("", "heatsink-e2e-")
 	check(t, err)
 	t.Cleanup(func() {
-		if t.Failed() {
+		if t.Failed() || os.Getenv("HEATSINK_KEEP") != "" {
 			t.Logf("the history and the logs are in %s", dir)
 		} else {
 			os.RemoveAll(dir)

@@ -89,7 +89,12 @@ func TestServiceFailoverAndSplitsNeedNoControl(t *testing.T) {
 	crowds := append(crowd(witness.Keys("player", 100), ceiling, witness.Sessions), crowd([]string{"final"}, 3*ceiling, witness.Scores)...)
 	rig.Under(ctx, crowds, func(ctx context.Context) error {
 		// Left with almost no slice, the hot key can be served only by borrowing.
-		err := witness.Until(ctx, func() error { return servedFromANewPartition(rig, "final") })
+		err := witness.Until(ctx, func() error {
+			if len(servedBy(rig, "final")) < 2 {
+				return errors.New("the hot key's partition has not split")
+			}
+			return nil
+		})
 		ms.Down(leader)
 		return errors.Join(err, everyRouterWrites(ctx, rig))
 	})
@@ -102,17 +107,15 @@ func TestServiceFailoverAndSplitsNeedNoControl(t *testing.T) {
 	}
 }
 
-func servedFromANewPartition(rig *torture.Rig, key string) error {
+// servedBy returns the partitions that have served the key.
+func servedBy(rig *torture.Rig, key string) map[string]bool {
 	partitions := map[string]bool{}
 	for _, a := range rig.History().Attempts {
 		if a.Key == key && a.Outcome.Decided() {
 			partitions[a.Partition] = true
 		}
 	}
-	if len(partitions) < 2 {
-		return fmt.Errorf("%s has been served only by %v", key, partitions)
-	}
-	return nil
+	return partitions
 }
 
 // everyRouterWrites waits until each router has written to keys all over the table.

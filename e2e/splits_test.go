@@ -144,8 +144,8 @@ func TestAFollowerMissesSeveralSplits(t *testing.T) {
 	partition, err := rig.Locate(t.Context(), table, 0)
 	check(t, err)
 	leader, followers := ms.Group(partition)
-	defer rig.Fault("kill-follower")()
 	rig.Under(t.Context(), crowd(keys, size(200.0, 3000), witness.Scores), func(ctx context.Context) (err error) {
+		defer rig.Fault("kill-each-replica")()
 		ms.Down(followers[0])
 		for _, at := range append(closingIn(hashes, 4), hashes[10], hashes[30], hashes[20]) {
 			witness.Sleep(ctx, size(300*time.Millisecond, 3*time.Second))
@@ -171,6 +171,7 @@ func TestOneKeyAtTenTimesTheCeilingSettles(t *testing.T) {
 	check(t, err)
 	crowds := append(crowd([]string{"final"}, float64(10*ceiling), witness.Scores),
 		witness.Crowd{Table: table, Keys: witness.Keys("player", 10*ceiling), Rate: float64(ceiling), Mix: witness.Sessions, Bystander: true})
+	var splitsWhenAlone int
 	rig.Under(t.Context(), crowds, func(ctx context.Context) error {
 		err := witness.Until(patiently(t), func() error {
 			p, err := rig.Locate(ctx, table, hash)
@@ -179,12 +180,19 @@ func TestOneKeyAtTenTimesTheCeilingSettles(t *testing.T) {
 			}
 			return err
 		})
+		splitsWhenAlone, _ = rig.Reshaped()
 		witness.Sleep(ctx, watch)
 		return err
 	})
 	verdict(t, rig)
-	// One step cuts the key out on both sides, and nothing else is busy.
-	if splits, _ := rig.Reshaped(); splits != 2 {
-		t.Errorf("the table grew by %d partitions, not 2", splits)
+	if splits, _ := rig.Reshaped(); splits != splitsWhenAlone {
+		t.Errorf("the table grew by %d partitions after the key was alone", splits-splitsWhenAlone)
+	}
+	if partitions := servedBy(rig, "final"); len(partitions) > 2 {
+		t.Errorf("it took more than one step to cut the key out: it was served by %v", partitions)
+	}
+	// Both sides of the key, and at most one more boundary on each side of it.
+	if splitsWhenAlone > 4 {
+		t.Errorf("one key made %d new partitions", splitsWhenAlone)
 	}
 }

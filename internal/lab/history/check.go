@@ -32,8 +32,9 @@ type Report struct {
 	Seed                uint64
 	Operations          int // requests, however often each was sent
 	Outcomes            map[Outcome]int
-	Replays             int // decided answers to a write that already had one
-	Undecided           int // writes whose fate no client learned
+	Refusals            map[string]int // by reason
+	Replays             int            // decided answers to a write that already had one
+	Undecided           int            // writes whose fate no client learned
 	BystandersThrottled int
 	BudgetPeak          float64 // the largest share of a budget used in 10 s
 	Faults              map[string]int
@@ -63,7 +64,7 @@ func Check(h *History) *Report {
 }
 
 func summarize(h *History, items []*item) *Report {
-	r := &Report{Seed: h.Seed, Outcomes: map[Outcome]int{}, Faults: map[string]int{}, Violations: map[Promise][]string{}}
+	r := &Report{Seed: h.Seed, Outcomes: map[Outcome]int{}, Refusals: map[string]int{}, Faults: map[string]int{}, Violations: map[Promise][]string{}}
 	for _, f := range h.Faults {
 		r.Faults[f.Kind]++
 	}
@@ -71,6 +72,9 @@ func summarize(h *History, items []*item) *Report {
 	for _, a := range h.Attempts {
 		requests[a.Op] = true
 		r.Outcomes[a.Outcome]++
+		if a.Outcome == Throttled || a.Outcome == Unavailable {
+			r.Refusals[a.Detail]++
+		}
 		if a.Bystander && a.Outcome == Throttled {
 			r.BystandersThrottled++
 		}
@@ -120,10 +124,10 @@ func (r *Report) String() string {
 	for _, all := range r.Violations {
 		violations += len(all)
 	}
-	return fmt.Sprintf("faults: %s\nattempts: %s\n"+
+	return fmt.Sprintf("faults: %s\nattempts: %s\nrefusals: %s\n"+
 		"replays %d, writes left undecided %d, bystanders throttled %d, most of a budget used %.1f%%\n"+
 		"seed %d: %d operations, %d violations",
-		tally(r.Faults), tally(r.Outcomes), r.Replays, r.Undecided, r.BystandersThrottled, 100*r.BudgetPeak,
+		tally(r.Faults), tally(r.Outcomes), tally(r.Refusals), r.Replays, r.Undecided, r.BystandersThrottled, 100*r.BudgetPeak,
 		r.Seed, r.Operations, violations)
 }
 
