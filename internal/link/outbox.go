@@ -1,12 +1,6 @@
 package link
 
-import (
-	"runtime"
-	"sync"
-)
-
-// smallBatch is the size below which a batch is worth a yield to those about to add to it.
-const smallBatch = 32
+import "sync"
 
 // A Lane is one of an outbox's two queues. Order is kept only within a lane.
 type Lane uint8
@@ -77,15 +71,8 @@ func (o *Outbox[T]) Wake() {
 func (o *Outbox[T]) Take(batch []T) ([]T, bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for !o.closed && !o.woken && o.len() == 0 {
+	for !o.closed && !o.woken && o.lanes[Cold].len()+o.lanes[Hot].len() == 0 {
 		o.ready.Wait()
-	}
-	if o.len() < smallBatch {
-		// Go runs a woken goroutine ahead of those that were ready before it, and gRPC's Send
-		// doesn't wait for the socket. Without this, batches of one are sent under real load.
-		o.mu.Unlock()
-		runtime.Gosched()
-		o.mu.Lock()
 	}
 	o.woken = false
 	room := o.limits.BatchBytes
@@ -97,8 +84,6 @@ func (o *Outbox[T]) Take(batch []T) ([]T, bool) {
 	}
 	return batch, !o.closed
 }
-
-func (o *Outbox[T]) len() int { return o.lanes[Cold].len() + o.lanes[Hot].len() }
 
 // Close ends the outbox and returns the items that were never taken.
 func (o *Outbox[T]) Close() (unsent []T) {
