@@ -1,0 +1,89 @@
+# The failover queue
+
+The leader of a hot partition dies, clients retry tenfold, and all of it lands on the new leader.
+Bystanders must be served again within 300 ms of a crash and 1.5 s of a pause, and none may be refused.
+The code is `hold.go`, `backlog.go`, `silence.go` and `doubts.go` in `internal/dispatch`.
+
+The figures come from `experiments/failover-queue`: one partition with a ceiling of 500, two routers, 150 bystander
+requests a second, and writes on three hot keys whose clients send each again every 50 ms, up to ten times, under the same ID.
+They are rough: the 32-core machine had a load average of 18 to 31 from other work.
+
+## Requests wait; probes look
+
+*Reasoned, not compared by running.* The usual client sends each request round the replicas until one takes it. Then the search costs as much as
+the storm, and every write offered to a paused node is in doubt, so it can no longer be refused.
+
+Here the requests of a leaderless partition wait at the router, and a `PROBE`, which has no cost or effect, goes to each member, one at a time.
+Probes are spaced by a quarter of the time waited so far, from 2 to 50 ms. In one pause a router held 8,436 tries and sent 55 probes.
+
+## Silence has four stages
+
+A crash resets the connection, so it is seen at once. A pause is only silence, and one threshold won't do. A short one
+puts writes in doubt whenever a machine is busy; a long one keeps feeding writes to a corpse.
+
+| after | the router | if the node was only slow |
+|---|---|---|
+| 50 ms | pings | nothing is lost |
+| 200 ms | holds new requests, and probes | one more round trip |
+| 700 ms | takes back what was sent | those requests are sent twice, and the writes are in doubt |
+| 2 s | hangs up | a handshake |
+
+Silence is counted in the router's own beats, so one that was itself paused blames nobody.
+If the followers still name the leader 900 ms after it was shunned, the trouble is between it and this router, and the probes say so.
+
+## What it costs bystanders
+
+No bystander was refused in any of these runs. The first rows were taken before leaders enforced the ceiling.
+
+| fault | runs | longest wait of a bystander |
+|---|---|---|
+| none, for scale | 2 | 14, 26 ms |
+| SIGINT, which hands over leadership | 2 | 9, 13 ms |
+| fifteen splits | 2 | 12, 13 ms |
+| `kill -9` | 3 | 18, 22, 23 ms |
+| SIGSTOP | 3 | 0.96, 0.99, 1.04 s |
+| `kill -9`, ceiling enforced | 1 | 17 ms |
+| SIGSTOP, ceiling enforced, as now built | 8 | 1.08 to 1.37 s |
+
+After a pause the first bystander is served at 0.86 to 1.0 s. The last waits about 0.3 s more, which is what
+a second's backlog of 150 takes at a ceiling of 500. So a partition whose *bystanders* used most of its ceiling would miss 1.5 s.
+
+## Which parts matter
+
+The queue puts cold keys first and evicts hot ones, joins copies of a write, and releases through a window that widens as requests are served.
+Each was taken out in turn, with the leader paused, three runs each.
+
+With keys that were already hot (600 new writes a second), **none of it made any difference**. Every variant refused no bystander, and the longest
+waits were 1.09 to 1.33 s. The routers go on shedding by the old leader's last hints, so the storm never reaches the queue.
+
+The queue is for a storm that begins with the fault, when there are no hints (1,500 new writes a second):
+
+| variant | bystanders refused, of about 600 | their longest wait, s | hot attempts refused as `busy` |
+|---|---|---|---|
+| as built | 0, 0, 0 | 1.12, 1.16, 1.22 | 130, 276, 1,075 |
+| no window | 0, 0, 0 | 1.13, 1.23, 1.26 | 720, 1,444, 1,588 |
+| no joining | 0, 0, 0 | 1.13, 1.15, 1.27 | 6,899, 7,324, 7,446 |
+| one lane | 0, 0, 0 | 1.13, 1.22, 1.22 | 0, 0, 0 |
+| none of the three | **85, 88, 125** | 0.98, 1.04, 1.10 | 0, 1,678, 2,560 |
+
+A plain bounded queue fills with the storm and refuses one bystander in six. Either lanes or joining prevents that here. Joining does so only
+because these clients repeat their IDs, and the distinct writes happened to fit; lanes need neither. A key with 16 requests waiting counts as hot, so the lanes work without hints.
+
+**The window showed no benefit.** I expected it to. With two routers the whole backlog is about two thousand requests, and the leader's own admission
+sorts those easily. It stays for the case that wasn't run: 200 routers that all learn of the new leader within 50 ms. That is reasoning, not measurement.
+
+## Writes in doubt lose to fresh ones
+
+The late storm showed something that I hadn't expected: up to 121 writes ended as *unknown*, although there had been a leader for three seconds.
+They had been sent in the first 200 ms of the pause. They could not be refused, so they asked again and again, and each time they
+competed with the whole storm for their key's few tokens.
+
+Now, while a write in doubt is being refused as hot, its router refuses fresh writes to that key. Four pairs of runs:
+
+| | unknown, of about 57,000 hot attempts |
+|---|---|
+| before | 0, 48, 100, 111 |
+| after | 0, 0, 0, 68 |
+
+That is better, on few runs, and it is not a cure. *Unknown* is a true answer, and only hot keys got it. The cure would be for the leader to put
+writes marked `retry` ahead of others of the same key.
