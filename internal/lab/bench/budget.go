@@ -209,12 +209,9 @@ func (b *Budget) describe(r *report.Report, t *trial) {
 
 func (b *Budget) timeline(t *trial) report.Section {
 	p, limit := plotter{t, 1}, b.limit(t)*float64(b.Tables)
-	section := report.Section{Title: "Second by second: " + t.Name, Charts: []report.Chart{
-		chart("Units, % of the limit", p.share("admitted", t.Samples, limit),
-			p.line("offered", t.Samples, func(ss samples) float64 { return 100 * ss.sum(asked) / limit })),
-		chart("Latency of admitted writes, ms", p.line("p99", t.Samples, samples.p99), p.line("p50", t.Samples, median)),
-		chart("The generators' own lag, ms", p.line("p99", t.Samples, lagP99)),
-	}}
+	units := chart("Units, % of the limit", p.served("admitted", t.Samples, percentOf(limit)),
+		p.line("offered", t.Samples, func(ss samples) float64 { return 100 * ss.sum(asked) / limit }))
+	section := report.Section{Title: "Second by second: " + t.Name, Charts: append([]report.Chart{units}, trafficCharts(t)...)}
 	if b.Fault != noFault {
 		section.Marks = []report.Mark{{Second: t.FaultAt.Seconds(), Label: b.Fault}}
 	}

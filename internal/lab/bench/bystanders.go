@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"fmt"
 	"math"
 	"time"
 
@@ -89,10 +90,10 @@ func (c comparison) checkSlowdown(r *report.Report, limit float64) {
 	if len(c.measured) == 0 {
 		return
 	}
-	r.Check(c.ratio.median() <= limit && c.onsetRatio <= limit, report.Sprintf("The p99 of %v rises at most %v times", c.name, limit),
+	r.Check(c.ratio.median() <= limit && c.onsetRatio <= limit, fmt.Sprintf("The p99 of %v rises at most %.1f times", c.name, limit),
 		"%v times, from %v to %v ms; %v times in the first 2 s", c.ratio, c.before.median(), c.after.median(), c.onsetRatio)
 	if c.onsetCount < fewSamples {
-		r.Warn("Only %v of the %v fell in the first 2 s, so their p99 there is rough. More runs would help.", c.onsetCount, c.name)
+		r.Warn("The p99 of %v in the first 2 s is rough: it is of only %v requests. More runs would help.", c.name, c.onsetCount)
 	}
 }
 
@@ -128,7 +129,7 @@ func (o *Opening) judgeOpenings(r *report.Report, trials []*trial) {
 
 func (o *Opening) describe(r *report.Report, trials []*trial) {
 	t, rates := trials[0], o.rates()
-	r.Describe("%v runs on fresh tables of %v partitions, with budgets of %v read and %v write units a second; reshaping %v.",
+	r.Describe("%v run(s) on fresh tables of %v partition(s), with budgets of %v read and %v write units a second; reshaping %v.",
 		len(trials), len(t.Maps[0].Partitions), t.Tables[0].ReadBudget, t.Tables[0].WriteBudget, o.Reshape)
 	staying := rates.players + rates.steady
 	r.Describe("Calm for %v at %v requests a second, of which %v stay as they are and are measured.", o.Calm, math.Round(staying+rates.crowd), math.Round(staying))
@@ -138,7 +139,7 @@ func (o *Opening) describe(r *report.Report, trials []*trial) {
 	}
 	placed := "scattered"
 	if o.Pack > 0 {
-		placed = report.Sprintf("packed into %v partitions", o.Pack)
+		placed = report.Sprintf("packed into %v partition(s)", o.Pack)
 	}
 	r.Describe("Then, for %v, the other %v give way to %v a second on %v hot keys, %v: %v%% reads, %v-byte items, %v retries.",
 		o.Surge, math.Round(rates.crowd), math.Round(rates.hot), o.HotKeys, placed, 100*o.HotReads, o.HotSize, o.Retries)
@@ -202,7 +203,7 @@ func (o *Opening) judgeHotKeys(r *report.Report, runs []*outcome) {
 		lastSplit := run.lastSplit(o.surgeAt())
 		lastSplits, partitions = append(lastSplits, lastSplit), append(partitions, float64(len(last.Partitions)))
 		table := run.of(ordinary, bursts, steady, crowd, hot)
-		served := func(w window) float64 { return math.Round(table.during(w).count(isDone) / w.seconds()) }
+		served := func(w window) float64 { return math.Round(table.answeredIn(w).count(isDone) / w.seconds()) }
 		r.Row(run.Name, served(o.calm()), served(settled), math.Round(float64(len(run.hot.during(settled)))/settled.seconds()),
 			math.Round(service.asked), math.Round(service.room), math.Round(service.served), service.percentOfRoom(), service.fairness,
 			run.hot.p99(), run.budgetUsed(), report.Sprintf("%v→%v", len(run.Maps[0].Partitions), len(last.Partitions)), lastSplit,

@@ -51,7 +51,7 @@ type Flags struct {
 
 	ClusterFlags   `embed:""`
 	Cores          int `group:"A cluster of its own (the default)" help:"Pin the cluster to so many cores (default: all that the generators leave)." placeholder:"N"`
-	GeneratorCores int `group:"A cluster of its own (the default)" help:"Keep so many cores for the load generators (default: a quarter)." placeholder:"N"`
+	GeneratorCores int `group:"A cluster of its own (the default)" help:"Keep so many cores for the load generators (default: a third)." placeholder:"N"`
 
 	Output `embed:""`
 

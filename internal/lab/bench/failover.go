@@ -264,7 +264,7 @@ func (b *Failover) judgeGroups(r *report.Report, runs []*aftermath) {
 	spared := []comparison{
 		group("other partitions' reads", func(a *aftermath) samples { return a.spared.where(isRead) }),
 		group("other partitions' writes", func(a *aftermath) samples { return a.spared.where(isWrite) }),
-		group("those on the new leader's node", func(a *aftermath) samples { return a.withHeir }),
+		group("the new leader's node", func(a *aftermath) samples { return a.withHeir }),
 	}
 	rebuilding := compare("other partitions, in the rebuild", runs, func(a *aftermath) (samples, window, window) {
 		if b.Ballast == 0 {

@@ -131,8 +131,8 @@ func speedsOf(trials []*trial, part string) (speeds []speed) {
 			continue
 		}
 		// CPU is metered by the clock, so it is set against the answers given in that time.
-		answers := t.Samples.count(func(s *load.Sample) bool {
-			return t.Metered.From <= s.Done && s.Done < t.Metered.To && (part == refusing && s.Outcome.Refused() || part != refusing && isDone(s))
+		answers := t.Samples.answeredIn(t.Metered).count(func(s *load.Sample) bool {
+			return part == refusing && s.Outcome.Refused() || part != refusing && isDone(s)
 		})
 		speeds = append(speeds, speed{t, t.Samples.during(t.Metered), answers / t.Metered.seconds()})
 	}
@@ -153,11 +153,7 @@ func (b *Peak) judge(r *report.Report, trials []*trial) {
 				row = append(row, s.cost(role))
 			}
 			r.Row(row...)
-			p := plotter{s.trial, 1}
-			r.Sections = append(r.Sections, report.Section{Title: "Second by second: " + s.Name, Charts: []report.Chart{
-				chart("Answers a second", p.rate("served", s.Samples, isDone), p.rate("refused", s.Samples, isRefused)),
-				chart("Latency of served requests, ms", p.line("p99", s.Samples, samples.p99), p.line("p50", s.Samples, median)),
-			}})
+			r.Sections = append(r.Sections, report.Section{Title: "Second by second: " + s.Name, Charts: trafficCharts(s.trial)})
 		}
 	}
 	b.summarize(r, speedsOf(trials, saturated), speedsOf(trials, paced), speedsOf(trials, refusing))

@@ -49,7 +49,7 @@ type cpuPlan struct{ store, protected, others []int }
 // planCPUs divides the CPUs. It pins nothing if there are too few.
 func planCPUs(all []int, forStore, forGenerators int) (cpuPlan, error) {
 	if forGenerators == 0 {
-		forGenerators = max(2, len(all)/4)
+		forGenerators = max(2, len(all)/3)
 	}
 	if forStore == 0 {
 		if forStore = len(all) - forGenerators; forStore < 2 {
@@ -59,7 +59,7 @@ func planCPUs(all []int, forStore, forGenerators int) (cpuPlan, error) {
 	if forStore+forGenerators > len(all) || forGenerators < 2 {
 		return cpuPlan{}, fmt.Errorf("can't pin the store to %d cores and the generators to %d (at least 2): there are %d to pin to", forStore, forGenerators, len(all))
 	}
-	rest, protected := all[len(all)-forGenerators:], max(1, forGenerators/4)
+	rest, protected := all[len(all)-forGenerators:], (forGenerators+1)/3
 	return cpuPlan{all[:forStore], rest[:protected], rest[protected:]}, nil
 }
 

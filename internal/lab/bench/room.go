@@ -53,13 +53,19 @@ func serveHot(t *trial, w window) hotService {
 
 	var service hotService
 	claims, keys := map[uint32]claim{}, map[uint32]portion{}
-	for _, s := range t.of(hot).during(w) {
-		wanted, got := float64(asked(&s))/w.seconds(), float64(s.Admitted())/w.seconds()
+	attempts := t.of(hot)
+	for _, s := range attempts.during(w) {
+		wanted := float64(asked(&s)) / w.seconds()
 		c := claims[under(s.Key)]
 		c.wanted[side(&s)] += wanted
 		claims[under(s.Key)] = claim{c.wanted, ceiling}
-		keys[s.Key] = portion{keys[s.Key].wanted + wanted, keys[s.Key].got + got}
-		service.asked, service.served = service.asked+wanted, service.served+got
+		keys[s.Key] = portion{wanted: keys[s.Key].wanted + wanted}
+		service.asked += wanted
+	}
+	for _, s := range attempts.answeredIn(w) {
+		got := float64(s.Admitted()) / w.seconds()
+		keys[s.Key] = portion{keys[s.Key].wanted, keys[s.Key].got + got}
+		service.served += got
 	}
 	for _, s := range t.of(ordinary, bursts, steady, crowd).during(w) {
 		wanted := float64(asked(&s)) / w.seconds()

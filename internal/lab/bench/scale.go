@@ -227,14 +227,7 @@ func judgeUpsets(r *report.Report, upsets []*trial, control func(*trial) float64
 		}
 		p99Until := func(end time.Duration) float64 { return t.Samples.during(window{end - 4*time.Second, end}).p99() }
 		r.Row(t.Name, len(refused), last, after.longestWait(), p99Until(t.FaultAt), p99Until(upsetLength), control(t))
-
-		p := plotter{t, 1}
-		r.Sections = append(r.Sections, report.Section{
-			Title: "Second by second: " + t.Name, Marks: []report.Mark{{Second: t.FaultAt.Seconds(), Label: t.Name}},
-			Charts: []report.Chart{
-				chart("Answers a second", p.rate("served", t.Samples, isDone), p.rate("refused", t.Samples, isRefused)),
-				chart("Latency of served requests, ms", p.line("p99", t.Samples, samples.p99), p.line("p50", t.Samples, median)),
-			},
-		})
+		marks := []report.Mark{{Second: t.FaultAt.Seconds(), Label: t.Name}}
+		r.Sections = append(r.Sections, report.Section{Title: "Second by second: " + t.Name, Marks: marks, Charts: trafficCharts(t)})
 	}
 }

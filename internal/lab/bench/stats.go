@@ -36,6 +36,12 @@ func (ss samples) during(w window) samples {
 	return ss[at(w.From):at(max(w.From, w.To))]
 }
 
+// answeredIn returns those that were answered in the window. Throughput is counted so: by when
+// they were due, a store that works off a backlog would seem to have served more than it could.
+func (ss samples) answeredIn(w window) samples {
+	return ss.during(window{w.From - load.MaxLatency, w.To}).where(func(s *load.Sample) bool { return w.From <= s.Done && s.Done < w.To })
+}
+
 func (ss samples) where(keep func(*load.Sample) bool) (kept samples) {
 	for i := range ss {
 		if keep(&ss[i]) {
@@ -77,8 +83,6 @@ func asked(s *load.Sample) int {
 	}
 	return int(s.Units)
 }
-
-func (ss samples) admitted() float64 { return ss.sum((*load.Sample).Admitted) }
 
 // latency returns a quantile, in milliseconds, of the attempts that were served. A refusal is quick, and would flatter it.
 func (ss samples) latency(q float64) float64 { return ss.quantile(q, isDone, (*load.Sample).Latency) }

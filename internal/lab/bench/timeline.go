@@ -1,6 +1,8 @@
 package bench
 
 import (
+	"time"
+
 	"heatsink/internal/lab/load"
 	"heatsink/internal/lab/report"
 )
@@ -31,9 +33,32 @@ func (p plotter) rate(name string, ss samples, match func(*load.Sample) bool) re
 	return p.line(name, ss, func(ss samples) float64 { return ss.count(match) / float64(p.runs) })
 }
 
-// share plots the units admitted in each second, as a percentage of a budget.
-func (p plotter) share(name string, ss samples, budget float64) report.Series {
-	return p.line(name, ss, func(ss samples) float64 { return 100 * ss.admitted() / budget / float64(p.runs) })
+// served plots a total of what was answered as done in each second of an average run.
+func (p plotter) served(name string, ss samples, worth func(*load.Sample) float64) report.Series {
+	totals := map[time.Duration]float64{}
+	for i := range ss {
+		if isDone(&ss[i]) {
+			totals[ss[i].Done.Truncate(time.Second)] += worth(&ss[i]) / float64(p.runs)
+		}
+	}
+	return series(name, p.Plan.Duration, func(second window) float64 { return totals[second.From] })
+}
+
+func one(*load.Sample) float64 { return 1 }
+
+// percentOf values an attempt by its share of one second's budget.
+func percentOf(budget float64) func(*load.Sample) float64 {
+	return func(s *load.Sample) float64 { return 100 * float64(s.Admitted()) / budget }
+}
+
+// trafficCharts plots one run whose requests are all alike.
+func trafficCharts(t *trial) []report.Chart {
+	p := plotter{t, 1}
+	return []report.Chart{
+		chart("Answers a second", p.served("served", t.Samples, one), p.rate("refused", t.Samples, isRefused)),
+		chart("Latency of served requests, ms", p.line("p99", t.Samples, samples.p99), p.line("p50", t.Samples, median)),
+		chart("The generators' own lag, ms", p.line("p99", t.Samples, lagP99)),
+	}
 }
 
 func chart(title string, series ...report.Series) report.Chart {
@@ -62,8 +87,9 @@ func openingCharts(runs []*outcome) []report.Chart {
 			p.rate("other partitions", others, isRefused), p.rate("quiet table", elsewhere, isRefused)),
 		chart("The table's requests, a second",
 			p.rate("all, not counting retries", table, isFirst), p.rate("hot: attempts", hotKeys, isAny),
-			p.rate("hot: served", hotKeys, isDone), p.rate("bystanders", pooled(runs, (*outcome).bystanders), isAny)),
-		chart("Admitted, % of budget", p.share("reads", table.where(isRead), p.budgets()[0]), p.share("writes", table.where(isWrite), p.budgets()[1])),
+			p.served("hot: served", hotKeys, one), p.rate("bystanders", pooled(runs, (*outcome).bystanders), isAny)),
+		chart("Admitted, % of budget",
+			p.served("reads", table.where(isRead), percentOf(p.budgets()[0])), p.served("writes", table.where(isWrite), percentOf(p.budgets()[1]))),
 		chart("Others' p99, ms",
 			p.line("quiet table", elsewhere, samples.p99), p.line("hot keys", hotKeys, samples.p99), p.line("bursts", inBursts, samples.p99),
 			p.line("steady keys", steadily, samples.p99), p.line("other partitions", others, samples.p99)),

@@ -22,6 +22,8 @@ const (
 	maxWorkers = 4096
 	// maxLag is how late a request may be sent. A later one is recorded as unsent, so that a run ends.
 	maxLag = 5 * time.Second
+	// MaxLatency is more than any attempt takes: its lag, then making a connection, then a driver's time-out.
+	MaxLatency = 30 * time.Second
 	// maxComplaints is enough to show what is going wrong; the samples have the count.
 	maxComplaints = 5
 )
