@@ -26,6 +26,9 @@ func (c *call) authenticate() error {
 	if err := c.readBody(maxBody); err != nil {
 		return c.discardBody(err)
 	}
+	if err := c.enterLane(); err != nil {
+		return err
+	}
 	if err := c.server.verifier.Verify(&auth, key.Secret, header, c.body, c.start); err != nil {
 		return signatureFailure(err)
 	}

@@ -34,7 +34,8 @@ type call struct {
 	caller *wire.AccessKey // once the signature has been checked
 
 	body    []byte
-	charged int64 // to the budget for large bodies
+	charged int64  // to the budget for large bodies
+	lanes   []lane // that it holds
 	params  request.Params
 	out     []byte // the response's body
 }
@@ -48,6 +49,7 @@ func (s *Server) newCall(http *fasthttp.RequestCtx) *call {
 }
 
 func (c *call) release() {
+	c.leaveLane()
 	if c.charged > 0 {
 		c.server.bodies.used.Add(-c.charged)
 	}

@@ -39,6 +39,7 @@ func Handle[In any](s *Server, op Operation, answer func(context.Context, Scope,
 		if err := request.Decode(c.body, in); err != nil {
 			return err
 		}
+		c.leaveLane()
 		needs := op.Needs
 		if named, ok := any(in).(interface{ Table() (string, error) }); ok {
 			if scope.Table, err = named.Table(); err != nil {

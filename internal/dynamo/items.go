@@ -50,6 +50,7 @@ func (c *call) open(name string, right Right) (table, error) {
 	if err := authorize(c.caller, right, name); err != nil {
 		return table{}, err
 	}
+	c.leaveLane()
 	found, err := c.server.backend.Table(name, c.deadline())
 	if status.Code(err) == codes.NotFound {
 		return table{}, errNoTable
@@ -63,14 +64,24 @@ func (c *call) open(name string, right Right) (table, error) {
 
 func (t *table) hash(key item.Key) uint64 { return t.seed.Hash(key.Partition()) }
 
-// shed refuses a request for a hot key, having decoded only the key.
-func (c *call) shed(t *table, keyParam string, write bool) error {
+// screen decides whether a request for one item is worth decoding. It refuses one for a
+// hot key, having decoded only the key. The table is zero if it couldn't be opened.
+func (c *call) screen(t *table, keyParam string, write bool) error {
+	if err := c.enterLane(); err != nil || t.Table == nil {
+		return err
+	}
 	if key := c.params.PartitionKey(keyParam, t.schema.Partition.Name); key != nil {
 		if reply := t.Shed(t.hash(key), write); reply != nil {
 			return c.undone(t, reply, write)
 		}
 	}
 	return nil
+}
+
+func (c *call) do(t *table, compiled *wire.Request) *wire.Reply {
+	c.leaveLane()
+	compiled.Hash = t.hash(compiled.Key)
+	return t.Do(compiled, c.deadline())
 }
 
 // undone returns the error for a reply that isn't DONE, and otherwise nil.
@@ -126,10 +137,8 @@ func (c *call) getItem() error {
 		return err
 	}
 	t, unopened := c.open(name, Read)
-	if unopened == nil {
-		if err := c.shed(&t, "Key", false); err != nil {
-			return err
-		}
+	if err := c.screen(&t, "Key", false); err != nil {
+		return err
 	}
 	get, err := c.params.Get()
 	if err := cmp.Or(err, unopened); err != nil { // in DynamoDB's order
@@ -139,9 +148,8 @@ func (c *call) getItem() error {
 	if err != nil {
 		return err
 	}
-	compiled.Hash = t.hash(compiled.Key)
 
-	reply := t.Do(compiled, c.deadline())
+	reply := c.do(&t, compiled)
 	var result wire.ReadResult
 	if err := c.read(&t, reply, &result); err != nil {
 		return err
@@ -161,10 +169,8 @@ func (c *call) writeItem(kind wire.Write_Kind) error {
 		return err
 	}
 	t, unopened := c.open(name, Write)
-	if unopened == nil {
-		if err := c.shed(&t, request.KeyParam(kind), true); err != nil {
-			return err
-		}
+	if err := c.screen(&t, request.KeyParam(kind), true); err != nil {
+		return err
 	}
 	write, err := c.params.Write(kind)
 	if err := cmp.Or(err, unopened); err != nil {
@@ -182,9 +188,8 @@ func (c *call) writeItem(kind wire.Write_Kind) error {
 	if compiled.RequestId, err = c.requestID(); err != nil {
 		return err
 	}
-	compiled.Hash = t.hash(compiled.Key)
 
-	reply := t.Do(compiled, c.deadline())
+	reply := c.do(&t, compiled)
 	var result wire.WriteResult
 	if err := c.written(&t, reply, &result); err != nil {
 		return err

@@ -3,7 +3,7 @@
 // A request is read (call.go), its signature checked (access.go), its body
 // compiled (package request) and handed to a Backend, and the reply turned into
 // one of five outcomes (outcome.go). Each connection has one goroutine, which does
-// all of that and then waits; nothing here is queued.
+// all of that and then waits; only large bodies ever queue here (lanes.go).
 //
 // The order of the work is what makes a refusal cheap. After the signature, a call
 // for one item finds only its table and key, and asks whether to shed it. Only a
@@ -18,6 +18,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"runtime/debug"
 	"strings"
 	"time"
@@ -77,6 +78,7 @@ type Server struct {
 	tls      *tls.Config // nil for plain HTTP
 	verifier sigv4.Verifier
 	bodies   bodyBudget
+	lanes    lanes
 	metrics  metrics
 	routes   map[string]*route // by X-Amz-Target
 	unrouted *route            // for every other target
@@ -91,7 +93,7 @@ type route struct {
 
 // NewServer returns a server with DynamoDB's calls and the operator's.
 func NewServer(config Config, backend Backend, registry prometheus.Registerer) (*Server, error) {
-	s := &Server{backend: backend, metrics: newMetrics(registry), routes: map[string]*route{}}
+	s := &Server{backend: backend, lanes: newLanes(runtime.GOMAXPROCS(0)), metrics: newMetrics(registry), routes: map[string]*route{}}
 	if config != (Config{}) {
 		var err error
 		if s.tls, err = config.load(); err != nil {

@@ -69,6 +69,30 @@ func TestHugeBodies(t *testing.T) {
 	d.call("PutItem", putAnn).is(`{}`)
 }
 
+func TestLargeBodiesQueueApart(t *testing.T) {
+	d := openDoorWith(t, Config{}, func(s *Server) { s.lanes = newLanes(2) })
+	large, huge := putWith(text(2*smallBody)), putAnn+strings.Repeat(" ", hugeBody)
+	d.with(func() {
+		d.intercept = func(*wire.Request) *wire.Reply {
+			if len(d.server.lanes.large)+len(d.server.lanes.huge) > 0 {
+				return hotKeyReply // a lane is held while the cluster works
+			}
+			return nil
+		}
+	})
+	d.call("PutItem", huge).is(`{}`)
+	d.call("PutItem", huge+"!").fails(400, "SerializationException", "")
+	d.call("BatchWriteItem", putBoth+strings.Repeat(" ", hugeBody)).is(`{'UnprocessedItems':{}}`)
+
+	d.with(func() { d.intercept = func(*wire.Request) *wire.Reply { return nil } })
+	d.server.lanes.huge <- struct{}{}
+	d.call("PutItem", huge).has("X-Heatsink-Refusal", "busy")
+	d.call("PutItem", large).is(`{}`)
+	d.server.lanes.large <- struct{}{}
+	d.call("PutItem", large).has("X-Heatsink-Refusal", "busy")
+	d.call("PutItem", putAnn).is(`{}`)
+}
+
 func (d *door) dial(send string) net.Conn {
 	conn, err := net.Dial("tcp", d.address)
 	if err == nil {

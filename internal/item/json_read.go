@@ -34,6 +34,10 @@ func ParseExpressionValues(text []byte) (Item, error) {
 	return out, err
 }
 
+// maxTranslated is more than the binary form of any item, and than DynamoDB allows for
+// expression values. Stopping there saves sorting millions of members only to reject them.
+const maxTranslated = 2 << 20
+
 // A translator turns JSON into the binary form in one pass.
 type translator struct {
 	scanner
@@ -107,6 +111,9 @@ func (t *translator) value(depth int) {
 
 // payload appends a value's contents as a chunk.
 func (t *translator) payload(kind Type, depth int) {
+	if len(t.out) > maxTranslated {
+		t.fail(ErrTooLarge)
+	}
 	if kind == S {
 		t.out = appendChunk(t.out, t.text())
 		return
