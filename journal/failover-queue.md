@@ -29,7 +29,8 @@ puts writes in doubt whenever a machine is busy; a long one keeps feeding writes
 | 2 s | hangs up | a handshake |
 
 Silence is counted in the router's own beats, so one that was itself paused blames nobody.
-If the followers still name the leader 900 ms after it was shunned, the trouble is between it and this router, and the probes say so.
+If the followers still name the leader 700 ms after the router began to hold its requests, the trouble is between it and this router.
+The probes say so, and a follower asks to take over.
 
 ## What it costs bystanders
 
@@ -47,6 +48,16 @@ No bystander was refused in any of these runs. The first rows were taken before 
 
 After a pause the first bystander is served at 0.86 to 1.0 s. The last waits about 0.3 s more, which is what
 a second's backlog of 150 takes at a ceiling of 500. So a partition whose *bystanders* used most of its ceiling would miss 1.5 s.
+
+Cuts were tried by putting the drill behind the relays of `heatsink torture`, at a load average above 100. Again no bystander was refused.
+
+| the leader is cut off from | longest wait of a bystander, s |
+|---|---|
+| everything | 1.33, 1.38 |
+| the other nodes only | 1.09, 1.27 |
+| both routers only, which complain after 900 ms | 1.40, **1.50** |
+| the same, after 700 ms, as now | 1.21, 1.22, 1.27, 1.32 |
+| one router only, after 700 ms | 1.08, 1.13 |
 
 ## Which parts matter
 

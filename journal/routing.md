@@ -23,7 +23,7 @@ looked at every 50 ms, which finds both expired requests and silence. Under load
 both ends, makes 6 or 7 allocations a request (`BenchmarkHop`, 512 callers).
 
 In a profile of a router serving 41,000 requests a second (70% strong reads, 39 µs each),
-`Table.Do` took 7% of the CPU, and the streams' three goroutines another 13%. System calls, mostly on clients'
+`Table.Do` took 7% of the CPU, and sending and receiving batches another 13%. System calls, mostly on clients'
 sockets, took 31%. So there is little left to win in dispatch itself.
 
 ## What the client is told

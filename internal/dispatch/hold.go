@@ -17,8 +17,9 @@ const (
 	// of reach, before the route is taken to be wholly stale.
 	strangersFor = 250 * time.Millisecond
 	// complainAfter is how long a leader is shunned before followers that still name it are
-	// told so. Had it gone silent for them too, they would have replaced it by now.
-	complainAfter = 900 * time.Millisecond
+	// told so. With the silence before it, that is about when they would elect had it gone
+	// silent for them too, so a mere stall costs no more elections than it did.
+	complainAfter = 700 * time.Millisecond
 	// lostAfter is when members that know the range but find no leader may
 	// themselves be out of date, having been removed from it.
 	lostAfter = 2 * time.Second
