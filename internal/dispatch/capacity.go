@@ -12,10 +12,11 @@ const (
 	// places bounds a router's unanswered requests, and so its memory: with a goroutine
 	// and a client's connection for each, about a gigabyte.
 	places = 32 << 10
-	// hotPlaces is how full the router may be for the mildest hot key. In calm a few hundred
-	// places are taken, so this is reached only when the router or some node is far behind.
+	// hotPlaces is how full the router may be for the hottest key; the mildest may use twice
+	// that. A router at full speed has a few hundred places taken, so this is reached only
+	// when it or some node is far behind.
 	hotPlaces = places / 8
-	// halvingHeat is the heat at which a key is left half of hotPlaces.
+	// halvingHeat is the heat at which a key is halfway between the two.
 	halvingHeat = 500
 )
 
@@ -26,7 +27,7 @@ type capacity struct{ taken atomic.Int64 }
 func (c *capacity) enter(weight int64, heat float32) bool {
 	limit := int64(places)
 	if heat > 0 {
-		limit = int64(hotPlaces * halvingHeat / (halvingHeat + heat))
+		limit = hotPlaces + int64(hotPlaces*halvingHeat/(halvingHeat+heat))
 	}
 	if c.taken.Add(weight)-weight > limit {
 		c.leave(weight)
