@@ -191,8 +191,8 @@ func TestOneKeyAtTenTimesTheCeilingSettles(t *testing.T) {
 	if partitions := servedBy(rig, "final"); len(partitions) > 2 {
 		t.Errorf("it took more than one step to cut the key out: it was served by %v", partitions)
 	}
-	// Both sides of the key, and at most one more boundary on each side of it.
-	if splitsWhenAlone > 4 {
-		t.Errorf("one key made %d new partitions", splitsWhenAlone)
+	// Any piece but the key and its two sides would let nothing more be served.
+	if splitsWhenAlone != 2 {
+		t.Errorf("the table grew by %d partitions, not 2", splitsWhenAlone)
 	}
 }
