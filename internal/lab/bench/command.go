@@ -44,6 +44,10 @@ type benchmark interface {
 	judge(*report.Report, []*trial)
 }
 
+func (c *Commands) byName(name string) benchmark {
+	return map[string]benchmark{"tournament": &c.Tournament, "budget": &c.Budget, "failover": &c.Failover, "peak": &c.Peak, "scale": &c.Scale}[name]
+}
+
 // Flags are those that every benchmark has.
 type Flags struct {
 	Preset []string `help:"Start from these sets of flags, which are listed above." placeholder:"NAME"`

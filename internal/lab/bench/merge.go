@@ -81,9 +81,7 @@ func (m *Merge) Run(cli *kong.Context) error {
 		}
 		seen[rec.Machine] = true
 	}
-	b := map[string]benchmark{
-		"tournament": new(Tournament), "budget": new(Budget), "failover": new(Failover), "peak": new(Peak), "scale": new(Scale),
-	}[sum.Name]
+	b := new(Commands).byName(sum.Name)
 	if err := json.Unmarshal(sum.Flags, b); err != nil {
 		return fmt.Errorf("%s: %w", m.Files[0], err)
 	}

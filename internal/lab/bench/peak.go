@@ -119,7 +119,7 @@ type speed struct {
 
 // cost returns the CPU time for each such answer, in microseconds.
 func (s speed) cost(roles ...string) float64 {
-	if s.cores(roles...) == 0 && s.cores() == 0 {
+	if s.cores() == 0 {
 		return math.NaN() // the store is on other machines
 	}
 	return 1e6 * s.cores(roles...) / s.rate

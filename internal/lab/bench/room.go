@@ -1,7 +1,10 @@
 package bench
 
 import (
+	"iter"
+	"maps"
 	"math"
+	"slices"
 
 	"heatsink/internal/lab/load"
 )
@@ -26,7 +29,7 @@ type claim struct {
 func room(claims map[uint32]claim, budgets sides) (units float64, budgetBinds bool) {
 	var unbudgeted float64
 	var alone sides
-	for _, c := range claims {
+	for _, c := range inOrder(claims) {
 		unbudgeted += min(c.ceiling, c.wanted.total())
 		alone[0] += min(c.ceiling, c.wanted[0])
 		alone[1] += min(c.ceiling, c.wanted[1])
@@ -79,7 +82,7 @@ func serveHot(t *trial, w window) hotService {
 
 	// Keys are rivals only if the same limit holds them back.
 	rivals := map[uint32][]portion{}
-	for key, p := range keys {
+	for key, p := range inOrder(keys) {
 		limit := uint32(load.MaxKey)
 		if fixed && !budgetBinds {
 			limit = under(key)
@@ -91,6 +94,17 @@ func serveHot(t *trial, w window) hotService {
 		service.fairness = min(service.fairness, fairness(portions))
 	}
 	return service
+}
+
+// inOrder goes through a map by key, so that sums round the same way each time a recording is judged.
+func inOrder[V any](m map[uint32]V) iter.Seq2[uint32, V] {
+	return func(yield func(uint32, V) bool) {
+		for _, key := range slices.Sorted(maps.Keys(m)) {
+			if !yield(key, m[key]) {
+				return
+			}
+		}
+	}
 }
 
 type portion struct{ wanted, got float64 }

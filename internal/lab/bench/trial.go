@@ -75,13 +75,14 @@ func (t *trial) of(names ...string) samples {
 }
 
 // cores returns how many cores the roles kept busy while metered, or all of the store's if none is given.
-func (t *trial) cores(roles ...string) (cores float64) {
+func (t *trial) cores(roles ...string) float64 {
+	var cpu time.Duration
 	for role, used := range t.Used {
 		if slices.Contains(roles, role) || len(roles) == 0 && role != generators && role != strangers {
-			cores += used.CPU.Seconds() / t.Metered.seconds()
+			cpu += used.CPU
 		}
 	}
-	return cores
+	return cpu.Seconds() / t.Metered.seconds()
 }
 
 // budgetUsed returns the percentage of its budget that the first table was admitted in its fullest 10 s, reads or writes.

@@ -1,0 +1,170 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"heatsink/internal/lab/client"
+	"heatsink/internal/lab/cluster"
+	"heatsink/internal/lab/cluster/clustertest"
+	"heatsink/internal/lab/process"
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+// A command is a run of the program, whose output can be read once it has ended.
+type command struct {
+	*process.Process
+	stdout, stderr bytes.Buffer
+}
+
+func start(t *testing.T, env []string, args ...string) *command {
+	t.Helper()
+	c, cmd := new(command), exec.Command(clustertest.Binary(t), args...)
+	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), env...), &c.stdout, &c.stderr
+	var err error
+	if c.Process, err = process.Start(cmd, nil); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = c.Stop(time.Minute) })
+	return c
+}
+
+func (c *command) mustSucceed(t *testing.T) string {
+	t.Helper()
+	if err := c.Wait(); err != nil {
+		t.Fatalf("%v\n%s%s", err, &c.stdout, &c.stderr)
+	}
+	return c.stdout.String()
+}
+
+func eventually(t *testing.T, try func(context.Context) error) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	for err := try(ctx); err != nil; err = try(ctx) {
+		if time.Sleep(20 * time.Millisecond); ctx.Err() != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func startDev(t *testing.T, dir string) (dev *command, manifest cluster.Manifest) {
+	t.Helper()
+	dev = start(t, []string{"HEATSINK_NODES=3"}, "dev", "--dir", dir, "--port=0", "--controls=1", "--routers=1")
+	eventually(t, func(context.Context) (err error) {
+		if !dev.Running() {
+			t.Fatalf("dev has exited: %s", &dev.stderr)
+		}
+		manifest, err = cluster.ReadManifest(filepath.Join(dir, cluster.ManifestName))
+		return err
+	})
+	return dev, manifest
+}
+
+func alive(p cluster.Process) bool { return syscall.Kill(p.Pid, 0) == nil }
+
+func TestDevServesAndResumes(t *testing.T) {
+	dir := t.TempDir()
+	dev, first := startDev(t, dir)
+	if len(first.Processes) != 5 || strings.Contains(fmt.Sprint(first.Processes), first.SecretKey) {
+		t.Fatalf("want 5 members and no secret among %v", first.Processes)
+	}
+	c := client.New(first.Endpoints(), first.AccessKey, first.SecretKey)
+	key := map[string]any{"pk": map[string]string{"S": "ada"}}
+	if err := c.CreateTable(t.Context(), client.Table{Name: "players", ReadBudget: 100, WriteBudget: 100}); err != nil {
+		t.Fatal(err)
+	}
+	if err := c.Call(t.Context(), client.Dynamo+"PutItem", map[string]any{"TableName": "players", "Item": key}, nil); err != nil {
+		t.Fatal(err)
+	}
+	read := func(ctx context.Context) error {
+		var out struct{ Item map[string]any }
+		err := c.Call(ctx, client.Dynamo+"GetItem", map[string]any{"TableName": "players", "Key": key, "ConsistentRead": true}, &out)
+		if err == nil && out.Item == nil {
+			t.Fatal("the item is gone")
+		}
+		return err
+	}
+
+	if second := start(t, nil, "dev", "--dir", dir, "--port=0"); second.Wait() == nil || !strings.Contains(second.stderr.String(), "still running") {
+		t.Errorf("a second dev in the same folder said %q", &second.stderr)
+	}
+
+	router := first.Processes[4]
+	if err := syscall.Kill(router.Pid, syscall.SIGKILL); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, func(context.Context) error {
+		if alive(router) {
+			return fmt.Errorf("%s is still there", router.Name)
+		}
+		return nil
+	})
+	byHand := start(t, nil, router.Argv[1:]...)
+	eventually(t, read)
+	byHand.Kill()
+
+	dev.Signal(syscall.SIGTERM)
+	if out := dev.mustSucceed(t); !strings.Contains(out, first.SecretKey) || !strings.Contains(out, "router-0 has exited") {
+		t.Errorf("dev printed %s", out)
+	}
+	if slices.ContainsFunc(first.Processes, alive) {
+		t.Error("a member outlived dev")
+	}
+
+	_, second := startDev(t, dir)
+	if !slices.EqualFunc(first.Processes, second.Processes, func(a, b cluster.Process) bool { return slices.Equal(a.Argv, b.Argv) }) {
+		t.Errorf("resumed as %v, from %v", second.Processes, first.Processes)
+	}
+	eventually(t, read)
+}
+
+func TestMistakesGetAClearError(t *testing.T) {
+	for line, want := range map[string]string{
+		"dev --nodes=2":                     "--nodes must be at least 3",
+		"dev --access-key=a":                "--secret-key",
+		"node --lisen=:1":                   `did you mean "--listen"`,
+		"bench tournament --preset=nothing": `no preset "nothing"`,
+		"bench tournament --overload=9":     "lower --overload",
+		"bench budget --endpoints=host:1":   "needs --access-key",
+	} {
+		if c := start(t, nil, strings.Fields(line)...); c.Wait() == nil || !strings.Contains(c.stderr.String(), want) {
+			t.Errorf("%s: said %q", line, &c.stderr)
+		}
+	}
+}
+
+// tinyOpening is too small to say anything about speed, and the tests ask nothing about it.
+var tinyOpening = strings.Fields("bench tournament --openings=1 --budget=400 --steady=1 --hot-keys=5 --quiet-rate=20 --warm-up=0s --calm=1s --surge=2s --ramp=1s")
+
+func TestBenchmarkOnAClusterOfItsOwn(t *testing.T) {
+	dir := t.TempDir()
+	page, record := filepath.Join(dir, "report.html"), filepath.Join(dir, "record")
+	out := start(t, nil, append(tinyOpening, "--nodes=3", "--routers=1", "--controls=1", "--html", page, "--record", record)...).mustSucceed(t)
+
+	// Figures from older builds are compared by these names.
+	const names = "tournament bystanders_refused others_refused " +
+		"read_calm_p99_ms read_surge_p99_ms read_ratio read_ratio_worst read_ratio_first_2s " +
+		"write_calm_p99_ms write_surge_p99_ms write_ratio write_ratio_worst write_ratio_first_2s " +
+		"quiet_ratio longest_wait_ms hot_served_pct hot_fairness partitions last_split_s cores budget_pct lag_p99_ms wrong missed"
+	lastLine := out[strings.LastIndex(out, "\ntournament "):]
+	if !slices.EqualFunc(strings.Fields(lastLine), strings.Fields(names), func(got, name string) bool { return strings.Split(got, "=")[0] == name }) {
+		t.Errorf("the last line is %s", lastLine)
+	}
+	if html, err := os.ReadFile(page); err != nil || !bytes.Contains(html, []byte("<svg")) {
+		t.Errorf("no page with plots: %v", err)
+	}
+	if again := start(t, nil, "bench", "merge", record).mustSucceed(t); again != out {
+		t.Errorf("the record gave\n%s\nand the run\n%s", again, out)
+	}
+}
