@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/url"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -41,15 +42,13 @@ type etcd struct {
 }
 
 func startFounder(cfg Config, best log) (*etcd, error) {
-	if best.index == 0 {
-		return start(etcdConfig(cfg, newLogDir(cfg.Dir)))
+	dir := newLogDir(cfg.Dir)
+	if best.index > 0 {
+		if err := transplant(best, dir, peerURL(cfg.Advertise)); err != nil {
+			return nil, errors.Join(err, os.RemoveAll(dir))
+		}
 	}
-	if err := commitLog(best.dir); err != nil {
-		return nil, err
-	}
-	c := etcdConfig(cfg, best.dir)
-	c.ForceNewCluster = true
-	return start(c)
+	return start(etcdConfig(cfg, dir))
 }
 
 func startLearner(cfg Config, roster *wire.CatalogRoster) (*etcd, error) {
@@ -67,6 +66,10 @@ func start(c *embed.Config) (*etcd, error) {
 	e, err := embed.StartEtcd(c)
 	if err != nil {
 		return nil, fmt.Errorf("starting etcd: %w", err)
+	}
+	if err := syncFolders(c.Dir); err != nil {
+		e.Close()
+		return nil, err
 	}
 	return &etcd{e, c.Dir}, nil
 }
@@ -92,15 +95,6 @@ func etcdConfig(cfg Config, dir string) *embed.Config {
 	c.StrictReconfigCheck = false
 	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(logBridge{}))
 	return c
-}
-
-func (e *etcd) ready() bool {
-	select {
-	case <-e.Server.ReadyNotify():
-		return true
-	default:
-		return false
-	}
 }
 
 func (e *etcd) awaitReady(ctx context.Context) error {
@@ -130,22 +124,6 @@ func (e *etcd) catchUp(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	_, err := e.Server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(termKey)})
-	return err
-}
-
-// correctOwnURL lets a founder's address differ from the one that its log remembers.
-func (e *etcd) correctOwnURL(ctx context.Context, url string) error {
-	me := e.Server.Cluster().Member(e.Server.MemberID())
-	if me == nil {
-		return errors.New("the founder isn't a member")
-	}
-	if me.PeerURLs[0] == url {
-		return nil
-	}
-	me.PeerURLs = []string{url}
-	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
-	defer cancel()
-	_, err := e.Server.UpdateMember(ctx, *me)
 	return err
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/rand"
 	"errors"
-	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -20,10 +19,12 @@ import (
 // Each etcd member that a process has run has a folder of its own.
 const logPrefix = "etcd-"
 
-// A log is the end of one member's write-ahead log. The zero log is an empty disk.
+// A log is one member's write-ahead log. The zero log is an empty disk.
 type log struct {
 	dir         string
-	term, index uint64
+	start       uint64          // the index of its latest snapshot
+	entries     []*raftpb.Entry // those after that
+	term, index uint64          // where it ends
 }
 
 func newLogDir(root string) string { return filepath.Join(root, logPrefix+rand.Text()[:10]) }
@@ -65,59 +66,32 @@ func discardLogs(root, keep string) (err error) {
 	return err
 }
 
+// readLog reads a log to its end, but for a last record that a crash left unfinished.
 func readLog(dir string) (log, error) {
-	if !wal.Exist(datadir.ToWALDir(dir)) {
+	quiet, walDir := zap.NewNop(), datadir.ToWALDir(dir)
+	if !wal.Exist(walDir) {
 		return log{dir: dir}, nil
 	}
 	if _, err := os.Stat(datadir.ToBackendFileName(dir)); err != nil {
 		return log{}, err
 	}
-	w, end, _, err := openLog(dir)
-	if err != nil {
-		return log{}, err
-	}
-	return end, w.Close()
-}
-
-// commitLog declares all of a log committed, as electing its owner would. Otherwise etcd
-// would found the cluster on what it had noted as committed, and it doesn't sync that note.
-func commitLog(dir string) error {
-	w, end, state, err := openLog(dir)
-	if err != nil {
-		return err
-	}
-	state.Commit, state.Term = new(end.index), new(max(state.GetTerm(), end.term))
-	return errors.Join(w.Save(state, nil), w.Sync(), w.Close())
-}
-
-// openLog reads a log to its end, cutting off a record that a crash left unfinished.
-func openLog(dir string) (*wal.WAL, log, *raftpb.HardState, error) {
-	quiet, walDir := zap.NewNop(), datadir.ToWALDir(dir)
 	snapshots, err := wal.ValidSnapshotEntries(quiet, walDir)
 	if err != nil {
-		return nil, log{}, nil, err
+		return log{}, err
 	}
 	start := &walpb.Snapshot{Index: new(uint64), Term: new(uint64)}
 	if len(snapshots) > 0 {
 		start = snapshots[len(snapshots)-1]
 	}
-	for repaired := false; ; repaired = true {
-		w, err := wal.Open(quiet, walDir, start)
-		if err != nil {
-			return nil, log{}, nil, err
-		}
-		_, state, entries, err := w.ReadAll()
-		if err != nil {
-			w.Close()
-			if repaired || !errors.Is(err, io.ErrUnexpectedEOF) || !wal.Repair(quiet, walDir) {
-				return nil, log{}, nil, err
-			}
-			continue
-		}
-		end := log{dir, start.GetTerm(), start.GetIndex()}
-		if n := len(entries); n > 0 {
-			end.term, end.index = entries[n-1].GetTerm(), entries[n-1].GetIndex()
-		}
-		return w, end, cmp.Or(state, &raftpb.HardState{}), nil
+	w, err := wal.OpenForRead(quiet, walDir, start)
+	if err != nil {
+		return log{}, err
 	}
+	defer w.Close()
+	l := log{dir: dir, start: start.GetIndex(), term: start.GetTerm(), index: start.GetIndex()}
+	if _, _, l.entries, err = w.ReadAll(); len(l.entries) > 0 {
+		last := l.entries[len(l.entries)-1]
+		l.term, l.index = last.GetTerm(), last.GetIndex()
+	}
+	return l, err
 }

@@ -28,6 +28,8 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"heatsink/internal/link"
 	"heatsink/internal/secrets"
@@ -44,6 +46,8 @@ const (
 	// retryAfter follows a failure to found or to join.
 	retryAfter = 200 * time.Millisecond
 )
+
+var errRemoved = errors.New("this member was removed")
 
 // Config says where a member lives. etcd uses the port after each address's.
 type Config struct {
@@ -66,7 +70,7 @@ type Member struct {
 
 	etcd     atomic.Pointer[etcd]                 // nil while it waits
 	standing atomic.Pointer[wire.CatalogStanding] // nil between waiting and running
-	status   atomic.Pointer[string]               // what it waits for; empty once it is a voter
+	awaited  atomic.Pointer[string]               // what it waits for; empty once it is a voter
 	door     door
 }
 
@@ -112,6 +116,9 @@ func (m *Member) Run(ctx context.Context) {
 				err = m.stay(ctx, e)
 			}
 			m.etcd.Store(nil)
+			if ctx.Err() == nil {
+				e.Server.HardStop() // there may be nobody to hand over to
+			}
 			e.Close()
 		}
 		if ctx.Err() == nil {
@@ -128,9 +135,9 @@ func (m *Member) Run(ctx context.Context) {
 // Ready returns nil if this member votes in a cluster that can take writes, or else what it waits for.
 func (m *Member) Ready() error {
 	e := m.etcd.Load()
-	switch status := *m.status.Load(); {
-	case status != "":
-		return errors.New(status)
+	switch awaited := *m.awaited.Load(); {
+	case awaited != "":
+		return errors.New(awaited)
 	case e == nil || e.Server.Lead() == 0:
 		return errors.New("the catalog has no leader")
 	case !e.redundant(len(m.cfg.Controls)):
@@ -155,9 +162,9 @@ func (m *Member) indexOf(url string) int {
 	return slices.IndexFunc(m.cfg.Controls, func(address string) bool { return peerURL(address) == url })
 }
 
-func (m *Member) waitsFor(status string) {
-	if old := m.status.Swap(&status); old != nil && *old != status && status != "" {
-		slog.Info("catalog: " + status)
+func (m *Member) waitsFor(what string) {
+	if old := m.awaited.Swap(&what); old != nil && *old != what && what != "" {
+		slog.Info("catalog: " + what)
 	}
 }
 
@@ -173,14 +180,13 @@ func (m *Member) enter(ctx context.Context) (*etcd, error) {
 	for before := (view)(nil); sleep(ctx, lookEvery); {
 		now := m.look(ctx)
 		if leader := now.leader(); leader >= 0 {
-			sponsor := wire.NewCatalogClient(m.others[leader])
-			if roster, err := m.knock(ctx, sponsor); err == nil {
+			if roster, err := m.knock(ctx, leader); err == nil {
 				m.standing.Store(nil)
-				return m.join(ctx, sponsor, roster)
+				return m.join(ctx, roster)
 			}
 			m.waitsFor("waiting for its turn to join")
-			// Two looks that agree prove an instant at which everyone was waiting.
 		} else if now.founder() == m.self && now.sameSpells(before) {
+			// Two looks that agree prove an instant at which everyone was waiting.
 			m.standing.Store(nil)
 			return m.found(ctx, best)
 		} else if absent := now.absent(m.cfg.Controls); len(absent) > 0 {
@@ -192,10 +198,10 @@ func (m *Member) enter(ctx context.Context) (*etcd, error) {
 	return nil, ctx.Err()
 }
 
-func (m *Member) knock(ctx context.Context, sponsor wire.CatalogClient) (*wire.CatalogRoster, error) {
+func (m *Member) knock(ctx context.Context, leader int) (*wire.CatalogRoster, error) {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
-	return sponsor.Join(ctx, &wire.CatalogJoin{Address: m.cfg.Advertise})
+	return wire.NewCatalogClient(m.others[leader]).Join(ctx, &wire.CatalogJoin{Address: m.cfg.Advertise})
 }
 
 func (m *Member) found(ctx context.Context, best log) (*etcd, error) {
@@ -204,15 +210,15 @@ func (m *Member) found(ctx context.Context, best log) (*etcd, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(e.awaitReady(ctx), e.correctOwnURL(ctx, peerURL(m.cfg.Advertise))); err != nil {
+	if err := e.awaitReady(ctx); err != nil {
 		return e, err
 	}
 	m.etcd.Store(e)
 	return e, discardLogs(m.cfg.Dir, e.dir)
 }
 
-// join keeps the older logs until the new one has caught up, since the sponsor may be alone.
-func (m *Member) join(ctx context.Context, sponsor wire.CatalogClient, roster *wire.CatalogRoster) (*etcd, error) {
+// join keeps the older logs until the new one has caught up, since the leader may be alone.
+func (m *Member) join(ctx context.Context, roster *wire.CatalogRoster) (*etcd, error) {
 	m.waitsFor("copying the catalog from its leader")
 	e, err := startLearner(m.cfg, roster)
 	if err != nil {
@@ -221,60 +227,54 @@ func (m *Member) join(ctx context.Context, sponsor wire.CatalogClient, roster *w
 	m.etcd.Store(e)
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	me := &wire.CatalogMember{Id: uint64(e.Server.MemberID())}
-	for leaderless := 0; !e.ready() || e.Server.IsLearner() || e.catchUp(ctx) != nil; sleep(ctx, lookEvery) {
-		if leaderless++; e.Server.Lead() != 0 {
-			leaderless = 0
+	// Only the leader is asked how things stand. A learner's own list of members may
+	// be from any point in the log, and it never notices that its leader has died.
+	for sleep(ctx, lookEvery) {
+		leader := m.look(ctx).leader()
+		if leader < 0 {
+			return e, errors.New("the leader was lost meanwhile")
 		}
-		if err := errors.Join(ctx.Err(), m.check(ctx, e, leaderless)); err != nil {
-			return e, err
+		err := m.askPromotion(ctx, leader, e)
+		if status.Code(err) == codes.NotFound {
+			return e, errRemoved
 		}
-		if leader := m.indexOf(peerURL(m.Elected())); leader >= 0 {
-			sponsor = wire.NewCatalogClient(m.others[leader])
-		}
-		if e.ready() && e.Server.IsLearner() {
-			ask, cancel := context.WithTimeout(ctx, changeTimeout)
-			_, _ = sponsor.Promote(ask, me) // the outcome shows in our own log
-			cancel()
+		if err == nil && e.catchUp(ctx) == nil {
+			slog.Info("catalog: joined as a voter")
+			return e, discardLogs(m.cfg.Dir, e.dir)
 		}
 	}
-	slog.Info("catalog: joined as a voter")
-	return e, discardLogs(m.cfg.Dir, e.dir)
+	return e, ctx.Err()
+}
+
+func (m *Member) askPromotion(ctx context.Context, leader int, e *etcd) error {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	_, err := wire.NewCatalogClient(m.others[leader]).Promote(ctx, &wire.CatalogMember{Id: uint64(e.Server.MemberID())})
+	return err
 }
 
 // stay returns when the member has to wait again.
 func (m *Member) stay(ctx context.Context, e *etcd) error {
-	for leaderless := 0; sleep(ctx, 4*lookEvery); {
-		if leaderless++; e.Server.Lead() != 0 {
-			leaderless = 0
+	for sleep(ctx, 4*lookEvery) {
+		select {
+		case <-e.Server.StopNotify():
+			return errRemoved
+		default:
 		}
-		if err := m.check(ctx, e, leaderless); err != nil {
-			return err
+		if e.Server.Lead() != 0 {
+			continue
+		}
+		voters := make([]uint64, len(m.cfg.Controls))
+		for _, member := range e.voters() {
+			if i := m.indexOf(member.PeerURLs[0]); i >= 0 {
+				voters[i] = uint64(member.ID)
+			}
+		}
+		if m.look(ctx).doomed(voters) {
+			return errors.New("too many voters have restarted")
 		}
 	}
 	return ctx.Err()
-}
-
-// check says why etcd should stop, given for how many checks it has known no leader.
-func (m *Member) check(ctx context.Context, e *etcd, leaderless int) error {
-	select {
-	case <-e.Server.StopNotify():
-		return errors.New("this member was removed")
-	default:
-	}
-	if leaderless < 2 || e.Server.Lead() != 0 {
-		return nil
-	}
-	voters := make([]uint64, len(m.cfg.Controls))
-	for _, member := range e.voters() {
-		if i := m.indexOf(member.PeerURLs[0]); i >= 0 {
-			voters[i] = uint64(member.ID)
-		}
-	}
-	if m.look(ctx).doomed(voters) {
-		return errors.New("too many voters have restarted")
-	}
-	return nil
 }
 
 // look asks every process, this one included, where it stands.

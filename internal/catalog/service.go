@@ -90,6 +90,13 @@ func (s service) Promote(ctx context.Context, learner *wire.CatalogMember) (*wir
 	if e == nil || !e.leading() {
 		return nil, errNotNow
 	}
-	_, err := e.Server.PromoteMember(ctx, learner.Id)
+	err := e.catchUp(ctx)
+	switch member := e.Server.Cluster().Member(types.ID(learner.Id)); {
+	case err != nil:
+	case member == nil:
+		err = status.Error(codes.NotFound, "not a member")
+	case member.IsLearner:
+		_, err = e.Server.PromoteMember(ctx, learner.Id)
+	}
 	return &wire.Empty{}, err
 }

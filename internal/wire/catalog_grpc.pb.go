@@ -33,7 +33,7 @@ type CatalogClient interface {
 	Standing(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*CatalogStanding, error)
 	// Join asks the leader to replace the caller's old member with an empty learner.
 	Join(ctx context.Context, in *CatalogJoin, opts ...grpc.CallOption) (*CatalogRoster, error)
-	// Promote makes that learner a voter, if it has caught up.
+	// Promote makes that learner a voter, if it has caught up. It may be repeated.
 	Promote(ctx context.Context, in *CatalogMember, opts ...grpc.CallOption) (*Empty, error)
 }
 
@@ -82,7 +82,7 @@ type CatalogServer interface {
 	Standing(context.Context, *Empty) (*CatalogStanding, error)
 	// Join asks the leader to replace the caller's old member with an empty learner.
 	Join(context.Context, *CatalogJoin) (*CatalogRoster, error)
-	// Promote makes that learner a voter, if it has caught up.
+	// Promote makes that learner a voter, if it has caught up. It may be repeated.
 	Promote(context.Context, *CatalogMember) (*Empty, error)
 	mustEmbedUnimplementedCatalogServer()
 }

@@ -1,0 +1,205 @@
+package control_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/lab/cluster"
+	"heatsink/internal/wire"
+)
+
+// brief is how long a test gives control to do something that it mustn't.
+const brief = 2 * time.Second
+
+func (r *rig) wantNoAnswer() {
+	r.t.Helper()
+	ctx, cancel := context.WithTimeout(r.ctx, brief)
+	defer cancel()
+	if list, err := r.control.ListTables(ctx, &wire.ListTablesRequest{}); status.Code(err) != codes.Unavailable {
+		r.t.Fatalf("control answered %v, %v", list, err)
+	}
+}
+
+func TestEveryMemberInTurnComesBackEmptyOrOld(t *testing.T) {
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 3})
+	for i, m := range r.controls {
+		old := r.copyDisk(m)
+		r.create()
+		m.Kill()
+		r.must(m.Wipe())
+		if i == 1 {
+			r.must(m.RestoreDisk(old))
+		}
+		r.must(m.Start())
+		r.awaitReady(m)
+	}
+	r.create()
+	r.wantAllTables()
+}
+
+// A table is on two of the three disks. One of those is rolled back, and the other is away.
+// etcd alone would elect one of the two that remain, and the table would be gone.
+func TestAMajorityThatMayHaveForgottenWaits(t *testing.T) {
+	t.Parallel()
+	for _, disk := range []string{"old", "empty"} {
+		t.Run(disk, func(t *testing.T) {
+			r := start(t, cluster.Config{Controls: 3})
+			witness, others := r.elected()
+			lagging, forgetful := others[0], others[1]
+			old := r.copyDisk(forgetful)
+			lagging.Kill()
+			r.create()
+			witness.Kill()
+			forgetful.Kill()
+			if r.must(forgetful.Wipe()); disk == "old" {
+				r.must(forgetful.RestoreDisk(old))
+			}
+			r.must(errors.Join(lagging.Start(), forgetful.Start()))
+			r.wantNoAnswer()
+			r.await("the wait is explained", func() bool { return strings.Contains(lagging.LogTail(1), "waiting for "+witness.Address+",") })
+
+			r.must(witness.Start())
+			r.wantAllTables()
+		})
+	}
+}
+
+func TestTwoEmptyDisksDoNotFoundASecondCluster(t *testing.T) {
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 3})
+	survivor, others := r.elected()
+	r.create()
+	survivor.Pause()
+	for _, m := range others {
+		m.Kill()
+		r.must(m.Wipe())
+	}
+	r.must(errors.Join(others[0].Start(), others[1].Start()))
+	r.wantNoAnswer()
+	survivor.Resume()
+	r.wantAllTables()
+}
+
+func TestTrustDiskDoesWithoutAMemberThatIsGone(t *testing.T) {
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 3})
+	r.create()
+	r.controls[0].Kill()
+	r.must(r.controls[1].Restart("--trust-disk"))
+	r.create()
+	r.must(r.controls[0].Start())
+	r.awaitReady(r.controls...)
+	r.wantAllTables()
+}
+
+func TestAPowerCut(t *testing.T) {
+	t.Parallel()
+	for _, controls := range []int{1, 5} {
+		t.Run(fmt.Sprint(controls), func(t *testing.T) {
+			r := start(t, cluster.Config{Controls: controls})
+			for range 2 {
+				r.create()
+				for _, m := range r.Members() {
+					m.Kill()
+				}
+				for _, m := range r.Members() {
+					r.must(m.Start())
+				}
+				r.awaitReady(r.Members()...)
+			}
+			r.wantAllTables()
+		})
+	}
+}
+
+func TestADeposedProcessGivesNoStaleAnswer(t *testing.T) {
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 3})
+	deposed, _ := r.elected()
+	direct := r.dial(deposed)
+	_, err := direct.DescribeCluster(r.ctx, &wire.Empty{}) // connects
+	r.must(err)
+	deposed.Pause()
+	r.create()
+	time.AfterFunc(brief/4, deposed.Resume)
+	ctx, cancel := context.WithTimeout(r.ctx, brief)
+	defer cancel()
+	if _, err := direct.DescribeTable(ctx, &wire.TableName{Name: r.tables[0]}); status.Code(err) == codes.NotFound {
+		t.Error(err)
+	}
+}
+
+// Tables are created without a pause while control processes are killed at random, often in the
+// middle of recovering from the last blow. One disk at a time is emptied or rolled back.
+func TestNoTableIsLostWhileControlIsBattered(t *testing.T) {
+	t.Parallel()
+	blows := 10
+	if os.Getenv("HEATSINK_LONG_TESTS") != "" {
+		blows = 100
+	}
+	r := start(t, cluster.Config{Controls: 3})
+	r.extendPatience(time.Duration(blows) * 5 * time.Second)
+	calm, creating := make(chan struct{}), sync.WaitGroup{}
+	creating.Go(func() {
+		for i := 0; ; i++ {
+			select {
+			case <-calm:
+				return
+			case <-time.After(20 * time.Millisecond):
+			}
+			name := fmt.Sprintf("table-%05d", i)
+			if err := r.tryCreate(name); err != nil {
+				t.Errorf("creating %s: %v", name, err)
+				return
+			}
+			r.tables = append(r.tables, name)
+		}
+	})
+	seed := rand.Uint64()
+	t.Log("seed", seed)
+	r.batter(rand.New(rand.NewPCG(seed, 0)), blows)
+	close(calm)
+	creating.Wait()
+	r.awaitReady(r.controls...)
+	r.wantAllTables()
+	t.Log(len(r.tables), "tables")
+}
+
+func (r *rig) batter(dice *rand.Rand, blows int) {
+	old := map[*cluster.Member]string{}
+	for range blows {
+		time.Sleep(time.Duration(dice.IntN(900)) * time.Millisecond)
+		dice.Shuffle(len(r.controls), func(i, j int) { r.controls[i], r.controls[j] = r.controls[j], r.controls[i] })
+		victims, m := r.controls[:1+dice.IntN(len(r.controls))], r.controls[0]
+		losesDisk := dice.IntN(3) == 0
+		if losesDisk {
+			r.awaitReady(r.controls...) // the last disk that was lost has been refilled
+		}
+		for _, victim := range victims {
+			victim.Kill()
+		}
+		switch {
+		case losesDisk && old[m] != "" && dice.IntN(2) == 0:
+			r.must(m.RestoreDisk(old[m]))
+		case losesDisk:
+			r.must(m.Wipe())
+		case old[m] == "":
+			old[m] = r.t.TempDir()
+			r.must(m.CopyDisk(old[m]))
+		}
+		for _, victim := range victims {
+			r.must(victim.Start())
+		}
+	}
+}
