@@ -1,0 +1,54 @@
+package link
+
+import (
+	"context"
+	"log/slog"
+	"strconv"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+)
+
+// Version numbers the meaning of the messages in package wire. A field that an older
+// process may safely ignore needs no new version. Anything else does, and takes two
+// releases if clusters are to be upgraded while they serve: the first only widens what
+// is understood, and the second speaks it.
+const (
+	Version = 1
+
+	oldestUnderstood, newestUnderstood = 1, 1
+)
+
+// versionHeader goes with every call, and with the start of every stream.
+const versionHeader = "heatsink-wire"
+
+// spoken puts a version in the header.
+type spoken int
+
+func (v spoken) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return map[string]string{versionHeader: strconv.Itoa(int(v))}, nil
+}
+
+func (spoken) RequireTransportSecurity() bool { return true }
+
+// A process of the wrong version tries again many times a second.
+var complaints = rate.Sometimes{Interval: 10 * time.Second}
+
+// checkVersion turns a call away before any of its messages is read. To the caller
+// the server is then unavailable, which every caller knows how to live with.
+func checkVersion(ctx context.Context, call *tap.Info) (context.Context, error) {
+	version := 0
+	if values := call.Header.Get(versionHeader); len(values) == 1 {
+		version, _ = strconv.Atoi(values[0])
+	}
+	if oldestUnderstood <= version && version <= newestUnderstood {
+		return ctx, nil
+	}
+	err := status.Errorf(codes.Unavailable, "the caller speaks version %d of Heatsink's wire format, and the callee understands %d to %d: upgrade the older one",
+		version, oldestUnderstood, newestUnderstood)
+	complaints.Do(func() { slog.Warn("refused a call", "call", call.FullMethodName, "err", err) })
+	return ctx, err
+}
