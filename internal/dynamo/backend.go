@@ -47,4 +47,7 @@ type Table interface {
 
 	// Split returns once a partition starts at the hash.
 	Split(ctx context.Context, hash uint64) error
+
+	// Heat asks the nodes that are known to hold the table, and names those that didn't answer.
+	Heat(ctx context.Context, q *wire.HeatQuestion) (reports []*wire.HeatReport, silent []string)
 }

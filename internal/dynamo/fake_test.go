@@ -158,6 +158,10 @@ func (t *fakeTable) Partitions(context.Context) (list []*wire.PartitionStatus, _
 
 func (t *fakeTable) Split(context.Context, uint64) error { return nil }
 
+func (t *fakeTable) Heat(context.Context, *wire.HeatQuestion) ([]*wire.HeatReport, []string) {
+	return nil, nil
+}
+
 // A door is a Server on a socket, and a client of it.
 type door struct {
 	*fakeCluster

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"time"
 
+	"github.com/valyala/fasthttp"
+
 	"heatsink/internal/dynamo/request"
 	"heatsink/internal/wire"
 )
@@ -34,7 +36,7 @@ type Object = map[string]any
 // time that answer runs, the caller has the right that the operation needs.
 // It may fail with an item.Invalid, or with a gRPC status as control does.
 func Handle[In any](s *Server, op Operation, answer func(context.Context, Scope, *In) (any, error)) {
-	s.route(op.Target, func(c *call) (err error) {
+	run := func(c *call) (err error) {
 		in, scope := new(In), Scope{Caller: c.caller}
 		if err := request.Decode(c.body, in); err != nil {
 			return err
@@ -62,5 +64,21 @@ func Handle[In any](s *Server, op Operation, answer func(context.Context, Scope,
 			c.out, err = json.Marshal(out)
 		}
 		return err
-	})
+	}
+	s.route(op.Target, run)
+	if !op.Changes {
+		s.views[op.Target] = run
+	}
+}
+
+// View makes a call that changes nothing, for a caller who was authenticated in some other
+// way than by a signature. Rights are checked, and the answer is, as for a signed call.
+func (s *Server) View(caller *wire.AccessKey, target string, body []byte) (status int, answer []byte) {
+	c := &call{server: s, http: new(fasthttp.RequestCtx), caller: caller, body: body}
+	if view := s.views[target]; view != nil {
+		c.respond(view(c))
+	} else {
+		c.respond(unknownCall(c))
+	}
+	return c.http.Response.StatusCode(), c.http.Response.Body()
 }

@@ -80,8 +80,9 @@ type Server struct {
 	bodies   bodyBudget
 	lanes    lanes
 	metrics  metrics
-	routes   map[string]*route // by X-Amz-Target
-	unrouted *route            // for every other target
+	routes   map[string]*route            // by X-Amz-Target
+	unrouted *route                       // for every other target
+	views    map[string]func(*call) error // the operations that change nothing
 	pages    fasthttp.RequestHandler
 }
 
@@ -93,7 +94,10 @@ type route struct {
 
 // NewServer returns a server with DynamoDB's calls and the operator's.
 func NewServer(config Config, backend Backend, registry prometheus.Registerer) (*Server, error) {
-	s := &Server{backend: backend, lanes: newLanes(runtime.GOMAXPROCS(0)), metrics: newMetrics(registry), routes: map[string]*route{}}
+	s := &Server{
+		backend: backend, lanes: newLanes(runtime.GOMAXPROCS(0)), metrics: newMetrics(registry),
+		routes: map[string]*route{}, views: map[string]func(*call) error{},
+	}
 	if config != (Config{}) {
 		var err error
 		if s.tls, err = config.load(); err != nil {

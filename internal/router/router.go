@@ -13,6 +13,7 @@ import (
 	"heatsink/internal/control/client"
 	"heatsink/internal/dispatch"
 	"heatsink/internal/dynamo"
+	"heatsink/internal/inspect"
 	"heatsink/internal/observe"
 	"heatsink/internal/secrets"
 )
@@ -53,6 +54,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	inspect.AddCalls(door, backend)
 	listener, err := net.Listen("tcp", cfg.Listen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)

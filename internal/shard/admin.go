@@ -41,6 +41,8 @@ func (s *Shard) Admin(now time.Duration, op *wire.AdminOp, done func(*wire.Admin
 		s.conclude(c, nil)
 	case *wire.AdminOp_DescribeTable:
 		done(&wire.AdminResult{Status: wire.AdminResult_OK, Partitions: s.describeTable(op.Table)})
+	case *wire.AdminOp_DescribeHeat:
+		done(&wire.AdminResult{Status: wire.AdminResult_OK, Heat: s.describeHeat(op.Table, kind.DescribeHeat)})
 	default:
 		s.adminLeader(c)
 	}

@@ -203,6 +203,7 @@ func (g *group) Lagging(follower uint64) { g.s.snapshots.want(g, follower) }
 
 func (g *group) Divided(cmd *wire.SplitCommand, pieces []*wire.PartitionState) {
 	g.hold(new(g.replica.State().Desc.Range()))
+	g.s.logSplit(cmd)
 	children := make([]*group, len(pieces))
 	for i, state := range pieces {
 		if children[i] = g.s.create(state, g.replica); children[i] == nil {

@@ -55,6 +55,7 @@ func (r *reports) forget(g *group) {
 // Report adds the shard's part to a node's report: everything if report.Full, or else what has changed.
 func (s *Shard) Report(now time.Duration, report *wire.NodeReport) {
 	s.now = now
+	s.endRecordings()
 	if report.Full {
 		s.reportAllAgain(report)
 	}

@@ -174,8 +174,12 @@ func (s *Shard) reply(c *call, r *wire.Reply, used uint32) {
 	if r.Status == wire.Reply_MISADDRESSED {
 		s.stats.Misaddressed++
 	}
-	if g := s.holder(c.req.Table, c.req.Hash); g != nil && (lost || g.replica.State().Desc.Generation != c.req.Generation) {
+	g := s.holder(c.req.Table, c.req.Hash)
+	if g != nil && (lost || g.replica.State().Desc.Generation != c.req.Generation) {
 		r.Routes = []*wire.Route{g.route()}
+	}
+	if g != nil && g.table.recorder != nil {
+		g.record(c, r, used)
 	}
 	r.Id = c.req.Id
 	s.stats.InFlight--

@@ -99,6 +99,7 @@ type Shard struct {
 	early     earlyMail
 	snapshots snapshotQueue
 	reports   reports
+	recorded  []*table // those that have a recorder
 
 	hotReads     []*call // confirmed, and left until the cold ones have been answered
 	lastProposal uint64

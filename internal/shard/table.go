@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"heatsink/internal/admission"
+	"heatsink/internal/heatmap"
 	"heatsink/internal/keyspace"
 	"heatsink/internal/replica"
 	"heatsink/internal/store"
@@ -16,6 +17,7 @@ import (
 // The records that a node keeps of a whole table.
 const (
 	kindDirectory = 'd'
+	kindSplits    = 's'
 	kindDropped   = 'x' // for good, so that no late message brings a deleted table back
 )
 
@@ -30,6 +32,7 @@ type table struct {
 	ranges    keyspace.Map[*group]
 	directory *wire.Directory
 	admission *admission.Table
+	recorder  *heatmap.Recorder // nil unless an operator is looking
 }
 
 // table returns the table, and starts a record of it if there is none.
@@ -130,6 +133,7 @@ func (s *Shard) dropTable(id uint64) {
 	}
 	s.gate.Drop(s.now, id)
 	batch.Delete(tableKey(id, kindDirectory))
+	batch.Delete(tableKey(id, kindSplits))
 	for _, span := range store.TableSpans(id) {
 		batch.DeleteSpan(span)
 		s.host.reclaim = append(s.host.reclaim, span)

@@ -156,6 +156,7 @@ type Table struct {
 	Bytes         int64        `protobuf:"varint,14,opt,name=bytes,proto3" json:"bytes,omitempty"` // as last reported
 	Items         int64        `protobuf:"varint,15,opt,name=items,proto3" json:"items,omitempty"`
 	Partitions    uint32       `protobuf:"varint,16,opt,name=partitions,proto3" json:"partitions,omitempty"`
+	Load          float32      `protobuf:"fixed32,30,opt,name=load,proto3" json:"load,omitempty"` // units admitted a second
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -298,6 +299,13 @@ func (x *Table) GetItems() int64 {
 func (x *Table) GetPartitions() uint32 {
 	if x != nil {
 		return x.Partitions
+	}
+	return 0
+}
+
+func (x *Table) GetLoad() float32 {
+	if x != nil {
+		return x.Load
 	}
 	return 0
 }
@@ -550,6 +558,8 @@ type ListTablesRequest struct {
 	After         string                 `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
 	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`          // at most 1,000, which is also the default
 	Containing    string                 `protobuf:"bytes,3,opt,name=containing,proto3" json:"containing,omitempty"` // only names that contain this
+	Patterns      []string               `protobuf:"bytes,4,rep,name=patterns,proto3" json:"patterns,omitempty"`     // if there are any, only names that match one, as in AccessKey
+	Busiest       bool                   `protobuf:"varint,5,opt,name=busiest,proto3" json:"busiest,omitempty"`      // only tables with traffic, the busiest first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -605,9 +615,23 @@ func (x *ListTablesRequest) GetContaining() string {
 	return ""
 }
 
+func (x *ListTablesRequest) GetPatterns() []string {
+	if x != nil {
+		return x.Patterns
+	}
+	return nil
+}
+
+func (x *ListTablesRequest) GetBusiest() bool {
+	if x != nil {
+		return x.Busiest
+	}
+	return false
+}
+
 type TableList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tables        []*Table               `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"` // by name
+	Tables        []*Table               `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"` // by name, unless the busiest were asked for
 	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1500,7 +1524,7 @@ var File_control_proto protoreflect.FileDescriptor
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\vheatsink.v1\x1a\n" +
-	"node.proto\x1a\rrequest.proto\"\xc8\x05\n" +
+	"node.proto\x1a\rrequest.proto\"\xdc\x05\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12>\n" +
 	"\rpartition_key\x18\x02 \x01(\v2\x19.heatsink.v1.KeyAttributeR\fpartitionKey\x124\n" +
@@ -1522,7 +1546,8 @@ const file_control_proto_rawDesc = "" +
 	"\x05items\x18\x0f \x01(\x03R\x05items\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x10 \x01(\rR\n" +
-	"partitions\x1a7\n" +
+	"partitions\x12\x12\n" +
+	"\x04load\x18\x1e \x01(\x02R\x04load\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\">\n" +
@@ -1555,13 +1580,15 @@ const file_control_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x10\n" +
 	"\x0e_ttl_attributeB\x16\n" +
-	"\x14_deletion_protection\"_\n" +
+	"\x14_deletion_protection\"\x95\x01\n" +
 	"\x11ListTablesRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1e\n" +
 	"\n" +
 	"containing\x18\x03 \x01(\tR\n" +
-	"containing\"K\n" +
+	"containing\x12\x1a\n" +
+	"\bpatterns\x18\x04 \x03(\tR\bpatterns\x12\x18\n" +
+	"\abusiest\x18\x05 \x01(\bR\abusiest\"K\n" +
 	"\tTableList\x12*\n" +
 	"\x06tables\x18\x01 \x03(\v2\x12.heatsink.v1.TableR\x06tables\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"c\n" +

@@ -902,6 +902,7 @@ type AdminOp struct {
 	//	*AdminOp_SetDirectory
 	//	*AdminOp_DropTable
 	//	*AdminOp_Collect
+	//	*AdminOp_DescribeHeat
 	Kind          isAdminOp_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1064,6 +1065,15 @@ func (x *AdminOp) GetCollect() *Descriptor {
 	return nil
 }
 
+func (x *AdminOp) GetDescribeHeat() *HeatQuestion {
+	if x != nil {
+		if x, ok := x.Kind.(*AdminOp_DescribeHeat); ok {
+			return x.DescribeHeat
+		}
+	}
+	return nil
+}
+
 type isAdminOp_Kind interface {
 	isAdminOp_Kind()
 }
@@ -1112,6 +1122,10 @@ type AdminOp_Collect struct {
 	Collect *Descriptor `protobuf:"bytes,14,opt,name=collect,proto3,oneof"` // any host: deletes its replica if this proves that it was removed
 }
 
+type AdminOp_DescribeHeat struct {
+	DescribeHeat *HeatQuestion `protobuf:"bytes,30,opt,name=describe_heat,json=describeHeat,proto3,oneof"` // any host
+}
+
 func (*AdminOp_Create) isAdminOp_Kind() {}
 
 func (*AdminOp_Configure) isAdminOp_Kind() {}
@@ -1133,6 +1147,8 @@ func (*AdminOp_SetDirectory) isAdminOp_Kind() {}
 func (*AdminOp_DropTable) isAdminOp_Kind() {}
 
 func (*AdminOp_Collect) isAdminOp_Kind() {}
+
+func (*AdminOp_DescribeHeat) isAdminOp_Kind() {}
 
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1287,6 +1303,7 @@ type AdminResult struct {
 	Status        AdminResult_Status     `protobuf:"varint,1,opt,name=status,proto3,enum=heatsink.v1.AdminResult_Status" json:"status,omitempty"`
 	Error         string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	Partitions    []*PartitionStatus     `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	Heat          *HeatReport            `protobuf:"bytes,30,opt,name=heat,proto3" json:"heat,omitempty"` // for describe_heat, if the node holds the table
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1338,6 +1355,13 @@ func (x *AdminResult) GetError() string {
 func (x *AdminResult) GetPartitions() []*PartitionStatus {
 	if x != nil {
 		return x.Partitions
+	}
+	return nil
+}
+
+func (x *AdminResult) GetHeat() *HeatReport {
+	if x != nil {
+		return x.Heat
 	}
 	return nil
 }
@@ -1618,7 +1642,7 @@ var File_node_proto protoreflect.FileDescriptor
 const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"node.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\rrequest.proto\x1a\x0fadmission.proto\x1a\rreplica.proto\"N\n" +
+	"node.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\rrequest.proto\x1a\x0fadmission.proto\x1a\rreplica.proto\x1a\rheatmap.proto\"N\n" +
 	"\bIdentity\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x06R\x05store\x12\x12\n" +
@@ -1678,7 +1702,7 @@ const file_node_proto_rawDesc = "" +
 	"\fAdminRequest\x12&\n" +
 	"\x03ops\x18\x01 \x03(\v2\x14.heatsink.v1.AdminOpR\x03ops\"C\n" +
 	"\rAdminResponse\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.heatsink.v1.AdminResultR\aresults\"\x96\x05\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.heatsink.v1.AdminResultR\aresults\"\xd8\x05\n" +
 	"\aAdminOp\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1e\n" +
@@ -1697,7 +1721,8 @@ const file_node_proto_rawDesc = "" +
 	"\rset_directory\x18\f \x01(\v2\x16.heatsink.v1.DirectoryH\x00R\fsetDirectory\x123\n" +
 	"\n" +
 	"drop_table\x18\r \x01(\v2\x12.heatsink.v1.EmptyH\x00R\tdropTable\x123\n" +
-	"\acollect\x18\x0e \x01(\v2\x17.heatsink.v1.DescriptorH\x00R\acollectB\x06\n" +
+	"\acollect\x18\x0e \x01(\v2\x17.heatsink.v1.DescriptorH\x00R\acollect\x12@\n" +
+	"\rdescribe_heat\x18\x1e \x01(\v2\x19.heatsink.v1.HeatQuestionH\x00R\fdescribeHeatB\x06\n" +
 	"\x04kind\"\a\n" +
 	"\x05Empty\"\xa5\x01\n" +
 	"\rCreateReplica\x12+\n" +
@@ -1707,13 +1732,14 @@ const file_node_proto_rawDesc = "" +
 	"\vMoveReplica\x12\x1d\n" +
 	"\n" +
 	"from_store\x18\x01 \x01(\x06R\tfromStore\x12%\n" +
-	"\x02to\x18\x02 \x01(\v2\x15.heatsink.v1.IdentityR\x02to\"\xca\x01\n" +
+	"\x02to\x18\x02 \x01(\v2\x15.heatsink.v1.IdentityR\x02to\"\xf7\x01\n" +
 	"\vAdminResult\x127\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1f.heatsink.v1.AdminResult.StatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12<\n" +
 	"\n" +
 	"partitions\x18\x03 \x03(\v2\x1c.heatsink.v1.PartitionStatusR\n" +
-	"partitions\".\n" +
+	"partitions\x12+\n" +
+	"\x04heat\x18\x1e \x01(\v2\x17.heatsink.v1.HeatReportR\x04heat\".\n" +
 	"\x06Status\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x00\x12\x06\n" +
@@ -1799,9 +1825,11 @@ var file_node_proto_goTypes = []any{
 	(*PartitionState)(nil),   // 24: heatsink.v1.PartitionState
 	(*Directory)(nil),        // 25: heatsink.v1.Directory
 	(*Settings)(nil),         // 26: heatsink.v1.Settings
-	(*Route)(nil),            // 27: heatsink.v1.Route
-	(*RequestBatch)(nil),     // 28: heatsink.v1.RequestBatch
-	(*ReplyBatch)(nil),       // 29: heatsink.v1.ReplyBatch
+	(*HeatQuestion)(nil),     // 27: heatsink.v1.HeatQuestion
+	(*HeatReport)(nil),       // 28: heatsink.v1.HeatReport
+	(*Route)(nil),            // 29: heatsink.v1.Route
+	(*RequestBatch)(nil),     // 30: heatsink.v1.RequestBatch
+	(*ReplyBatch)(nil),       // 31: heatsink.v1.ReplyBatch
 }
 var file_node_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
@@ -1827,30 +1855,32 @@ var file_node_proto_depIdxs = []int32{
 	25, // 20: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
 	13, // 21: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
 	23, // 22: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	23, // 23: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	26, // 24: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	25, // 25: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 26: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 27: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	17, // 28: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	27, // 29: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	1,  // 30: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	17, // 31: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	17, // 32: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	20, // 33: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	28, // 34: heatsink.v1.Node.Requests:input_type -> heatsink.v1.RequestBatch
-	3,  // 35: heatsink.v1.Node.Peer:input_type -> heatsink.v1.PeerBatch
-	8,  // 36: heatsink.v1.Node.Snapshot:input_type -> heatsink.v1.SnapshotChunk
-	10, // 37: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	29, // 38: heatsink.v1.Node.Requests:output_type -> heatsink.v1.ReplyBatch
-	3,  // 39: heatsink.v1.Node.Peer:output_type -> heatsink.v1.PeerBatch
-	9,  // 40: heatsink.v1.Node.Snapshot:output_type -> heatsink.v1.SnapshotAck
-	11, // 41: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	38, // [38:42] is the sub-list for method output_type
-	34, // [34:38] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	27, // 23: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	23, // 24: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	26, // 25: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	25, // 26: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 27: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 28: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	17, // 29: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	28, // 30: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	29, // 31: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	1,  // 32: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	17, // 33: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	17, // 34: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	20, // 35: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	30, // 36: heatsink.v1.Node.Requests:input_type -> heatsink.v1.RequestBatch
+	3,  // 37: heatsink.v1.Node.Peer:input_type -> heatsink.v1.PeerBatch
+	8,  // 38: heatsink.v1.Node.Snapshot:input_type -> heatsink.v1.SnapshotChunk
+	10, // 39: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	31, // 40: heatsink.v1.Node.Requests:output_type -> heatsink.v1.ReplyBatch
+	3,  // 41: heatsink.v1.Node.Peer:output_type -> heatsink.v1.PeerBatch
+	9,  // 42: heatsink.v1.Node.Snapshot:output_type -> heatsink.v1.SnapshotAck
+	11, // 43: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	40, // [40:44] is the sub-list for method output_type
+	36, // [36:40] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -1862,6 +1892,7 @@ func file_node_proto_init() {
 	file_request_proto_init()
 	file_admission_proto_init()
 	file_replica_proto_init()
+	file_heatmap_proto_init()
 	file_node_proto_msgTypes[3].OneofWrappers = []any{
 		(*PeerMessage_Raft)(nil),
 		(*PeerMessage_Inquiry)(nil),
@@ -1880,6 +1911,7 @@ func file_node_proto_init() {
 		(*AdminOp_SetDirectory)(nil),
 		(*AdminOp_DropTable)(nil),
 		(*AdminOp_Collect)(nil),
+		(*AdminOp_DescribeHeat)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

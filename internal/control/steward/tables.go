@@ -48,6 +48,7 @@ func (t *table) describe() *wire.Table {
 		d.Bytes += p.bytes
 		d.Items += p.items
 	}
+	d.Load = t.load()
 	return d
 }
 
@@ -218,8 +219,12 @@ func (s *Steward) DescribeTable(name string) (*wire.Table, error) {
 func (s *Steward) ListTables(request *wire.ListTablesRequest) *wire.TableList {
 	list, limit := &wire.TableList{}, min(int(cmp.Or(request.Limit, maxListed)), maxListed)
 	from, _ := slices.BinarySearch(s.names, request.After+"\x00")
-	for _, name := range s.names[from:] {
-		if !strings.Contains(name, request.Containing) {
+	names, viewer := s.names[from:], &wire.AccessKey{Tables: request.Patterns}
+	if request.Busiest {
+		names = s.busiest()
+	}
+	for _, name := range names {
+		if !strings.Contains(name, request.Containing) || len(viewer.Tables) > 0 && !viewer.Covers(name) {
 			continue
 		}
 		if list.More = len(list.Tables) == limit; list.More {
@@ -228,6 +233,38 @@ func (s *Steward) ListTables(request *wire.ListTablesRequest) *wire.TableList {
 		list.Tables = append(list.Tables, s.byName[name].describe())
 	}
 	return list
+}
+
+// busiest names the tables that have traffic, by load. It looks at every partition.
+func (s *Steward) busiest() []string {
+	type loaded struct {
+		name string
+		load float32
+	}
+	var busy []loaded
+	for _, t := range s.tables {
+		if load := t.load(); load > 0 {
+			busy = append(busy, loaded{t.Table.Name, load})
+		}
+	}
+	slices.SortFunc(busy, func(a, b loaded) int {
+		if a.load != b.load {
+			return cmp.Compare(b.load, a.load)
+		}
+		return cmp.Compare(a.name, b.name)
+	})
+	names := make([]string, len(busy))
+	for i, t := range busy {
+		names[i] = t.name
+	}
+	return names
+}
+
+func (t *table) load() (sum float32) {
+	for p := range t.all() {
+		sum += p.load
+	}
+	return sum
 }
 
 // Routes returns a table and where its partitions are.
