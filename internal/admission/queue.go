@@ -12,13 +12,13 @@ const (
 	// outlast the loss of the pool. A hot one waits only for a loan or a turn.
 	patience    = 2500 * time.Millisecond
 	hotPatience = 200 * time.Millisecond
-	// When ordinary requests have been waiting for patience without a break, the table
+	// When cold requests have been waiting for patience without a break, the table
 	// is simply over a limit, and a long wait would only delay the refusal. They then wait
 	// for shortPatience, or on a tiny budget for as long as it takes to mint tinyTokens.
 	shortPatience = 50 * time.Millisecond
 	tinyTokens    = 16
 
-	// maxWaiting bounds the queue of one table on one node. Hot keys may fill a quarter.
+	// maxWaiting bounds the queue of one table on one node. Hot keys may fill a quarter, and suspects half.
 	maxWaiting = 4096
 
 	// Waiting requests are tried again this often, and at once when something changes.
@@ -37,7 +37,7 @@ type queue struct {
 	tickets  []*Ticket
 	retryAt  time.Duration
 	crowded  bool          // somebody waits for work in flight to finish
-	ordinary bool          // an ordinary request waits
+	cold     bool          // the first request of some key waits
 	standing time.Duration // since when that has been so
 }
 
@@ -61,10 +61,12 @@ func patienceOf(req *wire.Request) time.Duration {
 // hold queues a new ticket that met an obstacle, or refuses it.
 func (t *Table) hold(now time.Duration, tk *Ticket, in obstacle) Decision {
 	q, room := &t.live.queue, maxWaiting
-	if tk.Hot {
+	if tk.Hot && !tk.rank().Suspect {
 		room /= 4
+	} else if tk.Hot {
+		room /= 2
 	}
-	tk.wait.since, tk.wait.overload = now, q.ordinary && now-q.standing > patience
+	tk.wait.since, tk.wait.overload = now, q.cold && now-q.standing > patience
 	if len(q.tickets) >= room || !t.mayWait(now, tk, in) {
 		return t.refuse(now, tk, in)
 	}
@@ -72,7 +74,7 @@ func (t *Table) hold(now time.Duration, tk *Ticket, in obstacle) Decision {
 		q.retryAt = now + retryGap
 		t.schedule(q.retryAt)
 	}
-	if !tk.Hot && !q.ordinary {
+	if !q.cold {
 		q.standing = now
 	}
 	q.tickets = append(q.tickets, tk)
@@ -91,7 +93,7 @@ func (t *Table) mayWait(now time.Duration, tk *Ticket, in obstacle) bool {
 		return false
 	case tk.scan:
 		return true
-	case !tk.Hot:
+	case !tk.Hot || tk.rank().Suspect:
 		return !tk.wait.overload || waited < max(shortPatience, minting(tinyTokens))
 	case in == atAccount:
 		return t.live.accounts[tk.kind].CanBorrow(now) && waited < hotPatience+minting(float64(tk.Units))
@@ -103,7 +105,7 @@ func (t *Table) mayWait(now time.Duration, tk *Ticket, in obstacle) bool {
 // await tells the limit that the ticket is waiting for it.
 func (t *Table) await(tk *Ticket, in obstacle) {
 	q := &t.live.queue
-	q.ordinary = q.ordinary || !tk.Hot
+	q.cold = q.cold || tk.key == nil && !tk.scan
 	switch onCeiling, onBudget := tk.claims(); {
 	case in == atFlight:
 		q.crowded = true
@@ -130,8 +132,11 @@ func (t *Table) serve(now time.Duration) {
 	}
 	for _, tk := range q.tickets {
 		tk.partition.ceiling.Awaited, tk.wait.queued = 0, true
+		if tk.key != nil {
+			tk.key.Acquit(now)
+		}
 	}
-	q.crowded, q.ordinary = false, false
+	q.crowded, q.cold = false, false
 	for _, hot := range []bool{false, true} {
 		for _, tk := range q.tickets {
 			if tk.rank().Hot == hot {

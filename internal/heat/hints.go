@@ -42,7 +42,7 @@ func (k *Key) Hint(now time.Duration, table uint64, contended bool) *wire.HeatHi
 	switch {
 	case changed:
 	case hot && age >= hintRepeat && (k.refusals >= 1 || k.requests >= announceRate*memory.Seconds()):
-	case !hot && age >= 2*hintRepeat && contended && k.habit.usual > 0 && k.requests >= ordinaryRequests:
+	case !hot && age >= 2*hintRepeat && contended && k.habit.usual > 0 && k.requests >= fewRequests:
 	default:
 		return nil
 	}
@@ -53,7 +53,7 @@ func (k *Key) Hint(now time.Duration, table uint64, contended bool) *wire.HeatHi
 		ShedReads: float32(share[Read]), ShedWrites: float32(share[Write]),
 	}
 	if hot {
-		hint.Heat = float32(k.heat())
+		hint.Heat = float32(max(1, k.heat()))
 	}
 	return hint
 }

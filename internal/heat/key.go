@@ -31,13 +31,21 @@ const (
 	// recent is the time constant of the rates that steer shedding and splits.
 	recent = 700 * time.Millisecond
 
-	// A key is ordinary until it has sent about this many requests within memory.
-	ordinaryRequests = 4
-	// A player's burst is over before a hot key has shown itself, so a key that was
-	// quiet for burstSilence stays ordinary for burstRequests within burstTime.
-	burstRequests = 16
-	burstTime     = 250 * time.Millisecond
-	burstSilence  = 800 * time.Millisecond
+	// Whether a key is hot depends on how often it comes back, more than on how much it
+	// sends: a player's burst can be larger than a hot key's share, but then it ends.
+	// So up to burstRequests, each within burstGap of the last, count as one visit.
+	burstRequests = 12
+	burstGap      = 30 * time.Millisecond
+	// A visit to a large item counts once for every visitUnits of its price.
+	visitUnits = 8
+	// A key is hot once it has made manyVisits, of at least fewRequests, within memory.
+	manyVisits  = 8
+	fewRequests = 4
+	// That can take a mild hot key two seconds, in which hundreds of them would use up
+	// the reserve. So a key is a suspect from quickVisits within recent, until it is
+	// either hot or quiet for probation.
+	quickVisits = 1.1
+	probation   = 400 * time.Millisecond
 	// A key also stays ordinary up to usualFactor times its usual rate, but not above
 	// usualLimit requests a second. Without this, a key that has always sent 5 a
 	// second looks hotter than the keys that have just begun to flood.
@@ -50,15 +58,10 @@ const (
 	// A key that has been refused this often within memory has no usual rate:
 	// hot keys share equally, whatever their past.
 	usualRefusals = 3
-
-	// Being refused adds this much heat, which keeps a flooding key behind a merely
-	// lively one even when next to nothing is left to admit. It is the same for all
-	// that are refused: if it grew with their demand, their shares would be unequal.
-	refusedHeat = 8
 )
 
 // Grades of ordinary keys run from 0 to OrdinaryGrade, and those of hot keys from
-// HotGrade to MaxGrade. What lies below HotGrade is the ordinary keys' reserve.
+// HotGrade to MaxGrade. Suspects lie between.
 const (
 	OrdinaryGrade = 0.25
 	HotGrade      = 0.45
@@ -70,6 +73,8 @@ const (
 type Rank struct {
 	// Hot keys are refused when a limit is reached. Ordinary ones wait.
 	Hot bool
+	// A Suspect is Hot, but may yet turn out to be ordinary, so it waits too.
+	Suspect bool
 	// Grade applies to limits that reads and writes share, and Budget to the
 	// budget of each kind, so that a key's reads don't cost it its writes.
 	Grade  float64
@@ -83,12 +88,13 @@ type Key struct {
 	Price    [Kinds]uint32 // what its latest request truly cost, if more than it said
 	InFlight float64       // units admitted and not finished; the key is kept while there are any
 
-	at       time.Duration // when the counts below were last faded
-	last     time.Duration // its latest request
-	woke     time.Duration // its first request after a silence
-	requests float64       // offered, within memory
-	units    float64       // likewise
-	refusals float64       // requests, within memory
+	at   time.Duration // when the counts below were last faded
+	last time.Duration // its latest request
+	run  int           // requests in a row, each within burstGap of the one before
+
+	requests, units, refusals, visits float64 // within memory, with what routers shed
+	quickVisits                       float64 // within recent
+
 	flows    [Kinds]flow
 	habit    habit
 	told     told
@@ -113,6 +119,8 @@ func (k *Key) fade(now time.Duration) {
 	k.requests *= slow
 	k.units *= slow
 	k.refusals *= slow
+	k.visits *= slow
+	k.quickVisits *= fast
 	for i := range k.flows {
 		f := &k.flows[i]
 		f.admitted *= slow
@@ -123,7 +131,15 @@ func (k *Key) fade(now time.Duration) {
 
 // offer counts a request, and those that a router shed in its place.
 func (k *Key) offer(now time.Duration, kind Kind, units, shed float64) {
-	k.last = now
+	visits := shed
+	if !k.inBurst(now) {
+		visits += max(1, units/visitUnits)
+	}
+	k.visits, k.quickVisits = k.visits+visits, k.quickVisits+visits
+	if now-k.last >= burstGap {
+		k.run = 0
+	}
+	k.run, k.last = k.run+1, now
 	k.requests += 1 + shed
 	k.refusals += shed
 	k.Want(kind, units*(1+shed))
@@ -155,37 +171,52 @@ func (k *Key) Demand(kind Kind) float64 { return k.flows[kind].demand }
 // Served is the units a second that were recently admitted.
 func (k *Key) Served(kind Kind) float64 { return k.flows[kind].served }
 
-func (k *Key) penalty() float64 { return refusedHeat * min(1, k.refusals/usualRefusals) }
+// heat counts only what was admitted, so keys that are held to one grade get equal shares.
+func (k *Key) heat() float64 { return k.flows[Read].admitted + k.flows[Write].admitted }
 
-func (k *Key) heat() float64 { return k.flows[Read].admitted + k.flows[Write].admitted + k.penalty() }
+// busy reports whether the key keeps coming, and more than its past excuses.
+func (k *Key) busy() bool { return (k.visits >= manyVisits || k.refusals >= 1) && !k.excused() }
 
-// busy reports whether the key sends more than its past excuses.
-func (k *Key) busy() bool {
-	return k.requests >= ordinaryRequests+min(usualFactor*k.habit.usual, usualLimit)*memory.Seconds()
+func (k *Key) excused() bool {
+	return k.requests < fewRequests+min(usualFactor*k.habit.usual, usualLimit)*memory.Seconds()
+}
+
+// inBurst reports whether a request at this time would be part of the last one's visit.
+func (k *Key) inBurst(now time.Duration) bool {
+	return k.run > 0 && k.run < burstRequests && now-k.last < burstGap
 }
 
 // rank ranks the key's next request. Hot keys' grades span this many doublings of heat.
 func (k *Key) rank(now time.Duration, octaves float64) Rank {
 	switch {
-	case now-k.woke < burstTime && k.requests < burstRequests:
-		return ordinary(k.units / 16)
+	case k.inBurst(now) && !k.Rank.Hot && k.refusals < 1:
+		return k.Rank
 	case k.busy():
 		return Rank{Hot: true, Grade: hotGrade(k.heat(), octaves), Budget: [Kinds]float64{
-			hotGrade(k.flows[Read].admitted+k.penalty(), octaves),
-			hotGrade(k.flows[Write].admitted+k.penalty(), octaves),
+			hotGrade(k.flows[Read].admitted, octaves),
+			hotGrade(k.flows[Write].admitted, octaves),
 		}}
-	case k.requests >= ordinaryRequests: // excused by its usual rate
+	case k.quickVisits >= quickVisits && (k.habit.usual == 0 || !k.excused()):
+		grade := OrdinaryGrade + (HotGrade-OrdinaryGrade)*min(1, (k.visits+k.quickVisits)/manyVisits)
+		return Rank{Hot: true, Suspect: true, Grade: grade, Budget: [Kinds]float64{grade, grade}}
+	case k.habit.usual > 0:
 		return ordinary(k.units / 64)
 	default:
-		return ordinary(k.units * 2)
+		// Every hot key is ordinary at first, and must not get ahead of bystanders then.
+		return ordinary(4*k.quickVisits + k.visits/2)
 	}
 }
 
-// ordinary ranks by recent units, discounted for whatever excuses them. Every hot key
-// is ordinary for its first few requests, and these must not get ahead of bystanders.
-func ordinary(units float64) Rank {
+// Acquit makes a suspect ordinary again, if it has gone quiet.
+func (k *Key) Acquit(now time.Duration) {
+	if k.Rank.Suspect && now-k.last >= probation {
+		k.Rank = ordinary(k.visits)
+	}
+}
+
+func ordinary(weight float64) Rank {
 	const octaves = 6
-	grade := OrdinaryGrade * min(1, math.Log2(1+units)/octaves)
+	grade := OrdinaryGrade * min(1, math.Log2(1+weight)/octaves)
 	return Rank{Grade: grade, Budget: [Kinds]float64{grade, grade}}
 }
 
@@ -201,7 +232,7 @@ func (r Rank) For(units uint32) Rank {
 }
 
 func hotGrade(heat, octaves float64) float64 {
-	return HotGrade + (MaxGrade-HotGrade)*min(1, math.Log2(1+heat/ordinaryRequests)/octaves)
+	return HotGrade + (MaxGrade-HotGrade)*min(1, math.Log2(1+heat)/octaves)
 }
 
 // relent lets the heat of a key that is being starved fade faster. The hottest key of

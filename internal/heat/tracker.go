@@ -55,7 +55,7 @@ type Offer struct {
 
 // SetCeiling scales grades so that a key which is served at the ceiling is near MaxGrade.
 func (t *Tracker) SetCeiling(ceiling float64) {
-	t.octaves = max(8, math.Log2(1+ceiling*memory.Seconds()/ordinaryRequests))
+	t.octaves = max(8, math.Log2(1+ceiling*memory.Seconds()))
 }
 
 // Observe counts a request and ranks it. It returns nil for a cold key's first request.
@@ -72,9 +72,6 @@ func (t *Tracker) Observe(now time.Duration, o Offer) *Key {
 		}
 	}
 	k.fade(now)
-	if now-k.last >= burstSilence {
-		k.woke = now
-	}
 	k.inherit(o)
 	k.Rank = k.rank(now, t.octaves)
 	k.offer(now, o.Kind, float64(max(o.Units, k.Price[o.Kind])), o.Shed)
@@ -91,7 +88,7 @@ func (k *Key) inherit(o Offer) {
 		k.habit.latest, k.habit.epochs = o.Usual, usualEpochs/4
 	}
 	if missing := o.Heat - k.heat(); missing > 0 {
-		k.requests = max(k.requests, burstRequests)
+		k.requests, k.visits, k.run = max(k.requests, 2*manyVisits), max(k.visits, 2*manyVisits), 0
 		for i := range k.flows {
 			k.flows[i].admitted += missing / float64(Kinds)
 		}
@@ -103,13 +100,13 @@ func (t *Tracker) Track(now time.Duration, hash uint64) *Key {
 	if k := t.byHash[hash]; k != nil {
 		return k
 	}
-	k := &Key{Hash: hash, at: now, last: now, woke: now, habit: habit{began: now}}
+	k := &Key{Hash: hash, at: now, habit: habit{began: now}}
 	if g, seen := t.glimpse(hash); seen {
 		kind := Read
 		if g.write {
 			kind = Write
 		}
-		k.at, k.woke, k.habit.began = g.at, g.at, g.at
+		k.at, k.habit.began = g.at, g.at
 		k.offer(g.at, kind, float64(g.units), 0)
 		k.Admit(kind, float64(g.units))
 	}

@@ -15,7 +15,7 @@ func Tournament() Scenario {
 		ReadBudget: 7000, WriteBudget: 3000, Ceiling: 500, Partitions: 40, Nodes: 6, Routers: 4,
 		Traffic: Traffic{
 			Duration: 25 * time.Second, Writes: 0.3,
-			Cold: 2360, BurstShare: 0.2, BurstSize: 8, SteadyKeys: 60,
+			Cold: 2360, BurstShare: 0.2, BurstSize: 8, Returning: 0.7, SteadyKeys: 60,
 			SurgeAt: 8 * time.Second, Ramp: 2 * time.Second, Hot: 6300, HotKeys: 300, Skew: 1,
 		},
 	}

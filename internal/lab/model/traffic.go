@@ -20,7 +20,7 @@ type Class uint8
 
 // Every class but Hot is a bystander.
 const (
-	Cold   Class = iota // a player seen once
+	Cold   Class = iota // a player who sends one request at a time
 	Burst               // a player who sends several requests in a row
 	Steady              // a key that always sends 2, 5 or 10 a second
 	Hot
@@ -35,6 +35,7 @@ type Traffic struct {
 	Cold       float64 // of cold and bursting players together
 	BurstShare float64 // of that
 	BurstSize  int     // requests, 10 ms apart
+	Returning  float64 // the share of those players' visits that are by one who has come before
 	SteadyKeys int
 	ColdUnits  []uint32 // a bystander's item costs one of these; by default 1
 
@@ -59,11 +60,10 @@ type Request struct {
 // Arrivals returns the traffic's requests in order of time.
 func (t Traffic) Arrivals(seed uint64) []Request {
 	g := generator{Traffic: t, random: rand.New(rand.NewPCG(seed, 1))}
-	g.poisson(t.Cold*(1-t.BurstShare), 0, t.Duration, func(at time.Duration) {
-		g.add(at, g.random.Uint64(), Cold)
-	})
+	g.poisson(t.Cold*(1-t.BurstShare), 0, t.Duration, func(at time.Duration) { g.add(at, g.player(at), Cold) })
+	g.players = nil
 	g.poisson(t.Cold*t.BurstShare/float64(max(1, t.BurstSize)), 0, t.Duration, func(at time.Duration) {
-		hash := g.random.Uint64()
+		hash := g.player(at)
 		for i := range t.BurstSize {
 			g.add(at+time.Duration(i)*10*time.Millisecond, hash, Burst)
 		}
@@ -81,6 +81,16 @@ type generator struct {
 	Traffic
 	random   *rand.Rand
 	requests []Request
+	players  []uint64
+}
+
+// player picks who visits. Nobody returns in the first seconds, when there are few to choose from.
+func (g *generator) player(at time.Duration) uint64 {
+	if at > 3*time.Second && len(g.players) > 0 && g.random.Float64() < g.Returning {
+		return g.players[g.random.IntN(len(g.players))]
+	}
+	g.players = append(g.players, g.random.Uint64())
+	return g.players[len(g.players)-1]
 }
 
 func (g *generator) surge() {
