@@ -55,6 +55,7 @@ type Ticket struct {
 	hash      uint64
 	kind      heat.Kind
 	scan      bool
+	cold      bool      // its key's first request
 	key       *heat.Key // nil for a cold key, and for a scan
 	partition *partition
 	receipt   budget.Receipt
@@ -97,7 +98,7 @@ func (t *Table) Admit(now time.Duration, tk *Ticket, req *wire.Request, pressure
 		t.observe(now, tk, req)
 	}
 	p.load[tk.kind].offered += float64(tk.Units) * tk.weight
-	if tk.key == nil {
+	if tk.cold = tk.key == nil && !tk.scan; tk.key == nil {
 		p.load[tk.kind].offeredCold += float64(tk.Units)
 	}
 	if rank := tk.rank(); pressure >= 1 || rank.Hot && rank.Grade > 1-pressure {
@@ -179,7 +180,7 @@ func (t *Table) try(now time.Duration, tk *Ticket) obstacle {
 // or a large item's, never counts against light work.
 func (t *Table) crowded(tk *Ticket) bool {
 	load, whole := &tk.partition.load[tk.kind], t.live.terms[tk.kind].Budget
-	limit := max(flightSeconds*max(whole*tk.partition.share, load.served), min(flightUnits, whole/20))
+	limit := max(flightSeconds*max(whole*tk.partition.share, load.served, load.allowance), min(flightUnits, whole/20))
 	if tk.heavy = tk.Hot || float64(tk.Units) > max(1, limit/4); !tk.heavy {
 		return load.lightInFlight >= limit
 	}

@@ -116,6 +116,16 @@ func TestTheWholeBudgetIsServed(t *testing.T) {
 	}
 }
 
+func TestOverloadIsRefusedPromptly(t *testing.T) {
+	t.Parallel()
+	r := model.Run(even(1000, 12, 6, 3, 5*second))
+	for _, o := range r.Outcomes {
+		if took := o.Decided - o.At; took > second/2 || o.At > 2*second && took > second/10 {
+			t.Fatalf("an answer took %v: %+v", took, o)
+		}
+	}
+}
+
 func TestEvenLoadWithinBudgetIsNeverRefused(t *testing.T) {
 	t.Parallel()
 	for _, partitions := range []int{1, 4, 16} {

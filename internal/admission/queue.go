@@ -8,13 +8,12 @@ import (
 )
 
 const (
-	// An ordinary request would rather wait than be refused, for long enough to
-	// outlast the loss of the pool. A hot one waits only for a loan or a turn.
+	// An ordinary request would rather wait than be refused, for long enough to outlast
+	// the loss of the pool. A hot one waits only for a turn, or for a loan that is its due.
 	patience    = 2500 * time.Millisecond
-	hotPatience = 200 * time.Millisecond
-	// When cold requests have been waiting for patience without a break, the table
-	// is simply over a limit, and a long wait would only delay the refusal. They then wait
-	// for shortPatience, or on a tiny budget for as long as it takes to mint tinyTokens.
+	hotPatience = time.Second
+	// In overload a long wait would only delay the refusal. Requests then wait for
+	// shortPatience, or on a tiny budget for as long as it takes to mint tinyTokens.
 	shortPatience = 50 * time.Millisecond
 	tinyTokens    = 16
 
@@ -36,18 +35,16 @@ const (
 type queue struct {
 	tickets  []*Ticket
 	retryAt  time.Duration
-	crowded  bool          // somebody waits for work in flight to finish
-	cold     bool          // the first request of some key waits
-	standing time.Duration // since when that has been so
+	crowded  bool // somebody waits for work in flight to finish
+	overload overload
 }
 
 // A wait is a ticket's part in the queue.
 type wait struct {
-	since    time.Duration
-	giveUp   time.Duration // by when its router must have the answer
-	queued   bool
-	overload bool // it arrived at a standing queue
-	cleared  bool // it is hot, and the table's level has already let it by
+	since   time.Duration
+	giveUp  time.Duration // by when its router must have the answer
+	queued  bool
+	cleared bool // it is hot, and the table's level has already let it by
 }
 
 // patienceOf leaves a request time to be served after it is admitted.
@@ -66,16 +63,13 @@ func (t *Table) hold(now time.Duration, tk *Ticket, in obstacle) Decision {
 	} else if tk.Hot {
 		room /= 2
 	}
-	tk.wait.since, tk.wait.overload = now, q.cold && now-q.standing > patience
+	tk.wait.since = now
 	if len(q.tickets) >= room || !t.mayWait(now, tk, in) {
 		return t.refuse(now, tk, in)
 	}
 	if len(q.tickets) == 0 {
 		q.retryAt = now + retryGap
 		t.schedule(q.retryAt)
-	}
-	if !q.cold {
-		q.standing = now
 	}
 	q.tickets = append(q.tickets, tk)
 	t.await(tk, in)
@@ -91,21 +85,23 @@ func (t *Table) mayWait(now time.Duration, tk *Ticket, in obstacle) bool {
 	switch {
 	case now >= tk.wait.giveUp:
 		return false
-	case tk.scan:
+	case tk.scan || tk.rank().Suspect:
 		return true
-	case !tk.Hot || tk.rank().Suspect:
-		return !tk.wait.overload || waited < max(shortPatience, minting(tinyTokens))
+	case !tk.Hot:
+		return !t.live.queue.overload.on || waited < max(shortPatience, minting(tinyTokens))
 	case in == atAccount:
-		return t.live.accounts[tk.kind].CanBorrow(now) && waited < hotPatience+minting(float64(tk.Units))
+		return waited < hotPatience+minting(float64(tk.Units))
 	default:
-		return in == atFlight && waited < hotPatience
+		return in == atFlight
 	}
 }
 
 // await tells the limit that the ticket is waiting for it.
 func (t *Table) await(tk *Ticket, in obstacle) {
 	q := &t.live.queue
-	q.cold = q.cold || tk.key == nil && !tk.scan
+	if tk.cold && in != atFlight {
+		q.overload.waiting++
+	}
 	switch onCeiling, onBudget := tk.claims(); {
 	case in == atFlight:
 		q.crowded = true
@@ -136,7 +132,7 @@ func (t *Table) serve(now time.Duration) {
 			tk.key.Acquit(now)
 		}
 	}
-	q.crowded, q.cold = false, false
+	q.crowded, q.overload.waiting = false, 0
 	for _, hot := range []bool{false, true} {
 		for _, tk := range q.tickets {
 			if tk.rank().Hot == hot {
@@ -144,6 +140,7 @@ func (t *Table) serve(now time.Duration) {
 			}
 		}
 	}
+	q.overload.judge(now, t.tolerated(now))
 	waiting := q.tickets[:0]
 	for _, tk := range q.tickets {
 		if tk.wait.queued {

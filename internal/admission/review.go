@@ -30,6 +30,7 @@ type load struct {
 	offered, admitted            float64 // since the last review; offered includes what routers shed
 	offeredCold, demandCold      float64 // the parts that belong to no tracked key
 	demand, served               float64 // a second
+	allowance                    float64 // its parent's served, which stands in for its own at first
 	lightInFlight, heavyInFlight float64
 }
 
@@ -115,6 +116,7 @@ func (p *partition) measure(period time.Duration) (demand float64) {
 		l.served += loadSmoothing * (max(0, l.admitted)/period.Seconds() - l.served)
 		l.demandCold += loadSmoothing * (l.offeredCold/period.Seconds() - l.demandCold)
 		l.offered, l.offeredCold, l.admitted = 0, 0, 0
+		l.allowance *= 1 - loadSmoothing
 		if l.demand < 0.01 {
 			l.demand, l.demandCold, l.served = 0, 0, 0
 		}

@@ -23,6 +23,7 @@ type Table struct {
 
 	led        []*partition
 	partitions keyspace.Map[*partition] // the same, by hash
+	catchingUp time.Duration            // until then, on what routers held while there was no leader
 	live       *live                    // nil while the table has no traffic
 
 	due   time.Duration // its next tick
@@ -81,6 +82,7 @@ func (t *Table) SetDirectory(d *wire.Directory) {
 // by when its predecessor must have stopped. Debt is Ticket.Debt of its last write.
 func (t *Table) Lead(now time.Duration, d *wire.Descriptor, mintFrom time.Duration, debt uint32) {
 	t.Resign(now, d.Id)
+	t.catchingUp = now + patience
 	t.add(&partition{
 		desc: d, since: now, mintedTo: max(now, mintFrom),
 		ceiling: budget.NewCeiling(now, float64(t.settings.GetCeiling())),
@@ -144,6 +146,9 @@ func (t *Table) Reshape(now time.Duration, pieces ...*wire.Descriptor) {
 	t.remove(parent)
 	for _, d := range pieces {
 		p := &partition{desc: d, since: parent.since, mintedTo: parent.mintedTo, ceiling: parent.ceiling}
+		for kind, l := range parent.load {
+			p.load[kind].allowance = max(l.served, l.allowance)
+		}
 		p.ceiling.Awaited, p.status.SplitReason = 0, parent.status.SplitReason
 		t.add(p)
 	}
@@ -227,6 +232,8 @@ func (t *Table) mint(now time.Duration) {
 		until := t.gate.host.MintUntil(t.id, p.desc.Id)
 		if until >= now {
 			minting += p.share
+		} else {
+			t.catchingUp = now + patience
 		}
 		if until >= now && p.mintedTo == t.live.minted {
 			together += p.share

@@ -15,7 +15,7 @@ const (
 	askGap = 5 * time.Millisecond
 	// An ask that goes unanswered for askTimeout is repeated, to every home of the pool.
 	askTimeout = 50 * time.Millisecond
-	// After poolTimeout of that, hot keys stop waiting for loans.
+	// After poolTimeout of that, the pool counts as out of reach.
 	poolTimeout = 250 * time.Millisecond
 	// An account tops up its reserve for this long after its last request.
 	keepWarm = 3 * time.Second
@@ -33,7 +33,7 @@ type borrower struct {
 	creditUntil time.Duration
 }
 
-// CanBorrow reports whether a request that finds no token may hope for a loan.
+// CanBorrow reports whether the pool is in reach, as far as is known.
 func (a *Account) CanBorrow(now time.Duration) bool {
 	return !a.loans.unanswered || now-a.loans.silentSince < poolTimeout
 }

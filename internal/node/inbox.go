@@ -13,7 +13,7 @@ const (
 	// Each lane holds about a tenth of a second of a shard's work. A longer queue would only
 	// turn a refusal into a timeout. Hot keys get less, so they are the first to be told.
 	maxColdQueued = 8192
-	maxHotQueued  = 1024
+	maxHotQueued  = 4096
 	maxLaneBytes  = 64 * mib
 
 	// A turn ends with a flush, so these bound how long a new cold request can wait behind others.

@@ -75,7 +75,8 @@ func (w *worker) play(t *turn) (next time.Duration) {
 		}
 	}
 	w.tellNews(w.node.now())
-	w.shard.SetPressure(min(1, float64(t.backlog)/maxHotQueued))
+	// Hot keys wait in their lane. They are refused only once a whole lane's worth is queued.
+	w.shard.SetPressure(max(0, float64(t.backlog-maxHotQueued)/maxColdQueued))
 	for _, q := range t.requests {
 		// The time is read afresh: after a pause, an old reading would spend expired tokens.
 		w.shard.Request(w.node.now(), q.from, q.request)
