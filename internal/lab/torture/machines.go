@@ -3,6 +3,7 @@ package torture
 import (
 	"context"
 	"errors"
+	"maps"
 	"net/netip"
 	"slices"
 	"sync"
@@ -22,12 +23,12 @@ type Machines struct {
 	*cluster.Cluster
 	network relay.Network
 	relayed map[member]*cluster.Ports
-	crashes error // of members that have been started again since
+	crashes map[member]error // of members that have been started again since
 }
 
 // StartMachines starts the cluster and its relays.
 func StartMachines(ctx context.Context, cfg cluster.Config) (_ *Machines, err error) {
-	ms := &Machines{relayed: map[member]*cluster.Ports{}}
+	ms := &Machines{relayed: map[member]*cluster.Ports{}, crashes: map[member]error{}}
 	started := make(chan struct{})
 	defer close(started)
 	cfg.Customize = func(m member) error {
@@ -83,7 +84,12 @@ func (ms *Machines) closeRelays() {
 }
 
 // Crashed returns an error for each time that a member exited by itself.
-func (ms *Machines) Crashed() error { return errors.Join(ms.crashes, ms.Cluster.Crashed()) }
+func (ms *Machines) Crashed() error {
+	return errors.Join(append(slices.Collect(maps.Values(ms.crashes)), ms.Cluster.Crashed())...)
+}
+
+// Pardon forgets the member's earlier crashes, for a test that gave it reason to exit.
+func (ms *Machines) Pardon(m member) { delete(ms.crashes, m) }
 
 // Down kills the members, all at the same moment.
 func (ms *Machines) Down(members ...member) {
@@ -106,7 +112,7 @@ func (ms *Machines) Retire(m member) error {
 // Up starts members that are down. It doesn't wait for them.
 func (ms *Machines) Up(members ...member) error {
 	for _, m := range members {
-		ms.crashes = errors.Join(ms.crashes, m.Crashed())
+		ms.crashes[m] = errors.Join(ms.crashes[m], m.Crashed())
 		if err := errors.Join(ms.network.Open(m.Name), m.Start()); err != nil {
 			return err
 		}

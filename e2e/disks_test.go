@@ -1,0 +1,99 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"heatsink/internal/lab/cluster"
+	"heatsink/internal/lab/history"
+	"heatsink/internal/lab/witness"
+)
+
+// A node with a damaged file may exit, or repair itself. Either way no client may be told a wrong thing.
+func TestACorruptFileGivesNoWrongAnswer(t *testing.T) {
+	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
+	ms := rig.Machines
+	rig.Under(t.Context(), crowd(witness.Keys("player", 200), 200, witness.Sessions), func(ctx context.Context) error {
+		defer rig.Fault("corrupt-file")()
+		// The first restart turns the write-ahead log into sorted tables.
+		for _, kind := range []string{".log", ".sst"} {
+			partition, err := rig.Locate(ctx, table, 0)
+			if err != nil {
+				return err
+			}
+			leader, _ := ms.Group(partition)
+			witness.Sleep(ctx, time.Second)
+			ms.Down(leader)
+			if kind == ".sst" {
+				err = errors.Join(ms.Up(leader), rig.AwaitHealth(ctx))
+				ms.Down(leader)
+			}
+			if err = errors.Join(err, corrupt(leader.Dir, kind), ms.Up(leader)); err != nil {
+				return err
+			}
+			witness.Sleep(ctx, time.Second)
+			err = rig.ReadBack(patiently(t))
+			t.Logf("with a corrupt %s file, running is %v; the log ends: %s", kind, leader.Running(), leader.LogTail(1))
+			ms.Down(leader)
+			if err = errors.Join(err, leader.Wipe(), ms.Up(leader), rig.AwaitHealth(ctx)); err != nil {
+				return err
+			}
+			ms.Pardon(leader)
+		}
+		return nil
+	})
+	verdict(t, rig)
+}
+
+// corrupt flips a byte near the start of every file of a kind.
+func corrupt(dir, extension string) error {
+	const offset = 600
+	damaged := 0
+	err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || filepath.Ext(path) != extension {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		if err != nil || len(data) <= offset {
+			return err
+		}
+		data[offset] ^= 0xff
+		damaged++
+		return os.WriteFile(path, data, 0o600)
+	})
+	if err == nil && damaged == 0 {
+		err = errors.New("there was no " + extension + " file to damage")
+	}
+	return err
+}
+
+func TestFullDisksRefuseWritesUntilThereIsRoom(t *testing.T) {
+	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
+	ms, ctx := rig.Machines, patiently(t)
+	restartNodes := func(flags ...string) {
+		for _, m := range ms.Members(cluster.Node) {
+			check(t, m.Restart(flags...))
+		}
+	}
+	rig.Insist(ctx, rig.NewRequest(history.Append, table, "kept"), 0)
+
+	restartNodes("--reserve", "1000000000") // more than any disk has free
+	if a := rig.Insist(ctx, rig.NewRequest(history.StrongRead, table, "kept"), 0); !a.Outcome.Decided() {
+		t.Errorf("a full disk stopped a read: %v", &a)
+	}
+	write := rig.NewRequest(history.Append, table, "kept")
+	if a := rig.Send(write, 0); a.Outcome != history.Unavailable {
+		t.Errorf("a write to full disks was not refused: %v", &a)
+	}
+
+	restartNodes()
+	if a := rig.Insist(ctx, write, 0); a.Outcome != history.Done {
+		t.Errorf("with room again: %v", &a)
+	}
+	verdict(t, rig)
+}
