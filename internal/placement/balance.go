@@ -21,7 +21,8 @@ const (
 const (
 	bulkTolerance = 0.1 // as a part of the heavier node's weight
 	heatTolerance = 0.25
-	margin        = 1.5 // times the weight that would move
+	leastHeatGap  = 200 / loadUnit // less load than this slows nobody
+	margin        = 1.5            // times the weight that would move
 
 	leaderPatience  = 3 * time.Second // leaders go first, since they move no data
 	replicaPatience = 8 * time.Second
@@ -56,7 +57,7 @@ func (p *partition) heldWeight() weight {
 func gain(w, from, to weight) float64 {
 	wide := func(w, from, to, tolerance float64) bool { return from-to > max(margin*w, tolerance*from) }
 	forBulk := wide(w.bulk, from.bulk, to.bulk, bulkTolerance)
-	forHeat := w.heat >= 1 && wide(w.heat, from.heat, to.heat, heatTolerance)
+	forHeat := w.heat >= 1 && from.heat-to.heat >= leastHeatGap && wide(w.heat, from.heat, to.heat, heatTolerance)
 	if !forBulk && !forHeat || !wide(w.total(), from.total(), to.total(), 0) {
 		return 0
 	}

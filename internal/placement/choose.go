@@ -20,13 +20,9 @@ var ErrTooFewNodes = errors.New("a table needs three storage nodes, of which two
 
 // CanPlace reports whether Place would succeed.
 func (c *Cluster) CanPlace() bool {
-	running := 0
-	for _, n := range c.nodes {
-		if n.condition.running() {
-			running++
-		}
-	}
-	return len(c.nodes) >= Replicas && running > Replicas/2
+	down := slices.ContainsFunc(c.nodes, func(n *node) bool { return n.condition == Silent || n.condition == Dead })
+	up := running(c.nodes)
+	return up >= Replicas || up == Replicas-1 && down
 }
 
 // Place adds a new table's partitions, and returns the nodes of each, its leader first.

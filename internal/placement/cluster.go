@@ -27,6 +27,7 @@ const (
 	Draining           // up, and to be emptied
 	Silent             // down, and expected back
 	Dead               // down for so long that its replicas are rebuilt
+	unlisted           // named by a partition, but never by SetNode
 )
 
 func (c Condition) running() bool { return c <= Draining }
@@ -107,11 +108,11 @@ func (c *Cluster) RemoveNode(address string) bool {
 	return true
 }
 
-// node takes an address that only partitions have named for a dead node's.
+// node makes up a node that it doesn't know.
 func (c *Cluster) node(address string) *node {
 	n := c.byAddress[address]
 	if n == nil {
-		n = &node{address: address, condition: Dead, peers: map[*node]int{}}
+		n = &node{address: address, condition: unlisted, peers: map[*node]int{}}
 		c.byAddress[address] = n
 		c.nodes = append(c.nodes, n)
 	}

@@ -116,9 +116,18 @@ func (pl *plan) take(kind Kind, p *partition, from, to *node, reason string) {
 	pl.steps = append(pl.steps, Step{kind, p.id, from.address, to.address, reason})
 }
 
-// steerable reports whether the partition has a leader that could start a step.
+// steerable reports whether the partition has a leader that could start a step, and a quorum to finish it.
 func (p *partition) steerable() bool {
-	return p.step == nil && !p.Changing && p.leader != nil && p.leader.condition.running()
+	return p.step == nil && !p.Changing && p.leader != nil && p.leader.condition.running() && running(p.seats) > Replicas/2
+}
+
+func running(nodes []*node) (count int) {
+	for _, n := range nodes {
+		if n.condition.running() {
+			count++
+		}
+	}
+	return count
 }
 
 // hasRoom reports whether n may take part in one more move. One is always allowed.
@@ -136,7 +145,7 @@ type evacuee struct {
 // are nearest to losing their quorum, and among equals the busiest.
 func (pl *plan) evacuees() (list []evacuee) {
 	for _, n := range pl.nodes {
-		if n.condition != Dead && n.condition != Draining {
+		if n.condition < Dead && n.condition != Draining {
 			continue
 		}
 		for _, p := range n.partitions {
@@ -177,7 +186,7 @@ func (pl *plan) evacuate() {
 			continue
 		}
 		reason := "its node is being drained"
-		if e.from.condition == Dead {
+		if e.from.condition >= Dead {
 			reason = "its node is dead"
 		}
 		pl.take(Move, e.partition, e.from, to, reason)

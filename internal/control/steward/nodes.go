@@ -19,6 +19,8 @@ const (
 	silence = 3 * time.Second
 	// resyncEvery bounds the full reports asked of a node that errands keep failing to reach.
 	resyncEvery = 5 * time.Second
+	// auditEvery, or up to twice that, every node reports in full, so no misunderstanding lasts.
+	auditEvery = 5 * time.Minute
 	// maxLost bounds the list that every acknowledgement carries. The oldest have long been replaced.
 	maxLost = 256
 	// maxWaiting bounds what ClusterStatus quotes.
@@ -118,7 +120,8 @@ func (s *Steward) Report(now time.Duration, report *wire.NodeReport) (wantFull b
 		s.reconcile(n, report)
 	}
 	s.assess(n)
-	return !n.synced || n.behind && now-n.syncedAt >= resyncEvery
+	age := now - n.syncedAt
+	return !n.synced || n.behind && age >= resyncEvery || age >= auditEvery+time.Duration(report.Node.Store%uint64(auditEvery))
 }
 
 // Lost returns the stores that an operator has declared lost.
@@ -180,7 +183,7 @@ func (s *Steward) tendLeaderless(n *node, status *wire.PartitionStatus) {
 	case newest.Id == desc.Id && newest.Generation > desc.Generation && newest.MemberOn(id.Store).GetReplica() != desc.MemberOn(id.Store).GetReplica():
 		s.tell(id.Address, &wire.AdminOp{Table: desc.Table, Hash: desc.First, Kind: &wire.AdminOp_Collect{Collect: newest}})
 		return
-	case p.leader() == id.Address && status.Route.Term >= p.route.Term && newest.Generation == desc.Generation:
+	case !status.Leading && p.leader() == id.Address && status.Route.Term >= p.route.Term && newest.Generation == desc.Generation:
 		s.orphan(p)
 	}
 	if status.WaitingFor != "" {
