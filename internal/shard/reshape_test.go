@@ -187,3 +187,40 @@ func TestDroppedTableStaysGone(t *testing.T) {
 		b.disk.Scan(span, false, func(key, _ []byte) bool { t.Errorf("b has kept %x", key); return true })
 	}
 }
+
+// The two stories below were found by the simulation.
+
+func TestDeposedLeaderVotesForAMemberThatItNeverHeardOf(t *testing.T) {
+	st := newStage(t, "a", "b", "c", "d")
+	st.do(st.increment(1))
+	st.sever("a", "b", "c", "d")
+	st.run(2 * time.Second)
+	leader, other := "b", "c"
+	if st.leader(1) == "c" {
+		leader, other = "c", "b"
+	}
+	st.admin(1, st.moveOp(other, "d"))
+	st.run(5 * time.Second)
+	// Of the two that a still thinks it leads, one has been removed, and the other now loses its disk.
+	st.format(leader)
+	st.heal("a", "b", "c", "d")
+	st.wantSettled(1, "a", leader, "d")
+	st.wantCount(1, 1)
+}
+
+func TestNewcomerThatRestartsBeforeItsSnapshotIsNotLeftWaiting(t *testing.T) {
+	for steps, finished := 1, false; !finished; steps++ {
+		st := newStage(t, "a", "b", "c", "d")
+		st.admin(1, st.moveOp("c", "d"))
+		left := steps
+		st.runUntil(time.Second, func() bool { left--; return left < 0 })
+		finished = st.holder("d", 1) != nil
+		st.kill("d")
+		st.run(15 * time.Second)
+		st.restart("d", st.actors["d"].disk.Clone())
+		st.wantSettled(1, "a", "b", "c")
+		if n := st.actors["d"].shard.Stats().Replicas; n != 0 {
+			t.Fatalf("killed after %d steps, d keeps %d replicas of a move that was given up", steps, n)
+		}
+	}
+}
