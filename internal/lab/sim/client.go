@@ -47,6 +47,7 @@ type operation struct {
 	router  *router
 	tries   int
 	decided bool
+	served  func() // if not nil, called when it is first done
 }
 
 func newClients(w *world) *clients {
@@ -151,16 +152,46 @@ func (c *clients) aim(o *operation) (*wire.Descriptor, *wire.Member) {
 }
 
 func (c *clients) try(o *operation) {
-	w := c.w
 	desc, member := c.aim(o)
+	c.tryAt(o, desc.Generation, c.w.machine(member.Address))
+}
+
+// failoverLimit is the longest that one fault may keep a key from being written.
+const failoverLimit = 1500 * ms
+
+// probe writes to a quiet key through every node at once, so that no router's ignorance counts against the nodes.
+func (c *clients) probe() {
+	w, t := c.w, c.w.control.tables[0]
+	var served time.Duration
+	w.every(func() time.Duration { return 100 * ms }, func() bool {
+		if t.uncreated > 0 {
+			served = w.now
+			return true
+		}
+		if w.now-served > failoverLimit {
+			w.breach(StaysUp, "the last write to get through was at %v", served)
+			return false
+		}
+		o := c.newOperation(t, keysPerTable, history.Put)
+		o.served = func() { served = w.now }
+		for _, m := range w.machines {
+			o.tries = maxTries
+			c.tryAt(o, 0, m)
+		}
+		return !c.stopped
+	})
+}
+
+func (c *clients) tryAt(o *operation, generation uint64, m *machine) {
+	w := c.w
 	req := o.wire.CloneVT()
-	req.Generation, req.Retry, req.LeaderUnreachable = desc.Generation, o.tries > 0 && !w.oneIn(3), o.tries > 1 && w.oneIn(50)
+	req.Generation, req.Retry, req.LeaderUnreachable = generation, o.tries > 0 && !w.oneIn(3), o.tries > 1 && w.oneIn(50)
 	o.router.shedder.Stamp(w.now, req)
 	if o.tries++; !o.Kind.Writes() { // each try at a read is a read of its own
 		c.lastOp++
 		o.Op = c.lastOp
 	}
-	t := &try{clients: c, operation: o, at: w.machine(member.Address).process, attempt: history.Attempt{Request: o.Request, Sent: w.now}}
+	t := &try{clients: c, operation: o, at: m.process, attempt: history.Attempt{Request: o.Request, Sent: w.now}}
 	c.pending++
 	if t.at == nil {
 		t.end(history.Unavailable)
@@ -212,6 +243,9 @@ func (t *try) Reply(reply *wire.Reply, _ bool) {
 
 func (t *try) hear(reply *wire.Reply) {
 	w, o := t.clients.w, t.operation
+	if o.served != nil && reply.Status == wire.Reply_DONE && !o.decided {
+		o.served()
+	}
 	switch {
 	case t.ended:
 	case reply.Status == wire.Reply_DONE:

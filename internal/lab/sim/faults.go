@@ -15,6 +15,7 @@ type faults struct {
 	w       *world
 	undo    []*func() // nil once done
 	ended   bool
+	single  bool     // this run has one fault at a time, and checks that the cluster keeps serving
 	damaged *machine // whose lost data may not have been made good yet
 }
 
@@ -44,19 +45,29 @@ var allFaults = []fault{
 	{"empty disk", func(f *faults, m *machine) func() { return f.swap(m, disk{Engine: memory.New()}) }},
 	{"old disk", func(f *faults, m *machine) func() { return f.swap(m, pick(f.w, m.backups...)) }},
 	{"betrayal", (*faults).betray},
+	{"blackout with slow disks", (*faults).slowBlackout},
 }
+
+// These slow a group down or take its majority away. Any other, on its own, must cost only a failover.
+var beyondFailover = []string{"blackout", "bad network", "slow disk", "overload", "betrayal", "blackout with slow disks"}
 
 // newFaults draws some of the kinds for this run. A few kinds at a time meet each other far more often than all would.
 func newFaults(w *world) *faults {
 	f := &faults{w: w}
+	f.single = w.oneIn(4)
 	var kinds []fault
-	for range 2 + w.rng.IntN(6) {
-		kinds = append(kinds, pick(w, allFaults...))
+	for n := 2 + w.rng.IntN(6); len(kinds) < n; {
+		if kind := pick(w, allFaults...); !f.single || !slices.Contains(beyondFailover, kind.name) {
+			kinds = append(kinds, kind)
+		}
+	}
+	if f.single {
+		w.clients.probe()
 	}
 	longest := pick(w, 300*ms, 2*time.Second, 4*time.Second)
 	w.after(w.between(0, time.Second), func() {
 		w.every(w.around(pick(w, 400*ms, time.Second, 2*time.Second)), func() bool {
-			if !f.ended {
+			if !f.ended && (!f.single || f.calm()) {
 				f.inject(pick(w, kinds...), f.victim(), w.between(ms, longest))
 			}
 			return !f.ended
@@ -70,6 +81,10 @@ func newFaults(w *world) *faults {
 		return !f.ended
 	})
 	return f
+}
+
+func (f *faults) calm() bool {
+	return !slices.ContainsFunc(f.undo, func(undo *func()) bool { return *undo != nil }) && f.w.unwell() == ""
 }
 
 // victim is a leader half of the time.
@@ -142,6 +157,18 @@ func (f *faults) blackout(*machine) func() {
 		for _, m := range f.w.machines {
 			f.later(f.w.between(0, 500*ms), m.start)
 		}
+	}
+}
+
+// slowBlackout cuts the power when every disk has much that is unsynced.
+func (f *faults) slowBlackout(*machine) func() {
+	var undo []func()
+	for _, m := range f.w.machines {
+		undo = append(undo, raise(&m.syncTime, f.w.between(20*ms, 300*ms)))
+	}
+	return func() {
+		together(undo...)()
+		f.later(f.w.between(0, 500*ms), f.blackout(nil))
 	}
 }
 

@@ -27,13 +27,14 @@ const (
 	faultsEnd = 20 * time.Second
 	// Once they end, everything must be whole again within this time, with nobody's help.
 	recoveryLimit = 30 * time.Second
-	// maxEvents is some fifty times what a run takes. Only a livelock reaches it.
-	maxEvents = 10_000_000
+	// maxEvents is over ten times what a run takes. Only a livelock reaches it.
+	maxEvents = 1_500_000
 )
 
 // The promises that only a simulation can check, since it sees inside.
 const (
 	Recovers     history.Promise = "the cluster recovers by itself once faults end"
+	StaysUp      history.Promise = "one fault at a time stops no key's writes for long"
 	Agrees       history.Promise = "replicas hold the same bytes"
 	AnswersOnce  history.Promise = "a node answers each request exactly once"
 	FallsSilent  history.Promise = "idle groups send nothing"
@@ -79,6 +80,7 @@ func Run(seed uint64, trace io.Writer) Result {
 	w := &world{rng: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: map[string]int{}}
 	w.history = history.History{Seed: seed, Ceiling: ceiling, Budgets: map[string]history.Budget{}}
 	w.play()
+	w.counts["events"] = int(w.serial)
 	report := history.Check(&w.history)
 	for _, b := range w.breaches {
 		report.Breach(b.promise, b.evidence)

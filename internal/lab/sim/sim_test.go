@@ -55,7 +55,7 @@ func TestSeeds(t *testing.T) {
 	}
 	runners.Wait()
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
-		t.Logf("%10d %s", totals[name], name)
+		t.Logf("%12d %s", totals[name], name)
 	}
 	t.Logf("the most of a budget used in 10 s: %.1f%%", 100*peak)
 
