@@ -172,7 +172,8 @@ func (r *Replica) applyMembership(now time.Duration, e *raftpb.Entry) {
 	if next.Member(r.id).Votes() {
 		r.enrolFollowers(now)
 	} else {
-		r.office, r.leader = nil, 0
+		r.leaveOffice()
+		r.leader = 0
 	}
 }
 

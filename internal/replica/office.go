@@ -58,6 +58,7 @@ type follower struct {
 	unanswered   time.Duration // since when heartbeats to it have been, or zero
 	silent       bool
 	snapshotting bool
+	nextSnapshot time.Duration // not before, since the last one failed
 	diskFull     bool
 	lastSeen     time.Duration // alive
 }
@@ -65,6 +66,15 @@ type follower struct {
 func (r *Replica) takeOffice(now time.Duration) {
 	r.office = &office{since: now, interval: inspectionInterval, proposed: r.log.last.index + 1, urgent: r.log.last.index + 1}
 	r.enrolFollowers(now)
+}
+
+// leaveOffice tells the followers. One that the successor can't reach would otherwise
+// sleep on in the belief that this replica leads, and never learn even of its own removal.
+func (r *Replica) leaveOffice() {
+	for _, f := range r.office.followers {
+		r.inquiries = append(r.inquiries, inquiry{from: f.id})
+	}
+	r.office = nil
 }
 
 // enrolFollowers makes the list of followers match the descriptor.

@@ -220,7 +220,7 @@ func (r *Replica) handleReady(now time.Duration, rd raft.Ready) {
 		r.leader = rd.Lead
 	}
 	if r.office != nil && (r.leader != r.id || r.term != term) {
-		r.office = nil
+		r.leaveOffice()
 	}
 	if r.office == nil && r.leader == r.id {
 		r.takeOffice(now)
@@ -233,7 +233,7 @@ func (r *Replica) handleReady(now time.Duration, rd raft.Ready) {
 			r.apply(now, m.Entries)
 			r.deliver(m.Responses)
 		case raftpb.MsgSnap:
-			r.requestSnapshot(m.GetTo())
+			r.requestSnapshot(now, m.GetTo())
 		default:
 			r.sendRaft(m)
 		}

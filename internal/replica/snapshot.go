@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -16,8 +17,15 @@ type incoming struct {
 	data  store.Staged
 }
 
-func (r *Replica) requestSnapshot(to uint64) {
-	if f := r.office.follower(to); f != nil && !f.snapshotting {
+// snapshotRetry spaces out the offers to a follower that refuses them. Raft would make one for every strong read.
+const snapshotRetry = 200 * time.Millisecond
+
+func (r *Replica) requestSnapshot(now time.Duration, to uint64) {
+	switch f := r.office.follower(to); {
+	case f == nil || f.snapshotting:
+	case now < f.nextSnapshot:
+		r.raft.ReportSnapshot(to, raft.SnapshotFailure)
+	default:
 		f.snapshotting = true
 		r.owner.Lagging(to)
 	}
@@ -36,7 +44,7 @@ func (r *Replica) SnapshotFor(follower uint64) (h *wire.SnapshotHeader, address 
 }
 
 // SnapshotSent ends what Owner.Lagging began.
-func (r *Replica) SnapshotSent(h *wire.SnapshotHeader, ok bool) {
+func (r *Replica) SnapshotSent(now time.Duration, h *wire.SnapshotHeader, ok bool) {
 	f := r.office.follower(h.To)
 	if f == nil || h.Term != r.term {
 		return
@@ -45,6 +53,7 @@ func (r *Replica) SnapshotSent(h *wire.SnapshotHeader, ok bool) {
 	if ok {
 		r.raft.ReportSnapshot(f.id, raft.SnapshotFinish)
 	} else {
+		f.nextSnapshot = now + snapshotRetry
 		r.raft.ReportSnapshot(f.id, raft.SnapshotFailure)
 	}
 }

@@ -188,7 +188,7 @@ func TestDroppedTableStaysGone(t *testing.T) {
 	}
 }
 
-// The two stories below were found by the simulation.
+// The stories below were found by the simulation.
 
 func TestDeposedLeaderVotesForAMemberThatItNeverHeardOf(t *testing.T) {
 	st := newStage(t, "a", "b", "c", "d")
@@ -223,4 +223,13 @@ func TestNewcomerThatRestartsBeforeItsSnapshotIsNotLeftWaiting(t *testing.T) {
 			t.Fatalf("killed after %d steps, d keeps %d replicas of a move that was given up", steps, n)
 		}
 	}
+}
+
+func TestFollowerThatTheNewLeaderCantReachLearnsOfItsRemoval(t *testing.T) {
+	st := newStage(t, "a", "b", "c", "d")
+	st.sever("b", "c")
+	st.admin(1, &wire.AdminOp{Kind: &wire.AdminOp_TransferToStore{TransferToStore: st.actors["b"].self.Store}})
+	st.run(time.Second)
+	st.admin(1, st.moveOp("c", "d"))
+	st.wantSettled(1, "a", "b", "d")
 }

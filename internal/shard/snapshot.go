@@ -52,7 +52,7 @@ func (s *Shard) SnapshotSent(now time.Duration, snap *Snapshot, err error) {
 		if err != nil {
 			s.cfg.Log.Debug("snapshot not taken", append(g.logAttrs(), "to", snap.Address, "error", err)...)
 		}
-		g.replica.SnapshotSent(snap.Header, err == nil)
+		g.replica.SnapshotSent(now, snap.Header, err == nil)
 		s.agenda.add(g)
 	}
 }

@@ -30,7 +30,8 @@ type clients struct {
 	routers []*router
 	lastOp  uint64
 	stopped bool
-	pending int // tries
+	pending int           // tries
+	probed  time.Duration // when the latest probe to get through was sent
 }
 
 type router struct {
@@ -173,7 +174,8 @@ func (c *clients) probe() {
 			return false
 		}
 		o := c.newOperation(t, keysPerTable, history.Put)
-		o.served = func() { served = w.now }
+		sent := w.now
+		o.served = func() { served, c.probed = w.now, max(c.probed, sent) }
 		for _, m := range w.machines {
 			o.tries = maxTries
 			c.tryAt(o, 0, m)

@@ -12,11 +12,12 @@ import (
 // Only the loss of data is rationed, to one disk until the cluster is whole again.
 // With two, a write's whole majority could forget it, and no system could bring it back.
 type faults struct {
-	w       *world
-	undo    []*func() // nil once done
-	ended   bool
-	single  bool     // this run has one fault at a time, and checks that the cluster keeps serving
-	damaged *machine // whose lost data may not have been made good yet
+	w        *world
+	undo     []*func() // nil once done
+	lastUndo time.Duration
+	ended    bool
+	single   bool     // this run has one fault at a time, and checks that the cluster keeps serving
+	damaged  *machine // whose lost data may not have been made good yet
 }
 
 // A fault begins at once, and returns what ends it, or nil if it can't happen now.
@@ -83,8 +84,9 @@ func newFaults(w *world) *faults {
 	return f
 }
 
+// calm also waits for a probe that began after the last fault ended, or two failovers would be timed as one.
 func (f *faults) calm() bool {
-	return !slices.ContainsFunc(f.undo, func(undo *func()) bool { return *undo != nil }) && f.w.unwell() == ""
+	return f.w.clients.probed > f.lastUndo && !slices.ContainsFunc(f.undo, func(undo *func()) bool { return *undo != nil }) && f.w.unwell() == ""
 }
 
 // victim is a leader half of the time.
@@ -107,7 +109,10 @@ func (f *faults) inject(kind fault, m *machine, length time.Duration) {
 // later calls undo after a time, or when the faults end if that is sooner.
 func (f *faults) later(d time.Duration, undo func()) {
 	f.undo = append(f.undo, &undo)
-	f.w.after(d, func() { callOnce(&undo) })
+	f.w.after(d, func() {
+		f.lastUndo = f.w.now
+		callOnce(&undo)
+	})
 }
 
 func callOnce(f *func()) {
