@@ -119,7 +119,7 @@ func (r *Replica) leaveJoint(now time.Duration, leaver *wire.Member) {
 		// The newcomer is asked first: whoever moved the leader's replica meant its load to go there.
 		// It ignores the request until it knows that it votes.
 		newcomer := r.office.follower(r.memberAs(wire.Member_INCOMING).Replica)
-		if !r.caughtUp(newcomer) {
+		if !r.caughtUp(newcomer) || now < newcomer.nextOffer {
 			r.Abdicate(now)
 		} else if newcomer.commit >= r.office.urgent {
 			r.Transfer(now, newcomer.id)

@@ -94,6 +94,7 @@ func (r *Replica) receiveRaft(now time.Duration, from uint64, m *wire.RaftMessag
 		}
 	case raftpb.MsgTimeoutNow:
 		if !r.mayCampaign() || !r.host.MayLead() {
+			r.inquire(from) // the leader takes this for a no, and serves on at once
 			return
 		}
 	case raftpb.MsgTransferLeader:

@@ -20,6 +20,8 @@ const (
 	silenceLimit = 3 * time.Second
 	// Writes wait while leadership changes hands, so a handover that stalls is called off.
 	transferLimit = 300 * time.Millisecond
+	// After that, the same follower isn't asked again for this long, or writes would do nothing but wait.
+	offerInterval = 2 * time.Second
 	// A follower is caught up if it trails by no more than this.
 	nearEntries = 256
 )
@@ -58,6 +60,7 @@ type follower struct {
 	unanswered   time.Duration // since when heartbeats to it have been, or zero
 	silent       bool
 	snapshotting bool
+	nextOffer    time.Duration // of leadership: not before, since it left the last one untaken
 	nextSnapshot time.Duration // not before, since the last one failed
 	diskFull     bool
 	lastSeen     time.Duration // alive
@@ -158,6 +161,9 @@ func (r *Replica) doubt(now time.Duration, f *follower) {
 	f.confirmed, f.stalled, f.catchUpTo, f.lastSeen = false, true, r.log.last.index, now
 	f.commit = 0 // it is not saved with every change, so a restart may have lowered it
 	r.raft.ReportUnreachable(f.id)
+	if f.id == r.office.heir {
+		r.disinherit(now)
+	}
 	r.office.interval = inspectionInterval
 	r.office.due = 0
 	if r.alive(r.state.Desc.Member(f.id)) {
@@ -203,10 +209,18 @@ func (r *Replica) inspect(now time.Duration) {
 		o.interval = inspectionInterval
 	}
 	if o.heir != 0 && now >= o.heirDeadline {
-		r.raft.TransferLeader(r.id) // calls it off
-		o.heir = 0
+		r.disinherit(now)
 	}
 	r.govern(now)
+}
+
+// disinherit calls off a handover.
+func (r *Replica) disinherit(now time.Duration) {
+	if f := r.office.follower(r.office.heir); f != nil {
+		f.nextOffer = now + offerInterval
+	}
+	r.raft.TransferLeader(r.id)
+	r.office.heir = 0
 }
 
 // Leading reports whether the replica believes that it leads.
@@ -293,7 +307,7 @@ func (r *Replica) Propose(now time.Duration, commands ...*wire.Command) bool {
 // Transfer begins to hand leadership to another voter, and reports whether it could.
 func (r *Replica) Transfer(now time.Duration, to uint64) bool {
 	f := r.office.follower(to)
-	if f == nil || !r.Serving() || !r.state.Desc.Member(to).Votes() || !r.caughtUp(f) {
+	if f == nil || !r.Serving() || !r.state.Desc.Member(to).Votes() || !r.caughtUp(f) || now < f.nextOffer {
 		return false
 	}
 	r.office.heir, r.office.heirDeadline = to, now+transferLimit

@@ -233,3 +233,12 @@ func TestFollowerThatTheNewLeaderCantReachLearnsOfItsRemoval(t *testing.T) {
 	st.admin(1, st.moveOp("c", "d"))
 	st.wantSettled(1, "a", "b", "d")
 }
+
+func TestLeaderMovingToANodeThatWontLeadKeepsServing(t *testing.T) {
+	st := newStage(t, "a", "b", "c", "d")
+	st.actors["d"].shard.SetConditions(st.now, Conditions{Stopping: true})
+	st.admin(1, st.moveOp("a", "d"))
+	st.run(time.Second)
+	st.do(st.increment(1))
+	st.wantSettled(1, "b", "c", "d")
+}
