@@ -1,0 +1,96 @@
+package internal
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+// pure lists the packages that only decide, in layers. Each may import its own layer and those before it.
+// The simulation replays exactly only for as long as they start no goroutine and read no clock.
+var pure = [][]string{
+	{"keyspace", "item", "expr", "store", "store/cached", "wire"},
+	{"admission", "budget", "heat", "split", "placement", "heatmap"},
+	{"replica", "peers", "partition"},
+	{"shard", "control/steward"},
+}
+
+var (
+	impureImports = []string{"net", "net/http", "os", "syscall", "crypto/rand", "context"}
+	impureCalls   = []string{"time.Now", "time.Since", "time.Until", "time.Sleep", "time.After", "time.AfterFunc", "time.NewTimer", "time.NewTicker"}
+)
+
+func layerOf(pkg string) int {
+	return slices.IndexFunc(pure, func(layer []string) bool { return slices.Contains(layer, pkg) })
+}
+
+// eachFile visits the source files that people wrote, tests aside.
+func eachFile(t *testing.T, visit func(pkg, path string, file *ast.File)) {
+	err := filepath.WalkDir(".", func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.ParseComments)
+		if err == nil && !ast.IsGenerated(file) {
+			visit(filepath.ToSlash(filepath.Dir(path)), path, file)
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func imports(file *ast.File) (paths []string) {
+	for _, spec := range file.Imports {
+		path, _ := strconv.Unquote(spec.Path.Value)
+		paths = append(paths, path)
+	}
+	return paths
+}
+
+func TestPurePackagesStayPure(t *testing.T) {
+	eachFile(t, func(pkg, path string, file *ast.File) {
+		layer := layerOf(pkg)
+		if layer < 0 {
+			return
+		}
+		for _, imported := range imports(file) {
+			ours, inside := strings.CutPrefix(imported, "heatsink/internal/")
+			if inside && (layerOf(ours) < 0 || layerOf(ours) > layer) || slices.Contains(impureImports, imported) {
+				t.Errorf("%s imports %s", path, imported)
+			}
+		}
+		ast.Inspect(file, func(n ast.Node) bool {
+			switch n := n.(type) {
+			case *ast.GoStmt:
+				t.Errorf("%s starts a goroutine", path)
+			case *ast.SelectorExpr:
+				if x, ok := n.X.(*ast.Ident); ok && slices.Contains(impureCalls, x.Name+"."+n.Sel.Name) {
+					t.Errorf("%s uses %s.%s", path, x.Name, n.Sel.Name)
+				}
+			}
+			return true
+		})
+	})
+}
+
+func TestTheStoreDoesNotDependOnItsLab(t *testing.T) {
+	tools := []string{"lab", "dev", "cli"}
+	eachFile(t, func(pkg, path string, file *ast.File) {
+		if top, _, _ := strings.Cut(pkg, "/"); slices.Contains(tools, top) {
+			return
+		}
+		for _, imported := range imports(file) {
+			if strings.HasPrefix(imported, "heatsink/internal/lab/") {
+				t.Errorf("%s imports %s", path, imported)
+			}
+		}
+	})
+}
