@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 
+	"heatsink/internal/console"
 	"heatsink/internal/control/client"
 	"heatsink/internal/dispatch"
 	"heatsink/internal/dynamo"
@@ -55,6 +56,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	inspect.AddCalls(door, backend)
+	door.Mount(console.New(door, backend))
 	listener, err := net.Listen("tcp", cfg.Listen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)

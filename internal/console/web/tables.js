@@ -1,0 +1,54 @@
+// The list of tables. Control searches and pages it, so the browser never holds more than a page.
+
+import { call, poll } from "./api.js";
+import { el, grid, state, update } from "./dom.js";
+import { bytes, count } from "./format.js";
+
+const pageSize = 50;
+const typingPause = 120;
+
+export const tableLink = table => el("a", { href: `#/tables/${table.Name}` }, table.Name);
+
+export function showTables({ root, signal }) {
+  const search = el("input", { type: "search", placeholder: "Search by any part of a name", "aria-label": "Search tables" });
+  const [previous, next] = ["Previous", "Next"].map(label => el("button", { disabled: "" }, label));
+  const list = el("section.card");
+  root.append(el("div.title", null, el("h1", null, "Tables"), search), list, el("div.pages", null, previous, next));
+
+  let starts, last, typing;
+  let asking = new AbortController();
+  function turnTo(pages) {
+    asking.abort();
+    asking = new AbortController();
+    starts = pages;
+    previous.disabled = next.disabled = true;
+    const either = AbortSignal.any([signal, asking.signal]);
+    const input = { Containing: search.value.trim(), After: starts.at(-1), Limit: pageSize };
+    poll(either, 3000, async () => {
+      const page = await call("FindTables", input, either);
+      last = page.Tables.at(-1)?.Name;
+      previous.disabled = starts.length === 1;
+      next.disabled = !page.More;
+      update(list, rows(page.Tables));
+    });
+  }
+  search.addEventListener("input", () => {
+    clearTimeout(typing);
+    typing = setTimeout(turnTo, typingPause, [""]);
+  });
+  previous.addEventListener("click", () => turnTo(starts.slice(0, -1)));
+  next.addEventListener("click", () => turnTo([...starts, last]));
+  turnTo([""]);
+  search.focus();
+}
+
+const rows = tables =>
+  grid(tables, "No such table, among those that this access key may see.",
+    ["Table", "name", tableLink],
+    ["Status", "plain", table => state(table.Status === "ACTIVE" ? "good" : "warn", table.Status.toLowerCase())],
+    ["Read budget", "number", table => count(table.ReadBudget)],
+    ["Write budget", "number", table => count(table.WriteBudget)],
+    ["Load", "number", table => count(table.Load)],
+    ["Partitions", "number", table => count(table.Partitions)],
+    ["Items", "number", table => count(table.Items)],
+    ["Size", "number", table => bytes(table.Bytes)]);
