@@ -12,6 +12,7 @@ import (
 
 	"heatsink/internal/lab/bench"
 	"heatsink/internal/observe"
+	"heatsink/internal/terminal"
 )
 
 const description = `A partitioned, replicated key-value store in which a hot key costs only itself.
@@ -30,6 +31,8 @@ type cli struct {
 	Control controlCmd     `cmd:"" help:"Run a control process: the catalog of tables, keys and nodes, and placement."`
 	Node    nodeCmd        `cmd:"" help:"Run a storage node."`
 	Router  routerCmd      `cmd:"" help:"Run a router: the stateless process that clients talk to."`
+
+	Operate terminal.Commands `embed:"" group:"For a running cluster:"`
 }
 
 func main() {

@@ -97,9 +97,14 @@ Paste this into another terminal:
   ddb put-item --table-name players --item '{"pk": {"S": "ada"}, "level": {"N": "7"}}'
   ddb get-item --table-name players --key '{"pk": {"S": "ada"}}' --consistent-read
 
-Or watch a tournament open:
+Or watch a tournament open. Log in to the console with that key and its secret, then start one:
 
-  %s bench tournament --cluster %[5]s
+  http://%[8]s/console/#/busiest
+  %[9]s bench tournament --cluster %[5]s --preset packed --openings 1
+
+The same in a terminal:
+
+  %[9]s status --cluster %[5]s
 
 Ctrl-C stops the cluster.
 `

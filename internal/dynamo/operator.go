@@ -48,26 +48,39 @@ func (o operatorCalls) describePartitions(ctx context.Context, scope Scope, _ *r
 		return nil, err
 	}
 	statuses, err := table.Partitions(ctx)
-	partitions := []Object{}
-	for _, p := range statuses {
-		desc, replicas := p.Route.Desc, []string{}
+	return Object{"Partitions": ShowPartitions(statuses)}, err
+}
+
+// A Partition is one of a table's, as its leader sees it.
+type Partition struct {
+	ID                  string `json:"Id"`
+	FirstHash, LastHash string
+	Leader              string
+	Replicas            []string
+	Healthy             bool
+	Items, Bytes        int64
+	Load                float32
+	SplitReason         string // the latest decision to split, or not to
+	WaitingFor          string // if it has no leader: what one of its replicas waits for
+}
+
+// ShowPartitions returns partitions as operators see them.
+func ShowPartitions(statuses []*wire.PartitionStatus) []Partition {
+	partitions := make([]Partition, len(statuses))
+	for i, s := range statuses {
+		desc, voters := s.Route.Desc, []string{}
 		for _, member := range desc.Members {
 			if member.Votes() {
-				replicas = append(replicas, member.Address)
+				voters = append(voters, member.Address)
 			}
 		}
-		partitions = append(partitions, Object{
-			"Id":        keyspace.Format(desc.Id),
-			"FirstHash": keyspace.Format(desc.First),
-			"LastHash":  keyspace.Format(desc.Last),
-			"Leader":    desc.Member(p.Route.Leader).GetAddress(),
-			"Replicas":  replicas,
-			"Healthy":   p.Healthy,
-
-			"Bytes": p.Bytes, "Items": p.Items, "Load": p.Load, "SplitReason": p.SplitReason,
-		})
+		partitions[i] = Partition{
+			ID: keyspace.Format(desc.Id), FirstHash: keyspace.Format(desc.First), LastHash: keyspace.Format(desc.Last),
+			Leader: desc.Member(s.Route.Leader).GetAddress(), Replicas: voters, Healthy: s.Healthy,
+			Items: s.Items, Bytes: s.Bytes, Load: s.Load, SplitReason: s.SplitReason, WaitingFor: s.WaitingFor,
+		}
 	}
-	return Object{"Partitions": partitions}, err
+	return partitions
 }
 
 func (o operatorCalls) locateKeys(ctx context.Context, scope Scope, in *struct {

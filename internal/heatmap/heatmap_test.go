@@ -104,7 +104,8 @@ func TestBystandersStayBystandersThroughASplitButNotForEver(t *testing.T) {
 	n := lookAt(0)
 	slow := write(&wire.Descriptor{Id: 3, First: 6, Last: lowerHalf.Last}, 9, "neighbour")
 	slow.Took = 40 * time.Millisecond
-	n.record(time.Second, 1, hot(write(lowerHalf, 5, "hot")))
+	n.record(time.Second, surgeRequests, hot(write(lowerHalf, 5, "hot")))
+	n.record(time.Second, 3, hot(write(upperHalf, 1<<63+1, "the tail of a burst")))
 	n.record(time.Second, 1, hot(write(&wire.Descriptor{Id: 1, First: 5, Last: 5}, 5, "hot")))
 	n.record(time.Second, 10, slow)
 	n.record(time.Second, 5000, write(upperHalf, 1<<63, "far away"))
@@ -146,7 +147,7 @@ func TestMemoryIsBounded(t *testing.T) {
 		n.record(time.Duration(i)*50*time.Millisecond, 1, hot(write(lowerHalf, i, fmt.Sprint(i))))
 	}
 	n.record(1000*time.Hour, 1, write(lowerHalf, 0, "late"))
-	if len(n.names) > maxNames || len(n.closed) > History || n.exposed.Len() != 1 {
+	if len(n.names) > maxNames || len(n.closed) > History || n.exposed.Len() > 1 {
 		t.Errorf("%d names, %d seconds and %d ranges", len(n.names), len(n.closed), n.exposed.Len())
 	}
 }

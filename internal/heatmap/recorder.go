@@ -26,8 +26,10 @@ const (
 	History = 120
 	// linger is for how long it records after the last look. It covers the reload of a page.
 	linger = 30 * time.Second
-	// exposure is for how long the keys beside a hot one count as bystanders, whatever splits follow.
-	exposure = time.Minute
+	// Once a partition has had surgeRequests for hot keys within a second, its other keys count as
+	// bystanders for exposure, whatever splits follow. Fewer happen in any calm, at the tail of a burst.
+	surgeRequests = 50
+	exposure      = time.Minute
 
 	// MaxKeys is how many of the busiest keys a node reports, at most.
 	MaxKeys = 1000
@@ -101,7 +103,8 @@ func (r *Recorder) crowd(now time.Duration, e Event) Crowd {
 	until, _ := r.exposed.Get(e.Request.Hash)
 	switch {
 	case e.Hot:
-		if until < now+exposure-time.Second {
+		u := r.open.usageOf(e.Partition)
+		if u.hot += 1 + e.Request.Shed; u.hot >= surgeRequests && until < now+exposure-time.Second {
 			r.exposed.Set(e.Partition.Range(), now+exposure)
 		}
 		return Hot
@@ -172,9 +175,11 @@ type tally struct {
 	}
 }
 
+// A usage is one partition's.
 type usage struct {
-	share  float64
-	served [heat.Kinds]float64
+	share  float64             // of the hash space
+	served [heat.Kinds]float64 // units
+	hot    float32             // requests
 }
 
 func newTally() *tally { return &tally{partitions: map[uint64]*usage{}} }
@@ -196,13 +201,17 @@ func (t *tally) add(e Event, crowd Crowd) {
 	t.crowds[crowd].refused += refusals
 }
 
-func (t *tally) serve(e Event, crowd Crowd, kind heat.Kind) {
-	u := t.partitions[e.Partition.Id]
+func (t *tally) usageOf(p *wire.Descriptor) *usage {
+	u := t.partitions[p.Id]
 	if u == nil {
-		u = &usage{share: e.Partition.Range().Share()}
-		t.partitions[e.Partition.Id] = u
+		u = &usage{share: p.Range().Share()}
+		t.partitions[p.Id] = u
 	}
-	u.served[kind] += float64(e.Units)
+	return u
+}
+
+func (t *tally) serve(e Event, crowd Crowd, kind heat.Kind) {
+	t.usageOf(e.Partition).served[kind] += float64(e.Units)
 	t.flows[kind].served += float32(e.Units)
 	t.crowds[crowd].served++
 	// An eventual read is answered in the instant that it is taken up, and would only flatter the rest.

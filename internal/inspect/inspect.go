@@ -22,10 +22,10 @@ const (
 	DescribeHeat    = "Heatsink.DescribeHeat"
 )
 
-const (
-	defaultTables, maxTables = 100, 1000
-	defaultKeys              = 20
-)
+// MaxTables is the longest page of FindTables.
+const MaxTables = 1000
+
+const defaultTables, defaultKeys = 100, 20
 
 // AddCalls adds the calls to a front door.
 func AddCalls(door *dynamo.Server, backend dynamo.Backend) {
@@ -121,8 +121,8 @@ type Table struct {
 }
 
 func (c calls) findTables(ctx context.Context, scope dynamo.Scope, in *Search) (any, error) {
-	if in.Limit < 0 || in.Limit > maxTables {
-		return nil, item.Invalidf("Limit must be from 1 to %d", maxTables)
+	if in.Limit < 0 || in.Limit > MaxTables {
+		return nil, item.Invalidf("Limit must be from 1 to %d", MaxTables)
 	}
 	page := Tables{Tables: []Table{}}
 	if len(scope.Caller.Tables) == 0 { // to control, no patterns would mean every table
@@ -154,21 +154,8 @@ type Look struct {
 type Heat struct {
 	TableID string `json:"TableId"`
 	heatmap.Picture
-	Partitions []Partition
+	Partitions []dynamo.Partition
 	Silent     []string // nodes that didn't answer, and whose traffic is missing
-}
-
-// A Partition is one of a table's, as its leader sees it.
-type Partition struct {
-	ID                  string `json:"Id"`
-	FirstHash, LastHash string
-	Leader              string
-	Replicas            []string
-	Healthy             bool
-	Items, Bytes        int64
-	Load                float32
-	SplitReason         string // the latest decision to split, or not to
-	WaitingFor          string // if it has no leader: what one of its replicas waits for
 }
 
 func (c calls) describeHeat(ctx context.Context, scope dynamo.Scope, in *Look) (any, error) {
@@ -186,29 +173,14 @@ func (c calls) describeHeat(ctx context.Context, scope dynamo.Scope, in *Look) (
 	}
 	q := &wire.HeatQuestion{WallMs: time.Now().UnixMilli(), Since: in.Since, Keys: uint32(cmp.Or(in.Keys, defaultKeys))}
 	reports, silent := table.Heat(ctx, q)
-	heat := Heat{TableID: keyspace.Format(table.Meta().Id), Picture: heatmap.Merge(q, reports), Silent: append([]string{}, silent...)}
+	heat := Heat{
+		TableID: keyspace.Format(table.Meta().Id), Picture: heatmap.Merge(q, reports),
+		Partitions: dynamo.ShowPartitions(statuses), Silent: append([]string{}, silent...),
+	}
 	if !scope.Caller.Read {
 		for i := range heat.Keys {
 			heat.Keys[i].Name = ""
 		}
 	}
-	for _, status := range statuses {
-		heat.Partitions = append(heat.Partitions, partitionOf(status))
-	}
 	return heat, nil
-}
-
-func partitionOf(s *wire.PartitionStatus) Partition {
-	desc := s.Route.Desc
-	p := Partition{
-		ID: keyspace.Format(desc.Id), FirstHash: keyspace.Format(desc.First), LastHash: keyspace.Format(desc.Last),
-		Leader: desc.Member(s.Route.Leader).GetAddress(), Replicas: []string{}, Healthy: s.Healthy,
-		Items: s.Items, Bytes: s.Bytes, Load: s.Load, SplitReason: s.SplitReason, WaitingFor: s.WaitingFor,
-	}
-	for _, m := range desc.Members {
-		if m.Votes() {
-			p.Replicas = append(p.Replicas, m.Address)
-		}
-	}
-	return p
 }

@@ -8,7 +8,7 @@ import { heatMap } from "./heatmap.js";
 
 const history = 120; // seconds
 const recent = 3; // seconds that the tiles are taken from
-const keysShown = 16, rowsShown = 30;
+const keysShown = 16, rowsShown = 20;
 
 export function showTable(page, name) {
   const watch = view(page, name);
@@ -125,5 +125,8 @@ function partitionList({ Partitions, Ceiling }) {
       ["Size", "number", p => bytes(p.Bytes)],
       ["Load", "number", p => count(p.Load)],
       ["Of the ceiling", "plain", p => bar([p.Load > 0.8 * Ceiling ? "hot" : "cool", p.Load / Ceiling])],
-      ["Latest word on splitting", "prose", p => (p.WaitingFor ? el("span.warn", null, `Waiting for ${p.WaitingFor}`) : el("span.faint", null, p.SplitReason))]));
+      ["Note", "name", p => {
+        const word = p.WaitingFor ? `Waiting for ${p.WaitingFor}` : p.SplitReason;
+        return el(p.WaitingFor ? "span.warn" : "span.faint", { title: word }, word);
+      }]));
 }
