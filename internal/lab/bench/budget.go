@@ -177,7 +177,7 @@ func (b *Budget) judge(r *report.Report, trials []*trial) {
 	switch {
 	case b.Fault != noFault: // it may cost throughput
 	case overloaded:
-		r.Check(least.least() >= budgetFloor, "At least 95% is admitted in every 10 s", "%v%% at least%v", least.least(), all.causes())
+		r.Check(least.least() >= budgetFloor, "At least 95% is admitted in every 10 s", "%v%% at least", least.least())
 	case b.Overload <= safeLoad:
 		checkServed(r, "Nothing is refused", all)
 	}

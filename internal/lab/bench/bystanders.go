@@ -71,6 +71,7 @@ func compare[T any](name string, runs []T, of func(T) (ss samples, before, after
 		onsets = append(onsets, ss.during(window{after.From, min(after.To, after.From+onset)})...)
 		c.measured = append(c.measured, ss.during(window{before.From, after.To})...)
 	}
+	c.measured = pool(c.measured)
 	c.onsetP99, c.onsetCount = onsets.p99(), onsets.count(isDone)
 	c.onsetRatio = c.onsetP99 / befores.p99()
 	return c

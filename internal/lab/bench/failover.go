@@ -46,6 +46,7 @@ var failoverPresets = presets{
 	{"crash", "--fault=crash", "The leader is killed. This is the default."},
 	{"pause", "--fault=pause", "It freezes, with its connections open."},
 	{"cut", "--fault=cut", "It is cut off from every other process."},
+	{"sudden", "--polite=true --patience=20ms", "Clients retry only what goes unanswered, so their storm starts with the fault."},
 	{"rebuild", "--ballast=600 --control-flag=--grace=3s --surge=40s", "It stays down, and its replicas are rebuilt elsewhere."},
 	{"pool", "--strike=pool --overload=2 --pack=4 --reshape=on --surge=24s", "The pool's node fails after the splits, with the budget used up."},
 }
@@ -266,7 +267,7 @@ func (b *Failover) judgeGroups(r *report.Report, runs []*aftermath) {
 		group("other partitions' writes", func(a *aftermath) samples { return a.spared.where(isWrite) }),
 		group("the new leader's node", func(a *aftermath) samples { return a.withHeir }),
 	}
-	rebuilding := compare("other partitions, in the rebuild", runs, func(a *aftermath) (samples, window, window) {
+	rebuilding := compare("other partitions during the rebuild", runs, func(a *aftermath) (samples, window, window) {
 		if b.Ballast == 0 {
 			return nil, a.before, a.after
 		}

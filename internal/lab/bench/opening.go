@@ -57,6 +57,7 @@ type Opening struct {
 	HotSize   int           `group:"The surge" help:"Their items' size in bytes." default:"512"`
 	Retries   int           `group:"The surge" help:"How often a hot key's client tries again. Other clients never do." default:"${retries=0}"`
 	RetryWait time.Duration `group:"The surge" help:"Its pause after a refusal." default:"2ms"`
+	Polite    bool          `group:"The surge" help:"It doesn't try again when it is refused for being over a limit."`
 	Patience  time.Duration `group:"The surge" help:"It also tries again if it has no answer in this time; 0 waits." default:"${patience=0s}"`
 
 	WarmUp time.Duration `group:"Timing" help:"Calm traffic that isn't measured." default:"4s"`
@@ -206,7 +207,7 @@ func (o *Opening) addStreams(t *trial, hotKeys, steadyKeys []uint32) {
 	t.addStream(players(crowd, leaving))
 	t.addStream(load.Stream{
 		Name: hot, Keys: hotKeys, Skew: o.Skew, Sizes: []int{o.HotSize}, Reads: o.HotReads, Rate: arriving,
-		Retries: o.Retries, RetryWait: o.RetryWait, Patience: o.Patience,
+		Retries: o.Retries, RetryWait: o.RetryWait, Polite: o.Polite, Patience: o.Patience,
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"heatsink/internal/lab/client"
@@ -132,18 +133,23 @@ func (ss samples) admittedRange(w window) (least, most float64) {
 	return least, most
 }
 
-// causes lists the outcomes other than done, with their numbers.
-func (ss samples) causes() (text string) {
-	var counts [client.Outcomes]int
-	for i := range ss {
-		counts[ss[i].Outcome]++
+// causes says why and when the attempts that weren't served weren't, or nothing if all were.
+func (ss samples) causes() string {
+	refused := ss.where(isRefused)
+	if len(refused) == 0 {
+		return ""
 	}
+	var counts [client.Outcomes]int
+	for _, s := range refused {
+		counts[s.Outcome]++
+	}
+	var causes []string
 	for outcome, n := range counts {
-		if n > 0 && client.Outcome(outcome) != client.Done {
-			text += report.Sprintf(", %v %v", n, client.Outcome(outcome))
+		if n > 0 {
+			causes = append(causes, report.Sprintf("%v %v", n, client.Outcome(outcome)))
 		}
 	}
-	return text
+	return report.Sprintf(" (%v, from %v to %v s into a run)", strings.Join(causes, ", "), refused[0].Due.Seconds(), refused[len(refused)-1].Due.Seconds())
 }
 
 func milliseconds(d time.Duration) float64 { return float64(d) / float64(time.Millisecond) }

@@ -43,6 +43,9 @@ func (o Outcome) String() string { return outcomeNames[o] }
 // Refused reports whether the outcome is an explicit refusal.
 func (o Outcome) Refused() bool { return HotKey <= o && o <= Busy }
 
+// OverLimit reports whether the outcome is a refusal for a hot key, a ceiling or a budget.
+func (o Outcome) OverLimit() bool { return HotKey <= o && o <= TableBudget }
+
 // Retryable reports whether another attempt, under the same request ID, may do better.
 func (o Outcome) Retryable() bool { return HotKey <= o && o <= NoAnswer }
 
@@ -54,9 +57,8 @@ func classify(resp *fasthttp.Response) Outcome {
 	}
 	if refusal := resp.Header.Peek("X-Heatsink-Refusal"); len(refusal) > 0 {
 		for o := HotKey; o <= Busy; o++ {
-			overLimit := o <= TableBudget
 			if string(refusal) == o.String() &&
-				(overLimit && is(400, "ProvisionedThroughputExceededException") || !overLimit && is(503, "ServiceUnavailable")) {
+				(o.OverLimit() && is(400, "ProvisionedThroughputExceededException") || !o.OverLimit() && is(503, "ServiceUnavailable")) {
 				return o
 			}
 		}

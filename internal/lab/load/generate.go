@@ -222,7 +222,7 @@ func (w *worker) pursue(t task) {
 		if s.Outcome == client.Done && t.settled != nil {
 			s.Replay = t.settled.Swap(true) && s.Kind != Read
 		}
-		if !keptTurn() || last || !s.Outcome.Retryable() {
+		if !keptTurn() || last || !s.Outcome.Retryable() || w.dealer.Polite && s.Outcome.OverLimit() {
 			return
 		}
 		time.Sleep(w.dealer.RetryWait)

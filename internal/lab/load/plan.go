@@ -49,6 +49,7 @@ type Stream struct {
 
 	Retries   int           // further attempts, under the same ID, at a request that isn't done
 	RetryWait time.Duration // after a refusal
+	Polite    bool          // a refusal for being over a limit is taken as final
 	Patience  time.Duration // if not zero, the next attempt also starts once one has gone this long unanswered
 }
 
