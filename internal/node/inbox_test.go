@@ -1,0 +1,76 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"heatsink/internal/wire"
+)
+
+func TestAFloodOfHotRequestsNeitherDelaysNorDisplacesAColdOne(t *testing.T) {
+	var in inbox
+	hot, cold := &wire.Request{Heat: 1}, &wire.Request{}
+	flood := 0
+	for in.offer(nil, hot) {
+		flood++
+	}
+	if !in.offer(nil, cold) || flood != maxHotQueued {
+		t.Fatalf("the cold request was refused, or %d hot ones were queued", flood)
+	}
+	var next turn
+	if in.take(&next); next.requests[0].request != cold || len(next.requests) != 1+turnHot {
+		t.Errorf("the turn has %d requests, and begins with %v", len(next.requests), next.requests[0].request)
+	}
+}
+
+func TestAFloodOfColdRequestsDoesNotStarveAHotOne(t *testing.T) {
+	var in inbox
+	for in.offer(nil, &wire.Request{}) {
+	}
+	hot := &wire.Request{Heat: 1}
+	in.offer(nil, hot)
+	var next turn
+	if in.take(&next); !slices.Contains(next.requests, queued{nil, hot}) {
+		t.Error("the hot request is still waiting")
+	}
+}
+
+func TestPeersWaitForRoom(t *testing.T) {
+	var in inbox
+	m := &wire.PeerMessage{Kind: &wire.PeerMessage_Raft{Raft: &wire.RaftMessage{Context: make([]byte, mib)}}}
+	impatient, cancel := context.WithCancel(t.Context())
+	cancel()
+	for range maxPeerBytes / mib {
+		if err := in.deliver(impatient, nil, m); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if in.deliver(impatient, nil, m) == nil {
+		t.Fatal("a full inbox took another message")
+	}
+	delivered := make(chan error)
+	go func() { delivered <- in.deliver(t.Context(), nil, m) }()
+	in.take(new(turn))
+	if err := <-delivered; err != nil {
+		t.Error(err)
+	}
+}
+
+func TestOnlyOneLongPieceOfWorkIsAStall(t *testing.T) {
+	var a activity
+	for range 2 * looksToStall {
+		a.begin()
+		if a.look() != 0 {
+			t.Fatal("work that keeps finishing looks stuck")
+		}
+		a.end()
+	}
+	if a.look(); a.look() != 0 {
+		t.Fatal("idleness looks stuck")
+	}
+	a.begin()
+	if a.look(); a.look() != 1 {
+		t.Fatal("unfinished work doesn't look stuck")
+	}
+}

@@ -1,0 +1,252 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"heatsink/internal/item"
+	"heatsink/internal/keyspace"
+	"heatsink/internal/lab/cluster"
+	"heatsink/internal/observe"
+	"heatsink/internal/secrets"
+	"heatsink/internal/wire"
+)
+
+func TestMain(m *testing.M) {
+	slog.SetDefault(slog.New(slog.DiscardHandler))
+	m.Run()
+}
+
+const testTable = 7
+
+// A trio is three nodes with real sockets and disks, which share one partition. Control is down throughout.
+type trio struct {
+	t     *testing.T
+	keys  *secrets.Secrets
+	nodes [3]*node
+	stop  [3]func()
+}
+
+type noControl struct{ wire.ControlClient }
+
+func (noControl) Report(context.Context, *wire.NodeReport, ...grpc.CallOption) (*wire.NodeReportAck, error) {
+	return nil, errors.New("control is down")
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func newTrio(t *testing.T) *trio {
+	c := &trio{t: t, keys: must(secrets.Init(t.TempDir(), "", ""))}
+	ports := must(cluster.ClaimPorts())
+	t.Cleanup(ports.Release)
+	create := &wire.CreateReplica{
+		Desc:      &wire.Descriptor{Table: testTable, Id: 1, Last: keyspace.All.Last, Generation: 1, NextReplica: 4},
+		Settings:  &wire.Settings{Version: 1, ReadBudget: 1e6, WriteBudget: 1e6, Ceiling: 1e7, ReshapeOff: true},
+		Directory: &wire.Directory{Table: testTable, Version: 1},
+	}
+	for i := range c.nodes {
+		c.start(i, ports.Address(i), t.TempDir())
+		self := c.nodes[i].self
+		create.Desc.Members = append(create.Desc.Members, &wire.Member{Replica: uint64(i + 1), Store: self.Store, Address: self.Address, Boot: self.Boot})
+		create.Directory.Hosts = append(create.Directory.Hosts, self.Address)
+	}
+	create.Directory.PoolHomes = create.Directory.Hosts
+	for _, n := range c.nodes {
+		c.admin(n, &wire.AdminOp{Kind: &wire.AdminOp_Create{Create: create.CloneVT()}})
+	}
+	c.eventually("the partition is healthy", func() bool { return c.status(c.leader()).GetHealthy() })
+	return c
+}
+
+func (c *trio) start(i int, address, dir string) {
+	n := must(open(Config{Listen: address, Dir: dir, Cache: 16, SnapshotRate: 32, Shards: 2}, c.keys.TLS()))
+	ctx, cancel := context.WithCancel(context.Background())
+	ended, obs := make(chan error), must(observe.Start(observe.Config{}))
+	go func() { ended <- errors.Join(n.serve(ctx, noControl{}, obs), n.disk.Close()) }()
+	c.nodes[i], c.stop[i] = n, sync.OnceFunc(func() {
+		cancel()
+		if err := <-ended; err != nil {
+			c.t.Error(err)
+		}
+	})
+	c.t.Cleanup(c.stop[i])
+	c.eventually("the node has metrics", func() bool {
+		return strings.Contains(fmt.Sprint(must(obs.Registry.Gather())), "heatsink_node_replicas")
+	})
+}
+
+func (c *trio) eventually(what string, holds func() bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.t.Fatal("gave up waiting until ", what)
+		}
+	}
+}
+
+func (c *trio) admin(n *node, op *wire.AdminOp) *wire.AdminResult {
+	op.Table = testTable
+	return must(n.Admin(n.life, &wire.AdminRequest{Ops: []*wire.AdminOp{op}})).Results[0]
+}
+
+func (c *trio) status(n *node) *wire.PartitionStatus {
+	if n != nil {
+		for _, status := range c.admin(n, &wire.AdminOp{Kind: &wire.AdminOp_Describe{}}).Partitions {
+			return status
+		}
+	}
+	return nil
+}
+
+func (c *trio) leader() *node {
+	for _, n := range c.nodes {
+		if c.status(n).GetLeading() {
+			return n
+		}
+	}
+	return nil
+}
+
+func (c *trio) handTo(heir *node) {
+	c.eventually("it leads", func() bool {
+		for _, n := range c.nodes {
+			c.admin(n, &wire.AdminOp{Kind: &wire.AdminOp_TransferToStore{TransferToStore: heir.self.Store}})
+		}
+		return c.leader() == heir && c.status(heir).GetHealthy()
+	})
+}
+
+type mailbox chan *wire.Reply
+
+func (m mailbox) Reply(r *wire.Reply, _ bool) { m <- r }
+
+// do tries the request on the nodes until one has done it.
+func (c *trio) do(req *wire.Request, nodes ...*node) (body []byte) {
+	c.t.Helper()
+	req.Table, req.Key, req.Units = testTable, item.NewKey(item.String("k"), item.Value{}), 1
+	c.eventually("a request is done", func() bool {
+		for _, n := range nodes {
+			w, reply := n.workerOf(testTable), make(mailbox, 1)
+			w.inbox.post(func(now time.Duration) { w.shard.Request(now, reply, req.CloneVT()) })
+			if r := <-reply; r.Status == wire.Reply_DONE {
+				body = r.Body
+				return true
+			}
+		}
+		return false
+	})
+	return body
+}
+
+func testItem(hash uint64) item.Item {
+	return item.Item(nil).With(item.Attribute{Name: "v", Value: item.Binary(bytes.Repeat([]byte{byte(hash)}, 50<<10))})
+}
+
+func (c *trio) put(hash uint64, nodes ...*node) {
+	body := must((&wire.Write{Item: testItem(hash)}).MarshalVT())
+	c.do(&wire.Request{Kind: wire.Request_WRITE, Hash: hash, Body: body, RequestId: fmt.Append(nil, hash)}, nodes...)
+}
+
+func (c *trio) wantItem(hash uint64, nodes ...*node) {
+	c.t.Helper()
+	var result wire.ReadResult
+	err := result.UnmarshalVT(c.do(&wire.Request{Hash: hash, Strong: true}, nodes...))
+	if err != nil || len(result.Items) != 1 || !bytes.Equal(result.Items[0], testItem(hash)) {
+		c.t.Fatalf("item %d is missing or wrong", hash)
+	}
+}
+
+func TestAnEmptyDiskIsRefilledOverTheNetwork(t *testing.T) {
+	t.Parallel()
+	const items = 40 // many chunks, and large enough to be ingested as files
+	c := newTrio(t)
+	for hash := range uint64(items) {
+		c.put(hash, c.nodes[:]...)
+	}
+	c.stop[2]()
+	c.start(2, c.nodes[2].self.Address, t.TempDir())
+	c.handTo(c.nodes[2])
+	for hash := range uint64(items) {
+		c.wantItem(hash, c.nodes[2])
+	}
+}
+
+func TestAStoppingNodeHandsOverAndComesBackAsTheSameStore(t *testing.T) {
+	t.Parallel()
+	c := newTrio(t)
+	c.handTo(c.nodes[0])
+	c.put(1, c.nodes[:]...)
+	before := c.nodes[0]
+	c.stop[0]()
+	if before.workerOf(testTable).shard.Stats().Leaders != 0 {
+		t.Error("it stopped while it led")
+	}
+	c.put(2, c.nodes[1:]...)
+	c.start(0, before.self.Address, before.cfg.Dir)
+	after := c.nodes[0]
+	if after.self.Store != before.self.Store || after.self.Boot == before.self.Boot {
+		t.Errorf("%v came back as %v", before.self, after.self)
+	}
+	c.eventually("it is ready without control", func() bool { return after.ready() == nil })
+	c.handTo(after)
+	c.wantItem(1, after)
+	c.wantItem(2, after)
+}
+
+// block makes the node's shard hang, as it would in a read of a disk that has stalled.
+func block(n *node) (release func()) {
+	released := make(chan struct{})
+	n.workerOf(testTable).inbox.post(func(time.Duration) { <-released })
+	return sync.OnceFunc(func() { close(released) })
+}
+
+func TestAStalledNodeLosesItsLeadersAndRecovers(t *testing.T) {
+	t.Parallel()
+	c := newTrio(t)
+	c.handTo(c.nodes[0])
+	release := block(c.nodes[0])
+	defer release()
+	c.put(1, c.nodes[1:]...)
+	if err := c.nodes[0].ready(); err == nil {
+		t.Error("it says that it is ready")
+	}
+	release()
+	c.handTo(c.nodes[0])
+	c.wantItem(1, c.nodes[0])
+}
+
+func TestABusyShardCausesNoElection(t *testing.T) {
+	t.Parallel()
+	c := newTrio(t)
+	c.handTo(c.nodes[0])
+	term := c.status(c.nodes[0]).Route.Term
+	release := block(c.nodes[0])
+	time.Sleep(1500 * time.Millisecond) // longer than a silent node is given
+	release()
+	c.put(1, c.nodes[:]...)
+	if after := c.status(c.leader()).GetRoute().GetTerm(); after != term {
+		t.Errorf("the term went from %d to %d", term, after)
+	}
+}
+
+func TestAnAddressThatNobodyCanReachIsRefused(t *testing.T) {
+	for address, ok := range map[string]bool{"10.0.0.1:7000": true, "node-1:7000": true, ":7000": false, "0.0.0.0:7000": false, "node-1": false, "node-1:0": false} {
+		if err := (Config{Listen: address, Cache: 1, SnapshotRate: 1}).validate(); (err == nil) != ok {
+			t.Errorf("--listen %s: %v", address, err)
+		}
+	}
+}
