@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -95,6 +96,13 @@ func etcdConfig(cfg Config, dir string) *embed.Config {
 	c.StrictReconfigCheck = false
 	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(logBridge{}))
 	return c
+}
+
+// stop hands the leadership over if it can. etcd would wait for seconds on a successor that is stopping too.
+func (e *etcd) stop() {
+	impatience := time.AfterFunc(electionMs*time.Millisecond, e.Server.HardStop)
+	defer impatience.Stop()
+	e.Close()
 }
 
 func (e *etcd) awaitReady(ctx context.Context) error {

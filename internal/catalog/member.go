@@ -116,10 +116,7 @@ func (m *Member) Run(ctx context.Context) {
 				err = m.stay(ctx, e)
 			}
 			m.etcd.Store(nil)
-			if ctx.Err() == nil {
-				e.Server.HardStop() // there may be nobody to hand over to
-			}
-			e.Close()
+			e.stop()
 		}
 		if ctx.Err() == nil {
 			m.waitsFor("rejoining the catalog: " + err.Error())
