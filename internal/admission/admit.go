@@ -108,7 +108,7 @@ func (t *Table) Admit(now time.Duration, tk *Ticket, req *wire.Request, pressure
 }
 
 func (t *Table) observe(now time.Duration, tk *Ticket, req *wire.Request) {
-	offer := heat.Offer{Hash: req.Hash, Kind: tk.kind, Units: tk.Units, Shed: float64(req.Shed)}
+	offer := heat.Offer{Hash: req.Hash, Kind: tk.kind, Units: tk.Units, Shed: float64(req.Shed), Contended: now < t.live.contendedUntil}
 	if now-tk.partition.since < newLeader {
 		offer.NewLeader, offer.Heat, offer.Usual = true, float64(req.Heat), float64(req.Usual)
 	}

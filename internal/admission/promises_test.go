@@ -51,8 +51,8 @@ func TestAHotKeyCostsOnlyItself(t *testing.T) {
 			if share := r.HotShare(settled); share < 0.95 {
 				t.Errorf("hot keys got %.1f%% of the room", 100*share)
 			}
-			if spread := r.Spread(settled); spread > 2.5 {
-				t.Errorf("hot keys' shares differ by a factor of %.1f", spread)
+			if fairness := r.Fairness(settled); fairness < 0.9 {
+				t.Errorf("hot keys' shares are unequal: Jain's index is %.2f", fairness)
 			}
 			if peak := r.PeakShare(); peak > 1.1 {
 				t.Errorf("admitted %.1f%% of the budget", 100*peak)

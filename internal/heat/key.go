@@ -50,6 +50,7 @@ const (
 	// usualLimit requests a second. Without this, a key that has always sent 5 a
 	// second looks hotter than the keys that have just begun to flood.
 	usualFactor = 3
+	usualMargin = 2 // a second: a slow key's usual rate is known only roughly
 	usualLimit  = 25
 	// The usual rate averages up to usualEpochs epochs. It leaves out the latest,
 	// so that a surge can't pass itself off as usual.
@@ -143,7 +144,6 @@ func (k *Key) offer(now time.Duration, kind Kind, units, shed float64) {
 	k.requests += 1 + shed
 	k.refusals += shed
 	k.Want(kind, units*(1+shed))
-	k.habit.count(now, k.refusals >= usualRefusals)
 }
 
 // Want counts demand beyond what a request was first offered at.
@@ -178,7 +178,11 @@ func (k *Key) heat() float64 { return k.flows[Read].admitted + k.flows[Write].ad
 func (k *Key) busy() bool { return (k.visits >= manyVisits || k.refusals >= 1) && !k.excused() }
 
 func (k *Key) excused() bool {
-	return k.requests < fewRequests+min(usualFactor*k.habit.usual, usualLimit)*memory.Seconds()
+	var rate float64
+	if k.habit.usual > 0 {
+		rate = min(usualFactor*k.habit.usual+usualMargin, usualLimit)
+	}
+	return k.requests < fewRequests+rate*memory.Seconds()
 }
 
 // inBurst reports whether a request at this time would be part of the last one's visit.
@@ -253,8 +257,8 @@ type habit struct {
 	requests int // since began
 }
 
-func (h *habit) count(now time.Duration, refused bool) {
-	if refused {
+func (h *habit) count(now time.Duration, startOver bool) {
+	if startOver {
 		*h = habit{began: now}
 		return
 	}

@@ -44,10 +44,11 @@ type glimpse struct {
 
 // An Offer is a request as heat sees it.
 type Offer struct {
-	Hash  uint64
-	Kind  Kind
-	Units uint32  // the least that it can cost
-	Shed  float64 // requests that a router refused for this one
+	Hash      uint64
+	Kind      Kind
+	Units     uint32  // the least that it can cost
+	Shed      float64 // requests that a router refused for this one
+	Contended bool    // the table has lately been at one of its limits
 	// NewLeader says that the key's past was seen by another node, which said this of it.
 	NewLeader   bool
 	Heat, Usual float64
@@ -75,6 +76,8 @@ func (t *Tracker) Observe(now time.Duration, o Offer) *Key {
 	k.inherit(o)
 	k.Rank = k.rank(now, t.octaves)
 	k.offer(now, o.Kind, float64(max(o.Units, k.Price[o.Kind])), o.Shed)
+	// A key that first shows up when there isn't enough to go round can't claim a habit.
+	k.habit.count(now, k.refusals >= usualRefusals || o.Contended && k.habit.usual == 0)
 	return k
 }
 

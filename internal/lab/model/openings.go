@@ -48,11 +48,15 @@ func Openings() []Opening {
 		vary("twice, 200 routers", twice, func(s *Scenario) { s.Routers = 200 }),
 		vary("twice, 40 nodes", twice, func(s *Scenario) { s.Nodes = 40 }),
 		vary("twice, hot items of 20 units", twice, func(s *Scenario) { s.Traffic.HotUnits = 20 }),
+		vary("within budget but for hot items of 32 units", func(s *Scenario) { s.Traffic.HotUnits = 32 }),
 		vary("twice, mixed item sizes", twice, func(s *Scenario) {
 			s.Traffic.Cold, s.Traffic.ColdUnits = 2360, []uint32{1, 1, 1, 1, 1, 1, 2, 8}
 		}),
 		vary("small table, twice", small, func(s *Scenario) { s.Traffic.BurstShare = 0 }),
 		vary("small table, twice, bursts of 8", small, func(s *Scenario) { s.Traffic.BurstShare = 1 }),
-		vary("the same, in one step", small, func(s *Scenario) { s.Traffic.BurstShare, s.Traffic.Ramp = 1, 0 }),
+		vary("the same, with mixed item sizes", small, func(s *Scenario) {
+			s.Traffic.BurstShare, s.Traffic.Cold, s.Traffic.ColdUnits = 1, 470, []uint32{1, 1, 1, 1, 1, 1, 1, 1, 2, 5}
+		}),
+		vary("bursts of 8, in one step", small, func(s *Scenario) { s.Traffic.BurstShare, s.Traffic.Ramp = 1, 0 }),
 	}
 }

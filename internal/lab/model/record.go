@@ -1,6 +1,7 @@
 package model
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -131,9 +132,9 @@ func (r *Record) HotShare(from time.Duration) float64 {
 	return served / min(underCeilings, room(byKind[false], s.ReadBudget)+room(byKind[true], s.WriteBudget))
 }
 
-// Spread compares the hot keys that wanted at least twice what they got, from this time
-// on: what the one at the 90th percentile was served, over the one at the 10th.
-func (r *Record) Spread(from time.Duration) float64 {
+// Fairness is Jain's index of what the hot keys were served from this time on: 1 for equal
+// shares. It leaves out keys that got nine tenths of what they wanted and no more than the rest.
+func (r *Record) Fairness(from time.Duration) float64 {
 	wanted, got := map[uint64]float64{}, map[uint64]float64{}
 	for _, o := range r.Outcomes {
 		if o.Class == Hot && o.At >= from {
@@ -143,17 +144,22 @@ func (r *Record) Spread(from time.Duration) float64 {
 			}
 		}
 	}
-	var shares []float64
-	for hash, units := range wanted {
-		if units >= 2*got[hash] {
-			shares = append(shares, got[hash])
+	jain := func(counts func(hash uint64) bool) (index, mean float64) {
+		var n, sum, squares float64
+		for hash := range wanted {
+			if counts(hash) {
+				n, sum, squares = n+1, sum+got[hash], squares+got[hash]*got[hash]
+			}
 		}
+		if squares == 0 {
+			return 1, math.Inf(1)
+		}
+		return sum * sum / (n * squares), sum / n
 	}
-	if len(shares) == 0 {
-		return 1
-	}
-	slices.Sort(shares)
-	return shares[len(shares)*9/10] / shares[len(shares)/10]
+	unsatisfied := func(hash uint64) bool { return got[hash] < 0.9*wanted[hash] }
+	_, share := jain(unsatisfied)
+	index, _ := jain(func(hash uint64) bool { return unsatisfied(hash) || got[hash] > share })
+	return index
 }
 
 // ShedShare is the share of refusals, from this time on, that cost a storage node nothing.
