@@ -117,8 +117,9 @@ func (a *Account) Level(now time.Duration) float64 {
 	case a.Terms.Alone:
 		a.advance(now)
 		return max(0, min(1, a.stock()/(fullAlone*a.Terms.Budget)))
-	case now < a.levelUntil:
-		return a.level
+	case now < a.levelUntil && a.level < 1:
+		// The pool will hear of this backlog a round late, when a flood would have made it huge.
+		return max(0, a.level-a.Backlog.hot/(fullShared*max(a.use.rate, a.Slice, 1)))
 	default:
 		return 1
 	}

@@ -34,7 +34,7 @@ const (
 	// Whether a key is hot depends on how often it comes back, more than on how much it
 	// sends: a player's burst can be larger than a hot key's share, but then it ends.
 	// So up to burstRequests, each within burstGap of the last, count as one visit.
-	burstRequests = 12
+	burstRequests = 16
 	burstGap      = 30 * time.Millisecond
 	// A visit to a large item counts once for every visitUnits of its price.
 	visitUnits = 8

@@ -77,7 +77,7 @@ func (t *Tracker) Observe(now time.Duration, o Offer) *Key {
 	k.Rank = k.rank(now, t.octaves)
 	k.offer(now, o.Kind, float64(max(o.Units, k.Price[o.Kind])), o.Shed)
 	// A key that first shows up when there isn't enough to go round can't claim a habit.
-	k.habit.count(now, k.refusals >= usualRefusals || o.Contended && k.habit.usual == 0)
+	k.habit.count(now, k.refusals >= usualRefusals || o.Contended && k.habit.usual == 0 && k.habit.epochs == 0)
 	return k
 }
 
