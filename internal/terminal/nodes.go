@@ -152,7 +152,7 @@ func (*DeclareLost) Help() string { return lostWarning }
 // Run runs the command.
 func (c *DeclareLost) Run(ctx context.Context) error {
 	if !c.Yes {
-		return errors.New(lostWarning + "\nTo go ahead, add --yes")
+		return errors.New("nothing was done. " + lostWarning + "\nTo go ahead, add --yes")
 	}
 	answer, err := c.change(ctx, "DeclareNodeLost")
 	if err != nil {

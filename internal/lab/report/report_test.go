@@ -10,7 +10,7 @@ import (
 func example() *Report {
 	r := &Report{Name: "example"}
 	r.Describe("a table named <script>")
-	r.Check(math.NaN() <= 1.1, "ratio at most 1.1", "%v", math.NaN())
+	r.Check(false, "ratio at most 1.1", "%v", math.NaN())
 	r.Table("Latency", "p99")
 	r.Row("reads", 1.2345)
 	r.Figure("refused", 0)
