@@ -172,6 +172,24 @@ func TestBystandersOutliveThePool(t *testing.T) {
 	}
 }
 
+// Leaders that are new when the surge begins know no key's past, and must not take a hot key for a steady one.
+func TestOnATinyBudgetBystandersStillGoFirst(t *testing.T) {
+	t.Parallel()
+	lobby := model.Scenario{
+		ReadBudget: 24, WriteBudget: 24, Ceiling: 60, Partitions: 6, Nodes: 4, Routers: 2,
+		Traffic: model.Traffic{Duration: 30 * second, Writes: 0.5, Cold: 9, Returning: 0.9, SurgeAt: 4 * second, Hot: 87, HotKeys: 10},
+	}
+	for node := range lobby.Nodes {
+		lobby.Faults = append(lobby.Faults, model.Fault{At: 3 * second, Node: node, Kind: model.Handover})
+	}
+	for seed := range uint64(10) {
+		lobby.Seed = seed
+		if b := model.Run(lobby).Bystanders(); b.Refused > 0 || b.Longest > 1500*time.Millisecond {
+			t.Errorf("seed %d: %+v", seed, b)
+		}
+	}
+}
+
 func TestSplits(t *testing.T) {
 	oneKey := func(budget, rate float64, lasting time.Duration) model.Scenario {
 		s := even(budget, 4, 3, 0, 20*second)

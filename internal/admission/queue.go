@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"heatsink/internal/budget"
@@ -30,8 +32,7 @@ const (
 	retryAfter = 100 * time.Millisecond
 )
 
-// A queue holds the requests that are waiting. It needs no order but that of arrival:
-// as tokens trickle in, they reach the lowest grades first.
+// A queue holds the requests that are waiting.
 type queue struct {
 	tickets  []*Ticket
 	retryAt  time.Duration
@@ -43,6 +44,7 @@ type queue struct {
 type wait struct {
 	since   time.Duration
 	giveUp  time.Duration // by when its router must have the answer
+	grade   float64       // as of the last time that the queue was served
 	queued  bool
 	cleared bool // it is hot, and the table's level has already let it by
 }
@@ -120,7 +122,7 @@ func (t *Table) retry(now time.Duration) {
 	}
 }
 
-// serve tries every waiting ticket again, ordinary ones first.
+// serve tries every waiting ticket again, the lowest grades first.
 func (t *Table) serve(now time.Duration) {
 	q := &t.live.queue
 	for i := range t.live.accounts {
@@ -131,25 +133,16 @@ func (t *Table) serve(now time.Duration) {
 		if tk.key != nil {
 			tk.key.Acquit(now)
 		}
+		tk.wait.grade = tk.rank().Grade
 	}
 	q.crowded, q.overload.waiting = false, 0
-	for _, hot := range []bool{false, true} {
-		for _, tk := range q.tickets {
-			if tk.rank().Hot == hot {
-				t.revisit(now, tk)
-			}
-		}
+	slices.SortStableFunc(q.tickets, func(a, b *Ticket) int { return cmp.Compare(a.wait.grade, b.wait.grade) })
+	for _, tk := range q.tickets {
+		t.revisit(now, tk)
 	}
 	q.overload.judge(now, t.tolerated(now))
-	waiting := q.tickets[:0]
-	for _, tk := range q.tickets {
-		if tk.wait.queued {
-			waiting = append(waiting, tk)
-		}
-	}
-	clear(q.tickets[len(waiting):])
-	q.tickets, q.retryAt = waiting, now+retryGap
-	if len(waiting) > longQueue {
+	q.tickets = slices.DeleteFunc(q.tickets, func(tk *Ticket) bool { return !tk.wait.queued })
+	if q.retryAt = now + retryGap; len(q.tickets) > longQueue {
 		q.retryAt = now + longRetryGap
 	}
 }

@@ -204,7 +204,7 @@ func (k *Key) rank(now time.Duration, octaves float64) Rank {
 		grade := OrdinaryGrade + (HotGrade-OrdinaryGrade)*min(1, (k.visits+k.quickVisits)/manyVisits)
 		return Rank{Hot: true, Suspect: true, Grade: grade, Budget: [Kinds]float64{grade, grade}}
 	case k.habit.usual > 0:
-		return ordinary(k.units / 64)
+		return ordinary(k.units / 8)
 	default:
 		// Every hot key is ordinary at first, and must not get ahead of bystanders then.
 		return ordinary(4*k.quickVisits + k.visits/2)

@@ -67,14 +67,15 @@ func (t *Tracker) Observe(now time.Duration, o Offer) *Key {
 			t.note(now, o)
 			return nil
 		}
-		if k = t.Track(now, o.Hash); o.NewLeader {
-			// It knows no habits, and routers name the hot keys: the rest get the benefit of the doubt.
-			k.habit.usual = usualLimit
-		}
+		k = t.Track(now, o.Hash)
 	}
 	k.fade(now)
 	k.inherit(o)
 	k.Rank = k.rank(now, t.octaves)
+	if o.NewLeader && o.Heat == 0 && k.refusals < 1 && k.requests < usualLimit*usualEpoch.Seconds() {
+		// It may be a steady key, whose requests piled up while there was no leader.
+		k.Rank.Suspect = k.Rank.Hot
+	}
 	k.offer(now, o.Kind, float64(max(o.Units, k.Price[o.Kind])), o.Shed)
 	// A key that first shows up when there isn't enough to go round can't claim a habit.
 	k.habit.count(now, k.refusals >= usualRefusals || o.Contended && k.habit.usual == 0 && k.habit.epochs == 0)
@@ -87,8 +88,8 @@ func (k *Key) inherit(o Offer) {
 		return
 	}
 	k.informed = true
-	if k.habit.usual = o.Usual; o.Usual > 0 {
-		k.habit.latest, k.habit.epochs = o.Usual, usualEpochs/4
+	if o.Usual > 0 {
+		k.habit.usual, k.habit.latest, k.habit.epochs = o.Usual, o.Usual, usualEpochs/4
 	}
 	if missing := o.Heat - k.heat(); missing > 0 {
 		k.requests, k.visits, k.run = max(k.requests, 2*manyVisits), max(k.visits, 2*manyVisits), 0
