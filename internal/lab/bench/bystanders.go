@@ -211,7 +211,8 @@ func (o *Opening) judgeHotKeys(r *report.Report, runs []*outcome) {
 			run.cores(), run.bystanders().lag(0.99))
 	}
 	if o.HotKeys > 0 {
-		r.Check(ofRoom.least() >= roomTarget, "Hot keys get 95% of the room that budget and ceilings leave", "%v%%", ofRoom)
+		r.Check(ofRoom.least() >= roomTarget, "Hot keys get 95% of the room that budget and ceilings leave", "%v%%%v",
+			ofRoom, pooled(runs, func(o *outcome) samples { return o.hot.during(settled) }).causes())
 		r.Check(fair.least() >= fairTarget, "Those that want more get about equal shares", "Jain's index %v", fair)
 	}
 	if splits {

@@ -118,12 +118,7 @@ type speed struct {
 }
 
 // cost returns the CPU time for each such answer, in microseconds.
-func (s speed) cost(roles ...string) float64 {
-	if s.cores() == 0 {
-		return math.NaN() // the store is on other machines
-	}
-	return 1e6 * s.cores(roles...) / s.rate
-}
+func (s speed) cost(roles ...string) float64 { return 1e6 * s.cores(roles...) / s.rate }
 
 func speedsOf(trials []*trial, part string) (speeds []speed) {
 	for _, t := range trials {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -75,12 +76,16 @@ func (t *trial) of(names ...string) samples {
 }
 
 // cores returns how many cores the roles kept busy while metered, or all of the store's if none is given.
+// It is NaN if no such process was metered: it may be on another machine.
 func (t *trial) cores(roles ...string) float64 {
-	var cpu time.Duration
+	cpu, metered := time.Duration(0), false
 	for role, used := range t.Used {
 		if slices.Contains(roles, role) || len(roles) == 0 && role != generators && role != strangers {
-			cpu += used.CPU
+			cpu, metered = cpu+used.CPU, true
 		}
+	}
+	if !metered {
+		return math.NaN()
 	}
 	return cpu.Seconds() / t.Metered.seconds()
 }

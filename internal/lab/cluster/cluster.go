@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 )
 
 // zones is as many as a partition has replicas, so that each has one in every zone.
@@ -297,12 +298,14 @@ func (c *Cluster) Crashed() error {
 	return errors.Join(crashes...)
 }
 
-// Stop ends the cluster gracefully, from the clients' side inward. Its folder stays.
+// Stop ends the cluster once the routers have answered their clients. Its folder stays.
 func (c *Cluster) Stop() {
 	c.removeManifest()
-	for _, role := range slices.Backward(Roles) {
-		Each(c.Members(role), func(m *Member) { _ = m.Stop() }) // its log has any complaint
-	}
+	// The others would spend seconds looking for a peer to hand their leaderships
+	// to. There is none, and all that they have acknowledged is on disk.
+	const lastGrace = time.Second
+	Each(c.Members(Router), func(m *Member) { _ = m.Stop() }) // its log has any complaint
+	Each(c.Members(Node, Control), func(m *Member) { _ = m.end().Stop(lastGrace) })
 	c.release()
 }
 
