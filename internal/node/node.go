@@ -59,6 +59,9 @@ const (
 	// defaultShards leaves a large machine's other cores to sockets and compactions.
 	defaultShards = 4
 
+	// itemCacheShare is the part of --cache that each shard may keep besides, as whole items.
+	itemCacheShare = 32
+
 	// handoverLimit is how long a stopping node tries to give its partitions to others.
 	handoverLimit = 3 * time.Second
 	// farewell is how long it then goes on answering, to point routers to the new leaders.

@@ -36,7 +36,7 @@ func (w *worker) load(index, count int) {
 		Self: n.self, Index: index, Count: count,
 		Engine: n.disk, Env: w, Hints: &n.hints,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: slog.Default(),
-		TrustDisk: n.cfg.TrustDisk,
+		TrustDisk: n.cfg.TrustDisk, ItemCache: n.cfg.Cache * mib / itemCacheShare,
 	})
 }
 

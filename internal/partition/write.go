@@ -12,8 +12,10 @@ import (
 func applyWrite(rw store.ReadWriter, st *wire.PartitionState, cmd *wire.WriteCommand, proposedMs uint64) Outcome {
 	st.Debt = cmd.Debt
 	req := identify(cmd.Hash, cmd.Key, cmd.RequestId, cmd.Body)
-	if first, ok := req.recall(rw, st); ok {
-		return first
+	if !cmd.First {
+		if first, ok := req.recall(rw, st); ok {
+			return first
+		}
 	}
 	if st.ClockMs-proposedMs >= maxProposalAgeMs {
 		return Outcome{Stale: true}

@@ -235,3 +235,29 @@ func TestFullDisksRefuseWritesUntilThereIsRoom(t *testing.T) {
 	st.do(st.increment(1))
 	st.wantSettled(1, "a", "b", "c")
 }
+
+func TestCopiesOfAWriteInFlightTogetherApplyOnce(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.actors["b"].stuck, st.actors["c"].stuck = true, true
+	req := st.increment(1)
+	st.send("a", req)
+	st.run(time.Millisecond)
+	// The leader gives the first copy up for unknown, though it is still in its log.
+	st.sever("a", "b", "c")
+	st.actors["b"].shard, st.actors["c"].shard = nil, nil
+	st.run(time.Millisecond)
+	st.restart("b", nil)
+	st.restart("c", nil)
+	st.actors["b"].stuck, st.actors["c"].stuck = true, true
+	st.heal("a", "b", "c")
+	st.run(time.Millisecond)
+	second := st.send("a", req)
+	st.run(time.Millisecond)
+	st.actors["b"].unstick()
+	st.actors["c"].unstick()
+	st.run(time.Second)
+	if second.reply.GetStatus() != wire.Reply_DONE {
+		t.Fatalf("got %v", second.reply)
+	}
+	st.wantCount(1, 1)
+}

@@ -9,6 +9,7 @@ import (
 
 	"heatsink/internal/replica"
 	"heatsink/internal/store"
+	"heatsink/internal/store/cached"
 	"heatsink/internal/wire"
 )
 
@@ -18,7 +19,7 @@ type host struct {
 	conditions Conditions
 	peers      map[string]*watched
 
-	batch      store.Batch // nil until something is written
+	disk       *cached.Disk
 	reclaim    []store.Span
 	ticket     uint64 // of the latest sync asked for
 	syncWanted bool
@@ -37,7 +38,9 @@ type syncWaiter struct {
 	then   func()
 }
 
-func newHost(cfg *Config) *host { return &host{cfg: cfg, peers: map[string]*watched{}} }
+func newHost(cfg *Config) *host {
+	return &host{cfg: cfg, peers: map[string]*watched{}, disk: cached.New(cfg.Engine, cfg.ItemCache)}
+}
 
 func (h *host) Self() *wire.Identity                     { return h.cfg.Self }
 func (h *host) Rand() *rand.Rand                         { return h.cfg.Rand }
@@ -90,19 +93,8 @@ func (h *host) update(is replica.Peer) (was replica.Peer, groups []*group) {
 	return was, slices.SortedFunc(maps.Keys(w.groups), compareGroups)
 }
 
-func (h *host) Reader() store.Reader {
-	if h.batch != nil {
-		return h.batch
-	}
-	return h.cfg.Engine
-}
-
-func (h *host) Batch() store.ReadWriter {
-	if h.batch == nil {
-		h.batch = h.cfg.Engine.NewBatch()
-	}
-	return h.batch
-}
+func (h *host) Reader() store.Reader    { return h.disk }
+func (h *host) Batch() store.ReadWriter { return h.disk }
 
 func (h *host) Sync() uint64 {
 	h.syncWanted = true
@@ -115,10 +107,7 @@ func (h *host) afterSync(then func()) {
 }
 
 func (h *host) commit() {
-	if h.batch != nil {
-		h.batch.Commit()
-		h.batch = nil
-	}
+	h.disk.Commit()
 	if h.syncWanted {
 		h.syncWanted = false
 		h.ticket++

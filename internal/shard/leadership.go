@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"heatsink/internal/partition"
@@ -32,6 +33,7 @@ type leadership struct {
 	held              []*call
 	writes, hotWrites []*call    // admitted, to be proposed in this Flush
 	proposed          []proposal // in log order
+	unapplied         requestIDs // of its writes, including those that nobody waits for any more
 	reads             []pendingRead
 
 	sweeper     partition.Sweeper
@@ -78,25 +80,29 @@ func (l *leadership) confirm(c *call) {
 // propose logs the writes admitted since the last Flush, together, and the cold ones first.
 func (l *leadership) propose() {
 	calls := append(l.writes, l.hotWrites...)
-	if len(calls) == 0 {
+	l.writes, l.hotWrites = nil, nil
+	if calls = slices.DeleteFunc(calls, func(c *call) bool { return l.s.replay(l.g, c) }); len(calls) == 0 {
 		return
 	}
-	l.writes, l.hotWrites = nil, nil
 	wall := l.s.host.wallClock(l.g.replica.State().Desc)
 	commands := make([]*wire.Command, len(calls))
 	for i, c := range calls {
-		l.s.lastProposal++
-		commands[i] = &wire.Command{Proposal: l.s.lastProposal, Kind: &wire.Command_Write{Write: &wire.WriteCommand{
+		write := &wire.WriteCommand{
 			Hash: c.req.Hash, Key: c.req.Key, RequestId: c.req.RequestId, Body: c.req.Body,
 			Paid: c.ticket.Units, Debt: c.ticket.Debt, WallMs: wall,
-		}}}
+		}
+		write.First = l.unapplied.add(write)
+		l.s.lastProposal++
+		commands[i] = &wire.Command{Proposal: l.s.lastProposal, Kind: &wire.Command_Write{Write: write}}
 	}
-	if !l.g.replica.Propose(l.s.now, commands...) {
-		l.held = append(l.held, calls...)
-		return
-	}
+	proposed := l.g.replica.Propose(l.s.now, commands...)
 	for i, c := range calls {
-		l.proposed = append(l.proposed, proposal{id: commands[i].Proposal, call: c})
+		if proposed {
+			l.proposed = append(l.proposed, proposal{id: commands[i].Proposal, call: c})
+		} else {
+			l.unapplied.remove(commands[i].GetWrite())
+			l.held = append(l.held, c)
+		}
 	}
 }
 
@@ -131,7 +137,8 @@ func (l *leadership) applied(cmd *wire.Command, took bool, outcome partition.Out
 	if cmd.GetSettings() != nil {
 		l.g.table.admission.Configure(l.s.now, l.g.replica.State().Settings)
 		l.choresAt(l.s.now)
-	} else if cmd.GetWrite() != nil {
+	} else if write := cmd.GetWrite(); write != nil {
+		l.unapplied.remove(write)
 		l.choresAt(l.s.now + choreDelay)
 	}
 	if len(l.proposed) == 0 || l.proposed[0].id != cmd.Proposal {

@@ -71,12 +71,9 @@ func (s *Shard) route(c *call) {
 }
 
 func (s *Shard) admit(g *group, c *call) {
-	if c.req.Kind == wire.Request_WRITE && c.req.Retry {
-		// A result that is on record is committed, so it needs neither tokens nor another entry.
-		if outcome, ok := partition.Recall(s.host.Reader(), g.replica.State(), c.req); ok {
-			s.answer(c, result{g.name.Partition, outcome})
-			return
-		}
+	// A write in doubt must learn its result even if its key is being refused.
+	if c.req.Kind == wire.Request_WRITE && c.req.Retry && s.replay(g, c) {
+		return
 	}
 	if c.req.Kind == wire.Request_WRITE && !g.replica.HasRoom() {
 		s.refuse(c, wire.Refusal_BUSY, time.Second)
@@ -84,6 +81,15 @@ func (s *Shard) admit(g *group, c *call) {
 	}
 	c.admitter = g.table.admission
 	s.decided(c, c.admitter.Admit(s.now, &c.ticket, c.req, s.pressure))
+}
+
+// replay answers a write whose result is on record, and so is committed, and reports whether it did.
+func (s *Shard) replay(g *group, c *call) bool {
+	outcome, ok := partition.Recall(s.host.Reader(), g.replica.State(), c.req)
+	if ok {
+		s.answer(c, result{g.name.Partition, outcome})
+	}
+	return ok
 }
 
 // decided carries a call on from a decision on its price.

@@ -54,6 +54,7 @@ type Config struct {
 	Rand         *rand.Rand
 	Log          *slog.Logger
 	TrustDisk    bool              // the operator vouches that the disk is not an old copy
+	ItemCache    int               // bytes for the items read and written most lately
 	LogLimits    replica.LogLimits // zero for the default
 }
 

@@ -75,6 +75,7 @@ func (s *Shard) InstallSnapshot(now time.Duration, h *wire.SnapshotHeader, data 
 		data.Discard()
 		return err
 	}
+	s.host.disk.Forget()
 	g.replica.ReceiveSnapshot(h, data)
 	g.flush()
 	if g.replica.EndSnapshot() {

@@ -94,7 +94,7 @@ func (st *stage) boot(name string, disk *memory.Engine, self *wire.Identity) {
 	a := &actor{st: st, self: self, disk: disk}
 	st.actors[name] = a
 	a.shard = Open(st.now, Config{
-		Self: self, Count: 1, Engine: disk, Env: a, Hints: new(heat.Bulletin), Rand: st.rand, Log: slog.New(slog.DiscardHandler),
+		Self: self, Count: 1, ItemCache: 1 << 20, Engine: disk, Env: a, Hints: new(heat.Bulletin), Rand: st.rand, Log: slog.New(slog.DiscardHandler),
 	})
 	a.flush()
 	st.announce(name, st.names...)

@@ -943,14 +943,16 @@ func (*Command_Credit) isCommand_Kind() {}
 func (*Command_Sweep) isCommand_Kind() {}
 
 type WriteCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hash          uint64                 `protobuf:"fixed64,1,opt,name=hash,proto3" json:"hash,omitempty"`
-	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	RequestId     []byte                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Body          []byte                 `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`                    // a Write
-	Paid          uint32                 `protobuf:"varint,5,opt,name=paid,proto3" json:"paid,omitempty"`                   // units; a write that would cost more applies as nothing
-	Debt          uint32                 `protobuf:"varint,6,opt,name=debt,proto3" json:"debt,omitempty"`                   // all the units that the leader has admitted and no token has yet covered
-	WallMs        int64                  `protobuf:"varint,7,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"` // the proposer's wall clock, only to judge a UUIDv7's date
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Hash      uint64                 `protobuf:"fixed64,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Key       []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	RequestId []byte                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Body      []byte                 `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`                    // a Write
+	Paid      uint32                 `protobuf:"varint,5,opt,name=paid,proto3" json:"paid,omitempty"`                   // units; a write that would cost more applies as nothing
+	Debt      uint32                 `protobuf:"varint,6,opt,name=debt,proto3" json:"debt,omitempty"`                   // all the units that the leader has admitted and no token has yet covered
+	WallMs    int64                  `protobuf:"varint,7,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"` // the proposer's wall clock, only to judge a UUIDv7's date
+	// The proposer has made sure that no earlier entry bears this request ID, so no replica need look.
+	First         bool `protobuf:"varint,8,opt,name=first,proto3" json:"first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1032,6 +1034,13 @@ func (x *WriteCommand) GetWallMs() int64 {
 		return x.WallMs
 	}
 	return 0
+}
+
+func (x *WriteCommand) GetFirst() bool {
+	if x != nil {
+		return x.First
+	}
+	return false
 }
 
 type SplitCommand struct {
@@ -1332,7 +1341,7 @@ const file_partition_proto_rawDesc = "" +
 	"\bsettings\x18\x05 \x01(\v2\x15.heatsink.v1.SettingsH\x00R\bsettings\x124\n" +
 	"\x06credit\x18\x06 \x01(\v2\x1a.heatsink.v1.CreditCommandH\x00R\x06credit\x121\n" +
 	"\x05sweep\x18\a \x01(\v2\x19.heatsink.v1.SweepCommandH\x00R\x05sweepB\x06\n" +
-	"\x04kind\"\xa8\x01\n" +
+	"\x04kind\"\xbe\x01\n" +
 	"\fWriteCommand\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1d\n" +
@@ -1341,7 +1350,8 @@ const file_partition_proto_rawDesc = "" +
 	"\x04body\x18\x04 \x01(\fR\x04body\x12\x12\n" +
 	"\x04paid\x18\x05 \x01(\rR\x04paid\x12\x12\n" +
 	"\x04debt\x18\x06 \x01(\rR\x04debt\x12\x17\n" +
-	"\awall_ms\x18\a \x01(\x03R\x06wallMs\"w\n" +
+	"\awall_ms\x18\a \x01(\x03R\x06wallMs\x12\x14\n" +
+	"\x05first\x18\b \x01(\bR\x05first\"w\n" +
 	"\fSplitCommand\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

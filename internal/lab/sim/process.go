@@ -42,7 +42,8 @@ func newProcess(m *machine, self *wire.Identity) *process {
 		p.workers = append(p.workers, k)
 		k.shard = shard.Open(p.now(), shard.Config{
 			Self: self, Index: i, Count: count, Engine: m.disk.Engine, Env: k, Hints: &p.hints, LogLimits: m.logLimits,
-			Rand: rand.New(rand.NewPCG(w.id(), 0)), Log: slog.New(slog.DiscardHandler),
+			ItemCache: 32 << 10,
+			Rand:      rand.New(rand.NewPCG(w.id(), 0)), Log: slog.New(slog.DiscardHandler),
 		})
 	}
 	p.tellConditions()
