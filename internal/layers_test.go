@@ -82,7 +82,7 @@ func TestPurePackagesStayPure(t *testing.T) {
 }
 
 func TestTheStoreDoesNotDependOnItsLab(t *testing.T) {
-	tools := []string{"lab", "dev", "cli"}
+	tools := []string{"lab", "dev", "terminal"}
 	eachFile(t, func(pkg, path string, file *ast.File) {
 		if top, _, _ := strings.Cut(pkg, "/"); slices.Contains(tools, top) {
 			return
