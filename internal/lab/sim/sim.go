@@ -2,7 +2,7 @@
 // fake disks and separate clocks, under faults that are all drawn from one seed.
 // The same seed and commit give the same run, event for event:
 //
-//	go test ./internal/lab/sim -run Seeds -first 4711 -seeds 1 -trace
+//	go test ./internal/lab/sim -run Seeds -first 4711 -seeds 1 -events -v
 //
 // What is real: packages shard, replica, partition, admission and peers. What stands in
 // for the rest: process.go for package node, client.go for routers, control.go for control.

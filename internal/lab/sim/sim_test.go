@@ -16,7 +16,7 @@ import (
 var (
 	first = flag.Uint64("first", 1, "the first seed")
 	seeds = flag.Uint64("seeds", defaultSeeds(), "how many seeds to run")
-	trace = flag.Bool("trace", false, "print every fault and message; use it with -seeds 1")
+	trace = flag.Bool("events", false, "print every fault and message; use it with -seeds 1")
 )
 
 // defaultSeeds spares the race detector, which makes a run ten times slower and has only one goroutine to watch.
