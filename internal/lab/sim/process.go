@@ -198,6 +198,7 @@ func (k *worker) tellNews() {
 func (k *worker) Send(address string, m *wire.PeerMessage) {
 	if m.GetAdmission() == nil {
 		k.w.counts[groupMessages]++
+		k.w.entries += uint64(len(m.GetRaft().GetEntries()))
 	}
 	deliver := func(to *process) {
 		r := to.workerOf(m.Table)

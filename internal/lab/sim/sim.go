@@ -27,8 +27,8 @@ const (
 	faultsEnd = 20 * time.Second
 	// Once they end, everything must be whole again within this time, with nobody's help.
 	recoveryLimit = 30 * time.Second
-	// maxEvents is over ten times what a run takes. Only a livelock reaches it.
-	maxEvents = 1_500_000
+	// maxWork counts events and the log entries sent. It is over ten times what a run takes, so only a livelock reaches it.
+	maxWork = 1_500_000
 )
 
 // The promises that only a simulation can check, since it sees inside.
@@ -52,12 +52,13 @@ type Result struct {
 
 // A world is one run.
 type world struct {
-	rng    *rand.Rand
-	now    time.Duration
-	events eventHeap
-	serial uint64
-	digest uint64
-	trace  io.Writer // may be nil
+	rng     *rand.Rand
+	now     time.Duration
+	events  eventHeap
+	serial  uint64
+	entries uint64
+	digest  uint64
+	trace   io.Writer // may be nil
 
 	machines []*machine
 	network  *network
@@ -116,8 +117,8 @@ func (w *world) runFor(d time.Duration) {
 		const prime = 1099511628211
 		w.now, w.digest = e.at, (w.digest^uint64(e.at)^e.serial)*prime
 		e.do()
-		if w.serial > maxEvents {
-			panic("the run is making events without end")
+		if w.serial+w.entries > maxWork {
+			panic("the run is making work without end")
 		}
 	}
 	w.now = end
