@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"sync"
@@ -16,11 +17,10 @@ import (
 
 // instantNode answers every request at once, with 256 bytes.
 type instantNode struct {
-	wire.UnimplementedNodeServer
 	batches atomic.Int64
 }
 
-func (n *instantNode) Requests(stream wire.Node_RequestsServer) error {
+func (n *instantNode) serve(_ context.Context, stream link.Stream[wire.ReplyBatch, wire.RequestBatch]) error {
 	body := make([]byte, 256)
 	for {
 		batch, err := stream.Recv()
@@ -48,8 +48,8 @@ func BenchmarkHop(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	server, node := link.NewServer(cluster.TLS()), &instantNode{}
-	wire.RegisterNodeServer(server, node)
+	node := &instantNode{}
+	server := link.NewStreamServer(cluster.TLS(), link.Requests.Handle(node.serve))
 	go server.Serve(listener)
 	defer server.Stop()
 	d := New(b.Context(), NewNetwork(b.Context(), cluster.TLS()), nil)

@@ -35,7 +35,7 @@ type network struct {
 }
 
 func (n *network) Open(ctx context.Context, address string) (Stream, error) {
-	return link.Open[wire.RequestBatch, wire.ReplyBatch](ctx, address, n.config, wire.Node_Requests_FullMethodName)
+	return link.Requests.Open(ctx, address, n.config)
 }
 
 func (n *network) Admin(ctx context.Context, address string, request *wire.AdminRequest) (*wire.AdminResponse, error) {

@@ -1,8 +1,8 @@
-// Package link carries messages between Heatsink's processes: gRPC over mutual TLS.
+// Package link carries messages between Heatsink's processes, over mutual TLS.
 //
-// Busy paths use a [Stream] of batches, fed by an [Outbox]. A stream has a
-// connection to itself, so Raft, requests and snapshots never queue behind one
-// another, and its errors say what the network did. Occasional calls use [Dial].
+// Busy paths use a [Stream] of batches, fed by an [Outbox]. A stream is plain frames on a
+// connection of its own, so Raft, requests and snapshots never queue behind one another,
+// and its errors say what the network did. Occasional calls use gRPC, through [Dial].
 package link
 
 import (
@@ -20,8 +20,8 @@ const (
 	// messages are a node's full report and the map of a very large table.
 	MaxMessageBytes = 64 << 20
 
-	// windowBytes is what may be in flight on one connection. It is fixed, which
-	// spares the pings by which gRPC would size it, and holds a few full batches.
+	// windowBytes is what may be in flight on one of gRPC's connections.
+	// It is fixed, which spares the pings by which gRPC would size it.
 	windowBytes = 4 << 20
 
 	// connectTimeout covers TCP and TLS together, on a machine that is very busy.
@@ -36,11 +36,15 @@ const (
 // reconnect paces Dial's attempts: a restarted process is found within a second.
 var reconnect = backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 2, Jitter: 0.2, MaxDelay: 500 * time.Millisecond}
 
-// NewServer returns a server for Dial and Open to talk to.
+// NewServer returns a server for Dial to talk to.
 // The config must require and verify clients' certificates.
-func NewServer(config *tls.Config, more ...grpc.ServerOption) *grpc.Server {
+func NewServer(config *tls.Config) *grpc.Server {
+	return newServer(credentials.NewTLS(config))
+}
+
+func newServer(creds credentials.TransportCredentials, more ...grpc.ServerOption) *grpc.Server {
 	return grpc.NewServer(append([]grpc.ServerOption{
-		grpc.Creds(credentials.NewTLS(config)),
+		grpc.Creds(creds),
 		grpc.InTapHandle(checkVersion),
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),

@@ -7,24 +7,27 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
-	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"heatsink/internal/secrets"
 	"heatsink/internal/wire"
 )
 
 // echo answers each request with its own body.
-type echo struct{ wire.UnimplementedNodeServer }
-
-func (echo) Requests(stream wire.Node_RequestsServer) error {
+func echo(_ context.Context, stream Stream[wire.ReplyBatch, wire.RequestBatch]) error {
 	for {
 		batch, err := stream.Recv()
 		if err != nil {
 			return err
+		}
+		if len(batch.Requests) == 0 {
+			return errors.New("nothing to echo")
 		}
 		if err := stream.Send(&wire.ReplyBatch{Replies: []*wire.Reply{{Body: batch.Requests[0].Body}}}); err != nil {
 			return err
@@ -41,22 +44,52 @@ func must[T any](value T, err error) T {
 
 func newCluster(t *testing.T) *tls.Config { return must(secrets.Init(t.TempDir(), "", "")).TLS() }
 
-func serve(t *testing.T, config *tls.Config) (*grpc.Server, string) {
-	listener, server := must(net.Listen("tcp", "127.0.0.1:0")), NewServer(config)
-	wire.RegisterNodeServer(server, echo{})
+func serve(t *testing.T, config *tls.Config) (*StreamServer, string) {
+	listener, server := must(net.Listen("tcp", "127.0.0.1:0")), NewStreamServer(config, Requests.Handle(echo))
+	wire.RegisterNodeServer(server, wire.UnimplementedNodeServer{})
 	go server.Serve(listener)
 	t.Cleanup(server.Stop)
 	return server, listener.Addr().String()
 }
 
-func open(ctx context.Context, address string, config *tls.Config) (Stream[wire.RequestBatch, wire.ReplyBatch], error) {
-	return Open[wire.RequestBatch, wire.ReplyBatch](ctx, address, config, wire.Node_Requests_FullMethodName)
+func TestOnePortServesStreamsAndCalls(t *testing.T) {
+	config := newCluster(t)
+	_, address := serve(t, config)
+	stream := must(Requests.Open(t.Context(), address, config))
+	time.Sleep(connectTimeout + 200*time.Millisecond) // a stream must outlast its handshake's deadline
+	if err := stream.Send(&wire.RequestBatch{}); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := stream.Recv(); err == nil || !strings.Contains(err.Error(), "nothing to echo") {
+		t.Errorf("the handler's error came as: %v", err)
+	}
+	conn := must(Dial(address, config))
+	defer conn.Close()
+	if _, err := wire.NewNodeClient(conn).Admin(t.Context(), &wire.AdminRequest{}); status.Code(err) != codes.Unimplemented {
+		t.Errorf("a call: %v", err)
+	}
+	if _, err := Peer.Open(t.Context(), address, config); err == nil {
+		t.Error("opened a protocol that isn't served")
+	}
+}
+
+func TestCancellingUnblocksASendThatNobodyReads(t *testing.T) {
+	config := newCluster(t)
+	_, address := serve(t, config)
+	ctx, cancel := context.WithCancel(t.Context())
+	stream := must(Requests.Open(ctx, address, config))
+	time.AfterFunc(200*time.Millisecond, cancel)
+	for batch := (&wire.RequestBatch{Requests: []*wire.Request{{Body: make([]byte, 1<<20)}}}); stream.Send(batch) == nil; {
+	}
+	if ctx.Err() == nil {
+		t.Fatal("failed before it was cancelled")
+	}
 }
 
 func TestMessagesOutliveTheBuffersThatCarriedThem(t *testing.T) {
 	config := newCluster(t)
 	_, address := serve(t, config)
-	stream := must(open(t.Context(), address, config))
+	stream := must(Requests.Open(t.Context(), address, config))
 	var sent, got [][]byte
 	for i, size := range []int{1, 5000, 5000, 2 * windowBytes, 5000} {
 		body := bytes.Repeat([]byte{byte(i)}, size)
@@ -76,7 +109,7 @@ func TestStrangersAreKeptOut(t *testing.T) {
 	anonymous := config.Clone()
 	anonymous.Certificates = nil
 	for name, config := range map[string]*tls.Config{"another cluster": newCluster(t), "no certificate": anonymous} {
-		stream, err := open(t.Context(), address, config)
+		stream, err := Requests.Open(t.Context(), address, config)
 		if err == nil {
 			_ = stream.Send(&wire.RequestBatch{Requests: []*wire.Request{{}}}) // Recv reports the failure
 			_, err = stream.Recv()
@@ -90,12 +123,12 @@ func TestStrangersAreKeptOut(t *testing.T) {
 func TestDeathIsToldFromSilence(t *testing.T) {
 	config := newCluster(t)
 	server, address := serve(t, config)
-	stream := must(open(t.Context(), address, config))
+	stream := must(Requests.Open(t.Context(), address, config))
 	server.Stop()
 	if _, err := stream.Recv(); err == nil {
 		t.Fatal("the stream survived its server")
 	}
-	if _, err := open(t.Context(), address, config); !errors.Is(err, ErrRefused) {
+	if _, err := Requests.Open(t.Context(), address, config); !errors.Is(err, ErrRefused) {
 		t.Fatalf("dead: %v", err)
 	}
 
@@ -103,7 +136,7 @@ func TestDeathIsToldFromSilence(t *testing.T) {
 	defer paused.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
-	if _, err := open(ctx, paused.Addr().String(), config); err == nil || errors.Is(err, ErrRefused) {
+	if _, err := Requests.Open(ctx, paused.Addr().String(), config); err == nil || errors.Is(err, ErrRefused) {
 		t.Fatalf("paused: %v", err)
 	}
 }

@@ -22,8 +22,11 @@ const (
 	oldestUnderstood, newestUnderstood = 1, 1
 )
 
-// versionHeader goes with every call, and with the start of every stream.
+// versionHeader goes with every call.
 const versionHeader = "heatsink-wire"
+
+// versioned is what a stream offers in its handshake, which fails unless the server offers the same.
+func versioned(protocol string, version int) string { return protocol + "/" + strconv.Itoa(version) }
 
 // spoken puts a version in the header.
 type spoken int

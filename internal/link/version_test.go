@@ -1,6 +1,7 @@
 package link
 
 import (
+	"crypto/tls"
 	"strings"
 	"testing"
 
@@ -26,10 +27,12 @@ func TestOtherVersionsAreTurnedAway(t *testing.T) {
 		if status.Code(err) != want || want == codes.Unavailable && !strings.Contains(err.Error(), "upgrade") {
 			t.Errorf("a call in version %d: %v", version, err)
 		}
-		stream := must(wire.NewNodeClient(conn).Requests(t.Context()))
-		_ = stream.Send(&wire.RequestBatch{Requests: []*wire.Request{{}}}) // Recv reports the failure
-		if _, err := stream.Recv(); (err == nil) != (version == Version) {
+		stream, err := tls.Dial("tcp", address, offering(config, versioned(Requests.name, int(version))))
+		if (err == nil) != (version == Version) {
 			t.Errorf("a stream in version %d: %v", version, err)
+		}
+		if err == nil {
+			stream.Close()
 		}
 	}
 }

@@ -55,7 +55,7 @@ func (l *line[T]) connect() error {
 	ctx, hangUp := context.WithCancelCause(l.ctx)
 	defer hangUp(nil)
 	batch := wire.PeerBatch{Sender: l.node.self, Dialled: int64(l.node.now())}
-	stream, err := link.Open[wire.PeerBatch, wire.PeerBatch](ctx, l.address, l.node.tls, wire.Node_Peer_FullMethodName)
+	stream, err := link.Peer.Open(ctx, l.address, l.node.tls)
 	if err != nil {
 		l.outbox.Wake()
 		l.outbox.Take(nil) // it would be stale by the time it could be sent

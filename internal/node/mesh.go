@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"sync"
@@ -215,8 +216,10 @@ func (m *mesh) admit(hello *wire.PeerBatch) (in *inbound, leave func()) {
 	}
 }
 
-// Peer takes another node's pings, or its messages.
-func (n *node) Peer(stream wire.Node_PeerServer) error {
+type peerStream = link.Stream[wire.PeerBatch, wire.PeerBatch]
+
+// servePeer takes another node's pings, or its messages.
+func (n *node) servePeer(ctx context.Context, stream peerStream) error {
 	batch, err := stream.Recv()
 	if err != nil {
 		return err
@@ -226,7 +229,7 @@ func (n *node) Peer(stream wire.Node_PeerServer) error {
 		return errors.New("the first batch must name its sender")
 	}
 	if batch.Ping == nil {
-		return n.takeMessages(stream, batch)
+		return n.takeMessages(ctx, stream, batch)
 	}
 	for ; err == nil && batch.Ping != nil; batch, err = stream.Recv() {
 		n.mesh.track(func(now time.Duration) { n.mesh.tracker.Receive(now, from, batch.Ping) })
@@ -234,13 +237,13 @@ func (n *node) Peer(stream wire.Node_PeerServer) error {
 	return err
 }
 
-func (n *node) takeMessages(stream wire.Node_PeerServer, batch *wire.PeerBatch) (err error) {
+func (n *node) takeMessages(ctx context.Context, stream peerStream, batch *wire.PeerBatch) (err error) {
 	from := batch.Sender
 	in, leave := n.mesh.admit(batch)
 	defer leave()
 	for ; err == nil && !in.replaced.Load(); batch, err = stream.Recv() {
 		for _, m := range batch.Messages {
-			if err := n.workerOf(m.Table).inbox.deliver(stream.Context(), from, m); err != nil {
+			if err := n.workerOf(m.Table).inbox.deliver(ctx, from, m); err != nil {
 				return err
 			}
 		}

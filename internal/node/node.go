@@ -23,8 +23,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"heatsink/internal/control/client"
 	"heatsink/internal/heat"
 	"heatsink/internal/keyspace"
@@ -165,7 +163,8 @@ func (n *node) serve(ctx context.Context, control wire.ControlClient, obs *obser
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	server := link.NewServer(n.tls, grpc.WaitForHandlers(true))
+	server := link.NewStreamServer(n.tls,
+		link.Requests.Handle(n.serveRouter), link.Peer.Handle(n.servePeer), link.Snapshot.Handle(n.serveSnapshot))
 	wire.RegisterNodeServer(server, n)
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"sync/atomic"
 
@@ -37,8 +38,10 @@ func (r *routerStream) fail(err error) {
 	}
 }
 
-// Requests serves one router until its stream breaks.
-func (n *node) Requests(stream wire.Node_RequestsServer) error {
+type requestStream = link.Stream[wire.ReplyBatch, wire.RequestBatch]
+
+// serveRouter serves one router until its stream breaks.
+func (n *node) serveRouter(_ context.Context, stream requestStream) error {
 	r := &routerStream{replies: link.NewOutbox[*wire.Reply](replyLimits), broken: make(chan error, 1)}
 	defer r.replies.Close()
 	// Both run apart from the handler, since only its return can unblock them.
@@ -47,7 +50,7 @@ func (n *node) Requests(stream wire.Node_RequestsServer) error {
 	return <-r.broken
 }
 
-func (n *node) readRequests(stream wire.Node_RequestsServer, r *routerStream) error {
+func (n *node) readRequests(stream requestStream, r *routerStream) error {
 	for {
 		batch, err := stream.Recv()
 		if err != nil {
@@ -69,7 +72,7 @@ func (n *node) readRequests(stream wire.Node_RequestsServer, r *routerStream) er
 	}
 }
 
-func (n *node) writeReplies(stream wire.Node_RequestsServer, r *routerStream) error {
+func (n *node) writeReplies(stream requestStream, r *routerStream) error {
 	var batch wire.ReplyBatch
 	var cursor uint64
 	for {

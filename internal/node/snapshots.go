@@ -105,7 +105,7 @@ func (s *snapshots) stream(snap *shard.Snapshot) error {
 	}
 	ctx, progress, done := impatient(s.node.life)
 	defer done()
-	stream, err := link.Open[wire.SnapshotChunk, wire.SnapshotAck](ctx, snap.Address, s.node.tls, wire.Node_Snapshot_FullMethodName)
+	stream, err := link.Snapshot.Open(ctx, snap.Address, s.node.tls)
 	if err != nil {
 		return err
 	}
@@ -141,9 +141,11 @@ func (s *snapshots) stream(snap *shard.Snapshot) error {
 	return flush()
 }
 
-// Snapshot takes a partition's data from its leader.
-func (n *node) Snapshot(stream wire.Node_SnapshotServer) error {
-	ctx, progress, done := impatient(stream.Context())
+type snapshotStream = link.Stream[wire.SnapshotAck, wire.SnapshotChunk]
+
+// serveSnapshot takes a partition's data from its leader.
+func (n *node) serveSnapshot(ctx context.Context, stream snapshotStream) error {
+	ctx, progress, done := impatient(ctx)
 	defer done()
 	result := make(chan error, 1)
 	n.tasks.Go(func() { result <- n.snapshots.receive(ctx, stream, progress) })
@@ -155,7 +157,7 @@ func (n *node) Snapshot(stream wire.Node_SnapshotServer) error {
 	}
 }
 
-func (s *snapshots) receive(ctx context.Context, stream wire.Node_SnapshotServer, progress func()) error {
+func (s *snapshots) receive(ctx context.Context, stream snapshotStream, progress func()) error {
 	first, err := stream.Recv()
 	if err != nil {
 		return err
@@ -199,7 +201,7 @@ func (s *snapshots) receive(ctx context.Context, stream wire.Node_SnapshotServer
 	return stream.Send(&wire.SnapshotAck{})
 }
 
-func (s *snapshots) stage(ctx context.Context, stream wire.Node_SnapshotServer, data store.Staged, progress func()) error {
+func (s *snapshots) stage(ctx context.Context, stream snapshotStream, data store.Staged, progress func()) error {
 	if err := stream.Send(&wire.SnapshotAck{}); err != nil {
 		return err
 	}

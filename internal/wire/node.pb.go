@@ -1776,11 +1776,8 @@ const file_node_proto_rawDesc = "" +
 	"\rNodeReportAck\x12\x1b\n" +
 	"\twant_full\x18\x01 \x01(\bR\bwantFull\x12\x1f\n" +
 	"\vlost_stores\x18\x02 \x03(\x06R\n" +
-	"lostStores2\x8c\x02\n" +
-	"\x04Node\x12B\n" +
-	"\bRequests\x12\x19.heatsink.v1.RequestBatch\x1a\x17.heatsink.v1.ReplyBatch(\x010\x01\x12:\n" +
-	"\x04Peer\x12\x16.heatsink.v1.PeerBatch\x1a\x16.heatsink.v1.PeerBatch(\x010\x01\x12D\n" +
-	"\bSnapshot\x12\x1a.heatsink.v1.SnapshotChunk\x1a\x18.heatsink.v1.SnapshotAck(\x010\x01\x12>\n" +
+	"lostStores2F\n" +
+	"\x04Node\x12>\n" +
 	"\x05Admin\x12\x19.heatsink.v1.AdminRequest\x1a\x1a.heatsink.v1.AdminResponseB\x18Z\x16heatsink/internal/wireb\x06proto3"
 
 var (
@@ -1828,8 +1825,6 @@ var file_node_proto_goTypes = []any{
 	(*HeatQuestion)(nil),     // 27: heatsink.v1.HeatQuestion
 	(*HeatReport)(nil),       // 28: heatsink.v1.HeatReport
 	(*Route)(nil),            // 29: heatsink.v1.Route
-	(*RequestBatch)(nil),     // 30: heatsink.v1.RequestBatch
-	(*ReplyBatch)(nil),       // 31: heatsink.v1.ReplyBatch
 }
 var file_node_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
@@ -1868,16 +1863,10 @@ var file_node_proto_depIdxs = []int32{
 	17, // 33: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
 	17, // 34: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
 	20, // 35: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	30, // 36: heatsink.v1.Node.Requests:input_type -> heatsink.v1.RequestBatch
-	3,  // 37: heatsink.v1.Node.Peer:input_type -> heatsink.v1.PeerBatch
-	8,  // 38: heatsink.v1.Node.Snapshot:input_type -> heatsink.v1.SnapshotChunk
-	10, // 39: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	31, // 40: heatsink.v1.Node.Requests:output_type -> heatsink.v1.ReplyBatch
-	3,  // 41: heatsink.v1.Node.Peer:output_type -> heatsink.v1.PeerBatch
-	9,  // 42: heatsink.v1.Node.Snapshot:output_type -> heatsink.v1.SnapshotAck
-	11, // 43: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	40, // [40:44] is the sub-list for method output_type
-	36, // [36:40] is the sub-list for method input_type
+	10, // 36: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	11, // 37: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	37, // [37:38] is the sub-list for method output_type
+	36, // [36:37] is the sub-list for method input_type
 	36, // [36:36] is the sub-list for extension type_name
 	36, // [36:36] is the sub-list for extension extendee
 	0,  // [0:36] is the sub-list for field type_name

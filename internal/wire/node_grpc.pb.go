@@ -21,19 +21,15 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Node_Requests_FullMethodName = "/heatsink.v1.Node/Requests"
-	Node_Peer_FullMethodName     = "/heatsink.v1.Node/Peer"
-	Node_Snapshot_FullMethodName = "/heatsink.v1.Node/Snapshot"
-	Node_Admin_FullMethodName    = "/heatsink.v1.Node/Admin"
+	Node_Admin_FullMethodName = "/heatsink.v1.Node/Admin"
 )
 
 // NodeClient is the client API for Node service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// Requests, peers' messages and snapshots come on the same port, as package link's streams.
 type NodeClient interface {
-	Requests(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RequestBatch, ReplyBatch], error)
-	Peer(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PeerBatch, PeerBatch], error)
-	Snapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SnapshotChunk, SnapshotAck], error)
 	Admin(ctx context.Context, in *AdminRequest, opts ...grpc.CallOption) (*AdminResponse, error)
 }
 
@@ -44,45 +40,6 @@ type nodeClient struct {
 func NewNodeClient(cc grpc.ClientConnInterface) NodeClient {
 	return &nodeClient{cc}
 }
-
-func (c *nodeClient) Requests(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RequestBatch, ReplyBatch], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Node_ServiceDesc.Streams[0], Node_Requests_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[RequestBatch, ReplyBatch]{ClientStream: stream}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Node_RequestsClient = grpc.BidiStreamingClient[RequestBatch, ReplyBatch]
-
-func (c *nodeClient) Peer(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PeerBatch, PeerBatch], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Node_ServiceDesc.Streams[1], Node_Peer_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[PeerBatch, PeerBatch]{ClientStream: stream}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Node_PeerClient = grpc.BidiStreamingClient[PeerBatch, PeerBatch]
-
-func (c *nodeClient) Snapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SnapshotChunk, SnapshotAck], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Node_ServiceDesc.Streams[2], Node_Snapshot_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[SnapshotChunk, SnapshotAck]{ClientStream: stream}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Node_SnapshotClient = grpc.BidiStreamingClient[SnapshotChunk, SnapshotAck]
 
 func (c *nodeClient) Admin(ctx context.Context, in *AdminRequest, opts ...grpc.CallOption) (*AdminResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -97,10 +54,9 @@ func (c *nodeClient) Admin(ctx context.Context, in *AdminRequest, opts ...grpc.C
 // NodeServer is the server API for Node service.
 // All implementations must embed UnimplementedNodeServer
 // for forward compatibility.
+//
+// Requests, peers' messages and snapshots come on the same port, as package link's streams.
 type NodeServer interface {
-	Requests(grpc.BidiStreamingServer[RequestBatch, ReplyBatch]) error
-	Peer(grpc.BidiStreamingServer[PeerBatch, PeerBatch]) error
-	Snapshot(grpc.BidiStreamingServer[SnapshotChunk, SnapshotAck]) error
 	Admin(context.Context, *AdminRequest) (*AdminResponse, error)
 	mustEmbedUnimplementedNodeServer()
 }
@@ -112,15 +68,6 @@ type NodeServer interface {
 // pointer dereference when methods are called.
 type UnimplementedNodeServer struct{}
 
-func (UnimplementedNodeServer) Requests(grpc.BidiStreamingServer[RequestBatch, ReplyBatch]) error {
-	return status.Error(codes.Unimplemented, "method Requests not implemented")
-}
-func (UnimplementedNodeServer) Peer(grpc.BidiStreamingServer[PeerBatch, PeerBatch]) error {
-	return status.Error(codes.Unimplemented, "method Peer not implemented")
-}
-func (UnimplementedNodeServer) Snapshot(grpc.BidiStreamingServer[SnapshotChunk, SnapshotAck]) error {
-	return status.Error(codes.Unimplemented, "method Snapshot not implemented")
-}
 func (UnimplementedNodeServer) Admin(context.Context, *AdminRequest) (*AdminResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Admin not implemented")
 }
@@ -144,27 +91,6 @@ func RegisterNodeServer(s grpc.ServiceRegistrar, srv NodeServer) {
 	}
 	s.RegisterService(&Node_ServiceDesc, srv)
 }
-
-func _Node_Requests_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(NodeServer).Requests(&grpc.GenericServerStream[RequestBatch, ReplyBatch]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Node_RequestsServer = grpc.BidiStreamingServer[RequestBatch, ReplyBatch]
-
-func _Node_Peer_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(NodeServer).Peer(&grpc.GenericServerStream[PeerBatch, PeerBatch]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Node_PeerServer = grpc.BidiStreamingServer[PeerBatch, PeerBatch]
-
-func _Node_Snapshot_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(NodeServer).Snapshot(&grpc.GenericServerStream[SnapshotChunk, SnapshotAck]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Node_SnapshotServer = grpc.BidiStreamingServer[SnapshotChunk, SnapshotAck]
 
 func _Node_Admin_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AdminRequest)
@@ -196,25 +122,6 @@ var Node_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Node_Admin_Handler,
 		},
 	},
-	Streams: []grpc.StreamDesc{
-		{
-			StreamName:    "Requests",
-			Handler:       _Node_Requests_Handler,
-			ServerStreams: true,
-			ClientStreams: true,
-		},
-		{
-			StreamName:    "Peer",
-			Handler:       _Node_Peer_Handler,
-			ServerStreams: true,
-			ClientStreams: true,
-		},
-		{
-			StreamName:    "Snapshot",
-			Handler:       _Node_Snapshot_Handler,
-			ServerStreams: true,
-			ClientStreams: true,
-		},
-	},
+	Streams:  []grpc.StreamDesc{},
 	Metadata: "node.proto",
 }

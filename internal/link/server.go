@@ -1,0 +1,100 @@
+package link
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+)
+
+// lastWordsTimeout is how long a failed stream is kept to tell the other end why.
+const lastWordsTimeout = 100 * time.Millisecond
+
+// A Handler serves the streams of one Protocol.
+type Handler struct {
+	protocol string
+	serve    func(context.Context, net.Conn) error
+}
+
+// Handle returns a Handler that calls serve for each stream, on a goroutine of its own. The
+// stream and ctx end when serve returns or the server stops. An error is passed to the other end.
+func (p Protocol[Up, Down]) Handle(serve func(ctx context.Context, stream Stream[Down, Up]) error) Handler {
+	return Handler{p.name, func(ctx context.Context, conn net.Conn) error {
+		return serve(ctx, &frames[Down, Up]{conn: conn})
+	}}
+}
+
+// A StreamServer serves streams and gRPC's calls on one port.
+type StreamServer struct {
+	*grpc.Server
+	handlers map[string]Handler // by versioned name
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	serving sync.WaitGroup
+}
+
+// NewStreamServer is NewServer, with streams.
+func NewStreamServer(config *tls.Config, handlers ...Handler) *StreamServer {
+	s := &StreamServer{handlers: map[string]Handler{}}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	for _, h := range handlers {
+		for version := oldestUnderstood; version <= newestUnderstood; version++ {
+			s.handlers[versioned(h.protocol, version)] = h
+		}
+	}
+	protocols := slices.Collect(maps.Keys(s.handlers))
+	s.Server = newServer(sorter{credentials.NewTLS(offering(config, protocols...)), s}, grpc.WaitForHandlers(true))
+	return s
+}
+
+// Stop closes the listener and every connection, and waits for the handlers.
+func (s *StreamServer) Stop() {
+	s.cancel()
+	s.Server.Stop()
+	s.serving.Wait()
+}
+
+// A sorter does gRPC's handshakes, and takes away the connections that turn out to be streams.
+type sorter struct {
+	credentials.TransportCredentials
+	server *StreamServer
+}
+
+func (s sorter) Clone() credentials.TransportCredentials {
+	return sorter{s.TransportCredentials.Clone(), s.server}
+}
+
+func (s sorter) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	conn, info, err := s.TransportCredentials.ServerHandshake(socket)
+	if err != nil {
+		return nil, nil, err
+	}
+	h, isStream := s.server.handlers[info.(credentials.TLSInfo).State.NegotiatedProtocol]
+	if !isStream {
+		return conn, info, nil
+	}
+	if err := socket.SetDeadline(time.Time{}); err != nil { // the handshake's
+		return nil, nil, err
+	}
+	s.server.serving.Go(func() { s.server.serve(h, socket, conn) })
+	return nil, nil, credentials.ErrConnDispatched
+}
+
+func (s *StreamServer) serve(h Handler, socket, conn net.Conn) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { socket.Close() })
+	if err := h.serve(ctx, conn); err != nil && socket.SetWriteDeadline(time.Now().Add(lastWordsTimeout)) == nil {
+		// TLS makes each Write whole, so this can't land inside a frame that is still being sent.
+		why := err.Error()
+		_, _ = conn.Write(append(binary.BigEndian.AppendUint32(nil, lastWords|uint32(len(why))), why...))
+	}
+}
