@@ -26,7 +26,7 @@ func TestMain(m *testing.M) {
 const (
 	tableID   = 7
 	roundTrip = time.Millisecond
-	patience  = 4500 * time.Millisecond
+	patience  = 4 * time.Second
 )
 
 // A world is one table on fake nodes, and a router's view of it. It runs on synctest's

@@ -33,9 +33,9 @@ import (
 )
 
 const (
-	// itemTimeout leaves half a second of slack under the five within which every
+	// itemTimeout leaves a starved router a second of slack under the five within which every
 	// request for items is answered.
-	itemTimeout = 4500 * time.Millisecond
+	itemTimeout = 4 * time.Second
 	// transferTimeout is how long a client may take to send a request, or to take
 	// its response. A slow one holds only its own goroutine and buffers meanwhile.
 	transferTimeout = 30 * time.Second
