@@ -39,6 +39,7 @@ var faults = []fault{
 	{name: "old-disk-of-last-run", losesDisk: true, inflict: func(e *episode) error { return diskOfLastRun(e, e.leader, nil) }},
 	{name: "old-disk-in-a-storm", losesDisk: true, inflict: oldDiskInAStorm},
 	{name: "forgetful-majority", losesDisk: true, inflict: forgetfulMajority},
+	{name: "last-copy-crashes", losesDisk: true, inflict: lastCopyCrashes},
 	{name: "control-empty-disk", losesDisk: true, inflict: func(e *episode) error { return emptyDisk(e, e.any(cluster.Control)) }},
 	{name: "control-old-disk", losesDisk: true, inflict: controlOldDisk},
 }
@@ -164,4 +165,18 @@ func forgetfulMajority(e *episode) error {
 	}
 	e.wait(3000, 5000)
 	return errors.Join(e.Up(e.leader), e.whole())
+}
+
+// lastCopyCrashes sets the trap for an acknowledgement that comes before the sync.
+// One follower has missed the last writes and the leader loses its disk, so they live
+// on only in the other follower, which dies with whatever it has not yet written.
+func lastCopyCrashes(e *episode) error {
+	e.freeze(func() {
+		e.wait(20, 200)
+		e.freeze(func() {
+			e.wait(50, 50) // what it has acknowledged reaches the clients
+			e.Down(e.leader, e.followers[0], e.followers[1])
+		}, e.followers[1])
+	}, e.followers[0])
+	return errors.Join(e.leader.Wipe(), e.Up(e.leader, e.followers[0], e.followers[1]), e.whole())
 }
