@@ -44,6 +44,7 @@ func Start(cfg Config) (*Server, error) {
 	s := &Server{Registry: prometheus.NewRegistry()}
 	s.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	s.SetReady(func() error { return errors.New("starting") })
+	s.Registry.MustRegister(Condition("heatsink_ready", "1 while /readyz gives 200.", func() bool { return (*s.ready.Load())() == nil }))
 	s.http = &http.Server{Handler: s.routes(cfg.Pprof), ReadHeaderTimeout: headerTimeout}
 	if cfg.Metrics == "" {
 		if cfg.Pprof {
@@ -66,6 +67,16 @@ func Start(cfg Config) (*Server, error) {
 // SetReady gives the check behind /readyz: nil if the process can do its job,
 // or else what it is waiting for. The check is called from any goroutine.
 func (s *Server) SetReady(check func() error) { s.ready.Store(&check) }
+
+// Condition returns a gauge that is 1 while something holds, and otherwise 0.
+func Condition(name, help string, holds func() bool) prometheus.Collector {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+		if holds() {
+			return 1
+		}
+		return 0
+	})
+}
 
 // Close stops serving.
 func (s *Server) Close() error { return s.http.Close() }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"heatsink/internal/dispatch"
@@ -24,12 +25,13 @@ var errStopping = errors.New("stopping")
 type backend struct {
 	*keys
 	*tables
-	control wire.ControlClient
+	control    wire.ControlClient
+	outOfTouch atomic.Bool // with control
 }
 
 // newBackend returns a backend that follows control until ctx ends.
 func newBackend(ctx context.Context, control wire.ControlClient, dispatcher *dispatch.Dispatcher) *backend {
-	b := &backend{newKeys(), newTables(ctx, control, dispatcher), control}
+	b := &backend{keys: newKeys(), tables: newTables(ctx, control, dispatcher), control: control}
 	go b.watch(ctx)
 	go b.recheck(ctx)
 	return b
@@ -41,22 +43,21 @@ func (b *backend) Control() wire.ControlClient { return b.control }
 // watch is all that an idle router does: one long poll, whatever the number of tables.
 func (b *backend) watch(ctx context.Context) {
 	var cursor uint64
-	for inTouch := true; ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		pollCtx, cancel := context.WithTimeout(ctx, watchTimeout)
 		changes, err := b.control.Watch(pollCtx, &wire.WatchRequest{Cursor: cursor})
 		cancel()
 		if err != nil {
-			if inTouch && ctx.Err() == nil {
+			if !b.outOfTouch.Swap(true) && ctx.Err() == nil {
 				slog.Warn("out of touch with control; known tables and keys still work", "err", err)
 			}
-			inTouch = false
 			sleep(ctx, watchPause)
 			continue
 		}
-		if !inTouch {
+		if b.outOfTouch.Swap(false) {
 			slog.Info("in touch with control")
 		}
-		inTouch, cursor = true, changes.Cursor
+		cursor = changes.Cursor
 		b.apply(changes)
 	}
 }

@@ -61,6 +61,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
+	obs.Registry.MustRegister(observe.Condition("heatsink_router_out_of_touch", "1 while control doesn't answer.", backend.outOfTouch.Load))
 	obs.SetReady(func() error {
 		if ctx.Err() != nil {
 			return errStopping

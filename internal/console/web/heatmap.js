@@ -6,6 +6,7 @@ import { colour, legend, Plot } from "./plot.js";
 
 // The ramp gets lighter all the way, so it reads without colour too.
 const ramp = [[16, 19, 30], [48, 28, 92], [122, 36, 112], [200, 62, 82], [250, 140, 48], [252, 238, 170]];
+const notch = 0.4; // of a cell's width marks refusals, at most: the hottest cells must still look it
 const labelled = 8; // keys
 const labelWidth = 130, labelHeight = 14;
 
@@ -29,7 +30,7 @@ export function heatMap() {
     show(heat, seconds) {
       const most = scale(seconds);
       const gradient = el("i.ramp", { style: `background: linear-gradient(to right, ${[0, 0.04, 0.16, 0.36, 0.64, 1].map(s => `${shade(s)} ${100 * s}%`)})` });
-      update(key, el("div.legend", null, el("span", null, "0", gradient, `${count(most)} units a second`), legend(["cool", "share refused"]), "│ split"));
+      update(key, el("div.legend", null, el("span", null, "0", gradient, `${count(most)} units a second`), legend(["cool", "some refused"]), "[ split"));
       plot.show(seconds, () => {
         drawCells(plot, seconds, most);
         drawPartitions(plot, heat);
@@ -53,7 +54,7 @@ function drawCells(plot, seconds, most) {
       pen.fillStyle = shade(units / most);
       pen.fillRect(x, y, width, height);
       pen.fillStyle = refused;
-      if (second.Refused[band]) pen.fillRect(x, y, Math.max(1, (width * second.Refused[band]) / units), height);
+      if (second.Refused[band]) pen.fillRect(x, y, Math.max(1, (notch * width * second.Refused[band]) / units), height);
     });
   }
   for (const down of [0, 0.25, 0.5, 0.75, 1]) plot.text(prefix(down), plot.left - 8, plot.y(down), "right");

@@ -1,0 +1,100 @@
+# docs/operations.md says what to do about each alert.
+#
+# Refusals of hot keys raise none, however many there are: that is the store doing its job.
+groups:
+  - name: heatsink
+    rules:
+      - alert: HeatsinkRequestsFailing
+        expr: |
+          sum(rate(heatsink_requests_total{outcome=~"unreachable|busy|unknown"}[2m]))
+          / sum(rate(heatsink_requests_total{outcome!~"hot-key|rejected"}[2m])) > 0.01
+        for: 3m
+        labels: {severity: page}
+        annotations: {summary: "Over 1% of requests are unreachable, busy or unknown."}
+
+      - alert: HeatsinkPartitionsLeaderless
+        expr: max(heatsink_control_leaderless_partitions) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Some partitions have no leader, so their keys are refused."}
+
+      - alert: HeatsinkControlDown
+        expr: absent(heatsink_control_elected == 1)
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "No control process is elected, so nothing is repaired."}
+
+      - alert: HeatsinkDiskFull
+        expr: heatsink_node_disk_full == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "A node's disk is down to its reserve."}
+
+      - alert: HeatsinkBystandersRefused
+        expr: sum(rate(heatsink_requests_total{outcome="partition-ceiling"}[2m])) > 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Keys that aren't hot are refused at a partition's ceiling."}
+
+      - alert: HeatsinkOverBudget
+        expr: sum(rate(heatsink_requests_total{outcome="table-budget"}[2m])) > 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "A table's ordinary traffic is over its budget."}
+
+      - alert: HeatsinkRequestsSlow
+        expr: |
+          histogram_quantile(0.99, sum by (le) (
+            rate(heatsink_request_seconds_bucket{call=~"(Get|Put|Update|Delete)Item"}[5m]))) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The p99 of single-item requests is over 100 ms."}
+
+      - alert: HeatsinkPartitionsUnhealthy
+        expr: max(heatsink_control_unhealthy_partitions) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "Some partitions have long been short of a replica."}
+
+      - alert: HeatsinkProcessDown
+        expr: up{job="heatsink"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A process doesn't answer Prometheus."}
+
+      - alert: HeatsinkProcessWaiting
+        expr: heatsink_ready == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A process runs but can't do its job; its /readyz says why."}
+
+      - alert: HeatsinkProcessRestarting
+        expr: changes(process_start_time_seconds{job="heatsink"}[30m]) > 3
+        labels: {severity: ticket}
+        annotations: {summary: "A process keeps restarting."}
+
+      - alert: HeatsinkNodeCutOff
+        expr: heatsink_node_peers_dead > 2 * heatsink_node_peers_alive
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A node can't reach most of its peers."}
+
+      - alert: HeatsinkDiskSlow
+        expr: |
+          rate(heatsink_node_sync_seconds_total[5m]) / rate(heatsink_node_syncs_total[5m]) > 0.05
+          or heatsink_node_disk_stalled == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A node's disk takes over 50 ms to sync."}
+
+      - alert: HeatsinkRouterFull
+        expr: avg_over_time(heatsink_router_capacity_used_ratio[5m]) > 0.5
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A router holds over half the requests that it can."}
+
+      - alert: HeatsinkRouterOutOfTouch
+        expr: heatsink_router_out_of_touch == 1 and on () heatsink_control_elected == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A router can't reach control, so it hears of no revoked key."}

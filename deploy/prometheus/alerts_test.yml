@@ -1,0 +1,260 @@
+# promtool test rules alerts_test.yml
+#
+# Each alert has a story in which it fires, and a harmless one like it in which it doesn't.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: HeatsinkRequestsFailing fires
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_requests_total{outcome="done"}', values: 0+6000x40}
+      - {series: 'heatsink_requests_total{outcome="unreachable"}', values: 0+300x40}
+      - {series: 'heatsink_requests_total{outcome="hot-key"}', values: 0+900000x40}
+    alert_rule_test:
+      - alertname: HeatsinkRequestsFailing
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Over 1% of requests are unreachable, busy or unknown."}
+  - name: but not for one failover
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_requests_total{outcome="done"}', values: 0+6000x40}
+      - {series: 'heatsink_requests_total{outcome="unreachable"}', values: 0x38 5000 5000}
+    alert_rule_test: [{alertname: HeatsinkRequestsFailing, eval_time: 40m}]
+
+  - name: HeatsinkPartitionsLeaderless fires
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_control_leaderless_partitions', values: 3x40}
+    alert_rule_test:
+      - alertname: HeatsinkPartitionsLeaderless
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Some partitions have no leader, so their keys are refused."}
+  - name: but not for an election
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_control_leaderless_partitions', values: 0x39 80}
+    alert_rule_test: [{alertname: HeatsinkPartitionsLeaderless, eval_time: 40m}]
+
+  - name: HeatsinkControlDown fires
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_control_elected{instance="a"}', values: 0x40}
+    alert_rule_test:
+      - alertname: HeatsinkControlDown
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "No control process is elected, so nothing is repaired."}
+  - name: but not for one of three elected
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_control_elected{instance="a"}', values: 0x40}
+      - {series: 'heatsink_control_elected{instance="b"}', values: 1x40}
+    alert_rule_test: [{alertname: HeatsinkControlDown, eval_time: 40m}]
+
+  - name: HeatsinkDiskFull fires
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_node_disk_full{instance="a"}', values: 1x40}
+    alert_rule_test:
+      - alertname: HeatsinkDiskFull
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a}
+            exp_annotations: {summary: "A node's disk is down to its reserve."}
+  - name: but not for room again
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_node_disk_full{instance="a"}', values: 1x30 0x9}
+    alert_rule_test: [{alertname: HeatsinkDiskFull, eval_time: 40m}]
+
+  - name: HeatsinkBystandersRefused fires
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_requests_total{outcome="partition-ceiling"}', values: 0+600x40}
+    alert_rule_test:
+      - alertname: HeatsinkBystandersRefused
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "Keys that aren't hot are refused at a partition's ceiling."}
+  - name: but not for only hot keys refused
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_requests_total{outcome="partition-ceiling"}', values: 7x40}
+      - {series: 'heatsink_requests_total{outcome="hot-key"}', values: 0+900000x40}
+    alert_rule_test: [{alertname: HeatsinkBystandersRefused, eval_time: 40m}]
+
+  - name: HeatsinkOverBudget fires
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_requests_total{outcome="table-budget"}', values: 0+600x40}
+    alert_rule_test:
+      - alertname: HeatsinkOverBudget
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "A table's ordinary traffic is over its budget."}
+  - name: but not for five minutes over
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_requests_total{outcome="table-budget"}', values: 0x35 600+600x4}
+    alert_rule_test: [{alertname: HeatsinkOverBudget, eval_time: 40m}]
+
+  - name: HeatsinkRequestsSlow fires
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_request_seconds_bucket{call="PutItem",le="0.064"}', values: 0+90x40}
+      - {series: 'heatsink_request_seconds_bucket{call="PutItem",le="0.512"}', values: 0+100x40}
+      - {series: 'heatsink_request_seconds_bucket{call="PutItem",le="+Inf"}', values: 0+100x40}
+    alert_rule_test:
+      - alertname: HeatsinkRequestsSlow
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "The p99 of single-item requests is over 100 ms."}
+  - name: but not for slow scans
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_request_seconds_bucket{call="Scan",le="0.512"}', values: 0+1x40}
+      - {series: 'heatsink_request_seconds_bucket{call="Scan",le="+Inf"}', values: 0+100x40}
+    alert_rule_test: [{alertname: HeatsinkRequestsSlow, eval_time: 40m}]
+
+  - name: HeatsinkPartitionsUnhealthy fires
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_control_unhealthy_partitions{instance="a"}', values: 9x19 stale}
+      - {series: 'heatsink_control_unhealthy_partitions{instance="b"}', values: _x20 9x20}
+    alert_rule_test:
+      - alertname: HeatsinkPartitionsUnhealthy
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "Some partitions have long been short of a replica."}
+  - name: but not for a repair that ends
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_control_unhealthy_partitions', values: 400-10x40}
+    alert_rule_test: [{alertname: HeatsinkPartitionsUnhealthy, eval_time: 40m}]
+
+  - name: HeatsinkProcessDown fires
+    interval: 1m
+    input_series:
+      - {series: 'up{job="heatsink",instance="a"}', values: 0x40}
+    alert_rule_test:
+      - alertname: HeatsinkProcessDown
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a, job: heatsink}
+            exp_annotations: {summary: "A process doesn't answer Prometheus."}
+  - name: but not for a restart
+    interval: 1m
+    input_series:
+      - {series: 'up{job="heatsink",instance="a"}', values: 1x38 0 0}
+    alert_rule_test: [{alertname: HeatsinkProcessDown, eval_time: 40m}]
+
+  - name: HeatsinkProcessWaiting fires
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_ready{instance="a"}', values: 0x40}
+    alert_rule_test:
+      - alertname: HeatsinkProcessWaiting
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: "A process runs but can't do its job; its /readyz says why."}
+  - name: but not for a start
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_ready{instance="a"}', values: 1x38 0 0}
+    alert_rule_test: [{alertname: HeatsinkProcessWaiting, eval_time: 40m}]
+
+  - name: HeatsinkProcessRestarting fires
+    interval: 1m
+    input_series:
+      - {series: 'process_start_time_seconds{job="heatsink",instance="a"}', values: 0+60x40}
+    alert_rule_test:
+      - alertname: HeatsinkProcessRestarting
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a, job: heatsink}
+            exp_annotations: {summary: "A process keeps restarting."}
+  - name: but not for an upgrade
+    interval: 1m
+    input_series:
+      - {series: 'process_start_time_seconds{job="heatsink",instance="a"}', values: 0x30 1860x9}
+    alert_rule_test: [{alertname: HeatsinkProcessRestarting, eval_time: 40m}]
+
+  - name: HeatsinkNodeCutOff fires
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_node_peers_dead{instance="a"}', values: 20x40}
+      - {series: 'heatsink_node_peers_alive{instance="a"}', values: 4x40}
+    alert_rule_test:
+      - alertname: HeatsinkNodeCutOff
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: "A node can't reach most of its peers."}
+  - name: but not for one zone of three down
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_node_peers_dead{instance="a"}', values: 12x40}
+      - {series: 'heatsink_node_peers_alive{instance="a"}', values: 12x40}
+    alert_rule_test: [{alertname: HeatsinkNodeCutOff, eval_time: 40m}]
+
+  - name: HeatsinkDiskSlow fires
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_node_sync_seconds_total{instance="a"}', values: 0+60x40}
+      - {series: 'heatsink_node_syncs_total{instance="a"}', values: 0+300x40}
+    alert_rule_test:
+      - alertname: HeatsinkDiskSlow
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: "A node's disk takes over 50 ms to sync."}
+  - name: but not for an idle node
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_node_sync_seconds_total{instance="a"}', values: 5x40}
+      - {series: 'heatsink_node_syncs_total{instance="a"}', values: 9x40}
+    alert_rule_test: [{alertname: HeatsinkDiskSlow, eval_time: 40m}]
+
+  - name: HeatsinkRouterFull fires
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_router_capacity_used_ratio{instance="a"}', values: 0.8x40}
+    alert_rule_test:
+      - alertname: HeatsinkRouterFull
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: "A router holds over half the requests that it can."}
+  - name: but not for a moment's backlog
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_router_capacity_used_ratio{instance="a"}', values: 0x39 1}
+    alert_rule_test: [{alertname: HeatsinkRouterFull, eval_time: 40m}]
+
+  - name: HeatsinkRouterOutOfTouch fires
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_router_out_of_touch{instance="a"}', values: 1x40}
+      - {series: 'heatsink_control_elected{instance="c"}', values: 1x40}
+    alert_rule_test:
+      - alertname: HeatsinkRouterOutOfTouch
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: "A router can't reach control, so it hears of no revoked key."}
+  - name: but not for control being down, which has its own alert
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_router_out_of_touch{instance="a"}', values: 1x40}
+      - {series: 'heatsink_control_elected{instance="c"}', values: 0x40}
+    alert_rule_test: [{alertname: HeatsinkRouterOutOfTouch, eval_time: 40m}]

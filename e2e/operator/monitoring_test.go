@@ -1,0 +1,167 @@
+package operator
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"heatsink/internal/lab/client"
+	"heatsink/internal/lab/cluster"
+	"heatsink/internal/lab/cluster/clustertest"
+)
+
+// scrape returns the series of every member, without their values.
+func (s site) scrape() (series []string) {
+	eventually(s.t, func() error {
+		series = nil
+		for _, m := range s.Members() {
+			text, err := m.Get(s.t.Context(), "/metrics")
+			if err != nil {
+				return err
+			}
+			if m.Role == cluster.Node && !strings.Contains(text, "heatsink_node_replicas ") {
+				return fmt.Errorf("%s was too busy to say everything", m.Name)
+			}
+			for line := range strings.Lines(text) {
+				if !strings.HasPrefix(line, "#") {
+					series = append(series, line[:strings.LastIndexByte(line, ' ')])
+				}
+			}
+		}
+		return nil
+	})
+	slices.Sort(series)
+	return series
+}
+
+func TestTablesKeysAndCallersAddNoSeries(t *testing.T) {
+	s := start(t, cluster.Config{})
+	before := s.scrape()
+	var names []string
+	for i := range 100 {
+		names = append(names, fmt.Sprint("table-", i))
+	}
+	s.create(names...)
+	var answer client.Answer
+	for i, name := range names {
+		for _, call := range []string{"PutItem", fmt.Sprint("NoSuchCall", i)} {
+			body := fmt.Appendf(nil, `{"TableName": %q, "Item": {"pk": {"S": %[1]q}}}`, name)
+			s.client.Send(client.Request{Target: client.Dynamo + call, Body: body}, &answer)
+		}
+	}
+	s.heat("table-0")
+	s.withKey("table-0", "read,admin").run("hot-keys", "table-0")
+	if after := s.scrape(); !slices.Equal(before, after) {
+		added := slices.DeleteFunc(slices.Clone(after), func(series string) bool { return slices.Contains(before, series) })
+		t.Errorf("%d series became %d; new are %q", len(before), len(after), added)
+	}
+}
+
+// promtool's own tests make up their series, so they would pass with a misspelt name.
+func TestAlertsUseRealSeriesAndAreExplained(t *testing.T) {
+	rules, guide := source(t, "deploy/prometheus/alerts.yml"), source(t, "docs/operations.md")
+	series := start(t, cluster.Config{}).scrape()
+	for _, use := range regexp.MustCompile(`(heatsink_\w+)(?:\{(\w+)[=!~]+"([^"]+)"\})?`).FindAllStringSubmatch(rules, -1) {
+		name, label, values := use[1], use[2], []string{use[3]}
+		if !strings.Contains(use[3], "(") {
+			values = strings.Split(use[3], "|")
+		}
+		for _, value := range values {
+			pattern := regexp.MustCompile("^" + name + `(\{|$)`)
+			if label != "" {
+				pattern = regexp.MustCompile(fmt.Sprintf(`^%s\{.*\b%s="(%s)"`, name, label, value))
+			}
+			if !slices.ContainsFunc(series, pattern.MatchString) {
+				t.Errorf("no member has a series like %s", pattern)
+			}
+		}
+	}
+	for _, alert := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(rules, -1) {
+		if !strings.Contains(guide, alert[1]) {
+			t.Errorf("docs/operations.md doesn't say what to do about %s", alert[1])
+		}
+	}
+}
+
+func TestPromtoolAcceptsTheAlerts(t *testing.T) {
+	if _, err := exec.LookPath("promtool"); err != nil {
+		t.Skip("no promtool on PATH")
+	}
+	for _, args := range []string{"check rules alerts.yml", "check config prometheus.yml", "test rules alerts_test.yml"} {
+		cmd := exec.Command("promtool", strings.Fields(args)...)
+		cmd.Dir = "../../deploy/prometheus"
+		source(t, "deploy/prometheus/"+cmd.Args[3]) // so that a change to it isn't hidden by the cache of test results
+		if out, err := cmd.CombinedOutput(); err != nil {
+			t.Errorf("promtool %s: %v\n%s", args, err, out)
+		}
+	}
+}
+
+// A misspelt variable would be ignored without a word.
+func TestTheUnitsSetOnlyRealFlags(t *testing.T) {
+	for _, role := range cluster.Roles {
+		help, err := exec.Command(clustertest.Binary(t), string(role), "--help").Output()
+		check(t, err)
+		for _, file := range []string{"cluster.env", string(role) + ".env", "heatsink-" + string(role) + ".service"} {
+			for _, match := range regexp.MustCompile(`(HEATSINK_\w+)=`).FindAllStringSubmatch(source(t, "deploy/systemd/"+file), -1) {
+				if !strings.Contains(string(help), "($"+match[1]+")") {
+					t.Errorf("%s sets %s, which a %s doesn't read", file, match[1], role)
+				}
+			}
+		}
+	}
+}
+
+func TestSecretsStayOutOfLogsMetricsAndCommandLines(t *testing.T) {
+	const given, mistyped = "the-first-secret-9f2c", "the-first-secret-9f2d"
+	debug := []string{"--log-level=debug"}
+	s := start(t, cluster.Config{
+		Controls: 3, AccessKey: "first", SecretKey: given,
+		Flags: map[cluster.Role][]string{cluster.Control: debug, cluster.Node: debug, cluster.Router: debug},
+	}, "players")
+	made := s.withKey("*", "read,admin")
+	privateKey, err := os.ReadFile(filepath.Join(s.Secrets(), "member-key.pem"))
+	check(t, err)
+	secrets := []string{given, mistyped, made.secret, strings.Split(string(privateKey), "\n")[1]}
+
+	// Use them, misuse them, and make members start with them already on disk.
+	made.run("partitions", "players")
+	typist := s
+	typist.secret = mistyped
+	typist.wantFailure("secret", "status")
+	for _, login := range []object{{"ID": s.id, "Secret": given}, {"ID": s.id, "Secret": mistyped}, {"ID": given, "Secret": s.id}} {
+		body, _ := json.Marshal(login)
+		response, err := http.Post("http://"+s.Manifest().Endpoints()[0]+"/console/session", "application/json", strings.NewReader(string(body)))
+		check(t, err)
+		response.Body.Close()
+		for _, cookie := range response.Cookies() {
+			secrets = append(secrets, cookie.Value)
+		}
+	}
+	for _, role := range cluster.Roles {
+		check(t, s.Members(role)[0].Restart())
+	}
+	shown := map[string]string{"the list of keys": s.await("keys list --json", made.id), "metrics": strings.Join(s.scrape(), "\n")}
+	s.await("keys revoke "+made.id, "Revoked")
+
+	for _, m := range s.Members() {
+		log, err := os.ReadFile(m.Log)
+		check(t, err)
+		running, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", m.Pid())) // only on Linux
+		shown["the log of "+m.Name], shown["the command line of "+m.Name] = string(log), strings.Join(m.Argv, " ")+string(running)
+	}
+	for where, text := range shown {
+		for i, secret := range secrets {
+			if strings.Contains(text, secret) {
+				t.Errorf("secret %d is in %s", i, where)
+			}
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package operator
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"heatsink/internal/dynamo"
+	"heatsink/internal/inspect"
+	"heatsink/internal/lab/cluster"
+)
+
+func (s site) partitions(table string) []dynamo.Partition {
+	s.t.Helper()
+	return ask[struct{ Partitions []dynamo.Partition }](s, "partitions", table).Partitions
+}
+
+func TestFindingAHotKeyAndWhatWasDoneAboutIt(t *testing.T) {
+	s := start(t, cluster.Config{}, "eu.match", "eu.quiet")
+	s.heat("eu.match")
+	if out := s.await("tables --busiest", "eu.match"); strings.Contains(out, "eu.quiet") {
+		t.Errorf("an idle table is among the busiest:\n%s", out)
+	}
+	if out := s.await("hot-keys eu.match", strconv.Quote(hostile)); strings.Contains(out, "\x1b") {
+		t.Error("a key's name reached the terminal unescaped")
+	}
+	s.await("splits eu.match", "demand stayed")
+	s.await("partitions eu.match", "not split: it holds a single key")
+
+	where := ask[struct{ Locations []struct{ Hash string } }](s, "locate", "eu.match", hostile).Locations[0]
+	heat := ask[inspect.Heat](s, "hot-keys", "eu.match")
+	alone := func(p dynamo.Partition) bool { return p.FirstHash == where.Hash && p.LastHash == where.Hash }
+	if heat.Keys[0].Hash != where.Hash || !slices.ContainsFunc(heat.Partitions, alone) {
+		t.Errorf("the key is at %s, but the heat is %+v", where.Hash, heat)
+	}
+
+	// Names are data, and hashes are for admins.
+	blind := ask[inspect.Heat](s.withKey("eu.*", "admin"), "hot-keys", "eu.match")
+	if len(blind.Keys) == 0 || blind.Keys[0].Name != "" {
+		t.Errorf("an admin who may not read sees %+v", blind.Keys)
+	}
+	s.withKey("eu.*", "read,write").wantFailure("not authorized", "hot-keys", "eu.match")
+	stranger := s.withKey("*.quiet", "read,admin")
+	stranger.wantFailure("not authorized", "hot-keys", "eu.match")
+	stranger.wantFailure("not authorized", "status")
+	if list := ask[inspect.Tables](stranger, "tables").Tables; len(list) != 1 || list[0].Name != "eu.quiet" {
+		t.Errorf("a key for one table sees %+v", list)
+	}
+	s.run("keys", "revoke", stranger.id)
+	stranger.await("tables", "revoked")
+}
+
+func TestReshapingAndRetiringByHand(t *testing.T) {
+	s := start(t, cluster.Config{Nodes: 4}, "players")
+	s.run("split", "players", "--around", "ada")
+	where := ask[struct {
+		Locations []struct {
+			PartitionID string
+			Replicas    []string
+		}
+	}](s, "locate", "players", "ada").Locations[0]
+	if !slices.ContainsFunc(s.partitions("players"), func(p dynamo.Partition) bool { return p.ID == where.PartitionID && p.FirstHash == p.LastHash }) {
+		t.Fatalf("ada is not alone in %+v", where)
+	}
+
+	node := where.Replicas[0]
+	s.wantFailure("may still be running", "remove", node)
+	s.run("drain", node, "--wait")
+	for _, p := range s.partitions("players") {
+		if slices.Contains(p.Replicas, node) {
+			t.Errorf("%s was drained, but holds %+v", node, p)
+		}
+	}
+	s.await("status", "drained")
+	check(t, s.MemberAt(node).Stop())
+	s.await("remove "+node, "Removed")
+	eventually(t, func() error { _, err := s.try("status", "--check"); return err })
+	if nodes := ask[inspect.Cluster](s, "status").Nodes; len(nodes) != 3 {
+		t.Errorf("left: %+v", nodes)
+	}
+}
+
+// This follows docs/operations.md, under "When a process waits".
+func TestAWaitingReplicaSaysForWhomAndCanBeReleased(t *testing.T) {
+	s := start(t, cluster.Config{}, "players")
+	eventually(t, func() error { _, err := s.try("status", "--check"); return err })
+	nodes := s.Members(cluster.Node)
+	dead := nodes[0].Address
+	nodes[0].Kill()
+	check(t, nodes[1].Restart())
+
+	s.await("status", "Waiting:", "word from "+dead)
+	s.await("partitions players", "waiting for word from "+dead)
+	s.wantFailure("unhealthy", "status", "--check")
+	s.wantFailure("add --yes", "declare-lost", dead)
+	s.await("declare-lost --yes "+dead, "is lost")
+	s.await("status", "0 leaderless")
+}
+
+func TestErrorsSayWhatToDo(t *testing.T) {
+	s := start(t, cluster.Config{})
+	s.wantFailure("heatsink tables", "partitions", "nowhere")
+	s.wantFailure("--at HASH", "split", "nowhere")
+	s.wantFailure("Is a router listening at 127.0.0.1:1?", "status", "--endpoints", "127.0.0.1:1")
+
+	file := filepath.Join(t.TempDir(), "secret")
+	check(t, os.WriteFile(file, []byte(s.secret+"\n"), 0o600))
+	s.secret = "wrong"
+	s.wantFailure("Check that the key and its secret", "status")
+	s.run("status", "--secret-key-file", file)
+	s.id, s.secret = "", ""
+	s.wantFailure("set HEATSINK_ACCESS_KEY", "status")
+	s.run("status", "--cluster", filepath.Join(s.Dir(), cluster.ManifestName))
+}
