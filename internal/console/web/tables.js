@@ -44,7 +44,7 @@ export function showTables({ root, signal }) {
 
 const rows = tables =>
   grid(tables, "No such table, among those that this access key may see.",
-    ["Table", "name", tableLink],
+    ["Table", "plain", tableLink],
     ["Status", "plain", table => state(table.Status === "ACTIVE" ? "good" : "warn", table.Status.toLowerCase())],
     ["Read budget", "number", table => count(table.ReadBudget)],
     ["Write budget", "number", table => count(table.WriteBudget)],
