@@ -108,9 +108,8 @@ func run(ctx context.Context, cli *kong.Context, subject Subject, b benchmark) e
 		}
 		return errors.Join(err, r.stop())
 	}
-	crashed := r.stop()
-
 	rec := recording{Name: cli.Selected().Name, Setup: r.describe(), Machine: flags.Machine, Machines: flags.Machines, Run: r.run, Trials: r.trials}
+	crashed := r.stop()
 	if flags.own() && len(r.cpus.store) == 0 {
 		rec.Warnings = append(rec.Warnings, "The generators had no cores of their own, so they competed with the cluster.")
 	}

@@ -54,7 +54,7 @@ type Opening struct {
 	Skew      float64       `group:"The surge" help:"A hot key's heat is 1/rank^skew." default:"1"`
 	Pack      int           `group:"The surge" help:"Pick hot keys from so many partitions; 0 scatters them." default:"${pack=0}"`
 	HotReads  float64       `group:"The surge" help:"Their share of strong reads." default:"0.7"`
-	HotSize   int           `group:"The surge" help:"Their items' size in bytes." default:"512"`
+	HotSize   int           `group:"The surge" help:"Their items' size in bytes. The default is near the calm mean, and costs one unit." default:"1000"`
 	Retries   int           `group:"The surge" help:"How often a hot key's client tries again. Other clients never do." default:"${retries=0}"`
 	RetryWait time.Duration `group:"The surge" help:"Its pause after a refusal." default:"2ms"`
 	Polite    bool          `group:"The surge" help:"It doesn't try again when it is refused for being over a limit."`

@@ -84,10 +84,7 @@ func (r *rig) start(ctx context.Context, cuttable bool) (err error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	system, err := r.subject.Start(ctx, site)
-	if err == nil {
-		r.System = system
-	}
+	r.System, err = r.subject.Start(ctx, site)
 	return err
 }
 
@@ -96,12 +93,12 @@ func (r *rig) stop() error {
 	if r.System == nil || r.dir == "" {
 		return nil
 	}
-	dir := r.dir
-	r.dir = ""
-	if err := r.Stop(); err != nil || r.flags.Dir != "" {
+	err := r.Stop()
+	r.System = nil
+	if err != nil || r.flags.Dir != "" {
 		return err
 	}
-	return os.RemoveAll(dir)
+	return os.RemoveAll(r.dir)
 }
 
 // newTrial starts the plan of a run. Its seed differs from every other run's.

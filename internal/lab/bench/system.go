@@ -76,10 +76,10 @@ func startHeatsink(ctx context.Context, site Site) (*System, error) {
 	switch {
 	case site.Cluster != "":
 		manifest, err := cluster.ReadManifest(site.Cluster)
-		if err == nil && len(manifest.Endpoints()) == 0 {
-			err = fmt.Errorf("%s lists no router", site.Cluster)
+		if err != nil {
+			return nil, err
 		}
-		return attachManifest(manifest), err
+		return attachManifest(manifest), need(len(manifest.Endpoints()) > 0, site.Cluster+" lists no router")
 	case len(site.Endpoints) > 0:
 		if site.AccessKey == "" || site.SecretKey == "" {
 			return nil, errors.New("--endpoints needs --access-key and --secret-key")
