@@ -156,7 +156,7 @@ func TestBenchmarkOnAClusterOfItsOwn(t *testing.T) {
 	const names = "tournament bystanders_refused others_refused " +
 		"read_calm_p99_ms read_surge_p99_ms read_ratio read_ratio_worst read_ratio_first_2s " +
 		"write_calm_p99_ms write_surge_p99_ms write_ratio write_ratio_worst write_ratio_first_2s " +
-		"quiet_ratio longest_wait_ms hot_served_pct hot_fairness partitions last_split_s cores budget_pct lag_p99_ms wrong missed"
+		"burst_ratio steady_ratio quiet_ratio longest_wait_ms hot_served_pct hot_fairness partitions last_split_s cores budget_pct lag_p99_ms wrong missed"
 	lastLine := out[strings.LastIndex(out, "\ntournament "):]
 	if !slices.EqualFunc(strings.Fields(lastLine), strings.Fields(names), func(got, name string) bool { return strings.Split(got, "=")[0] == name }) {
 		t.Errorf("the last line is %s", lastLine)

@@ -167,11 +167,8 @@ func (o *Opening) judgeBystanders(r *report.Report, runs []*outcome) {
 		checkServed(r, "No other key, in this table or the quiet one, is refused", rest)
 	}
 	r.Figure("others_refused", rest.count(isRefused))
-	for _, c := range []comparison{reads, writes, quietReads, quietWrites} {
+	for _, c := range []comparison{reads, writes, inBursts, steadily, quietReads, quietWrites} {
 		c.checkSlowdown(r, slowdownLimit)
-	}
-	if len(reads.measured)+len(writes.measured) == 0 {
-		inBursts.checkSlowdown(r, slowdownLimit)
 	}
 	for i, c := range []comparison{reads, writes} {
 		kind := []string{"read", "write"}[i]
@@ -181,6 +178,8 @@ func (o *Opening) judgeBystanders(r *report.Report, runs []*outcome) {
 		r.Figure(kind+"_ratio_worst", c.ratio.most())
 		r.Figure(kind+"_ratio_first_2s", c.onsetRatio)
 	}
+	r.Figure("burst_ratio", inBursts.ratio.median())
+	r.Figure("steady_ratio", steadily.ratio.median())
 	r.Figure("quiet_ratio", max(quietReads.ratio.median(), quietWrites.ratio.median()))
 
 	wait := bystanders.during(o.surge()).longestWait()

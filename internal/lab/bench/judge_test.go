@@ -177,6 +177,15 @@ func TestRoomIsWhatBothBudgetsAndEveryCeilingLeave(t *testing.T) {
 	}
 }
 
+func TestFairnessIsAmongKeysThatWantMore(t *testing.T) {
+	if got := (jain{}).with(100, 20).with(50, 20).with(3, 3).index(); got != 1 {
+		t.Errorf("equal shares, and a key that has all it wants, give %v", got)
+	}
+	if got := (jain{}).with(100, 40).with(50, 0).index(); got != 0.5 {
+		t.Errorf("all to one of two keys gives %v", got)
+	}
+}
+
 func TestTheTotalIsConstantUnlessItIsToldToGrow(t *testing.T) {
 	rates := parse(t, "tournament").Tournament.rates()
 	if math.Abs(rates.crowd-rates.hot) > 1e-6 || math.Abs(rates.hot/(rates.players+rates.steady+rates.hot)-0.7) > 1e-6 {

@@ -5,8 +5,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-
-	"heatsink/internal/lab/load"
 )
 
 // hotService says how well the hot keys did in a window.
@@ -17,10 +15,86 @@ type hotService struct {
 
 func (h hotService) percentOfRoom() float64 { return 100 * h.served / h.room }
 
+// A portion is what one hot key wanted and got, in units a second.
+type portion struct{ wanted, got sides }
+
 // A claim is what hot keys want from one ceiling, and how much of it is theirs to have.
 type claim struct {
 	wanted  sides
 	ceiling float64
+}
+
+// serveHot measures the hot keys against the room that is left for them.
+func serveHot(t *trial, w window) (service hotService) {
+	portions := portionsOf(t.of(hot), w)
+	for _, p := range inOrder(portions) {
+		service.asked, service.served = service.asked+p.wanted.total(), service.served+p.got.total()
+	}
+	// A table that may split is held to one ceiling for each key. One that may not is held to those of its partitions.
+	under := func(key uint32) uint32 { return key }
+	if m := t.mapAt(w.From); t.Tables[0].Fixed {
+		under = func(key uint32) uint32 { return uint32(m.find(t.Hashes[key])) }
+	}
+	var budgetBinds bool
+	service.room, budgetBinds = room(claimsOf(t, w, portions, under))
+
+	// Keys are rivals only where the same limit holds them back: one of the two budgets, or a ceiling.
+	rivals := map[uint32]jain{}
+	for key, p := range inOrder(portions) {
+		switch {
+		case budgetBinds:
+			rivals[0], rivals[1] = rivals[0].with(p.wanted[0], p.got[0]), rivals[1].with(p.wanted[1], p.got[1])
+		case t.Tables[0].Fixed:
+			rivals[under(key)] = rivals[under(key)].with(p.wanted.total(), p.got.total())
+		default: // each could have a whole ceiling
+			rivals[0] = rivals[0].with(p.wanted.total(), p.got.total())
+		}
+	}
+	service.fairness = 1
+	for _, j := range rivals {
+		service.fairness = min(service.fairness, j.index())
+	}
+	return service
+}
+
+func portionsOf(attempts samples, w window) map[uint32]portion {
+	portions := map[uint32]portion{}
+	for _, s := range attempts.during(w) {
+		p := portions[s.Key]
+		p.wanted[side(&s)] += float64(asked(&s)) / w.seconds()
+		portions[s.Key] = p
+	}
+	for _, s := range attempts.answeredIn(w) {
+		p := portions[s.Key]
+		p.got[side(&s)] += float64(s.Admitted()) / w.seconds()
+		portions[s.Key] = p
+	}
+	return portions
+}
+
+// claimsOf gathers the portions under their ceilings. From those and from the budgets it takes
+// all that other keys asked for, whether they got it or not: refusing them makes no more room.
+func claimsOf(t *trial, w window, portions map[uint32]portion, under func(key uint32) uint32) (map[uint32]claim, sides) {
+	ceiling, budgets := float64(t.Ceiling), t.budgets()
+	if t.Ceiling == 0 {
+		ceiling, budgets = math.Inf(1), sides{math.Inf(1), math.Inf(1)}
+	}
+	claims := map[uint32]claim{}
+	for key, p := range inOrder(portions) {
+		wanted := claims[under(key)].wanted
+		claims[under(key)] = claim{sides{wanted[0] + p.wanted[0], wanted[1] + p.wanted[1]}, ceiling}
+	}
+	for _, s := range t.of(ordinary, bursts, steady, crowd).during(w) {
+		wanted := float64(asked(&s)) / w.seconds()
+		budgets[side(&s)] = max(0, budgets[side(&s)]-wanted)
+		if _, located := t.Hashes[s.Key]; !located {
+			continue // one of the crowd, which has gone by the top of the ramp
+		}
+		if c, shared := claims[under(s.Key)]; shared {
+			claims[under(s.Key)] = claim{c.wanted, max(0, c.ceiling-wanted)}
+		}
+	}
+	return claims, budgets
 }
 
 // room returns the most that could be served of the claims, and whether a budget
@@ -38,62 +112,22 @@ func room(claims map[uint32]claim, budgets sides) (units float64, budgetBinds bo
 	return min(unbudgeted, budgeted), budgeted < unbudgeted
 }
 
-// serveHot measures the hot keys against the room left once all that other keys asked
-// for is taken out, whether they got it or not. A table that may split is held to one
-// ceiling for each key. One that may not is held to those of the partitions that it has.
-func serveHot(t *trial, w window) hotService {
-	m, fixed := t.mapAt(w.From), t.Tables[0].Fixed
-	under := func(key uint32) uint32 { // the ceiling that a key is under
-		if fixed {
-			return uint32(m.find(t.Hashes[key]))
-		}
-		return key
-	}
-	ceiling, budgets := float64(t.Ceiling), t.budgets()
-	if t.Ceiling == 0 {
-		ceiling, budgets = math.Inf(1), sides{math.Inf(1), math.Inf(1)}
-	}
+// A jain sums what Jain's index of fairness needs.
+type jain struct{ n, sum, squares float64 }
 
-	var service hotService
-	claims, keys := map[uint32]claim{}, map[uint32]portion{}
-	attempts := t.of(hot)
-	for _, s := range attempts.during(w) {
-		wanted := float64(asked(&s)) / w.seconds()
-		c := claims[under(s.Key)]
-		c.wanted[side(&s)] += wanted
-		claims[under(s.Key)] = claim{c.wanted, ceiling}
-		keys[s.Key] = portion{wanted: keys[s.Key].wanted + wanted}
-		service.asked += wanted
+// with counts a key if it got less than nine tenths of what it wanted.
+func (j jain) with(wanted, got float64) jain {
+	if got >= 0.9*wanted {
+		return j
 	}
-	for _, s := range attempts.answeredIn(w) {
-		got := float64(s.Admitted()) / w.seconds()
-		keys[s.Key] = portion{keys[s.Key].wanted, keys[s.Key].got + got}
-		service.served += got
-	}
-	for _, s := range t.of(ordinary, bursts, steady, crowd).during(w) {
-		wanted := float64(asked(&s)) / w.seconds()
-		budgets[side(&s)] = max(0, budgets[side(&s)]-wanted)
-		if _, located := t.Hashes[s.Key]; located && fixed {
-			claims[under(s.Key)] = claim{claims[under(s.Key)].wanted, max(0, claims[under(s.Key)].ceiling-wanted)}
-		}
-	}
-	var budgetBinds bool
-	service.room, budgetBinds = room(claims, budgets)
+	return jain{j.n + 1, j.sum + got, j.squares + got*got}
+}
 
-	// Keys are rivals only if the same limit holds them back.
-	rivals := map[uint32][]portion{}
-	for key, p := range inOrder(keys) {
-		limit := uint32(load.MaxKey)
-		if fixed && !budgetBinds {
-			limit = under(key)
-		}
-		rivals[limit] = append(rivals[limit], p)
+func (j jain) index() float64 {
+	if j.squares == 0 {
+		return 1
 	}
-	service.fairness = 1
-	for _, portions := range rivals {
-		service.fairness = min(service.fairness, fairness(portions))
-	}
-	return service
+	return j.sum * j.sum / (j.n * j.squares)
 }
 
 // inOrder goes through a map by key, so that sums round the same way each time a recording is judged.
@@ -105,20 +139,4 @@ func inOrder[V any](m map[uint32]V) iter.Seq2[uint32, V] {
 			}
 		}
 	}
-}
-
-type portion struct{ wanted, got float64 }
-
-// fairness compares the keys that got less than nine tenths of what they wanted.
-func fairness(portions []portion) float64 {
-	var n, sum, squares float64
-	for _, p := range portions {
-		if p.got < 0.9*p.wanted {
-			n, sum, squares = n+1, sum+p.got, squares+p.got*p.got
-		}
-	}
-	if squares == 0 {
-		return 1
-	}
-	return sum * sum / (n * squares)
 }
