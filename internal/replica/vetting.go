@@ -27,7 +27,8 @@ import (
 //
 // Vetting ends when the replica's own log reaches the floor. The price is that a replica
 // which restarts while another voter is down must wait: that one may hold the only
-// evidence. A voter whose store is known to be gone has none to give.
+// evidence. A voter whose store is known to be gone has none to give, but one must be left:
+// if all are gone, the group has either ended or gone on with members that this disk never knew.
 type vetting struct {
 	nonce       uint64
 	heard       *wire.Descriptor // the newest in any testimony; its voters are the witnesses
@@ -66,6 +67,8 @@ func (r *Replica) WaitingFor() string {
 	switch {
 	case len(addresses) > 0:
 		return fmt.Sprintf("word from %s, to rule out that this disk is an old copy", strings.Join(addresses, " and "))
+	case !r.vetted() && r.state != nil:
+		return "word from the voters that have replaced those it knew, if any have"
 	case r.state == nil:
 		return "a snapshot"
 	}
@@ -187,7 +190,7 @@ func (r *Replica) concludeVetting(now time.Duration) {
 		return
 	case r.conceivedInThisRun(desc):
 		r.vetting = nil
-	case len(r.silentWitnesses()) > 0:
+	case len(r.silentWitnesses()) > 0 || len(r.witnesses()) == 0:
 		return
 	default:
 		var term uint64
@@ -223,10 +226,10 @@ func (r *Replica) adoptTerm(term uint64) {
 // finishVetting drops the floor once the replica's own log has passed it and can't fall back.
 func (r *Replica) finishVetting() {
 	v := r.vetting
-	if v == nil || !v.passed || r.state == nil || r.leader == 0 || r.term < v.spentTerm {
+	if v == nil || !v.passed || r.state == nil || r.leader == 0 || r.state.AppliedTerm < v.spentTerm {
 		return
 	}
-	// With a leader known, no vote that it might cast again in this term can matter.
+	// It holds an entry of the spent term or a later one, so it would refuse that term's other candidates.
 	if applied := (position{r.state.AppliedTerm, r.state.Applied}); !applied.before(r.floor()) {
 		r.vetting = nil
 	}

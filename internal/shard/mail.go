@@ -66,6 +66,7 @@ func (s *Shard) deliverToAbsent(from *wire.Identity, m *wire.PeerMessage) {
 	tombstone := replica.Buried(s.host.Reader(), addressee(m))
 	switch {
 	case m.GetTestimony() != nil:
+	case tombstone != nil && tombstone.Proof == nil: // an empty answer would pass for that of one who has promised nothing
 	case tombstone != nil || m.GetInquiry() != nil:
 		s.host.Send(from.Address, replica.Rebuff(from, m, tombstone.GetProof()))
 	case len(s.early.letters) < maxEarlyMail && s.early.bytes < maxEarlyMailBytes:
