@@ -59,6 +59,7 @@ type Ticket struct {
 	key       *heat.Key // nil for a cold key, and for a scan
 	partition *partition
 	receipt   budget.Receipt
+	paidAt    time.Duration
 	inFlight  bool
 	heavy     bool
 	weight    float64 // requests that it stands for, counting those that were shed
@@ -166,7 +167,7 @@ func (t *Table) try(now time.Duration, tk *Ticket) obstacle {
 		return atAccount
 	}
 	p.ceiling.Take(onCeiling)
-	tk.receipt = receipt
+	tk.receipt, tk.paidAt = receipt, now
 	if tk.kind == heat.Write {
 		tk.Debt = uint32(math.Ceil(account.Owed()))
 	}
@@ -276,6 +277,12 @@ func (t *Table) Finish(now time.Duration, tk *Ticket, used uint32) {
 				tk.key.Price[tk.kind] = used
 			}
 		}
+	}
+	// A stall holds every partition's work in flight while the tokens pile up, and then lets both go.
+	// So work that has outlived its tokens is paid for again, from what ordinary keys leave.
+	if now-tk.paidAt > budget.Life {
+		t.live.accounts[tk.kind].Surcharge(float64(used))
+		t.schedule(now)
 	}
 	if t.live.queue.crowded {
 		t.retry(now)

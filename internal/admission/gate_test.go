@@ -260,3 +260,48 @@ func BenchmarkAdmit(b *testing.B) {
 		})
 	}
 }
+
+// Each partition's work in flight is small, but a node may lead many, and a stall holds them all.
+func TestAStallOfManyPartitionsIsMadeUpFor(t *testing.T) {
+	const rate, partitions = 1000, 16
+	n := newLone(rate, 10000)
+	var pieces []*wire.Descriptor
+	for i, r := range keyspace.All.Divide(partitions) {
+		pieces = append(pieces, &wire.Descriptor{Id: uint64(i + 1), First: r.First, Last: r.Last})
+	}
+	n.Reshape(n.now, pieces...)
+	var flying []*admission.Ticket
+	// step offers twice the budget for a millisecond, and counts the requests that end.
+	step := func(stalled bool) (done int) {
+		for range 2 {
+			n.fresh += 0x9e3779b97f4a7c15
+			if tk, d := n.offer(write(n.fresh, 1), 0); d.Verdict == admission.Admitted {
+				flying = append(flying, tk)
+			}
+		}
+		n.pass(time.Millisecond)
+		for tk, d := range n.resolved {
+			if d.Verdict == admission.Admitted {
+				flying = append(flying, tk)
+			}
+		}
+		if clear(n.resolved); stalled {
+			return 0
+		}
+		for _, tk := range flying {
+			n.Finish(n.now, tk, 1)
+		}
+		done, flying = len(flying), nil
+		return done
+	}
+	for range 2000 {
+		step(true)
+	}
+	done := 0
+	for range 10_000 {
+		done += step(false)
+	}
+	if done > 11*rate || done < 10*rate {
+		t.Errorf("%d writes were done in the 10 s after a stall, on a budget of %d", done, rate)
+	}
+}

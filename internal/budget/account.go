@@ -82,6 +82,9 @@ func (a *Account) Mint(now, from, to time.Duration, share float64) {
 // Owe takes over a debt that was logged by an earlier leader.
 func (a *Account) Owe(debt float64) { a.owed = max(a.owed, debt) }
 
+// Surcharge adds to the debt, up to as much as the table can have saved.
+func (a *Account) Surcharge(units float64) { a.Owe(min(a.owed+units, Life.Seconds()*a.Terms.Budget)) }
+
 // Owed is the debt still to be repaid.
 func (a *Account) Owed() float64 { return a.owed }
 
