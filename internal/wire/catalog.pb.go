@@ -264,6 +264,7 @@ type TableRecord struct {
 	Directory     *Directory             `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
 	Changed       uint64                 `protobuf:"varint,4,opt,name=changed,proto3" json:"changed,omitempty"`                       // the cursor of its latest change that routers are told of
 	DeletedBy     uint64                 `protobuf:"fixed64,5,opt,name=deleted_by,json=deletedBy,proto3" json:"deleted_by,omitempty"` // the call
+	Lowered       bool                   `protobuf:"varint,6,opt,name=lowered,proto3" json:"lowered,omitempty"`                       // a budget has been, since the table was last ACTIVE
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -331,6 +332,13 @@ func (x *TableRecord) GetDeletedBy() uint64 {
 		return x.DeletedBy
 	}
 	return 0
+}
+
+func (x *TableRecord) GetLowered() bool {
+	if x != nil {
+		return x.Lowered
+	}
+	return false
 }
 
 // A TableTombstone is the only proof on which a table's data is dropped.
@@ -641,14 +649,15 @@ const file_catalog_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
 	"\bpeer_url\x18\x02 \x01(\tR\apeerUrl\"E\n" +
 	"\rCatalogRoster\x124\n" +
-	"\amembers\x18\x01 \x03(\v2\x1a.heatsink.v1.CatalogMemberR\amembers\"\xd9\x01\n" +
+	"\amembers\x18\x01 \x03(\v2\x1a.heatsink.v1.CatalogMemberR\amembers\"\xf3\x01\n" +
 	"\vTableRecord\x12(\n" +
 	"\x05table\x18\x01 \x01(\v2\x12.heatsink.v1.TableR\x05table\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x124\n" +
 	"\tdirectory\x18\x03 \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\x12\x18\n" +
 	"\achanged\x18\x04 \x01(\x04R\achanged\x12\x1d\n" +
 	"\n" +
-	"deleted_by\x18\x05 \x01(\x06R\tdeletedBy\"m\n" +
+	"deleted_by\x18\x05 \x01(\x06R\tdeletedBy\x12\x18\n" +
+	"\alowered\x18\x06 \x01(\bR\alowered\"m\n" +
 	"\x0eTableTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +

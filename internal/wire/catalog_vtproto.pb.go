@@ -115,6 +115,7 @@ func (m *TableRecord) CloneVT() *TableRecord {
 	r.Directory = m.Directory.CloneVT()
 	r.Changed = m.Changed
 	r.DeletedBy = m.DeletedBy
+	r.Lowered = m.Lowered
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -371,6 +372,9 @@ func (this *TableRecord) EqualVT(that *TableRecord) bool {
 		return false
 	}
 	if this.DeletedBy != that.DeletedBy {
+		return false
+	}
+	if this.Lowered != that.Lowered {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -780,6 +784,16 @@ func (m *TableRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Lowered {
+		i--
+		if m.Lowered {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.DeletedBy != 0 {
 		i -= 8
@@ -1196,6 +1210,9 @@ func (m *TableRecord) SizeVT() (n int) {
 	}
 	if m.DeletedBy != 0 {
 		n += 9
+	}
+	if m.Lowered {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1908,6 +1925,26 @@ func (m *TableRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DeletedBy = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lowered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Lowered = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,10 +1,12 @@
 package steward
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
 
+	"heatsink/internal/budget"
 	"heatsink/internal/keyspace"
 	"heatsink/internal/placement"
 	"heatsink/internal/wire"
@@ -50,6 +52,8 @@ func (s *Steward) revise(t *table, meta *wire.Table) {
 			settings.Version = max(settings.Version, p.settings+1) // in case the catalog was ever rolled back
 			p.tries, p.notBefore = 0, 0
 		}
+		t.Lowered = t.Lowered || settings.ReadBudget < t.Settings.ReadBudget || settings.WriteBudget < t.Settings.WriteBudget
+		t.loggedAt = 0
 		if t.Settings = settings; meta.Status == wire.Table_ACTIVE {
 			meta.Status = wire.Table_UPDATING
 		}
@@ -78,7 +82,10 @@ func (s *Steward) pursue(t *table) {
 			s.bury(t)
 			return
 		}
-		t.Table = t.Table.CloneVT()
+		if !s.oldTokensExpired(t) {
+			return
+		}
+		t.Table, t.Lowered = t.Table.CloneVT(), false
 		t.Table.Status = wire.Table_ACTIVE
 		s.settle(t)
 		s.save(t)
@@ -86,6 +93,13 @@ func (s *Steward) pursue(t *table) {
 	if !s.inForce(t, t.Table) { // control's flags have changed
 		s.revise(t, t.Table.CloneVT())
 	}
+}
+
+// oldTokensExpired reports whether a table whose partitions have all logged its settings is bound by them.
+// Tokens minted under a larger budget can still be spent, and lent, until their life is over.
+func (s *Steward) oldTokensExpired(t *table) bool {
+	t.loggedAt = cmp.Or(t.loggedAt, max(s.now, 1))
+	return !t.Lowered || s.now-t.loggedAt > budget.Life
 }
 
 func (s *Steward) settle(t *table) {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"heatsink/internal/budget"
 	"heatsink/internal/keyspace"
 	"heatsink/internal/wire"
 )
@@ -232,5 +233,24 @@ func TestListTables(t *testing.T) {
 	}
 	if len(names) != 12 || !slices.IsSorted(names) {
 		t.Errorf("got %v", names)
+	}
+}
+
+func TestALowerBudgetIsActiveOnlyOnceTheOldTokensHaveExpired(t *testing.T) {
+	for _, failOver := range []bool{false, true} {
+		w := newWorld(t, 3)
+		w.activeTable("players", 10)
+		w.must(w.UpdateTable(&wire.TableUpdate{Name: "players", Billing: &wire.Billing{ReadUnits: 100, WriteUnits: 100}}))
+		w.run(2 * RetryEvery)
+		w.wantStatus("players", wire.Table_ACTIVE)
+
+		w.must(w.UpdateTable(&wire.TableUpdate{Name: "players", Billing: &wire.Billing{ReadUnits: 100, WriteUnits: 1}}))
+		if w.round(); failOver {
+			w.failOver()
+		}
+		w.run(budget.Life)
+		w.wantStatus("players", wire.Table_UPDATING)
+		w.run(time.Second)
+		w.wantStatus("players", wire.Table_ACTIVE)
 	}
 }

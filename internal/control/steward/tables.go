@@ -28,6 +28,7 @@ type table struct {
 	*wire.TableRecord
 	partitions     keyspace.Map[*partition] // without gaps
 	membersChanged bool                     // since its directory was last made
+	loggedAt       time.Duration            // when all its partitions were first seen to have its settings, or zero
 }
 
 func (t *table) all() iter.Seq[*partition] {
