@@ -116,12 +116,28 @@ func (e *etcd) awaitReady(ctx context.Context) error {
 	}
 }
 
-func (e *etcd) leading() bool { return e.Server.Leader() == e.Server.MemberID() }
+func (e *etcd) leading() bool {
+	select {
+	case <-e.Server.StoppingNotify():
+		return false
+	default:
+		return e.Server.Leader() == e.Server.MemberID()
+	}
+}
+
+// whileLeading returns a context that ends soon after this member stops leading.
+func (e *etcd) whileLeading(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		for e.leading() && sleep(ctx, lookEvery) {
+		}
+	}()
+	return ctx, cancel
+}
 
 // redundant reports whether every write would reach a majority of this many processes.
-func (e *etcd) redundant(processes int) bool {
-	return len(e.voters())/2 >= processes/2
-}
+func redundant(voters, processes int) bool { return voters/2 >= processes/2 }
 
 func (e *etcd) voters() []*membership.Member {
 	return slices.DeleteFunc(e.Server.Cluster().Members(), func(m *membership.Member) bool { return m.IsLearner })

@@ -8,7 +8,8 @@
 //   - Everyone waits: the one with the best log founds the cluster anew, alone and
 //     with that whole log, and the others join it.
 //
-// A running member that can never again be part of a quorum goes back to waiting.
+// A running member that can never again be part of a quorum goes back to waiting,
+// unless it was one of only two voters: then it holds every write, and founds at once.
 // Nothing is written until a quorum of the voters is a majority of all the processes.
 package catalog
 
@@ -108,8 +109,13 @@ func New(cfg Config, server grpc.ServiceRegistrar) (*Member, error) {
 
 // Run keeps the member in the cluster until the context ends.
 func (m *Member) Run(ctx context.Context) {
-	for ctx.Err() == nil {
-		e, err := m.enter(ctx)
+	for err := error(nil); ctx.Err() == nil; {
+		var e *etcd
+		if whole, ok := wholeLog(err); ok {
+			e, err = m.found(ctx, whole)
+		} else {
+			e, err = m.enter(ctx)
+		}
 		if e != nil {
 			if err == nil {
 				m.waitsFor("")
@@ -137,7 +143,7 @@ func (m *Member) Ready() error {
 		return errors.New(awaited)
 	case e == nil || e.Server.Lead() == 0:
 		return errors.New("the catalog has no leader")
-	case !e.redundant(len(m.cfg.Controls)):
+	case !redundant(len(e.voters()), len(m.cfg.Controls)):
 		return errors.New("waiting for more control processes to join the catalog")
 	}
 	return nil
@@ -248,30 +254,6 @@ func (m *Member) askPromotion(ctx context.Context, leader int, e *etcd) error {
 	defer cancel()
 	_, err := wire.NewCatalogClient(m.others[leader]).Promote(ctx, &wire.CatalogMember{Id: uint64(e.Server.MemberID())})
 	return err
-}
-
-// stay returns when the member has to wait again.
-func (m *Member) stay(ctx context.Context, e *etcd) error {
-	for sleep(ctx, 4*lookEvery) {
-		select {
-		case <-e.Server.StopNotify():
-			return errRemoved
-		default:
-		}
-		if e.Server.Lead() != 0 {
-			continue
-		}
-		voters := make([]uint64, len(m.cfg.Controls))
-		for _, member := range e.voters() {
-			if i := m.indexOf(member.PeerURLs[0]); i >= 0 {
-				voters[i] = uint64(member.ID)
-			}
-		}
-		if m.look(ctx).doomed(voters) {
-			return errors.New("too many voters have restarted")
-		}
-	}
-	return ctx.Err()
 }
 
 // look asks every process, this one included, where it stands.

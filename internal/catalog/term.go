@@ -39,17 +39,10 @@ func (m *Member) Lead(ctx context.Context, serve func(context.Context, *Term)) {
 		if e == nil || m.Ready() != nil || !e.leading() {
 			continue
 		}
-		term, err := e.beginTerm(ctx, len(m.cfg.Controls))
-		if err != nil {
-			continue
+		ctx, end := e.whileLeading(ctx)
+		if term, err := e.beginTerm(ctx, len(m.cfg.Controls)); err == nil {
+			serve(ctx, term)
 		}
-		ctx, end := context.WithCancel(ctx)
-		go func() {
-			defer end()
-			for m.etcd.Load() == e && e.leading() && sleep(ctx, lookEvery) {
-			}
-		}()
-		serve(ctx, term)
 		end()
 	}
 }
@@ -87,7 +80,7 @@ func (t *Term) Load(ctx context.Context) (map[string][]byte, error) {
 // Commit writes the records, all or none; a nil value deletes. Success also proves that no later
 // term had begun when it was called; with no records that is all it does, and it touches no disk.
 func (t *Term) Commit(ctx context.Context, records map[string][]byte) error {
-	if !t.etcd.redundant(t.processes) {
+	if !redundant(len(t.etcd.voters()), t.processes) {
 		return ErrDeposed
 	}
 	txn := &etcdserverpb.TxnRequest{Compare: []*etcdserverpb.Compare{{

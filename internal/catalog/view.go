@@ -56,6 +56,20 @@ func (v view) absent(addresses []string) (absent []string) {
 	return absent
 }
 
+// soleSurvivor reports whether a member that is doomed was in every quorum, and nobody has gone
+// on without it. It needs no one's word, and since it never waits, no one else can found meanwhile.
+func (v view) soleSurvivor(self int, voters []uint64) bool {
+	partners := 0
+	for i, id := range voters {
+		if id != 0 && i != self {
+			if partners++; !waits(v[i]) {
+				return false
+			}
+		}
+	}
+	return voters[self] != 0 && partners == 1 && v.leader() < 0
+}
+
 // doomed reports whether these voters (one ID for each process, zero if it isn't one)
 // can never form a quorum again. A member that has stopped never comes back.
 func (v view) doomed(voters []uint64) bool {

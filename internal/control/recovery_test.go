@@ -91,12 +91,31 @@ func TestTwoEmptyDisksDoNotFoundASecondCluster(t *testing.T) {
 	r.wantAllTables()
 }
 
+func TestWithOneMemberDeadTheOthersMayLoseTheirDisksInTurn(t *testing.T) {
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 3})
+	r.controls[0].Kill()
+	r.create()
+	r.await("the dead member is dropped", func() bool {
+		return strings.Contains(r.controls[1].LogTail(20)+r.controls[2].LogTail(20), "dropped")
+	})
+	for _, m := range r.controls[1:] {
+		r.create()
+		m.Kill()
+		r.must(errors.Join(m.Wipe(), m.Start()))
+		r.awaitReady(r.controls[1:]...)
+	}
+	r.wantAllTables()
+}
+
 func TestTrustDiskDoesWithoutAMemberThatIsGone(t *testing.T) {
 	t.Parallel()
 	r := start(t, cluster.Config{Controls: 3})
 	r.create()
-	r.controls[0].Kill()
-	r.must(r.controls[1].Restart("--trust-disk"))
+	for _, m := range r.controls {
+		m.Kill()
+	}
+	r.must(errors.Join(r.controls[1].Start("--trust-disk"), r.controls[2].Start()))
 	r.create()
 	r.must(r.controls[0].Start())
 	r.awaitReady(r.controls...)
