@@ -215,6 +215,7 @@ func (r *rig) batter(dice *rand.Rand, blows int) {
 			r.must(m.Wipe())
 		case old[m] == "":
 			old[m] = r.t.TempDir()
+			r.must(os.MkdirAll(m.Dir, 0o700)) // it may have been killed before it made a new folder
 			r.must(m.CopyDisk(old[m]))
 		}
 		for _, victim := range victims {
