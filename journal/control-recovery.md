@@ -53,7 +53,7 @@ second or so, and empties or rolls back a disk every third time. It never lost a
 - **Joins that took 6.5 s each.** We waited for etcd to say that it was ready. It does so when it applies an
   entry of its own, and we believe that a snapshot had swallowed that entry: the wait was exactly its request timeout.
   We now wait for a linearizable read. Three blows' recoveries had taken 5.8 to 13.8 s; in the last run of 100 blows,
-  none of the 33 that were timed took over 2.8 s.
+  none that was timed took over 2.8 s.
 - **A learner took itself for a voter**, because until its first snapshot it knows only the list that it was started
   with. It threw its old log away early, and when its leader died it waited for ever, since a learner has no
   election timer. A joiner now asks only the leader how things stand.

@@ -64,7 +64,12 @@ A partition with a second replica in trouble goes first, then the busiest. Each 
 Control's own clock advances at most half a second at once. Otherwise a control process that was paused
 would find every node dead when it woke.
 
-REBUILD
+On real processes (`heatsink bench failover --preset rebuild --ballast 200`, 6 nodes, three runs), the
+dead node's replicas were rebuilt in 9.4 to 10.7 s, with no wrong answer and nothing refused in other
+partitions. **Their p99 during the rebuild missed the target of 1.2 times: it rose 1.4 to 2.7 times.**
+Other work kept 22 of the machine's 32 cores busy, and the p99 before the fault was already 36 to 67 ms,
+so this says little about the pace, and we didn't tune against it. It needs measuring on a quiet machine.
+The knobs are `urgentTraffic` and the nodes' `--snapshot-rate`.
 
 ## Left undone
 
