@@ -3,12 +3,15 @@ package e2e
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"heatsink/internal/lab/client"
 	"heatsink/internal/lab/cluster"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/witness"
@@ -95,5 +98,27 @@ func TestFullDisksRefuseWritesUntilThereIsRoom(t *testing.T) {
 	if a := rig.Insist(ctx, write, 0); a.Outcome != history.Done {
 		t.Errorf("with room again: %v", &a)
 	}
+	verdict(t, rig)
+}
+
+func TestANodeThatMustWaitSaysForWhomAndCanBeOverridden(t *testing.T) {
+	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
+	ms, ctx := rig.Machines, patiently(t)
+	rig.Insist(ctx, rig.NewRequest(history.Append, table, "kept"), 0)
+	nodes := ms.Members(cluster.Node)
+	dead, restarted := nodes[0], nodes[1]
+	ms.Down(dead)
+	check(t, restarted.Restart())
+	check(t, witness.Until(ctx, func() error {
+		var status struct{ Waiting []string }
+		err := rig.Operator.Call(ctx, client.Operator+"DescribeCluster", fields{}, &status)
+		if said := strings.Join(status.Waiting, "\n"); !strings.Contains(said, restarted.Address) || !strings.Contains(said, dead.Address) {
+			return errors.Join(err, fmt.Errorf("the status doesn't say who waits for whom: %q", said))
+		}
+		return nil
+	}))
+	check(t, restarted.Restart("--trust-disk"))
+	check(t, everyRouterWrites(ctx, rig))
+	check(t, ms.Up(dead))
 	verdict(t, rig)
 }

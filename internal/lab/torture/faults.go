@@ -24,6 +24,7 @@ var faults = []fault{
 	{name: "kill-router", inflict: func(e *episode) error { return e.crash(e.hold, e.any(cluster.Router)) }},
 	{name: "kill-control", inflict: func(e *episode) error { return e.crash(e.hold, e.Members(cluster.Control)...) }},
 	{name: "kill-everything", inflict: func(e *episode) error { return e.crash(func() { e.wait(0, 1000) }, e.Members()...) }},
+	{name: "dead-until-replaced", inflict: deadUntilReplaced},
 	{name: "rolling-restart", inflict: rollingRestart},
 	{name: "pause-leader", inflict: func(e *episode) error { e.freeze(e.hold, e.leader); return nil }},
 	{name: "pause-leader-and-router", inflict: pauseLeaderAndRouter},
@@ -179,4 +180,11 @@ func lastCopyCrashes(e *episode) error {
 		}, e.followers[1])
 	}, e.followers[0])
 	return errors.Join(e.leader.Wipe(), e.Up(e.leader, e.followers[0], e.followers[1]), e.whole())
+}
+
+// deadUntilReplaced keeps a node down until its replicas have been rebuilt elsewhere. It returns with copies that count for nothing.
+func deadUntilReplaced(e *episode) error {
+	var rebuilt error
+	back := e.crash(func() { rebuilt = e.rig.AwaitHealth(e.ctx) }, e.leader)
+	return errors.Join(rebuilt, back)
 }

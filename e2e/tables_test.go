@@ -1,0 +1,109 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"heatsink/internal/lab/client"
+	"heatsink/internal/lab/cluster"
+	"heatsink/internal/lab/history"
+	"heatsink/internal/lab/torture"
+	"heatsink/internal/lab/witness"
+)
+
+type fields = map[string]any
+
+func TestAScanSeesEachItemOnceThroughSplitsAndCrashes(t *testing.T) {
+	rig := start(t, cluster.Config{Nodes: 6, Ceiling: roomyCeiling}, roomy)
+	keys := witness.Keys("player", 300)
+	for i, key := range keys {
+		rig.Insist(patiently(t), rig.NewRequest(history.Put, table, key), i)
+	}
+	scans := 0
+	scanner := func(ctx context.Context) {
+		for ; ctx.Err() == nil; scans++ {
+			seen, err := scan(patiently(t), rig, 1+scans%3)
+			for _, key := range keys {
+				if err != nil || seen[key] != 1 {
+					t.Errorf("scan %d saw %s %d times (%v)", scans, key, seen[key], err)
+					return
+				}
+			}
+		}
+	}
+	rig.Under(t.Context(), crowd(keys, 100, witness.Scores), func(ctx context.Context) (err error) {
+		for range size(1, 5) {
+			err = errors.Join(err, rig.Inflict(ctx, "kill-leader"), rig.Inflict(ctx, "pause-leader"))
+		}
+		return err
+	}, scanner, rig.Splitter(200*time.Millisecond), rig.Mover(2*time.Second))
+	t.Logf("%d scans", scans)
+	verdict(t, rig)
+}
+
+// scan counts how often each key comes up in a scan of small pages.
+func scan(ctx context.Context, rig *torture.Rig, segments int) (map[string]int, error) {
+	seen := map[string]int{}
+	for segment := range segments {
+		in := fields{"TableName": table, "Limit": 1 + rand.IntN(20), "ConsistentRead": true, "Segment": segment, "TotalSegments": segments}
+		for more := true; more; {
+			var page struct {
+				Items            []struct{ PK struct{ S string } }
+				LastEvaluatedKey json.RawMessage
+			}
+			if err := witness.Until(ctx, func() error { return rig.Operator.Call(ctx, client.Dynamo+"Scan", in, &page) }); err != nil {
+				return nil, err
+			}
+			for _, item := range page.Items {
+				seen[item.PK.S]++
+			}
+			in["ExclusiveStartKey"], more = page.LastEvaluatedKey, page.LastEvaluatedKey != nil
+			witness.Sleep(ctx, 5*time.Millisecond)
+		}
+	}
+	return seen, nil
+}
+
+func TestALoweredBudgetBindsOnceTheTableIsActive(t *testing.T) {
+	const before, after = 400, 40
+	rig := start(t, cluster.Config{}, client.Table{ReadBudget: before, WriteBudget: before, Partitions: 6})
+	var earlier int
+	rig.Under(t.Context(), crowd(witness.Keys("match", 20), 5*after, witness.Scores), func(ctx context.Context) error {
+		witness.Sleep(ctx, time.Second)
+		update := fields{"TableName": table, "ProvisionedThroughput": fields{"ReadCapacityUnits": after, "WriteCapacityUnits": after}}
+		err := errors.Join(rig.Operator.Call(ctx, client.Dynamo+"UpdateTable", update, nil), witness.Until(patiently(t), func() error {
+			if status, err := rig.Operator.TableStatus(ctx, table); status != "ACTIVE" {
+				return errors.Join(err, fmt.Errorf("the table is %s", status))
+			}
+			return nil
+		}))
+		earlier = len(rig.History().Attempts)
+		witness.Sleep(ctx, 11*time.Second)
+		return err
+	})
+	verdict(t, rig)
+
+	// Only the requests that were first sent under the new budget.
+	all := rig.History().Attempts
+	old := map[uint64]bool{}
+	for _, a := range all {
+		old[a.Op] = old[a.Op] || a.Sent <= all[earlier].Ended
+	}
+	later := &history.History{Budgets: map[string]history.Budget{table: {Read: after, Write: after}}}
+	for _, a := range all {
+		if !old[a.Op] {
+			later.Attempts = append(later.Attempts, a)
+		}
+	}
+	report := history.Check(later)
+	t.Logf("%.1f%% of the new budget was used", 100*report.BudgetPeak)
+	if broken := report.Violations[history.WithinBudget]; len(broken) > 0 {
+		t.Error(strings.Join(broken, "\n"))
+	}
+}
