@@ -74,7 +74,8 @@ const (
 	none      obstacle = iota
 	atNode             // the node's own capacity
 	atLevel            // the table's budget, as a whole
-	atCeiling          // the partition's
+	atCeiling          // the level of the partition's ceiling
+	atRefill           // the tokens of that ceiling, which time will bring
 	atFlight           // too much is admitted and unfinished
 	atAccount          // this node's tokens; a loan may bring more
 )
@@ -155,8 +156,11 @@ func (t *Table) try(now time.Duration, tk *Ticket) obstacle {
 	switch {
 	case tk.Hot && !tk.wait.cleared && account.Level(now) < onBudget.Grade:
 		return atLevel
-	case !p.ceiling.Allows(now, onCeiling):
+	case tk.Hot && !tk.wait.refill && p.ceiling.Level(now) < onCeiling.Grade:
 		return atCeiling
+	case !p.ceiling.Allows(now, onCeiling):
+		tk.wait.refill = tk.Hot
+		return atRefill
 	case t.crowded(tk):
 		return atFlight
 	}
@@ -216,7 +220,7 @@ func (t *Table) refuse(now time.Duration, tk *Ticket, in obstacle) Decision {
 	switch {
 	case tk.rank().Hot && !tk.scan:
 		d.Cause, d.RetryAfter = wire.Refusal_HOT_KEY, heat.RetryAfter
-	case in == atCeiling:
+	case in == atCeiling || in == atRefill:
 		d.Cause = wire.Refusal_PARTITION_CEILING
 	case in == atNode || in == atFlight:
 		d.Cause = wire.Refusal_BUSY

@@ -77,10 +77,12 @@ func (n *lone) drain(used uint32, limit int) (admitted int) {
 func (n *lone) flood(hash uint64) admission.Decision {
 	for {
 		tk, d := n.offer(write(hash, 1), 0)
-		if d.Verdict != admission.Admitted {
+		switch d.Verdict {
+		case admission.Refused:
 			return d
+		case admission.Admitted:
+			n.Finish(n.now, tk, 1)
 		}
-		n.Finish(n.now, tk, 1)
 	}
 }
 
@@ -238,11 +240,26 @@ func TestANewLeaderTakesTheRoutersWord(t *testing.T) {
 	n.pass(50 * time.Millisecond)
 	req := write(7, 1)
 	req.Heat = 500
-	_, hot := n.offer(req, 0)
-	_, cold := n.cold(1)
-	want(t, "the hot key's first request", hot.Cause, wire.Refusal_HOT_KEY)
-	want(t, "a cold key's", cold.Verdict, admission.Admitted)
+	hot, _ := n.offer(req, 0)
+	cold, _ := n.cold(1)
+	want(t, "the hot key's first request is hot", hot.Hot, true)
+	want(t, "a cold key's is", cold.Hot, false)
 	want(t, "the top key", n.TopKeys(1)[0].Hash, 7)
+}
+
+func TestANewLeaderServesAHotKeyBelowTheCeilingAtOnce(t *testing.T) {
+	n := newLone(1e6, 500)
+	n.Lead(n.now, whole, n.now, 0)
+	for i := range 1000 {
+		n.pass(3 * time.Millisecond)
+		req := write(7, 1)
+		req.Heat = 1600
+		tk, d := n.offer(req, 0)
+		if d.Verdict != admission.Admitted {
+			t.Fatalf("request %d: %+v", i, d)
+		}
+		n.Finish(n.now, tk, 1)
+	}
 }
 
 func BenchmarkAdmit(b *testing.B) {

@@ -11,7 +11,7 @@ import (
 
 const (
 	// An ordinary request would rather wait than be refused, for long enough to outlast
-	// the loss of the pool. A hot one waits only for a turn, or for a loan that is its due.
+	// the loss of the pool. A hot one waits only for a turn, or for tokens that are its due.
 	patience    = 2500 * time.Millisecond
 	hotPatience = time.Second
 	// In overload a long wait would only delay the refusal. Requests then wait for
@@ -46,6 +46,7 @@ type wait struct {
 	giveUp  time.Duration // by when its router must have the answer
 	grade   float64       // as of the last time that the queue was served
 	queued  bool
+	refill  bool // it is hot, and the ceiling's level has already let it by
 	cleared bool // it is hot, and the table's level has already let it by
 }
 
@@ -91,7 +92,7 @@ func (t *Table) mayWait(now time.Duration, tk *Ticket, in obstacle) bool {
 		return true
 	case !tk.Hot:
 		return !t.live.queue.overload.on || waited < max(shortPatience, minting(tinyTokens))
-	case in == atAccount:
+	case in == atAccount || in == atRefill:
 		return waited < hotPatience+minting(float64(tk.Units))
 	default:
 		return in == atFlight
@@ -109,7 +110,7 @@ func (t *Table) await(tk *Ticket, in obstacle) {
 		q.crowded = true
 	case in == atAccount:
 		t.live.accounts[tk.kind].Await(onBudget)
-	case in == atCeiling && !tk.Hot:
+	case in == atRefill:
 		tk.partition.ceiling.Awaited += onCeiling.Units
 	}
 }

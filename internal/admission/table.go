@@ -224,7 +224,7 @@ func (t *Table) mint(now time.Duration) {
 			t.live.accounts[i].Mint(now, from, to, share)
 		}
 	}
-	var together, minting float64 // shares: of those that minted without a break, and of those minting now
+	var together, minting, unsaved float64 // shares; together is of those that minted without a break
 	for _, p := range t.led {
 		if p.mintedTo > now {
 			continue
@@ -232,6 +232,7 @@ func (t *Table) mint(now time.Duration) {
 		until := t.gate.host.MintUntil(t.id, p.desc.Id)
 		if until >= now {
 			minting += p.share
+			unsaved += p.share * budget.Unsaved(now-p.since)
 		} else {
 			t.catchingUp = now + patience
 		}
@@ -246,6 +247,7 @@ func (t *Table) mint(now time.Duration) {
 	t.live.minted = now
 	for i := range t.live.accounts {
 		t.live.accounts[i].Slice = minting * t.live.terms[i].Budget
+		t.live.accounts[i].Unsaved = unsaved * t.live.terms[i].Budget
 	}
 }
 

@@ -51,8 +51,9 @@ type Backlog struct {
 // that the node leads share it, so a split divides no tokens, and a range too narrow to
 // have a slice lives off its neighbours without a message.
 type Account struct {
-	Terms *Terms
-	Slice float64 // tokens minted here a second
+	Terms   *Terms
+	Slice   float64 // tokens minted here a second
+	Unsaved float64 // the part of Slice whose leaders are new, weighted by the function Unsaved
 	// Backlog is rebuilt by its owner: set to zero, then Await for each request that waits.
 	Backlog Backlog
 
@@ -102,7 +103,7 @@ func (a *Account) advance(now time.Duration) {
 // reserve is what hot keys must leave in this account.
 func (a *Account) reserve() float64 {
 	if a.Terms.Alone {
-		return heat.OrdinaryGrade * fullAlone * a.Terms.Budget
+		return heat.OrdinaryGrade * fullAlone * max(0, a.Terms.Budget-a.Unsaved)
 	}
 	affordable := reserveLimit * max(a.use.rate, a.Slice, a.Terms.Budget/float64(2*len(a.Terms.Hosts)))
 	return min(reserveSeconds*a.use.rate+reserveTokens, affordable)
@@ -119,7 +120,7 @@ func (a *Account) Level(now time.Duration) float64 {
 	switch {
 	case a.Terms.Alone:
 		a.advance(now)
-		return max(0, min(1, a.stock()/(fullAlone*a.Terms.Budget)))
+		return max(0, min(1, (a.stock()/fullAlone+a.Unsaved)/a.Terms.Budget))
 	case now < a.levelUntil && a.level < 1:
 		// The pool will hear of this backlog a round late, when a flood would have made it huge.
 		return max(0, a.level-a.Backlog.hot/(fullShared*max(a.use.rate, a.Slice, 1)))
@@ -209,7 +210,7 @@ func Decline(call *wire.AdmissionMessage) *wire.AdmissionMessage {
 func (a *Account) lend(now time.Duration, to string, call *wire.AdmissionMessage) {
 	keep := a.reserve() * (0.5 + 2*a.level)
 	spill := Decline(call)
-	spill.Slice, spill.Stock, spill.InDebt = a.Slice, a.stock(), a.inDebt(now)
+	spill.Slice, spill.Stock, spill.InDebt = a.Slice, a.stock()+fullShared*a.Unsaved, a.inDebt(now)
 	spill.Spare = max(0, min(a.purse.total-keep, a.purse.lasting(now+lendLife)))
 	amount, life := max(min(call.Want, spill.Spare), min(call.Need, a.purse.total-a.reserve()/2)), lendLife
 	if a.level == 1 && a.purse.lasting(now+freshLife) >= 2*amount {

@@ -97,11 +97,11 @@ func TestACeilingOvershootsByOneItemAtMost(t *testing.T) {
 
 func TestAHotKeysDebtLeavesColdKeysTheirReserve(t *testing.T) {
 	c, large := NewCeiling(0, 500), Claim{Units: 400, Grade: 0.5, Hot: true}
-	if !c.Allows(time.Second, large) {
+	if !c.Allows(time.Minute, large) {
 		t.Fatal("a full ceiling must admit an item of any size")
 	}
 	c.Take(large)
-	if !c.Allows(time.Second, Claim{Units: 50}) || c.Allows(time.Second+400*time.Millisecond, Claim{Units: 1, Grade: 0.3, Hot: true}) {
+	if !c.Allows(time.Minute, Claim{Units: 50}) || c.Allows(time.Minute+400*time.Millisecond, Claim{Units: 1, Grade: 0.3, Hot: true}) {
 		t.Error("until the debt is repaid, cold keys must be served and hot keys must not")
 	}
 }

@@ -9,6 +9,17 @@ import (
 // ceilingDepth is how much of its rate a Ceiling can save up.
 const ceilingDepth = 500 * time.Millisecond
 
+// Unsaved is the part of its savings that a leader of this age isn't yet expected to have.
+//
+// A new leader starts with no tokens, since its predecessor may have spent all of its own.
+// Hot keys would be refused until the levels had risen to their grades, even far below
+// any limit. So levels are counted as full at first, and made good little by little.
+// This moves no token: a request that a level lets by must still wait for real ones.
+func Unsaved(age time.Duration) float64 {
+	const youth = 3 * time.Second
+	return max(0, 1-float64(age)/float64(youth))
+}
+
 // A Claim is what a request asks of a limit.
 type Claim struct {
 	Units float64
@@ -22,15 +33,17 @@ type Claim struct {
 // debt at a time. It is repaid only from above the ordinary keys' reserve, and hot keys
 // get nothing until it is.
 type Ceiling struct {
-	// Awaited is the units that ordinary requests are waiting for. Hot keys leave them too.
+	// Awaited is the units that requests are waiting for. Hot keys leave them too.
 	Awaited float64
 
 	rate, tokens, owed float64
-	at                 time.Duration
+	born, at           time.Duration
 }
 
 // NewCeiling returns an empty ceiling of so many units a second.
-func NewCeiling(now time.Duration, rate float64) Ceiling { return Ceiling{rate: rate, at: now} }
+func NewCeiling(now time.Duration, rate float64) Ceiling {
+	return Ceiling{rate: rate, born: now, at: now}
+}
 
 // SetRate changes the ceiling from now on.
 func (c *Ceiling) SetRate(now time.Duration, rate float64) {
@@ -50,19 +63,30 @@ func (c *Ceiling) fill(now time.Duration) {
 	c.tokens = min(c.tokens-repaid, c.depth())
 }
 
+// grown is how much of its depth the ceiling is expected to have filled by now.
+func (c *Ceiling) grown() float64 {
+	return c.depth() * (1 - Unsaved(c.at-c.born))
+}
+
+// Level says how full the ceiling is, from 0 to 1. A hot key must not take unless this is at least its grade.
+func (c *Ceiling) Level(now time.Duration) float64 {
+	c.fill(now)
+	return max(0, min(1, 1+(c.tokens-c.owed-c.Awaited-c.grown())/c.depth()))
+}
+
 // floor is what a claim must leave behind. A hot key's grade decides whether it may
 // take at all, not how much: otherwise keys with small items would starve the rest.
 func (c *Ceiling) floor(claim Claim) float64 {
 	if claim.Hot {
-		return heat.OrdinaryGrade*c.depth() + c.Awaited
+		return heat.OrdinaryGrade*c.grown() + c.Awaited
 	}
-	return claim.Grade * c.depth()
+	return claim.Grade * c.grown()
 }
 
-// Allows reports whether Take would keep the partition under its ceiling.
+// Allows reports whether Take would keep the partition under its ceiling. It doesn't look at the level.
 func (c *Ceiling) Allows(now time.Duration, claim Claim) bool {
 	c.fill(now)
-	if claim.Hot && c.tokens-c.owed-c.Awaited < claim.Grade*c.depth() {
+	if claim.Hot && c.owed > 0 {
 		return false
 	}
 	room := c.tokens - c.floor(claim) + epsilon

@@ -47,7 +47,7 @@ func TestWhoIsHot(t *testing.T) {
 		{"a few requests", []phase{{3, 1}}, false},
 		{"a burst of eight", []phase{{8, 100}}, false},
 		{"three bursts in two seconds", []phase{{8, 100}, {1, 2}, {7, 100}, {1, 1}, {7, 100}}, false},
-		{"a burst that doesn't end", []phase{{30, 100}}, true},
+		{"a burst that doesn't end", []phase{{50, 100}}, true},
 		{"a newcomer at 5 a second", []phase{{10, 5}}, true},
 		{"a key that has long sent 10 a second", []phase{{100, 10}}, false},
 		{"the same, doubled", []phase{{100, 10}, {100, 20}}, false},
@@ -68,7 +68,7 @@ func TestWhoIsHot(t *testing.T) {
 
 func TestHotterKeysRankHigher(t *testing.T) {
 	last := -1.0
-	for _, n := range []int{1, 20, 40, 300, 1000} {
+	for _, n := range []int{1, 20, 60, 300, 1000} {
 		rank := newScene().send(7, n, 500)
 		if rank.Grade <= last {
 			t.Errorf("%d requests: grade %v, after %v", n, rank.Grade, last)

@@ -10,8 +10,8 @@ const (
 	// Routers let through surplus times what a key is being served, plus trickle
 	// requests a second. The leader must go on refusing some: that is how it knows
 	// that shedding isn't what limits the key.
-	surplus = 1.4
-	trickle = 6
+	surplus = 1.3
+	trickle = 2
 	// Shedding less than this share saves less than the hints cost.
 	minShare = 0.2
 	// A hint is repeated early when the share to let through has changed by this factor.

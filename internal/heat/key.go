@@ -33,8 +33,10 @@ const (
 
 	// Whether a key is hot depends on how often it comes back, more than on how much it
 	// sends: a player's burst can be larger than a hot key's share, but then it ends.
-	// So up to burstRequests, each within burstGap of the last, count as one visit.
+	// So up to burstRequests, each within burstGap of the last, count as one visit,
+	// and each after those as overrunVisit.
 	burstRequests = 16
+	overrunVisit  = 0.25
 	burstGap      = 30 * time.Millisecond
 	// A visit to a large item counts once for every visitUnits of its price.
 	visitUnits = 8
@@ -133,7 +135,11 @@ func (k *Key) fade(now time.Duration) {
 // offer counts a request, and those that a router shed in its place.
 func (k *Key) offer(now time.Duration, kind Kind, units, shed float64) {
 	visits := shed
-	if !k.inBurst(now) {
+	switch {
+	case k.inBurst(now):
+	case k.run > 0 && now-k.last < burstGap:
+		visits += max(overrunVisit, units/visitUnits/2)
+	default:
 		visits += max(1, units/visitUnits)
 	}
 	k.visits, k.quickVisits = k.visits+visits, k.quickVisits+visits
@@ -175,7 +181,7 @@ func (k *Key) Served(kind Kind) float64 { return k.flows[kind].served }
 func (k *Key) heat() float64 { return k.flows[Read].admitted + k.flows[Write].admitted }
 
 // busy reports whether the key keeps coming, and more than its past excuses.
-func (k *Key) busy() bool { return (k.visits >= manyVisits || k.refusals >= 1) && !k.excused() }
+func (k *Key) busy() bool { return k.visits >= manyVisits && !k.excused() }
 
 func (k *Key) excused() bool {
 	var rate float64
@@ -193,7 +199,7 @@ func (k *Key) inBurst(now time.Duration) bool {
 // rank ranks the key's next request. Hot keys' grades span this many doublings of heat.
 func (k *Key) rank(now time.Duration, octaves float64) Rank {
 	switch {
-	case k.inBurst(now) && !k.Rank.Hot && k.refusals < 1:
+	case k.inBurst(now) && !k.Rank.Hot:
 		return k.Rank
 	case k.busy():
 		return Rank{Hot: true, Grade: hotGrade(k.heat(), octaves), Budget: [Kinds]float64{

@@ -14,7 +14,7 @@ import (
 const (
 	// A partition is hot when its demand is above nearCeiling of the ceiling, and
 	// splits when it has been hot for sustained. Anything shorter is a passing spike.
-	nearCeiling = 0.9
+	nearCeiling = 0.95
 	sustained   = 1500 * time.Millisecond
 
 	// A key that wants aloneShare of the ceiling gets a range to itself.
