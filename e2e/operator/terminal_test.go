@@ -85,19 +85,34 @@ func TestReshapingAndRetiringByHand(t *testing.T) {
 
 // This follows docs/operations.md, under "When a process waits".
 func TestAWaitingReplicaSaysForWhomAndCanBeReleased(t *testing.T) {
-	s := start(t, cluster.Config{}, "players")
-	eventually(t, func() error { _, err := s.try("status", "--check"); return err })
-	nodes := s.Members(cluster.Node)
-	dead := nodes[0].Address
-	nodes[0].Kill()
-	check(t, nodes[1].Restart())
+	for name, release := range map[string]func(s site, dead, waiting *cluster.Member){
+		"declare-lost": func(s site, dead, _ *cluster.Member) {
+			s.wantFailure("add --yes", "declare-lost", dead.Address)
+			s.await("declare-lost --yes "+dead.Address, "is lost")
+		},
+		"trust-disk": func(s site, _, waiting *cluster.Member) { check(s.t, waiting.Restart("--trust-disk")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := start(t, cluster.Config{}, "players")
+			eventually(t, func() error { _, err := s.try("status", "--check"); return err })
+			dead, waiting := s.Members(cluster.Node)[0], s.Members(cluster.Node)[1]
+			dead.Kill()
+			check(t, waiting.Restart())
 
-	s.await("status", "Waiting:", "word from "+dead)
-	s.await("partitions players", "waiting for word from "+dead)
-	s.wantFailure("unhealthy", "status", "--check")
-	s.wantFailure("add --yes", "declare-lost", dead)
-	s.await("declare-lost --yes "+dead, "is lost")
-	s.await("status", "0 leaderless")
+			s.await("status", "Waiting:", "word from "+dead.Address)
+			s.wantFailure("unhealthy", "status", "--check")
+			eventually(t, func() error {
+				for _, p := range s.partitions("players") {
+					if err := lacks(p.WaitingFor, "word from "+dead.Address); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+			release(s, dead, waiting)
+			s.await("status", " 0 leaderless")
+		})
+	}
 }
 
 func TestErrorsSayWhatToDo(t *testing.T) {

@@ -20,6 +20,7 @@ type survey struct {
 	table  *Table
 	led    map[uint64]*wire.PartitionStatus // leaders' own word, by partition
 	heard  map[uint64]*wire.PartitionStatus // other replicas'
+	waits  map[uint64]string                // what any of a partition's replicas waits for
 	failed map[string]bool
 }
 
@@ -28,7 +29,7 @@ type survey struct {
 type questions map[string][]uint64
 
 func (t *Table) newSurvey() *survey {
-	return &survey{t, map[uint64]*wire.PartitionStatus{}, map[uint64]*wire.PartitionStatus{}, map[string]bool{}}
+	return &survey{t, map[uint64]*wire.PartitionStatus{}, map[uint64]*wire.PartitionStatus{}, map[uint64]string{}, map[string]bool{}}
 }
 
 // Partitions describes the table as its nodes see it now, in hash order, without gaps or
@@ -139,6 +140,9 @@ func (s *survey) note(statuses []*wire.PartitionStatus) {
 		if status.Leading {
 			book = s.led
 		}
+		if status.WaitingFor != "" {
+			s.waits[desc.GetId()] = status.WaitingFor
+		}
 		if old := book[desc.GetId()]; desc != nil && (old == nil || !old.Route.Supersedes(status.Route)) {
 			book[desc.Id] = status
 		}
@@ -153,7 +157,7 @@ func (s *survey) result() (statuses []*wire.PartitionStatus) {
 			desc.First, desc.Last = r.First, r.Last
 			status = &wire.PartitionStatus{
 				Route:      &wire.Route{Desc: desc, Term: route.Term},
-				WaitingFor: current(s.heard, r, route).GetWaitingFor(),
+				WaitingFor: s.waits[desc.Id],
 			}
 		}
 		statuses = append(statuses, status)
