@@ -44,7 +44,7 @@ So a hot key marks its partition's *range* for a minute.
 
 The first version let any one hot request do that, and we expected calm traffic to have none. It has a few every second. In the first real opening, with hot keys in 4 of 20 partitions,
 the console counted 1,935 bystanders' requests a second against 230 others, and had 48,000 "bystanders" mostly from before the surge. Now it takes 50 hot requests in a second.
-The next opening had none before the surge, and 905 others a second.
+The next opening had none before the surge, and 905 others a second. A later one still marked its packed partitions early, we think because their steady keys rank as hot until their rates have been learned.
 
 "Hot" is admission's word, not the benchmark's. In that opening 1,451 requests a second ranked as hot, of about 2,700 sent to the generator's hot keys. The rest went to keys
 of modest, steady rates, which the console counts as bystanders.

@@ -100,7 +100,7 @@ Paste this into another terminal:
 Or watch a tournament open. Log in to the console with that key and its secret, then start one:
 
   http://%[8]s/console/#/busiest
-  %[9]s bench tournament --cluster %[5]s --preset packed --openings 1
+  %[9]s bench tournament --cluster %[5]s --budget 3000 --pack 2 --surge 30s --openings 1
 
 The same in a terminal:
 
