@@ -10,4 +10,7 @@ type nodeCmd struct {
 	node.Config `embed:""`
 }
 
-func (c *nodeCmd) Run(ctx context.Context) error { return node.Run(ctx, c.Config) }
+func (c *nodeCmd) Run(ctx context.Context) error {
+	// In proportion to the cache, which is how an operator says that memory is scarce.
+	return withHeapFloor(min(c.Cache/4, 64), func() error { return node.Run(ctx, c.Config) })
+}
