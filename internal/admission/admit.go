@@ -110,7 +110,7 @@ func (t *Table) Admit(now time.Duration, tk *Ticket, req *wire.Request, pressure
 }
 
 func (t *Table) observe(now time.Duration, tk *Ticket, req *wire.Request) {
-	offer := heat.Offer{Hash: req.Hash, Kind: tk.kind, Units: tk.Units, Shed: float64(req.Shed), Contended: now < t.live.contendedUntil}
+	offer := heat.Offer{Hash: req.Hash, Kind: tk.kind, Units: tk.Units, Shed: float64(req.Shed), Contended: now < max(tk.partition.contendedUntil, t.live.spentUntil[tk.kind])}
 	if now-tk.partition.since < newLeader {
 		offer.NewLeader, offer.Heat, offer.Usual = true, float64(req.Heat), float64(req.Usual)
 	}
@@ -228,7 +228,7 @@ func (t *Table) refuse(now time.Duration, tk *Ticket, in obstacle) Decision {
 	if tk.key != nil {
 		tk.key.Refuse(tk.kind)
 	}
-	t.live.contendedUntil = now + contention
+	t.live.contendedUntil, tk.partition.contendedUntil = now+contention, now+contention
 	t.gate.counters.Refused[d.Cause]++
 	return d
 }

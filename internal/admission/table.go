@@ -40,6 +40,8 @@ type partition struct {
 	load     [heat.Kinds]load
 	watch    split.Watch
 	status   Status
+
+	contendedUntil time.Duration
 }
 
 // live is what a table needs only while it has traffic. Nothing is lost by dropping it:
@@ -145,7 +147,7 @@ func (t *Table) Reshape(now time.Duration, pieces ...*wire.Descriptor) {
 	}
 	t.remove(parent)
 	for _, d := range pieces {
-		p := &partition{desc: d, since: parent.since, mintedTo: parent.mintedTo, ceiling: parent.ceiling}
+		p := &partition{desc: d, since: parent.since, mintedTo: parent.mintedTo, ceiling: parent.ceiling, contendedUntil: parent.contendedUntil}
 		for kind, l := range parent.load {
 			p.load[kind].allowance = max(l.served, l.allowance)
 		}

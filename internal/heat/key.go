@@ -210,17 +210,17 @@ func (k *Key) rank(now time.Duration, octaves float64) Rank {
 		grade := OrdinaryGrade + (HotGrade-OrdinaryGrade)*min(1, (k.visits+k.quickVisits)/manyVisits)
 		return Rank{Hot: true, Suspect: true, Grade: grade, Budget: [Kinds]float64{grade, grade}}
 	case k.habit.usual > 0:
-		return ordinary(k.units / 8)
+		return ordinary(1 + k.units/50)
 	default:
 		// Every hot key is ordinary at first, and must not get ahead of bystanders then.
-		return ordinary(4*k.quickVisits + k.visits/2)
+		return ordinary(4*k.quickVisits + k.visits*k.visits/2)
 	}
 }
 
 // Acquit makes a suspect ordinary again, if it has gone quiet.
 func (k *Key) Acquit(now time.Duration) {
 	if k.Rank.Suspect && now-k.last >= probation {
-		k.Rank = ordinary(k.visits)
+		k.Rank = ordinary(math.Inf(1)) // the last of the ordinary
 	}
 }
 
@@ -234,7 +234,7 @@ func ordinary(weight float64) Rank {
 // within its first few requests, so among ordinary requests the dearer ones yield.
 func (r Rank) For(units uint32) Rank {
 	if !r.Hot && units > 1 {
-		if dear := ordinary(float64(units - 1)); dear.Grade > r.Grade {
+		if dear := ordinary(float64(units-1) / 2); dear.Grade > r.Grade {
 			return dear
 		}
 	}

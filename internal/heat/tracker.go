@@ -48,7 +48,7 @@ type Offer struct {
 	Kind      Kind
 	Units     uint32  // the least that it can cost
 	Shed      float64 // requests that a router refused for this one
-	Contended bool    // the table has lately been at one of its limits
+	Contended bool    // its partition or its budget has lately been at the limit
 	// NewLeader says that the key's past was seen by another node, which said this of it.
 	NewLeader   bool
 	Heat, Usual float64

@@ -40,6 +40,9 @@ func Openings() []Opening {
 		vary("within budget"),
 		vary("within budget, packed", packed),
 		vary("within budget, packed, splitting", packed, func(s *Scenario) { s.Reshape = true }),
+		vary("within budget, all in one partition", func(s *Scenario) {
+			s.Traffic.Packing, s.Traffic.SteadyKeys, s.Traffic.Cold, s.Traffic.Hot = 0.025, 600, 1000, 4500
+		}),
 		vary("twice the budget", twice),
 		vary("twice, packed", twice, packed),
 		vary("twice, packed, splitting", twice, packed, func(s *Scenario) { s.Reshape = true }),
