@@ -2,6 +2,7 @@ package admission
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"heatsink/internal/heat"
@@ -48,7 +49,8 @@ func (o *overload) judge(now time.Duration, tolerated float64) {
 // There is no telling while the pool is out of reach, or a leader is out of touch or catching up.
 func (t *Table) tolerated(now time.Duration) float64 {
 	read, write := &t.live.accounts[heat.Read], &t.live.accounts[heat.Write]
-	if !read.CanBorrow(now) || !write.CanBorrow(now) || now < t.catchingUp {
+	young := func(p *partition) bool { return now-p.since < patience }
+	if !read.CanBorrow(now) || !write.CanBorrow(now) || slices.ContainsFunc(t.led, young) {
 		return math.Inf(1)
 	}
 	return max(tinyTokens, toleratedSeconds*min(float64(t.settings.Ceiling), read.Slice+write.Slice))

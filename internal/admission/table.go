@@ -23,7 +23,6 @@ type Table struct {
 
 	led        []*partition
 	partitions keyspace.Map[*partition] // the same, by hash
-	catchingUp time.Duration            // until then, on what routers held while there was no leader
 	live       *live                    // nil while the table has no traffic
 
 	due   time.Duration // its next tick
@@ -34,7 +33,7 @@ type Table struct {
 type partition struct {
 	desc     *wire.Descriptor
 	share    float64       // of the hash space, and so of the budgets
-	since    time.Duration // when this node began to lead its hashes
+	since    time.Duration // when this node began to lead its hashes, or last lacked a lease
 	mintedTo time.Duration
 	ceiling  budget.Ceiling
 	load     [heat.Kinds]load
@@ -84,7 +83,6 @@ func (t *Table) SetDirectory(d *wire.Directory) {
 // by when its predecessor must have stopped. Debt is Ticket.Debt of its last write.
 func (t *Table) Lead(now time.Duration, d *wire.Descriptor, mintFrom time.Duration, debt uint32) {
 	t.Resign(now, d.Id)
-	t.catchingUp = now + patience
 	t.add(&partition{
 		desc: d, since: now, mintedTo: max(now, mintFrom),
 		ceiling: budget.NewCeiling(now, float64(t.settings.GetCeiling())),
@@ -236,7 +234,7 @@ func (t *Table) mint(now time.Duration) {
 			minting += p.share
 			unsaved += p.share * budget.Unsaved(now-p.since)
 		} else {
-			t.catchingUp = now + patience
+			p.since = now // what it had saved is expiring, so it will have to start afresh
 		}
 		if until >= now && p.mintedTo == t.live.minted {
 			together += p.share
