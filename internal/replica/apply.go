@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -66,11 +67,34 @@ func (r *Replica) applySplit(cmd *wire.SplitCommand) bool {
 		return false
 	}
 	applied, term := r.state.Applied, r.state.AppliedTerm
+	splits := append(slices.Clip(r.state.Desc.Splits), &wire.LogPosition{Term: term, Index: applied})
+	cmd.Pieces[0].Splits = splits[max(0, len(splits)-splitsRemembered):]
 	pieces := partition.Divide(r.state, cmd.Pieces)
 	r.state = pieces[0]
 	r.state.Applied, r.state.AppliedTerm = applied, term
 	r.owner.Divided(cmd, pieces[1:])
 	return true
+}
+
+// splitsRemembered is more than a partition makes while one of its pieces is being copied to a follower.
+const splitsRemembered = 8
+
+// mustSplitFirst reports whether the log holds an unapplied split that a later descriptor shows to be
+// committed, and has it applied. Until then neither a snapshot nor a removal may delete the replica's
+// data: it may be half of the only majority that ever held what now belongs to the new pieces.
+func (r *Replica) mustSplitFirst(later *wire.Descriptor) bool {
+	for _, split := range slices.Backward(later.Splits) {
+		if term, err := r.log.Term(split.Index); err != nil || term != split.Term || split.Index <= r.state.GetApplied() {
+			continue
+		}
+		if r.office != nil { // its successor committed it
+			r.adoptTerm(r.term + 1)
+		} else if !r.raft.HasReady() { // or else Raft's log may differ from the one just read; the question will come again
+			r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), To: &r.id, Term: new(r.term), Commit: new(split.Index)})
+		}
+		return true
+	}
+	return false
 }
 
 func (r *Replica) trimLog() {

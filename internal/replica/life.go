@@ -137,11 +137,13 @@ func (r *Replica) saveState(w store.Writer) {
 	w.Set(recordKey(r.table, r.partition, kindState), marshal(r.state))
 }
 
-// Prove tells the replica of a descriptor, which may show that it has been removed.
-func (r *Replica) Prove(desc *wire.Descriptor) {
-	if desc.GetId() == r.partition && removes(desc, r.id) {
+// Prove tells the replica of a descriptor, and reports whether that shows it to have been removed.
+func (r *Replica) Prove(desc *wire.Descriptor) (removed bool) {
+	removed = desc.GetId() == r.partition && removes(desc, r.id)
+	if removed && !r.mustSplitFirst(desc) {
 		r.removal = &wire.Tombstone{NextReplica: r.id + 1, Proof: desc}
 	}
+	return removed
 }
 
 // removes reports whether the descriptor comes from after the replica's time. IDs only rise.

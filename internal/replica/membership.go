@@ -156,7 +156,7 @@ func (r *Replica) applyMembership(now time.Duration, e *raftpb.Entry) {
 	if next.Generation != r.state.Desc.Generation+1 {
 		return // a split got in first
 	}
-	if r.Prove(next); r.removal != nil {
+	if r.Prove(next) {
 		return
 	}
 	for _, m := range r.state.Desc.Members {
@@ -210,7 +210,7 @@ func (r *Replica) Split(now time.Duration, proposal uint64, plan split.Plan) err
 	cmd := &wire.SplitCommand{Generation: r.state.Desc.Generation, Reason: plan.Reason}
 	for i, piece := range plan.Pieces {
 		desc := successor(r.state.Desc)
-		desc.First, desc.Last, desc.SplitCredit = piece.Range.First, piece.Range.Last, piece.Credit
+		desc.First, desc.Last, desc.SplitCredit, desc.Splits = piece.Range.First, piece.Range.Last, piece.Credit, nil
 		if i > 0 {
 			desc.Id = max(r.host.Rand().Uint64(), 1)
 			desc.Members = r.founding(desc.Members)

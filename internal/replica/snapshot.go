@@ -58,13 +58,15 @@ func (r *Replica) SnapshotSent(now time.Duration, h *wire.SnapshotHeader, ok boo
 	}
 }
 
-// WantsSnapshot returns why the snapshot would be of no use, or nil.
+// WantsSnapshot returns why the snapshot can't be taken, or nil. The caller must Flush in either case.
 func (r *Replica) WantsSnapshot(h *wire.SnapshotHeader) error {
 	switch {
 	case !r.vetted():
 		return errors.New("the replica has yet to rule out that its disk is an old copy")
 	case h.Term < r.term:
 		return errors.New("the sender no longer leads")
+	case r.mustSplitFirst(h.State.Desc):
+		return errors.New("the replica must first apply a split that it has logged")
 	}
 	return nil
 }

@@ -75,8 +75,10 @@ func (r *Replica) WaitingFor() string {
 	return ""
 }
 
-// Waiting reports whether the replica has yet to be vetted.
-func (r *Replica) Waiting() bool { return !r.vetted() }
+// Waiting reports whether the replica has yet to be vetted, unless all those whom it would ask are gone.
+func (r *Replica) Waiting() bool {
+	return !r.vetted() && (r.Descriptor() == nil || len(r.witnesses()) > 0)
+}
 
 func (r *Replica) witnesses() (witnesses []*wire.Member) {
 	for _, m := range r.Descriptor().GetMembers() {
@@ -156,7 +158,8 @@ func (r *Replica) testify() {
 }
 
 func (r *Replica) receiveTestimony(now time.Duration, from uint64, t *wire.Testimony) {
-	if r.Prove(t.Desc); r.removal != nil {
+	if r.Prove(t.Desc) {
+		r.forgetLeader() // if it must split first, it then asks again
 		return
 	}
 	if from == r.leader && !t.Leading && (t.Term >= r.term || removes(t.Desc, from)) {

@@ -95,6 +95,7 @@ func (s *Shard) receiver(h *wire.SnapshotHeader) (*group, error) {
 	case g.table.overlaps(desc):
 		return nil, errors.New("the range is still held by a replica that has yet to split, or to be removed")
 	default:
+		s.agenda.add(g)
 		return g, g.replica.WantsSnapshot(h)
 	}
 }

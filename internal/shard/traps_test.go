@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"heatsink/internal/replica"
 	"heatsink/internal/store"
 	"heatsink/internal/wire"
 )
@@ -293,4 +294,61 @@ func TestWitnessThatWasReplacedUnawaresDoesNotVouchForAnOldDisk(t *testing.T) {
 	st.heal("c", "d")
 	st.wantSettled(1, "a", "b", "d")
 	st.wantCount(1, 1)
+}
+
+// Only a and b ever held the write, and a is lost. Nothing that happens to the parent may make b throw its copy away unsplit.
+func TestReplicaAppliesALoggedSplitBeforeGivingUpItsData(t *testing.T) {
+	const middle = 1 << 63 // so that the parent keeps a slice of the budget
+	cutLogs := func(st *stage) {
+		for range 2 * replica.DefaultLogLimits.Cut {
+			st.do(st.increment(1))
+		}
+	}
+	for name, overtake := range map[string]func(*stage){
+		"to a snapshot": cutLogs,
+		"on removal":    func(st *stage) { st.admin(1, st.moveOp("b", "d")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			st := newStage(t, "a", "b", "c", "d")
+			st.sever("c", "a", "b")
+			st.do(st.increment(middle))
+			st.transfer(1, "b")
+			cutLogs(st)
+			st.transfer(1, "a")
+
+			// b logs the split and never hears that it is committed. c then gets the parent's snapshot, and not yet the piece's.
+			st.drop = func(_, to string, m *wire.PeerMessage) bool {
+				return m.Partition != firstPartition || to == "b" && len(m.GetRaft().GetEntries()) == 0
+			}
+			st.admin(middle, splitOp())
+			st.sever("b", "a", "d")
+			st.heal("c", "a")
+			st.run(time.Second)
+			overtake(st)
+			st.run(time.Second)
+			st.kill("a")
+			st.drop = nil
+			st.heal("b", "a", "c", "d")
+			st.wantCount(middle, 1)
+
+			st.restart("a", nil)
+			st.wantSettled(middle, "a", "b", "c")
+			if st.holder("d", 1) != nil {
+				st.wantSettled(1, "a", "c", "d")
+			} else {
+				st.wantSettled(1, "a", "b", "c")
+			}
+		})
+	}
+}
+
+func TestReplicaWithNobodyLeftToAskDoesNotKeepItsNodeUnready(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.format("a")
+	st.format("c")
+	st.restart("b", nil)
+	st.run(time.Minute)
+	if n := st.actors["b"].shard.Stats().Waiting; n != 0 || st.leader(1) != "" {
+		t.Fatalf("%d replicas wait, and %q leads", n, st.leader(1))
+	}
 }

@@ -72,7 +72,7 @@ func (x Member_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Member_Role.Descriptor instead.
 func (Member_Role) EnumDescriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{1, 0}
+	return file_partition_proto_rawDescGZIP(), []int{2, 0}
 }
 
 // A Descriptor says which hashes a partition holds and who replicates it.
@@ -90,7 +90,8 @@ type Descriptor struct {
 	NextReplica uint64    `protobuf:"varint,7,opt,name=next_replica,json=nextReplica,proto3" json:"next_replica,omitempty"` // replica IDs are never reused
 	// How many more partitions this one may become by splitting for heat. A split
 	// divides it, which keeps the table's limit without asking anyone.
-	SplitCredit   uint32 `protobuf:"varint,8,opt,name=split_credit,json=splitCredit,proto3" json:"split_credit,omitempty"`
+	SplitCredit   uint32         `protobuf:"varint,8,opt,name=split_credit,json=splitCredit,proto3" json:"split_credit,omitempty"`
+	Splits        []*LogPosition `protobuf:"bytes,9,rep,name=splits,proto3" json:"splits,omitempty"` // the latest few in this partition's own log, oldest first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,6 +182,65 @@ func (x *Descriptor) GetSplitCredit() uint32 {
 	return 0
 }
 
+func (x *Descriptor) GetSplits() []*LogPosition {
+	if x != nil {
+		return x.Splits
+	}
+	return nil
+}
+
+type LogPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPosition) Reset() {
+	*x = LogPosition{}
+	mi := &file_partition_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPosition) ProtoMessage() {}
+
+func (x *LogPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
+func (*LogPosition) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LogPosition) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LogPosition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type Member struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Replica uint64                 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"` // the Raft ID
@@ -197,7 +257,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_partition_proto_msgTypes[1]
+	mi := &file_partition_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -209,7 +269,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[1]
+	mi := &file_partition_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -222,7 +282,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{1}
+	return file_partition_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Member) GetReplica() uint64 {
@@ -284,7 +344,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_partition_proto_msgTypes[2]
+	mi := &file_partition_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +356,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[2]
+	mi := &file_partition_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +369,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{2}
+	return file_partition_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Settings) GetVersion() uint64 {
@@ -382,7 +442,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_partition_proto_msgTypes[3]
+	mi := &file_partition_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +454,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[3]
+	mi := &file_partition_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +467,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{3}
+	return file_partition_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Directory) GetTable() uint64 {
@@ -459,7 +519,7 @@ type PartitionState struct {
 
 func (x *PartitionState) Reset() {
 	*x = PartitionState{}
-	mi := &file_partition_proto_msgTypes[4]
+	mi := &file_partition_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +531,7 @@ func (x *PartitionState) String() string {
 func (*PartitionState) ProtoMessage() {}
 
 func (x *PartitionState) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[4]
+	mi := &file_partition_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +544,7 @@ func (x *PartitionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionState.ProtoReflect.Descriptor instead.
 func (*PartitionState) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{4}
+	return file_partition_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PartitionState) GetDesc() *Descriptor {
@@ -584,7 +644,7 @@ type Ledger struct {
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_partition_proto_msgTypes[5]
+	mi := &file_partition_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +656,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[5]
+	mi := &file_partition_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +669,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{5}
+	return file_partition_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Ledger) GetVolumes() []*Ledger_Volume {
@@ -653,7 +713,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_partition_proto_msgTypes[6]
+	mi := &file_partition_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +725,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[6]
+	mi := &file_partition_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +738,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{6}
+	return file_partition_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Census) GetNext() []byte {
@@ -725,7 +785,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_partition_proto_msgTypes[7]
+	mi := &file_partition_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +797,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[7]
+	mi := &file_partition_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +810,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{7}
+	return file_partition_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Expiry) GetAttribute() string {
@@ -814,7 +874,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_partition_proto_msgTypes[8]
+	mi := &file_partition_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +886,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[8]
+	mi := &file_partition_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +899,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{8}
+	return file_partition_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Command) GetProposal() uint64 {
@@ -959,7 +1019,7 @@ type WriteCommand struct {
 
 func (x *WriteCommand) Reset() {
 	*x = WriteCommand{}
-	mi := &file_partition_proto_msgTypes[9]
+	mi := &file_partition_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1031,7 @@ func (x *WriteCommand) String() string {
 func (*WriteCommand) ProtoMessage() {}
 
 func (x *WriteCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[9]
+	mi := &file_partition_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1044,7 @@ func (x *WriteCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteCommand.ProtoReflect.Descriptor instead.
 func (*WriteCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{9}
+	return file_partition_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WriteCommand) GetHash() uint64 {
@@ -1054,7 +1114,7 @@ type SplitCommand struct {
 
 func (x *SplitCommand) Reset() {
 	*x = SplitCommand{}
-	mi := &file_partition_proto_msgTypes[10]
+	mi := &file_partition_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1126,7 @@ func (x *SplitCommand) String() string {
 func (*SplitCommand) ProtoMessage() {}
 
 func (x *SplitCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[10]
+	mi := &file_partition_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1139,7 @@ func (x *SplitCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCommand.ProtoReflect.Descriptor instead.
 func (*SplitCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{10}
+	return file_partition_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SplitCommand) GetGeneration() uint64 {
@@ -1113,7 +1173,7 @@ type CreditCommand struct {
 
 func (x *CreditCommand) Reset() {
 	*x = CreditCommand{}
-	mi := &file_partition_proto_msgTypes[11]
+	mi := &file_partition_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1185,7 @@ func (x *CreditCommand) String() string {
 func (*CreditCommand) ProtoMessage() {}
 
 func (x *CreditCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[11]
+	mi := &file_partition_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1198,7 @@ func (x *CreditCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditCommand.ProtoReflect.Descriptor instead.
 func (*CreditCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{11}
+	return file_partition_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CreditCommand) GetGeneration() uint64 {
@@ -1166,7 +1226,7 @@ type SweepCommand struct {
 
 func (x *SweepCommand) Reset() {
 	*x = SweepCommand{}
-	mi := &file_partition_proto_msgTypes[12]
+	mi := &file_partition_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1238,7 @@ func (x *SweepCommand) String() string {
 func (*SweepCommand) ProtoMessage() {}
 
 func (x *SweepCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[12]
+	mi := &file_partition_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1251,7 @@ func (x *SweepCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepCommand.ProtoReflect.Descriptor instead.
 func (*SweepCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{12}
+	return file_partition_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SweepCommand) GetWallMs() int64 {
@@ -1211,7 +1271,7 @@ type Ledger_Volume struct {
 
 func (x *Ledger_Volume) Reset() {
 	*x = Ledger_Volume{}
-	mi := &file_partition_proto_msgTypes[13]
+	mi := &file_partition_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1283,7 @@ func (x *Ledger_Volume) String() string {
 func (*Ledger_Volume) ProtoMessage() {}
 
 func (x *Ledger_Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[13]
+	mi := &file_partition_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1296,7 @@ func (x *Ledger_Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger_Volume.ProtoReflect.Descriptor instead.
 func (*Ledger_Volume) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{5, 0}
+	return file_partition_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *Ledger_Volume) GetKeepUntilMs() uint64 {
@@ -1257,7 +1317,7 @@ var File_partition_proto protoreflect.FileDescriptor
 
 const file_partition_proto_rawDesc = "" +
 	"\n" +
-	"\x0fpartition.proto\x12\vheatsink.v1\"\xf1\x01\n" +
+	"\x0fpartition.proto\x12\vheatsink.v1\"\xa3\x02\n" +
 	"\n" +
 	"Descriptor\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x0e\n" +
@@ -1269,7 +1329,11 @@ const file_partition_proto_rawDesc = "" +
 	"generation\x12-\n" +
 	"\amembers\x18\x06 \x03(\v2\x13.heatsink.v1.MemberR\amembers\x12!\n" +
 	"\fnext_replica\x18\a \x01(\x04R\vnextReplica\x12!\n" +
-	"\fsplit_credit\x18\b \x01(\rR\vsplitCredit\"\xec\x01\n" +
+	"\fsplit_credit\x18\b \x01(\rR\vsplitCredit\x120\n" +
+	"\x06splits\x18\t \x03(\v2\x18.heatsink.v1.LogPositionR\x06splits\"7\n" +
+	"\vLogPosition\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xec\x01\n" +
 	"\x06Member\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x06R\x05store\x12\x18\n" +
@@ -1379,44 +1443,46 @@ func file_partition_proto_rawDescGZIP() []byte {
 }
 
 var file_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_partition_proto_goTypes = []any{
 	(Member_Role)(0),       // 0: heatsink.v1.Member.Role
 	(*Descriptor)(nil),     // 1: heatsink.v1.Descriptor
-	(*Member)(nil),         // 2: heatsink.v1.Member
-	(*Settings)(nil),       // 3: heatsink.v1.Settings
-	(*Directory)(nil),      // 4: heatsink.v1.Directory
-	(*PartitionState)(nil), // 5: heatsink.v1.PartitionState
-	(*Ledger)(nil),         // 6: heatsink.v1.Ledger
-	(*Census)(nil),         // 7: heatsink.v1.Census
-	(*Expiry)(nil),         // 8: heatsink.v1.Expiry
-	(*Command)(nil),        // 9: heatsink.v1.Command
-	(*WriteCommand)(nil),   // 10: heatsink.v1.WriteCommand
-	(*SplitCommand)(nil),   // 11: heatsink.v1.SplitCommand
-	(*CreditCommand)(nil),  // 12: heatsink.v1.CreditCommand
-	(*SweepCommand)(nil),   // 13: heatsink.v1.SweepCommand
-	(*Ledger_Volume)(nil),  // 14: heatsink.v1.Ledger.Volume
+	(*LogPosition)(nil),    // 2: heatsink.v1.LogPosition
+	(*Member)(nil),         // 3: heatsink.v1.Member
+	(*Settings)(nil),       // 4: heatsink.v1.Settings
+	(*Directory)(nil),      // 5: heatsink.v1.Directory
+	(*PartitionState)(nil), // 6: heatsink.v1.PartitionState
+	(*Ledger)(nil),         // 7: heatsink.v1.Ledger
+	(*Census)(nil),         // 8: heatsink.v1.Census
+	(*Expiry)(nil),         // 9: heatsink.v1.Expiry
+	(*Command)(nil),        // 10: heatsink.v1.Command
+	(*WriteCommand)(nil),   // 11: heatsink.v1.WriteCommand
+	(*SplitCommand)(nil),   // 12: heatsink.v1.SplitCommand
+	(*CreditCommand)(nil),  // 13: heatsink.v1.CreditCommand
+	(*SweepCommand)(nil),   // 14: heatsink.v1.SweepCommand
+	(*Ledger_Volume)(nil),  // 15: heatsink.v1.Ledger.Volume
 }
 var file_partition_proto_depIdxs = []int32{
-	2,  // 0: heatsink.v1.Descriptor.members:type_name -> heatsink.v1.Member
-	0,  // 1: heatsink.v1.Member.role:type_name -> heatsink.v1.Member.Role
-	1,  // 2: heatsink.v1.PartitionState.desc:type_name -> heatsink.v1.Descriptor
-	3,  // 3: heatsink.v1.PartitionState.settings:type_name -> heatsink.v1.Settings
-	6,  // 4: heatsink.v1.PartitionState.ledger:type_name -> heatsink.v1.Ledger
-	7,  // 5: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
-	8,  // 6: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
-	14, // 7: heatsink.v1.Ledger.volumes:type_name -> heatsink.v1.Ledger.Volume
-	10, // 8: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
-	11, // 9: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
-	3,  // 10: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
-	12, // 11: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
-	13, // 12: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
-	1,  // 13: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	3,  // 0: heatsink.v1.Descriptor.members:type_name -> heatsink.v1.Member
+	2,  // 1: heatsink.v1.Descriptor.splits:type_name -> heatsink.v1.LogPosition
+	0,  // 2: heatsink.v1.Member.role:type_name -> heatsink.v1.Member.Role
+	1,  // 3: heatsink.v1.PartitionState.desc:type_name -> heatsink.v1.Descriptor
+	4,  // 4: heatsink.v1.PartitionState.settings:type_name -> heatsink.v1.Settings
+	7,  // 5: heatsink.v1.PartitionState.ledger:type_name -> heatsink.v1.Ledger
+	8,  // 6: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
+	9,  // 7: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
+	15, // 8: heatsink.v1.Ledger.volumes:type_name -> heatsink.v1.Ledger.Volume
+	11, // 9: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
+	12, // 10: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
+	4,  // 11: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
+	13, // 12: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
+	14, // 13: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
+	1,  // 14: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
@@ -1424,7 +1490,7 @@ func file_partition_proto_init() {
 	if File_partition_proto != nil {
 		return
 	}
-	file_partition_proto_msgTypes[8].OneofWrappers = []any{
+	file_partition_proto_msgTypes[9].OneofWrappers = []any{
 		(*Command_Write)(nil),
 		(*Command_Split)(nil),
 		(*Command_Settings)(nil),
@@ -1437,7 +1503,7 @@ func file_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_partition_proto_rawDesc), len(file_partition_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
