@@ -122,6 +122,19 @@ func TestTrustDiskDoesWithoutAMemberThatIsGone(t *testing.T) {
 	r.wantAllTables()
 }
 
+// The third member is still running, and has to give way to the one that is trusted.
+func TestTrustDiskOnOneOfTwoThatAreLeft(t *testing.T) {
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 3})
+	r.create()
+	r.controls[0].Kill()
+	r.must(r.controls[1].Restart("--trust-disk"))
+	r.create()
+	r.must(r.controls[0].Start())
+	r.awaitReady(r.controls...)
+	r.wantAllTables()
+}
+
 func TestAPowerCut(t *testing.T) {
 	t.Parallel()
 	for _, controls := range []int{1, 5} {
@@ -163,7 +176,7 @@ func TestADeposedProcessGivesNoStaleAnswer(t *testing.T) {
 // middle of recovering from the last blow. One disk at a time is emptied or rolled back.
 func TestNoTableIsLostWhileControlIsBattered(t *testing.T) {
 	t.Parallel()
-	blows := 10
+	blows := 12
 	if os.Getenv("HEATSINK_LONG_TESTS") != "" {
 		blows = 100
 	}
