@@ -47,5 +47,6 @@ A replica that restarts while another voter is down waits, since that voter may 
 Its status says for whom. The overrides are to declare the other node lost, or to vouch for the disk
 with `--trust-disk`. A timeout would be a way of losing acknowledged writes, so there is none.
 
-Not covered: two copies of one write rolled back together, and a machine restored with its memory,
+Not covered: two copies of one write rolled back together; a copy from before a move, if the replica that
+moved away has lost its disk as well and the third has missed the move ([review.md](review.md)); and a machine restored with its memory,
 which is noticed only if a leader's heartbeat points past the end of its log.

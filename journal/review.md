@@ -1,0 +1,73 @@
+# An adversarial review
+
+The replicated core, admission, the router's outcomes and control were read against the seven promises by
+someone who had written none of them. By then thousands of simulated seeds and several torture runs had found no
+wrong answer. Every defect below was first shown by a test that failed. Most need three or four things to happen in
+order, which is why chance had missed them.
+
+## Found and fixed
+
+**A lowered budget didn't bind.** The table became `ACTIVE` once every partition had logged the change, while
+tokens minted at the old rate had 0.8 s to live. On real processes, after a cut from 2,000 to 20 writes a second,
+779 writes were done in the 10 s after `ACTIVE`: 390%. Emptying each node's purse would not be enough, since a node
+that hears later can still lend its own. So control waits one token's life, and only after a cut. The same run then gave 214.
+
+**A stall released a burst.** Work in flight is bounded for each partition, and a node may lead many. With 16
+partitions stalled for 2 s, 11,580 writes *ended* in the next 10 s on a budget of 1,000. The history checker can't
+see this, as it counts only what both begins and ends in a window. A bound for the whole table would let one stalled
+partition hold up the others. Instead, work that outlives its tokens is paid for again, as a debt, which ordinary keys don't wait for.
+
+**An old disk with nobody to ask passed its vetting.** If both other voters that it knew had since been replaced,
+"every witness has testified" was true of none. It then helped a lagging newcomer to lead, and an acknowledged write
+was lost. It now waits for a member to write to it. That doesn't keep its node from being ready.
+
+**A witness could vouch with an empty answer.** A replica that is replaced on its own node without hearing of its
+removal leaves a tombstone with no proof. Asked about it, the node answered like one that had never promised anything,
+and an old disk and a lagging voter formed a second group. It now stays silent.
+
+**An old disk could vote twice in a term.** Vetting ended once a leader was known and the floor reached, but a
+candidate can testify before it has logged anything in its term. It now ends only when an entry of that term has applied.
+(The test injects the rival's late request.)
+
+**A replica threw away a split that it had logged.** A and B commit a split, and B is cut off before it hears so. C
+catches up on the parent by a snapshot, and not yet on the new piece. A is lost. B returns, gets a snapshot of the
+parent or learns of its removal from it, and deletes the range: the last copy of the piece's acknowledged writes. No disk
+was old, and only one node was lost. A descriptor now lists where its last eight splits are in the log, and a replica that
+holds one of those entries applies it before it gives anything up.
+
+## Found and left
+
+- **An old disk, a lost disk and a lagging voter together lose a write.** C is cut off; A's replica moves to D; A's disk
+  is wiped; D is down; B returns with a copy from before the move, and C with it. B and C elect a leader. This was run.
+  To B it looks just like a power cut in which A lost its disk, so the only cure is to make that wait for an operator too.
+
+The rest were only reasoned about.
+
+- A replica with an unapplied split is still deleted if a message for its successor on the same node comes before any descriptor.
+- The debt in a partition's last write is owed again by each new leader, however long ago it was repaid. That refuses too much, never too little.
+- Only one large item is meant to be on credit at a time. The pool learns of debts by message, so one that is cut off from a debtor may allow a second.
+- A ceiling, too, can be passed by part of one large item, and counted by when requests end, by what was in flight.
+
+## Tried and found safe
+
+`internal/shard/traps_test.go` adds the known traps of splits and moves that had no test: a vote cast before the split
+applies; a piece's snapshot over its lagging parent; a late split of a piece that has moved away, or moved back; a parent's
+read of a key that its piece has changed; a split or move overtaken by another change; two changes at once; a handover
+during a split; an empty newcomer and a dead leader; late messages to a removed replica. All passed as they were.
+Fourteen guards in `replica` and `shard` were then removed one at a time, and the package's tests failed or hung each time.
+
+From outside, with only the reference to go by, on 3 nodes: settings from the environment, `--port 0`, resuming; restarts
+from `argv` with a wiped folder and with a copied one; replays, mismatches and UUIDv7s through two routers; the operator calls
+and their edge cases; `Healthy` after a kill; control down, with a split and a refill meanwhile; each control process wiped in turn.
+Behind proxies that accept and then close, or go silent, 20 keys were served again within 1.0 to 1.1 s (a busy machine).
+24,000 random and mangled requests got only 200 and 400, and nothing panicked. One surprise: `dev` resumed without its
+flags takes the default ceiling and grows to six nodes.
+
+By reading alone: founding a group without an election, including a late founder; who mints across a handover, a split
+and a pause; the item cache, and sparing followers the search for a new request ID; the ledger's clock; the router's rule that
+doubt is never called a refusal; and the catalog's refounding, by everyone or by the survivor of two.
+
+## Changed tests
+
+The test of `--trust-disk` had been changed to kill all three control processes, which no longer showed that a running one
+gives way. The earlier story is back beside it, and passes. The battering test is back from 10 blows to 12.
