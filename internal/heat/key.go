@@ -220,7 +220,7 @@ func (k *Key) rank(now time.Duration, octaves float64) Rank {
 // Acquit makes a suspect ordinary again, if it has gone quiet.
 func (k *Key) Acquit(now time.Duration) {
 	if k.Rank.Suspect && now-k.last >= probation {
-		k.Rank = ordinary(math.Inf(1)) // the last of the ordinary
+		k.Rank = ordinary(manyVisits + k.visits*k.visits) // behind keys that were never suspect
 	}
 }
 
