@@ -35,6 +35,12 @@ The argument is above the type, in `internal/replica/vetting.go`.
 - **A floor that nobody can reach.** A witness may report entries that it then loses in a power cut,
   so testimonies are asked for again while there is no leader. A learner may hold the best log and be
   unable to campaign, so a learner's log doesn't count.
+- **Witnesses that are out of date.** An old copy names the voters of its own day. If one has since lost
+  its disk and the other has been removed and forgotten it, the replica passed on no evidence, and then
+  voted for a member that it had never heard of. The simulation lost acknowledged writes this way. Now a
+  stranger must testify before it is heeded, and the voters that it names become witnesses too.
+  Writing that story as a test showed a second way: the forgetful member became a hollow voter, and the two
+  elected a leader of the obsolete membership. So the new store at a lost voter's address is now asked as well.
 
 ## Empty disks
 
@@ -50,3 +56,9 @@ with `--trust-disk`. A timeout would be a way of losing acknowledged writes, so 
 Not covered: two copies of one write rolled back together; a copy from before a move, if the replica that
 moved away has lost its disk as well and the third has missed the move ([review.md](review.md)); and a machine restored with its memory,
 which is noticed only if a leader's heartbeat points past the end of its log.
+
+Nor is an old copy whose *whole* membership has forgotten what came next. That takes both of the other voters
+that it names to have left the group, and each then to have lost or rolled back its own disk, or to have been away
+ever since. They can then elect a leader for a membership that no longer exists, unless a present member reaches
+them first. Only control knows better, and replicas don't wait for control. Until they do, give a node an empty
+folder rather than a copy so old that its peers have been replaced since.

@@ -73,10 +73,11 @@ func Rebuff(from *wire.Identity, m *wire.PeerMessage, proof *wire.Descriptor) *w
 }
 
 func (r *Replica) receiveRaft(now time.Duration, from uint64, m *wire.RaftMessage) {
+	if r.vetting != nil && r.vetting.testimonies[from] == nil {
+		r.inquire(from) // it may be a member that this replica has forgotten, and know of others
+		return
+	}
 	if !r.vetted() {
-		if r.vetting.testimonies[from] == nil {
-			r.inquire(from) // it may be a member that this replica has never heard of
-		}
 		return
 	}
 	switch raftpb.MessageType(m.Type) {

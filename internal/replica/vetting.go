@@ -29,6 +29,9 @@ import (
 // which restarts while another voter is down must wait: that one may hold the only
 // evidence. A voter whose store is known to be gone has none to give, but one must be left:
 // if all are gone, the group has either ended or gone on with members that this disk never knew.
+// It may have done so anyway. So the new store at a voter's address is asked in its place,
+// and until vetting ends the replica heeds nobody who hasn't testified. Any of them may name
+// a newer descriptor, whose voters are then the witnesses.
 type vetting struct {
 	nonce       uint64
 	heard       *wire.Descriptor // the newest in any testimony; its voters are the witnesses
@@ -93,7 +96,9 @@ func (r *Replica) silentWitnesses() []*wire.Member {
 	if r.vetted() {
 		return nil
 	}
-	return slices.DeleteFunc(r.witnesses(), func(m *wire.Member) bool { return r.vetting.testimonies[m.Replica] != nil })
+	return slices.DeleteFunc(slices.Clone(r.Descriptor().GetMembers()), func(m *wire.Member) bool {
+		return !m.Votes() || m.Address == r.host.Self().Address || r.host.Lost(m.Store) || r.vetting.testimonies[m.Replica] != nil
+	})
 }
 
 // floor is the position that a candidate's log must reach for this replica to support it.
@@ -122,7 +127,7 @@ func (r *Replica) inquire(of uint64) {
 // earlier one, and lowers a floor that rested on entries since lost in a power cut.
 func (r *Replica) inquireOfAll() {
 	for m := range r.Contacts {
-		if r.alive(m) {
+		if r.alive(m) || !r.vetted() && r.host.Peer(m.Address).Alive {
 			r.inquire(m.Replica)
 		}
 	}
@@ -173,11 +178,16 @@ func (r *Replica) receiveTestimony(now time.Duration, from uint64, t *wire.Testi
 	if v == nil || t.Nonce != v.nonce {
 		return
 	}
+	first := v.testimonies[from] == nil
 	v.testimonies[from] = t
 	if t.Desc.Member(r.id) != nil {
 		v.heard = newer(v.heard, t.Desc)
 	}
-	if r.Descriptor().GetGeneration() > known.GetGeneration() {
+	news := r.Descriptor().GetGeneration() > known.GetGeneration()
+	if (first || news) && r.office == nil {
+		v.passed = false // the witnesses that it passed with may not have been the right ones
+	}
+	if news {
 		for _, m := range r.silentWitnesses() {
 			r.inquire(m.Replica)
 		}

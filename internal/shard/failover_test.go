@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"heatsink/internal/store/memory"
 	"heatsink/internal/wire"
 )
 
@@ -260,4 +261,44 @@ func TestCopiesOfAWriteInFlightTogetherApplyOnce(t *testing.T) {
 		t.Fatalf("got %v", second.reply)
 	}
 	st.wantCount(1, 1)
+}
+
+// The simulation found this one. Of the two other voters that the old disk names, one has lost
+// its disk, and the other was removed and has since forgotten that it ever was a member.
+func TestOldDiskThatOutlivedItsWitnessesAsksTheirSuccessors(t *testing.T) {
+	// The last write is on a and one other: the new store at b's address, or e, which a has never heard of.
+	for _, holder := range []string{"b", "e"} {
+		t.Run(holder, func(t *testing.T) {
+			st := newStage(t, "a", "b", "c", "d", "e")
+			old := st.actors["a"].disk.Clone()
+			st.admin(1, st.moveOp("c", "d"))
+			st.wantSettled(1, "a", "b", "d")
+			st.restart("c", memory.New())
+			if holder == "e" {
+				st.admin(1, st.moveOp("b", "e"))
+				st.wantSettled(1, "a", "d", "e")
+			}
+			st.format("b")
+			st.wantSettled(1, "a", holder, "d")
+
+			st.sever("d", "a", holder)
+			st.do(st.increment(1))
+			st.drop = func(from, _ string, m *wire.PeerMessage) bool {
+				// With b and c both ignorant, a could found the group anew with c's vote: see journal/old-disks.md.
+				return from == holder || holder == "e" && from == "c" && m.GetRaft() != nil
+			}
+			st.restart("a", old)
+			st.run(time.Second)
+			st.sever(holder, "a")
+			st.heal("d", "a")
+			st.run(5 * time.Second)
+			if leader := st.leader(1); leader != "" {
+				t.Fatalf("%s leads, though only %s has the last write", leader, holder)
+			}
+			st.drop = nil
+			st.heal(holder, "a", "d")
+			st.wantSettled(1, "a", holder, "d")
+			st.wantCount(1, 1)
+		})
+	}
 }

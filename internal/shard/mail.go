@@ -48,6 +48,9 @@ func (s *Shard) Deliver(now time.Duration, from *wire.Identity, m *wire.PeerMess
 		return
 	}
 	if m.ToStore != s.cfg.Self.Store {
+		if m.GetInquiry() != nil {
+			s.host.Send(from.Address, replica.Rebuff(from, m, s.newestDescriptor(m.Table, m.Partition)))
+		}
 		return
 	}
 	if g := s.group(m.Table, m.Partition); g != nil && g.name.Replica == m.To {
@@ -55,6 +58,14 @@ func (s *Shard) Deliver(now time.Duration, from *wire.Identity, m *wire.PeerMess
 	} else if !s.dropped(m.Table) {
 		s.deliverToAbsent(from, m)
 	}
+}
+
+// newestDescriptor is what this store can say in place of an earlier one at its address. It may be nil.
+func (s *Shard) newestDescriptor(table, partition uint64) *wire.Descriptor {
+	if g := s.group(table, partition); g != nil && g.replica.Descriptor() != nil {
+		return g.replica.Descriptor()
+	}
+	return replica.Buried(s.host.Reader(), replica.Name{Table: table, Partition: partition}).GetProof()
 }
 
 func (g *group) receive(from *wire.Identity, m *wire.PeerMessage) {

@@ -49,6 +49,8 @@ var allFaults = []fault{
 	{"blackout with slow disks", (*faults).slowBlackout},
 }
 
+var amnesias = []string{"empty disk", "old disk", "betrayal"}
+
 // These slow a group down or take its majority away. Any other, on its own, must cost only a failover.
 var beyondFailover = []string{"blackout", "bad network", "slow disk", "overload", "betrayal", "blackout with slow disks"}
 
@@ -61,6 +63,9 @@ func newFaults(w *world) *faults {
 		if kind := pick(w, allFaults...); !f.single || !slices.Contains(beyondFailover, kind.name) {
 			kinds = append(kinds, kind)
 		}
+	}
+	if !f.single && w.oneIn(8) { // an old disk is most dangerous once its peers have been replaced
+		kinds = slices.DeleteFunc(slices.Clone(allFaults), func(k fault) bool { return !slices.Contains(amnesias, k.name) })
 	}
 	if f.single {
 		w.clients.probe()
@@ -262,7 +267,7 @@ func (f *faults) betray(*machine) func() {
 	members := slices.Clone(route.Desc.Members)
 	w.rng.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	ignorant, traitor, witness := w.machine(members[0].Address), w.machine(members[1].Address), w.machine(members[2].Address)
-	backup, heal := traitor.backUp(), f.isolate(ignorant)
+	backup, heal := pick(w, pick(w, traitor.backups...), traitor.backUp()), f.isolate(ignorant)
 	return func() {
 		defer heal()
 		if restart := f.swap(traitor, backup); restart != nil {
