@@ -182,7 +182,7 @@ func judgeTrust(r *report.Report, trials []*trial) (wrong float64) {
 		r.Warn("The generators sent late (p99 %v ms in the worst run). That is counted in the latencies. Give them more cores, or less to send.", lag)
 	}
 	if unsent := total(func(s *load.Sample) bool { return s.Outcome == client.Unsent }); unsent > 0 {
-		r.Warn("%v requests were too late to be sent at all. They are counted as refused.", unsent)
+		r.Check(false, "Every request is sent", "%v were too late, so the store had less load than was meant; they count as refused", unsent)
 	}
 	if others := spreadOf(trials, func(t *trial) float64 { return t.cores(strangers) }).most(); others > max(1, strangersLimit*float64(runtime.NumCPU())) {
 		r.Warn("Other programs kept %v cores busy. Noise raises the calm p99 too, so it can hide a difference as well as make one.", others)
