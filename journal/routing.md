@@ -80,7 +80,7 @@ they didn't claim, and names a leader only if that node has just said so.
 ## A wrong guess: yielding before a batch
 
 The outbox never waits to fill a batch. `BenchmarkHop` showed that it hardly batched at all: Go runs a
-woken goroutine next, and gRPC's `Send` returns before the socket is written. One `runtime.Gosched` before a small batch cured that.
+woken goroutine next, and gRPC's `Send`, which carried the streams then, returns before the socket is written. One `runtime.Gosched` before a small batch cured that.
 
 | microbenchmark, three runs | without: µs a request (requests a batch) | with |
 |---|---|---|
@@ -100,11 +100,11 @@ It went in. Then a real cluster could be measured (one router, three nodes, whic
 
 Nothing was gained when saturated, and about 6% was lost at a moderate rate. The likely reason, not checked: the benchmark's callers
 are all runnable together, while real ones wake one by one from the network poller, so a yield finds nobody and only wakes another thread.
-It came out again, and is kept as `experiments/outbox-yield/yield.patch`. The machine was heavily overloaded during these runs, so it deserves another try on a quiet one.
+It came out again, and is kept as `experiments/transport/yield.patch`. The machine was heavily overloaded during these runs, so it deserves another try on a quiet one.
 
 ## A stream owns its connection
 
 *Reasoned.* gRPC's client reconnects behind the caller's back, and reports a refused connection as text.
-A node needs to know for certain that a peer's process is gone, since it starts elections on that. So `link.Open` dials the socket itself, hands
-it to gRPC once, and returns the kernel's error. Each stream then has its own connection, which the design wanted anyway, and
-a caller sees only `Send` and `Recv`, so another transport could take gRPC's place.
+A node needs to know for certain that a peer's process is gone, since it starts elections on that. So each stream dials a socket of its own, which
+the design wanted anyway, and returns the kernel's error. A caller sees only `Send` and `Recv`, so gRPC could be taken out from
+under the streams, and later was: see [transport.md](transport.md). The figures on this page are from before that.
