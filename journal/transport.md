@@ -37,7 +37,7 @@ That was a wrong guess. I expected the moderate rate to gain most, since two wak
 runs a goroutine on the thread that woke it, so a chain of four goroutines wakes few more threads than a chain of two. The cost is in waking at all.
 
 Frames stay. They are no slower, a stream needs no goroutine or buffer beyond its user's and TLS's, and they are
-about a hundred lines more. The gRPC version is `experiments/transport/grpc-streams.patch`.
+about 170 lines more. The gRPC version is `experiments/transport/grpc-streams.patch`.
 
 What we gave up: gRPC noticed a closed connection even while nobody was reading. A handler that is waiting for something else
 now learns of it at its next `Recv`.
