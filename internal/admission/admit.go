@@ -22,6 +22,9 @@ const (
 	// scanGrade ranks a scan like a key that is very hot.
 	scanGrade = 0.75
 
+	// loneGrade is the most of its ceiling that a key leaves in a range of its own.
+	loneGrade = 0.3
+
 	// newLeader is for how long a leader takes routers' word for the heat of a key.
 	newLeader = 3 * time.Second
 )
@@ -61,7 +64,7 @@ type Ticket struct {
 	receipt   budget.Receipt
 	paidAt    time.Duration
 	inFlight  bool
-	heavy     bool
+	heavy     bool    // see crowded
 	weight    float64 // requests that it stands for, counting those that were shed
 	asked     uint32  // the request's own estimate of its price
 	wait      wait
@@ -100,7 +103,8 @@ func (t *Table) Admit(now time.Duration, tk *Ticket, req *wire.Request, pressure
 		t.observe(now, tk, req)
 	}
 	p.load[tk.kind].offered += float64(tk.Units) * tk.weight
-	if tk.cold = tk.key == nil && !tk.scan; tk.key == nil {
+	if tk.key == nil {
+		tk.cold = !tk.scan
 		p.load[tk.kind].offeredCold += float64(tk.Units)
 	}
 	if rank := tk.rank(); pressure >= 1 || rank.Hot && rank.Grade > 1-pressure {
@@ -110,7 +114,10 @@ func (t *Table) Admit(now time.Duration, tk *Ticket, req *wire.Request, pressure
 }
 
 func (t *Table) observe(now time.Duration, tk *Ticket, req *wire.Request) {
-	offer := heat.Offer{Hash: req.Hash, Kind: tk.kind, Units: tk.Units, Shed: float64(req.Shed), Contended: now < max(tk.partition.contendedUntil, t.live.spentUntil[tk.kind])}
+	offer := heat.Offer{
+		Hash: req.Hash, Kind: tk.kind, Units: tk.Units, Shed: float64(req.Shed),
+		Contended: now < max(tk.partition.contendedUntil, t.live.spentUntil[tk.kind]),
+	}
 	if now-tk.partition.since < newLeader {
 		offer.NewLeader, offer.Heat, offer.Usual = true, float64(req.Heat), float64(req.Usual)
 	}
@@ -153,6 +160,9 @@ func (t *Table) try(now time.Duration, tk *Ticket) obstacle {
 	p, account := tk.partition, &t.live.accounts[tk.kind]
 	onCeiling, onBudget := tk.claims()
 	tk.Hot = onCeiling.Hot
+	if p.desc.First == p.desc.Last { // it has no neighbours to save up for
+		onCeiling.Grade = min(onCeiling.Grade, loneGrade)
+	}
 	switch {
 	case tk.Hot && !tk.wait.cleared && account.Level(now) < onBudget.Grade:
 		return atLevel

@@ -2,8 +2,9 @@
 //
 // A request must pass four limits: the node's capacity, its partition's ceiling, the work
 // already in flight, and its table's budget. At each, it must leave more for others the
-// hotter its key is (package heat). A hot key that meets a limit is refused. An ordinary
-// key rarely meets one, and then waits, ahead of every hot key.
+// hotter its key is (package heat). A hot key that finds a limit's level below
+// its grade is refused. An ordinary key rarely meets a limit, and then waits, ahead of every
+// hot key. journal/admission.md has the reasons.
 //
 // A Gate belongs to one single-threaded shard. It has no clock, goroutine or socket, and
 // a table without traffic costs it no ticks, no messages and next to no memory.

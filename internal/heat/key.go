@@ -224,6 +224,7 @@ func (k *Key) Acquit(now time.Duration) {
 	}
 }
 
+// ordinary ranks by a weight that is 0 for a first request, and about 2 for a steady key.
 func ordinary(weight float64) Rank {
 	const octaves = 6
 	grade := OrdinaryGrade * min(1, math.Log2(1+weight)/octaves)

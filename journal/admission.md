@@ -1,0 +1,151 @@
+# Who spends the budget, and how it is lent
+
+## The problem
+
+A table may be admitted 110% of its budget in any 10 seconds, and no more. That is one second of slack in all,
+for 200 routers and any number of pauses. Within it, a busy partition must be able to use what its neighbours
+don't, and when there isn't enough, the hottest keys must be the ones to go short. How keys are ranked is in
+[heat.md](heat.md).
+
+Unless it says otherwise, every figure here comes from `internal/lab/model`, which runs the production
+`admission`, `budget`, `heat` and `split` packages in simulated time, with routers, delays and faults, but no
+Raft, disks or CPU. `experiments/admission` holds the rivals and prints the tables (`go run . budgets`, `go
+run . small`).
+
+## Leaders, against routers that lease tokens
+
+Four designs got the same arrivals:
+
+- **Fixed slices.** Each partition has an equal part of the budget and lends nothing. The control.
+- **Router leases**, as DynamoDB describes them: one bucket for the table, from which routers lease ahead of
+  need. To keep the same bound as ours, bucket and leases each hold 0.4 s.
+- **Router leases, with heat.** The best we could make of it: each router ranks keys by what it sees, and each
+  leader ranks them again at its ceiling, both with the production code.
+- **Leaders**, which is what was built.
+
+The table has 10,000 units a second in 40 partitions on 6 nodes, behind 4 routers; the small one has 1,000 in
+4. 300 keys take 70% of the traffic within 2 s. Nothing may split. The first four columns are the share of
+**bystanders refused**; all are the worst of three seeds.
+
+| opening | fixed slices | router leases | router leases, with heat | leaders | leaders: waited | hot served / room | peak 10 s |
+|---|---|---|---|---|---|---|---|
+| within budget | 6.68% | 2.61% | 0.00% | 0.00% | 0.00% | 100% | 83% |
+| within budget, packed | 8.55% | 6.87% | 0.01% | 0.00% | 0.00% | 100% | 47% |
+| within budget, all in one partition | 3.26% | 3.07% | 0.01% | 0.00% | 0.01% | 98% | 49% |
+| twice the budget | 30.48% | 40.04% | 0.00% | 0.00% | 0.00% | 96% | 105% |
+| twice, packed | 9.23% | 8.27% | 0.01% | 0.00% | 0.00% | 100% | 78% |
+| twice, no ramp | 32.91% | 43.61% | 0.01% | 0.00% | 0.00% | 97% | 105% |
+| twice, hot keys retry tenfold | 83.53% | 88.66% | 0.11% | 0.00% | 0.00% | 97% | 105% |
+| twice, 200 routers | 30.48% | 39.84% | 28.31% | 0.00% | 0.00% | 97% | 105% |
+| twice, 40 nodes | 30.48% | 40.04% | 0.00% | 0.00% | 0.00% | 100% | 104% |
+| twice, hot items of 20 units | 2.72% | 81.98% | 60.91% | 0.00% | 0.04% | 98% | 106% |
+| within budget but for hot items of 32 units | 0.80% | 60.38% | 43.25% | 0.00% | 0.06% | 99% | 106% |
+| twice, mixed item sizes | 29.01% | 37.36% | 0.00% | 0.00% | 0.00% | 98% | 104% |
+| small table, twice | 43.97% | 45.44% | 39.58% | 0.00% | 0.19% | 99% | 106% |
+| small table, twice, bursts of 8 | 45.92% | 45.53% | 41.49% | 0.00% | 1.38% | 99% | 106% |
+| small table, bursts of 8, mixed sizes | 51.18% | 48.60% | 45.41% | 0.02% | 7.24% | 93% | 106% |
+| small table, bursts of 8, no ramp | 49.40% | 49.05% | 44.48% | 0.00% | 2.67% | 100% | 106% |
+
+The result that surprised us: **with four routers, leases with heat are as good as leaders**, and waste a
+little less. They fail when each router sees too little of a key to know that it is hot: with 200 routers, or
+with mild hot keys on a small table. With 200 routers they also sent 12,643 messages a second to our 327, and
+12.70% of bystanders waited for a lease. Our own messages grow with the nodes instead: 2,630 a second on 40
+nodes, and only while the budget is spent.
+
+Be wary of the rivals' rows for large items. Their leases are sized by demand, so routers hoard, and we didn't
+tune that. They also refuse a request that finds no token after one round trip, where ours waits.
+
+Quarrystone's mean table takes 50 requests a second. Behind 200 routers, with keys that never repeat:
+
+| partitions | offered | design | refused | waited | served / budget | peak 10 s | messages a request |
+|---|---|---|---|---|---|---|---|
+| 1 | 80% | fixed slices | 0.00% | 0.0% | 79% | 91% | 0.00 |
+| 1 | 80% | router leases | 0.02% | 100.0% | 79% | 91% | 2.01 |
+| 1 | 80% | router leases of 5 s | 6.78% | 46.2% | 74% | 82% | 1.96 |
+| 1 | 80% | leaders | 0.00% | 0.0% | 79% | 91% | 0.00 |
+| 1 | 300% | fixed slices | 66.56% | 0.0% | 100% | 108% | 0.00 |
+| 1 | 300% | router leases | 66.60% | 33.5% | 100% | 104% | 1.96 |
+| 1 | 300% | router leases of 5 s | 66.65% | 31.1% | 100% | 103% | 1.96 |
+| 1 | 300% | leaders | 66.52% | 29.1% | 100% | 108% | 0.00 |
+| 4 | 80% | fixed slices | 0.51% | 0.0% | 79% | 91% | 0.00 |
+| 4 | 80% | router leases | 0.02% | 100.0% | 79% | 91% | 2.01 |
+| 4 | 80% | router leases of 5 s | 6.78% | 46.2% | 74% | 82% | 1.96 |
+| 4 | 80% | leaders | 0.00% | 0.0% | 79% | 91% | 0.05 |
+| 4 | 300% | leaders | 66.53% | 32.4% | 100% | 108% | 1.34 |
+
+A router sees such a table once in five seconds, so a short lease is never there when it is needed, and every
+request pays a round trip. A long lease strands the tokens in routers that don't need them. Tables share
+nothing in any of these designs, so 30,000 of them cost 30,000 times one; we didn't run them together.
+
+## One invariant
+
+A token is minted once and expires 0.8 s later, wherever it is. So 10 s can spend 10.8 s of budget.
+
+We considered bounding the *size* of every bucket instead of the *age* of every token (reasoned, not built).
+That is simpler until something pauses: a frozen node wakes with a full bucket, and an old and a new pool can
+both be full. With ages, nothing else has to be right. Two pools at once only waste tokens, so the pool needs
+no election of its own and no log.
+
+Tokens travel only as the answer to a question. The answer states their life from when the question *arrived*,
+and the asker counts it from when the question *left*. That needs no agreement between clocks, and no delay
+can freshen a token. It is why lenders don't push their spill, as first sketched: the pool calls for it. That
+also makes calm free. Nobody calls unless somebody asks, and a call goes to four nodes before it goes to more.
+
+`TestNoScheduleOverspends` draws delays up to a second, losses up to half, and crashes, pauses, cuts and
+handovers, and holds the bound.
+
+## One account for a node, not one for a partition
+
+The sketch gave each partition a bucket. But one shard owns all of a node's partitions of a table, so they
+mint into one account. A split then divides no tokens, and a range of one hash, whose slice is nothing, lives
+off its neighbours without a message.
+
+## The level
+
+For hot keys on different nodes to get equal shares, all nodes must refuse at the same heat. While the budget
+is short, the pool calls on every node each 40 ms. Their answers, and what it held when it called, are a
+consistent count of all the table's tokens. That count, over 0.4 s of the answering nodes' slices, is the
+*level*, and goes out with the next call.
+
+What went wrong on the way:
+
+- **Reserves that didn't fit.** Each node kept at least 1% of the budget for cold keys. On 40 nodes those
+  reserves were all the tokens there were, the pool ran dry, and bystanders waited up to 460 ms. A reserve is
+  now bounded by the node's part in the table, and a call for cold keys may dip into it. No bystander waited
+  after that.
+- **A flood outran the level.** With items of 20 units, the level swung between 0.67 and 0, since every key
+  that it let by queued for a loan before the next count. We tried a hard cap on that queue, but it refuses
+  regardless of heat. Now a node lowers the level by its own queue.
+- **Wrong guess: count ageing tokens extra.** About 1% of the budget expires at a lone lender among busy
+  nodes, which is the 2 to 4% missing from the hot keys' share above. Weighting its old tokens won back about
+  a point of that, and cut Jain's index from 0.97 to 0.90. It was removed.
+- **New leaders refused hot keys that were far below any limit.** A successor starts empty, so every level
+  read 0 until it had filled. On real processes each leader move cost the hottest keys a visible dip, and the
+  seeded simulation found a steady key refused for 0.6 s after a failover. Levels now count as full at first
+  and are made good over 3 s. No token is invented: the request waits for a real one.
+
+## Waiting, and overload
+
+An ordinary request that finds no token waits, up to 2.5 s, so that it outlasts the loss of the pool. The
+first version took those same 2.5 s to decide that a table was simply over its budget, and on real processes
+it held so many connections that the load generator ran out. What tells overload from a backlog is that a
+backlog shrinks. A queue of keys' first requests that has grown twice in 200 ms means overload, and waits then
+fall to 50 ms. At three times a budget of 10,000 the longest wait fell from 2,510 ms to 309.
+
+## Items larger than the bucket
+
+An item that costs more than can be gathered (0.3 s of the budget, or 0.6 s if one node leads the whole table)
+pays that much and owes the rest. The pool allows one debt at a time, and it is repaid only from what cold
+keys leave. So the bound can be passed by less than one item: 400-unit items on a budget of 50 reached 160% in
+the worst 10 s, which is two items.
+
+Known weaknesses, reasoned and not run: a debtor that is cut off from the pool can't stop it allowing a second
+debt; and only writes log their debt, so a read's is forgotten at a failover. Tables of 1 to 3 units a second
+that are spread over several nodes pay for every request this way, and one of 1 a second was served only 72 to
+76% of its budget.
+
+## Cost
+
+Admitting and finishing a request takes about 250 ns, and a router's look at a cold key 4 ns (`go test -bench
+. ./internal/admission ./internal/heat`, on a busy machine). A table without traffic has no accounts, no ticks
+and no messages. Its tokens for the last 0.8 s are minted when a request comes.
