@@ -53,12 +53,14 @@ A replica that restarts while another voter is down waits, since that voter may 
 Its status says for whom. The overrides are to declare the other node lost, or to vouch for the disk
 with `--trust-disk`. A timeout would be a way of losing acknowledged writes, so there is none.
 
-Not covered: two copies of one write rolled back together; a copy from before a move, if the replica that
-moved away has lost its disk as well and the third has missed the move ([review.md](review.md)); and a machine restored with its memory,
-which is noticed only if a leader's heartbeat points past the end of its log.
+A replica also waits for control, in one case: it has restarted, and another of its voters has lost all knowledge
+of the partition. That voter may be the only one that knew of a move, and a review did lose a write this way (an old copy,
+a wiped disk, a voter that was cut off, and the newcomer down). To the replica it looks just like a power cut in which one disk
+died. Waiting for an operator would have been safe, and would have made that ordinary accident need one. Control's copy of the
+descriptor tells the two apart, a second or so after control is up.
 
-Nor is an old copy whose *whole* membership has forgotten what came next. That takes both of the other voters
-that it names to have left the group, and each then to have lost or rolled back its own disk, or to have been away
-ever since. They can then elect a leader for a membership that no longer exists, unless a present member reaches
-them first. Only control knows better, and replicas don't wait for control. Until they do, give a node an empty
-folder rather than a copy so old that its peers have been replaced since.
+Not covered:
+
+- Two of a group's disks rolled back together, where a former member's counts as one of the group's.
+- That same accident if control also never heard of the move, which takes control being down for all of it, and the newcomer ever since.
+- A machine restored with its memory, which is noticed only if a leader's heartbeat points past the end of its log.

@@ -39,7 +39,8 @@ holds one of those entries applies it before it gives anything up.
 
 - **An old disk, a lost disk and a lagging voter together lose a write.** C is cut off; A's replica moves to D; A's disk
   is wiped; D is down; B returns with a copy from before the move, and C with it. B and C elect a leader. This was run.
-  To B it looks just like a power cut in which A lost its disk, so the only cure is to make that wait for an operator too.
+  To B it looks just like a power cut in which A lost its disk, so the only cure seemed to be a wait for an operator.
+  It has since been closed by asking control ([old-disks.md](old-disks.md)).
 
 The rest were only reasoned about.
 

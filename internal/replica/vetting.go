@@ -31,11 +31,13 @@ import (
 // if all are gone, the group has either ended or gone on with members that this disk never knew.
 // It may have done so anyway. So the new store at a voter's address is asked in its place,
 // and until vetting ends the replica heeds nobody who hasn't testified. Any of them may name
-// a newer descriptor, whose voters are then the witnesses.
+// a newer descriptor, whose voters are then the witnesses. If one of them knows nothing of the
+// group at all, it may be the very one that knew of a move, and control is asked as well.
 type vetting struct {
 	nonce       uint64
 	heard       *wire.Descriptor // the newest in any testimony; its voters are the witnesses
 	testimonies map[uint64]*wire.Testimony
+	vouched     bool   // control has given its descriptor
 	passed      bool   // every witness has testified
 	spentTerm   uint64 // the last in which it may already have voted
 }
@@ -70,6 +72,8 @@ func (r *Replica) WaitingFor() string {
 	switch {
 	case len(addresses) > 0:
 		return fmt.Sprintf("word from %s, to rule out that this disk is an old copy", strings.Join(addresses, " and "))
+	case r.NeedsControl():
+		return "word from control, since another voter has lost all knowledge of the partition"
 	case !r.vetted() && r.state != nil:
 		return "word from the voters that have replaced those it knew, if any have"
 	case r.state == nil:
@@ -81,6 +85,25 @@ func (r *Replica) WaitingFor() string {
 // Waiting reports whether the replica has yet to be vetted, unless all those whom it would ask are gone.
 func (r *Replica) Waiting() bool {
 	return !r.vetted() && (r.Descriptor() == nil || len(r.witnesses()) > 0)
+}
+
+// NeedsControl reports whether the replica can't be vetted until it is given control's descriptor.
+func (r *Replica) NeedsControl() bool {
+	return !r.vetted() && !r.vetting.vouched && slices.ContainsFunc(r.Descriptor().GetMembers(), func(m *wire.Member) bool {
+		t := r.vetting.testimonies[m.Replica]
+		return m.Votes() && t != nil && t.Desc == nil && !r.host.Lost(m.Store)
+	})
+}
+
+// Vouch takes the newest descriptor that control knows of.
+func (r *Replica) Vouch(now time.Duration, desc *wire.Descriptor) {
+	if r.Prove(desc) || r.vetted() {
+		return
+	}
+	if r.vetting.vouched = true; desc.Member(r.id) != nil {
+		r.vetting.heard = newer(r.vetting.heard, desc)
+	}
+	r.restartSearch(now, 0)
 }
 
 func (r *Replica) witnesses() (witnesses []*wire.Member) {
@@ -203,7 +226,7 @@ func (r *Replica) concludeVetting(now time.Duration) {
 		return
 	case r.conceivedInThisRun(desc):
 		r.vetting = nil
-	case len(r.silentWitnesses()) > 0 || len(r.witnesses()) == 0:
+	case len(r.silentWitnesses()) > 0 || len(r.witnesses()) == 0 || r.NeedsControl():
 		return
 	default:
 		var term uint64

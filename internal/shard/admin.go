@@ -33,7 +33,7 @@ func (s *Shard) Admin(now time.Duration, op *wire.AdminOp, done func(*wire.Admin
 		s.host.afterSync(func() { s.conclude(c, nil) })
 	case *wire.AdminOp_Collect:
 		if g := s.group(op.Table, kind.Collect.Id); g != nil {
-			g.replica.Prove(kind.Collect)
+			g.replica.Vouch(now, kind.Collect)
 			s.agenda.add(g)
 		}
 		done(&wire.AdminResult{Status: wire.AdminResult_OK})

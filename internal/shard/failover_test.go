@@ -283,10 +283,7 @@ func TestOldDiskThatOutlivedItsWitnessesAsksTheirSuccessors(t *testing.T) {
 
 			st.sever("d", "a", holder)
 			st.do(st.increment(1))
-			st.drop = func(from, _ string, m *wire.PeerMessage) bool {
-				// With b and c both ignorant, a could found the group anew with c's vote: see journal/old-disks.md.
-				return from == holder || holder == "e" && from == "c" && m.GetRaft() != nil
-			}
+			st.drop = func(from, _ string, _ *wire.PeerMessage) bool { return from == holder }
 			st.restart("a", old)
 			st.run(time.Second)
 			st.sever(holder, "a")
@@ -301,4 +298,57 @@ func TestOldDiskThatOutlivedItsWitnessesAsksTheirSuccessors(t *testing.T) {
 			st.wantCount(1, 1)
 		})
 	}
+}
+
+// To b the two stories look the same. Only control can tell them apart.
+func TestReplicaAsksControlWhenAWitnessHasLostItsDisk(t *testing.T) {
+	vouch := func(st *stage, desc *wire.Descriptor, names ...string) {
+		for _, name := range names {
+			a := st.actors[name]
+			a.do(func() {
+				a.shard.Admin(st.now, &wire.AdminOp{Table: testTable, Kind: &wire.AdminOp_Collect{Collect: desc}}, func(*wire.AdminResult) {})
+			})
+		}
+		st.run(10 * time.Second)
+	}
+	t.Run("a power cut that took one disk", func(t *testing.T) {
+		st := newStage(t, "a", "b", "c")
+		st.do(st.increment(1))
+		desc := st.holder("a", 1).replica.Descriptor()
+		for _, name := range st.names {
+			st.kill(name)
+		}
+		st.format("a")
+		st.restart("b", nil)
+		st.restart("c", nil)
+		st.run(100 * time.Millisecond)
+		var report wire.NodeReport
+		if st.actors["b"].shard.Report(st.now, &report); len(report.Leaderless) != 1 || !report.Leaderless[0].NeedsControl {
+			t.Fatalf("b reports %v", &report)
+		}
+		vouch(st, desc, "b", "c")
+		st.wantCount(1, 1)
+		st.wantSettled(1, "a", "b", "c")
+	})
+	t.Run("an old copy from before a move that only the lost disk knew of", func(t *testing.T) {
+		st := newStage(t, "a", "b", "c", "d")
+		old := st.actors["b"].disk.Clone()
+		st.sever("c", "a", "b", "d")
+		st.admin(1, st.moveOp("a", "d"))
+		st.run(5 * time.Second)
+		st.do(st.increment(1))
+		desc := st.holder("d", 1).replica.Descriptor()
+		st.kill("d")
+		st.kill("b")
+		st.format("a")
+		st.heal("c", "a", "b", "d")
+		st.restart("b", old)
+		st.run(10 * time.Second)
+		if vouch(st, desc, "b"); st.leader(1) != "" {
+			t.Fatalf("%s leads, though only d has the write", st.leader(1))
+		}
+		st.restart("d", nil)
+		st.wantCount(1, 1)
+		st.wantSettled(1, "b", "c", "d")
+	})
 }

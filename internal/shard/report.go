@@ -92,7 +92,7 @@ func (s *Shard) reportAllAgain(report *wire.NodeReport) {
 
 func (s *Shard) reportLeaderless(report *wire.NodeReport) {
 	groups := slices.DeleteFunc(slices.SortedFunc(maps.Keys(s.reports.leaderless), compareGroups), func(g *group) bool {
-		return s.now-s.reports.leaderless[g] < leaderlessPatience || g.replica.Descriptor() == nil
+		return s.now-s.reports.leaderless[g] < leaderlessPatience && !g.replica.NeedsControl() || g.replica.Descriptor() == nil
 	})
 	if len(groups) > maxLeaderlessReported { // each gets its turn in time
 		s.cfg.Rand.Shuffle(len(groups), func(i, j int) { groups[i], groups[j] = groups[j], groups[i] })
@@ -106,7 +106,7 @@ func (s *Shard) reportLeaderless(report *wire.NodeReport) {
 func (g *group) status() *wire.PartitionStatus {
 	st := g.replica.State()
 	status := &wire.PartitionStatus{
-		Route: g.route(), Leading: g.leads(), WaitingFor: g.replica.WaitingFor(),
+		Route: g.route(), Leading: g.leads(), WaitingFor: g.replica.WaitingFor(), NeedsControl: g.replica.NeedsControl(),
 		SettingsVersion: st.GetSettings().GetVersion(), Bytes: st.GetBytes(), Items: st.GetItems(),
 	}
 	if status.Leading {

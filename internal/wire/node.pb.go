@@ -1119,7 +1119,7 @@ type AdminOp_DropTable struct {
 }
 
 type AdminOp_Collect struct {
-	Collect *Descriptor `protobuf:"bytes,14,opt,name=collect,proto3,oneof"` // any host: deletes its replica if this proves that it was removed
+	Collect *Descriptor `protobuf:"bytes,14,opt,name=collect,proto3,oneof"` // any host: control's descriptor, for a replica that was removed or is waiting to be vetted
 }
 
 type AdminOp_DescribeHeat struct {
@@ -1375,10 +1375,11 @@ type PartitionStatus struct {
 	SettingsVersion uint64                 `protobuf:"varint,4,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
 	Bytes           int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Items           int64                  `protobuf:"varint,6,opt,name=items,proto3" json:"items,omitempty"`
-	Load            float32                `protobuf:"fixed32,7,opt,name=load,proto3" json:"load,omitempty"`                                 // units admitted a second
-	WaitingFor      string                 `protobuf:"bytes,8,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`     // why this replica can't take part yet
-	WantsCredit     bool                   `protobuf:"varint,9,opt,name=wants_credit,json=wantsCredit,proto3" json:"wants_credit,omitempty"` // it would split for heat, but has no credit left
-	SplitReason     string                 `protobuf:"bytes,10,opt,name=split_reason,json=splitReason,proto3" json:"split_reason,omitempty"` // the latest decision to split, or not to
+	Load            float32                `protobuf:"fixed32,7,opt,name=load,proto3" json:"load,omitempty"`                                     // units admitted a second
+	WaitingFor      string                 `protobuf:"bytes,8,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`         // why this replica can't take part yet
+	WantsCredit     bool                   `protobuf:"varint,9,opt,name=wants_credit,json=wantsCredit,proto3" json:"wants_credit,omitempty"`     // it would split for heat, but has no credit left
+	SplitReason     string                 `protobuf:"bytes,10,opt,name=split_reason,json=splitReason,proto3" json:"split_reason,omitempty"`     // the latest decision to split, or not to
+	NeedsControl    bool                   `protobuf:"varint,20,opt,name=needs_control,json=needsControl,proto3" json:"needs_control,omitempty"` // it can't be vetted without control's descriptor
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1481,6 +1482,13 @@ func (x *PartitionStatus) GetSplitReason() string {
 		return x.SplitReason
 	}
 	return ""
+}
+
+func (x *PartitionStatus) GetNeedsControl() bool {
+	if x != nil {
+		return x.NeedsControl
+	}
+	return false
 }
 
 // A NodeReport goes to control about once a second. Unless it is full, it names
@@ -1744,7 +1752,7 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\x06FAILED\x10\x00\x12\x06\n" +
 	"\x02OK\x10\x01\x12\x10\n" +
-	"\fMISADDRESSED\x10\x02\"\xc1\x02\n" +
+	"\fMISADDRESSED\x10\x02\"\xe6\x02\n" +
 	"\x0fPartitionStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.heatsink.v1.RouteR\x05route\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -1757,7 +1765,8 @@ const file_node_proto_rawDesc = "" +
 	"waitingFor\x12!\n" +
 	"\fwants_credit\x18\t \x01(\bR\vwantsCredit\x12!\n" +
 	"\fsplit_reason\x18\n" +
-	" \x01(\tR\vsplitReason\"\x92\x03\n" +
+	" \x01(\tR\vsplitReason\x12#\n" +
+	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\"\x92\x03\n" +
 	"\n" +
 	"NodeReport\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +

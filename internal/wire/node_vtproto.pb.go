@@ -527,6 +527,7 @@ func (m *PartitionStatus) CloneVT() *PartitionStatus {
 	r.WaitingFor = m.WaitingFor
 	r.WantsCredit = m.WantsCredit
 	r.SplitReason = m.SplitReason
+	r.NeedsControl = m.NeedsControl
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1517,6 +1518,9 @@ func (this *PartitionStatus) EqualVT(that *PartitionStatus) bool {
 		return false
 	}
 	if this.SplitReason != that.SplitReason {
+		return false
+	}
+	if this.NeedsControl != that.NeedsControl {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2898,6 +2902,18 @@ func (m *PartitionStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NeedsControl {
+		i--
+		if m.NeedsControl {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.SplitReason) > 0 {
 		i -= len(m.SplitReason)
 		copy(dAtA[i:], m.SplitReason)
@@ -3726,6 +3742,9 @@ func (m *PartitionStatus) SizeVT() (n int) {
 	l = len(m.SplitReason)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NeedsControl {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6678,6 +6697,26 @@ func (m *PartitionStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SplitReason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsControl", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsControl = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

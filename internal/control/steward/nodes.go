@@ -179,11 +179,14 @@ func (s *Steward) tendLeaderless(n *node, status *wire.PartitionStatus) {
 		return
 	}
 	p, _ := t.partitions.Get(desc.First) // the first piece of a split keeps the ID
-	switch newest := p.route.Desc; {
-	case newest.Id == desc.Id && newest.Generation > desc.Generation && newest.MemberOn(id.Store).GetReplica() != desc.MemberOn(id.Store).GetReplica():
+	newest := p.route.Desc
+	removed := newest.Generation > desc.Generation && newest.MemberOn(id.Store).GetReplica() != desc.MemberOn(id.Store).GetReplica()
+	// A replica takes control's word that nothing newer is known, so the other nodes must have had their say.
+	if newest.Id == desc.Id && (removed || status.NeedsControl && s.warm()) {
 		s.tell(id.Address, &wire.AdminOp{Table: desc.Table, Hash: desc.First, Kind: &wire.AdminOp_Collect{Collect: newest}})
 		return
-	case !status.Leading && p.leader() == id.Address && status.Route.Term >= p.route.Term && newest.Generation == desc.Generation:
+	}
+	if !status.Leading && p.leader() == id.Address && status.Route.Term >= p.route.Term && newest.Generation == desc.Generation {
 		s.orphan(p)
 	}
 	if status.WaitingFor != "" {

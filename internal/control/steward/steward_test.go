@@ -58,6 +58,12 @@ func TestADeadNodeIsRepairedAfterItsGraceAndToldWhenItReturns(t *testing.T) {
 	if w.round(); !slices.Equal(dead.collected, []uint64{old.Id}) {
 		t.Errorf("collected %x, want only the replica that was removed", dead.collected)
 	}
+
+	member := w.host(current.Members[0].Address)
+	w.Report(w.clock, &wire.NodeReport{Node: member.id, Leaderless: []*wire.PartitionStatus{{Route: &wire.Route{Desc: current}, NeedsControl: true}}})
+	if w.round(); !slices.Equal(member.collected, []uint64{current.Id}) {
+		t.Errorf("a replica that asked for control's descriptor was sent %x", member.collected)
+	}
 }
 
 func TestAMissedDirectoryIsSentAgain(t *testing.T) {

@@ -130,13 +130,14 @@ func (c *control) takeReport(m *machine) {
 				c.table(status.Route.Desc.Table).routes.learn(status.Route)
 			}
 			for _, status := range report.Leaderless {
+				c.table(status.Route.Desc.Table).routes.learn(status.Route) // as the steward does
 				c.collect(m, status.Route.Desc)
 			}
 		})
 	}
 }
 
-// collect shows a replica that has lost its group the newest descriptor, in case it was removed.
+// collect shows a replica that has lost its group the newest descriptor: it may have been removed, or need it to be vetted.
 func (c *control) collect(m *machine, desc *wire.Descriptor) {
 	if route, ok := c.table(desc.Table).routes.Get(desc.First); ok && route.Desc.Id == desc.Id {
 		c.order(m.address, &wire.AdminOp{Table: desc.Table, Kind: &wire.AdminOp_Collect{Collect: route.Desc}}, ignore)
