@@ -33,6 +33,13 @@ func (r *Replica) Receive(now time.Duration, from *wire.Identity, m *wire.PeerMe
 	}
 }
 
+// Supplanted takes a message that was meant for a later replica on this store. This one must have been
+// removed, and asks for the proof: only that can say whether it holds a split that it has to apply first.
+func (r *Replica) Supplanted(from *wire.Identity, m *wire.PeerMessage) {
+	r.meet(m.From, from)
+	r.inquire(m.From)
+}
+
 // meet notes where to answer a replica that the descriptor doesn't name.
 func (r *Replica) meet(replica uint64, node *wire.Identity) {
 	if r.contact(replica) != nil {

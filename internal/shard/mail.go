@@ -75,9 +75,12 @@ func (g *group) receive(from *wire.Identity, m *wire.PeerMessage) {
 
 func (s *Shard) deliverToAbsent(from *wire.Identity, m *wire.PeerMessage) {
 	tombstone := replica.Buried(s.host.Reader(), addressee(m))
-	switch {
+	switch g := s.group(m.Table, m.Partition); {
 	case m.GetTestimony() != nil:
-	case tombstone != nil && tombstone.Proof == nil: // an empty answer would pass for that of one who has promised nothing
+	case g != nil && g.name.Replica < m.To:
+		g.replica.Supplanted(from, m)
+		s.agenda.add(g)
+	case g != nil && tombstone == nil: // an empty answer would pass for that of one who has promised nothing
 	case tombstone != nil || m.GetInquiry() != nil:
 		s.host.Send(from.Address, replica.Rebuff(from, m, tombstone.GetProof()))
 	case len(s.early.letters) < maxEarlyMail && s.early.bytes < maxEarlyMailBytes:
@@ -113,17 +116,10 @@ func (s *Shard) openEarlyMail() {
 	}
 }
 
-// hollow starts a replica with no state, or returns nil if that name's time has passed.
+// hollow starts a replica with no state, or returns nil if that name's time has passed or has yet to come.
 func (s *Shard) hollow(name replica.Name) *group {
-	if s.dropped(name.Table) || replica.Buried(s.host.Reader(), name) != nil {
+	if s.dropped(name.Table) || replica.Buried(s.host.Reader(), name) != nil || s.group(name.Table, name.Partition) != nil {
 		return nil
-	}
-	if g := s.group(name.Table, name.Partition); g != nil {
-		if g.name.Replica >= name.Replica {
-			return nil
-		}
-		// A store holds one replica of a partition at a time, so the one here was removed without hearing of it.
-		g.destroy(&wire.Tombstone{NextReplica: name.Replica})
 	}
 	return s.add(name, func(g *group) *replica.Replica { return replica.Hollow(s.now, s.host, g, name) })
 }

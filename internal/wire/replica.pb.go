@@ -297,7 +297,7 @@ func (x *ReplicaRecord) GetHeard() *Descriptor {
 type Tombstone struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NextReplica   uint64                 `protobuf:"varint,1,opt,name=next_replica,json=nextReplica,proto3" json:"next_replica,omitempty"` // no lower ID may live on this store
-	Proof         *Descriptor            `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`                                 // if known
+	Proof         *Descriptor            `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
