@@ -38,7 +38,7 @@ const (
 	Agrees       history.Promise = "replicas hold the same bytes"
 	AnswersOnce  history.Promise = "a node answers each request exactly once"
 	FallsSilent  history.Promise = "idle groups send nothing"
-	DoesNotCrash history.Promise = "no node panics"
+	DoesNotCrash history.Promise = "no node panics or spins"
 )
 
 // A Result is what one run came to.
