@@ -96,20 +96,29 @@ func (s *Shard) deliverEarlyMail(g *group) {
 			return false
 		}
 		s.early.bytes -= l.m.SizeVT()
-		// Nothing from a node's earlier run may be heard once its next is known: vetting depends on it.
-		if boot := s.host.Peer(l.from.Address).Boot; boot == 0 || boot == l.from.Boot {
+		if !s.outdated(l) {
 			g.receive(l.from, l.m)
 		}
 		return true
 	})
 }
 
+// outdated reports whether the letter's sender has restarted. Nothing from a node's
+// earlier run may be heard once its next is known: vetting depends on it.
+func (s *Shard) outdated(l letter) bool {
+	boot := s.host.Peer(l.from.Address).Boot
+	return boot != 0 && boot != l.from.Boot
+}
+
 // openEarlyMail starts a hollow replica for each message that has waited in vain.
+// An outdated one starts none: that replica would hear nothing, and know nobody to ask.
 func (s *Shard) openEarlyMail() {
 	for len(s.early.letters) > 0 && s.early.next() <= s.now {
-		if g := s.hollow(addressee(s.early.letters[0].m)); g != nil {
-			s.deliverEarlyMail(g)
-			continue
+		if first := s.early.letters[0]; !s.outdated(first) {
+			if g := s.hollow(addressee(first.m)); g != nil {
+				s.deliverEarlyMail(g)
+				continue
+			}
 		}
 		s.early.bytes -= s.early.letters[0].m.SizeVT()
 		s.early.letters = slices.Delete(s.early.letters, 0, 1)

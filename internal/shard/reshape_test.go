@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"heatsink/internal/store"
 	"heatsink/internal/wire"
 )
@@ -241,4 +243,17 @@ func TestLeaderMovingToANodeThatWontLeadKeepsServing(t *testing.T) {
 	st.run(time.Second)
 	st.do(st.increment(1))
 	st.wantSettled(1, "b", "c", "d")
+}
+
+func TestAMessageFromARunThatHasEndedStartsNoReplica(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	a, b := st.actors["a"], st.actors["b"]
+	heartbeat := &wire.PeerMessage_Raft{Raft: &wire.RaftMessage{Type: int32(raftpb.MsgHeartbeat), Term: 2}}
+	a.Send("b", &wire.PeerMessage{Table: testTable, Partition: 99, From: 1, To: 5, ToStore: b.self.Store, Kind: heartbeat})
+	st.run(earlyMailPatience / 2)
+	st.restart("a", nil)
+	st.run(5 * time.Second)
+	if stats := b.shard.Stats(); stats.Replicas != 1 || stats.Waiting != 0 {
+		t.Errorf("b has %d replicas, of which %d wait", stats.Replicas, stats.Waiting)
+	}
 }
