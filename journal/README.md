@@ -1,0 +1,41 @@
+# The journal
+
+One page for each decision that shaped Heatsink: what the problem was, what was tried, the numbers, and the wrong
+guesses. Pages say what was only reasoned and not run. They are a record, so they aren't rewritten when the code
+moves on; [docs/](../docs) says how things are now. Designs that lost are kept in [experiments/](../experiments).
+
+Many figures were taken on a machine that was busy with other work, and are marked as rough. Counts of refusals and
+wrong answers don't suffer from that. Latencies do.
+
+**The main job**
+
+- [heat](heat.md): which keys are hot, and how a player's burst is told from a flood
+- [admission](admission.md): leaders spend the budget, against routers that lease it
+- [split-boundaries](split-boundaries.md): where to cut, against a midpoint and a median
+- [failover-queue](failover-queue.md): who waits, and in what order, while there is no leader
+- [baseline](baseline.md): the first version that did the job, and its figures
+
+**Keeping data**
+
+- [consensus](consensus.md): Raft without its clock, one thread for a table, splits without elections
+- [liveness](liveness.md): nodes ping, groups sleep
+- [old-disks](old-disks.md): suspect every restart
+- [storage](storage.md): one Pebble, and a disk that misbehaves
+- [request-ids](request-ids.md): remembering every write for ten minutes
+- [items](items.md), [time-to-live](time-to-live.md)
+
+**Around it**
+
+- [protocol](protocol.md), [routing](routing.md)
+- [catalog](catalog.md), [control-recovery](control-recovery.md), [placement](placement.md)
+- [console](console.md)
+
+**Speed and size**
+
+- [measuring](measuring.md): how not to flatter
+- [item-cache](item-cache.md), [transport](transport.md), [router-cpu](router-cpu.md), [wakeups](wakeups.md)
+- [scale](scale.md)
+
+**Finding bugs**
+
+- [simulation](simulation.md), [checking-histories](checking-histories.md), [faults-found](faults-found.md), [review](review.md)
