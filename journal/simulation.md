@@ -1,0 +1,65 @@
+# Simulation: the real shards, from a seed
+
+## Why
+
+Stories test the faults that somebody thought of. Real processes under torture meet a few dozen
+faults a minute, and a failure there seldom repeats. Elections without heartbeats, vetting and moves
+are our own ideas, and their bugs need three or four things to coincide.
+
+`internal/lab/sim` runs five nodes' production shards and liveness trackers in one goroutine. A run is
+20 s of faults under about 185 requests a second, with splits and moves going on, and takes about half
+a second of CPU. Its history goes to the same checker as the torture's. Then, with the faults ended, it looks inside:
+every group is whole within 30 s, replicas hold the same bytes, no removed replica lingers, each
+request got exactly one reply, and idle groups fall silent.
+
+    go test ./internal/lab/sim                                       # 200 seeds
+    go test ./internal/lab/sim -run Seeds -seeds 10000 -timeout 3h -v
+    go test ./internal/lab/sim -run Seeds -first 4711 -seeds 1 -events
+
+Go's `synctest` with real Pebble would cover more code, but it doesn't replay exactly, and every bug
+below was understood by replaying it. So sockets, goroutines, Pebble, the router and control are
+**not** simulated. Nor are request IDs expiring, large items, or changes to a table.
+
+## What made it find things
+
+- Each seed draws only two to seven of the 18 kinds of fault, so that those meet often. One seed in
+  eight of those with overlapping faults has only old and empty disks.
+- Faults overlap without limit, except that only one disk at a time may have lost data.
+- Logs are cut after as few as two entries, so snapshots are common.
+- A quarter of the seeds have one fault at a time, and then no key may go unwritten for 1.5 s.
+  The other checks pass a cluster that is merely useless until the faults end.
+
+## Bugs found
+
+Each now has a story in `internal/shard` that fails without the fix, except where noted. That matters,
+since any fix changes what a seed does next, so a seed that passes again proves little.
+
+| seen in | what went wrong | fix |
+|---|---|---|
+| 1 of 10,000 seeds; 2 of 800 with only disk faults | **Acknowledged writes were lost.** An old disk named voters that had all since been replaced, or had forgotten the group. It passed vetting on no evidence, and voted for a lagging member that it had never heard of. | A stranger must testify before it is heeded, and a lost voter's successor is asked too. See [old-disks.md](old-disks.md), which also says what is still open. |
+| 1 of 4,000 | A group stayed dead. Its deposed leader knew only members that were gone, so it heard of no later term, and as leader it ignored the one candidate. | A leader steps down on a poll from a later term. |
+| 2 of 4,000 | A node never became ready. A new replica had saved a term but no descriptor, restarted, and knew nobody to ask. | It learns its descriptor before it writes. |
+| 1 of 10,000 | The same, by another way: the message that started the replica was dropped because its sender had restarted. | Such a message starts nothing. |
+| 1 of 1,000 | A follower cut off from the *new* leader slept on under the old one, and missed its own removal. It kept its range, which blocked a later move to that node for good. | A leader that steps down says so. |
+| 1 of 2,000 | A partition took no writes. Its leader was moving to a node that was stopping, and began the handover again each time that it timed out. | A refusal ends it at once, and that node isn't asked for 2 s. |
+| 38 of 10,000 | After a failover, writes came back too late. In the seeds that we read, empty buckets made a steady key at 10 a second look hot on a table with room to spare. | Fixed and tested in `internal/budget`: a new leader's levels start full. |
+| reading a trace | A follower with a full disk was offered a snapshot for every strong read. | At most five a second. No story. |
+
+One failure was the test's. It began a fault 73 ms after the last had ended, between two probes, and
+timed two failovers as one. It now waits for a probe to get through first. The limit is unchanged,
+and somebody other than its author checked the change.
+
+## Does it catch bugs?
+
+`experiments/planted-bugs/run.sh` plants five, one at a time. Of the 200 default seeds:
+
+@PLANTED@
+
+At first only 2 seeds caught the early acknowledgement: a power cut rarely falls between a write and
+a quick sync. So there is now a fault that slows every disk and then cuts the power. The rolled-back disk
+has a scripted fault of its own for the same reason. That bug also sent groups into a livelock, which ran
+for ten minutes before we bounded the work that a run may do.
+
+## The long run
+
+@LONG@
