@@ -157,6 +157,9 @@ func (r *Replica) inquireOfAll() {
 }
 
 func (r *Replica) receiveInquiry(now time.Duration, from uint64, q *wire.Inquiry) {
+	if slices.Contains(r.inquiries, inquiry{from, q.Nonce}) {
+		return // the heartbeats that it would set off bring more inquiries, and so on
+	}
 	if len(r.inquiries) < maxInquiries {
 		r.inquiries = append(r.inquiries, inquiry{from, q.Nonce})
 	}

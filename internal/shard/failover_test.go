@@ -352,3 +352,18 @@ func TestReplicaAsksControlWhenAWitnessHasLostItsDisk(t *testing.T) {
 		st.wantSettled(1, "b", "c", "d")
 	})
 }
+
+// A heartbeat makes each follower that awaits testimony ask again. Were each asking answered
+// with heartbeats to all, two such followers would double the traffic with every round trip.
+func TestAnInquiryThatIsRepeatedBeforeItsAnswerCostsNothing(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	a, before := st.actors["a"], st.sent
+	inquiry := &wire.PeerMessage_Inquiry{Inquiry: &wire.Inquiry{Nonce: 1}}
+	for range 100 {
+		a.shard.Deliver(st.now, st.actors["b"].self, &wire.PeerMessage{Table: testTable, Partition: 1, From: 2, To: 1, ToStore: a.self.Store, Kind: inquiry})
+	}
+	a.flush()
+	if sent := st.sent - before; sent > 3 {
+		t.Errorf("the leader sent %d messages", sent)
+	}
+}

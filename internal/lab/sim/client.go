@@ -30,7 +30,7 @@ type clients struct {
 	routers []*router
 	lastOp  uint64
 	stopped bool
-	pending int           // tries
+	pending map[*try]bool
 	probed  time.Duration // when the latest probe to get through was sent
 }
 
@@ -52,7 +52,7 @@ type operation struct {
 }
 
 func newClients(w *world) *clients {
-	c := &clients{w: w}
+	c := &clients{w: w, pending: map[*try]bool{}}
 	for range routers {
 		r := &router{routes: map[*table]*routeMap{}, shedder: heat.NewShedder(w.rng.Float64), cursors: map[*process]*uint64{}}
 		for _, t := range w.control.tables {
@@ -71,6 +71,13 @@ func newClients(w *world) *clients {
 }
 
 func (c *clients) stop() { c.stopped = true }
+
+// abandon records the tries that a run cut short has left open. Their writes may have been seen.
+func (c *clients) abandon() {
+	for t := range c.pending {
+		t.end(t.silence())
+	}
+}
 
 func (c *clients) crowd(t *table, perSecond float64, kinds []history.Kind) {
 	w := c.w
@@ -194,7 +201,7 @@ func (c *clients) tryAt(o *operation, generation uint64, m *machine) {
 		o.Op = c.lastOp
 	}
 	t := &try{clients: c, operation: o, at: m.process, attempt: history.Attempt{Request: o.Request, Sent: w.now}}
-	c.pending++
+	c.pending[t] = true
 	if t.at == nil {
 		t.end(history.Unavailable)
 		t.retry(w.between(10*ms, 300*ms))
@@ -298,7 +305,7 @@ func (t *try) silence() history.Outcome {
 func (t *try) end(outcome history.Outcome) {
 	if w := t.clients.w; !t.ended {
 		t.ended, t.attempt.Outcome, t.attempt.Ended = true, outcome, w.now
-		t.clients.pending--
+		delete(t.clients.pending, t)
 		w.history.Attempts = append(w.history.Attempts, t.attempt)
 		if w.trace != nil && t.at != nil {
 			w.log("%s answers %v %.4s %v", t.at.self.Address, &t.attempt, t.attempt.Partition, t.attempt.Saw)

@@ -30,7 +30,7 @@ func (w *world) checkEnding() {
 	}
 	w.await(FallsSilent, func() string {
 		before := w.counts[groupMessages]
-		if w.runFor(3 * time.Second); w.counts[groupMessages] != before || w.clients.pending > 0 {
+		if w.runFor(3 * time.Second); w.counts[groupMessages] != before || len(w.clients.pending) > 0 {
 			return "messages are still being sent"
 		}
 		return ""

@@ -81,6 +81,7 @@ func Run(seed uint64, trace io.Writer) Result {
 	w := &world{rng: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: map[string]int{}}
 	w.history = history.History{Seed: seed, Ceiling: ceiling, Budgets: map[string]history.Budget{}}
 	w.play()
+	w.clients.abandon()
 	w.counts["events"] = int(w.serial)
 	report := history.Check(&w.history)
 	for _, b := range w.breaches {
