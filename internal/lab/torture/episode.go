@@ -45,7 +45,7 @@ func (r *Rig) Inflict(ctx context.Context, name string) error {
 }
 
 func (e *episode) prepare(f fault) error {
-	if f.losesDisk {
+	if f.startsWhole {
 		if err := e.whole(); err != nil {
 			return err
 		}

@@ -13,8 +13,9 @@ import (
 type fault struct {
 	name    string
 	inflict func(*episode) error
-	// losesDisk makes the fault wait for a whole cluster first. Nothing is promised if two replicas lose their disks.
-	losesDisk bool
+	// startsWhole makes a fault that takes a replica away for good wait until no other has failed.
+	// Nothing is promised if two lose their disks, and one that is just restarting waits for the dead.
+	startsWhole bool
 }
 
 var faults = []fault{
@@ -24,7 +25,7 @@ var faults = []fault{
 	{name: "kill-router", inflict: func(e *episode) error { return e.crash(e.hold, e.any(cluster.Router)) }},
 	{name: "kill-control", inflict: func(e *episode) error { return e.crash(e.hold, e.Members(cluster.Control)...) }},
 	{name: "kill-everything", inflict: func(e *episode) error { return e.crash(func() { e.wait(0, 1000) }, e.Members()...) }},
-	{name: "dead-until-replaced", inflict: deadUntilReplaced},
+	{name: "dead-until-replaced", startsWhole: true, inflict: deadUntilReplaced},
 	{name: "rolling-restart", inflict: rollingRestart},
 	{name: "pause-leader", inflict: func(e *episode) error { e.freeze(e.hold, e.leader); return nil }},
 	{name: "pause-leader-and-router", inflict: pauseLeaderAndRouter},
@@ -35,14 +36,14 @@ var faults = []fault{
 	{name: "cut-one-way", inflict: cutOneWay},
 	{name: "cut-control-off", inflict: func(e *episode) error { return isolate(e, e.Members(cluster.Control)...) }},
 	{name: "storm", inflict: storm},
-	{name: "empty-disk", losesDisk: true, inflict: func(e *episode) error { return emptyDisk(e, e.leader) }},
-	{name: "old-disk", losesDisk: true, inflict: diskOfAnEarlierRun},
-	{name: "old-disk-of-last-run", losesDisk: true, inflict: func(e *episode) error { return diskOfLastRun(e, e.leader, nil) }},
-	{name: "old-disk-in-a-storm", losesDisk: true, inflict: oldDiskInAStorm},
-	{name: "forgetful-majority", losesDisk: true, inflict: forgetfulMajority},
-	{name: "last-copy-crashes", losesDisk: true, inflict: lastCopyCrashes},
-	{name: "control-empty-disk", losesDisk: true, inflict: func(e *episode) error { return emptyDisk(e, e.any(cluster.Control)) }},
-	{name: "control-old-disk", losesDisk: true, inflict: controlOldDisk},
+	{name: "empty-disk", startsWhole: true, inflict: func(e *episode) error { return emptyDisk(e, e.leader) }},
+	{name: "old-disk", startsWhole: true, inflict: diskOfAnEarlierRun},
+	{name: "old-disk-of-last-run", startsWhole: true, inflict: func(e *episode) error { return diskOfLastRun(e, e.leader, nil) }},
+	{name: "old-disk-in-a-storm", startsWhole: true, inflict: oldDiskInAStorm},
+	{name: "forgetful-majority", startsWhole: true, inflict: forgetfulMajority},
+	{name: "last-copy-crashes", startsWhole: true, inflict: lastCopyCrashes},
+	{name: "control-empty-disk", startsWhole: true, inflict: func(e *episode) error { return emptyDisk(e, e.any(cluster.Control)) }},
+	{name: "control-old-disk", startsWhole: true, inflict: controlOldDisk},
 }
 
 // Faults returns the name of every fault.
