@@ -218,6 +218,9 @@ func (r *Replica) handleReady(now time.Duration, rd raft.Ready) {
 	}
 	if rd.SoftState != nil {
 		r.leader = rd.Lead
+	} else if r.term != term {
+		// A founder may be deposed before its first Ready, which then shows no change.
+		r.leader = r.raft.BasicStatus().Lead
 	}
 	if r.office != nil && (r.leader != r.id || r.term != term) {
 		r.leaveOffice()

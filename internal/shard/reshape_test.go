@@ -257,3 +257,18 @@ func TestAMessageFromARunThatHasEndedStartsNoReplica(t *testing.T) {
 		t.Errorf("b has %d replicas, of which %d wait", stats.Replicas, stats.Waiting)
 	}
 }
+
+func TestAFounderDeposedBeforeItsFirstTurnKnowsIt(t *testing.T) {
+	const table = testTable + 1
+	st := newStage(t, "a", "b", "c")
+	a, state := st.actors["a"], st.holder("a", 1).replica.State().CloneVT()
+	state.Desc.Table = table
+	poll := &wire.PeerMessage_Raft{Raft: &wire.RaftMessage{Type: int32(raftpb.MsgPreVote), Term: 4}}
+	a.shard.Deliver(st.now, st.actors["b"].self, &wire.PeerMessage{Table: table, Partition: 1, From: 2, To: 1, ToStore: a.self.Store, Kind: poll})
+	create := &wire.AdminOp_Create{Create: &wire.CreateReplica{Desc: state.Desc, Settings: state.Settings}}
+	a.shard.Admin(st.now, &wire.AdminOp{Table: table, Kind: create}, func(*wire.AdminResult) {})
+	a.flush()
+	if a.shard.holder(table, 1).replica.Leading() {
+		t.Error("it believes that it leads a term that it never won, and so will never campaign")
+	}
+}
