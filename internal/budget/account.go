@@ -10,7 +10,7 @@ import (
 const (
 	// A table's level is 1 when it holds this many seconds of its budget. It is well
 	// under Life, since tokens that pass through the pool spend some of theirs on the way.
-	fullShared = 0.4
+	fullShared = 0.33
 	fullAlone  = 0.6
 
 	// An item dearer than this many seconds of the budget pays that much and owes

@@ -9,6 +9,10 @@ import (
 // ceilingDepth is how much of its rate a Ceiling can save up.
 const ceilingDepth = 500 * time.Millisecond
 
+// queueWeight makes waiting requests lower a ceiling's level by more than their units, so that
+// a hot key which a new leader has let by waits for under a tenth of a second.
+const queueWeight = 5
+
 // Unsaved is the part of its savings that a leader of this age isn't yet expected to have.
 //
 // A new leader starts with no tokens, since its predecessor may have spent all of its own.
@@ -71,7 +75,7 @@ func (c *Ceiling) grown() float64 {
 // Level says how full the ceiling is, from 0 to 1. A hot key must not take unless this is at least its grade.
 func (c *Ceiling) Level(now time.Duration) float64 {
 	c.fill(now)
-	return max(0, min(1, 1+(c.tokens-c.owed-c.Awaited-c.grown())/c.depth()))
+	return max(0, min(1, 1+(c.tokens-c.owed-queueWeight*c.Awaited-c.grown())/c.depth()))
 }
 
 // floor is what a claim must leave behind. A hot key's grade decides whether it may
