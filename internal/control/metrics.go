@@ -12,7 +12,7 @@ import (
 
 // metrics has the same few series however large the cluster is.
 type metrics struct {
-	records, errands, reports prometheus.Counter
+	records, errands, reports, reported, fetched prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer, s *service) *metrics {
@@ -21,9 +21,11 @@ func newMetrics(registry prometheus.Registerer, s *service) *metrics {
 	}
 	registry.MustRegister(clusterGauges{s})
 	return &metrics{
-		records: counter("catalog_writes_total", "Records written to the catalog."),
-		errands: counter("errands_total", "Operations sent to storage nodes."),
-		reports: counter("reports_total", "Reports received from storage nodes."),
+		records:  counter("catalog_writes_total", "Records written to the catalog."),
+		errands:  counter("errands_total", "Operations sent to storage nodes."),
+		reports:  counter("reports_total", "Reports received from storage nodes."),
+		reported: counter("partitions_reported_total", "Partitions described in those reports."),
+		fetched:  counter("maps_fetched_total", "Tables' maps given to routers."),
 	}
 }
 

@@ -145,6 +145,7 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 		ack.WantFull, ack.LostStores = st.Report(now, report), o.lost
 	})
 	s.metrics.reports.Inc()
+	s.metrics.reported.Add(float64(len(report.Led) + len(report.Leaderless)))
 	return ack, nil
 }
 
@@ -200,7 +201,10 @@ func (s *service) ListTables(ctx context.Context, request *wire.ListTablesReques
 }
 
 func (s *service) GetRoutes(ctx context.Context, table *wire.TableName) (*wire.TableRoutes, error) {
-	return call(ctx, s, func(st *steward.Steward, _ time.Duration) (*wire.TableRoutes, error) { return st.Routes(table.Name) })
+	return call(ctx, s, func(st *steward.Steward, _ time.Duration) (*wire.TableRoutes, error) {
+		s.metrics.fetched.Inc()
+		return st.Routes(table.Name)
+	})
 }
 
 func (s *service) DescribePartitions(ctx context.Context, table *wire.TableName) (*wire.PartitionList, error) {

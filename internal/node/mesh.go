@@ -30,6 +30,7 @@ const idleLimit = 30 * time.Second
 // so that no load can delay a ping. It is the peers.Env of its tracker.
 type mesh struct {
 	node *node
+	sent struct{ pings, replication, pool atomic.Uint64 }
 
 	mu       sync.RWMutex
 	tracker  *peers.Tracker
@@ -137,6 +138,7 @@ func (m *mesh) Ping(address string, p *wire.Ping) {
 	}
 	p.WallMs = time.Now().UnixMilli()
 	l.outbox.Put(link.Cold, p, 1)
+	m.sent.pings.Add(1)
 }
 
 func (m *mesh) send(address string, message *wire.PeerMessage) {
@@ -152,6 +154,11 @@ func (m *mesh) send(address string, message *wire.PeerMessage) {
 		})
 	}
 	l.used.Store(true)
+	if message.GetAdmission() != nil {
+		m.sent.pool.Add(1)
+	} else {
+		m.sent.replication.Add(1)
+	}
 	// Loans go first, since cold requests wait on them. A group's messages must all keep to one lane.
 	if !l.outbox.Put(laneOf(message.GetAdmission() == nil), message, message.SizeVT()) {
 		m.track(func(time.Duration) { m.tracker.Lost(address) })

@@ -27,6 +27,10 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	alive, dead := n.mesh.count()
 	e.gauge("peers_alive", "Nodes that share a group with this one, and answer.", float64(alive))
 	e.gauge("peers_dead", "Nodes that share a group with this one, and don't answer.", float64(dead))
+	const sent = "Messages to other nodes, by kind."
+	e.counter("sent", sent, float64(n.mesh.sent.pings.Load()), "kind", "ping")
+	e.counter("sent", sent, float64(n.mesh.sent.replication.Load()), "kind", "replication")
+	e.counter("sent", sent, float64(n.mesh.sent.pool.Load()), "kind", "pool")
 	e.counter("snapshot_sent_bytes", "Data sent to rebuild replicas.", float64(n.snapshots.out.bytes.Load()))
 	e.counter("snapshot_received_bytes", "Data received to rebuild replicas.", float64(n.snapshots.in.bytes.Load()))
 

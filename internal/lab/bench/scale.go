@@ -27,19 +27,19 @@ const (
 	restartLimit   = 10  // seconds until a restarted node is ready
 )
 
-// The facts that are measured with no traffic, and kept with the first trial.
+// The facts that are measured with no traffic, and kept with the trial in which all the tables are idle.
 const (
 	creationRate  = "tables_per_s"
 	replicaMemory = "replica_kib"
-	idleNode      = "idle_node_pct"
-	idleControl   = "idle_control_cores"
 	nodeRestart   = "node_restart_s"
 )
 
 const (
 	background = "background" // the stream over the many tables
-	// An upset comes upsetAt into a trial of upsetLength.
-	upsetAt, upsetLength = 6 * time.Second, 18 * time.Second
+	// An upset comes upsetAt into a trial of stageLength.
+	upsetAt, stageLength = 6 * time.Second, 18 * time.Second
+	// widePartitions are those of the table with one key in use.
+	widePartitions = 3000
 	// backgroundLoad is the most of its budget that one of the many tables uses, and backgroundBudget the least that it has.
 	backgroundLoad, backgroundBudget = 0.5, 50
 )
@@ -83,6 +83,16 @@ func (b *Scale) check() error {
 	)
 }
 
+// The trials come in this order: the calm stages, the openings, the upsets.
+const (
+	fewIdle = iota
+	allIdle
+	cooledKey
+	coldRouters
+	warmRouters
+	calmStages
+)
+
 func (b *Scale) play(ctx context.Context, r *rig) error {
 	if err := r.start(ctx, false); err != nil {
 		return err
@@ -91,10 +101,6 @@ func (b *Scale) play(ctx context.Context, r *rig) error {
 		return fmt.Errorf("%s has no nodes and routers to scale", r.Description)
 	}
 	tables := b.manyTables(r)
-	facts, err := b.measureIdle(ctx, r, tables)
-	if err != nil {
-		return err
-	}
 	addBackground := func(t *trial) {
 		t.addStream(load.Stream{
 			Name: background, Table: len(t.Tables), Tables: len(tables), Skew: b.TableSkew,
@@ -104,10 +110,20 @@ func (b *Scale) play(ctx context.Context, r *rig) error {
 			t.addTable(table)
 		}
 	}
+	if err := b.measureIdle(ctx, r, tables); err != nil {
+		return err
+	}
+	if err := b.measureCooledKey(ctx, r); err != nil {
+		return err
+	}
+	for _, name := range []string{"traffic begins", "traffic goes on"} {
+		if err := r.stage(ctx, name, addBackground, nil); err != nil {
+			return err
+		}
+	}
 	if err := b.hold(ctx, r, b.Openings, addBackground); err != nil {
 		return err
 	}
-	r.trials[0].Facts = facts
 	return b.upset(ctx, r, addBackground)
 }
 
@@ -125,31 +141,74 @@ func (b *Scale) manyTables(r *rig) []client.Table {
 	return tables
 }
 
-// measureIdle creates the tables, measures what they cost with no traffic, and restarts a node.
-func (b *Scale) measureIdle(ctx context.Context, r *rig, tables []client.Table) (map[string]float64, error) {
-	const node, control = string(cluster.Node), string(cluster.Control)
+// measureIdle creates a tenth of the tables and then the rest, measures what they cost with no traffic, and restarts a node.
+func (b *Scale) measureIdle(ctx context.Context, r *rig, tables []client.Table) error {
+	const node = string(cluster.Node)
 	empty := startMeter(r.roles())()
-	began := clock(time.Now())
-	if err := r.createTables(ctx, tables); err != nil {
-		return nil, err
+	var creating time.Duration
+	var t *trial
+	for _, part := range [][2]int{{0, len(tables) / 10}, {len(tables) / 10, len(tables)}} {
+		began := time.Now()
+		if err := r.createTables(ctx, tables[part[0]:part[1]]); err != nil {
+			return err
+		}
+		creating += time.Since(began)
+		r.progress.say("created %d tables in %.1f s; leaving them idle", part[1], creating.Seconds())
+		t = r.newTrial(report.Sprintf("%v idle tables", part[1]), b.Idle)
+		r.rest(ctx, t)
 	}
-	facts := map[string]float64{creationRate: float64(len(tables)) / began.now().Seconds()}
-	r.progress.say("created %d tables in %.1f s; leaving them idle", len(tables), began.now().Seconds())
-
-	began.waitUntil(ctx, began.now()+b.Idle)
-	meter := startMeter(r.roles())
-	began.waitUntil(ctx, began.now()+b.Idle)
-	idle := meter()
 	replicas := 3 * spreadOf(tables, func(t client.Table) float64 { return float64(t.Partitions) }).sum()
-	facts[replicaMemory] = float64(idle[node].Memory-empty[node].Memory) / replicas / 1024
-	facts[idleNode] = 100 * idle[node].CPU.Seconds() / b.Idle.Seconds() / float64(b.Nodes)
-	facts[idleControl] = idle[control].CPU.Seconds() / b.Idle.Seconds()
+	t.Facts[creationRate] = float64(len(tables)) / creating.Seconds()
+	t.Facts[replicaMemory] = float64(t.Used[node].Memory-empty[node].Memory) / replicas / 1024
 
-	began = clock(time.Now())
+	began := time.Now()
 	err := r.restart(ctx, r.members.Members(cluster.Node)[:1])
-	facts[nodeRestart] = began.now().Seconds()
-	r.Processes = r.members.Manifest().Processes
-	return facts, err
+	t.Facts[nodeRestart] = time.Since(began).Seconds()
+	return err
+}
+
+// rest is a trial with no traffic: it lets the cluster settle for its duration, and measures for as long again.
+func (r *rig) rest(ctx context.Context, t *trial) {
+	wait := func() { clock(time.Now()).waitUntil(ctx, t.Plan.Duration) }
+	wait()
+	census := r.startCensus(ctx)
+	meter := startMeter(r.roles())
+	wait()
+	t.Metered, t.Used = t.whole(), meter()
+	t.Chores = census()
+}
+
+// measureCooledKey writes one key, once a second, in a table whose every partition has less than that to itself.
+func (b *Scale) measureCooledKey(ctx context.Context, r *rig) error {
+	wide := []client.Table{{Name: r.tableName("wide"), ReadBudget: backgroundBudget, WriteBudget: backgroundBudget, Partitions: min(widePartitions, b.TotalPartitions)}}
+	if err := r.createTables(ctx, wide); err != nil {
+		return err
+	}
+	clock(time.Now()).waitUntil(ctx, upsetAt) // its partitions' first reports are not the key's doing
+	err := r.stage(ctx, report.Sprintf("one key among %v partitions", wide[0].Partitions), func(t *trial) {
+		t.addStream(load.Stream{Name: steady, Table: t.addTable(wide[0]), Keys: []uint32{0}, Sizes: []int{steadySize}, Rate: load.Level(1)})
+	}, nil)
+	return cmp.Or(err, r.deleteTables(ctx, wide))
+}
+
+// stage runs a trial whose chores are counted. An upset, if there is one, comes part of the way through.
+func (r *rig) stage(ctx context.Context, name string, add func(*trial), upset func() error) error {
+	t := r.newTrial(name, stageLength)
+	add(t)
+	var scripts []script
+	if upset != nil {
+		t.Metered.From, t.FaultAt = upsetAt, upsetAt
+		scripts = append(scripts, func(ctx context.Context, clock clock) error {
+			if !clock.waitUntil(ctx, upsetAt) {
+				return nil
+			}
+			return upset()
+		})
+	}
+	census := r.startCensus(ctx)
+	err := r.play(ctx, t, scripts...)
+	t.Chores = census()
+	return err
 }
 
 // restart crashes the members all at once, and waits until they are ready again.
@@ -164,38 +223,32 @@ func (r *rig) restart(ctx context.Context, members []*cluster.Member) error {
 	for _, m := range members {
 		err = cmp.Or(err, m.WaitReady(ctx))
 	}
+	r.Processes = r.members.Manifest().Processes
 	return err
 }
 
 // upset runs a trial in which every router restarts, and then one in which nodes are lost.
 func (b *Scale) upset(ctx context.Context, r *rig, addBackground func(*trial)) error {
-	play := func(name string, event func() error) error {
-		t := r.newTrial(name, upsetLength)
-		t.Metered.From, t.FaultAt = upsetAt, upsetAt
-		addBackground(t)
-		return r.play(ctx, t, func(ctx context.Context, clock clock) error {
-			if !clock.waitUntil(ctx, upsetAt) {
-				return nil
-			}
-			return event()
-		})
-	}
-	err := play("every router restarts", func() error { return r.restart(ctx, r.members.Members(cluster.Router)) })
+	err := r.stage(ctx, "every router restarts", addBackground, func() error { return r.restart(ctx, r.members.Members(cluster.Router)) })
 	if err != nil || b.Lose == 0 {
 		return err
 	}
-	r.Processes = r.members.Manifest().Processes
 	nodes := r.members.Members(cluster.Node)
 	zone := nodes[0].Zone
 	nodes = slices.DeleteFunc(nodes, func(m *cluster.Member) bool { return m.Zone != zone })
-	return play(fmt.Sprintf("%d nodes are lost", b.Lose), func() error {
+	err = r.stage(ctx, fmt.Sprintf("%d nodes are lost", b.Lose), addBackground, func() error {
 		cluster.Each(nodes[:b.Lose], (*cluster.Member).Kill)
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	// By now control's grace is running out.
+	return r.stage(ctx, "their replicas are rebuilt", addBackground, func() error { return nil })
 }
 
 func (b *Scale) judge(r *report.Report, trials []*trial) {
-	openings, upsets, facts := trials[:b.Openings], trials[b.Openings:], trials[0].Facts
+	stages, openings, upsets := trials[:calmStages], trials[calmStages:][:b.Openings], trials[calmStages+b.Openings:]
 	r.Describe("%v tables with at least %v partitions take %v requests a second throughout, with a skew of %v. Among them:", b.Tables, b.TotalPartitions, b.Rate, b.TableSkew)
 	b.judgeOpenings(r, openings)
 
@@ -203,30 +256,59 @@ func (b *Scale) judge(r *report.Report, trials []*trial) {
 	comparisonTable(r, "The many tables during the openings (ms)", "calm", "surge", many)
 	r.Figure("background_refused", checkServed(r, "None of the many tables is refused", many.measured))
 
-	control := func(t *trial) float64 { return t.cores(string(cluster.Control)) }
-	busiest := max(facts[idleControl], spreadOf(trials, control).most())
+	facts := stages[allIdle].Facts
+	idle := 100 * stages[allIdle].cores(string(cluster.Node)) / float64(b.Nodes)
+	busiest := spreadOf(trials, controlCores).most()
 	r.Check(facts[creationRate] >= creationTarget, "500 tables are created a second", "%v", facts[creationRate])
 	r.Check(facts[replicaMemory] <= replicaLimit, "An idle replica takes at most 20 KiB", "%v KiB of resident memory", facts[replicaMemory])
-	r.Check(facts[idleNode] <= idleLimit, "An idle node uses under 5% of a core", "%v%% with %v replicas", facts[idleNode], 3*b.TotalPartitions/b.Nodes)
+	r.Check(idle <= idleLimit, "An idle node uses under 5% of a core", "%v%% with %v replicas", idle, 3*b.TotalPartitions/b.Nodes)
 	r.Check(facts[nodeRestart] <= restartLimit, "A node is ready within 10 s of a restart", "%v s", facts[nodeRestart])
-	r.Check(busiest <= controlLimit, "Control uses under one core", "%v when idle, and %v in the busiest run", facts[idleControl], busiest)
-	for _, fact := range []string{creationRate, replicaMemory, idleNode, nodeRestart} {
+	r.Check(busiest <= controlLimit, "Control uses under one core", "%v when idle, and %v in the busiest run", controlCores(stages[allIdle]), busiest)
+	for _, fact := range []string{creationRate, replicaMemory, nodeRestart} {
 		r.Figure(fact, facts[fact])
 	}
+	r.Figure("idle_node_pct", idle)
 	r.Figure("control_cores", busiest)
-	judgeUpsets(r, upsets, control)
+	choreTables(r, slices.Concat(stages, upsets))
+	judgeUpsets(r, slices.Concat(stages[coldRouters:], upsets))
 }
 
-func judgeUpsets(r *report.Report, upsets []*trial, control func(*trial) float64) {
-	r.Table("Upsets, under the many tables' traffic", "refused", "the last of them, s after", "longest wait, ms", "p99 ms: before", "in the last 4 s", "control's cores")
+func controlCores(t *trial) float64 { return t.cores(string(cluster.Control)) }
+
+func choreTables(r *report.Report, trials []*trial) {
+	var headings []string
+	for _, c := range chores {
+		headings = append(headings, c.heading)
+	}
+	r.Table("Chores in the whole cluster, a second (the last two are counts)", headings...)
+	for _, t := range trials {
+		cells := []any{t.Name}
+		for _, heading := range headings {
+			cells = append(cells, t.Chores[heading])
+		}
+		r.Row(cells...)
+	}
+	r.Table("What they cost", "cores: nodes", "routers", "control", "GB resident: nodes", "routers", "control")
+	for _, t := range trials {
+		cores, memory := []any{t.Name}, []any{}
+		for _, role := range []cluster.Role{cluster.Node, cluster.Router, cluster.Control} {
+			cores, memory = append(cores, t.cores(string(role))), append(memory, float64(t.Used[string(role)].Memory)/1e9)
+		}
+		r.Row(append(cores, memory...)...)
+	}
+}
+
+func judgeUpsets(r *report.Report, upsets []*trial) {
+	r.Table("The many tables' traffic", "refused", "the last of them, s after", "longest wait, ms", "p99 ms: first 4 s", "last 4 s")
 	for _, t := range upsets {
-		after := t.Samples.during(window{t.FaultAt, upsetLength})
+		after := t.Samples.during(window{t.FaultAt, stageLength})
 		refused, last := after.where(isRefused), math.NaN()
 		if len(refused) > 0 {
 			last = (refused[len(refused)-1].Due - t.FaultAt).Seconds()
+			r.Warn("Not served when %v%v.", t.Name, after.causes())
 		}
 		p99Until := func(end time.Duration) float64 { return t.Samples.during(window{end - 4*time.Second, end}).p99() }
-		r.Row(t.Name, len(refused), last, after.longestWait(), p99Until(t.FaultAt), p99Until(upsetLength), control(t))
+		r.Row(t.Name, len(refused), last, after.longestWait(), p99Until(4*time.Second), p99Until(stageLength))
 		marks := []report.Mark{{Second: t.FaultAt.Seconds(), Label: t.Name}}
 		r.Sections = append(r.Sections, report.Section{Title: "Second by second: " + t.Name, Marks: marks, Charts: trafficCharts(t)})
 	}

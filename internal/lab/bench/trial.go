@@ -25,6 +25,7 @@ type trial struct {
 	Maps       []partitionMap // of the first table, each time it was seen to differ
 	Hashes     map[uint32]client.Hash
 	Used       map[string]process.Usage // by role
+	Chores     map[string]float64       // by heading, if they were counted
 	Facts      map[string]float64       // whatever else the benchmark measured
 	Victim     string                   // the address of the node that was made to fail
 	FaultAt    time.Duration

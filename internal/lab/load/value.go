@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"math/rand/v2"
+	"sync"
 )
 
 const (
@@ -22,7 +23,8 @@ const (
 )
 
 // filler is random text, so that values can't be compressed to nothing, and cost only a copy to make.
-var filler = func() []byte {
+// It is made on first use, since every node and router is this same program.
+var filler = sync.OnceValue(func() []byte {
 	const letters = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_"
 	random := rand.New(rand.NewPCG(1, 1))
 	text := make([]byte, 4<<20)
@@ -30,7 +32,7 @@ var filler = func() []byte {
 		text[i] = letters[random.IntN(len(letters))]
 	}
 	return text
-}()
+})
 
 // sizeOf returns the size that a key's item always has.
 func sizeOf(key uint32, sizes []int) int { return sizes[scramble(uint64(key))%uint64(len(sizes))] }
@@ -47,8 +49,8 @@ func appendValue(b []byte, s *Sample, size int) []byte {
 	binary.BigEndian.PutUint64(stamp[:], s.Version)
 	binary.BigEndian.PutUint32(stamp[8:], s.Table)
 	binary.BigEndian.PutUint32(stamp[12:], s.Key)
-	from := scramble(s.Version^uint64(s.Key)<<24) % uint64(len(filler)-MaxSize)
-	return append(hex.AppendEncode(b, stamp[:]), filler[from:][:size-itemOverhead-stampSize]...)
+	from := scramble(s.Version^uint64(s.Key)<<24) % uint64(len(filler())-MaxSize)
+	return append(hex.AppendEncode(b, stamp[:]), filler()[from:][:size-itemOverhead-stampSize]...)
 }
 
 // readValue sets the sample's version from the value, and reports whether every
