@@ -91,6 +91,8 @@ const (
 	coldRouters
 	warmRouters
 	calmStages
+
+	upsetStages = 3
 )
 
 func (b *Scale) play(ctx context.Context, r *rig) error {
@@ -101,10 +103,11 @@ func (b *Scale) play(ctx context.Context, r *rig) error {
 		return fmt.Errorf("%s has no nodes and routers to scale", r.Description)
 	}
 	tables := b.manyTables(r)
+	players := min(b.Players, uint32(load.MaxKey/(calmStages+b.Openings+upsetStages)))
 	addBackground := func(t *trial) {
 		t.addStream(load.Stream{
 			Name: background, Table: len(t.Tables), Tables: len(tables), Skew: b.TableSkew,
-			Players: b.Players, Sizes: b.ItemSizes, Reads: b.Reads, Rate: load.Level(b.Rate),
+			Players: players, FirstPlayer: players * uint32(len(r.trials)-1), Sizes: b.ItemSizes, Reads: b.Reads, Rate: load.Level(b.Rate),
 		})
 		for _, table := range tables {
 			t.addTable(table)

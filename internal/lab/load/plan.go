@@ -38,6 +38,8 @@ type Stream struct {
 	Keys    []uint32
 	Skew    float64
 	Players uint32
+	// FirstPlayer is the lowest of those. Runs that share a table need different ones, since versions repeat from run to run.
+	FirstPlayer uint32
 
 	Sizes []int   // of whole items, in bytes; each key keeps one of them
 	Reads float64 // the share of requests that are strong reads

@@ -123,7 +123,7 @@ func (d *dealer) draw(at time.Duration) Sample {
 		s.Key = d.Keys[d.keys.draw(d.random)]
 		return s
 	}
-	s.Key = d.random.Uint32N(d.Players)
+	s.Key = d.FirstPlayer + d.random.Uint32N(d.Players)
 	if s.Kind != Read {
 		d.written = append(d.written, s)
 		return s
