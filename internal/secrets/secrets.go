@@ -3,6 +3,8 @@
 package secrets
 
 import (
+	"crypto/hkdf"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -46,6 +48,7 @@ type Secrets struct {
 	dir         string
 	authority   *x509.CertPool
 	certificate tls.Certificate
+	ticketKey   *[32]byte // behind a pointer, where no format verb shows it
 }
 
 type identity struct {
@@ -85,21 +88,45 @@ func load(dir string) (*Secrets, error) {
 	if s.authority = x509.NewCertPool(); !s.authority.AppendCertsFromPEM(text) {
 		return nil, fmt.Errorf("%s holds no certificate", authorityFile)
 	}
-	s.certificate, err = tls.LoadX509KeyPair(certificatePath, keyPath)
+	if s.certificate, err = tls.LoadX509KeyPair(certificatePath, keyPath); err != nil {
+		return nil, err
+	}
+	s.ticketKey, err = ticketKeyOf(s.certificate)
 	return s, err
+}
+
+// ticketKeyOf derives the key that seals session tickets. Whoever replaces the private key replaces it too.
+func ticketKeyOf(certificate tls.Certificate) (*[32]byte, error) {
+	private, err := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
+	if err != nil {
+		return nil, err
+	}
+	key, err := hkdf.Key(sha256.New, private, nil, "heatsink session tickets", sha256.Size)
+	if err != nil {
+		return nil, err
+	}
+	return (*[32]byte)(key), nil
 }
 
 // TLS returns a configuration, for clients and servers alike, under which only
 // members of this cluster can talk to each other.
+//
+// A router meets hundreds of nodes, so only its first handshake uses the certificates: every member
+// honours the tickets of every other. They all hold one private key, so that trusts nobody new,
+// and a resumed session still exchanges fresh keys.
 func (s *Secrets) TLS() *tls.Config {
-	return &tls.Config{
+	config := &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{s.certificate},
 		ServerName:   ServerName,
 		RootCAs:      s.authority,
 		ClientCAs:    s.authority,
 		ClientAuth:   tls.RequireAndVerifyClientCert,
+
+		ClientSessionCache: tls.NewLRUClientSessionCache(1), // all members go by one name
 	}
+	config.SetSessionTicketKeys([][32]byte{*s.ticketKey})
+	return config
 }
 
 // Files returns the paths of the PEM files, for libraries that load them themselves.

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 )
@@ -25,13 +26,61 @@ func newSecrets(t *testing.T) *Secrets {
 
 // handshake returns the server's verdict on the client.
 func handshake(client, server *tls.Config) error {
+	_, err := meet(client, server)
+	return err
+}
+
+// meet also says whether a session was resumed. By its return the client has its ticket.
+func meet(client, server *tls.Config) (resumed bool, err error) {
 	near, far := net.Pipe()
+	var reading sync.WaitGroup
+	defer reading.Wait()
 	defer far.Close()
-	go func() {
+	reading.Go(func() {
 		defer near.Close()
 		_, _ = io.Copy(io.Discard, tls.Client(near, client))
-	}()
-	return tls.Server(far, server).Handshake()
+	})
+	conn := tls.Server(far, server)
+	err = conn.Handshake()
+	return conn.ConnectionState().DidResume, err
+}
+
+func TestATicketIsGoodAtEveryMemberAndNowhereElse(t *testing.T) {
+	ours := newSecrets(t)
+	other, err := Load(ours.dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	client := ours.TLS()
+	if resumed, err := meet(client, ours.TLS()); resumed || err != nil {
+		t.Fatalf("the first meeting: resumed %v, %v", resumed, err)
+	}
+	if resumed, err := meet(client, other.TLS()); !resumed || err != nil {
+		t.Errorf("with another member: resumed %v, %v", resumed, err)
+	}
+	foreign := newSecrets(t).TLS()
+	foreign.Certificates = client.Certificates // so that the client goes on, and the server has to judge
+	if resumed, err := meet(client, foreign); resumed || err == nil {
+		t.Errorf("with another cluster: resumed %v, %v", resumed, err)
+	}
+}
+
+func BenchmarkHandshake(b *testing.B) {
+	s, err := Init(b.TempDir(), "", "")
+	if err != nil {
+		b.Fatal(err)
+	}
+	for _, full := range []bool{true, false} {
+		client, server := s.TLS(), s.TLS()
+		client.SessionTicketsDisabled = full
+		b.Run(fmt.Sprint("full=", full), func(b *testing.B) {
+			for b.Loop() {
+				if err := handshake(client, server); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
 }
 
 func TestOnlyMembersCanConnectWhateverTheDate(t *testing.T) {
