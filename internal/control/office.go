@@ -14,6 +14,10 @@ import (
 // was this process that stood still, and the nodes must not all be taken for dead.
 const longestTick = 500 * time.Millisecond
 
+// proofGap follows a commit that wrote nothing, and only proved the term for those who waited. Each is a round
+// among the control processes, and without the gap a few hundred calls a second would each have one to themselves.
+const proofGap = 5 * time.Millisecond
+
 // An office is one term of the elected process. Calls take turns on the steward, and then wait
 // for the next commit, which carries all their changes together and proves that the term lasts.
 type office struct {
@@ -103,6 +107,9 @@ func (o *office) run() error {
 		o.couriers.dispatch(out.Errands)
 		for _, event := range waiting {
 			close(event)
+		}
+		if len(waiting) > 0 && len(out.Records)+len(out.Errands) == 0 {
+			o.await(o.ctx, nil, proofGap)
 		}
 		select {
 		case <-o.wake:

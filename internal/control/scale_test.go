@@ -119,15 +119,23 @@ func BenchmarkControlAtScale(b *testing.B) {
 		_, err := c.CreateTable(r.ctx, spec(name, 300+100*uint64(rand.IntN(3)/2)))
 		return err
 	}), "creations/s")
-	b.ReportMetric(r.spread(clients, 500*routers, func(c wire.ControlClient, name string) error {
-		_, err := c.GetRoutes(r.ctx, &wire.TableName{Name: name})
-		return err
-	}), "loads/s")
-
 	elected, _ := r.elected()
 	before, _ := elected.Usage()
-	time.Sleep(10 * time.Second)
+	const calls, batch = 100 * routers, 64 // as routers ask when they start under load
+	b.ReportMetric(batch*r.spread(clients, calls, func(c wire.ControlClient, name string) error {
+		names := []string{name}
+		for len(names) < batch {
+			names = append(names, fmt.Sprintf("table-%05d", rand.IntN(tables)))
+		}
+		_, err := c.GetRoutes(r.ctx, &wire.TableNames{Names: names})
+		return err
+	}), "loads/s")
 	after, _ := elected.Usage()
+	b.ReportMetric(float64((after.CPU-before.CPU).Microseconds())/(calls*batch), "µs/load")
+
+	before = after
+	time.Sleep(10 * time.Second)
+	after, _ = elected.Usage()
 	b.ReportMetric((after.CPU-before.CPU).Seconds()/10, "calm-cores")
 	b.ReportMetric(float64(after.Memory>>20), "MiB")
 

@@ -30,6 +30,8 @@ const (
 	surveyWait = 500 * time.Millisecond
 	// watchGap bounds each router's calls while tables are changing fast.
 	watchGap = 50 * time.Millisecond
+	// routesInAnswer ends an answer to GetRoutes, which holds the steward while it is made.
+	routesInAnswer = 4096
 	// reopenAfter follows a failure to read the catalog.
 	reopenAfter = time.Second
 )
@@ -200,10 +202,15 @@ func (s *service) ListTables(ctx context.Context, request *wire.ListTablesReques
 	})
 }
 
-func (s *service) GetRoutes(ctx context.Context, table *wire.TableName) (*wire.TableRoutes, error) {
-	return call(ctx, s, func(st *steward.Steward, _ time.Duration) (*wire.TableRoutes, error) {
-		s.metrics.fetched.Inc()
-		return st.Routes(table.Name)
+func (s *service) GetRoutes(ctx context.Context, request *wire.TableNames) (*wire.RoutesList, error) {
+	return call(ctx, s, func(st *steward.Steward, _ time.Duration) (*wire.RoutesList, error) {
+		list := &wire.RoutesList{}
+		for i, routes := 0, 0; i < len(request.Names) && routes < routesInAnswer; i++ {
+			found := st.Routes(request.Names[i])
+			list.Tables, routes = append(list.Tables, found), routes+len(found.Routes)
+		}
+		s.metrics.fetched.Add(float64(len(list.Tables)))
+		return list, nil
 	})
 }
 

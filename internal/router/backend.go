@@ -34,6 +34,7 @@ func newBackend(ctx context.Context, control wire.ControlClient, dispatcher *dis
 	b := &backend{keys: newKeys(), tables: newTables(ctx, control, dispatcher), control: control}
 	go b.watch(ctx)
 	go b.recheck(ctx)
+	go b.fetcher.run(ctx)
 	return b
 }
 

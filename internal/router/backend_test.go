@@ -27,6 +27,7 @@ type fakeControl struct {
 	tables                map[string]*wire.Table
 	down                  bool
 	calls, busy, mostBusy int
+	given                 int // maps
 }
 
 func withBackend(t *testing.T, story func(t *testing.T, b *backend, c *fakeControl)) {
@@ -57,30 +58,38 @@ func (c *fakeControl) Watch(ctx context.Context, _ *wire.WatchRequest, _ ...grpc
 }
 
 func (c *fakeControl) DescribeTable(ctx context.Context, name *wire.TableName, _ ...grpc.CallOption) (*wire.Table, error) {
+	list, err := c.GetRoutes(ctx, &wire.TableNames{Names: []string{name.Name}})
+	if err != nil {
+		return nil, err
+	}
+	if table := list.Tables[0].Table; table != nil {
+		return table, nil
+	}
+	return nil, status.Error(codes.NotFound, "no such table")
+}
+
+// answeredAtOnce is where the fake stops, as control does when the maps are large.
+const answeredAtOnce = 40
+
+func (c *fakeControl) GetRoutes(ctx context.Context, request *wire.TableNames, _ ...grpc.CallOption) (*wire.RoutesList, error) {
+	list := &wire.RoutesList{}
 	c.mu.Lock()
-	table, down := c.tables[name.Name], c.down
+	for _, name := range request.Names[:min(len(request.Names), answeredAtOnce)] {
+		list.Tables = append(list.Tables, &wire.TableRoutes{Table: c.tables[name]})
+	}
+	down := c.down
 	c.calls, c.busy, c.mostBusy = c.calls+1, c.busy+1, max(c.mostBusy, c.busy+1)
+	c.given += len(list.Tables)
 	c.mu.Unlock()
 	time.Sleep(controlDelay)
 	c.mu.Lock()
 	c.busy--
 	c.mu.Unlock()
-	switch {
-	case down:
+	if down {
 		<-ctx.Done()
 		return nil, status.Error(codes.Unavailable, "down")
-	case table == nil:
-		return nil, status.Error(codes.NotFound, "no such table")
 	}
-	return table, nil
-}
-
-func (c *fakeControl) GetRoutes(ctx context.Context, name *wire.TableName, _ ...grpc.CallOption) (*wire.TableRoutes, error) {
-	table, err := c.DescribeTable(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	return &wire.TableRoutes{Table: table}, nil
+	return list, nil
 }
 
 // expect checks the ID that a name leads to, or the code of the error.
@@ -108,8 +117,8 @@ func TestFirstUseIsNoStampede(t *testing.T) {
 		}
 		wg.Wait()
 		time.Sleep(time.Hour)
-		if c.calls != tables || c.mostBusy > maxFetches {
-			t.Fatalf("%d calls, %d at once", c.calls, c.mostBusy)
+		if c.given != tables || c.calls > 2+tables/answeredAtOnce || c.mostBusy > 1 {
+			t.Fatalf("%d maps in %d calls, %d at once", c.given, c.calls, c.mostBusy)
 		}
 	})
 }

@@ -18,9 +18,6 @@ import (
 )
 
 const (
-	// maxFetches is how many maps one router asks control for at a time. It is what makes
-	// 200 routers that start together a queue rather than a stampede.
-	maxFetches = 8
 	// maxLoads bounds the names that wait their turn, which clients can make up freely.
 	maxLoads = 4096
 	// loadTimeout leaves a request that waited for its table some time to be served.
@@ -40,7 +37,7 @@ type tables struct {
 	ctx        context.Context
 	control    wire.ControlClient
 	dispatcher *dispatch.Dispatcher
-	fetching   chan struct{} // a semaphore
+	fetcher    *fetcher
 	rechecks   chan *table
 
 	mu    sync.RWMutex
@@ -68,7 +65,7 @@ type load struct {
 func newTables(ctx context.Context, control wire.ControlClient, dispatcher *dispatch.Dispatcher) *tables {
 	return &tables{
 		ctx: ctx, control: control, dispatcher: dispatcher,
-		fetching: make(chan struct{}, maxFetches), rechecks: make(chan *table, maxRechecks),
+		fetcher: newFetcher(control), rechecks: make(chan *table, maxRechecks),
 		known: map[string]*table{}, loads: map[string]*load{},
 	}
 }
@@ -135,7 +132,7 @@ func (ts *tables) join(name string) (l *load, began bool) {
 func (ts *tables) run(name string, l *load) {
 	ctx, cancel := context.WithTimeout(ts.ctx, loadTimeout)
 	defer cancel()
-	found, err := ts.fetch(ctx, name)
+	found, err := ts.fetcher.fetch(ctx, name)
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	delete(ts.loads, name)
@@ -148,27 +145,9 @@ func (ts *tables) run(name string, l *load) {
 	close(l.done)
 }
 
-// fetch returns the table of this name if it can take requests.
-func (ts *tables) fetch(ctx context.Context, name string) (*wire.TableRoutes, error) {
-	select {
-	case ts.fetching <- struct{}{}:
-		defer func() { <-ts.fetching }()
-	case <-ctx.Done():
-		return nil, errNotLoaded
-	}
-	found, err := ts.control.GetRoutes(ctx, &wire.TableName{Name: name})
-	if err != nil {
-		return nil, err
-	}
-	if s := found.Table.GetStatus(); s != wire.Table_ACTIVE && s != wire.Table_UPDATING {
-		return nil, status.Errorf(codes.NotFound, "table %s is %s", name, s)
-	}
-	return found, nil
-}
-
 func (ts *tables) catalog(meta *wire.Table) dispatch.Catalog {
 	return func(ctx context.Context) ([]*wire.Route, error) {
-		found, err := ts.fetch(ctx, meta.Name)
+		found, err := ts.fetcher.fetch(ctx, meta.Name)
 		if gone(meta, found.GetTable(), err) {
 			return nil, dispatch.ErrNoTable
 		}

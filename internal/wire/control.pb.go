@@ -133,7 +133,7 @@ func (x NodeChange_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeChange_Action.Descriptor instead.
 func (NodeChange_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17, 0}
+	return file_control_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type Table struct {
@@ -681,9 +681,98 @@ func (x *TableList) GetMore() bool {
 	return false
 }
 
+type TableNames struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableNames) Reset() {
+	*x = TableNames{}
+	mi := &file_control_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableNames) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableNames) ProtoMessage() {}
+
+func (x *TableNames) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableNames.ProtoReflect.Descriptor instead.
+func (*TableNames) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TableNames) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+type RoutesList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order asked. If the maps are large it stops early, though never before the first.
+	Tables        []*TableRoutes `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoutesList) Reset() {
+	*x = RoutesList{}
+	mi := &file_control_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoutesList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoutesList) ProtoMessage() {}
+
+func (x *RoutesList) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoutesList.ProtoReflect.Descriptor instead.
+func (*RoutesList) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RoutesList) GetTables() []*TableRoutes {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
 type TableRoutes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Table *Table                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Table *Table                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"` // absent if there is none of that name
 	// They cover every hash. Just after a split, a parent may stand in for pieces not
 	// yet heard of, and overlap the others: where they overlap, Route.Supersedes decides.
 	// Older generations come first.
@@ -694,7 +783,7 @@ type TableRoutes struct {
 
 func (x *TableRoutes) Reset() {
 	*x = TableRoutes{}
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +795,7 @@ func (x *TableRoutes) String() string {
 func (*TableRoutes) ProtoMessage() {}
 
 func (x *TableRoutes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +808,7 @@ func (x *TableRoutes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableRoutes.ProtoReflect.Descriptor instead.
 func (*TableRoutes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7}
+	return file_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TableRoutes) GetTable() *Table {
@@ -745,7 +834,7 @@ type PartitionList struct {
 
 func (x *PartitionList) Reset() {
 	*x = PartitionList{}
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +846,7 @@ func (x *PartitionList) String() string {
 func (*PartitionList) ProtoMessage() {}
 
 func (x *PartitionList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +859,7 @@ func (x *PartitionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionList.ProtoReflect.Descriptor instead.
 func (*PartitionList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{8}
+	return file_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PartitionList) GetPartitions() []*PartitionStatus {
@@ -789,7 +878,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +890,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +903,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{9}
+	return file_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WatchRequest) GetCursor() uint64 {
@@ -839,7 +928,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +940,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +953,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{10}
+	return file_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Changes) GetCursor() uint64 {
@@ -906,7 +995,7 @@ type TableChange struct {
 
 func (x *TableChange) Reset() {
 	*x = TableChange{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +1007,7 @@ func (x *TableChange) String() string {
 func (*TableChange) ProtoMessage() {}
 
 func (x *TableChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1020,7 @@ func (x *TableChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableChange.ProtoReflect.Descriptor instead.
 func (*TableChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TableChange) GetName() string {
@@ -971,7 +1060,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1072,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1085,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AccessKey) GetId() string {
@@ -1064,7 +1153,7 @@ type AccessKeyId struct {
 
 func (x *AccessKeyId) Reset() {
 	*x = AccessKeyId{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1165,7 @@ func (x *AccessKeyId) String() string {
 func (*AccessKeyId) ProtoMessage() {}
 
 func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1178,7 @@ func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyId.ProtoReflect.Descriptor instead.
 func (*AccessKeyId) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AccessKeyId) GetId() string {
@@ -1108,7 +1197,7 @@ type AccessKeyList struct {
 
 func (x *AccessKeyList) Reset() {
 	*x = AccessKeyList{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1209,7 @@ func (x *AccessKeyList) String() string {
 func (*AccessKeyList) ProtoMessage() {}
 
 func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1222,7 @@ func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyList.ProtoReflect.Descriptor instead.
 func (*AccessKeyList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AccessKeyList) GetKeys() []*AccessKey {
@@ -1162,7 +1251,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1263,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1276,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ClusterStatus) GetElected() string {
@@ -1287,7 +1376,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1388,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1401,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeStatus) GetNode() *Identity {
@@ -1409,7 +1498,7 @@ type NodeChange struct {
 
 func (x *NodeChange) Reset() {
 	*x = NodeChange{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1510,7 @@ func (x *NodeChange) String() string {
 func (*NodeChange) ProtoMessage() {}
 
 func (x *NodeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1523,7 @@ func (x *NodeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeChange.ProtoReflect.Descriptor instead.
 func (*NodeChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeChange) GetAddress() string {
@@ -1463,7 +1552,7 @@ type PartitionMove struct {
 
 func (x *PartitionMove) Reset() {
 	*x = PartitionMove{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1564,7 @@ func (x *PartitionMove) String() string {
 func (*PartitionMove) ProtoMessage() {}
 
 func (x *PartitionMove) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1577,7 @@ func (x *PartitionMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionMove.ProtoReflect.Descriptor instead.
 func (*PartitionMove) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PartitionMove) GetTable() string {
@@ -1591,7 +1680,13 @@ const file_control_proto_rawDesc = "" +
 	"\abusiest\x18\x05 \x01(\bR\abusiest\"K\n" +
 	"\tTableList\x12*\n" +
 	"\x06tables\x18\x01 \x03(\v2\x12.heatsink.v1.TableR\x06tables\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"c\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\"\n" +
+	"\n" +
+	"TableNames\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\">\n" +
+	"\n" +
+	"RoutesList\x120\n" +
+	"\x06tables\x18\x01 \x03(\v2\x18.heatsink.v1.TableRoutesR\x06tables\"c\n" +
 	"\vTableRoutes\x12(\n" +
 	"\x05table\x18\x01 \x01(\v2\x12.heatsink.v1.TableR\x05table\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.heatsink.v1.RouteR\x06routes\"M\n" +
@@ -1678,7 +1773,7 @@ const file_control_proto_rawDesc = "" +
 	"\rDescribeTable\x12\x16.heatsink.v1.TableName\x1a\x12.heatsink.v1.Table\x12D\n" +
 	"\n" +
 	"ListTables\x12\x1e.heatsink.v1.ListTablesRequest\x1a\x16.heatsink.v1.TableList\x12=\n" +
-	"\tGetRoutes\x12\x16.heatsink.v1.TableName\x1a\x18.heatsink.v1.TableRoutes\x12H\n" +
+	"\tGetRoutes\x12\x17.heatsink.v1.TableNames\x1a\x17.heatsink.v1.RoutesList\x12H\n" +
 	"\x12DescribePartitions\x12\x16.heatsink.v1.TableName\x1a\x1a.heatsink.v1.PartitionList\x128\n" +
 	"\x05Watch\x12\x19.heatsink.v1.WatchRequest\x1a\x14.heatsink.v1.Changes\x12A\n" +
 	"\x0fCreateAccessKey\x12\x16.heatsink.v1.AccessKey\x1a\x16.heatsink.v1.AccessKey\x12@\n" +
@@ -1702,7 +1797,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_control_proto_goTypes = []any{
 	(Table_Status)(0),         // 0: heatsink.v1.Table.Status
 	(NodeChange_Action)(0),    // 1: heatsink.v1.NodeChange.Action
@@ -1713,80 +1808,83 @@ var file_control_proto_goTypes = []any{
 	(*TableUpdate)(nil),       // 6: heatsink.v1.TableUpdate
 	(*ListTablesRequest)(nil), // 7: heatsink.v1.ListTablesRequest
 	(*TableList)(nil),         // 8: heatsink.v1.TableList
-	(*TableRoutes)(nil),       // 9: heatsink.v1.TableRoutes
-	(*PartitionList)(nil),     // 10: heatsink.v1.PartitionList
-	(*WatchRequest)(nil),      // 11: heatsink.v1.WatchRequest
-	(*Changes)(nil),           // 12: heatsink.v1.Changes
-	(*TableChange)(nil),       // 13: heatsink.v1.TableChange
-	(*AccessKey)(nil),         // 14: heatsink.v1.AccessKey
-	(*AccessKeyId)(nil),       // 15: heatsink.v1.AccessKeyId
-	(*AccessKeyList)(nil),     // 16: heatsink.v1.AccessKeyList
-	(*ClusterStatus)(nil),     // 17: heatsink.v1.ClusterStatus
-	(*NodeStatus)(nil),        // 18: heatsink.v1.NodeStatus
-	(*NodeChange)(nil),        // 19: heatsink.v1.NodeChange
-	(*PartitionMove)(nil),     // 20: heatsink.v1.PartitionMove
-	nil,                       // 21: heatsink.v1.Table.TagsEntry
-	nil,                       // 22: heatsink.v1.TableUpdate.SetTagsEntry
-	(*Route)(nil),             // 23: heatsink.v1.Route
-	(*PartitionStatus)(nil),   // 24: heatsink.v1.PartitionStatus
-	(*Identity)(nil),          // 25: heatsink.v1.Identity
-	(*NodeReport)(nil),        // 26: heatsink.v1.NodeReport
-	(*Empty)(nil),             // 27: heatsink.v1.Empty
-	(*NodeReportAck)(nil),     // 28: heatsink.v1.NodeReportAck
+	(*TableNames)(nil),        // 9: heatsink.v1.TableNames
+	(*RoutesList)(nil),        // 10: heatsink.v1.RoutesList
+	(*TableRoutes)(nil),       // 11: heatsink.v1.TableRoutes
+	(*PartitionList)(nil),     // 12: heatsink.v1.PartitionList
+	(*WatchRequest)(nil),      // 13: heatsink.v1.WatchRequest
+	(*Changes)(nil),           // 14: heatsink.v1.Changes
+	(*TableChange)(nil),       // 15: heatsink.v1.TableChange
+	(*AccessKey)(nil),         // 16: heatsink.v1.AccessKey
+	(*AccessKeyId)(nil),       // 17: heatsink.v1.AccessKeyId
+	(*AccessKeyList)(nil),     // 18: heatsink.v1.AccessKeyList
+	(*ClusterStatus)(nil),     // 19: heatsink.v1.ClusterStatus
+	(*NodeStatus)(nil),        // 20: heatsink.v1.NodeStatus
+	(*NodeChange)(nil),        // 21: heatsink.v1.NodeChange
+	(*PartitionMove)(nil),     // 22: heatsink.v1.PartitionMove
+	nil,                       // 23: heatsink.v1.Table.TagsEntry
+	nil,                       // 24: heatsink.v1.TableUpdate.SetTagsEntry
+	(*Route)(nil),             // 25: heatsink.v1.Route
+	(*PartitionStatus)(nil),   // 26: heatsink.v1.PartitionStatus
+	(*Identity)(nil),          // 27: heatsink.v1.Identity
+	(*NodeReport)(nil),        // 28: heatsink.v1.NodeReport
+	(*Empty)(nil),             // 29: heatsink.v1.Empty
+	(*NodeReportAck)(nil),     // 30: heatsink.v1.NodeReportAck
 }
 var file_control_proto_depIdxs = []int32{
 	3,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
 	3,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
 	4,  // 2: heatsink.v1.Table.billing:type_name -> heatsink.v1.Billing
-	21, // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
+	23, // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
 	0,  // 4: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
 	4,  // 5: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
-	22, // 6: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
+	24, // 6: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
 	2,  // 7: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
-	2,  // 8: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	23, // 9: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
-	24, // 10: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
-	13, // 11: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
-	16, // 12: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
-	14, // 13: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	18, // 14: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	25, // 15: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	1,  // 16: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	26, // 17: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	2,  // 18: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	6,  // 19: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	5,  // 20: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	5,  // 21: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	7,  // 22: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	5,  // 23: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableName
-	5,  // 24: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	11, // 25: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	14, // 26: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	27, // 27: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	15, // 28: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	27, // 29: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	19, // 30: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	20, // 31: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	28, // 32: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	2,  // 33: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	2,  // 34: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	2,  // 35: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	2,  // 36: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	8,  // 37: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	9,  // 38: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.TableRoutes
-	10, // 39: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	12, // 40: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	14, // 41: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	16, // 42: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	27, // 43: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	17, // 44: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	18, // 45: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	27, // 46: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	32, // [32:47] is the sub-list for method output_type
-	17, // [17:32] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	11, // 8: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
+	2,  // 9: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
+	25, // 10: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	26, // 11: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	15, // 12: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
+	18, // 13: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
+	16, // 14: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	20, // 15: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	27, // 16: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	1,  // 17: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	28, // 18: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	2,  // 19: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	6,  // 20: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	5,  // 21: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	5,  // 22: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	7,  // 23: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	9,  // 24: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	5,  // 25: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	13, // 26: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	16, // 27: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	29, // 28: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	17, // 29: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	29, // 30: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	21, // 31: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	22, // 32: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	30, // 33: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	2,  // 34: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	2,  // 35: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	2,  // 36: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	2,  // 37: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	8,  // 38: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	10, // 39: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	12, // 40: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	14, // 41: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	16, // 42: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	18, // 43: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	29, // 44: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	19, // 45: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	20, // 46: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	29, // 47: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	33, // [33:48] is the sub-list for method output_type
+	18, // [18:33] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -1803,7 +1901,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

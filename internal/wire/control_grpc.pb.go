@@ -60,7 +60,7 @@ type ControlClient interface {
 	DescribeTable(ctx context.Context, in *TableName, opts ...grpc.CallOption) (*Table, error)
 	ListTables(ctx context.Context, in *ListTablesRequest, opts ...grpc.CallOption) (*TableList, error)
 	// GetRoutes is what a router loads on first use. It costs no node anything.
-	GetRoutes(ctx context.Context, in *TableName, opts ...grpc.CallOption) (*TableRoutes, error)
+	GetRoutes(ctx context.Context, in *TableNames, opts ...grpc.CallOption) (*RoutesList, error)
 	// DescribePartitions asks the table's nodes first, so its answer is fresh.
 	DescribePartitions(ctx context.Context, in *TableName, opts ...grpc.CallOption) (*PartitionList, error)
 	// Watch returns once something has changed since the cursor, or after a few seconds.
@@ -142,9 +142,9 @@ func (c *controlClient) ListTables(ctx context.Context, in *ListTablesRequest, o
 	return out, nil
 }
 
-func (c *controlClient) GetRoutes(ctx context.Context, in *TableName, opts ...grpc.CallOption) (*TableRoutes, error) {
+func (c *controlClient) GetRoutes(ctx context.Context, in *TableNames, opts ...grpc.CallOption) (*RoutesList, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(TableRoutes)
+	out := new(RoutesList)
 	err := c.cc.Invoke(ctx, Control_GetRoutes_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -245,7 +245,7 @@ type ControlServer interface {
 	DescribeTable(context.Context, *TableName) (*Table, error)
 	ListTables(context.Context, *ListTablesRequest) (*TableList, error)
 	// GetRoutes is what a router loads on first use. It costs no node anything.
-	GetRoutes(context.Context, *TableName) (*TableRoutes, error)
+	GetRoutes(context.Context, *TableNames) (*RoutesList, error)
 	// DescribePartitions asks the table's nodes first, so its answer is fresh.
 	DescribePartitions(context.Context, *TableName) (*PartitionList, error)
 	// Watch returns once something has changed since the cursor, or after a few seconds.
@@ -285,7 +285,7 @@ func (UnimplementedControlServer) DescribeTable(context.Context, *TableName) (*T
 func (UnimplementedControlServer) ListTables(context.Context, *ListTablesRequest) (*TableList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListTables not implemented")
 }
-func (UnimplementedControlServer) GetRoutes(context.Context, *TableName) (*TableRoutes, error) {
+func (UnimplementedControlServer) GetRoutes(context.Context, *TableNames) (*RoutesList, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRoutes not implemented")
 }
 func (UnimplementedControlServer) DescribePartitions(context.Context, *TableName) (*PartitionList, error) {
@@ -442,7 +442,7 @@ func _Control_ListTables_Handler(srv interface{}, ctx context.Context, dec func(
 }
 
 func _Control_GetRoutes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(TableName)
+	in := new(TableNames)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -454,7 +454,7 @@ func _Control_GetRoutes_Handler(srv interface{}, ctx context.Context, dec func(i
 		FullMethod: Control_GetRoutes_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ControlServer).GetRoutes(ctx, req.(*TableName))
+		return srv.(ControlServer).GetRoutes(ctx, req.(*TableNames))
 	}
 	return interceptor(ctx, in, info, handler)
 }

@@ -135,7 +135,7 @@ func TestAnUpdateWaitsForAPieceThatNobodyHasReported(t *testing.T) {
 	w.wantStatus("players", wire.Table_UPDATING)
 
 	var covered keyspace.Map[*wire.Route]
-	routes, _ := w.Routes("players")
+	routes := w.Routes("players")
 	for _, route := range routes.Routes {
 		covered.Set(route.Desc.Range(), route)
 	}

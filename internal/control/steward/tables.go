@@ -269,15 +269,15 @@ func (t *table) load() (sum float32) {
 }
 
 // Routes returns a table and where its partitions are.
-func (s *Steward) Routes(name string) (*wire.TableRoutes, error) {
-	t, err := s.named(name)
-	if err != nil {
-		return nil, err
+func (s *Steward) Routes(name string) *wire.TableRoutes {
+	t := s.byName[name]
+	if t == nil {
+		return &wire.TableRoutes{}
 	}
 	routes := &wire.TableRoutes{Table: t.describe()}
 	for p := range t.all() {
 		routes.Routes = append(routes.Routes, p.route)
 	}
 	slices.SortStableFunc(routes.Routes, func(a, b *wire.Route) int { return cmp.Compare(a.Desc.Generation, b.Desc.Generation) })
-	return routes, nil
+	return routes
 }
