@@ -32,14 +32,26 @@ func handshake(client, server *tls.Config) error {
 
 // meet also says whether a session was resumed. By its return the client has its ticket.
 func meet(client, server *tls.Config) (resumed bool, err error) {
-	near, far := net.Pipe()
+	listener, err := net.Listen("tcp", "127.0.0.1:0") // not a pipe: to resume, both ends write at once
+	if err != nil {
+		return false, err
+	}
+	defer listener.Close()
+	near, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		return false, err
+	}
 	var reading sync.WaitGroup
 	defer reading.Wait()
-	defer far.Close()
 	reading.Go(func() {
 		defer near.Close()
 		_, _ = io.Copy(io.Discard, tls.Client(near, client))
 	})
+	far, err := listener.Accept()
+	if err != nil {
+		return false, errors.Join(err, near.Close())
+	}
+	defer far.Close()
 	conn := tls.Server(far, server)
 	err = conn.Handshake()
 	return conn.ConnectionState().DidResume, err
