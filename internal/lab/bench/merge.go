@@ -81,6 +81,9 @@ func (m *Merge) Run(cli *kong.Context) error {
 		}
 		seen[rec.Machine] = true
 	}
+	for _, t := range sum.Trials {
+		t.Samples = pool(t.Samples)
+	}
 	b := new(Commands).byName(sum.Name)
 	if err := json.Unmarshal(sum.Flags, b); err != nil {
 		return fmt.Errorf("%s: %w", m.Files[0], err)

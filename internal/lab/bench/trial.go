@@ -117,9 +117,9 @@ func (t *trial) budgets() sides {
 	return sides{float64(t.Tables[0].ReadBudget), float64(t.Tables[0].WriteBudget)}
 }
 
-// merge adds what another machine saw of the same trial.
+// merge adds what another machine saw of the same trial. It leaves the samples out of order.
 func (t *trial) merge(other *trial) {
-	t.Samples = pool(t.Samples, other.Samples)
+	t.Samples = append(t.Samples, other.Samples...)
 	t.Complaints = append(t.Complaints, other.Complaints...)
 	for key, hash := range other.Hashes {
 		t.Hashes[key] = hash
