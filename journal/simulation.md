@@ -36,16 +36,19 @@ since any fix changes what a seed does next, so a seed that passes again proves 
 
 | seen in | what went wrong | fix |
 |---|---|---|
-| 1 of 10,000 seeds; 2 of 800 with only disk faults | **Acknowledged writes were lost.** An old disk named voters that had all since been replaced, or had forgotten the group. It passed vetting on no evidence, and voted for a lagging member that it had never heard of. | A stranger must testify before it is heeded, and a lost voter's successor is asked too. See [old-disks.md](old-disks.md), which also says what is still open. |
+| 1 of 10,000 seeds; 2 of 800 with only disk faults | **Acknowledged writes were lost.** An old disk named voters that had all since been replaced, or had forgotten the group. It passed vetting on no evidence, and voted for a lagging member that it had never heard of. | A stranger must testify before it is heeded, and a lost voter's successor is asked too. See [old-disks.md](old-disks.md), which also says what control adds, and what is still not covered. |
 | 1 of 4,000 | A group stayed dead. Its deposed leader knew only members that were gone, so it heard of no later term, and as leader it ignored the one candidate. | A leader steps down on a poll from a later term. |
 | 2 of 4,000 | A node never became ready. A new replica had saved a term but no descriptor, restarted, and knew nobody to ask. | It learns its descriptor before it writes. |
 | 1 of 10,000 | The same, by another way: the message that started the replica was dropped because its sender had restarted. | Such a message starts nothing. |
 | 1 of 1,000 | A follower cut off from the *new* leader slept on under the old one, and missed its own removal. It kept its range, which blocked a later move to that node for good. | A leader that steps down says so. |
 | 1 of 2,000 | A partition took no writes. Its leader was moving to a node that was stopping, and began the handover again each time that it timed out. | A refusal ends it at once, and that node isn't asked for 2 s. |
+| 1 of 10,000 | A million messages in a third of a second. A heartbeat made each of two restarted followers ask for testimony, each asking set off heartbeats to all, and the leader couldn't answer yet. | An inquiry that is already waiting is ignored. |
+| 1 of 200, while a planted bug had changed their course | A group stayed dead. Its founder was deposed before its first turn, Raft reported no change, and it went on believing that it led. | The leader is read afresh when the term changes. |
 | 38 of 10,000 | After a failover, writes came back too late. In the seeds that we read, empty buckets made a steady key at 10 a second look hot on a table with room to spare. | Fixed and tested in `internal/budget`: a new leader's levels start full. |
 | reading a trace | A follower with a full disk was offered a snapshot for every strong read. | At most five a second. No story. |
 
-One failure was the test's. It began a fault 73 ms after the last had ended, between two probes, and
+Two failures were the test's. A run that was cut short didn't record its open attempts, so their writes
+seemed to come from nowhere; it does now, and that run fails all the same. And the test once began a fault 73 ms after the last had ended, between two probes, and
 timed two failovers as one. It now waits for a probe to get through first. The limit is unchanged,
 and somebody other than its author checked the change.
 
@@ -53,7 +56,13 @@ and somebody other than its author checked the change.
 
 `experiments/planted-bugs/run.sh` plants five, one at a time. Of the 200 default seeds:
 
-@PLANTED@
+| planted bug | seeds that caught it | mostly as |
+|---|---|---|
+| an acknowledgement before the sync | 22 | a lost write |
+| a read without confirmation | 17 | a history that isn't linearizable |
+| request IDs left behind by a split | 106 | a write applied twice |
+| a rolled-back disk that votes | 23 | a lost write |
+| a token minted twice | 160 | over 110% of the budget |
 
 At first only 2 seeds caught the early acknowledgement: a power cut rarely falls between a write and
 a quick sync. So there is now a fault that slows every disk and then cuts the power. The rolled-back disk
@@ -62,4 +71,17 @@ for ten minutes before we bounded the work that a run may do.
 
 ## The long run
 
-@LONG@
+We ran seeds 1 to 10,000 to the end four times, with fixes between. It takes six to nine minutes on 10 to 16 cores.
+
+| run | seeds that failed |
+|---|---|
+| first | 39: the lost write, and 38 slow failovers |
+| second | 1: the replica started by a dropped message |
+| third | 1: the storm of heartbeats |
+| fourth, at `d4a1ca9` | none |
+
+The last held 206,000 faults, 491,000 elections, 59,000 splits, 47,000 moves, 202,000 snapshots and 76 million
+attempts. The most that any table used of its budget in 10 s was 105.0%.
+
+One clean run doesn't show that no bugs are left. Every change to the code sends the seeds down new paths, and each of
+the three earlier runs met a bug that those before it had missed. Expect more at one seed in 10,000, or rarer.

@@ -126,7 +126,14 @@ func (c *trio) handTo(heir *node) {
 		for _, n := range c.nodes {
 			c.admin(n, &wire.AdminOp{Kind: &wire.AdminOp_TransferToStore{TransferToStore: heir.self.Store}})
 		}
-		return c.leader() == heir && c.status(heir).GetHealthy()
+		// Its own word is not enough: one that has just woken may not know yet that it was deposed.
+		own := c.status(heir)
+		for _, n := range c.nodes {
+			if !c.status(n).GetRoute().EqualVT(own.GetRoute()) {
+				return false
+			}
+		}
+		return own.GetLeading() && own.GetHealthy()
 	})
 }
 
