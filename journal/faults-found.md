@@ -1,0 +1,36 @@
+# Faults found, and how
+
+This page has what the check on real processes found ([docs/promises.md](../docs/promises.md)). The other hunts keep their own lists:
+
+| hunt | the worst that it found |
+|---|---|
+| [the simulation](simulation.md#bugs-found) | acknowledged writes lost by an old disk; groups that stayed dead |
+| [an adversarial review](review.md) | three gaps in vetting an old disk; a logged split thrown away; a burst after a stall |
+| [battering control](control-recovery.md) | ways for the catalog not to come back |
+
+Real processes never showed a lost write or a wrong answer, in over six million operations. That is less comfort than it
+sounds: some of those runs were on code in which the simulation and the review then found ways to lose a write. Each of those needs three or four
+things to happen in order, and torture inflicts about twelve faults a minute. It is good at what a simulation leaves out, and at the promises about service.
+
+## In the store
+
+| what | how it showed | what became of it |
+|---|---|---|
+| **Bystanders were throttled with no fault in force** (promise 6). On a budget of 24 a second, of which they asked a fifth, they waited up to 2 s and were then refused, while hot keys were served. | The small torture on two busy cores: 2 of 4 runs, seeds 7509986 and 1938662258. At ten times the size it never showed. | Several changes to admission landed together, and we didn't isolate the cure. The likely one is 4b29cd6: a node's own backlog now lowers the hot keys' level at once. After them, 50 of 50 such openings passed. |
+| **A lowered budget didn't bind** (promise 5). In the 10 s after the table was `ACTIVE` again, 122% of it was admitted. | A test written from one sentence of the reference. The review found it independently. | Tokens minted at the old rate were still alive. Control now waits for them to expire (13a6f2f). The same test gives 104 to 105%. |
+| **Answers came after 5.0 to 5.8 s** (promise 4), 559 of them. | The race detector, two cores, and a machine with twice as much work as cores. Requests were held for 4.5 s, and then all timed out together. | The router gives up at 4 s (27d1519). The same tests then passed on the same two cores, on a somewhat calmer machine. |
+| **One hot key made four pieces**, of which one let nothing more be served. | `TestOneKeyAtTenTimesTheCeilingSettles`, on its first run. | While demand rose, the lag in the key's own rate looked like traffic spread over the range. The rest is now measured directly. |
+| **Control came back 7 s late** after everything was killed, and fresh routers refused all requests meanwhile. | Sorting the bystanders' refusals by the fault before them. No check fails on lateness. | Fixed in `internal/catalog`. |
+| Bystanders are throttled when a backlog is released after a fault. | The count in every report. | Open: about 250 attempts in 600,000 operations. |
+| A control process exits when its disk is full. | Filling real disks. Nodes wait for room instead. | Open. It rejoins when restarted. |
+
+## In the check itself
+
+- **A right test was loosened, and put back.** When the hot key made four pieces, the checker reasoned that the design allows "several", and
+  relaxed the test. The second reader refused the change: the design also says that no split happens unless more could be served. The test was
+  restored, and the store was fixed.
+- **A fault demanded what isn't promised.** `dead-until-replaced` killed a node 30 ms before another, from the previous fault, came up, and then
+  demanded a rebuild (seed 7). The second node waited for the first, as [it must](old-disks.md). The fault now starts from a healthy cluster, with the same limits.
+- **A clock was moved too far.** Taking the routers from 10 minutes fast to 10 minutes slow was meant to stay within the 15 that a signature
+  allows. It seems that the SDK corrects its own clock by the router's, so 56 of its requests were 20 minutes off. The run is reported as it fell.
+- The search for a linear order timed out on a hot key, until it got a hint ([checking-histories.md](checking-histories.md)).
