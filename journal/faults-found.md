@@ -8,7 +8,7 @@ This page has what the check on real processes found ([docs/promises.md](../docs
 | [an adversarial review](review.md) | three gaps in vetting an old disk; a logged split thrown away; a burst after a stall |
 | [battering control](control-recovery.md) | ways for the catalog not to come back |
 
-Real processes never showed a lost write or a wrong answer, in over six million operations. That is less comfort than it
+Real processes never showed a lost write or a wrong answer, in over nine million operations. That is less comfort than it
 sounds: some of those runs were on code in which the simulation and the review then found ways to lose a write. Each of those needs three or four
 things to happen in order, and torture inflicts about twelve faults a minute. It is good at what a simulation leaves out, and at the promises about service.
 
@@ -20,8 +20,8 @@ things to happen in order, and torture inflicts about twelve faults a minute. It
 | **A lowered budget didn't bind** (promise 5). In the 10 s after the table was `ACTIVE` again, 122% of it was admitted. | A test written from one sentence of the reference. The review found it independently. | Tokens minted at the old rate were still alive. Control now waits for them to expire (13a6f2f). The same test gives 104 to 105%. |
 | **Answers came after 5.0 to 5.8 s** (promise 4), 559 of them. | The race detector, two cores, and a machine with twice as much work as cores. Requests were held for 4.5 s, and then all timed out together. | The router gives up at 4 s (27d1519). The same tests then passed on the same two cores, on a somewhat calmer machine. |
 | **One hot key made four pieces**, of which one let nothing more be served. | `TestOneKeyAtTenTimesTheCeilingSettles`, on its first run. | While demand rose, the lag in the key's own rate looked like traffic spread over the range. The rest is now measured directly. |
-| **Control came back 7 s late** after everything was killed, and fresh routers refused all requests meanwhile. | Sorting the bystanders' refusals by the fault before them. No check fails on lateness. | Fixed in `internal/catalog`. |
-| Bystanders are throttled when a backlog is released after a fault. | The count in every report. | Open: about 250 attempts in 600,000 operations. |
+| **Control came back 7 s late** after everything was killed, and fresh routers refused all requests meanwhile. | Sorting the bystanders' refusals by the fault before them. No check fails on lateness. | See [control-recovery.md](control-recovery.md): a join waited out one of etcd's timeouts. |
+| Bystanders are throttled during a fault or just after it, probably as a backlog is released. | The count in every report. | Open: 172 attempts in the last torture, of 322,000 operations. |
 | A control process exits when its disk is full. | Filling real disks. Nodes wait for room instead. | Open. It rejoins when restarted. |
 
 ## In the check itself
