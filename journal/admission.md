@@ -32,24 +32,24 @@ The table has 10,000 units a second in 40 partitions on 6 nodes, behind 4 router
 | within budget | 6.68% | 2.61% | 0.00% | 0.00% | 0.00% | 100% | 83% |
 | within budget, packed | 8.55% | 6.87% | 0.01% | 0.00% | 0.00% | 100% | 47% |
 | within budget, all in one partition | 3.26% | 3.07% | 0.01% | 0.00% | 0.01% | 98% | 49% |
-| twice the budget | 30.48% | 40.04% | 0.00% | 0.00% | 0.00% | 96% | 105% |
+| twice the budget | 30.48% | 40.04% | 0.00% | 0.00% | 0.00% | 98% | 105% |
 | twice, packed | 9.23% | 8.27% | 0.01% | 0.00% | 0.00% | 100% | 78% |
-| twice, no ramp | 32.91% | 43.61% | 0.01% | 0.00% | 0.00% | 97% | 105% |
-| twice, hot keys retry tenfold | 83.53% | 88.66% | 0.11% | 0.00% | 0.00% | 97% | 105% |
-| twice, 200 routers | 30.48% | 39.84% | 28.31% | 0.00% | 0.00% | 97% | 105% |
-| twice, 40 nodes | 30.48% | 40.04% | 0.00% | 0.00% | 0.00% | 100% | 104% |
-| twice, hot items of 20 units | 2.72% | 81.98% | 60.91% | 0.00% | 0.04% | 98% | 106% |
+| twice, no ramp | 32.91% | 43.61% | 0.01% | 0.00% | 0.00% | 98% | 106% |
+| twice, hot keys retry tenfold | 83.53% | 88.66% | 0.11% | 0.00% | 0.00% | 99% | 106% |
+| twice, 200 routers | 30.48% | 39.84% | 28.31% | 0.00% | 0.00% | 98% | 105% |
+| twice, 40 nodes | 30.48% | 40.04% | 0.00% | 0.00% | 0.00% | 100% | 105% |
+| twice, hot items of 20 units | 2.72% | 81.98% | 60.91% | 0.00% | 0.05% | 98% | 107% |
 | within budget but for hot items of 32 units | 0.80% | 60.38% | 43.25% | 0.00% | 0.06% | 99% | 106% |
-| twice, mixed item sizes | 29.01% | 37.36% | 0.00% | 0.00% | 0.00% | 98% | 104% |
-| small table, twice | 43.97% | 45.44% | 39.58% | 0.00% | 0.19% | 99% | 106% |
-| small table, twice, bursts of 8 | 45.92% | 45.53% | 41.49% | 0.00% | 1.38% | 99% | 106% |
-| small table, bursts of 8, mixed sizes | 51.18% | 48.60% | 45.41% | 0.02% | 7.24% | 93% | 106% |
-| small table, bursts of 8, no ramp | 49.40% | 49.05% | 44.48% | 0.00% | 2.67% | 100% | 106% |
+| twice, mixed item sizes | 29.01% | 37.36% | 0.00% | 0.00% | 0.00% | 99% | 105% |
+| small table, twice | 43.97% | 45.44% | 39.58% | 0.00% | 0.20% | 99% | 106% |
+| small table, twice, bursts of 8 | 45.92% | 45.53% | 41.49% | 0.00% | 1.61% | 100% | 106% |
+| small table, bursts of 8, mixed sizes | 51.18% | 48.60% | 45.41% | 0.02% | 8.59% | 94% | 106% |
+| small table, bursts of 8, no ramp | 49.40% | 49.05% | 44.48% | 0.00% | 2.91% | 100% | 106% |
 
 The result that surprised us: **with four routers, leases with heat are as good as leaders**, and waste a
 little less. They fail when each router sees too little of a key to know that it is hot: with 200 routers, or
-with mild hot keys on a small table. With 200 routers they also sent 12,643 messages a second to our 327, and
-12.70% of bystanders waited for a lease. Our own messages grow with the nodes instead: 2,630 a second on 40
+with mild hot keys on a small table. With 200 routers they also sent 12,643 messages a second to our 333, and
+13% of bystanders waited for a lease. Our own messages grow with the nodes instead: 2,842 a second on 40
 nodes, and only while the budget is spent.
 
 Be wary of the rivals' rows for large items. Their leases are sized by demand, so routers hoard, and we didn't
@@ -71,7 +71,7 @@ Quarrystone's mean table takes 50 requests a second. Behind 200 routers, with ke
 | 4 | 80% | router leases | 0.02% | 100.0% | 79% | 91% | 2.01 |
 | 4 | 80% | router leases of 5 s | 6.78% | 46.2% | 74% | 82% | 1.96 |
 | 4 | 80% | leaders | 0.00% | 0.0% | 79% | 91% | 0.05 |
-| 4 | 300% | leaders | 66.53% | 32.4% | 100% | 108% | 1.34 |
+| 4 | 300% | leaders | 66.53% | 32.9% | 100% | 108% | 1.34 |
 
 A router sees such a table once in five seconds, so a short lease is never there when it is needed, and every
 request pays a round trip. A long lease strands the tokens in routers that don't need them. Tables share
@@ -104,8 +104,8 @@ off its neighbours without a message.
 
 For hot keys on different nodes to get equal shares, all nodes must refuse at the same heat. While the budget
 is short, the pool calls on every node each 40 ms. Their answers, and what it held when it called, are a
-consistent count of all the table's tokens. That count, over 0.4 s of the answering nodes' slices, is the
-*level*, and goes out with the next call.
+consistent count of all the table's tokens. That count, over a third of a second of the answering nodes'
+slices, is the *level*, and goes out with the next call.
 
 What went wrong on the way:
 
@@ -116,13 +116,17 @@ What went wrong on the way:
 - **A flood outran the level.** With items of 20 units, the level swung between 0.67 and 0, since every key
   that it let by queued for a loan before the next count. We tried a hard cap on that queue, but it refuses
   regardless of heat. Now a node lowers the level by its own queue.
-- **Wrong guess: count ageing tokens extra.** About 1% of the budget expires at a lone lender among busy
-  nodes, which is the 2 to 4% missing from the hot keys' share above. Weighting its old tokens won back about
-  a point of that, and cut Jain's index from 0.97 to 0.90. It was removed.
+- **Wrong guess: count ageing tokens extra.** About 1% of the budget expired unspent, which cost the hot keys
+  2 to 4% of their room. We blamed a lone lender among busy nodes. Weighting its old tokens in the level won
+  back about a point, and cut Jain's index from 0.97 to 0.90, so it was removed. What helped was to keep fewer
+  tokens standing: a full level went from 0.4 s to a third, and the hot keys' mean share at twice the budget
+  from 97.4% to 98.7%.
 - **New leaders refused hot keys that were far below any limit.** A successor starts empty, so every level
   read 0 until it had filled. On real processes each leader move cost the hottest keys a visible dip, and the
   seeded simulation found a steady key refused for 0.6 s after a failover. Levels now count as full at first
-  and are made good over 3 s. No token is invented: the request waits for a real one.
+  and are made good over 3 s. No token is invented: the request waits for a real one. At first a key at its
+  ceiling then queued for 200 ms (its p99 on real processes), so waiting requests now lower the ceiling's
+  level fivefold; that was not timed again.
 
 ## Waiting, and overload
 
@@ -149,3 +153,42 @@ that are spread over several nodes pay for every request this way, and one of 1 
 Admitting and finishing a request takes about 250 ns, and a router's look at a cold key 4 ns (`go test -bench
 . ./internal/admission ./internal/heat`, on a busy machine). A table without traffic has no accounts, no ticks
 and no messages. Its tokens for the last 0.8 s are minted when a request comes.
+
+## On real processes
+
+`heatsink bench tournament` and `bench failover`: 6 nodes and 2 routers on 24 cores of an otherwise idle
+machine, and the generators on 8 more. It is a sandbox in which system calls are dear: the calm 7,000 requests
+a second keep 10 cores busy. Ratios are the bystanders' p99 in the surge over their p99 in the calm, as median
+(range). With no surge at all, single runs gave 0.5 to 1.2, so only a median of several means much. The rows
+come from three commits in the last hour of tuning.
+
+| opening | runs | bystanders refused | reads, ms | ratio | writes, ms | ratio | hot served / room |
+|---|---|---|---|---|---|---|---|
+| `packed` | 5 | 0 of 31,162 | 3.5 to 3.4 | 0.99 (0.85 to 1.03) | 5.7 to 7.0 | **1.11** (0.85 to 1.29) | 99.7 to 100% |
+| `packed,fixed` | 2 | 0 of 12,439 | 3.4 to 3.5 | 1.03 (0.96 to 1.11) | 10.7 to 6.1 | 0.68 (0.44 to 0.93) | 98.7 to 99.7% |
+| `hot-writes,packed` | 3 | 0 of 13,074 | 3.0 to 3.0 | 0.99 (0.90 to 1.03) | 4.1 to 4.7 | **1.18** (0.84 to 1.28) | 97.8 to 99.8% |
+| `large-items` | 3 | 0 of 86,047 | 2.8 to 3.6 | **1.25** (0.73 to 1.27) | 6.3 to 7.5 | **1.18** (0.85 to 1.20) | 99.5 to 101% |
+| `twice` | 3 | 0 of 364,190 | 3.1 to 3.9 | **1.36** (1.19 to 1.63) | 5.3 to 7.9 | **1.47** (1.12 to 1.48) | 96.9 to 97.2% |
+| `retries`, 6 routers | 2 | 0 of 244,063 | 3.1 to 29 | **9.6** (9.1 to 10.1) | 8.3 to 35 | **4.3** (3.6 to 5.1) | **94.8** to 96.5% |
+| `retries --budget 2500` | 1 | 0 of 30,987 | 3.4 to 3.1 | 0.93 | 5.6 to 5.5 | 0.97 | 100.7% |
+
+A later single run of `large-items`, on a busier host, gave 2.6 and 1.9.
+
+**No bystander was refused, but the 1.1 is missed wherever the total traffic grows, and with large hot
+items.** We believe that the machine is the cause, and not admission's queues. The quiet table, which shares
+no limit with the surge, slows by as much. Under `retries` the routers answer 100,000 attempts a second and 19
+of the 24 cores are busy, while the same storm at a quarter of the size costs nothing over the surge (1.1 to
+1.2 in its first 2 s). So what is left to win is the cost of a refusal in the router's HTTP path. We didn't
+profile it to prove that.
+
+Equal shares are also missed where a share is two or three requests in the whole window (Jain's index 0.66 to
+0.81 with large items, on the small table, and at a budget of 2,500). It is 0.93 or more in the other rows
+that were run with a full-length surge.
+
+With the leader of a hot partition killed, and with the pool's node killed and paused at twice the budget (one
+run each), no bystander was refused, they were served again in 66, 130 and 1,344 ms, and the table stayed
+within 105%.
+
+`bench budget`, on a busy machine, one run each: 99.6 to 105.8% of a budget of 50 behind 200 routers; nothing
+refused at 80% of it; at most 107.8% after idleness, and 105.8% through a crash or a pause; 99.5 to 106.5% for
+tiny updates to large items. The budget of 100,000 behind 200 routers was not run here.

@@ -39,17 +39,17 @@ The design's own model left this case open, with 3.1% of bystanders refused. It 
 | a quiet key's first 250 ms are excused | 0 refused | 3.8 to 4.2% refused |
 | bursts count as one visit; hot after three quick visits | | 0.24 to 0.28% |
 | three quick visits make a suspect, which waits | | 0 in most seeds, 0.17% at worst |
-| requests beyond a burst count a quarter each | | 0 refused; up to 1.4% wait |
+| requests beyond a burst count a quarter each | | 0 refused; up to 1.6% wait |
 
 The first version looked finished. The benchmark on real processes then refused 1% of the bursts, because its
 players come back, as real ones do. The model was given returning players and agreed.
 
 How far we got: **refusals are gone, and latency is not.** In a surge's first two seconds, the hot keys' first
 few requests are more than a small table can serve, and nothing can yet tell them from players. Some
-bystanders wait behind them, for up to a second. With mixed item sizes as well, 7% wait, and one seed in three
-refused 0.02%. On real processes (`--preset small-table`, busy machine) none of 12,232 was refused, and their
-p99 rose from 6 to 23 ms. The same happens when 300 hot keys share one partition that may not split: no
-refusals, but a player who is taken for a suspect can wait over a second.
+bystanders wait behind them, for up to a second. With mixed item sizes as well, up to 9% wait, and one seed in
+three refused 0.02%. On real processes (`--preset small-table`, one run) none of 12,232 was refused, but their
+p99 rose from 5 to 52 ms, and one waited 572 ms. The same happens when 300 hot keys share one partition that
+may not split: no refusals, but a player who is taken for a suspect can wait over a second.
 
 ## Wrong guesses
 
@@ -66,8 +66,10 @@ refusals, but a player who is taken for a suspect can wait over a second.
 - **The hottest key starved.** It takes a great deal before the others arrive, and was then refused everything
   until that had faded. A starved key's heat now fades faster.
 
-A steady key needs about 5 s of calm to be known as one. One that starts during a surge competes like any
-other.
+A steady key needs one whole epoch of 2 s in calm to be known as one. At first it needed two, and a benchmark
+whose surge begins after 5 s refused one: the model did in 50 runs of 150. With one epoch, and with a falling
+level counted as contention before anything is refused, it is 9 of 150, all of them keys at 2 a second that
+had barely shown themselves. A key that starts during a surge competes like any other.
 
 ## Telling routers
 

@@ -23,18 +23,18 @@ of what hot keys asked for, up to one ceiling each.
 
 | opening | boundaries | last split after | new partitions | hot served, 5 to 10 s | from 10 s on |
 |---|---|---|---|---|---|
-| 300 keys in 4 partitions | midpoint | 118.5 s | 98 | 93% | 99% |
+| 300 keys in 4 partitions | midpoint | 118.5 s | 97 | 93% | 99% |
 | 300 keys in 4 partitions | load median | 86.8 s | 18 | 97% | 100% |
 | 300 keys in 4 partitions | isolate and balance | 2.5 s | 23 | 99% | 100% |
-| 300 keys in 1 partition | midpoint | 119.8 s | 98 | 80% | 99% |
+| 300 keys in 1 partition | midpoint | 118.5 s | 98 | 79% | 99% |
 | 300 keys in 1 partition | load median | 86.8 s | 18 | 85% | 100% |
 | 300 keys in 1 partition | isolate and balance | 1.5 s | 18 | 99% | 100% |
-| 300 equal keys in 1 partition | midpoint | 48.5 s | 21 | 87% | 100% |
-| 300 equal keys in 1 partition | load median | 14.0 s | 16 | 88% | 100% |
+| 300 equal keys in 1 partition | midpoint | 50.0 s | 21 | 87% | 100% |
+| 300 equal keys in 1 partition | load median | 14.5 s | 16 | 89% | 100% |
 | 300 equal keys in 1 partition | isolate and balance | 1.5 s | 18 | 100% | 100% |
 | one key at 10 times the ceiling | midpoint | 98.8 s | 59 | 89% | 93% |
-| one key at 10 times the ceiling | load median | 3.3 s | 2 | 94% | 100% |
-| one key at 10 times the ceiling | isolate and balance | 1.8 s | 2 | 94% | 100% |
+| one key at 10 times the ceiling | load median | 3.3 s | 2 | 97% | 100% |
+| one key at 10 times the ceiling | isolate and balance | 1.8 s | 2 | 97% | 100% |
 
 The midpoint needs some 60 splits to reach one hash, for each key that is hotter than the ceiling. The load
 median ends in a good place, with as few partitions as ours or fewer, and isolates a single dominant key in
@@ -42,7 +42,7 @@ two steps, which we hadn't expected. But it takes one step of 1.5 s for each dou
 under the threshold, which split much later, presumably when they cross it by chance. We pay up to five more
 partitions for being done at once.
 
-The 94% for one key is the same for both, and is not the split's doing. The model hands the new piece to
+The 97% for one key is the same for both, and is not the split's doing. The model hands the new piece to
 another leader 2 s later, whose ceiling starts empty.
 
 ## What went wrong
@@ -69,5 +69,5 @@ that it could have been paid alone. Twice the budget on four partitions, with te
 partitions on real processes, where about 20 should have served the same (reasoned). A leader doesn't know how
 many others are about to split.
 
-On real processes, on a quiet machine, 300 keys packed into four partitions were split 2.2 s after the surge
-began, from 40 partitions into 57 or 58 (three openings).
+On real processes, on a quiet machine, 300 keys packed into four partitions were split 2.2 to 2.3 s after the
+surge began, from 40 partitions into 57 to 60, and then got at least 99.7% of their room (five openings).

@@ -116,7 +116,7 @@ func (t *Table) Admit(now time.Duration, tk *Ticket, req *wire.Request, pressure
 func (t *Table) observe(now time.Duration, tk *Ticket, req *wire.Request) {
 	offer := heat.Offer{
 		Hash: req.Hash, Kind: tk.kind, Units: tk.Units, Shed: float64(req.Shed),
-		Contended: now < max(tk.partition.contendedUntil, t.live.spentUntil[tk.kind]),
+		Contended: t.contended(now, tk),
 	}
 	if now-tk.partition.since < newLeader {
 		offer.NewLeader, offer.Heat, offer.Usual = true, float64(req.Heat), float64(req.Usual)
@@ -124,6 +124,13 @@ func (t *Table) observe(now time.Duration, tk *Ticket, req *wire.Request) {
 	if tk.key = t.live.keys.Observe(now, offer); tk.key != nil {
 		tk.Units = max(tk.Units, tk.key.Price[tk.kind])
 	}
+}
+
+// contended reports whether the ticket's ceiling or budget has lately been a limit, or is about to be.
+func (t *Table) contended(now time.Duration, tk *Ticket) bool {
+	const low = 0.75 // above the grade of any key that could pass for steady
+	return now < max(tk.partition.contendedUntil, t.live.spentUntil[tk.kind]) ||
+		min(tk.partition.ceiling.Level(now), t.live.accounts[tk.kind].Level(now)) < low
 }
 
 // rank is that of the key's latest request, so a request that waits

@@ -190,6 +190,22 @@ func TestOnATinyBudgetBystandersStillGoFirst(t *testing.T) {
 	}
 }
 
+func TestAKeyThatHasBeenSteadyForFiveSecondsIsABystander(t *testing.T) {
+	t.Parallel()
+	s := model.Scenario{
+		ReadBudget: 7000, WriteBudget: 3000, Ceiling: 500, Partitions: 1, Nodes: 3, Routers: 2,
+		Traffic: model.Traffic{
+			Duration: 12 * second, Writes: 0.3, Cold: 48, SteadyKeys: 18,
+			SurgeAt: 5 * second, Ramp: 2 * second, Hot: 1500, HotKeys: 300, Skew: 1,
+		},
+	}
+	for s.Seed = range 10 {
+		if b := model.Run(s).Bystanders(); b.Refused > 0 {
+			t.Errorf("seed %d: %+v", s.Seed, b)
+		}
+	}
+}
+
 func TestSplits(t *testing.T) {
 	oneKey := func(budget, rate float64, lasting time.Duration) model.Scenario {
 		s := even(budget, 4, 3, 0, 20*second)

@@ -71,6 +71,9 @@ func (t *Tracker) Observe(now time.Duration, o Offer) *Key {
 	}
 	k.fade(now)
 	k.inherit(o)
+	if o.Contended && k.habit.usual == 0 {
+		k.habit.usual = k.habit.latest // one epoch of calm is all the past that it is going to have
+	}
 	k.Rank = k.rank(now, t.octaves)
 	if o.NewLeader && o.Heat == 0 && k.refusals < 1 && k.requests < usualLimit*usualEpoch.Seconds() {
 		// It may be a steady key, whose requests piled up while there was no leader.
