@@ -126,7 +126,7 @@ What went wrong on the way:
   seeded simulation found a steady key refused for 0.6 s after a failover. Levels now count as full at first
   and are made good over 3 s. No token is invented: the request waits for a real one. At first a key at its
   ceiling then queued for 200 ms (its p99 on real processes), so waiting requests now lower the ceiling's
-  level fivefold; that was not timed again.
+  level fivefold; one later run, on a busy machine, gave 48 ms.
 
 ## Waiting, and overload
 
@@ -161,6 +161,7 @@ machine, and the generators on 8 more. It is a sandbox in which system calls are
 a second keep 10 cores busy. Ratios are the bystanders' p99 in the surge over their p99 in the calm, as median
 (range). With no surge at all, single runs gave 0.5 to 1.2, so only a median of several means much. The rows
 come from three commits in the last hour of tuning.
+`hot-writes,packed` and `large-items` are the earliest, with a calm of 7 s and a surge of 8.
 
 | opening | runs | bystanders refused | reads, ms | ratio | writes, ms | ratio | hot served / room |
 |---|---|---|---|---|---|---|---|
