@@ -177,7 +177,8 @@ func judgeTrust(r *report.Report, trials []*trial) (wrong float64) {
 	wrong = total(func(s *load.Sample) bool { return s.Outcome == client.Wrong || s.Outcome == client.Rejected })
 	r.Check(wrong == 0, "Every answer is right", "%v wrong or rejected in %v", wrong, total(isAny))
 
-	lag := spreadOf(trials, func(t *trial) float64 { return t.Samples.where(isFirst).lag(0.99) }).most()
+	loaded := slices.DeleteFunc(slices.Clone(trials), func(t *trial) bool { return len(t.Plan.Streams) == 0 })
+	lag := spreadOf(loaded, func(t *trial) float64 { return t.Samples.where(isFirst).lag(0.99) }).most()
 	if lag > lagLimit {
 		r.Warn("The generators sent late (p99 %v ms in the worst run). That is counted in the latencies. Give them more cores, or less to send.", lag)
 	}
