@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"math"
 
 	"heatsink/internal/router"
 )
@@ -10,4 +11,6 @@ type routerCmd struct {
 	router.Config `embed:""`
 }
 
-func (c *routerCmd) Run(ctx context.Context) error { return router.Run(ctx, c.Config) }
+func (c *routerCmd) Run(ctx context.Context) error {
+	return tuned(math.MaxInt, func() error { return router.Run(ctx, c.Config) })
+}
