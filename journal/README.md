@@ -33,7 +33,7 @@ wrong answers don't suffer from that. Latencies do.
 **Speed and size**
 
 - [measuring](measuring.md): how not to flatter
-- [item-cache](item-cache.md), [transport](transport.md), [router-cpu](router-cpu.md), [wakeups](wakeups.md)
+- [item-cache](item-cache.md), [transport](transport.md), [router-cpu](router-cpu.md), [wakeups](wakeups.md), [tail-latency](tail-latency.md)
 - [scale](scale.md)
 
 **Finding bugs**

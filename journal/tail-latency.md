@@ -1,0 +1,43 @@
+# The tail when the total grows: threads and the collector
+
+## The problem
+
+With the total constant, bystanders' p99 hardly moves in a surge. At twice the budget, where attempts nearly
+treble, it rose about 1.4 times. A quiet table on the same nodes rose just as much, so admission and the partition's
+queues weren't to blame. It had to be something that every request shares, and that grows with load.
+
+## What was tried
+
+`heatsink bench tournament --preset twice`, two openings each, on a 32-core AMD EPYC virtual machine whose host was
+sometimes busy. One run of each setting, to choose what to test properly. Bystanders' reads, p99 in ms:
+
+| threads for each process | collector | calm | surge | ratio in the two openings |
+|---|---|---|---|---|
+| all 22 | Go's default | 2.39 | 4.01 | 1.23, 2.11 |
+| all 22 | ten times rarer | 2.28 | 3.65 | 1.25, 1.95 |
+| 4 | Go's default | 2.63 | 3.28 | 1.22, 1.27 |
+| 4 | ten times rarer | 2.15 | 2.42 | 1.13, 1.13 |
+| 2 | ten times rarer | 2.64 | 7.64 | 1.56, 4.09 |
+
+Two threads are too few for a router in this surge. Four had cost a third of one router's peak
+([router-cpu](router-cpu.md)). So the candidate was eight, with a floor of 128 MiB under the heap of routers and nodes.
+Against its parent, alternately, three runs of two openings each:
+
+| | before | after |
+|---|---|---|
+| bystanders' reads, ratio | 2.00, 1.54, 1.34 | 1.30, 1.37, 1.24 |
+| their p99 in the surge, ms | 6.52, 4.17, 3.09 | 3.27, 3.39, 3.04 |
+| bystanders' writes, ratio | 1.59, 1.36, 1.43 | 1.24, 1.32, 1.18 |
+| served a second at the peak | 93,509, 102,279, 97,813 | 104,209, 102,836, 105,838 |
+| CPU for each, µs | 166, 156, 162 | 146, 149, 143 |
+
+The host took more CPU from the first two runs of "before" than from any other, so the fair comparison is the third: a small gain
+in the tail, and a tenth less CPU. It costs up to 128 MiB a process, and a very large machine is better used by several routers.
+
+## What is left
+
+The ratio at twice the budget is still above 1.1. Under tenfold retries it is far above: 100,000 attempts a second nearly fill the machine's
+cores with reading and refusing, and a router can't know that a request is hot before it has read it.
+
+Holding refusals back for a while would slow such a storm at its source. It wasn't built: a client's connections are usually
+shared between its hot and cold keys, so the held ones would starve the very bystanders that it was meant to protect.
