@@ -157,7 +157,7 @@ and no messages. Its tokens for the last 0.8 s are minted when a request comes.
 ## On real processes
 
 `heatsink bench tournament` and `bench failover`: 6 nodes and 2 routers on 24 cores of an otherwise idle
-machine, and the generators on 8 more. It is a sandbox in which system calls are dear: the calm 7,000 requests
+machine, and the generators on 8 more. It is a virtual machine in which system calls are dear: the calm 7,000 requests
 a second keep 10 cores busy. Ratios are the bystanders' p99 in the surge over their p99 in the calm, as median
 (range). With no surge at all, single runs gave 0.5 to 1.2, so only a median of several means much. The rows
 come from three commits in the last hour of tuning.
