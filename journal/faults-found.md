@@ -22,7 +22,7 @@ things to happen in order, and torture inflicts about twelve faults a minute. It
 | **One hot key made four pieces**, of which one let nothing more be served. | `TestOneKeyAtTenTimesTheCeilingSettles`, on its first run. | While demand rose, the lag in the key's own rate looked like traffic spread over the range. The rest is now measured directly. |
 | **Control came back 7 s late** after everything was killed, and fresh routers refused all requests meanwhile. | Sorting the bystanders' refusals by the fault before them. No check fails on lateness. | See [control-recovery.md](control-recovery.md): a join waited out one of etcd's timeouts. |
 | Bystanders are throttled during a fault or just after it, probably as a backlog is released. | The count in every report. | Open: 59 attempts in the last torture, of 334,000 operations. |
-| **Bystanders are refused as hot** (promise 6) in a partition that stays overloaded and may not split. | A benchmark, twice with the same seed: 46 and 47 of about 10,000 requests. Torture lets partitions split, and misses it. | Open. |
+| **Bystanders are refused as hot** (promise 6) in a partition that stays overloaded and may not split. | A benchmark, twice with the same seed: 46 and 47 of about 10,000 requests. Torture lets partitions split, and misses it. | Open. It needs steady keys with no history: a second of calm before the surge gave 47, and ten seconds gave none (one run each). |
 | A control process exits when its disk is full. | Filling real disks. Nodes wait for room instead. | Open. It rejoins when restarted. |
 
 ## In the check itself
