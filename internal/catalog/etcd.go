@@ -22,6 +22,7 @@ import (
 	"go.uber.org/zap/zapcore"
 
 	"heatsink/internal/secrets"
+	"heatsink/internal/wait"
 	"heatsink/internal/wire"
 )
 
@@ -130,7 +131,7 @@ func (e *etcd) whileLeading(ctx context.Context) (context.Context, context.Cance
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		defer cancel()
-		for e.leading() && sleep(ctx, lookEvery) {
+		for e.leading() && wait.For(ctx, lookEvery) {
 		}
 	}()
 	return ctx, cancel

@@ -34,6 +34,7 @@ import (
 
 	"heatsink/internal/link"
 	"heatsink/internal/secrets"
+	"heatsink/internal/wait"
 	"heatsink/internal/wire"
 )
 
@@ -126,7 +127,7 @@ func (m *Member) Run(ctx context.Context) {
 		}
 		if ctx.Err() == nil {
 			m.waitsFor("rejoining the catalog: " + err.Error())
-			sleep(ctx, retryAfter/2+rand.N(retryAfter))
+			wait.For(ctx, retryAfter/2+rand.N(retryAfter))
 		}
 	}
 	for _, conn := range m.others {
@@ -180,7 +181,7 @@ func (m *Member) enter(ctx context.Context) (*etcd, error) {
 		LastTerm: best.term, LastIndex: best.index, TrustDisk: m.cfg.TrustDisk,
 	})
 	defer m.standing.Store(nil)
-	for before := (view)(nil); sleep(ctx, lookEvery); {
+	for before := (view)(nil); wait.For(ctx, lookEvery); {
 		now := m.look(ctx)
 		if leader := now.leader(); leader >= 0 {
 			if roster, err := m.knock(ctx, leader); err == nil {
@@ -232,7 +233,7 @@ func (m *Member) join(ctx context.Context, roster *wire.CatalogRoster) (*etcd, e
 	defer cancel()
 	// Only the leader is asked how things stand. A learner's own list of members may
 	// be from any point in the log, and it never notices that its leader has died.
-	for sleep(ctx, lookEvery) {
+	for wait.For(ctx, lookEvery) {
 		leader := m.look(ctx).leader()
 		if leader < 0 {
 			return e, errors.New("the leader was lost meanwhile")
@@ -284,14 +285,4 @@ func (m *Member) ownStanding() *wire.CatalogStanding {
 		s.Member, s.Leading = uint64(e.Server.MemberID()), e.leading()
 	}
 	return s
-}
-
-// sleep reports whether the context lasted.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"heatsink/internal/wait"
 )
 
 const (
@@ -42,7 +44,7 @@ func wholeLog(why error) (log, bool) {
 // stay returns why the member has to stop.
 func (m *Member) stay(ctx context.Context, e *etcd) error {
 	silentSince := make([]time.Time, len(m.others))
-	for sleep(ctx, stayEvery) {
+	for wait.For(ctx, stayEvery) {
 		select {
 		case <-e.Server.StopNotify():
 			return errRemoved

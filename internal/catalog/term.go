@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"heatsink/internal/wait"
 )
 
 const (
@@ -34,7 +36,7 @@ type Term struct {
 // context that serve gets ends soon after its term does. The elected process is simply
 // etcd's leader: that needs no lease, and its reads and writes take no extra hop.
 func (m *Member) Lead(ctx context.Context, serve func(context.Context, *Term)) {
-	for sleep(ctx, lookEvery) {
+	for wait.For(ctx, lookEvery) {
 		e := m.etcd.Load()
 		if e == nil || m.Ready() != nil || !e.leading() {
 			continue

@@ -19,6 +19,7 @@ import (
 	"heatsink/internal/control/client"
 	"heatsink/internal/control/steward"
 	"heatsink/internal/secrets"
+	"heatsink/internal/wait"
 	"heatsink/internal/wire"
 )
 
@@ -55,10 +56,7 @@ func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
 	st, err := s.openSteward(ctx, term)
 	if err != nil {
 		slog.Error("elected, but can't read the catalog", "err", err)
-		select {
-		case <-time.After(reopenAfter):
-		case <-ctx.Done():
-		}
+		wait.For(ctx, reopenAfter)
 		return
 	}
 	o := &office{

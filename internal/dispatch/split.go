@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"heatsink/internal/wait"
 	"heatsink/internal/wire"
 )
 
@@ -26,10 +27,8 @@ func (t *Table) Split(ctx context.Context, hash uint64) error {
 		if err == nil || errors.Is(err, ErrNoTable) {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.For(ctx, adminPause) {
 			return fmt.Errorf("not split yet: %w", err)
-		case <-time.After(adminPause):
 		}
 	}
 }

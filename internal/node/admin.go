@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"heatsink/internal/shard"
+	"heatsink/internal/wait"
 	"heatsink/internal/wire"
 )
 
@@ -84,7 +85,7 @@ func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAc
 		}
 	}
 	// A node whose disk has stalled must look dead to control too, or it would be given more to do.
-	for n.stalled.Load() && sleep(n.life, reportEvery) {
+	for n.stalled.Load() && wait.For(n.life, reportEvery) {
 	}
 	ctx, cancel := context.WithTimeout(n.life, reportTimeout)
 	defer cancel()

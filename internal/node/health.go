@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"heatsink/internal/shard"
+	"heatsink/internal/wait"
 )
 
 const (
@@ -45,7 +46,7 @@ func (a *activity) look() int {
 
 // watchDisk notices a disk that fills or stalls. A worker that hangs can only be waiting for the disk too.
 func (n *node) watchDisk() {
-	for ok := true; ok; ok = sleep(n.life, lookEvery) {
+	for ok := true; ok; ok = wait.For(n.life, lookEvery) {
 		stuck := n.syncer.busy.look()
 		for _, w := range n.workers {
 			stuck = max(stuck, w.busy.look())

@@ -8,6 +8,7 @@ import (
 
 	"heatsink/internal/link"
 	"heatsink/internal/peers"
+	"heatsink/internal/wait"
 	"heatsink/internal/wire"
 )
 
@@ -37,7 +38,7 @@ func newLine[T any](n *node, address string, limits link.Limits) *line[T] {
 // run keeps the line connected until it is closed, and reports each failure.
 func (l *line[T]) run(failed func(error)) {
 	pause := time.Duration(0)
-	for sleep(l.ctx, pause) {
+	for wait.For(l.ctx, pause) {
 		began := time.Now()
 		err := l.connect()
 		if l.ctx.Err() != nil {

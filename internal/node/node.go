@@ -31,6 +31,7 @@ import (
 	"heatsink/internal/secrets"
 	"heatsink/internal/shard"
 	"heatsink/internal/store/disk"
+	"heatsink/internal/wait"
 	"heatsink/internal/wire"
 )
 
@@ -234,7 +235,7 @@ func (n *node) handOver() {
 	ctx, cancel := context.WithTimeout(n.life, handoverLimit)
 	defer cancel()
 	s := n.stats(ctx)
-	for s.Leaders+s.InFlight > 0 && sleep(ctx, pollEvery) {
+	for s.Leaders+s.InFlight > 0 && wait.For(ctx, pollEvery) {
 		// With nobody to hand over to, as when a whole cluster stops, waiting is no use.
 		if alive, _ := n.mesh.count(); alive == 0 {
 			break
@@ -242,7 +243,7 @@ func (n *node) handOver() {
 		s = n.stats(ctx)
 	}
 	slog.Info("stopping", "still_leading", s.Leaders)
-	sleep(n.life, farewell)
+	wait.For(n.life, farewell)
 }
 
 // signal wakes the channel's reader, now or when it next looks. The channel holds one.
@@ -250,15 +251,5 @@ func signal(c chan<- struct{}) {
 	select {
 	case c <- struct{}{}:
 	default:
-	}
-}
-
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }

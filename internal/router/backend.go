@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"heatsink/internal/dispatch"
+	"heatsink/internal/wait"
 	"heatsink/internal/wire"
 )
 
@@ -52,7 +53,7 @@ func (b *backend) watch(ctx context.Context) {
 			if !b.outOfTouch.Swap(true) && ctx.Err() == nil {
 				slog.Warn("out of touch with control; known tables and keys still work", "err", err)
 			}
-			sleep(ctx, watchPause)
+			wait.For(ctx, watchPause)
 			continue
 		}
 		if b.outOfTouch.Swap(false) {
@@ -74,12 +75,5 @@ func (b *backend) apply(changes *wire.Changes) {
 	}
 	if changes.Keys != nil {
 		b.replace(changes.Keys.Keys)
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
 	}
 }

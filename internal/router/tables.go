@@ -14,6 +14,7 @@ import (
 
 	"heatsink/internal/dispatch"
 	"heatsink/internal/dynamo"
+	"heatsink/internal/wait"
 	"heatsink/internal/wire"
 )
 
@@ -206,7 +207,7 @@ func (ts *tables) recheck(ctx context.Context) {
 			} else if err != nil {
 				t.doubted.Store(true)
 			}
-			sleep(ctx, rand.N(2*recheckGap))
+			wait.For(ctx, rand.N(2*recheckGap))
 		}
 	}
 }

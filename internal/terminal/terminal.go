@@ -17,6 +17,7 @@ import (
 
 	"heatsink/internal/lab/client"
 	"heatsink/internal/lab/cluster"
+	"heatsink/internal/wait"
 )
 
 // Commands are embedded in the command line. Their Run methods need a context bound in kong.
@@ -150,10 +151,8 @@ func (a *Access) say(answer any, format string, args ...any) error {
 type object = map[string]any
 
 func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
+	if !wait.For(ctx, d) {
 		return errors.New("interrupted")
 	}
+	return nil
 }

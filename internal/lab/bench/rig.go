@@ -15,6 +15,7 @@ import (
 
 	"heatsink/internal/lab/client"
 	"heatsink/internal/lab/load"
+	"heatsink/internal/wait"
 )
 
 const (
@@ -163,12 +164,7 @@ func (c clock) now() time.Duration { return time.Since(time.Time(c)) }
 
 // waitUntil reports whether the time came before the context ended.
 func (c clock) waitUntil(ctx context.Context, at time.Duration) bool {
-	select {
-	case <-time.After(at - c.now()):
-		return true
-	case <-ctx.Done():
-		return false
-	}
+	return wait.For(ctx, at-c.now())
 }
 
 // play fills the trial's keys, sends its traffic with the scripts running beside it, and records the result.

@@ -18,6 +18,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"heatsink/internal/sigv4"
+	"heatsink/internal/wait"
 )
 
 // The prefixes of a call's target.
@@ -123,7 +124,7 @@ func (c *Client) Call(ctx context.Context, target string, in, out any) error {
 		if !answer.Outcome.Retryable() || attempt == callAttempts {
 			break
 		}
-		sleep(ctx, retryPause)
+		wait.For(ctx, retryPause)
 	}
 	if err := answer.Err(); err != nil || out == nil {
 		return err
@@ -135,11 +136,4 @@ func (c *Client) Call(ctx context.Context, target string, in, out any) error {
 func IsType(err error, errorType string) bool {
 	e, ok := errors.AsType[*Error](err)
 	return ok && e.Type == errorType
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"heatsink/internal/keyspace"
+	"heatsink/internal/wait"
 )
 
 const (
@@ -50,7 +51,7 @@ func (c *Client) CreateTable(ctx context.Context, t Table) error {
 		if status, err := c.TableStatus(ctx, t.Name); err != nil || status == "ACTIVE" {
 			return err
 		}
-		sleep(ctx, statusPoll)
+		wait.For(ctx, statusPoll)
 	}
 }
 
@@ -58,7 +59,7 @@ func (c *Client) CreateTable(ctx context.Context, t Table) error {
 func (c *Client) DeleteTable(ctx context.Context, name string) error {
 	err := c.Call(ctx, Dynamo+"DeleteTable", object{"TableName": name}, nil)
 	for err == nil {
-		sleep(ctx, statusPoll)
+		wait.For(ctx, statusPoll)
 		_, err = c.TableStatus(ctx, name)
 	}
 	if IsType(err, "ResourceNotFoundException") {
