@@ -258,3 +258,16 @@ func TestWorkFollowsTraffic(t *testing.T) {
 		t.Errorf("%d messages a second served %.0f%% of one cooled key", perSecond, 100*r.HotShare(0))
 	}
 }
+
+// Each of 600 nodes has a twentieth of a token to lend, so no loan can take fewer than 40 messages.
+func TestASmallLoanTroublesFewNodesHoweverSlowlyTheyAnswer(t *testing.T) {
+	t.Parallel()
+	for delay, most := range map[time.Duration]int{0: 100, 12 * time.Millisecond: 300} {
+		thin := even(50, 3000, 600, 0, 30*second)
+		thin.Traffic.Hot, thin.Traffic.HotKeys, thin.Delay, thin.Jitter = 1, 1, delay, delay
+		r := model.Run(thin)
+		if each := r.Messages / len(r.Outcomes); each > most || r.HotShare(0) < 1 {
+			t.Errorf("with a delay of %v, %d messages for each request served %.0f%% of them", delay, each, 100*r.HotShare(0))
+		}
+	}
+}

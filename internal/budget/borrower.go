@@ -53,13 +53,21 @@ func (a *Account) Tick(now time.Duration) time.Duration {
 		return now + 5*slot // soon enough to repay before tokens expire
 	}
 	reserve, level := a.reserve(), a.Level(now)
+	target := reserve * (1 + 1.5*level)
+	if target < 1 {
+		// Part of a token would spare no request its wait, and would have to be replaced as it expired.
+		if !waiting {
+			return Never
+		}
+		target = reserve / 2
+	}
 	if !waiting && a.purse.lasting(now+2*slot) >= reserve*(1+0.6*level) {
 		if a.Slice*Life.Seconds() >= 4*reserve {
 			return Never // only payments and calls can bring it low
 		}
 		return now + 2*slot
 	}
-	a.ask(now, reserve*(1+1.5*level), reserve/2)
+	a.ask(now, target, reserve/2)
 	return a.loans.nextAsk
 }
 

@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -17,11 +18,14 @@ const (
 	// The table's other spare tokens stay where they were minted, at no cost.
 	poolSeconds = 0.1
 
-	// A round calls on firstFan hosts, and on fanGrowth times as many after each that
-	// falls short. So a small loan troubles few nodes, however large the table.
+	// A round calls on as many hosts as should have what is wanted, were they idle: each is counted on
+	// for idleYield of its slice. That is at least firstFan, and fanGrowth times as many after each
+	// round that falls short. So a small loan troubles few nodes, however large the table.
+	idleYield = (Life - lendLife) * 2 / 3
 	firstFan  = 4
 	fanGrowth = 4
-	// Rounds are widenGap apart while they widen, and roundGap once they reach every host.
+	// Rounds are widenGap apart while they widen. They are roundGap apart once they reach every
+	// host, or while most answers are still to come: a slow round has not fallen short.
 	widenGap = 10 * time.Millisecond
 	roundGap = 40 * time.Millisecond
 
@@ -45,6 +49,7 @@ type Pool struct {
 	fan   int
 	next  int // the host at which the next round starts
 	round round
+	sweep sweep
 
 	level      float64
 	levelUntil time.Duration
@@ -65,8 +70,16 @@ type ask struct {
 type round struct {
 	at           time.Duration
 	census       bool
+	called       int
 	awaited      int
 	stock, slice float64
+}
+
+// A sweep is the rounds of one Life. By its end the first hosts have filled up again, and the
+// next sweep returns to them, since a call to a stranger must wait for two new connections.
+type sweep struct {
+	at    time.Duration
+	first int
 }
 
 // NewPool returns an empty pool, for a leader that has led since the given time.
@@ -198,34 +211,54 @@ func (p *Pool) Tick(now time.Duration) time.Duration {
 	if !contended && have >= unmet+target/2-epsilon || unmet == 0 && target < 1 && !contended {
 		return Never
 	}
-	gap := widenGap
-	if contended || p.fan >= len(p.terms.Hosts) && p.round.awaited > 0 {
-		gap = roundGap
-	}
-	if now < p.round.at+gap {
-		return p.round.at + gap
+	if due := p.round.at + p.gap(contended); now < due {
+		return due
 	}
 	p.tally(now)
+	p.refan(now, contended, unmet > 0)
+	p.rewind(now)
+	p.call(now, max(0, unmet+target-have), max(0, needed-have))
+	return now + widenGap
+}
+
+// gap is how long the present round lasts.
+func (p *Pool) gap(contended bool) time.Duration {
+	if r := p.round; contended || r.awaited > 0 && r.census || r.awaited > r.called/3 {
+		return roundGap
+	}
+	return widenGap
+}
+
+// refan sets the least width of the next round.
+func (p *Pool) refan(now time.Duration, contended, short bool) {
 	switch since := now - p.round.at; {
 	case contended:
 		p.fan = len(p.terms.Hosts)
 	case since > levelLife:
 		p.fan = firstFan
-	case unmet > 0 && since <= roundGap:
-		p.fan = min(p.fan*fanGrowth, len(p.terms.Hosts))
-	case since > roundGap:
+	case since > roundGap+widenGap:
 		p.fan = max(firstFan, p.fan/2)
+	case short:
+		p.fan = min(p.fan*fanGrowth, len(p.terms.Hosts))
 	}
-	p.call(now, max(0, unmet+target-have), max(0, needed-have))
-	return now + gap
+}
+
+// rewind begins a new sweep if it is time. It leaves behind hosts that didn't answer.
+func (p *Pool) rewind(now time.Duration) {
+	if p.round.awaited > 0 {
+		p.sweep = sweep{now, p.next}
+	} else if now-p.sweep.at >= Life && p.fan == firstFan {
+		p.sweep.at, p.next = now, p.sweep.first
+	}
 }
 
 // call asks each lender for a part of the shortfall in proportion to what it has to
 // spare. That keeps tokens equally old everywhere, so that few expire.
 func (p *Pool) call(now time.Duration, shortfall, needed float64) {
 	hosts := p.terms.Hosts
-	n := min(p.fan, len(hosts))
-	p.round = round{at: now, census: n == len(hosts), awaited: n, stock: p.purse.total}
+	enough := float64(len(hosts)) * min(1, shortfall/max(epsilon, p.terms.Budget*idleYield.Seconds()))
+	n := min(max(p.fan, int(math.Ceil(enough))), len(hosts))
+	p.round = round{at: now, census: n == len(hosts), called: n, awaited: n, stock: p.purse.total}
 	var known float64
 	for i := range n {
 		known += p.spare[hosts[(p.next+i)%len(hosts)]]
