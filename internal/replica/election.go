@@ -79,6 +79,18 @@ func (r *Replica) followUp(now time.Duration) {
 	}
 }
 
+// followLeader notes who leads, and gives that one's predecessor cause to check on this replica. Cut off from its
+// successor, an idle leader would hear of no later term, and would count on this node's support for ever.
+func (r *Replica) followLeader() {
+	if r.leader == 0 || r.leader == r.followed {
+		return
+	}
+	if r.office == nil && r.followed != r.id {
+		r.inquire(r.followed)
+	}
+	r.followed = r.leader
+}
+
 func (r *Replica) forgetLeader() {
 	must(r.raft.ForgetLeader())
 	if r.office == nil {

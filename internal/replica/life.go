@@ -151,8 +151,12 @@ func removes(desc *wire.Descriptor, replica uint64) bool {
 	return replica < desc.GetNextReplica() && desc.Member(replica) == nil
 }
 
-// Destroy deletes the replica and its data, and leaves the tombstone.
+// Destroy deletes the replica and its data, and leaves the tombstone. It passes the proof on
+// first: whoever still takes it for the leader asks nobody else, and may have been removed too.
 func (r *Replica) Destroy(tombstone *wire.Tombstone) {
+	for m := range r.Contacts {
+		r.sendTestimony(m.Replica, &wire.Testimony{Desc: tombstone.Proof})
+	}
 	batch := r.host.Batch()
 	if r.state != nil {
 		Discard(batch, r.state)

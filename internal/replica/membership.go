@@ -161,7 +161,7 @@ func (r *Replica) applyMembership(now time.Duration, e *raftpb.Entry) {
 	}
 	for _, m := range r.state.Desc.Members {
 		if r.office != nil && next.Member(m.Replica) == nil { // it will get no more entries, not even this one's commit
-			r.send(m.Replica, &wire.PeerMessage{Kind: &wire.PeerMessage_Testimony{Testimony: &wire.Testimony{Desc: next}}})
+			r.sendTestimony(m.Replica, &wire.Testimony{Desc: next})
 		}
 	}
 	r.state.Desc = next

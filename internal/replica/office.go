@@ -42,9 +42,9 @@ type office struct {
 	// The latest change to the descriptor that was proposed is at or before this index.
 	changing uint64
 
-	heir         uint64 // the replica that leadership is being handed to
-	heirDeadline time.Duration
-	reads        reads
+	heir      uint64 // the replica that leadership is being handed to
+	heirSince time.Duration
+	reads     reads
 }
 
 type follower struct {
@@ -208,19 +208,23 @@ func (r *Replica) inspect(now time.Duration) {
 	} else {
 		o.interval = inspectionInterval
 	}
-	if o.heir != 0 && now >= o.heirDeadline {
+	if o.heir != 0 && now >= o.heirSince+transferLimit {
 		r.disinherit(now)
 	}
 	r.govern(now)
 }
 
-// disinherit calls off a handover.
+// disinherit calls off a handover. The heir may have been elected unheard, so each follower must accept this leader anew.
 func (r *Replica) disinherit(now time.Duration) {
 	if f := r.office.follower(r.office.heir); f != nil {
 		f.nextOffer = now + offerInterval
 	}
 	r.raft.TransferLeader(r.id)
 	r.office.heir = 0
+	for _, f := range r.office.followers {
+		f.confirmed = false
+	}
+	r.raft.Tick()
 }
 
 // Leading reports whether the replica believes that it leads.
@@ -266,7 +270,7 @@ func (r *Replica) SupportedUntil() time.Duration {
 	if r.office == nil {
 		return 0
 	}
-	return Majority(r.state.Desc, func(m *wire.Member) time.Duration {
+	supported := Majority(r.state.Desc, func(m *wire.Member) time.Duration {
 		f := r.office.follower(m.Replica)
 		if f == nil {
 			return math.MaxInt64
@@ -276,6 +280,10 @@ func (r *Replica) SupportedUntil() time.Duration {
 		}
 		return 0
 	})
+	if r.office.heir != 0 { // followers vote for an heir whatever their nodes have promised
+		return min(supported, r.office.heirSince)
+	}
+	return supported
 }
 
 // Clock returns the partition's clock in milliseconds. It runs only under an established
@@ -310,7 +318,7 @@ func (r *Replica) Transfer(now time.Duration, to uint64) bool {
 	if f == nil || !r.Serving() || !r.state.Desc.Member(to).Votes() || !r.caughtUp(f) || now < f.nextOffer {
 		return false
 	}
-	r.office.heir, r.office.heirDeadline = to, now+transferLimit
+	r.office.heir, r.office.heirSince = to, now
 	r.office.interval, r.office.due = inspectionInterval, 0
 	r.raft.TransferLeader(to)
 	return true

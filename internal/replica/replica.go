@@ -84,6 +84,7 @@ type Replica struct {
 	raft  *raft.RawNode
 
 	term, leader, commit uint64 // as of the last Flush
+	followed             uint64 // the last leader that it knew, even if it has since given that one up
 
 	vetting *vetting // nil once nothing that it may have forgotten can matter
 	search  search   // for a leader, while none is known
@@ -228,6 +229,7 @@ func (r *Replica) handleReady(now time.Duration, rd raft.Ready) {
 	if r.office == nil && r.leader == r.id {
 		r.takeOffice(now)
 	}
+	r.followLeader()
 	for _, m := range rd.Messages {
 		switch m.GetType() {
 		case raftpb.MsgStorageAppend:

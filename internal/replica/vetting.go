@@ -183,9 +183,13 @@ func (r *Replica) testify() {
 			t.MatchIndex = f.match
 			t.MatchTerm, _ = r.log.Term(f.match) // zero if cut off
 		}
-		r.send(q.from, &wire.PeerMessage{Kind: &wire.PeerMessage_Testimony{Testimony: t}})
+		r.sendTestimony(q.from, t)
 	}
 	r.inquiries = nil
+}
+
+func (r *Replica) sendTestimony(to uint64, t *wire.Testimony) {
+	r.send(to, &wire.PeerMessage{Kind: &wire.PeerMessage_Testimony{Testimony: t}})
 }
 
 func (r *Replica) receiveTestimony(now time.Duration, from uint64, t *wire.Testimony) {

@@ -1,8 +1,11 @@
 package shard
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"heatsink/internal/store/memory"
 	"heatsink/internal/wire"
@@ -366,4 +369,52 @@ func TestAnInquiryThatIsRepeatedBeforeItsAnswerCostsNothing(t *testing.T) {
 	if sent := st.sent - before; sent > 3 {
 		t.Errorf("the leader sent %d messages", sent)
 	}
+}
+
+// minters returns the nodes that believe that they alone may mint the first partition's tokens.
+func (st *stage) minters() (names []string) {
+	for _, name := range st.names {
+		if s := st.actors[name].shard; s != nil && (gatekeeper{s}).MintUntil(testTable, firstPartition) > st.now {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// An heir is elected by voters who have promised the old leader their support, and whose nodes go on renewing it.
+func TestLeaderThatMissesTheEndOfItsHandoverMintsNoMore(t *testing.T) {
+	isOffer := func(m *wire.PeerMessage) bool { return m.GetRaft().GetType() == int32(raftpb.MsgTimeoutNow) }
+	handOver := func(st *stage) {
+		st.admin(1, &wire.AdminOp{Kind: &wire.AdminOp_TransferToStore{TransferToStore: st.actors["b"].self.Store}})
+	}
+	wantOnlyTheHeir := func(st *stage) {
+		st.t.Helper()
+		if st.runUntil(time.Minute, func() bool { return len(st.minters()) > 1 }) || !slices.Equal(st.minters(), []string{"b"}) {
+			st.t.Fatalf("%v mint at %v", st.minters(), st.now)
+		}
+	}
+	t.Run("it hears nothing more", func(t *testing.T) {
+		st := newStage(t, "a", "b", "c")
+		st.drop = func(_, to string, _ *wire.PeerMessage) bool { return to == "a" }
+		handOver(st)
+		wantOnlyTheHeir(st)
+	})
+	t.Run("its offer is taken after it was called off, by an heir that it can't hear", func(t *testing.T) {
+		st := newStage(t, "a", "b", "c")
+		var offer *wire.PeerMessage
+		st.drop = func(from, to string, m *wire.PeerMessage) bool {
+			if isOffer(m) {
+				offer = m.CloneVT()
+			}
+			return isOffer(m) || from == "b" && to == "a"
+		}
+		handOver(st)
+		if st.run(time.Second); !slices.Equal(st.minters(), []string{"a"}) {
+			t.Fatalf("%v mint after a handover that came to nothing", st.minters())
+		}
+		b := st.actors["b"]
+		b.do(func() { b.shard.Deliver(st.now, st.actors["a"].self, offer) })
+		st.run(time.Millisecond)
+		wantOnlyTheHeir(st)
+	})
 }

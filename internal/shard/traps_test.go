@@ -352,3 +352,36 @@ func TestReplicaWithNobodyLeftToAskDoesNotKeepItsNodeUnready(t *testing.T) {
 		t.Fatalf("%d replicas wait, and %q leads", n, st.leader(1))
 	}
 }
+
+// A zone is cut off in the middle of a move, with the leader and the newcomer in it, and the others replace both.
+func TestLeaderThatLearnsOfItsRemovalTellsItsFollowers(t *testing.T) {
+	st := newStage(t, "a", "b", "c", "d", "e")
+	st.do(st.increment(1))
+	st.admin(1, st.moveOp("a", "d"))
+	st.runUntil(time.Second, func() bool { return st.holder("d", 1) != nil })
+	for _, name := range []string{"a", "d"} {
+		st.sever(name, "b", "c", "e")
+	}
+	st.run(20 * time.Second)
+	st.admin(1, st.moveOp("a", "e"))
+	st.run(20 * time.Second)
+	// a hears from d, which is near, before it hears from those who know better.
+	var far []func()
+	st.drop = func(from, to string, m *wire.PeerMessage) bool {
+		if to != "a" || from == "d" {
+			return false
+		}
+		far = append(far, func() { st.actors[from].Send(to, m) })
+		return true
+	}
+	for _, name := range []string{"a", "d"} {
+		st.heal(name, "b", "c", "e")
+	}
+	st.run(time.Millisecond)
+	st.drop = nil
+	for _, send := range far {
+		send()
+	}
+	st.wantSettled(1, "b", "c", "e")
+	st.wantNoItems("d")
+}
