@@ -40,8 +40,21 @@ under a limit of 400 KB, until we tried the worst item, a list of 400,000 empty 
 150 `contains` took **630 ms**, during which every other key of that shard would have waited.
 
 A write is now rejected if its paths times its item's values exceed four million (`expr.CheckEffort`).
-DynamoDB has no such rule. It should hold a condition on nested values to about 40 ms. Two things are still slow:
-changing one element of that worst list took 180 ms, and hundreds of `contains` on one 400 KB string aren't
-bounded (not measured). Either write costs about 400 units.
+DynamoDB has no such rule. It should hold a condition on nested values to about 40 ms. One thing is still slow:
+changing one element of that worst list took 180 ms. Such a write costs about 400 units.
+
+That rule was too narrow, since we had thought only of writes, and only of paths. Legal requests to `heatsink dev`, one try each:
+
+| request | before | after | what changed |
+|---|---|---|---|
+| `GetItem` of 4,096 names from an item of 100,000 attributes | 5.7 s | 0.6 s | A projection goes through the item once, and not once for each name: `BenchmarkWorstProjection` fell from 2.9 s to 8 ms. |
+| `Scan` with a filter of 4,096 terms, over that item | 5.1 s | 50 ms | A page has the same allowance as a write, and ends before the item that would pass it. One that starts there is rejected. |
+| A write whose condition takes `size` of a 400 KB string 294 times | 670 ms | rejected | `size` and `contains` count the bytes that they read. |
+
+The first two broke the promise of an answer in 5 s, and the third stalled a shard on all three replicas. A page could have been cut by the clock
+instead. But one item alone could still take seconds, and a count can be tested exactly.
+
+The JSON of an item isn't bounded by its size either: `1e125` counts as two bytes and is written with 126 digits. One item came back as 17.5 MB, so
+a full `BatchGetItem` would have been 700 MB (reasoned). It now leaves the rest unprocessed after 32 MiB.
 
 An update can also name a large attribute hundreds of times. It stops once it has copied 16 items' worth of bytes.

@@ -14,6 +14,8 @@ import (
 const (
 	// maxBatchBytes is how much a BatchGetItem returns, as in DynamoDB. The rest goes unprocessed.
 	maxBatchBytes = 16 << 20
+	// So does what follows this much JSON, which can be 45 times the size that DynamoDB counts.
+	maxBatchJSON = 2 * maxBatchBytes
 	// A repeated BatchWriteItem sends a refused item this many times more, this far apart: see batchWrite.
 	insistence, insistencePause = 10, 100 * time.Millisecond
 )
@@ -99,7 +101,7 @@ func (c *call) batchGet() error {
 				continue
 			}
 			p.units += e.reply.Units
-			if returned += result.Bytes; returned > maxBatchBytes {
+			if returned += result.Bytes; returned > maxBatchBytes || len(c.out) > maxBatchJSON {
 				e.err = errTooLarge
 			} else if len(result.Items) > 0 {
 				c.putItem("", p.Projection.Apply(result.Items[0]))

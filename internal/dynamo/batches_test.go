@@ -1,6 +1,8 @@
 package dynamo
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"heatsink/internal/wire"
@@ -70,4 +72,17 @@ func TestABadBatchWritesNothing(t *testing.T) {
 		d.call("BatchWriteItem", `{'RequestItems':{'players':[`+putAnnEntry+rest+`}}`).fails(400, kind, "")
 	}
 	d.call("GetItem", getAnn).is(`{}`)
+}
+
+// A number such as 1e125 counts as two bytes, and is written out in full.
+func TestABatchIsCutShortByTheSizeOfItsJSON(t *testing.T) {
+	d := openDoor(t)
+	const items = 3
+	for i := range items {
+		d.call("PutItem", fmt.Sprintf(`{'TableName':'players','Item':{'pk':{'S':'%d'},'l':{'L':[%s{'N':'1'}]}}}`, i, strings.Repeat(`{'N':'1e125'},`, 130_000))).is(`{}`)
+	}
+	got := d.call("BatchGetItem", `{'RequestItems':{'players':{'Keys':[`+numbered(`{'pk':{'S':'%d'}}`, items)+`]}}}`)
+	if _, rest, _ := strings.Cut(got.body, `"UnprocessedKeys"`); rest != `:{"players":{"Keys":[{"pk":{"S":"2"}}]}}}` {
+		t.Errorf("%d bytes, which end %.200s", len(got.body), rest)
+	}
 }

@@ -88,7 +88,7 @@ func (c *call) readBody(limit int) error {
 	if c.http.Request.Header.ContentLength() > limit {
 		return errTooLarge
 	}
-	stream := c.http.RequestBodyStream()
+	stream, began := c.http.RequestBodyStream(), time.Now()
 	for stream != nil {
 		if len(c.body) == cap(c.body) {
 			more := min(max(len(c.body), firstBuffer), limit+1-len(c.body))
@@ -111,9 +111,7 @@ func (c *call) readBody(limit int) error {
 			return errUnreadable(err)
 		}
 	}
-	if len(c.body) > smallBody {
-		c.start = time.Now() // the time that a client takes to send is its own
-	}
+	c.start = c.start.Add(time.Since(began)) // the time that a client takes to send is its own
 	return nil
 }
 

@@ -38,6 +38,7 @@ type fakeCluster struct {
 	intercept func(*wire.Request) *wire.Reply // answers in place of the partition, unless it returns nil
 	pageUnits uint32
 	forgotten func(name string)
+	deadline  time.Time // of the latest request
 }
 
 type fakeTable struct {
@@ -123,9 +124,10 @@ func (t *fakeTable) Shed(hash uint64, _ bool) (reply *wire.Reply) {
 	return reply
 }
 
-func (t *fakeTable) Do(r *wire.Request, _ time.Time) *wire.Reply {
+func (t *fakeTable) Do(r *wire.Request, deadline time.Time) *wire.Reply {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.deadline = deadline
 	if reply := t.intercept(r); reply != nil {
 		return reply
 	}

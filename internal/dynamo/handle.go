@@ -76,7 +76,7 @@ func Handle[In any](s *Server, op Operation, answer func(context.Context, Scope,
 func (s *Server) View(caller *wire.AccessKey, target string, body []byte) (status int, answer []byte) {
 	c := &call{server: s, http: new(fasthttp.RequestCtx), caller: caller, body: body}
 	if view := s.views[target]; view != nil {
-		c.respond(view(c))
+		c.respond(c.guarded(view))
 	} else {
 		c.respond(unknownCall(c))
 	}

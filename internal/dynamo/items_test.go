@@ -2,6 +2,7 @@ package dynamo
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -84,6 +85,14 @@ func TestAPanicFailsOneRequest(t *testing.T) {
 	})
 	d.call("PutItem", putAnn).fails(500, "InternalServerError", "").has("X-Heatsink-Outcome", "unknown")
 	d.call("GetItem", getAnn).is(`{}`)
+}
+
+func TestAPanicInAPageFailsOneRequest(t *testing.T) {
+	d := openDoorWith(t, Config{}, func(s *Server) {
+		s.Mount(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic("a bug") }))
+	})
+	d.alter = func(r *http.Request) { r.URL.Path = "/console/" }
+	d.call("GetItem", getAnn).fails(500, "InternalServerError", "")
 }
 
 func TestAHotKeyIsShedBeforeItsRequestIsDecoded(t *testing.T) {
@@ -171,5 +180,19 @@ func TestLocateKeysAgreesWithRequests(t *testing.T) {
 		served := d.call("GetItem", `{'TableName':'bags','Key':`+key+`}`).header.Get("X-Heatsink-Partition")
 		location := `{'Hash':'` + keyspace.Format(hashOf(pk)) + `','PartitionId':'` + served + `'}`
 		d.call("Heatsink.LocateKeys", `{'TableName':'bags','Keys':[`+key+`,{'pk':{'S':'`+pk+`'}}]}`).is(`{'Locations':[` + location + `,` + location + `]}`)
+	}
+}
+
+func TestAnUpdateMakesOnlyNamesThatAPutCould(t *testing.T) {
+	d := openDoor(t)
+	for _, update := range []string{
+		`'AttributeUpdates':{'%s':{'Value':{'N':'1'}}}`,
+		`'UpdateExpression':'SET #a = :v','ExpressionAttributeNames':{'#a':'%s'},'ExpressionAttributeValues':{':v':{'N':'1'}}`,
+	} {
+		set := func(name string) answer {
+			return d.call("UpdateItem", `{`+ann+`,'ReturnValues':'UPDATED_NEW',`+fmt.Sprintf(update, name)+`}`)
+		}
+		set("\xff").mentions("\ufffd") // as it was, no JSON parser need read the item again
+		set(strings.Repeat("x", 1<<16)).fails(400, "ValidationException", "name is too large")
 	}
 }

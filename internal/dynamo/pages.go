@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"heatsink/internal/dynamo/request"
+	"heatsink/internal/expr"
 	"heatsink/internal/item"
 	"heatsink/internal/keyspace"
 	"heatsink/internal/wire"
@@ -27,6 +28,7 @@ type pager struct {
 
 	reads, scanned, matched uint32
 	bytes, units            uint32
+	effort                  int // of the filter
 	lastKey                 item.Key
 	ended                   bool // nothing is left for another page
 }
@@ -69,7 +71,7 @@ func (c *call) readPage(kind wire.Request_Kind) error {
 func (p *pager) atLimit() bool { return p.page.Limit > 0 && p.scanned >= p.page.Limit }
 
 func (p *pager) full() bool {
-	return p.atLimit() || p.bytes >= pageBytes || p.reads > 0 && time.Since(p.start) > pageTime
+	return p.atLimit() || p.bytes >= pageBytes || p.effort > expr.MaxEffort || p.reads > 0 && time.Since(p.start) > pageTime
 }
 
 func (p *pager) readOn() error {
@@ -86,24 +88,38 @@ func (p *pager) readOn() error {
 	if err := p.read(&p.table, reply, &result); err != nil {
 		return err
 	}
-	for _, it := range result.Items {
-		if p.page.Filter.Holds(it) {
+	taken, err := p.take(result.Items)
+	if err != nil {
+		return err
+	}
+	p.reads++
+	p.bytes += result.Bytes
+	p.units += reply.Units
+	// Like DynamoDB, a page that stops at its Limit doesn't say whether more follows.
+	p.ended = result.Stop == wire.ReadResult_END && taken == len(result.Items) && !p.atLimit()
+	p.cursor.Advance(&result)
+	return nil
+}
+
+// take filters items into the page for as long as the filter's effort allows, and returns how many.
+func (p *pager) take(items [][]byte) (taken int, err error) {
+	for _, it := range items {
+		if p.effort += p.page.Filter.Effort(it); p.effort > expr.MaxEffort {
+			break
+		}
+		if taken++; p.page.Filter.Holds(it) {
 			if p.matched++; !p.page.CountOnly {
 				p.putItem("", p.page.Projection.Apply(it))
 			}
 		}
 	}
-	if len(result.Items) > 0 {
-		p.lastKey = result.LastKey
+	switch p.scanned += uint32(taken); {
+	case taken > 0:
+		p.lastKey, err = p.table.schema.KeyOfItem(items[taken-1])
+	case p.scanned == 0 && len(items) > 0:
+		err = expr.ErrEffort // no page could get past this item
 	}
-	p.reads++
-	p.scanned += uint32(len(result.Items))
-	p.bytes += result.Bytes
-	p.units += reply.Units
-	// Like DynamoDB, a page that stops at its Limit doesn't say whether more follows.
-	p.ended = result.Stop == wire.ReadResult_END && !p.atLimit()
-	p.cursor.Advance(&result)
-	return nil
+	return taken, err
 }
 
 func (p *pager) putSummary() {

@@ -136,3 +136,32 @@ func TestCount(t *testing.T) {
 	d.call("Scan", `{'TableName':'bags','Select':'COUNT','ReturnConsumedCapacity':'INDEXES','ScanFilter':{'odd':{'ComparisonOperator':'EQ','AttributeValueList':[{'BOOL':true}]}}}`).
 		is(`{'Count':2,'ScannedCount':5,'ConsumedCapacity':{'TableName':'bags','CapacityUnits':1,'Table':{'CapacityUnits':1}}}`)
 }
+
+// putWide stores an item of so many attributes.
+func (d *door) putWide(sk, attributes int) {
+	d.call("PutItem", fmt.Sprintf(`{'TableName':'bags','Item':{%s,'pk':{'S':'p'},'sk':{'N':'%d'}}}`, numbered(`'%x':{'NULL':true}`, attributes), sk)).is(`{}`)
+}
+
+// numbered lists the format n times, each with its number.
+func numbered(format string, n int) string {
+	parts := make([]string, n)
+	for i := range parts {
+		parts[i] = fmt.Sprintf(format, i)
+	}
+	return strings.Join(parts, ",")
+}
+
+func TestAFiltersWorkIsBounded(t *testing.T) {
+	d := openDoor(t)
+	filter := `,'ScanFilter':{` + numbered(`'z%d':{'ComparisonOperator':'NULL'}`, 1000) + `}`
+	var want []string
+	for sk := range 5 {
+		d.putWide(sk, 1500)
+		want = append(want, fmt.Sprint("p/", sk))
+	}
+	if got, pages := d.readAll("Scan", filter); !slices.Equal(got, want) || pages != 3 {
+		t.Errorf("got %v in %d pages, want two items in each", got, pages)
+	}
+	d.putWide(0, 5000)
+	d.call("Scan", `{'TableName':'bags'`+filter+`}`).fails(400, "ValidationException", "too many document paths")
+}

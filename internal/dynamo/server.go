@@ -177,40 +177,47 @@ func (s *Server) serveHTTP(http *fasthttp.RequestCtx) {
 	c := s.newCall(http)
 	defer c.release()
 	if !http.IsPost() || string(http.RequestURI()) != "/" {
-		s.servePage(c)
+		if err := c.guarded((*call).servePage); err != nil {
+			c.respond(err)
+		}
 		return
 	}
 	route := s.routes[string(http.Request.Header.Peek("X-Amz-Target"))]
 	if route == nil {
 		route = s.unrouted
 	}
-	outcome := c.respond(c.run(route))
+	outcome := c.respond(c.guarded(route.serve))
 	route.meter.record(outcome, c.start)
 }
 
-// run turns a panic into one failed request. It may have come after a write was sent.
-func (c *call) run(route *route) (err error) {
+// guarded turns a panic into one failed request. It may have come after a write was sent.
+func (c *call) guarded(serve func(*call) error) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			slog.Error("a request caused a panic", "cause", cause, "stack", string(debug.Stack()))
 			err = errUnknown("The router failed while handling the request")
 		}
 	}()
+	return serve(c)
+}
+
+func (r *route) serve(c *call) error {
 	if err := c.authenticate(); err != nil {
 		return err
 	}
-	return route.answer(c)
+	return r.answer(c)
 }
 
-func (s *Server) servePage(c *call) {
-	if s.pages == nil {
-		c.respond(&failure{status: http.StatusNotFound, kind: kindUnknownOperation, message: "This is a Heatsink router. It takes DynamoDB's calls, as a POST to /"})
-	} else if err := c.readBody(smallBody); err != nil {
-		c.respond(err)
-	} else {
-		c.http.Request.SetBody(c.body)
-		s.pages(c.http)
+func (c *call) servePage() error {
+	if c.server.pages == nil {
+		return &failure{status: http.StatusNotFound, kind: kindUnknownOperation, message: "This is a Heatsink router. It takes DynamoDB's calls, as a POST to /"}
 	}
+	if err := c.readBody(smallBody); err != nil {
+		return err
+	}
+	c.http.Request.SetBody(c.body)
+	c.server.pages(c.http)
+	return nil
 }
 
 func unknownCall(c *call) error {

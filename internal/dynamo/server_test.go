@@ -118,6 +118,29 @@ func TestStalledClientsHoldUpNobody(t *testing.T) {
 	d.call("PutItem", putWith(text(300<<10))).is(`{}`)
 }
 
+func TestTheTimeThatAClientTakesToSendIsItsOwn(t *testing.T) {
+	d := openDoor(t)
+	const delay = 2 * time.Second
+	began := time.Now()
+	d.alter = func(r *http.Request) {
+		r.Body = io.NopCloser(io.MultiReader(io.LimitReader(r.Body, smallBody/2), pause(delay), r.Body))
+	}
+	d.call("PutItem", putWith(text(smallBody*3/4))).is(`{}`)
+	d.with(func() {
+		if allowed := d.deadline.Sub(began); allowed < itemTimeout+delay/2 {
+			t.Errorf("it had %v, of which it spent %v on sending", allowed, delay)
+		}
+	})
+}
+
+// A pause is an empty reader that takes its time.
+type pause time.Duration
+
+func (p pause) Read([]byte) (int, error) {
+	time.Sleep(time.Duration(p))
+	return 0, io.EOF
+}
+
 func TestWhatIsNotACall(t *testing.T) {
 	d := openDoor(t)
 	for send, want := range map[string]int{

@@ -96,29 +96,22 @@ func (t tableCalls) describe(ctx context.Context, scope Scope, _ *request.OnTabl
 	return Object{"Table": description(table)}, nil
 }
 
-// list shows a key only the tables that its patterns match.
+// list shows a key only the tables that its patterns match. Every key has one at least.
 func (t tableCalls) list(ctx context.Context, scope Scope, in *request.ListTables) (any, error) {
 	size, err := in.PageSize()
 	if err != nil {
 		return nil, err
 	}
-	next := &wire.ListTablesRequest{After: in.ExclusiveStartTableName, Limit: uint32(size + 1)}
-	names := []string{}
-	for more := true; more && len(names) <= size; {
-		page, err := t.Control().ListTables(ctx, next)
-		if err != nil {
-			return nil, err
-		}
-		next = &wire.ListTablesRequest{} // the largest page, since most names may be hidden
-		for _, table := range page.Tables {
-			if next.After = table.Name; scope.Caller.Covers(table.Name) {
-				names = append(names, table.Name)
-			}
-		}
-		more = page.More
+	page, err := t.Control().ListTables(ctx, &wire.ListTablesRequest{After: in.ExclusiveStartTableName, Limit: uint32(size), Patterns: scope.Caller.Tables})
+	if err != nil {
+		return nil, err
 	}
-	if len(names) > size {
-		return Object{"TableNames": names[:size], "LastEvaluatedTableName": names[size-1]}, nil
+	names := make([]string, len(page.Tables))
+	for i, table := range page.Tables {
+		names[i] = table.Name
+	}
+	if page.More {
+		return Object{"TableNames": names, "LastEvaluatedTableName": names[len(names)-1]}, nil
 	}
 	return Object{"TableNames": names}, nil
 }

@@ -3,7 +3,6 @@ package expr
 import (
 	"bytes"
 	"slices"
-	"unicode/utf16"
 
 	"heatsink/internal/item"
 )
@@ -74,12 +73,16 @@ func (e Expr) operand(it item.Item) item.Value {
 	return e.value
 }
 
+// utf16Units is what a byte of UTF-8 adds to a string's length, by its top four bits: nothing
+// if it continues a character, and two if it begins one that takes a surrogate pair.
+var utf16Units = [16]byte{1, 1, 1, 1, 1, 1, 1, 1, 0, 0, 0, 0, 1, 1, 1, 2}
+
 func sizeOf(v item.Value) item.Value {
 	n := 0
 	switch v.Type {
 	case item.S:
-		for _, r := range string(v.Bytes()) {
-			n += utf16.RuneLen(r) // DynamoDB measures strings as Java does
+		for _, c := range v.Bytes() {
+			n += int(utf16Units[c>>4]) // DynamoDB measures strings as Java does
 		}
 	case item.B:
 		n = len(v.Bytes())

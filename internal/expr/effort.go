@@ -2,30 +2,47 @@ package expr
 
 import "heatsink/internal/item"
 
-// maxEffort bounds the paths in a write's expressions times the values in its item.
-// Following a path may step over every value, at about 10 ns each, and a write is
-// evaluated in line with other keys' requests. DynamoDB's own limits would allow
-// seconds. This allows 200 paths into an item of 20,000 values.
-const maxEffort = 4_000_000
+// MaxEffort bounds the evaluation of one write, or of one page's filter, in steps of about
+// 10 ns. Either holds up other keys' requests, and DynamoDB's own limits would allow
+// seconds. This allows about 200 paths into an item of 20,000 values.
+const MaxEffort = 4_000_000
 
-const errEffort item.Invalid = "The expressions have too many document paths for an item with this many nested values"
+// bytesPerStep is how much of a string size and contains get through in a step.
+const bytesPerStep = 8
 
-// CheckEffort fails if evaluating the expressions on the item might take too long.
+// ErrEffort is the error of expressions that would pass MaxEffort on one item.
+const ErrEffort item.Invalid = "The expressions have too many document paths for an item this large"
+
+// CheckEffort fails if evaluating a write's expressions on the item might take too long.
 func CheckEffort(it item.Item, condition, update Expr) error {
-	paths := condition.paths() + update.paths()
+	both := New(And, condition, update)
 	// A value takes at least a byte, so there is seldom a need to count them.
-	if paths*len(it) > maxEffort && paths*countValues(item.Map(it)) > maxEffort {
-		return errEffort
+	if both.effort(len(it), len(it)) > MaxEffort && both.Effort(it) > MaxEffort {
+		return ErrEffort
 	}
 	return nil
 }
 
-func (e Expr) paths() int {
-	n := min(len(e.path), 1)
-	for _, a := range e.args {
-		n += a.paths()
+// Effort returns about the most steps that evaluating the expression on the item can take.
+func (e Expr) Effort(it item.Item) int {
+	if e.IsZero() {
+		return 0
 	}
-	return n
+	return e.effort(countValues(item.Map(it)), len(it))
+}
+
+func (e Expr) effort(values, bytes int) int {
+	steps := 1
+	switch e.op {
+	case attr:
+		steps += values // a path may step over every one
+	case Size, Contains:
+		steps += bytes / bytesPerStep
+	}
+	for _, a := range e.args {
+		steps += a.effort(values, bytes)
+	}
+	return steps
 }
 
 // countValues counts the values inside v, at any depth.

@@ -227,6 +227,18 @@ func TestBadUpdates(t *testing.T) {
 	}
 }
 
+func TestEffortCountsWhatReadsAWholeString(t *testing.T) {
+	long := item.Item{}.With(item.Attribute{Name: "s", Value: item.String(strings.Repeat("a", item.MaxSize-1))})
+	for term, slow := range map[string]bool{"s = :a": false, "contains(s, :a)": true, "size(s) = :1": true} {
+		for times, tooMany := range map[int]bool{10: false, 100: slow} {
+			e, err := newParser().Condition("C", term+strings.Repeat(" OR "+term, times-1))
+			if err := CheckEffort(long, shipped(t, e, err), Expr{}); (err != nil) != tooMany {
+				t.Errorf("%d times %s: %v", times, term, err)
+			}
+		}
+	}
+}
+
 func TestProjections(t *testing.T) {
 	for text, want := range map[string]string{
 		"n, #dot, gone":           `{"n":{"N":"2"},"a.b":{"BOOL":true}}`,
@@ -240,6 +252,24 @@ func TestProjections(t *testing.T) {
 	}
 	_, err := newParser().Projection("n, s, #n")
 	wantInvalid(t, "twice", err, "overlap")
+	p, _ := newParser().Projection("m[0]")
+	if got := p.Apply(mustItem(`{"m":{"M":{"":{"N":"1"}}}}`)); len(got) > 0 {
+		t.Errorf("an empty name was taken for an index: %s", got)
+	}
+}
+
+// BenchmarkWorstProjection asks the widest item for the most names that a request can hold.
+func BenchmarkWorstProjection(b *testing.B) {
+	var attributes []item.Attribute
+	var absent []string
+	for i := range 60_000 {
+		attributes = append(attributes, item.Attribute{Name: fmt.Sprintf("%04x", i), Value: item.Int(1)})
+		absent = append(absent, fmt.Sprint("z", i))
+	}
+	wide, p := item.Item{}.With(attributes...), Names(absent[:4096]...)
+	for b.Loop() {
+		p.Apply(wide)
+	}
 }
 
 func TestKeyRangesSelectWhatTheirConditionsHoldFor(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 
@@ -21,6 +22,10 @@ type step struct {
 
 func (s step) inList() bool { return s.name == "" }
 
+func (s step) compare(o step) int {
+	return cmp.Or(cmp.Compare(s.name, o.name), cmp.Compare(s.index, o.index))
+}
+
 func (s step) from(v item.Value) item.Value {
 	if s.inList() {
 		return v.Index(s.index)
@@ -36,11 +41,7 @@ func (p Path) in(it item.Item) item.Value {
 	return v
 }
 
-func (p Path) compare(o Path) int {
-	return slices.CompareFunc(p, o, func(a, b step) int {
-		return cmp.Or(strings.Compare(a.name, b.name), cmp.Compare(a.index, b.index))
-	})
-}
+func (p Path) compare(o Path) int { return slices.CompareFunc(p, o, step.compare) }
 
 // String writes the path as DynamoDB's errors do.
 func (p Path) String() string {
@@ -141,26 +142,50 @@ func (p Projection) Apply(it item.Item) item.Item {
 	return pick(item.Map(it), p, 0).Attributes()
 }
 
+// pick goes through the value once, and looks each part up among the paths. Following
+// each path instead would go through it once for each: seconds, with a wide item.
 func pick(v item.Value, wanted []edit, depth int) item.Value {
-	if !v.Exists() || len(wanted) > 0 && len(wanted[0].path) == depth {
+	switch {
+	case len(wanted) == 0:
+		return item.Value{}
+	case len(wanted[0].path) == depth:
 		return v
+	case v.Type == item.L:
+		return pickElements(v, wanted, depth)
 	}
-	var attributes []item.Attribute
-	var elements []item.Value
-	for s, below := range branches(wanted, depth) {
-		switch part := pick(s.from(v), below, depth+1); {
-		case !part.Exists():
-		case s.inList():
-			elements = append(elements, part)
-		default:
-			attributes = append(attributes, item.Attribute{Name: s.name, Value: part})
+	var picked []item.Attribute
+	for name, e := range v.Attributes().All() {
+		if part := pick(e, taking(step{name: string(name)}, wanted, depth), depth+1); part.Exists() && len(name) > 0 {
+			picked = append(picked, item.Attribute{Name: string(name), Value: part})
 		}
 	}
-	switch {
-	case len(elements) > 0:
-		return item.List(elements...)
-	case len(attributes) > 0:
-		return item.Map(item.Item{}.With(attributes...))
+	if len(picked) == 0 {
+		return item.Value{}
 	}
-	return item.Value{}
+	return item.Map(item.Item{}.With(picked...))
+}
+
+func pickElements(list item.Value, wanted []edit, depth int) item.Value {
+	var picked []item.Value
+	var at step
+	for e := range list.Elements() {
+		if part := pick(e, taking(at, wanted, depth), depth+1); part.Exists() {
+			picked = append(picked, part)
+		}
+		at.index++
+	}
+	if len(picked) == 0 {
+		return item.Value{}
+	}
+	return item.List(picked...)
+}
+
+// taking returns those of the sorted edits, all longer than depth, that take the step there.
+func taking(s step, edits []edit, depth int) []edit {
+	from := sort.Search(len(edits), func(i int) bool { return edits[i].path[depth].compare(s) >= 0 })
+	to := from
+	for to < len(edits) && edits[to].path[depth] == s {
+		to++
+	}
+	return edits[from:to]
 }

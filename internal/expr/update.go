@@ -20,11 +20,16 @@ const (
 // the whole result only to find it too large.
 const maxBytesHandled = 16 * item.MaxSize
 
-// CheckUpdate fails if the update would change the primary key, or has actions that overlap.
+// CheckUpdate fails if the update would change the primary key, make an attribute
+// that no item may have, or has actions that overlap.
 func CheckUpdate(update Expr, schema item.Schema) error {
 	for _, action := range update.args {
-		if path := action.arg(0).path; len(path) > 0 && schema.IsKey(path[0].name) {
+		switch path := action.arg(0).path; {
+		case len(path) == 0:
+		case schema.IsKey(path[0].name):
 			return item.BadParameter("Cannot update attribute %s. This attribute is part of the key", path[0].name)
+		case len(path[0].name) > item.MaxNameBytes:
+			return item.ErrNameTooLong
 		}
 	}
 	return checkApart(update.targets(true))

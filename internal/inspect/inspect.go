@@ -125,9 +125,6 @@ func (c calls) findTables(ctx context.Context, scope dynamo.Scope, in *Search) (
 		return nil, item.Invalidf("Limit must be from 1 to %d", MaxTables)
 	}
 	page := Tables{Tables: []Table{}}
-	if len(scope.Caller.Tables) == 0 { // to control, no patterns would mean every table
-		return page, nil
-	}
 	list, err := c.Control().ListTables(ctx, &wire.ListTablesRequest{
 		After: in.After, Limit: uint32(cmp.Or(in.Limit, defaultTables)), Containing: in.Containing,
 		Patterns: scope.Caller.Tables, Busiest: in.Busiest,

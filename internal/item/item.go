@@ -6,13 +6,15 @@ import "iter"
 const (
 	MaxSize      = 400 << 10
 	MaxDepth     = 32 // an attribute's own value is at depth 1
-	maxNameBytes = 65535
+	MaxNameBytes = 65535
 )
 
 // The errors of an item that passes those limits.
 const (
 	ErrTooLarge Invalid = "Item size has exceeded the maximum allowed size"
 	ErrTooDeep  Invalid = "Nesting Levels have exceeded supported limits"
+
+	ErrNameTooLong Invalid = "One or more parameter values were invalid: Attribute name is too large, must be less than 65536 bytes"
 )
 
 // An Item is named values, in binary form. An empty one stands for no item.
@@ -95,8 +97,8 @@ func (it Item) Validate() error {
 		if len(name) == 0 {
 			return BadParameter("Empty attribute name")
 		}
-		if len(name) > maxNameBytes {
-			return BadParameter("Attribute name is too large, must be less than %d bytes", maxNameBytes+1)
+		if len(name) > MaxNameBytes {
+			return ErrNameTooLong
 		}
 	}
 	if it.Size() > MaxSize {

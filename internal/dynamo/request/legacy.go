@@ -109,7 +109,7 @@ func (p *Params) attributeName(name []byte) string {
 	if len(name) == 0 {
 		p.fail(item.BadParameter("Empty attribute name"))
 	}
-	return string(name)
+	return validUTF8(string(name))
 }
 
 func (p *Params) value(text []byte) item.Value {
