@@ -62,7 +62,7 @@ from `argv` with a wiped folder and with a copied one; replays, mismatches and U
 and their edge cases; `Healthy` after a kill; control down, with a split and a refill meanwhile; each control process wiped in turn.
 Behind proxies that accept and then close, or go silent, 20 keys were served again within 1.0 to 1.1 s (a busy machine).
 24,000 random and mangled requests got only 200 and 400, and nothing panicked. One surprise: `dev` resumed without its
-flags takes the default ceiling and grows to six nodes.
+flags took the default ceiling and grew to six nodes. It now keeps what its folder had.
 
 By reading alone: founding a group without an election, including a late founder; who mints across a handover, a split
 and a pause; the item cache, and sparing followers the search for a new request ID; the ledger's clock; the router's rule that

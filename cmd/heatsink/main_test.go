@@ -58,9 +58,9 @@ func eventually(t *testing.T, try func(context.Context) error) {
 	}
 }
 
-func startDev(t *testing.T, dir string) (dev *command, manifest cluster.Manifest) {
+func startDev(t *testing.T, dir string, env []string, flags ...string) (dev *command, manifest cluster.Manifest) {
 	t.Helper()
-	dev = start(t, []string{"HEATSINK_NODES=3"}, "dev", "--dir", dir, "--port=0", "--controls=1", "--routers=1")
+	dev = start(t, env, append([]string{"dev", "--dir", dir, "--port=0"}, flags...)...)
 	eventually(t, func(context.Context) (err error) {
 		if !dev.Running() {
 			t.Fatalf("dev has exited: %s", &dev.stderr)
@@ -75,7 +75,7 @@ func alive(p cluster.Process) bool { return syscall.Kill(p.Pid, 0) == nil }
 
 func TestDevServesAndResumes(t *testing.T) {
 	dir := t.TempDir()
-	dev, first := startDev(t, dir)
+	dev, first := startDev(t, dir, []string{"HEATSINK_NODES=3"}, "--controls=1", "--routers=1", "--ceiling=700")
 	if len(first.Processes) != 5 || strings.Contains(fmt.Sprint(first.Processes), first.SecretKey) {
 		t.Fatalf("want 5 members and no secret among %v", first.Processes)
 	}
@@ -122,7 +122,7 @@ func TestDevServesAndResumes(t *testing.T) {
 		t.Error("a member outlived dev")
 	}
 
-	_, second := startDev(t, dir)
+	_, second := startDev(t, dir, nil)
 	if !slices.EqualFunc(first.Processes, second.Processes, func(a, b cluster.Process) bool { return slices.Equal(a.Argv, b.Argv) }) {
 		t.Errorf("resumed as %v, from %v", second.Processes, first.Processes)
 	}

@@ -2,6 +2,7 @@
 package dev
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,13 +18,16 @@ import (
 // startTimeout is far above the usual two seconds, for a large folder on a busy machine.
 const startTimeout = 2 * time.Minute
 
+// The size of a new cluster. One that resumes keeps its own, unless a flag says otherwise.
+const defaultNodes, defaultRouters, defaultControls = 6, 2, 3
+
 // Config holds the flags of heatsink dev.
 type Config struct {
 	Dir       string `help:"Keep data and logs here, and resume from it. By default a temporary folder, removed at exit." type:"path" placeholder:"DIR"`
-	Nodes     int    `help:"Storage nodes, spread over three zones." default:"6"`
-	Routers   int    `help:"Routers." default:"2"`
-	Controls  int    `help:"Control processes." default:"3"`
-	Ceiling   int    `help:"Hard limit of one partition, in units a second." default:"500"`
+	Nodes     int    `help:"Storage nodes, spread over three zones (default: 6, or as --dir had)." placeholder:"N"`
+	Routers   int    `help:"Routers (default: 2, or as --dir had)." placeholder:"N"`
+	Controls  int    `help:"Control processes, in a new cluster (default: 3)." placeholder:"N"`
+	Ceiling   int    `help:"Hard limit of one partition, in units a second (default: 500, or as --dir had)." placeholder:"N"`
 	Port      int    `help:"Router i, counted from 0, listens on this port plus i. 0 picks free ports." default:"8000"`
 	AccessKey string `help:"ID of the access key that clients sign with. By default a random one." and:"key" placeholder:"ID"`
 	SecretKey string `help:"The access key's secret." and:"key" placeholder:"SECRET"`
@@ -32,11 +36,11 @@ type Config struct {
 // Validate rejects a cluster that could never serve.
 func (cfg Config) Validate() error {
 	switch {
-	case cfg.Nodes < 3:
+	case cfg.Nodes != 0 && cfg.Nodes < 3:
 		return errors.New("--nodes must be at least 3, one for each replica of a partition")
-	case cfg.Routers < 1 || cfg.Controls < 1 || cfg.Ceiling < 1:
-		return errors.New("--routers, --controls and --ceiling must be at least 1")
-	case cfg.Port < 0 || cfg.Port+cfg.Routers > 1<<16:
+	case min(cfg.Routers, cfg.Controls, cfg.Ceiling) < 0:
+		return errors.New("--routers, --controls and --ceiling can't be negative")
+	case cfg.Port < 0 || cfg.Port+cmp.Or(cfg.Routers, defaultRouters) > 1<<16:
 		return errors.New("--port must leave a port from 1 to 65535 for each router, or be 0")
 	}
 	return nil
@@ -53,6 +57,9 @@ func Run(ctx context.Context, cfg Config, out io.Writer) error {
 		if cfg.Dir, err = os.MkdirTemp("", "heatsink-dev-"); err != nil {
 			return err
 		}
+	}
+	if !cluster.Exists(cfg.Dir) {
+		cfg.Nodes, cfg.Routers, cfg.Controls = cmp.Or(cfg.Nodes, defaultNodes), cmp.Or(cfg.Routers, defaultRouters), cmp.Or(cfg.Controls, defaultControls)
 	}
 	err = serve(ctx, cfg, binary, out)
 	if temporary && err == nil { // an error points to the logs

@@ -26,11 +26,11 @@ type Config struct {
 	Binary string // the heatsink program
 	Dir    string // secrets, data and logs; a cluster that is already there resumes
 
-	// The number of members in each role: by default 1, 3 and 1. A resumed
-	// cluster keeps its control processes, and at least the nodes that it had.
+	// The number of members in each role: by default as many as the folder had, or else 1, 3 and 1.
+	// A resumed cluster always keeps its control processes, and at least the nodes that it had.
 	Controls, Nodes, Routers int
 
-	Ceiling              int    // by default 500
+	Ceiling              int    // by default as the folder had, or else 500
 	Port                 int    // router i listens on Port+i; 0 picks free ports
 	AccessKey, SecretKey string // by default random
 
@@ -56,8 +56,6 @@ type Cluster struct {
 // Start starts every member and waits until all are ready, or ctx ends.
 // The cluster then runs until Stop or Kill; on Linux it also dies with the caller's process.
 func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
-	cfg.Controls, cfg.Nodes, cfg.Routers = cmp.Or(cfg.Controls, 1), cmp.Or(cfg.Nodes, zones), cmp.Or(cfg.Routers, 1)
-	cfg.Ceiling = cmp.Or(cfg.Ceiling, 500)
 	if cfg.Dir, err = filepath.Abs(cfg.Dir); err != nil {
 		return nil, err
 	}
@@ -91,10 +89,12 @@ func (c *Cluster) prepare() (err error) {
 	if c.layout, err = loadLayout(c.cfg); err != nil {
 		return err
 	}
+	c.layout.Ceiling = cmp.Or(c.cfg.Ceiling, c.layout.Ceiling, 500)
+	had := c.layout.Blocks
 	counts := map[Role]int{
-		Control: cmp.Or(len(c.layout.Blocks[Control]), c.cfg.Controls),
-		Node:    max(len(c.layout.Blocks[Node]), c.cfg.Nodes),
-		Router:  c.cfg.Routers,
+		Control: cmp.Or(len(had[Control]), c.cfg.Controls, 1),
+		Node:    cmp.Or(max(len(had[Node]), c.cfg.Nodes), zones),
+		Router:  cmp.Or(c.cfg.Routers, len(had[Router]), 1),
 	}
 	for _, role := range Roles {
 		for i := range counts[role] {
@@ -169,7 +169,7 @@ func (c *Cluster) commandLine(m *Member) []string {
 	}
 	switch m.Role {
 	case Control:
-		argv = append(argv, "--dir", m.Dir, "--ceiling", strconv.Itoa(c.cfg.Ceiling))
+		argv = append(argv, "--dir", m.Dir, "--ceiling", strconv.Itoa(c.layout.Ceiling))
 	case Node:
 		argv = append(argv, "--dir", m.Dir, "--zone", m.Zone)
 	}
@@ -251,7 +251,7 @@ func (c *Cluster) Secrets() string { return filepath.Join(c.cfg.Dir, "secrets") 
 
 // Manifest describes the cluster as it is now: its keys, routers and processes.
 func (c *Cluster) Manifest() Manifest {
-	manifest := Manifest{AccessKey: c.layout.AccessKey, SecretKey: c.layout.SecretKey, Ceiling: c.cfg.Ceiling}
+	manifest := Manifest{AccessKey: c.layout.AccessKey, SecretKey: c.layout.SecretKey, Ceiling: c.layout.Ceiling}
 	for _, m := range c.Members() {
 		manifest.Processes = append(manifest.Processes, Process{m.Name, m.Role, m.Pid(), m.Address, m.Metrics, m.Dir, m.Argv})
 	}

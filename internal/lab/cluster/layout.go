@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 )
 
@@ -16,7 +17,14 @@ const layoutName = "layout.json"
 type layout struct {
 	AccessKey string         `json:"access_key"`
 	SecretKey string         `json:"secret_key"`
+	Ceiling   int            `json:"ceiling"`
 	Blocks    map[Role][]int `json:"port_blocks"` // each member's, in order
+}
+
+// Exists reports whether the folder holds a cluster that Start would resume.
+func Exists(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, layoutName))
+	return err == nil
 }
 
 // loadLayout returns the folder's layout, or a new one if it has none.
