@@ -18,7 +18,7 @@ import (
 const description = `A partitioned, replicated key-value store in which a hot key costs only itself.
 It speaks DynamoDB's protocol. To try it, run "heatsink dev".
 
-Every flag can also be set in the environment: --access-key is HEATSINK_ACCESS_KEY.`
+Most flags can also be set in the environment: --access-key is HEATSINK_ACCESS_KEY.`
 
 // cli is the whole command line. Each command's flags are the Config of the package that runs it.
 type cli struct {

@@ -144,6 +144,16 @@ func TestMistakesGetAClearError(t *testing.T) {
 	}
 }
 
+// An operator's shell names the cluster that they look after. That must not aim a flood at it.
+func TestOnlyAFlagAimsLoadAtARunningCluster(t *testing.T) {
+	for _, command := range []string{"bench peak", "torture"} {
+		help := start(t, nil, append(strings.Fields(command), "--help")...).mustSucceed(t)
+		if strings.Contains(help, "$HEATSINK_ENDPOINTS") || strings.Contains(help, "$HEATSINK_CLUSTER") {
+			t.Errorf("%s takes its target from the environment", command)
+		}
+	}
+}
+
 // tinyOpening is too small to say anything about speed, and the tests ask nothing about it.
 var tinyOpening = strings.Fields("bench tournament --openings=1 --budget=400 --steady=1 --hot-keys=5 --quiet-rate=20 --warm-up=0s --calm=1s --surge=2s --ramp=1s")
 

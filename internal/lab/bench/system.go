@@ -10,6 +10,7 @@ import (
 	"heatsink/internal/lab/client"
 	"heatsink/internal/lab/cluster"
 	"heatsink/internal/lab/load"
+	"heatsink/internal/lab/relay"
 	"heatsink/internal/lab/torture"
 )
 
@@ -49,9 +50,10 @@ type Catalog interface {
 }
 
 // ClusterFlags choose a cluster. A benchmark sets its own defaults through kong's variables.
+// A running one is never taken from the environment, where an operator's shell names production.
 type ClusterFlags struct {
-	Cluster   string   `group:"A running cluster" help:"Use the cluster that this cluster.json describes." type:"existingfile" placeholder:"FILE" xor:"target"`
-	Endpoints []string `group:"A running cluster" help:"Use these routers. Give their --ceiling too." placeholder:"HOST:PORT" xor:"target"`
+	Cluster   string   `group:"A running cluster" help:"Use the cluster that this cluster.json describes." type:"existingfile" placeholder:"FILE" xor:"target" env:"-"`
+	Endpoints []string `group:"A running cluster" help:"Use these routers. Give their --ceiling too." placeholder:"HOST:PORT" xor:"target" env:"-"`
 	AccessKey string   `group:"A running cluster" help:"ID of an access key that may create tables there." placeholder:"ID"`
 	SecretKey string   `group:"A running cluster" help:"Its secret." placeholder:"SECRET"`
 
@@ -120,6 +122,9 @@ func startCluster(ctx context.Context, site Site) (*System, error) {
 		Flags:    map[cluster.Role][]string{cluster.Node: site.NodeFlag, cluster.Router: site.RouterFlag, cluster.Control: site.ControlFlag},
 	}
 	if site.cuttable {
+		if !relay.Supported {
+			return nil, errors.New("links can be cut only on Linux")
+		}
 		machines, err := torture.StartMachines(ctx, cfg)
 		if err != nil {
 			return nil, err

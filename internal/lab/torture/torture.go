@@ -47,7 +47,7 @@ type Config struct {
 	Nodes    int           `default:"6" help:"Storage nodes."`
 	Ceiling  int           `default:"500" help:"A partition's ceiling. The load is about five times this many requests a second."`
 
-	Cluster     string `type:"existingfile" placeholder:"cluster.json" help:"Load and check this running cluster, and leave the faults to you."`
+	Cluster     string `type:"existingfile" placeholder:"cluster.json" env:"-" help:"Load and check this running cluster, and leave the faults to you. It drains its nodes in turn, to keep replicas moving."`
 	RoutersFail bool   `help:"With --cluster: your faults hit routers too, so they need not answer."`
 	Check       string `type:"existingfile" placeholder:"history.jsonl" help:"Only check a saved history."`
 
