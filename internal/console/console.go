@@ -47,10 +47,9 @@ type console struct {
 	now  func() time.Time
 }
 
-// New returns the handler of all of a router's pages.
-func New(door Door, keys Keys) http.Handler { return console{door, keys, time.Now}.handler() }
-
-func (c console) handler() http.Handler {
+// New returns the handler of all of a router's pages. Sessions are dated by now.
+func New(door Door, keys Keys, now func() time.Time) http.Handler {
+	c := console{door, keys, now}
 	files, _ := fs.Sub(web, "web") // fails only for a malformed name
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", http.RedirectHandler(Path, http.StatusFound))

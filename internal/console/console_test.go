@@ -43,7 +43,7 @@ func (f *fakeRouter) send(method, url, body string, headers ...string) *httptest
 	for i := 0; i < len(headers); i += 2 {
 		r.Header.Set(headers[i], headers[i+1])
 	}
-	console{f, f, func() time.Time { return f.now }}.handler().ServeHTTP(w, r)
+	New(f, f, func() time.Time { return f.now }).ServeHTTP(w, r)
 	return w
 }
 

@@ -31,6 +31,8 @@ const (
 	surveyWait = 500 * time.Millisecond
 	// watchGap bounds each router's calls while tables are changing fast.
 	watchGap = 50 * time.Millisecond
+	// timeHold paces a router that asks for the time until the nodes have agreed on it.
+	timeHold = 150 * time.Millisecond
 	// routesInAnswer ends an answer to GetRoutes, which holds the steward while it is made.
 	routesInAnswer = 4096
 	// reopenAfter follows a failure to read the catalog.
@@ -47,6 +49,7 @@ type service struct {
 	member  *catalog.Member
 	metrics *metrics
 	office  atomic.Pointer[office]
+	time    timekeeper
 }
 
 func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
@@ -84,7 +87,7 @@ func (s *service) openSteward(ctx context.Context, term *catalog.Term) (*steward
 		Policy: s.cfg.Policy, Rand: rand.New(rand.NewChaCha8(seed)), Log: slog.Default(),
 		FirstKey: &wire.AccessKey{
 			Id: s.secrets.AccessKey, Secret: string(s.secrets.SecretKey), Tables: []string{"*"}, Read: true, Write: true, Admin: true,
-			Comment: "made by heatsink init", CreatedMs: time.Now().UnixMilli(),
+			Comment: "made by heatsink init", CreatedMs: s.time.date(),
 		},
 	}, records)
 }
@@ -140,7 +143,8 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 	if report.GetNode().GetAddress() == "" {
 		return nil, status.Error(codes.InvalidArgument, "a report must name its node")
 	}
-	ack := &wire.NodeReportAck{}
+	s.time.vote(report.Node.Address, report.WallMs)
+	ack := &wire.NodeReportAck{ClusterMs: s.time.agreed()}
 	o.with(func(st *steward.Steward, now time.Duration) {
 		ack.WantFull, ack.LostStores = st.Report(now, report), o.lost
 	})
@@ -176,7 +180,7 @@ func (s *service) changeTable(ctx context.Context, change func(*steward.Steward,
 
 func (s *service) CreateTable(ctx context.Context, table *wire.Table) (*wire.Table, error) {
 	return s.changeTable(ctx, func(st *steward.Steward, now time.Duration) (*wire.Table, error) {
-		return st.CreateTable(now, callID(ctx), time.Now().UnixMilli(), table)
+		return st.CreateTable(now, callID(ctx), s.time.date(), table)
 	})
 }
 
@@ -241,17 +245,21 @@ func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.
 			news = o.news
 		}
 	})
-	if news != nil {
+	if news != nil && request.WantsTime {
+		o.await(ctx, news, timeHold)
+	} else if news != nil {
 		o.await(ctx, news, client.WatchHold-watchGap)
 	}
 	return decide(ctx, o, func(st *steward.Steward, _ time.Duration) (*wire.Changes, error) {
-		return st.Changes(request.Cursor), nil
+		changes := st.Changes(request.Cursor)
+		changes.ClusterMs = s.time.agreed()
+		return changes, nil
 	})
 }
 
 func (s *service) CreateAccessKey(ctx context.Context, key *wire.AccessKey) (*wire.AccessKey, error) {
 	key.Id, key.Secret = secrets.NewAccessKey()
-	key.CreatedMs = time.Now().UnixMilli()
+	key.CreatedMs = s.time.date()
 	return call(ctx, s, func(st *steward.Steward, _ time.Duration) (*wire.AccessKey, error) {
 		return st.CreateAccessKey(callID(ctx), key)
 	})

@@ -1,9 +1,14 @@
 package dynamo
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
+	"net/http"
+	"strings"
+	"time"
 
+	"heatsink/internal/clock"
 	"heatsink/internal/sigv4"
 	"heatsink/internal/wire"
 )
@@ -29,11 +34,44 @@ func (c *call) authenticate() error {
 	if err := c.enterLane(); err != nil {
 		return err
 	}
-	if err := c.server.verifier.Verify(&auth, key.Secret, header, c.body, c.start); err != nil {
+	signedAt, err := c.server.verifier.Verify(&auth, key.Secret, header, c.body)
+	if err != nil {
 		return signatureFailure(err)
+	}
+	if err := c.checkDate(signedAt); err != nil {
+		return err
 	}
 	c.caller = key
 	return nil
+}
+
+var errDateUnknown = refusal{
+	reason: wire.Refusal_UNREACHABLE,
+	detail: "The request is dated more than 15 minutes from this router's clock, and the router has yet to hear the cluster's time",
+}
+
+// checkDate gives a signature the benefit of any doubt about the time.
+func (c *call) checkDate(signedAt time.Time) error {
+	now := c.server.backend.Clock().Read(clock.At(c.start))
+	err := sigv4.CheckDate(signedAt, now.Best)
+	switch {
+	case err == nil || sigv4.CheckDate(signedAt, now.Other) == nil:
+		return nil
+	case !now.Checked:
+		return errDateUnknown
+	}
+	return signatureFailure(err)
+}
+
+// tellDate lets an SDK that failed to authenticate set its clock and try again. No other response
+// has a date. The library drops any Date that it is given to set, but keeps one that it has parsed.
+func (c *call) tellDate() {
+	now := c.server.backend.Clock().Read(clock.Now())
+	if !now.Checked {
+		return
+	}
+	head := "HTTP/1.1 400 Bad Request\r\nContent-Length: 0\r\nDate: " + now.Best.UTC().Format(http.TimeFormat) + "\r\n\r\n"
+	_ = c.http.Response.Header.Read(bufio.NewReaderSize(strings.NewReader(head), len(head))) // it is well formed
 }
 
 var errNoSuchKey = rejection(kindUnrecognizedClient, "The security token included in the request is invalid: there is no such access key, or it was revoked")
@@ -45,7 +83,6 @@ func signatureFailure(err error) error {
 	case errors.Is(err, sigv4.ErrMalformed), errors.Is(err, sigv4.ErrDate), errors.Is(err, sigv4.ErrCoverage):
 		return rejection(kindIncompleteSignature, sentence(err.Error()))
 	}
-	// When the date is at fault, SDKs set their clocks by the response's and try again.
 	return rejection(kindInvalidSignature, sentence(err.Error()))
 }
 

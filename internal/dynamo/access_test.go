@@ -19,6 +19,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"heatsink/internal/clock"
 	"heatsink/internal/sigv4"
 	"heatsink/internal/wire"
 )
@@ -51,6 +52,13 @@ func TestABadSignatureHasNoEffect(t *testing.T) {
 		}
 	}
 	d.call("GetItem", getAnn).is(`{}`)
+}
+
+func TestARouterThatDoesNotKnowTheTimeRejectsNoDate(t *testing.T) {
+	d := openDoorWith(t, Config{}, func(s *Server) { s.backend.(*fakeCluster).date = clock.Clock{} })
+	d.call("GetItem", getAnn).is(`{}`)
+	d.skew = time.Hour
+	d.call("GetItem", getAnn).fails(503, "ServiceUnavailable", "cluster's time").has("Date", "")
 }
 
 func TestARevokedKeyStopsWorking(t *testing.T) {

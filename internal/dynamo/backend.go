@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"heatsink/internal/clock"
 	"heatsink/internal/wire"
 )
 
@@ -21,6 +22,9 @@ type Backend interface {
 
 	// Forget drops what is known of a table, because it has been deleted.
 	Forget(name string)
+
+	// Clock tells the date, against which signatures are checked.
+	Clock() *clock.Clock
 
 	// Control takes the calls about tables and access keys.
 	Control() wire.ControlClient

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"heatsink/internal/clock"
 	"heatsink/internal/item"
 	"heatsink/internal/keyspace"
 	"heatsink/internal/partition"
@@ -30,6 +31,7 @@ import (
 // It has two tables: "players", keyed by pk, and "bags", keyed by pk and the number sk.
 type fakeCluster struct {
 	mu     sync.Mutex
+	date   clock.Clock
 	disk   *memory.Engine
 	keys   map[string]*wire.AccessKey
 	tables map[string]*fakeTable
@@ -55,6 +57,7 @@ func newFakeCluster() *fakeCluster {
 		forgotten: func(string) {},
 	}
 	f.keys["root"] = &wire.AccessKey{Id: "root", Secret: "root-secret", Tables: []string{"*"}, Read: true, Write: true, Admin: true}
+	f.date.Hear(clock.Now(), clock.Now(), time.Now().UnixMilli())
 	f.addTable(1, "players", nil)
 	f.addTable(2, "bags", &wire.KeyAttribute{Name: "sk", Type: "N"})
 	return f
@@ -86,6 +89,8 @@ func (f *fakeCluster) with(change func()) {
 func hashOf(pk string) uint64 {
 	return keyspace.Seed{}.Hash(item.NewKey(item.String(pk), item.Value{}))
 }
+
+func (f *fakeCluster) Clock() *clock.Clock { return &f.date }
 
 func (f *fakeCluster) AccessKey(id string) (key *wire.AccessKey, _ error) {
 	f.with(func() { key = f.keys[id] })

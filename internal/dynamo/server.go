@@ -148,6 +148,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		StreamRequestBody:            true, // or else a mere Content-Length would allocate that much
 		DisablePreParseMultipartForm: true,
 		NoDefaultServerHeader:        true,
+		NoDefaultDate:                true, // it would be this machine's, and SDKs sign by it: see tellDate
 		SecureErrorLogMessage:        true,
 		CloseOnShutdown:              true,
 	}
@@ -203,6 +204,7 @@ func (c *call) guarded(serve func(*call) error) (err error) {
 
 func (r *route) serve(c *call) error {
 	if err := c.authenticate(); err != nil {
+		c.tellDate()
 		return err
 	}
 	return r.answer(c)

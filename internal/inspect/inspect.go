@@ -5,7 +5,6 @@ package inspect
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"heatsink/internal/dynamo"
 	"heatsink/internal/dynamo/request"
@@ -168,7 +167,7 @@ func (c calls) describeHeat(ctx context.Context, scope dynamo.Scope, in *Look) (
 	if err != nil {
 		return nil, err
 	}
-	q := &wire.HeatQuestion{WallMs: time.Now().UnixMilli(), Since: in.Since, Keys: uint32(cmp.Or(in.Keys, defaultKeys))}
+	q := &wire.HeatQuestion{WallMs: c.Clock().Now().UnixMilli(), Since: in.Since, Keys: uint32(cmp.Or(in.Keys, defaultKeys))}
 	reports, silent := table.Heat(ctx, q)
 	heat := Heat{
 		TableID: keyspace.Format(table.Meta().Id), Picture: heatmap.Merge(q, reports),

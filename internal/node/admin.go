@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"heatsink/internal/clock"
 	"heatsink/internal/shard"
 	"heatsink/internal/wait"
 	"heatsink/internal/wire"
@@ -89,7 +90,11 @@ func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAc
 	}
 	ctx, cancel := context.WithTimeout(n.life, reportTimeout)
 	defer cancel()
-	return control.Report(ctx, report)
+	asked := clock.Now()
+	report.WallMs = asked.Wall.UnixMilli()
+	ack, err := control.Report(ctx, report)
+	n.date.Hear(asked, clock.Now(), ack.GetClusterMs())
+	return ack, err
 }
 
 func (n *node) acknowledged(ack *wire.NodeReportAck, afterFailure bool) {

@@ -136,7 +136,7 @@ func (m *mesh) Ping(address string, p *wire.Ping) {
 		l = m.openPings(address)
 		m.pings[address] = l
 	}
-	p.WallMs = time.Now().UnixMilli()
+	p.WallMs = m.node.date.Now().UnixMilli()
 	l.outbox.Put(link.Cold, p, 1)
 	m.sent.pings.Add(1)
 }

@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"heatsink/internal/clock"
 	"heatsink/internal/control/client"
 	"heatsink/internal/heat"
 	"heatsink/internal/keyspace"
@@ -91,6 +92,7 @@ type node struct {
 	started time.Time
 	disk    *disk.Engine
 	hints   heat.Bulletin
+	date    clock.Clock
 
 	workers   []*worker
 	syncer    *syncer
@@ -172,7 +174,7 @@ func (n *node) serve(ctx context.Context, control wire.ControlClient, obs *obser
 	defer server.Stop()
 
 	n.tasks.Go(func() { n.reportTo(control) })
-	obs.Registry.MustRegister(collector{n})
+	obs.Registry.MustRegister(collector{n}, observe.ClockSkew(n.date.Skew))
 	obs.SetReady(n.ready)
 	slog.Info("serving", "address", n.self.Address, "store", keyspace.Format(n.self.Store), "replicas", n.stats(life).Replicas)
 

@@ -120,7 +120,7 @@ func (w *worker) Support(address string) (epoch uint64, until time.Duration) {
 
 func (w *worker) WallClock(address string) int64 {
 	if address == w.node.self.Address {
-		return time.Now().UnixMilli()
+		return w.node.date.Now().UnixMilli()
 	}
 	return w.node.mesh.wallClock(address)
 }

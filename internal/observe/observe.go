@@ -78,6 +78,12 @@ func Condition(name, help string, holds func() bool) prometheus.Collector {
 	})
 }
 
+// ClockSkew returns a gauge of how far this machine's wall clock is ahead of the cluster's time.
+func ClockSkew(skew func() time.Duration) prometheus.Collector {
+	opts := prometheus.GaugeOpts{Name: "heatsink_clock_skew_seconds", Help: "How far this machine's clock is ahead of the time that most nodes agree on."}
+	return prometheus.NewGaugeFunc(opts, func() float64 { return skew().Seconds() })
+}
+
 // Close stops serving.
 func (s *Server) Close() error { return s.http.Close() }
 

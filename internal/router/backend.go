@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"heatsink/internal/clock"
 	"heatsink/internal/dispatch"
 	"heatsink/internal/wait"
 	"heatsink/internal/wire"
@@ -26,6 +27,7 @@ var errStopping = errors.New("stopping")
 type backend struct {
 	*keys
 	*tables
+	date       clock.Clock
 	control    wire.ControlClient
 	outOfTouch atomic.Bool // with control
 }
@@ -42,12 +44,16 @@ func newBackend(ctx context.Context, control wire.ControlClient, dispatcher *dis
 // Control implements dynamo.Backend.
 func (b *backend) Control() wire.ControlClient { return b.control }
 
+// Clock implements dynamo.Backend.
+func (b *backend) Clock() *clock.Clock { return &b.date }
+
 // watch is all that an idle router does: one long poll, whatever the number of tables.
 func (b *backend) watch(ctx context.Context) {
 	var cursor uint64
 	for ctx.Err() == nil {
 		pollCtx, cancel := context.WithTimeout(ctx, watchTimeout)
-		changes, err := b.control.Watch(pollCtx, &wire.WatchRequest{Cursor: cursor})
+		asked := clock.Now()
+		changes, err := b.control.Watch(pollCtx, &wire.WatchRequest{Cursor: cursor, WantsTime: !b.date.Read(asked).Checked})
 		cancel()
 		if err != nil {
 			if !b.outOfTouch.Swap(true) && ctx.Err() == nil {
@@ -60,6 +66,7 @@ func (b *backend) watch(ctx context.Context) {
 			slog.Info("in touch with control")
 		}
 		cursor = changes.Cursor
+		b.date.Hear(asked, clock.Now(), changes.ClusterMs) // before the keys, which let requests in
 		b.apply(changes)
 	}
 }

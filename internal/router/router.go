@@ -56,12 +56,13 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	inspect.AddCalls(door, backend)
-	door.Mount(console.New(door, backend))
+	door.Mount(console.New(door, backend, backend.date.Now))
 	listener, err := net.Listen("tcp", cfg.Listen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
 	obs.Registry.MustRegister(observe.Condition("heatsink_router_out_of_touch", "1 while control doesn't answer.", backend.outOfTouch.Load))
+	obs.Registry.MustRegister(observe.ClockSkew(backend.date.Skew))
 	obs.SetReady(func() error {
 		if ctx.Err() != nil {
 			return errStopping

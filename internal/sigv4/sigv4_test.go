@@ -42,7 +42,11 @@ func verify(v *Verifier, secret string, h headers, body []byte) error {
 	if err != nil {
 		return err
 	}
-	return v.Verify(&auth, secret, h, body, noon)
+	signedAt, err := v.Verify(&auth, secret, h, body)
+	if err != nil {
+		return err
+	}
+	return CheckDate(signedAt, noon)
 }
 
 func signedBySDK(t *testing.T, region string, extra http.Header) headers {

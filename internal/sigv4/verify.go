@@ -24,8 +24,8 @@ var (
 	ErrDate      = errors.New("the X-Amz-Date header is missing, or is not of the form " + timeLayout)
 	ErrCoverage  = errors.New("the signature must cover the headers Host, X-Amz-Date and X-Amz-Target")
 	ErrMismatch  = errors.New("the signature does not match the request: check the secret key")
-	ErrExpired   = errors.New("signature expired: it is dated more than 15 minutes before the router's clock")
-	ErrPremature = errors.New("signature not yet current: it is dated more than 15 minutes after the router's clock")
+	ErrExpired   = errors.New("signature expired: it is dated more than 15 minutes before the cluster's time")
+	ErrPremature = errors.New("signature not yet current: it is dated more than 15 minutes after the cluster's time")
 )
 
 // An Authorization is a parsed Authorization header. It shares the header's memory.
@@ -81,31 +81,36 @@ type Verifier struct {
 	keys map[string]*signingKey // by credential; only keys that have verified a request
 }
 
-// Verify checks that a POST of the body to "/" was signed with the secret, and recently.
-func (v *Verifier) Verify(a *Authorization, secret string, headers Headers, body []byte, now time.Time) error {
+// Verify checks that a POST of the body to "/" was signed with the secret,
+// and returns the date that it was signed with, for CheckDate.
+func (v *Verifier) Verify(a *Authorization, secret string, headers Headers, body []byte) (time.Time, error) {
 	stamp := headers.PeekBytes(dateHeader)
 	signedAt, ok := parseStamp(stamp)
 	if !ok {
-		return ErrDate
+		return time.Time{}, ErrDate
 	}
 	if !bytes.HasPrefix(stamp, a.day) {
-		return ErrScope
+		return time.Time{}, ErrScope
 	}
 
 	buffer := scratch.Get().(*[]byte)
 	defer scratch.Put(buffer)
 	canonical, err := appendCanonicalHeaders(append((*buffer)[:0], "POST\n/\n\n"...), a.signedHeaders, headers)
 	if err != nil {
-		return err
+		return time.Time{}, err
 	}
 	key, cached := v.key(a, secret)
 	if subtle.ConstantTimeCompare(key.sign(appendPayloadHash(canonical, body), stamp), a.signature) != 1 {
-		return ErrMismatch
+		return time.Time{}, ErrMismatch
 	}
 	if !cached {
 		v.remember(a, key)
 	}
+	return signedAt, nil
+}
 
+// CheckDate checks that a request was signed recently.
+func CheckDate(signedAt, now time.Time) error {
 	switch age := now.Sub(signedAt); {
 	case age > MaxSkew:
 		return ErrExpired

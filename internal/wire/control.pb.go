@@ -871,7 +871,8 @@ func (x *PartitionList) GetPartitions() []*PartitionStatus {
 
 type WatchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cursor        uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"` // from the last Changes; zero at first
+	Cursor        uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`                        // from the last Changes; zero at first
+	WantsTime     bool                   `protobuf:"varint,2,opt,name=wants_time,json=wantsTime,proto3" json:"wants_time,omitempty"` // the caller has yet to hear a cluster_ms, so don't keep it long
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -913,6 +914,13 @@ func (x *WatchRequest) GetCursor() uint64 {
 	return 0
 }
 
+func (x *WatchRequest) GetWantsTime() bool {
+	if x != nil {
+		return x.WantsTime
+	}
+	return false
+}
+
 type Changes struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Cursor uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
@@ -922,6 +930,7 @@ type Changes struct {
 	Tables []*TableChange `protobuf:"bytes,3,rep,name=tables,proto3" json:"tables,omitempty"`
 	// Every valid key, with its secret. Present if any has changed, and with lost_track.
 	Keys          *AccessKeyList `protobuf:"bytes,4,opt,name=keys,proto3" json:"keys,omitempty"`
+	ClusterMs     int64          `protobuf:"varint,5,opt,name=cluster_ms,json=clusterMs,proto3" json:"cluster_ms,omitempty"` // the time that most nodes agree on, or zero
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -982,6 +991,13 @@ func (x *Changes) GetKeys() *AccessKeyList {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *Changes) GetClusterMs() int64 {
+	if x != nil {
+		return x.ClusterMs
+	}
+	return 0
 }
 
 type TableChange struct {
@@ -1693,15 +1709,19 @@ const file_control_proto_rawDesc = "" +
 	"\rPartitionList\x12<\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1c.heatsink.v1.PartitionStatusR\n" +
-	"partitions\"&\n" +
+	"partitions\"E\n" +
 	"\fWatchRequest\x12\x16\n" +
-	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\"\xa2\x01\n" +
+	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x1d\n" +
+	"\n" +
+	"wants_time\x18\x02 \x01(\bR\twantsTime\"\xc1\x01\n" +
 	"\aChanges\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x1d\n" +
 	"\n" +
 	"lost_track\x18\x02 \x01(\bR\tlostTrack\x120\n" +
 	"\x06tables\x18\x03 \x03(\v2\x18.heatsink.v1.TableChangeR\x06tables\x12.\n" +
-	"\x04keys\x18\x04 \x01(\v2\x1a.heatsink.v1.AccessKeyListR\x04keys\"K\n" +
+	"\x04keys\x18\x04 \x01(\v2\x1a.heatsink.v1.AccessKeyListR\x04keys\x12\x1d\n" +
+	"\n" +
+	"cluster_ms\x18\x05 \x01(\x03R\tclusterMs\"K\n" +
 	"\vTableChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +

@@ -302,6 +302,7 @@ func (m *WatchRequest) CloneVT() *WatchRequest {
 	}
 	r := new(WatchRequest)
 	r.Cursor = m.Cursor
+	r.WantsTime = m.WantsTime
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -321,6 +322,7 @@ func (m *Changes) CloneVT() *Changes {
 	r.Cursor = m.Cursor
 	r.LostTrack = m.LostTrack
 	r.Keys = m.Keys.CloneVT()
+	r.ClusterMs = m.ClusterMs
 	if rhs := m.Tables; rhs != nil {
 		tmpContainer := make([]*TableChange, len(rhs))
 		for k, v := range rhs {
@@ -933,6 +935,9 @@ func (this *WatchRequest) EqualVT(that *WatchRequest) bool {
 	if this.Cursor != that.Cursor {
 		return false
 	}
+	if this.WantsTime != that.WantsTime {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -973,6 +978,9 @@ func (this *Changes) EqualVT(that *Changes) bool {
 		}
 	}
 	if !this.Keys.EqualVT(that.Keys) {
+		return false
+	}
+	if this.ClusterMs != that.ClusterMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2027,6 +2035,16 @@ func (m *WatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WantsTime {
+		i--
+		if m.WantsTime {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Cursor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cursor))
 		i--
@@ -2064,6 +2082,11 @@ func (m *Changes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClusterMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterMs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Keys != nil {
 		size, err := m.Keys.MarshalToSizedBufferVT(dAtA[:i])
@@ -2968,6 +2991,9 @@ func (m *WatchRequest) SizeVT() (n int) {
 	if m.Cursor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Cursor))
 	}
+	if m.WantsTime {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2993,6 +3019,9 @@ func (m *Changes) SizeVT() (n int) {
 	if m.Keys != nil {
 		l = m.Keys.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ClusterMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5141,6 +5170,26 @@ func (m *WatchRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WantsTime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WantsTime = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5301,6 +5350,25 @@ func (m *Changes) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterMs", wireType)
+			}
+			m.ClusterMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1503,6 +1503,7 @@ type NodeReport struct {
 	Directories   map[uint64]uint64      `protobuf:"bytes,6,rep,name=directories,proto3" json:"directories,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // in a full report: every table held, and its directory's version
 	Stopping      bool                   `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	DiskFull      bool                   `protobuf:"varint,8,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	WallMs        int64                  `protobuf:"varint,15,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"` // by the machine's own clock, uncorrected
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1593,10 +1594,18 @@ func (x *NodeReport) GetDiskFull() bool {
 	return false
 }
 
+func (x *NodeReport) GetWallMs() int64 {
+	if x != nil {
+		return x.WallMs
+	}
+	return 0
+}
+
 type NodeReportAck struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WantFull      bool                   `protobuf:"varint,1,opt,name=want_full,json=wantFull,proto3" json:"want_full,omitempty"`
 	LostStores    []uint64               `protobuf:"fixed64,2,rep,packed,name=lost_stores,json=lostStores,proto3" json:"lost_stores,omitempty"` // declared lost for good by an operator; nobody waits for their testimony
+	ClusterMs     int64                  `protobuf:"varint,15,opt,name=cluster_ms,json=clusterMs,proto3" json:"cluster_ms,omitempty"`           // the time that most nodes agree on, or zero
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1643,6 +1652,13 @@ func (x *NodeReportAck) GetLostStores() []uint64 {
 		return x.LostStores
 	}
 	return nil
+}
+
+func (x *NodeReportAck) GetClusterMs() int64 {
+	if x != nil {
+		return x.ClusterMs
+	}
+	return 0
 }
 
 var File_node_proto protoreflect.FileDescriptor
@@ -1766,7 +1782,7 @@ const file_node_proto_rawDesc = "" +
 	"\fwants_credit\x18\t \x01(\bR\vwantsCredit\x12!\n" +
 	"\fsplit_reason\x18\n" +
 	" \x01(\tR\vsplitReason\x12#\n" +
-	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\"\x92\x03\n" +
+	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\"\xab\x03\n" +
 	"\n" +
 	"NodeReport\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +
@@ -1778,14 +1794,17 @@ const file_node_proto_rawDesc = "" +
 	"leaderless\x12J\n" +
 	"\vdirectories\x18\x06 \x03(\v2(.heatsink.v1.NodeReport.DirectoriesEntryR\vdirectories\x12\x1a\n" +
 	"\bstopping\x18\a \x01(\bR\bstopping\x12\x1b\n" +
-	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x1a>\n" +
+	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12\x17\n" +
+	"\awall_ms\x18\x0f \x01(\x03R\x06wallMs\x1a>\n" +
 	"\x10DirectoriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"M\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"l\n" +
 	"\rNodeReportAck\x12\x1b\n" +
 	"\twant_full\x18\x01 \x01(\bR\bwantFull\x12\x1f\n" +
 	"\vlost_stores\x18\x02 \x03(\x06R\n" +
-	"lostStores2F\n" +
+	"lostStores\x12\x1d\n" +
+	"\n" +
+	"cluster_ms\x18\x0f \x01(\x03R\tclusterMs2F\n" +
 	"\x04Node\x12>\n" +
 	"\x05Admin\x12\x19.heatsink.v1.AdminRequest\x1a\x1a.heatsink.v1.AdminResponseB\x18Z\x16heatsink/internal/wireb\x06proto3"
 

@@ -549,6 +549,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.Full = m.Full
 	r.Stopping = m.Stopping
 	r.DiskFull = m.DiskFull
+	r.WallMs = m.WallMs
 	if rhs := m.Led; rhs != nil {
 		tmpContainer := make([]*PartitionStatus, len(rhs))
 		for k, v := range rhs {
@@ -587,6 +588,7 @@ func (m *NodeReportAck) CloneVT() *NodeReportAck {
 	}
 	r := new(NodeReportAck)
 	r.WantFull = m.WantFull
+	r.ClusterMs = m.ClusterMs
 	if rhs := m.LostStores; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1600,6 +1602,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 	if this.DiskFull != that.DiskFull {
 		return false
 	}
+	if this.WallMs != that.WallMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1627,6 +1632,9 @@ func (this *NodeReportAck) EqualVT(that *NodeReportAck) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.ClusterMs != that.ClusterMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3022,6 +3030,11 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WallMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallMs))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.DiskFull {
 		i--
 		if m.DiskFull {
@@ -3141,6 +3154,11 @@ func (m *NodeReportAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClusterMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterMs))
+		i--
+		dAtA[i] = 0x78
 	}
 	if len(m.LostStores) > 0 {
 		for iNdEx := len(m.LostStores) - 1; iNdEx >= 0; iNdEx-- {
@@ -3793,6 +3811,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.DiskFull {
 		n += 2
 	}
+	if m.WallMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WallMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3808,6 +3829,9 @@ func (m *NodeReportAck) SizeVT() (n int) {
 	}
 	if len(m.LostStores) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.LostStores)*8)) + len(m.LostStores)*8
+	}
+	if m.ClusterMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7054,6 +7078,25 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DiskFull = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallMs", wireType)
+			}
+			m.WallMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WallMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7176,6 +7219,25 @@ func (m *NodeReportAck) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostStores", wireType)
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterMs", wireType)
+			}
+			m.ClusterMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -1,0 +1,60 @@
+package clock
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// voteLife outlasts a few of a node's reports.
+	voteLife = 5 * time.Second
+	// countEvery spares a large cluster a sort for each of its reports.
+	countEvery = 250 * time.Millisecond
+)
+
+// A Poll finds the time that most nodes agree on. The process that holds it has no vote,
+// since it may share a machine with one of them. The zero Poll is ready.
+type Poll struct {
+	votes  map[string]word
+	result *word // of the latest count, if that found a majority
+}
+
+// Vote takes what a node's wall clock says, in Unix milliseconds. Zero abstains.
+func (p *Poll) Vote(now Instant, node string, wallMs int64) {
+	if p.votes == nil {
+		p.votes = map[string]word{}
+	}
+	if wallMs != 0 {
+		p.votes[node] = word{time.UnixMilli(wallMs), now}
+	}
+}
+
+// Result returns the cluster's time in Unix milliseconds, or zero unless at least
+// two of the nodes heard lately, and more than half of them, agree on it.
+func (p *Poll) Result(now Instant) int64 {
+	if p.result == nil || now.longAfter(p.result.heard, countEvery) {
+		p.result = p.count(now)
+	}
+	if p.result == nil {
+		return 0
+	}
+	return p.result.carriedTo(now).UnixMilli()
+}
+
+func (p *Poll) count(now Instant) *word {
+	maps.DeleteFunc(p.votes, func(_ string, w word) bool { return now.longAfter(w.heard, voteLife) })
+	if len(p.votes) < 2 {
+		return nil
+	}
+	times := make([]time.Time, 0, len(p.votes))
+	for _, w := range p.votes {
+		times = append(times, w.carriedTo(now))
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	median := times[len(times)/2]
+	if near := slices.DeleteFunc(times, func(t time.Time) bool { return !agree(t, median) }); len(near) <= len(p.votes)/2 {
+		return nil
+	}
+	return &word{median, now}
+}

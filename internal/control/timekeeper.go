@@ -1,0 +1,30 @@
+package control
+
+import (
+	"cmp"
+	"sync"
+
+	"heatsink/internal/clock"
+)
+
+// A timekeeper works out the cluster's time from nodes' reports.
+type timekeeper struct {
+	mu   sync.Mutex
+	poll clock.Poll
+}
+
+func (k *timekeeper) vote(node string, wallMs int64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.poll.Vote(clock.Now(), node, wallMs)
+}
+
+// agreed returns the cluster's time in Unix milliseconds, or zero.
+func (k *timekeeper) agreed() int64 {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.poll.Result(clock.Now())
+}
+
+// date falls back on this machine's clock, which will do for saying when something was made.
+func (k *timekeeper) date() int64 { return cmp.Or(k.agreed(), clock.Now().Wall.UnixMilli()) }
