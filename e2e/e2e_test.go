@@ -6,10 +6,12 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"os"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,6 +20,7 @@ import (
 	"heatsink/internal/lab/cluster/clustertest"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/torture"
+	"heatsink/internal/lab/trap"
 	"heatsink/internal/lab/witness"
 )
 
@@ -63,13 +66,61 @@ func evidence(t *testing.T) string {
 // start starts a cluster with three routers and one table.
 func start(t *testing.T, cfg cluster.Config, shape client.Table) *torture.Rig {
 	t.Helper()
-	cfg.Binary, cfg.Dir, cfg.Routers, shape.Name = clustertest.Binary(t), evidence(t), 3, table
+	cfg.Binary, cfg.Dir, cfg.Routers, shape.Name = cmp.Or(cfg.Binary, clustertest.Binary(t)), evidence(t), 3, table
 	rig, err := torture.Start(patiently(t), cfg, seed())
 	check(t, err)
 	t.Cleanup(rig.Close)
 	check(t, rig.AddTable(t.Context(), shape))
 	check(t, rig.AwaitHealth(t.Context()))
 	return rig
+}
+
+// traps holds each member's.
+type traps map[*cluster.Member]*trap.Trap
+
+// startTrapped is start, with every member under a trap.
+func startTrapped(t *testing.T, cfg cluster.Config, shape client.Table) (*torture.Rig, traps) {
+	t.Helper()
+	if err := trap.Supported(); err != nil {
+		t.Skip(err)
+	}
+	all := traps{}
+	cfg.Customize = func(m *cluster.Member) error {
+		all[m] = new(trap.Trap)
+		m.Prepare = append(m.Prepare, all[m].Set)
+		t.Cleanup(all[m].MendSyncs)
+		return nil
+	}
+	return start(t, cfg, shape), all
+}
+
+// leaderOf returns the nodes of the table's first partition.
+func leaderOf(t *testing.T, rig *torture.Rig) (leader *cluster.Member, followers []*cluster.Member) {
+	t.Helper()
+	partition, err := rig.Locate(patiently(t), table, 0)
+	check(t, err)
+	return rig.Machines.Group(partition)
+}
+
+// metric returns the value of a series that has no labels.
+func metric(ctx context.Context, m *cluster.Member, name string) (float64, error) {
+	page, err := m.Get(ctx, "/metrics")
+	if err != nil {
+		return 0, err
+	}
+	_, rest, _ := strings.Cut(page, "\n"+name+" ")
+	value, _, _ := strings.Cut(rest, "\n")
+	return strconv.ParseFloat(value, 64)
+}
+
+// servedThroughout fails the test if any attempt was refused, or left undecided.
+func servedThroughout(t *testing.T, report *history.Report) {
+	t.Helper()
+	for outcome, n := range report.Outcomes {
+		if !outcome.Decided() {
+			t.Errorf("%d attempts were %s", n, outcome)
+		}
+	}
 }
 
 // verdict checks the rig's history against every promise.

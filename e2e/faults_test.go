@@ -142,9 +142,5 @@ func TestARollingRestartRefusesNothing(t *testing.T) {
 		witness.Sleep(ctx, time.Second)
 		return rig.Inflict(ctx, "rolling-restart")
 	})
-	for outcome, n := range verdict(t, rig).Outcomes {
-		if !outcome.Decided() {
-			t.Errorf("%d attempts were %s", n, outcome)
-		}
-	}
+	servedThroughout(t, verdict(t, rig))
 }

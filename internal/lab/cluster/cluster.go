@@ -39,7 +39,7 @@ type Config struct {
 	Flags    map[Role][]string // added to each command line
 
 	// Customize, if set, sees each member before any command line is made, and may
-	// change its Listen, Address, Metrics, Zone and Env. To be able to cut links,
+	// change its Listen, Address, Metrics, Zone, Env and Prepare. To be able to cut links,
 	// start a relay to Listen on ports from ClaimPorts, and put its address in Address.
 	Customize func(*Member) error
 }

@@ -46,6 +46,7 @@ type Member struct {
 	Log     string // the file that takes its output, across restarts
 	Argv    []string
 	Env     []string
+	Prepare []func() error // see process.Start
 
 	cpus  []int
 	ports *Ports
@@ -70,7 +71,7 @@ func (m *Member) Start(flags ...string) error {
 	defer log.Close()
 	cmd := exec.Command(m.Argv[0], slices.Concat(m.Argv[1:], flags)...)
 	cmd.Env, cmd.Stdout, cmd.Stderr = m.Env, log, log
-	started, err := process.Start(cmd, m.cpus)
+	started, err := process.Start(cmd, m.cpus, m.Prepare...)
 	if err != nil {
 		return fmt.Errorf("starting %s: %w", m.Name, err)
 	}

@@ -8,6 +8,7 @@ package process
 import (
 	"os/exec"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
@@ -24,7 +25,9 @@ type Process struct {
 // Start starts the command on the given CPUs, or on any if there are none.
 // It has a process group of its own, so that Ctrl-C reaches only the parent,
 // which can then stop its children in order.
-func Start(cmd *exec.Cmd, cpus []int) (*Process, error) {
+//
+// Each of prepare is first called on the thread that the child takes after, which is never used again.
+func Start(cmd *exec.Cmd, cpus []int, prepare ...func() error) (*Process, error) {
 	p := &Process{cmd: cmd, done: make(chan struct{})}
 	cmd.SysProcAttr = attributes()
 	started := make(chan error)
@@ -33,8 +36,10 @@ func Start(cmd *exec.Cmd, cpus []int) (*Process, error) {
 		// when that thread ends. So it gets a thread that ends only after it has.
 		runtime.LockOSThread()
 		err := pinThread(cpus)
-		if err == nil {
-			err = cmd.Start()
+		for _, step := range append(slices.Clip(prepare), cmd.Start) {
+			if err == nil {
+				err = step()
+			}
 		}
 		started <- err
 		if err == nil {

@@ -31,8 +31,12 @@ func StartMachines(ctx context.Context, cfg cluster.Config) (_ *Machines, err er
 	ms := &Machines{relayed: map[member]*cluster.Ports{}, crashes: map[member]error{}}
 	started := make(chan struct{})
 	defer close(started)
+	customize := cfg.Customize
 	cfg.Customize = func(m member) error {
 		routes, err := ms.claimRelay(m)
+		if err == nil && customize != nil {
+			err = customize(m)
+		}
 		if err != nil {
 			return err
 		}
