@@ -156,6 +156,23 @@ func TestAnOversizedItemOvershootsByOneItemAtMost(t *testing.T) {
 	}
 }
 
+// Whichever node is in debt falls silent, and for a second nobody leads in its place.
+func TestASilentDebtorLetsNoSecondItemOvershoot(t *testing.T) {
+	t.Parallel()
+	const budget, item, nodes = 50, 400, 6
+	for _, kind := range []model.FaultKind{model.Pause, model.Cut} {
+		for node := range nodes {
+			s := even(budget, nodes, nodes, 0.8, 20*second)
+			s.Routers, s.LogDebts = 2, true
+			s.Traffic.Hot, s.Traffic.HotKeys, s.Traffic.HotUnits = 20, 12, item
+			s.Faults = []model.Fault{{At: 5 * second, For: 3 * second, Node: node, Kind: kind}}
+			if peak := model.Run(s).Peak(true); peak < item+budget || peak > 11*budget+item {
+				t.Errorf("%v units in 10 s after %+v", peak, s.Faults[0])
+			}
+		}
+	}
+}
+
 func TestBystandersOutliveThePool(t *testing.T) {
 	for kind, name := range []string{"crash", "pause", "cut", "handover"} {
 		t.Run(name, func(t *testing.T) {

@@ -210,7 +210,8 @@ func Decline(call *wire.AdmissionMessage) *wire.AdmissionMessage {
 func (a *Account) lend(now time.Duration, to string, call *wire.AdmissionMessage) {
 	keep := a.reserve() * (0.5 + 2*a.level)
 	spill := Decline(call)
-	spill.Slice, spill.Stock, spill.InDebt = a.Slice, a.stock()+fullShared*a.Unsaved, a.inDebt(now)
+	spill.Slice, spill.Stock = a.Slice, a.stock()+fullShared*a.Unsaved
+	spill.InDebt, spill.Owed = a.inDebt(now), a.owed
 	spill.Spare = max(0, min(a.purse.total-keep, a.purse.lasting(now+lendLife)))
 	amount, life := max(min(call.Want, spill.Spare), min(call.Need, a.purse.total-a.reserve()/2)), lendLife
 	if a.level == 1 && a.purse.lasting(now+freshLife) >= 2*amount {

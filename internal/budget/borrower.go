@@ -79,6 +79,7 @@ func (a *Account) ask(now time.Duration, target, floor float64) {
 		Need:   max(0, floor+b.ordinary-have),
 		Credit: b.credit && a.owed == 0,
 		InDebt: a.inDebt(now),
+		Owed:   a.owed,
 		Least:  b.least,
 	}
 	if b.ordinary > 0 {

@@ -31,9 +31,10 @@ const (
 
 	// askLife is how long the pool remembers an ask that it couldn't meet.
 	askLife = 150 * time.Millisecond
-	// A debt is believed for debtMemory after its last report. A new pool allows none
-	// for as long, since it has yet to hear of those that its predecessor allowed.
+	// A new pool allows no debt for debtMemory, since it has yet to hear of one that its predecessor allowed.
 	debtMemory = time.Second
+	// window is the span over which a budget is promised. Debts further apart than this can't add up.
+	window = 10 * time.Second
 )
 
 // A Pool passes one budget's spare tokens to the nodes that need them. It lives in the
@@ -91,7 +92,7 @@ func NewPool(terms *Terms, since time.Duration) *Pool {
 func (p *Pool) Receive(now time.Duration, from string, m *wire.AdmissionMessage) {
 	p.purse.expire(now)
 	if m.InDebt {
-		p.noCredit = max(p.noCredit, now+levelLife)
+		p.noCredit = max(p.noCredit, now+levelLife+p.soonestRepaid(m.Owed))
 	}
 	if m.Kind == wire.AdmissionMessage_ASK {
 		p.enqueue(&ask{from: from, m: m, at: now, want: m.Want, need: m.Need, least: m.Least})
@@ -99,6 +100,13 @@ func (p *Pool) Receive(now time.Duration, from string, m *wire.AdmissionMessage)
 		p.collect(now, from, m)
 	}
 	p.serve(now)
+}
+
+// soonestRepaid is how long a debt must last, even if it gets all the table's savings and all its budget.
+// The pool believes in it for that long, so a debtor that falls silent doesn't make room for a second.
+func (p *Pool) soonestRepaid(owed float64) time.Duration {
+	seconds := min(owed/p.terms.Budget-Life.Seconds(), window.Seconds())
+	return time.Duration(max(0, seconds) * float64(time.Second))
 }
 
 // enqueue lets a repeated ask keep its place in line.

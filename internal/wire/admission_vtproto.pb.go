@@ -58,6 +58,7 @@ func (m *AdmissionMessage) CloneVT() *AdmissionMessage {
 	r.Level = m.Level
 	r.Credit = m.Credit
 	r.InDebt = m.InDebt
+	r.Owed = m.Owed
 	r.LifeNs = m.LifeNs
 	r.Slice = m.Slice
 	r.Stock = m.Stock
@@ -169,6 +170,9 @@ func (this *AdmissionMessage) EqualVT(that *AdmissionMessage) bool {
 	if this.Spare != that.Spare {
 		return false
 	}
+	if this.Owed != that.Owed {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -277,6 +281,14 @@ func (m *AdmissionMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Owed != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.Owed))))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x81
 	}
 	if m.Spare != 0 {
 		i -= 8
@@ -462,6 +474,9 @@ func (m *AdmissionMessage) SizeVT() (n int) {
 	}
 	if m.Spare != 0 {
 		n += 9
+	}
+	if m.Owed != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -869,6 +884,17 @@ func (m *AdmissionMessage) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Spare = float64(math.Float64frombits(v))
+		case 16:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Owed", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Owed = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -34,6 +34,8 @@ type Scenario struct {
 	Reshape                          bool
 	// Carved starts the table with its first hot key in a range of its own, led by the last node.
 	Carved bool
+	// LogDebts passes a write's debt on to the next leader, as a log does. Otherwise it is forgotten, like a read's.
+	LogDebts bool
 	// Replan, if set, replaces the plan of each split for heat.
 	Replan func(d *wire.Descriptor, plan split.Plan, now time.Duration) split.Plan
 
@@ -78,7 +80,8 @@ type cluster struct {
 // A group is a partition, as one who sees everything knows it.
 type group struct {
 	desc   *wire.Descriptor
-	leader *node // whom routers try
+	leader *node  // whom routers try
+	debt   uint32 // as logged with its last write
 }
 
 type router struct {

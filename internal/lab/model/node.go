@@ -96,7 +96,7 @@ func (n *node) tick() {
 
 func (n *node) lead(g *group, mintFrom time.Duration) {
 	g.leader, n.leases[g.desc.Id] = n, budget.Never
-	n.table().Lead(n.clock(), g.desc, mintFrom+n.offset, 0)
+	n.table().Lead(n.clock(), g.desc, mintFrom+n.offset, g.debt)
 }
 
 func (n *node) resign(id uint64) {
@@ -122,6 +122,9 @@ func (n *node) Resolve(tk *admission.Ticket, d admission.Decision) {
 	default:
 		o.Admitted, o.Decided, o.Waited = d.Verdict == admission.Admitted, c.now, c.now-call.arrived
 		c.reply(n, call.router)
+		if g, _ := c.routes.Get(o.Hash); c.LogDebts && o.Admitted && o.Write {
+			g.debt = tk.Debt
+		}
 		if o.Admitted {
 			c.at(c.now+service, func() { n.do(func() { call.table.Finish(n.clock(), tk, o.Units) }) })
 		}
