@@ -28,6 +28,7 @@ import (
 	"github.com/valyala/fasthttp/fasthttpadaptor"
 
 	"heatsink/internal/dynamo/request"
+	"heatsink/internal/fdtable"
 	"heatsink/internal/sigv4"
 	"heatsink/internal/wire"
 )
@@ -133,6 +134,7 @@ func (s *Server) Mount(handler http.Handler) { s.pages = fasthttpadaptor.NewFast
 
 // Serve answers clients until the context ends, and returns once their requests have been answered.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	fdtable.Reserve(maxConnections)
 	if s.tls != nil {
 		listener = tls.NewListener(listener, s.tls)
 	}

@@ -1,0 +1,24 @@
+// Package fdtable makes room for a process's connections before they come.
+//
+// Linux doubles a process's table of open files whenever it is full. If the process has threads, the
+// kernel then waits until every core has passed through the scheduler, which takes tens of milliseconds,
+// and meanwhile nothing can be accepted or dialled. Clients open connections fastest just when a node
+// has stopped answering, so that is when the table would grow. See journal/tail-latency.md.
+package fdtable
+
+import (
+	"golang.org/x/sys/unix"
+)
+
+// Reserve grows the table to hold so many files, or as many as the process may open. Each costs the
+// kernel 8 bytes. A failure only leaves the table to grow when it must.
+func Reserve(files int) {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
+		return
+	}
+	highest := int(min(uint64(files), uint64(limit.Cur))) - 1
+	if fd, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, highest); err == nil {
+		unix.Close(fd)
+	}
+}
