@@ -263,6 +263,7 @@ type Request struct {
 	Units             uint32                 `protobuf:"varint,9,opt,name=units,proto3" json:"units,omitempty"`                                                   // the least that it can cost
 	Generation        uint64                 `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`                                        // of the router's descriptor; if it is old, the reply corrects it
 	TimeoutMs         uint32                 `protobuf:"varint,11,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`                         // how long the router will still wait
+	WaitedMs          uint32                 `protobuf:"varint,15,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`                            // how long it has waited already, as for a failover
 	Retry             bool                   `protobuf:"varint,12,opt,name=retry,proto3" json:"retry,omitempty"`                                                  // an earlier attempt may have applied
 	Heat              float32                `protobuf:"fixed32,13,opt,name=heat,proto3" json:"heat,omitempty"`                                                   // what the router was last told of this key; zero if cold
 	Usual             float32                `protobuf:"fixed32,20,opt,name=usual,proto3" json:"usual,omitempty"`                                                 // likewise
@@ -375,6 +376,13 @@ func (x *Request) GetGeneration() uint64 {
 func (x *Request) GetTimeoutMs() uint32 {
 	if x != nil {
 		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *Request) GetWaitedMs() uint32 {
+	if x != nil {
+		return x.WaitedMs
 	}
 	return 0
 }
@@ -587,7 +595,7 @@ const file_request_proto_rawDesc = "" +
 	"ReplyBatch\x12,\n" +
 	"\areplies\x18\x01 \x03(\v2\x12.heatsink.v1.ReplyR\areplies\x12+\n" +
 	"\x05hints\x18\x02 \x03(\v2\x15.heatsink.v1.HeatHintR\x05hints\x12\x12\n" +
-	"\x04pong\x18\x03 \x01(\x04R\x04pong\"\xe3\x03\n" +
+	"\x04pong\x18\x03 \x01(\x04R\x04pong\"\x80\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -604,7 +612,8 @@ const file_request_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"generation\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\v \x01(\rR\ttimeoutMs\x12\x14\n" +
+	"timeout_ms\x18\v \x01(\rR\ttimeoutMs\x12\x1b\n" +
+	"\twaited_ms\x18\x0f \x01(\rR\bwaitedMs\x12\x14\n" +
 	"\x05retry\x18\f \x01(\bR\x05retry\x12\x12\n" +
 	"\x04heat\x18\r \x01(\x02R\x04heat\x12\x14\n" +
 	"\x05usual\x18\x14 \x01(\x02R\x05usual\x12\x12\n" +

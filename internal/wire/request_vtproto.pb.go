@@ -89,6 +89,7 @@ func (m *Request) CloneVT() *Request {
 	r.Units = m.Units
 	r.Generation = m.Generation
 	r.TimeoutMs = m.TimeoutMs
+	r.WaitedMs = m.WaitedMs
 	r.Retry = m.Retry
 	r.Heat = m.Heat
 	r.Usual = m.Usual
@@ -308,6 +309,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.LeaderUnreachable != that.LeaderUnreachable {
+		return false
+	}
+	if this.WaitedMs != that.WaitedMs {
 		return false
 	}
 	if this.Usual != that.Usual {
@@ -562,6 +566,11 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa5
+	}
+	if m.WaitedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitedMs))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.LeaderUnreachable {
 		i--
@@ -890,6 +899,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.LeaderUnreachable {
 		n += 2
+	}
+	if m.WaitedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitedMs))
 	}
 	if m.Usual != 0 {
 		n += 6
@@ -1518,6 +1530,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LeaderUnreachable = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitedMs", wireType)
+			}
+			m.WaitedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitedMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Usual", wireType)

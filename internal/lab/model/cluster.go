@@ -22,6 +22,8 @@ const (
 	service = 3 * time.Millisecond
 	// timeout is how long a router tries to find a leader.
 	timeout = 4 * time.Second
+	// shunAfter is how long routers go on sending to a node that is paused.
+	shunAfter = 200 * time.Millisecond
 	// drain is how long a run goes on after its traffic, so that everything ends.
 	drain = 60 * time.Second
 )
@@ -172,10 +174,11 @@ func (c *cluster) route(call *call) {
 	switch {
 	case c.now > call.outcome.At+timeout:
 		call.outcome.Decided = c.now
-	case g.leader.down:
+	case g.leader.down, g.leader.paused && c.now > g.leader.pausedAt+shunAfter:
 		c.at(c.now+20*time.Millisecond, func() { c.route(call) })
 	default:
 		n := g.leader
+		call.request.WaitedMs = uint32((c.now - call.outcome.At).Milliseconds())
 		c.at(c.now+c.Delay, func() { n.do(func() { n.admit(call) }) })
 	}
 }

@@ -32,6 +32,7 @@ type node struct {
 	sent   []time.Duration          // when its last message to each node arrives
 
 	down, cut, paused bool
+	pausedAt          time.Duration
 	deferred          []func()
 }
 
@@ -199,6 +200,7 @@ func (n *node) suffer(f Fault) {
 		n.do(n.tick) // its routers see their connections break, and try elsewhere
 	}
 	n.down, n.paused, n.cut = f.Kind == Crash, f.Kind == Pause, f.Kind == Cut
+	n.pausedAt = c.now
 	for i, id := range led {
 		n.leases[id] = mintFrom
 		c.at(replaced, func() { c.elect(c.groups[id], n.index+i%2, mintFrom) })

@@ -46,6 +46,7 @@ type Traffic struct {
 	Skew          float64 // Zipf's exponent; zero for equal heat
 	Packing       float64 // hot keys lie in this share of the hash space; zero for all of it
 	HotUnits      uint32  // by default 1
+	Warm          float64 // requests a second to each hot key before the surge
 }
 
 // A Request is one arrival.
@@ -103,6 +104,7 @@ func (g *generator) surge() {
 		sum += math.Pow(float64(i+1), -g.Skew)
 		weights[i] = sum
 	}
+	g.poisson(g.Warm*float64(g.HotKeys), 0, g.SurgeAt, func(at time.Duration) { g.add(at, hashes[g.random.IntN(len(hashes))], Hot) })
 	end := g.Duration
 	if g.SurgeFor > 0 {
 		end = g.SurgeAt + g.SurgeFor
