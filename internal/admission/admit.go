@@ -94,7 +94,7 @@ func (t *Table) Admit(now time.Duration, tk *Ticket, req *wire.Request, pressure
 	*tk = Ticket{
 		Handle: tk.Handle, Units: max(1, req.Units), asked: req.Units, weight: 1 + float64(req.Shed),
 		hash: req.Hash, scan: req.Kind == wire.Request_SCAN, partition: p,
-		wait: wait{giveUp: now + patienceOf(req)},
+		wait: waitOf(now, req),
 	}
 	if req.Kind == wire.Request_WRITE {
 		tk.kind = heat.Write
@@ -114,12 +114,14 @@ func (t *Table) Admit(now time.Duration, tk *Ticket, req *wire.Request, pressure
 }
 
 func (t *Table) observe(now time.Duration, tk *Ticket, req *wire.Request) {
-	offer := heat.Offer{
-		Hash: req.Hash, Kind: tk.kind, Units: tk.Units, Shed: float64(req.Shed),
-		Contended: t.contended(now, tk),
+	offer := heat.Offer{Hash: req.Hash, Kind: tk.kind, Units: tk.Units, Shed: float64(req.Shed), Usual: float64(req.Usual)}
+	if calm := &tk.partition.load[tk.kind].calmUntil; t.contended(now, tk) {
+		offer.Contended = max(1, now-*calm)
+	} else {
+		*calm = now
 	}
 	if now-tk.partition.since < newLeader {
-		offer.NewLeader, offer.Heat, offer.Usual = true, float64(req.Heat), float64(req.Usual)
+		offer.NewLeader, offer.Heat = true, float64(req.Heat)
 	}
 	if tk.key = t.live.keys.Observe(now, offer); tk.key != nil {
 		tk.Units = max(tk.Units, tk.key.Price[tk.kind])
@@ -140,9 +142,9 @@ func (tk *Ticket) rank() heat.Rank {
 	case tk.scan:
 		return heat.Rank{Hot: true, Grade: scanGrade, Budget: [heat.Kinds]float64{scanGrade}}
 	case tk.key != nil:
-		return tk.key.Rank.For(tk.Units)
+		return tk.key.Rank.For(tk.Units).Aged(tk.wait.seniority)
 	default:
-		return heat.Rank{}.For(tk.Units)
+		return heat.Rank{}.For(tk.Units).Aged(tk.wait.seniority)
 	}
 }
 
@@ -271,7 +273,7 @@ func (t *Table) Reprice(now time.Duration, tk *Ticket, units uint32) Decision {
 		tk.key.Want(tk.kind, more)
 		tk.key.Price[tk.kind] = units
 	}
-	tk.Units, tk.partition, tk.wait = units, p, wait{giveUp: tk.wait.giveUp}
+	tk.Units, tk.partition, tk.wait = units, p, wait{giveUp: tk.wait.giveUp, seniority: tk.wait.seniority}
 	return t.decide(now, tk)
 }
 

@@ -223,6 +223,22 @@ func TestAKeyThatHasBeenSteadyForFiveSecondsIsABystander(t *testing.T) {
 	}
 }
 
+// Keys that were warm before, or that heat up slowly, have habits too. Those must not excuse more than there is.
+func TestHabitsDoNotCrowdOutColdKeys(t *testing.T) {
+	for _, name := range []string{"small table, twice, hot keys were warm", "small table, twice, over 12 s"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := opening(t, name)
+			s.Traffic.Duration += s.Traffic.Ramp
+			for s.Seed = range 3 {
+				if b := model.Run(s).Bystanders(); b.Refused > 0 {
+					t.Errorf("seed %d: %+v", s.Seed, b)
+				}
+			}
+		})
+	}
+}
+
 func TestSplits(t *testing.T) {
 	oneKey := func(budget, rate float64, lasting time.Duration) model.Scenario {
 		s := even(budget, 4, 3, 0, 20*second)

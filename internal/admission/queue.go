@@ -19,6 +19,11 @@ const (
 	shortPatience = 50 * time.Millisecond
 	tinyTokens    = 16
 
+	// An ordinary request that has waited this long for a leader ranks like a key's first. Or else a
+	// steady key's would stay at the back of the whole backlog. A light key's earns as much by waiting
+	// here, so that keys whose habits excuse them can't starve it.
+	senior = time.Second
+
 	// maxWaiting bounds the queue of one table on one node. Hot keys may fill a quarter, and suspects half.
 	maxWaiting = 4096
 
@@ -42,20 +47,23 @@ type queue struct {
 
 // A wait is a ticket's part in the queue.
 type wait struct {
-	since   time.Duration
-	giveUp  time.Duration // by when its router must have the answer
-	grade   float64       // as of the last time that the queue was served
-	queued  bool
-	refill  bool // it is hot, and the ceiling's level has already let it by
-	cleared bool // it is hot, and the table's level has already let it by
+	since     time.Duration
+	giveUp    time.Duration // by when its router must have the answer
+	grade     float64       // as of the last time that the queue was served
+	seniority float64       // from 0 to 1: see senior
+	queued    bool
+	refill    bool // it is hot, and the ceiling's level has already let it by
+	cleared   bool // it is hot, and the table's level has already let it by
 }
 
-// patienceOf leaves a request time to be served after it is admitted.
-func patienceOf(req *wire.Request) time.Duration {
-	if req.TimeoutMs == 0 {
-		return patience
+func seniority(waited time.Duration) float64 { return min(1, float64(waited)/float64(senior)) }
+
+func waitOf(now time.Duration, req *wire.Request) wait {
+	w := wait{giveUp: now + patience, seniority: seniority(time.Duration(req.WaitedMs) * time.Millisecond)}
+	if req.TimeoutMs != 0 { // leave it time to be served after it is admitted
+		w.giveUp = min(w.giveUp, now+time.Duration(req.TimeoutMs)*time.Millisecond*3/4)
 	}
-	return min(patience, time.Duration(req.TimeoutMs)*time.Millisecond*3/4)
+	return w
 }
 
 // hold queues a new ticket that met an obstacle, or refuses it.
@@ -133,11 +141,16 @@ func (t *Table) serve(now time.Duration) {
 		tk.partition.ceiling.Awaited, tk.wait.queued = 0, true
 		if tk.key != nil {
 			tk.key.Acquit(now)
+			if tk.key.Light() {
+				tk.wait.seniority = max(tk.wait.seniority, seniority(now-tk.wait.since))
+			}
 		}
 		tk.wait.grade = tk.rank().Grade
 	}
 	q.crowded, q.overload.waiting = false, 0
-	slices.SortStableFunc(q.tickets, func(a, b *Ticket) int { return cmp.Compare(a.wait.grade, b.wait.grade) })
+	slices.SortStableFunc(q.tickets, func(a, b *Ticket) int {
+		return cmp.Or(cmp.Compare(a.wait.grade, b.wait.grade), cmp.Compare(b.wait.seniority, a.wait.seniority))
+	})
 	for _, tk := range q.tickets {
 		t.revisit(now, tk)
 	}

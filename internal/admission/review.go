@@ -32,6 +32,7 @@ type load struct {
 	demand, served               float64 // a second
 	allowance                    float64 // its parent's served, which stands in for its own at first
 	lightInFlight, heavyInFlight float64
+	calmUntil                    time.Duration // the last request that found no limit near
 }
 
 // Status is what a leader's admission knows of its partition.

@@ -147,7 +147,7 @@ func (t *Table) Reshape(now time.Duration, pieces ...*wire.Descriptor) {
 	for _, d := range pieces {
 		p := &partition{desc: d, since: parent.since, mintedTo: parent.mintedTo, ceiling: parent.ceiling, contendedUntil: parent.contendedUntil}
 		for kind, l := range parent.load {
-			p.load[kind].allowance = max(l.served, l.allowance)
+			p.load[kind].allowance, p.load[kind].calmUntil = max(l.served, l.allowance), l.calmUntil
 		}
 		p.ceiling.Awaited, p.status.SplitReason = 0, parent.status.SplitReason
 		t.add(p)

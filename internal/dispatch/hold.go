@@ -164,6 +164,7 @@ func (h *hold) probe(n *node, leaderUnreachable bool) {
 	t.metrics.probes.Inc()
 	reply := n.exchange(&call{
 		req:      &wire.Request{Table: t.id, Hash: h.hash, Kind: wire.Request_PROBE, LeaderUnreachable: leaderUnreachable},
+		began:    time.Now(),
 		deadline: time.Now().Add(probeTimeout),
 		done:     make(chan *wire.Reply, 1),
 	})

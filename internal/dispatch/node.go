@@ -71,7 +71,8 @@ func (n *node) enqueue(c *call) (failure *wire.Reply) {
 	if n.shunned.Load() && req.Kind != wire.Request_PROBE {
 		return unsent
 	}
-	req.TimeoutMs = uint32(max(time.Until(c.deadline).Milliseconds(), 1))
+	waited := time.Since(c.began)
+	req.WaitedMs, req.TimeoutMs = uint32(waited.Milliseconds()), uint32(max((c.deadline.Sub(c.began)-waited).Milliseconds(), 1))
 	lane := link.Cold
 	if req.Heat > 0 {
 		lane = link.Hot

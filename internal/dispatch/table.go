@@ -59,6 +59,7 @@ func (t *Table) Dropped() bool {
 // lends it to a connection or a hold, which ends the loan by sending on done, once.
 type call struct {
 	req      *wire.Request
+	began    time.Time
 	deadline time.Time
 	done     chan *wire.Reply // from a hold, nil means "go now"
 	sent     bool             // on loan to a connection: the bytes may have left
@@ -90,7 +91,7 @@ func (t *Table) Do(req *wire.Request, deadline time.Time) *wire.Reply {
 	defer t.capacity.leave(weight)
 	c := t.calls.Get().(*call)
 	defer t.calls.Put(c)
-	c.req, c.deadline = req, deadline
+	c.req, c.began, c.deadline = req, time.Now(), deadline
 	answer := t.pursue(c)
 	c.req = nil // or the pool would keep its body
 	return answer

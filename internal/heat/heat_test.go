@@ -66,6 +66,21 @@ func TestWhoIsHot(t *testing.T) {
 	}
 }
 
+func TestAKeyNeedsOnlyTwoSecondsOfCalmToHaveAHabit(t *testing.T) {
+	for calm, hot := range map[time.Duration]bool{time.Second: true, 2100 * time.Millisecond: false} {
+		s := newScene()
+		limit := s.now + calm + 500*time.Millisecond
+		s.send(7, 2, 2) // and no request comes between the end of its epoch and the surge
+		var k *Key
+		for s.now = limit; s.now < limit+time.Minute; s.now += 500 * time.Millisecond {
+			k = s.Observe(s.now, Offer{Hash: 7, Units: 1, Contended: s.now - limit + 1})
+		}
+		if k.Rank.Hot != hot {
+			t.Errorf("first seen %v before the limit was reached: %+v", calm, k.Rank)
+		}
+	}
+}
+
 func TestHotterKeysRankHigher(t *testing.T) {
 	last := -1.0
 	for _, n := range []int{1, 20, 60, 300, 1000} {

@@ -42,14 +42,14 @@ func (k *Key) Hint(now time.Duration, table uint64, contended bool) *wire.HeatHi
 	switch {
 	case changed:
 	case hot && age >= hintRepeat && (k.refusals >= 1 || k.requests >= announceRate*memory.Seconds()):
-	case !hot && age >= 2*hintRepeat && contended && k.habit.usual > 0 && k.requests >= fewRequests:
+	case !hot && age >= 2*hintRepeat && contended && k.habit.usual() > 0 && k.visits >= fewRequests/2:
 	default:
 		return nil
 	}
 	k.told = told{now, share}
 	k.informed = true // what routers repeat from now on is this leader's own word
 	hint := &wire.HeatHint{
-		Table: table, Hash: k.Hash, Usual: float32(k.habit.usual),
+		Table: table, Hash: k.Hash, Usual: float32(k.habit.usual()),
 		ShedReads: float32(share[Read]), ShedWrites: float32(share[Write]),
 	}
 	if hot {

@@ -48,16 +48,12 @@ const (
 	// either hot or quiet for probation.
 	quickVisits = 1.1
 	probation   = 400 * time.Millisecond
-	// A key also stays ordinary up to usualFactor times its usual rate, but not above
-	// usualLimit requests a second. Without this, a key that has always sent 5 a
-	// second looks hotter than the keys that have just begun to flood.
-	usualFactor = 3
-	usualMargin = 2 // a second: a slow key's usual rate is known only roughly
-	usualLimit  = 25
-	// The usual rate averages up to usualEpochs epochs. It leaves out the latest,
-	// so that a surge can't pass itself off as usual.
-	usualEpoch  = 2 * time.Second
-	usualEpochs = 30
+	// A key with a habit is neither, until its visits are so many standard deviations above
+	// it. But no habit excuses more than usualLimit requests a second.
+	hotSurprise     = 3.5
+	suspectSurprise = 2
+	suddenSurprise  = 2.5 // within recent, which is the noisier count
+	usualLimit      = 25
 	// A key that has been refused this often within memory has no usual rate:
 	// hot keys share equally, whatever their past.
 	usualRefusals = 3
@@ -132,9 +128,9 @@ func (k *Key) fade(now time.Duration) {
 	}
 }
 
-// offer counts a request, and those that a router shed in its place.
-func (k *Key) offer(now time.Duration, kind Kind, units, shed float64) {
-	visits := shed
+// offer counts a request, and those that a router shed in its place. It returns the visits that they make.
+func (k *Key) offer(now time.Duration, kind Kind, units, shed float64) (visits float64) {
+	visits = shed
 	switch {
 	case k.inBurst(now):
 	case k.run > 0 && now-k.last < burstGap:
@@ -150,6 +146,7 @@ func (k *Key) offer(now time.Duration, kind Kind, units, shed float64) {
 	k.requests += 1 + shed
 	k.refusals += shed
 	k.Want(kind, units*(1+shed))
+	return visits
 }
 
 // Want counts demand beyond what a request was first offered at.
@@ -180,15 +177,18 @@ func (k *Key) Served(kind Kind) float64 { return k.flows[kind].served }
 // heat counts only what was admitted, so keys that are held to one grade get equal shares.
 func (k *Key) heat() float64 { return k.flows[Read].admitted + k.flows[Write].admitted }
 
-// busy reports whether the key keeps coming, and more than its past excuses.
-func (k *Key) busy() bool { return k.visits >= manyVisits && !k.excused() }
-
-func (k *Key) excused() bool {
-	var rate float64
-	if k.habit.usual > 0 {
-		rate = min(usualFactor*k.habit.usual+usualMargin, usualLimit)
+// surprise says how far the key is above its habit, within memory and within recent.
+func (k *Key) surprise() (lasting, sudden float64) {
+	if k.requests > usualLimit*memory.Seconds() {
+		return math.Inf(1), math.Inf(1)
 	}
-	return k.requests < fewRequests+rate*memory.Seconds()
+	return k.habit.surprise(k.visits, memory), k.habit.surprise(k.quickVisits, recent)
+}
+
+// busy reports whether the key keeps coming, and more than its past excuses.
+func (k *Key) busy() bool {
+	lasting, _ := k.surprise()
+	return k.visits >= manyVisits && k.requests >= fewRequests && lasting >= hotSurprise
 }
 
 // inBurst reports whether a request at this time would be part of the last one's visit.
@@ -198,7 +198,7 @@ func (k *Key) inBurst(now time.Duration) bool {
 
 // rank ranks the key's next request. Hot keys' grades span this many doublings of heat.
 func (k *Key) rank(now time.Duration, octaves float64) Rank {
-	switch {
+	switch lasting, sudden := k.surprise(); {
 	case k.inBurst(now) && !k.Rank.Hot:
 		return k.Rank
 	case k.busy():
@@ -206,16 +206,19 @@ func (k *Key) rank(now time.Duration, octaves float64) Rank {
 			hotGrade(k.flows[Read].admitted, octaves),
 			hotGrade(k.flows[Write].admitted, octaves),
 		}}
-	case k.quickVisits >= quickVisits && (k.habit.usual == 0 || !k.excused()):
-		grade := OrdinaryGrade + (HotGrade-OrdinaryGrade)*min(1, (k.visits+k.quickVisits)/manyVisits)
+	case k.quickVisits >= quickVisits && sudden >= suddenSurprise, k.visits >= manyVisits && lasting >= suspectSurprise:
+		grade := OrdinaryGrade + (HotGrade-OrdinaryGrade)*min(1, (k.visits+k.quickVisits)/manyVisits, max(lasting, sudden)/hotSurprise)
 		return Rank{Hot: true, Suspect: true, Grade: grade, Budget: [Kinds]float64{grade, grade}}
-	case k.habit.usual > 0:
-		return ordinary(1 + k.units/50)
 	default:
 		// Every hot key is ordinary at first, and must not get ahead of bystanders then.
-		return ordinary(4*k.quickVisits + k.visits*k.visits/2)
+		// One with a habit is judged by how far it is above it, if that is the kinder.
+		above := func(surprise float64) float64 { return max(0, surprise+0.5) * max(0, surprise+0.5) }
+		return ordinary(min(4*k.quickVisits+k.visits*k.visits/2, 0.5+2*above(lasting)+above(sudden)))
 	}
 }
+
+// Light reports whether the key is far from hot, whatever its habit.
+func (k *Key) Light() bool { return k.visits < manyVisits/2 }
 
 // Acquit makes a suspect ordinary again, if it has gone quiet.
 func (k *Key) Acquit(now time.Duration) {
@@ -227,8 +230,7 @@ func (k *Key) Acquit(now time.Duration) {
 // ordinary ranks by a weight that is 0 for a first request, and about 2 for a steady key.
 func ordinary(weight float64) Rank {
 	const octaves = 6
-	grade := OrdinaryGrade * min(1, math.Log2(1+weight)/octaves)
-	return Rank{Grade: grade, Budget: [Kinds]float64{grade, grade}}
+	return graded(OrdinaryGrade * min(1, math.Log2(1+weight)/octaves))
 }
 
 // For returns the rank of a request of this price. A hot key with large items does its harm
@@ -242,6 +244,16 @@ func (r Rank) For(units uint32) Rank {
 	return r
 }
 
+// Aged returns the rank of an ordinary request that has earned this much seniority, from 0 to 1.
+func (r Rank) Aged(seniority float64) Rank {
+	if r.Hot {
+		return r
+	}
+	return graded(r.Grade * (1 - seniority))
+}
+
+func graded(grade float64) Rank { return Rank{Grade: grade, Budget: [Kinds]float64{grade, grade}} }
+
 func hotGrade(heat, octaves float64) float64 {
 	return HotGrade + (MaxGrade-HotGrade)*min(1, math.Log2(1+heat)/octaves)
 }
@@ -253,28 +265,4 @@ func (f *flow) relent() {
 	if f.balked && f.admitted > noticeable && f.served < starved*f.admitted/memory.Seconds() {
 		f.admitted *= fade
 	}
-}
-
-// A habit learns a key's usual rate of requests.
-type habit struct {
-	usual    float64 // a second
-	latest   float64 // the rate of the last whole epoch, not yet part of usual
-	epochs   int     // whole ones seen
-	began    time.Duration
-	requests int // since began
-}
-
-func (h *habit) count(now time.Duration, startOver bool) {
-	if startOver {
-		*h = habit{began: now}
-		return
-	}
-	if elapsed := now - h.began; elapsed >= usualEpoch {
-		if h.epochs > 0 {
-			h.usual += (h.latest - h.usual) / float64(min(h.epochs, usualEpochs))
-		}
-		h.latest = float64(h.requests) / elapsed.Seconds()
-		h.epochs, h.began, h.requests = h.epochs+1, now, 0
-	}
-	h.requests++
 }

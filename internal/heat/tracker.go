@@ -44,11 +44,12 @@ type glimpse struct {
 
 // An Offer is a request as heat sees it.
 type Offer struct {
-	Hash      uint64
-	Kind      Kind
-	Units     uint32  // the least that it can cost
-	Shed      float64 // requests that a router refused for this one
-	Contended bool    // its partition or its budget has lately been at the limit
+	Hash  uint64
+	Kind  Kind
+	Units uint32  // the least that it can cost
+	Shed  float64 // requests that a router refused for this one
+	// Contended is for how long its partition or its budget has been at the limit, or zero.
+	Contended time.Duration
 	// NewLeader says that the key's past was seen by another node, which said this of it.
 	NewLeader   bool
 	Heat, Usual float64
@@ -71,17 +72,19 @@ func (t *Tracker) Observe(now time.Duration, o Offer) *Key {
 	}
 	k.fade(now)
 	k.inherit(o)
-	if o.Contended && k.habit.usual == 0 {
-		k.habit.usual = k.habit.latest // one epoch of calm is all the past that it is going to have
+	if k.refusals >= usualRefusals {
+		k.habit = habit{began: now}
+	} else if o.Contended > 0 {
+		k.habit.interrupt(now, now-o.Contended)
 	}
 	k.Rank = k.rank(now, t.octaves)
 	if o.NewLeader && o.Heat == 0 && k.refusals < 1 && k.requests < usualLimit*usualEpoch.Seconds() {
 		// It may be a steady key, whose requests piled up while there was no leader.
 		k.Rank.Suspect = k.Rank.Hot
 	}
-	k.offer(now, o.Kind, float64(max(o.Units, k.Price[o.Kind])), o.Shed)
-	// A key that first shows up when there isn't enough to go round can't claim a habit.
-	k.habit.count(now, k.refusals >= usualRefusals || o.Contended && k.habit.usual == 0 && k.habit.epochs == 0)
+	if visits := k.offer(now, o.Kind, float64(max(o.Units, k.Price[o.Kind])), o.Shed); o.Contended == 0 {
+		k.habit.count(now, visits)
+	}
 	return k
 }
 
@@ -91,8 +94,8 @@ func (k *Key) inherit(o Offer) {
 		return
 	}
 	k.informed = true
-	if o.Usual > 0 {
-		k.habit.usual, k.habit.latest, k.habit.epochs = o.Usual, o.Usual, usualEpochs/4
+	if o.Usual > 0 && o.Heat == 0 {
+		k.habit.inherit(o.Usual)
 	}
 	if missing := o.Heat - k.heat(); missing > 0 {
 		k.requests, k.visits, k.run = max(k.requests, 2*manyVisits), max(k.visits, 2*manyVisits), 0
@@ -114,7 +117,7 @@ func (t *Tracker) Track(now time.Duration, hash uint64) *Key {
 			kind = Write
 		}
 		k.at, k.habit.began = g.at, g.at
-		k.offer(g.at, kind, float64(g.units), 0)
+		k.habit.visits = k.offer(g.at, kind, float64(g.units), 0)
 		k.Admit(kind, float64(g.units))
 	}
 	if t.byHash == nil {
