@@ -54,7 +54,7 @@ const (
 	suspectSurprise = 2
 	suddenSurprise  = 2.5 // within recent, which is the noisier count
 	usualLimit      = 25
-	// A key that has been refused this often within memory has no usual rate:
+	// A key that is above its habit, and has been refused this often within memory, loses it:
 	// hot keys share equally, whatever their past.
 	usualRefusals = 3
 )

@@ -72,7 +72,7 @@ func (t *Tracker) Observe(now time.Duration, o Offer) *Key {
 	}
 	k.fade(now)
 	k.inherit(o)
-	if k.refusals >= usualRefusals {
+	if lasting, _ := k.surprise(); k.refusals >= usualRefusals && lasting >= suspectSurprise {
 		k.habit = habit{began: now}
 	} else if o.Contended > 0 {
 		k.habit.interrupt(now, now-o.Contended)
