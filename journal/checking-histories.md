@@ -49,3 +49,13 @@ Three of the planted bugs need a particular coincidence, so torture has a fault 
 | `last-copy-crashes` | An acknowledgement before the sync. `kill -9` leaves the page cache, so the first guess was that only a power cut could show it. But an entry also waits in the process for the sync before it, and that is enough if it is the last copy. |
 
 That the plain faults would miss these was reasoned, not run.
+
+## A store that does nothing keeps every promise
+
+Each check says what may not happen, and a refusal is always allowed. So we built a router that refused every write as `busy`, and ran
+`heatsink torture --seed 1 --faults kill-follower --duration 1s --ceiling 60 --nodes 4`: 2,566 operations, and no violation. The tests in `e2e` did
+ask that something was served, but the reads that end every history were enough for that.
+
+A verdict now fails if a table that was sent writes acknowledged none, and the same run has two violations. That is only a floor. A store that
+stopped taking writes halfway, while its partitions looked healthy, would still pass a torture, since the load ends with the last fault. The
+simulation's probe, and the tests that end by writing through every router, are what would catch that.

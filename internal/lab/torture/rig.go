@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -18,10 +19,12 @@ import (
 	"heatsink/internal/lab/witness"
 )
 
-// Promises that no history can show.
+// Promises that package history doesn't check.
 const (
 	Recovers  history.Promise = "the cluster recovers by itself"
 	NoCrashes history.Promise = "no process exits by itself"
+	// Serves is there because a store that refused every write would keep all the others.
+	Serves history.Promise = "every table takes writes"
 )
 
 // recoveryLimit is how long the cluster may take to be whole again once a fault is undone.
@@ -180,6 +183,9 @@ func (r *Rig) Verdict(ctx context.Context) (*history.Report, error) {
 	if stalled != nil {
 		report.Breach(Recovers, stalled.Error())
 	}
+	for _, table := range neverWritten(h) {
+		report.Breach(Serves, "no write to "+table+" was acknowledged, so the run proves nothing of it")
+	}
 	if r.Machines != nil {
 		if crashes := r.Machines.Crashed(); crashes != nil {
 			report.Breach(NoCrashes, crashes.Error())
@@ -190,4 +196,15 @@ func (r *Rig) Verdict(ctx context.Context) (*history.Report, error) {
 		err = errors.Join(err, h.Draw(&page), os.WriteFile(filepath.Join(r.dir, pictureName), page.Bytes(), 0o600))
 	}
 	return report, err
+}
+
+// neverWritten returns the tables that were sent writes, and acknowledged none.
+func neverWritten(h *history.History) []string {
+	written := map[string]bool{}
+	for _, a := range h.Attempts {
+		if a.Kind.Writes() {
+			written[a.Table] = written[a.Table] || a.Outcome == history.Done
+		}
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(written)), func(table string) bool { return written[table] })
 }
