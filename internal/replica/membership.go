@@ -21,8 +21,13 @@ import (
 //
 // The leaver stays for the third step because it must still answer candidates that haven't heard of it.
 
-// learnerPatience is how long a move waits for a newcomer's node before it is given up.
-const learnerPatience = 10 * time.Second
+// A group makes one move at a time, so one that gets nowhere is given up: it would stand in the way of every repair.
+const (
+	// learnerPatience is how long a move waits for a newcomer whose node is down, or whose disk is full.
+	learnerPatience = 10 * time.Second
+	// snapshotPatience is for how long its snapshots may fail. That is longer, since a node that is being refilled turns many away.
+	snapshotPatience = time.Minute
+)
 
 var errBusy = errors.New("the partition is in the middle of another change")
 
@@ -96,14 +101,15 @@ func (r *Replica) refillEmptied(now time.Duration) {
 
 func (r *Replica) settleLearner(now time.Duration, learner *wire.Member) {
 	f, peer := r.office.follower(learner.Replica), r.host.Peer(learner.Address)
-	if r.alive(learner) {
+	if r.alive(learner) && !f.diskFull {
 		f.lastSeen = now
 	}
+	stuck := now-f.lastSeen > learnerPatience || f.failures.last-f.failures.first > snapshotPatience
 	// One that has restarted would have to be vetted, by the very voter that it may be replacing for being dead.
 	restarted := peer.Alive && peer.Boot != learner.Boot
 	next := successor(r.state.Desc)
 	switch {
-	case learner.Replaces == 0 || restarted || now-f.lastSeen > learnerPatience:
+	case learner.Replaces == 0 || restarted || stuck:
 		next.Members = slices.DeleteFunc(next.Members, func(m *wire.Member) bool { return m.Replica == learner.Replica })
 		r.proposeMembership(next, raftpb.ConfChangeTransitionAuto, change(raftpb.ConfChangeRemoveNode, learner.Replica))
 	case r.caughtUp(f):

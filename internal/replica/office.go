@@ -61,9 +61,9 @@ type follower struct {
 	silent       bool
 	snapshotting bool
 	nextOffer    time.Duration // of leadership: not before, since it left the last one untaken
-	nextSnapshot time.Duration // not before, since the last one failed
+	failures     failures      // of snapshots
 	diskFull     bool
-	lastSeen     time.Duration // alive
+	lastSeen     time.Duration // alive, and with room on its disk
 }
 
 func (r *Replica) takeOffice(now time.Duration) {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -20,10 +21,13 @@ type incoming struct {
 // snapshotRetry spaces out the offers to a follower that refuses them. Raft would make one for every strong read.
 const snapshotRetry = 200 * time.Millisecond
 
+// failures says when the snapshots for one follower have failed, since the last that didn't.
+type failures struct{ first, last time.Duration }
+
 func (r *Replica) requestSnapshot(now time.Duration, to uint64) {
 	switch f := r.office.follower(to); {
 	case f == nil || f.snapshotting:
-	case now < f.nextSnapshot:
+	case f.failures.last != 0 && now < f.failures.last+snapshotRetry:
 		r.raft.ReportSnapshot(to, raft.SnapshotFailure)
 	default:
 		f.snapshotting = true
@@ -51,9 +55,10 @@ func (r *Replica) SnapshotSent(now time.Duration, h *wire.SnapshotHeader, ok boo
 	}
 	f.snapshotting = false
 	if ok {
+		f.failures = failures{}
 		r.raft.ReportSnapshot(f.id, raft.SnapshotFinish)
 	} else {
-		f.nextSnapshot = now + snapshotRetry
+		f.failures = failures{first: cmp.Or(f.failures.first, now), last: now}
 		r.raft.ReportSnapshot(f.id, raft.SnapshotFailure)
 	}
 }

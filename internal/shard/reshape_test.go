@@ -155,6 +155,28 @@ func TestMoveToADeadNodeIsGivenUp(t *testing.T) {
 	st.wantSettled(1, "a", "b", "c")
 }
 
+// A group makes one move at a time, so one that can't end would keep it from ever being repaired.
+func TestMoveToANodeThatCantTakeItIsGivenUp(t *testing.T) {
+	for name, obstruct := range map[string]func(*stage){
+		"its disk fills once it has its snapshot": func(st *stage) {
+			d := st.actors["d"]
+			st.runUntil(time.Second, func() bool { return st.holder("d", 1) != nil })
+			d.shard.SetConditions(st.now, Conditions{DiskFull: true})
+		},
+		"every snapshot fails": func(st *stage) { st.actors["d"].cramped = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			st := newStage(t, "a", "b", "c", "d", "e")
+			st.kill("c")
+			st.admin(1, st.moveOp("c", "d"))
+			obstruct(st)
+			st.run(2 * time.Minute)
+			st.admin(1, st.moveOp("c", "e"))
+			st.wantSettled(1, "a", "b", "e")
+		})
+	}
+}
+
 func TestReplicaRemovedWhileAwayDeletesItself(t *testing.T) {
 	st := newStage(t, "a", "b", "c", "d")
 	old := st.actors["c"].disk.Clone()

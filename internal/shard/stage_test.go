@@ -44,6 +44,8 @@ type actor struct {
 	due    time.Duration
 	stuck  bool // its syncs don't finish
 	ticket uint64
+
+	cramped bool // no snapshot fits on its disk
 }
 
 // newStage starts the nodes, and a table of one partition on the first three. The first one leads.
@@ -202,6 +204,9 @@ func (a *actor) takeSnapshot(snap *Snapshot) error {
 	spans, err := a.shard.OfferSnapshot(a.st.now, snap.Header)
 	if err != nil {
 		return err
+	}
+	if a.cramped {
+		return fmt.Errorf("%s ran out of room", snap.Address)
 	}
 	staged := a.disk.Stage(spans)
 	snap.View.Each(func(key, value []byte) bool { must(staged.Add(key, value)); return true })
