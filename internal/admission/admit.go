@@ -114,7 +114,10 @@ func (t *Table) Admit(now time.Duration, tk *Ticket, req *wire.Request, pressure
 }
 
 func (t *Table) observe(now time.Duration, tk *Ticket, req *wire.Request) {
-	offer := heat.Offer{Hash: req.Hash, Kind: tk.kind, Units: tk.Units, Shed: float64(req.Shed), Usual: float64(req.Usual)}
+	offer := heat.Offer{
+		Hash: req.Hash, Kind: tk.kind, Units: tk.Units, Waited: waited(req),
+		Shed: float64(req.Shed), Usual: float64(req.Usual),
+	}
 	if calm := &tk.partition.load[tk.kind].calmUntil; t.contended(now, tk) {
 		offer.Contended = max(1, now-*calm)
 	} else {

@@ -247,6 +247,26 @@ func TestANewLeaderTakesTheRoutersWord(t *testing.T) {
 	want(t, "the top key", n.TopKeys(1)[0].Hash, 7)
 }
 
+func TestABacklogIsServedOldestFirstAndIsNoFlood(t *testing.T) {
+	n := newLone(1e6, 500)
+	n.Lead(n.now, whole, n.now, 0)
+	for range 4 { // one key's, over the three seconds of an outage
+		req := write(7, 1)
+		req.WaitedMs = 2000
+		for range 100 {
+			n.cold(1)
+		}
+		tk, _ := n.offer(req, 0)
+		n.pass(40 * time.Millisecond)
+		d, decided := n.resolved[tk]
+		want(t, "an old request went ahead of the fresh ones", decided && d.Verdict == admission.Admitted, true)
+		want(t, "it is hot", tk.Hot, false)
+		for tk := range n.resolved {
+			n.Finish(n.now, tk, 1)
+		}
+	}
+}
+
 func TestANewLeaderServesAHotKeyBelowTheCeilingAtOnce(t *testing.T) {
 	n := newLone(1e6, 500)
 	n.Lead(n.now, whole, n.now, 0)

@@ -56,10 +56,12 @@ type wait struct {
 	cleared   bool // it is hot, and the table's level has already let it by
 }
 
+func waited(req *wire.Request) time.Duration { return time.Duration(req.WaitedMs) * time.Millisecond }
+
 func seniority(waited time.Duration) float64 { return min(1, float64(waited)/float64(senior)) }
 
 func waitOf(now time.Duration, req *wire.Request) wait {
-	w := wait{giveUp: now + patience, seniority: seniority(time.Duration(req.WaitedMs) * time.Millisecond)}
+	w := wait{giveUp: now + patience, seniority: seniority(waited(req))}
 	if req.TimeoutMs != 0 { // leave it time to be served after it is admitted
 		w.giveUp = min(w.giveUp, now+time.Duration(req.TimeoutMs)*time.Millisecond*3/4)
 	}
@@ -89,7 +91,7 @@ func (t *Table) hold(now time.Duration, tk *Ticket, in obstacle) Decision {
 }
 
 func (t *Table) mayWait(now time.Duration, tk *Ticket, in obstacle) bool {
-	waited := now - tk.wait.since
+	queued := now - tk.wait.since
 	minting := func(tokens float64) time.Duration {
 		return time.Duration(tokens / max(1, t.live.terms[tk.kind].Budget) * float64(time.Second))
 	}
@@ -99,9 +101,9 @@ func (t *Table) mayWait(now time.Duration, tk *Ticket, in obstacle) bool {
 	case tk.scan || tk.rank().Suspect:
 		return true
 	case !tk.Hot:
-		return !t.live.queue.overload.on || waited < max(shortPatience, minting(tinyTokens))
+		return !t.live.queue.overload.on || queued < max(shortPatience, minting(tinyTokens))
 	case in == atAccount || in == atRefill:
-		return waited < hotPatience+minting(float64(tk.Units))
+		return queued < hotPatience+minting(float64(tk.Units))
 	default:
 		return in == atFlight
 	}

@@ -129,7 +129,8 @@ func (k *Key) fade(now time.Duration) {
 }
 
 // offer counts a request, and those that a router shed in its place. It returns the visits that they make.
-func (k *Key) offer(now time.Duration, kind Kind, units, shed float64) (visits float64) {
+func (k *Key) offer(now time.Duration, o Offer) (visits float64) {
+	units, shed := float64(max(o.Units, k.Price[o.Kind])), o.Shed
 	visits = shed
 	switch {
 	case k.inBurst(now):
@@ -138,14 +139,15 @@ func (k *Key) offer(now time.Duration, kind Kind, units, shed float64) (visits f
 	default:
 		visits += max(1, units/visitUnits)
 	}
-	k.visits, k.quickVisits = k.visits+visits, k.quickVisits+visits
+	// Requests that an outage has piled up didn't come as quickly as they now seem to.
+	k.visits, k.quickVisits = k.visits+visits, k.quickVisits+visits*max(0, 1-float64(o.Waited)/float64(recent))
 	if now-k.last >= burstGap {
 		k.run = 0
 	}
 	k.run, k.last = k.run+1, now
 	k.requests += 1 + shed
 	k.refusals += shed
-	k.Want(kind, units*(1+shed))
+	k.Want(o.Kind, units*(1+shed))
 	return visits
 }
 

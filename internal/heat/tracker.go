@@ -37,17 +37,19 @@ type Tracker struct {
 }
 
 type glimpse struct {
-	at    time.Duration
-	units float32
-	write bool
+	at       time.Duration
+	units    uint32
+	waitedMs uint16
+	write    bool
 }
 
 // An Offer is a request as heat sees it.
 type Offer struct {
-	Hash  uint64
-	Kind  Kind
-	Units uint32  // the least that it can cost
-	Shed  float64 // requests that a router refused for this one
+	Hash   uint64
+	Kind   Kind
+	Units  uint32        // the least that it can cost
+	Shed   float64       // requests that a router refused for this one
+	Waited time.Duration // at its router
 	// Contended is for how long its partition or its budget has been at the limit, or zero.
 	Contended time.Duration
 	// NewLeader says that the key's past was seen by another node, which said this of it.
@@ -82,7 +84,7 @@ func (t *Tracker) Observe(now time.Duration, o Offer) *Key {
 		// It may be a steady key, whose requests piled up while there was no leader.
 		k.Rank.Suspect = k.Rank.Hot
 	}
-	if visits := k.offer(now, o.Kind, float64(max(o.Units, k.Price[o.Kind])), o.Shed); o.Contended == 0 {
+	if visits := k.offer(now, o); o.Contended == 0 {
 		k.habit.count(now, visits)
 	}
 	return k
@@ -112,13 +114,13 @@ func (t *Tracker) Track(now time.Duration, hash uint64) *Key {
 	}
 	k := &Key{Hash: hash, at: now, habit: habit{began: now}}
 	if g, seen := t.glimpse(hash); seen {
-		kind := Read
+		first := Offer{Kind: Read, Units: g.units, Waited: time.Duration(g.waitedMs) * time.Millisecond}
 		if g.write {
-			kind = Write
+			first.Kind = Write
 		}
 		k.at, k.habit.began = g.at, g.at
-		k.habit.visits = k.offer(g.at, kind, float64(g.units), 0)
-		k.Admit(kind, float64(g.units))
+		k.habit.visits = k.offer(g.at, first)
+		k.Admit(first.Kind, float64(g.units))
 	}
 	if t.byHash == nil {
 		t.byHash = map[uint64]*Key{}
@@ -161,7 +163,7 @@ func (t *Tracker) note(now time.Duration, o Offer) {
 	if t.glimpses == nil {
 		t.glimpses = make(map[uint64]glimpse, len(t.older))
 	}
-	t.glimpses[o.Hash] = glimpse{now, float32(o.Units), o.Kind == Write}
+	t.glimpses[o.Hash] = glimpse{now, o.Units, uint16(min(o.Waited, recent).Milliseconds()), o.Kind == Write}
 }
 
 func (t *Tracker) rotate(now time.Duration) {
