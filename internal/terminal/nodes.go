@@ -13,19 +13,33 @@ import (
 	"heatsink/internal/lab/client"
 )
 
+// newsDelay is ample time for a leader to miss a replica, and for control to hear of it.
+// Without that wait, a script that wipes one node after another could pass the check and lose two.
+const newsDelay = 3 * time.Second
+
+func (a *Access) describeCluster(ctx context.Context) (s inspect.Cluster, err error) {
+	err = a.call(ctx, inspect.DescribeCluster, object{}, &s)
+	return s, err
+}
+
 // Status shows the cluster.
 type Status struct {
-	Check  bool `help:"Fail unless every partition is healthy, as before the next step of a rolling restart."`
+	Check  bool `help:"Fail unless every partition is healthy, now and 3 s later, as before the next step of a rolling restart."`
 	Access `embed:""`
 }
 
 // Run runs the command.
 func (c *Status) Run(ctx context.Context) error {
-	var s inspect.Cluster
-	if err := c.call(ctx, inspect.DescribeCluster, object{}, &s); err != nil {
+	s, err := c.describeCluster(ctx)
+	if err == nil && c.Check && s.UnhealthyPartitions == 0 {
+		if err = sleep(ctx, newsDelay); err == nil {
+			s, err = c.describeCluster(ctx)
+		}
+	}
+	if err != nil {
 		return err
 	}
-	err := c.show(s, func(p *page) {
+	err = c.show(s, func(p *page) {
 		p.line("Control:     %s is elected, of %s", s.Elected, strings.Join(s.Controls, ", "))
 		p.line("Tables:      %d", s.Tables)
 		p.line("Partitions:  %d, of which %d unhealthy and %d leaderless; %d replicas moving", s.Partitions, s.UnhealthyPartitions, s.LeaderlessPartitions, s.Moves)
@@ -91,8 +105,8 @@ func (c *Drain) Run(ctx context.Context) error {
 func (c *Drain) awaitEmpty(ctx context.Context) error {
 	const pollEvery, tellEvery = time.Second, 10
 	for round := 1; ; round++ {
-		var s inspect.Cluster
-		if err := c.call(ctx, inspect.DescribeCluster, object{}, &s); err != nil {
+		s, err := c.describeCluster(ctx)
+		if err != nil {
 			return err
 		}
 		i := slices.IndexFunc(s.Nodes, func(n inspect.Node) bool { return n.Address == c.Node })
