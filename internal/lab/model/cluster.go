@@ -189,7 +189,6 @@ func (c *cluster) reply(n *node, r *router) {
 		r.cursors[n.hints] = new(uint64)
 	}
 	hints := n.hints.Since(n.clock(), r.cursors[n.hints])
-	c.record.Hints += len(hints)
 	r.shedder.Hear(c.now+time.Hour, hints)
 }
 

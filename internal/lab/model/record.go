@@ -25,7 +25,6 @@ type Record struct {
 	Splits   []time.Duration
 	Reasons  []string // the partitions' latest decisions on splitting
 	Messages int      // between nodes
-	Hints    int      // delivered to routers
 	Ticks    int
 	LastTick time.Duration
 }

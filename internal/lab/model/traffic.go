@@ -24,7 +24,6 @@ const (
 	Burst               // a player who sends several requests in a row
 	Steady              // a key that always sends 2, 5 or 10 a second
 	Hot
-	classes
 )
 
 // Traffic is what clients offer, open loop. Rates are requests a second.
