@@ -44,7 +44,7 @@ type Stream[Out, In any] interface {
 // If Open succeeds, the caller must therefore cancel ctx in the end.
 func (p Protocol[Up, Down]) Open(ctx context.Context, address string, config *tls.Config) (Stream[Up, Down], error) {
 	name := versioned(p.name, Version)
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: connectTimeout}, Config: offering(config, name)}
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: connectTimeout, Control: limitRetransmission}, Config: offering(config, name)}
 	opened, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("%s to %s: %w", name, address, err)
