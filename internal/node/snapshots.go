@@ -20,8 +20,6 @@ const (
 	// A few transfers at a time finish sooner, one by one, than many at once, and each
 	// holds back its partition's log while it lasts.
 	maxSending, maxReceiving = 4, 4
-	// maxQueuedSnapshots bounds the views held open. A leader whose snapshot doesn't fit tries again.
-	maxQueuedSnapshots = 1024
 	// chunkBytes keeps the bursts on the network and the disk short.
 	chunkBytes = 128 << 10
 	// snapshotPatience is how long a transfer may go without progress.
@@ -38,7 +36,6 @@ var (
 type snapshots struct {
 	node    *node
 	out, in direction
-	queued  atomic.Int32
 }
 
 type direction struct {
@@ -84,16 +81,15 @@ func impatient(parent context.Context) (ctx context.Context, progress, done func
 	return ctx, func() { timer.Reset(snapshotPatience) }, func() { timer.Stop(); cancel(nil) }
 }
 
+// send waits its turn. Those that wait are few, since each shard has only a few out at a time.
 func (s *snapshots) send(w *worker, snap *shard.Snapshot) {
-	fits := s.queued.Add(1) <= maxQueuedSnapshots
 	s.node.tasks.Go(func() {
-		err := errTooManySnapshots
-		if fits && s.out.enter(s.node.life) == nil {
+		err := s.out.enter(s.node.life)
+		if err == nil {
 			err = s.stream(snap)
 			s.out.leave()
 		}
 		snap.View.Close()
-		s.queued.Add(-1)
 		w.inbox.post(func(now time.Duration) { w.shard.SnapshotSent(now, snap, err) })
 	})
 }

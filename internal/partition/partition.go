@@ -70,7 +70,7 @@ func Divide(st *wire.PartitionState, pieces []*wire.Descriptor) []*wire.Partitio
 	widest := 0
 	for i, desc := range pieces {
 		piece := st.CloneVT()
-		piece.Desc, piece.Born, piece.Debt = desc, desc.Generation, 0
+		piece.Desc, piece.Debt = desc, 0
 		estimateCounts(piece, st.Desc.Range())
 		if states[i] = piece; desc.Last-desc.First > pieces[widest].Last-pieces[widest].First {
 			widest = i

@@ -56,7 +56,7 @@ func (s *Shard) createReplica(create *wire.CreateReplica) {
 	s.setDirectory(desc.Table, create.Directory)
 	// If the order is late, the partition may have split already and its pieces be here. A snapshot will come.
 	if !s.table(desc.Table).overlaps(desc) {
-		s.create(&wire.PartitionState{Desc: desc, Settings: create.Settings, Born: desc.Generation}, nil)
+		s.create(&wire.PartitionState{Desc: desc, Settings: create.Settings}, nil)
 	}
 }
 

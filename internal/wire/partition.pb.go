@@ -508,7 +508,6 @@ type PartitionState struct {
 	ClockMs       uint64                 `protobuf:"varint,5,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"` // time elapsed under this partition's leaders, and its ancestors'
 	Bytes         int64                  `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`                    // of items; an estimate while there is a census
 	Items         int64                  `protobuf:"varint,7,opt,name=items,proto3" json:"items,omitempty"`
-	Born          uint64                 `protobuf:"varint,8,opt,name=born,proto3" json:"born,omitempty"`  // the generation at which the range last changed
 	Debt          uint32                 `protobuf:"varint,20,opt,name=debt,proto3" json:"debt,omitempty"` // as of the last write
 	Ledger        *Ledger                `protobuf:"bytes,21,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	Census        *Census                `protobuf:"bytes,22,opt,name=census,proto3" json:"census,omitempty"` // absent when none is under way
@@ -592,13 +591,6 @@ func (x *PartitionState) GetBytes() int64 {
 func (x *PartitionState) GetItems() int64 {
 	if x != nil {
 		return x.Items
-	}
-	return 0
-}
-
-func (x *PartitionState) GetBorn() uint64 {
-	if x != nil {
-		return x.Born
 	}
 	return 0
 }
@@ -1363,7 +1355,7 @@ const file_partition_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05hosts\x18\x03 \x03(\tR\x05hosts\x12\x1d\n" +
 	"\n" +
-	"pool_homes\x18\x04 \x03(\tR\tpoolHomes\"\xa3\x03\n" +
+	"pool_homes\x18\x04 \x03(\tR\tpoolHomes\"\x95\x03\n" +
 	"\x0ePartitionState\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x12\x18\n" +
@@ -1372,11 +1364,10 @@ const file_partition_proto_rawDesc = "" +
 	"\bclock_ms\x18\x05 \x01(\x04R\aclockMs\x12\x14\n" +
 	"\x05bytes\x18\x06 \x01(\x03R\x05bytes\x12\x14\n" +
 	"\x05items\x18\a \x01(\x03R\x05items\x12\x12\n" +
-	"\x04born\x18\b \x01(\x04R\x04born\x12\x12\n" +
 	"\x04debt\x18\x14 \x01(\rR\x04debt\x12+\n" +
 	"\x06ledger\x18\x15 \x01(\v2\x13.heatsink.v1.LedgerR\x06ledger\x12+\n" +
 	"\x06census\x18\x16 \x01(\v2\x13.heatsink.v1.CensusR\x06census\x12+\n" +
-	"\x06expiry\x18\x17 \x01(\v2\x13.heatsink.v1.ExpiryR\x06expiry\"\xef\x01\n" +
+	"\x06expiry\x18\x17 \x01(\v2\x13.heatsink.v1.ExpiryR\x06expiryJ\x04\b\b\x10\t\"\xef\x01\n" +
 	"\x06Ledger\x124\n" +
 	"\avolumes\x18\x01 \x03(\v2\x1a.heatsink.v1.Ledger.VolumeR\avolumes\x12\x12\n" +
 	"\x04open\x18\x02 \x01(\rR\x04open\x12\x1b\n" +

@@ -161,7 +161,6 @@ func (m *PartitionState) CloneVT() *PartitionState {
 	r.ClockMs = m.ClockMs
 	r.Bytes = m.Bytes
 	r.Items = m.Items
-	r.Born = m.Born
 	r.Debt = m.Debt
 	r.Ledger = m.Ledger.CloneVT()
 	r.Census = m.Census.CloneVT()
@@ -665,9 +664,6 @@ func (this *PartitionState) EqualVT(that *PartitionState) bool {
 		return false
 	}
 	if this.Items != that.Items {
-		return false
-	}
-	if this.Born != that.Born {
 		return false
 	}
 	if this.Debt != that.Debt {
@@ -1521,11 +1517,6 @@ func (m *PartitionState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
-	if m.Born != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Born))
-		i--
-		dAtA[i] = 0x40
-	}
 	if m.Items != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Items))
 		i--
@@ -2348,9 +2339,6 @@ func (m *PartitionState) SizeVT() (n int) {
 	}
 	if m.Items != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Items))
-	}
-	if m.Born != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Born))
 	}
 	if m.Debt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Debt))
@@ -3652,25 +3640,6 @@ func (m *PartitionState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Items |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Born", wireType)
-			}
-			m.Born = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Born |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
