@@ -11,6 +11,12 @@
 // the pool calls on accounts for what they can spare. What the pool learns in passing
 // is the table's level, which tells every node how hot a key may be and still be served.
 //
+// A token pays for one unit, and a slice is the budget times a partition's share of the hashes.
+// A grade is how full a limit must be for a key to take from it: the hotter, the higher.
+//
+// The one exception is an item dearer than the tokens that can be gathered. It pays what it
+// can and leaves a debt, and a table may have only one debt at a time.
+//
 // The package decides and does no I/O: time is an argument, and messages go to a function.
 package budget
 

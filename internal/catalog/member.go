@@ -11,6 +11,10 @@
 // A running member that can never again be part of a quorum goes back to waiting,
 // unless it was one of only two voters: then it holds every write, and founds at once.
 // Nothing is written until a quorum of the voters is a majority of all the processes.
+//
+// A process's standing is whether it waits or runs, and a spell is one unbroken wait. A view is
+// everyone's standing at one look, and the rules above are functions of it (view.go).
+// A Term is one leader's sole right to the records.
 package catalog
 
 import (

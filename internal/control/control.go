@@ -1,7 +1,9 @@
 // Package control is the control role: a member of the catalog which, while it is
 // elected, answers for tables, keys and nodes, and steers the storage nodes.
 //
-// The decisions are in packages steward and placement. Here are their goroutines and sockets.
+// The decisions are in packages steward and placement. Here are their goroutines and sockets:
+// the service takes calls, an office runs the steward for one term and commits what it
+// decides, and couriers carry its errands to the nodes.
 package control
 
 import (

@@ -5,6 +5,7 @@
 //	peers   ──▶ mesh.go     ──▶ ├ inbox ──▶ worker ──▶ ┤ ──▶ mesh.go, snapshots.go ──▶ peers
 //	control ──▶ admin.go    ──▶ ┘          (a shard)   └ ──▶ requests.go ──▶ routers
 //
+// The mesh is the node's connections to other nodes, and a line is one of them.
 // A worker never waits for anything but its own reads of the disk.
 package node
 

@@ -5,6 +5,10 @@
 // echoes the last that came the other way. Only an echo counts as a sign of life: it
 // proves both directions, and that the run which sent it was alive after the stamp.
 // The second fact also orders the runs of a node, whose boot IDs are random.
+//
+// A peer's epoch changes whenever a message between the two may have been lost, which is
+// the groups' cue to check on each other. Its support is its promise not to give this node
+// up before a stated time. A node has one Tracker, and each of its shards has a View of it.
 package peers
 
 import (

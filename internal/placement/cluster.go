@@ -3,6 +3,10 @@
 // It does no I/O. Control tells a Cluster what it has heard, asks it where a new table
 // should go, and about once a second asks for the next steps. A step counts from the
 // moment it is planned, so that the next one is chosen as if it had already succeeded.
+//
+// A step is a Move of a replica or a Transfer of a leadership. A partition's seats are the
+// nodes on which it is counted, and two nodes that share a partition are peers. Weight is what
+// a partition costs a node, and traffic is what moving it does.
 package placement
 
 import (

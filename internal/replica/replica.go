@@ -1,14 +1,3 @@
-// Package replica keeps one copy of one partition in step with the others.
-//
-// It drives the Raft library without that library's clock. A node holds thousands
-// of replicas, nearly all idle, so nodes watch each other and replicas stay silent:
-// a follower campaigns only when its leader's node is found dead or restarted
-// (election.go), and a leader sends heartbeats only to a follower that has fallen
-// behind (office.go). A busy node is therefore never mistaken for a dead one.
-//
-// Any disk may be an old copy of itself, so a replica that was not conceived in this
-// run of its node takes no part until the other voters have told it what it may
-// have forgotten (vetting.go).
 package replica
 
 import (

@@ -1,11 +1,3 @@
-// Package shard is the core of a storage node: the replicas of some tables, and
-// the serving of requests on them.
-//
-// A Shard is a state machine with one owner. It has no goroutines, sockets or
-// clock. The owner calls it with whatever has arrived, then calls Flush, and calls
-// Flush again no later than the time that it returned. A table never spans two
-// shards, so a split, a snapshot and the tokens that a table's partitions share
-// are all settled without a lock.
 package shard
 
 import (

@@ -2,6 +2,9 @@
 //
 // It only decides: every function is pure, and a Plan takes effect when the
 // partition's leader logs it.
+//
+// A split for heat (heat.go) spends the partition's credit, one for each new piece, which
+// keeps a table within its limit without asking anyone. A split for capacity is free.
 package split
 
 import (
@@ -12,7 +15,7 @@ import (
 	"heatsink/internal/wire"
 )
 
-// maxPieces bounds one step, and with it the elections that start at once.
+// maxPieces bounds one step, and with it the groups that start at once.
 // A partition that needs more splits again.
 const maxPieces = 64
 

@@ -2,6 +2,10 @@
 //
 // A message that has been handed to another part of the program is never changed
 // again: whoever needs a different one clones it.
+//
+// Three things name a node. Its address is where it listens. Its store is one formatting of its
+// disk, so an emptied disk is a new store at an old address. Its boot is one run of its process.
+// A partition's Descriptor gives its range and members, and its generation orders descriptors.
 package wire
 
 //go:generate ./generate.sh

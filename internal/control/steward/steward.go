@@ -1,13 +1,3 @@
-// Package steward is what the elected control process knows and decides: tables and their
-// partitions, nodes, and access keys.
-//
-// A Steward is a state machine with one owner, and no goroutines, sockets or clock. Calls
-// change its memory at once. Flush then returns the records to commit and the errands to
-// send. The owner must commit those records before it sends those errands, or shows anyone
-// an answer given before that Flush. So nothing outside ever depends on what a successor,
-// opened from the records, wouldn't know; and every errand can be repeated.
-//
-// What nodes report (leaders, health, load, size) is never written. A successor asks again.
 package steward
 
 import (

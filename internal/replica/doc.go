@@ -1,0 +1,31 @@
+// Package replica keeps one copy of one partition in step with the others.
+//
+// It drives the Raft library without that library's clock. A node holds thousands
+// of replicas, nearly all idle, so nodes watch each other and replicas stay silent:
+// a follower campaigns only when its leader's node is found dead or restarted
+// (election.go), and a leader sends heartbeats only to a follower that has fallen
+// behind (office.go). A busy node is therefore never mistaken for a dead one.
+//
+// Any disk may be an old copy of itself, so a replica that was not conceived in this
+// run of its node takes no part until the other voters have told it what it may
+// have forgotten (vetting.go).
+//
+// # Terms
+//
+//   - A replica is hollow while it knows that it is a member, and may vote, but has no data.
+//   - The founder of a new group leads it without an election (life.go).
+//   - An office is one term of one leader. It is established once it has applied all that
+//     earlier leaders committed, and stranded while it is out of touch with its majority.
+//   - A handover passes the office to an heir.
+//   - A follower supports its leader for as long as its node has promised not to give the leader's
+//     node up for dead. Only the minting of tokens relies on that. A leader that doubts a
+//     follower stops counting on it until it has answered again.
+//   - An inquiry asks a replica what it knows of the group, and a testimony answers. The voters
+//     that a restarted replica must hear from are its witnesses, and the best of their logs is its floor.
+//   - A stranger is a replica that has written to this one, and that its descriptor doesn't name.
+//   - A tombstone is what a removed replica leaves, and its proof is the descriptor that removed it.
+//     A store keeps one for each partition that has left it, until the table is deleted. None can
+//     go sooner: an old disk may come asking at any time, and the proof may be all that stops it.
+//
+// Begin with Flush (replica.go), which drives everything else.
+package replica

@@ -1,0 +1,22 @@
+// Package shard is the core of a storage node: the replicas of some tables, and
+// the serving of requests on them.
+//
+// A Shard is a state machine with one owner. It has no goroutines, sockets or
+// clock. The owner calls it with whatever has arrived, then calls Flush, and calls
+// Flush again no later than the time that it returned. A table never spans two
+// shards, so a split, a snapshot and the tokens that a table's partitions share
+// are all settled without a lock.
+//
+// # Terms
+//
+//   - A group is this node's place in one partition's Raft group: a replica, and what ties it into the shard.
+//   - A turn is one group's share of a Flush. The agenda says which groups need one.
+//   - A leadership holds the requests that wait on a group while it leads, and does its chores:
+//     whatever no request asks for, such as sweeps and splits for size.
+//   - A call is one request on its way through the shard. Its ticket is what admission gave it.
+//     (The tickets of syncs are only numbers, by which a wait is matched to its end.)
+//   - Early mail is messages for a replica that doesn't exist here yet.
+//   - The host is the shard as its replicas see it, and the Env is the node as the shard sees it.
+//
+// Begin with serve.go, which is the path of a request.
+package shard
