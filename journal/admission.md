@@ -148,6 +148,30 @@ debt; and only writes log their debt, so a read's is forgotten at a failover. Ta
 that are spread over several nodes pay for every request this way, and one of 1 a second was served only 72 to
 76% of its budget.
 
+### Is it really one item?
+
+160% looks like a broken promise, but it is within the exception: 550 units and one item of 400 make 950, and
+two items 8 s apart are 800. So the question was whether faults let a window hold more than 950. They did.
+
+The model had never passed a write's debt on to the next leader, so it could not have said. Once it did
+(`Scenario.LogDebts`), we ran that table on six nodes, with cold keys at 80% of the budget and four faults of one kind
+in a minute. Each cell is the worst 10 s of 100 seeds, and in how many seeds it was over 950.
+
+| | no fault | crash | handover | pause | cut |
+|---|---|---|---|---|---|
+| writes, before | 831 | 853 | 854 | **1,169** in 4 | **1,170** in 3 |
+| writes, after | 831 | 853 | 854 | 855 | 847 |
+| after, with debts not logged | 831 | **1,236** in 8 | **1,231** in 10 | **1,198** in 8 | **1,209** in 10 |
+
+The pool believed in a debt for 0.3 s after its last report. A debtor that is paused or cut off is replaced after a
+second, and in between the pool allowed a second debt. Reports now give the amount, and the pool believes in it for as
+long as the whole budget would take to repay it, up to 10 s. That costs nothing in calm, since no debt is
+repaid sooner: 54.2 units a second were served before and after. `TestASilentDebtorLetsNoSecondItemOvershoot` fails without it.
+
+The last row is how reads behave, though a read costs at most 100 units and not 400. We left that. A new pool could
+refuse all credit for 10 s, but on the smallest tables every request is on credit, and they would stop for that long at each failover.
+Logging a read would make it a write. A debtor that falls silent before its first report, a few tens of milliseconds, is also not covered.
+
 ## Cost
 
 Admitting and finishing a request takes about 250 ns, and a router's look at a cold key 4 ns (`go test -bench

@@ -66,7 +66,40 @@ pauses and restarts. Each of these rules was removed in turn, to see that a test
 
 In the simulation's runs with one fault at a time, no fault may keep a key from being written for over 1.5 s.
 
-## Not solved
+## Support outlived the leader
 
-If only the connection for messages is silently blocked while pings get through, nothing notices
-until the transport's keepalive does.
+Support is a promise between nodes, and pings renew it whatever the groups do. We had argued that a follower
+can't help to replace a leader without breaking it off. But in a handover it votes for the heir regardless. If
+the old leader then heard nothing from the heir, say because the link between just those two was cut, it went
+on believing in its term. The other follower had no reason to write to it, and its node kept renewing the promise. An
+idle leader sends nothing, so both minted the partition's slice until the old one next had a write or a strong read. Its account
+is shared and lent, so those tokens could be spent.
+
+This was found by reading. The simulation had been meeting it all along, but checks only the table's total, which
+stayed under 105%. With a temporary probe, 6 of 600 seeds had two leaders minting for one hash for 0.7 s or more.
+
+Two rules close it, and `TestLeaderThatMissesTheEndOfItsHandoverMintsNoMore` has a story for each:
+
+- A leader stops minting when a handover begins. If it is called off, each follower must accept the leader anew.
+- A follower that learns of a new leader writes to the last one, which then checks on it and finds the later term.
+  That covers an offer that is taken late. It costs two messages.
+
+The follower waits until it knows the new leader. Were it to write on seeing the new term, the old leader might step
+down and campaign against its own heir (reasoned, not run).
+
+The probe then found no overlap that long in 600 seeds. It found 247 of 60 ms or more, and all but one were in seeds with
+the rejecting firewall described above.
+
+## A stream that nobody watches
+
+A silent peer's connections are replaced every 3 s, because TCP doubles its pause between tries. But a borrower and the
+keeper of its table's pool needn't share a group, and then nobody pings. We dropped every packet of one stream for a
+while, in a network namespace, and timed the first message after the cut ended (one run each):
+
+| cut for | 7 s | 15 s | 30 s | 60 s |
+|---|---|---|---|---|
+| before | 6.3 s | 11.4 s | 24 s | 47.3 s |
+| with `TCP_USER_TIMEOUT` at 10 s | 3.5 s | 0.7 s | 0.7 s | 0.6 s |
+
+All that time the node would have lived on its own slices. Every stream now has that option, on Linux. It should also end a
+connection for messages that is silently blocked while pings get through. No test covers it, since that takes dropped packets.

@@ -53,6 +53,14 @@ A replica that restarts while another voter is down waits, since that voter may 
 Its status says for whom. The overrides are to declare the other node lost, or to vouch for the disk
 with `--trust-disk`. A timeout would be a way of losing acknowledged writes, so there is none.
 
+We looked for a way to shorten that wait, and built none. Both of these are only reasoned:
+
+- **Demote a dead voter at once**, as the catalog does. The two that are left could then restart in turn. But if the demoted one was
+  only paused and one of the others then dies, the group is lost where today it recovers by itself.
+- **Fence the dead run.** While B still runs, it promises the leader A to make no promise with C's present boot. C can't act in a later
+  boot without A's testimony, so A could then answer for C. If C has really died the fence costs nothing. It needs a protocol for
+  lifting it, helps only while A survives, and a mistake in it loses acknowledged writes. It is the one that we would try.
+
 A replica also waits for control, in one case: it has restarted, and another of its voters has lost all knowledge
 of the partition. That voter may be the only one that knew of a move, and a review did lose a write this way (an old copy,
 a wiped disk, a voter that was cut off, and the newcomer down). To the replica it looks just like a power cut in which one disk

@@ -72,3 +72,31 @@ doubt is never called a refusal; and the catalog's refounding, by everyone or by
 
 The test of `--trust-disk` had been changed to kill all three control processes, which no longer showed that a running one
 gives way. The earlier story is back beside it, and passes. The battering test is back from 10 blows to 12.
+
+## A second reading
+
+Later, someone else read every hand-written file from the store up to control, again against the promises. That
+found no way to lose a write or give a wrong answer. It found five other defects, each shown before it was fixed.
+
+- **Two leaders minted one slice**, without end, after a handover whose old leader missed the result ([liveness.md](liveness.md#support-outlived-the-leader)).
+- **A second large item got credit** while the first debtor was paused or cut off ([admission.md](admission.md#is-it-really-one-item)).
+- **A stream to a pool stayed silent** for most of a minute after a cut of one ([liveness.md](liveness.md#a-stream-that-nobody-watches)).
+- **A move could block all repair.** A move was given up only if the newcomer's node was down. If its disk filled, or every
+  snapshot failed, the move went on for ever, and a group makes one at a time: with a voter dead, it stayed at two replicas while other
+  nodes had room. It is now given up after 10 s of a full disk or a minute of failed snapshots. Placement doesn't know how much
+  room a node has, so it may still choose one again that is not full but too small.
+- **A removed learner could stay for ever.** A zone is cut off in the middle of a move, with the leader and the newcomer in it, and
+  the others replace both. The old leader learns of it and deletes itself. The newcomer, which still follows it, has no reason to ask
+  anybody, and keeps its data and its range. A replica now passes the proof on before it goes. Our first story of this passed,
+  because the newcomer's last answer happened to arrive after the deletion, and was rebuffed.
+
+Two known complaints were looked at and left.
+
+**Replicas' tombstones are never collected.** They are bounded: one record for each partition that has left a store, deleted with
+its table. And they are evidence, since the descriptor in one is what tells an old disk that its group has moved on. What does grow without
+bound is the mark of a deleted table: a key of ten bytes on each node that held it, and a short record in the catalog.
+
+**A hot write can end *unknown* after a pause.** Its first try sits in the paused node's socket, and the new leader has no record of it and
+refuses it as hot until the router's time is up. The router can't call that a refusal, because the paused node may wake, lead again and
+then read the try. To rule that out, a request would have to name the term and generation in which it may be proposed, and every election
+and split would cost the requests in flight another hop. *Unknown* is a true answer, and a retry under the same ID is safe (reasoned, not built).
