@@ -2,6 +2,7 @@ package shard
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -15,6 +16,10 @@ const (
 	maxLeaderlessReported = 256
 	// Below this load a partition counts as idle, and is not reported for its load alone.
 	idleLoad = 0.5
+	// A partition's load and size change all the time. They are reported every figuresEvery, and sooner
+	// if they move by a quarter. A load must also move by loadNoise, which is too little to sway placement.
+	figuresEvery = 10 * time.Second
+	loadNoise    = 12
 )
 
 // reports remembers what control has yet to hear, so that a report costs what has changed and not what is held.
@@ -27,6 +32,19 @@ type reports struct {
 type reportEntry struct {
 	changed, leaderless bool
 	last                *wire.PartitionStatus // as last reported, while it leads
+	at                  time.Duration         // and when
+}
+
+// pressing reports whether a status that differs from the last can't wait.
+func (e *reportEntry) pressing(now time.Duration, status *wire.PartitionStatus) bool {
+	if e.last == nil || now-e.at >= figuresEvery {
+		return true
+	}
+	moved := func(was, is, noise float64) bool { return math.Abs(is-was) > noise+min(was, is)/4 }
+	rest := status.CloneVT()
+	rest.Load, rest.Bytes, rest.Items = e.last.Load, e.last.Bytes, e.last.Items
+	return !rest.EqualVT(e.last) ||
+		moved(float64(e.last.Load), float64(status.Load), loadNoise) || moved(float64(e.last.Bytes), float64(status.Bytes), 0)
 }
 
 // note is called after each turn of a group.
@@ -68,10 +86,12 @@ func (s *Shard) Report(now time.Duration, report *wire.NodeReport) {
 		if status.Load < idleLoad {
 			status.Load = 0
 		}
-		if !status.EqualVT(g.report.last) {
-			report.Led, g.report.last = append(report.Led, status), status
+		untold := !status.EqualVT(g.report.last)
+		if untold && g.report.pressing(now, status) {
+			report.Led = append(report.Led, status)
+			g.report.last, g.report.at, untold = status, now, false
 		}
-		g.report.changed = status.Load > 0 // its load fades without a turn
+		g.report.changed = untold || status.Load > 0 // its load fades without a turn
 		return !g.report.changed
 	})
 	s.reportLeaderless(report)
