@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"math"
 
 	"heatsink/internal/control"
 	"heatsink/internal/secrets"
@@ -17,4 +18,6 @@ type controlCmd struct {
 	control.Config `embed:""`
 }
 
-func (c *controlCmd) Run(ctx context.Context) error { return control.Run(ctx, c.Config) }
+func (c *controlCmd) Run(ctx context.Context) error {
+	return tuned(math.MaxInt, func() error { return control.Run(ctx, c.Config) })
+}

@@ -3,6 +3,8 @@ package control
 import (
 	"context"
 	"crypto/tls"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,6 +39,9 @@ type lane struct {
 }
 
 // couriers carry errands to nodes, batching whatever has queued. An idle lane has no goroutine.
+//
+// Directories are not carried, but wait for their node's next report. A rebuild changes hundreds a second,
+// each on a dozen nodes. They are never answered: a node that misses the acknowledgement reports in full.
 type couriers struct {
 	ctx    context.Context
 	tls    *tls.Config
@@ -45,13 +50,25 @@ type couriers struct {
 	mu      sync.Mutex
 	conns   map[string]*grpc.ClientConn
 	lanes   map[laneID]*lane
+	mail    map[string]map[uint64]*wire.AdminOp // by address and table: the newest directory
 	running sync.WaitGroup
+}
+
+func newCouriers(ctx context.Context, config *tls.Config, answer func([]steward.Errand, []*wire.AdminResult)) *couriers {
+	return &couriers{
+		ctx: ctx, tls: config, answer: answer,
+		conns: map[string]*grpc.ClientConn{}, lanes: map[laneID]*lane{}, mail: map[string]map[uint64]*wire.AdminOp{},
+	}
 }
 
 func (c *couriers) dispatch(errands []steward.Errand) {
 	var overflow []steward.Errand
 	c.mu.Lock()
 	for _, errand := range errands {
+		if errand.Op.GetSetDirectory() != nil {
+			c.post(errand)
+			continue
+		}
 		_, credit := errand.Op.Kind.(*wire.AdminOp_SetSplitCredit)
 		id := laneID{errand.Address, credit || errand.Op.GetConfigure() != nil}
 		if c.lanes[id] == nil {
@@ -69,6 +86,22 @@ func (c *couriers) dispatch(errands []steward.Errand) {
 	if len(overflow) > 0 {
 		c.answer(overflow, nil)
 	}
+}
+
+func (c *couriers) post(errand steward.Errand) {
+	if c.mail[errand.Address] == nil {
+		c.mail[errand.Address] = map[uint64]*wire.AdminOp{}
+	}
+	c.mail[errand.Address][errand.Op.Table] = errand.Op
+}
+
+// collect hands over what has waited for the node's report.
+func (c *couriers) collect(address string) []*wire.AdminOp {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	ops := slices.Collect(maps.Values(c.mail[address]))
+	delete(c.mail, address)
+	return ops
 }
 
 func (c *couriers) drain(id laneID, l *lane) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"heatsink/internal/catalog"
+	"heatsink/internal/control/client"
 	"heatsink/internal/control/steward"
 	"heatsink/internal/wire"
 )
@@ -14,9 +15,13 @@ import (
 // was this process that stood still, and the nodes must not all be taken for dead.
 const longestTick = 500 * time.Millisecond
 
-// proofGap follows a commit that wrote nothing, and only proved the term for those who waited. Each is a round
-// among the control processes, and without the gap a few hundred calls a second would each have one to themselves.
-const proofGap = 5 * time.Millisecond
+// A commit is a round among the control processes, even if it only proves the term for those who waited.
+// So that a few hundred calls a second don't each have one to themselves, it is followed by
+// a rest: restForEach of its callers, up to longestRest. A lone caller hardly notices.
+const restForEach, longestRest = 5 * time.Millisecond, 20 * time.Millisecond
+
+// Watchers that have nothing to hear are all answered together, every rollCall, so that they share one commit.
+const rollCall = client.WatchHold - 2*watchGap
 
 // An office is one term of the elected process. Calls take turns on the steward, and then wait
 // for the next commit, which carries all their changes together and proves that the term lasts.
@@ -31,8 +36,10 @@ type office struct {
 	steward   *steward.Steward
 	now       time.Duration
 	lastTick  time.Time
-	committed chan struct{}            // closed by the next commit; nil if nobody waits
-	news      chan struct{}            // closed when the steward's cursor has moved
+	committed chan struct{} // closed by the next commit; nil if nobody waits
+	callers   int           // who wait for it
+	news      chan struct{} // closed when the steward's cursor has moved, and at each roll call
+	nextRoll  time.Duration
 	settling  map[uint64]chan struct{} // closed when that table settles
 	lost      []uint64                 // as committed
 }
@@ -61,6 +68,7 @@ func decide[T any](ctx context.Context, o *office, f func(*steward.Steward, time
 			o.committed = make(chan struct{})
 		}
 		committed = o.committed
+		o.callers++
 	})
 	o.nudge()
 	select {
@@ -91,8 +99,10 @@ func (o *office) run() error {
 		var out steward.Output
 		var lost []uint64
 		var waiting []chan struct{}
+		var rest time.Duration
 		o.with(func(s *steward.Steward, now time.Duration) {
 			out, lost = s.Flush(now), s.Lost()
+			rest = o.restAfter(out)
 			waiting = o.takeWaiting(out.Settled, cursor != s.Cursor())
 			cursor = s.Cursor()
 		})
@@ -108,8 +118,8 @@ func (o *office) run() error {
 		for _, event := range waiting {
 			close(event)
 		}
-		if len(waiting) > 0 && len(out.Records)+len(out.Errands) == 0 {
-			o.await(o.ctx, nil, proofGap)
+		if rest > 0 {
+			o.await(o.ctx, nil, rest)
 		}
 		select {
 		case <-o.wake:
@@ -120,13 +130,25 @@ func (o *office) run() error {
 	}
 }
 
+// restAfter returns the rest that is to follow the coming commit.
+func (o *office) restAfter(out steward.Output) time.Duration {
+	switch {
+	case len(out.Records)+len(out.Errands) == 0:
+		return min(time.Duration(o.callers)*restForEach, longestRest)
+	case len(o.settling) > 0: // somebody waits for the next steps of a table
+		return 0
+	default:
+		return longestRest
+	}
+}
+
 // takeWaiting returns the events that the coming commit will bring about.
 func (o *office) takeWaiting(settled []uint64, news bool) (events []chan struct{}) {
 	if o.committed != nil {
-		events, o.committed = append(events, o.committed), nil
+		events, o.committed, o.callers = append(events, o.committed), nil, 0
 	}
-	if news {
-		events, o.news = append(events, o.news), make(chan struct{})
+	if news || o.now >= o.nextRoll {
+		events, o.news, o.nextRoll = append(events, o.news), make(chan struct{}), o.now+rollCall
 	}
 	for _, table := range settled {
 		if event := o.settling[table]; event != nil {

@@ -66,7 +66,7 @@ func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
 		ctx: ctx, term: term, metrics: s.metrics, steward: st, lastTick: time.Now(), lost: st.Lost(),
 		wake: make(chan struct{}, 1), news: make(chan struct{}), settling: map[uint64]chan struct{}{},
 	}
-	o.couriers = &couriers{ctx: ctx, tls: s.secrets.TLS(), answer: o.answer, conns: map[string]*grpc.ClientConn{}, lanes: map[laneID]*lane{}}
+	o.couriers = newCouriers(ctx, s.secrets.TLS(), o.answer)
 	s.office.Store(o)
 	slog.Info("elected", "loaded_in", time.Since(began))
 	err = o.run()
@@ -144,7 +144,7 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 		return nil, status.Error(codes.InvalidArgument, "a report must name its node")
 	}
 	s.time.vote(report.Node.Address, report.WallMs)
-	ack := &wire.NodeReportAck{ClusterMs: s.time.agreed()}
+	ack := &wire.NodeReportAck{ClusterMs: s.time.agreed(), Ops: o.couriers.collect(report.Node.Address)}
 	o.with(func(st *steward.Steward, now time.Duration) {
 		ack.WantFull, ack.LostStores = st.Report(now, report), o.lost
 	})

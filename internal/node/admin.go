@@ -32,10 +32,7 @@ func (n *node) Admin(ctx context.Context, req *wire.AdminRequest) (*wire.AdminRe
 	unfinished := &wire.AdminResult{Error: "not finished yet"}
 	results := slices.Repeat([]*wire.AdminResult{unfinished}, len(req.Ops))
 	for i, op := range req.Ops {
-		w := n.workerOf(op.Table)
-		w.inbox.post(func(now time.Duration) {
-			w.shard.Admin(now, op, func(r *wire.AdminResult) { outcomes <- outcome{i, r} })
-		})
+		n.order(op, func(r *wire.AdminResult) { outcomes <- outcome{i, r} })
 	}
 	ctx, cancel := context.WithTimeout(ctx, adminPatience)
 	defer cancel()
@@ -47,6 +44,12 @@ func (n *node) Admin(ctx context.Context, req *wire.AdminRequest) (*wire.AdminRe
 		}
 	}
 	return &wire.AdminResponse{Results: results}, nil
+}
+
+// order gives an operation to the shard that it is for.
+func (n *node) order(op *wire.AdminOp, done func(*wire.AdminResult)) {
+	w := n.workerOf(op.Table)
+	w.inbox.post(func(now time.Duration) { w.shard.Admin(now, op, done) })
 }
 
 // reportTo keeps control informed. Nothing else in the node ever waits for it.
@@ -100,6 +103,9 @@ func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAc
 func (n *node) acknowledged(ack *wire.NodeReportAck, afterFailure bool) {
 	if !n.registered.Swap(true) || afterFailure {
 		slog.Info("reporting to control")
+	}
+	for _, op := range ack.Ops {
+		n.order(op, func(*wire.AdminResult) {})
 	}
 	if !slices.Equal(ack.LostStores, n.currentConditions().LostStores) {
 		n.changeConditions(func(c *shard.Conditions) { c.LostStores = ack.LostStores })

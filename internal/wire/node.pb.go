@@ -1606,6 +1606,7 @@ type NodeReportAck struct {
 	WantFull      bool                   `protobuf:"varint,1,opt,name=want_full,json=wantFull,proto3" json:"want_full,omitempty"`
 	LostStores    []uint64               `protobuf:"fixed64,2,rep,packed,name=lost_stores,json=lostStores,proto3" json:"lost_stores,omitempty"` // declared lost for good by an operator; nobody waits for their testimony
 	ClusterMs     int64                  `protobuf:"varint,15,opt,name=cluster_ms,json=clusterMs,proto3" json:"cluster_ms,omitempty"`           // the time that most nodes agree on, or zero
+	Ops           []*AdminOp             `protobuf:"bytes,3,rep,name=ops,proto3" json:"ops,omitempty"`                                          // that could wait for this report, and need no answer
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1659,6 +1660,13 @@ func (x *NodeReportAck) GetClusterMs() int64 {
 		return x.ClusterMs
 	}
 	return 0
+}
+
+func (x *NodeReportAck) GetOps() []*AdminOp {
+	if x != nil {
+		return x.Ops
+	}
+	return nil
 }
 
 var File_node_proto protoreflect.FileDescriptor
@@ -1798,13 +1806,14 @@ const file_node_proto_rawDesc = "" +
 	"\awall_ms\x18\x0f \x01(\x03R\x06wallMs\x1a>\n" +
 	"\x10DirectoriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"l\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x94\x01\n" +
 	"\rNodeReportAck\x12\x1b\n" +
 	"\twant_full\x18\x01 \x01(\bR\bwantFull\x12\x1f\n" +
 	"\vlost_stores\x18\x02 \x03(\x06R\n" +
 	"lostStores\x12\x1d\n" +
 	"\n" +
-	"cluster_ms\x18\x0f \x01(\x03R\tclusterMs2F\n" +
+	"cluster_ms\x18\x0f \x01(\x03R\tclusterMs\x12&\n" +
+	"\x03ops\x18\x03 \x03(\v2\x14.heatsink.v1.AdminOpR\x03ops2F\n" +
 	"\x04Node\x12>\n" +
 	"\x05Admin\x12\x19.heatsink.v1.AdminRequest\x1a\x1a.heatsink.v1.AdminResponseB\x18Z\x16heatsink/internal/wireb\x06proto3"
 
@@ -1891,13 +1900,14 @@ var file_node_proto_depIdxs = []int32{
 	17, // 33: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
 	17, // 34: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
 	20, // 35: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	10, // 36: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	11, // 37: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	37, // [37:38] is the sub-list for method output_type
-	36, // [36:37] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	12, // 36: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	10, // 37: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	11, // 38: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	38, // [38:39] is the sub-list for method output_type
+	37, // [37:38] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }

@@ -594,6 +594,13 @@ func (m *NodeReportAck) CloneVT() *NodeReportAck {
 		copy(tmpContainer, rhs)
 		r.LostStores = tmpContainer
 	}
+	if rhs := m.Ops; rhs != nil {
+		tmpContainer := make([]*AdminOp, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Ops = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1631,6 +1638,23 @@ func (this *NodeReportAck) EqualVT(that *NodeReportAck) bool {
 		vy := that.LostStores[i]
 		if vx != vy {
 			return false
+		}
+	}
+	if len(this.Ops) != len(that.Ops) {
+		return false
+	}
+	for i, vx := range this.Ops {
+		vy := that.Ops[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &AdminOp{}
+			}
+			if q == nil {
+				q = &AdminOp{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
 		}
 	}
 	if this.ClusterMs != that.ClusterMs {
@@ -3160,6 +3184,18 @@ func (m *NodeReportAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if len(m.Ops) > 0 {
+		for iNdEx := len(m.Ops) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Ops[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if len(m.LostStores) > 0 {
 		for iNdEx := len(m.LostStores) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -3829,6 +3865,12 @@ func (m *NodeReportAck) SizeVT() (n int) {
 	}
 	if len(m.LostStores) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.LostStores)*8)) + len(m.LostStores)*8
+	}
+	if len(m.Ops) > 0 {
+		for _, e := range m.Ops {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.ClusterMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterMs))
@@ -7220,6 +7262,40 @@ func (m *NodeReportAck) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostStores", wireType)
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ops", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Ops = append(m.Ops, &AdminOp{})
+			if err := m.Ops[len(m.Ops)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterMs", wireType)

@@ -32,7 +32,7 @@ type Config struct {
 	Log      *slog.Logger
 }
 
-// An Errand is an operation for a node. Pass it back to Answer exactly once.
+// An Errand is an operation for a node. Pass it back to Answer exactly once, unless it sets a directory.
 type Errand struct {
 	Address string
 	Op      *wire.AdminOp
