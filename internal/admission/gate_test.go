@@ -155,6 +155,17 @@ func TestNothingIsMintedWithoutALease(t *testing.T) {
 	want(t, "admitted for the time without one", n.drain(1, 1000), 0)
 }
 
+func TestAShortLapseOfTheLeaseIsMadeUp(t *testing.T) {
+	n := newLone(100, 10000)
+	n.lease = n.now - budget.Life/2
+	during := n.drain(1, 1000)
+	n.lease = budget.Never
+	n.pass(time.Millisecond)
+	if after := n.drain(1, 1000); during > 40 || during+after < 70 || during+after > 81 {
+		t.Errorf("%d were admitted during the lapse, and %d after it", during, after)
+	}
+}
+
 func TestASuccessorStartsEmptyAndInDebt(t *testing.T) {
 	n := newLone(100, 10000)
 	n.Lead(n.now, whole, n.now+time.Second, 150)

@@ -214,7 +214,8 @@ func (t *Table) leadsAll() bool {
 }
 
 // mint credits each partition's slice for the time that it has held its lease.
-// Time without one is forfeited, since a successor may have minted for it.
+// Time without one is forfeited, since a successor may have minted for it. But a quiet leader's lease
+// lapses between renewals. If it comes back that soon there has been no successor, and the time is made up.
 func (t *Table) mint(now time.Duration) {
 	if t.live == nil {
 		return
@@ -230,18 +231,19 @@ func (t *Table) mint(now time.Duration) {
 			continue
 		}
 		until := t.gate.host.MintUntil(t.id, p.desc.Id)
-		if until >= now {
+		from := p.mintedTo
+		if until > now-budget.Life {
+			p.mintedTo = max(from, min(now, until))
 			minting += p.share
 			unsaved += p.share * budget.Unsaved(now-p.since)
 		} else {
-			p.since = now // what it had saved is expiring, so it will have to start afresh
+			p.mintedTo, p.since = now, now // what it had saved is expiring, so it will have to start afresh
 		}
-		if until >= now && p.mintedTo == t.live.minted {
+		if until >= now && from == t.live.minted {
 			together += p.share
 		} else {
-			mint(p.mintedTo, min(now, until), p.share)
+			mint(from, min(now, until), p.share)
 		}
-		p.mintedTo = now
 	}
 	mint(t.live.minted, now, together)
 	t.live.minted = now

@@ -87,6 +87,10 @@ func (m *mesh) watch(address string, on bool) {
 	m.track(func(now time.Duration) { m.tracker.Watch(now, address, on) })
 }
 
+func (m *mesh) need(address string, hold time.Duration) {
+	m.track(func(now time.Duration) { m.tracker.Need(now, address, hold) })
+}
+
 func (m *mesh) support(address string) (epoch uint64, until time.Duration) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()

@@ -114,6 +114,8 @@ func (w *worker) Watch(address string, on bool) {
 	}
 }
 
+func (w *worker) Need(address string, hold time.Duration) { w.node.mesh.need(address, hold) }
+
 func (w *worker) Support(address string) (epoch uint64, until time.Duration) {
 	return w.node.mesh.support(address)
 }

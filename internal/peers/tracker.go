@@ -9,6 +9,10 @@
 // A peer's epoch changes whenever a message between the two may have been lost, which is
 // the groups' cue to check on each other. Its support is its promise not to give this node
 // up before a stated time. A node has one Tracker, and each of its shards has a View of it.
+//
+// While neither has traffic that depends on the other, the pair rests: it makes one
+// round trip a second, and waits that much longer before it gives up. Promises stay
+// as short as ever, so a leader's support lapses between round trips, until it is needed.
 package peers
 
 import (
@@ -24,6 +28,10 @@ const (
 	Interval = 200 * time.Millisecond
 	// deadAfter is how long round trips may cease before a peer is given up.
 	deadAfter = time.Second
+	// restAfter is the time from a resting pair's last round trip to its next, which starts with a tick.
+	restAfter = 900 * time.Millisecond
+	// restGrace is added to deadAfter while it rests.
+	restGrace = time.Second
 	// supportTerm is the furthest ahead that a ping promises not to give its receiver up.
 	supportTerm = 600 * time.Millisecond
 	// A promise is trusted for nine tenths of its length, since clocks differ in rate.
@@ -71,6 +79,12 @@ type peer struct {
 	support  time.Duration // until when it has promised not to give us up
 	wallMs   int64
 
+	neededUntil time.Duration // by this side
+	needless    bool          // the other side's last word
+	resting     bool
+	pacedAt     time.Duration // when that last changed; they know of it once they have echoed this
+	heardAt     time.Duration // when the latest new echo came
+
 	ourBreaks, theirBreaks uint64
 	lost                   bool // a message to it, since the last ping
 	extraPings             int
@@ -111,8 +125,50 @@ func (t *Tracker) Watch(now time.Duration, address string, on bool) {
 		return
 	}
 	if p.watchers++; p.watchers == 1 && !p.Alive {
-		t.pingOutOfTurn(now, p)
+		t.pingOutOfTurn(now, p, true)
 	}
+}
+
+// Need says that there is traffic which depends on the peer. It renews support that is
+// running out, and keeps the pair from resting for the given time, which may be none.
+func (t *Tracker) Need(now time.Duration, address string, hold time.Duration) {
+	p := t.byName[address]
+	if p == nil {
+		return
+	}
+	p.neededUntil = max(p.neededUntil, now+hold)
+	if p.resting && (hold > 0 || p.support < now+Interval) {
+		p.pace(now)
+		t.pingOutOfTurn(now, p, true)
+	}
+}
+
+// pace starts or ends the rest. A pair that is roused has the usual slack for one round trip,
+// which is longer than any promise.
+func (p *peer) pace(now time.Duration) {
+	was := p.resting
+	switch p.resting = p.Alive && p.needless && now >= p.neededUntil; {
+	case p.resting && !was:
+		p.pacedAt, p.deadline = now, p.deadline+restGrace
+	case was && !p.resting:
+		p.pacedAt, p.deadline = now, min(p.deadline, now+deadAfter-Interval)
+	}
+}
+
+// patience is how long round trips may cease.
+func (p *peer) patience() time.Duration {
+	if p.resting {
+		return deadAfter + restGrace
+	}
+	return deadAfter
+}
+
+// fresh reports whether an echo came back soon enough to count. In a rest it waits for the next ping.
+func (p *peer) fresh(now, echo time.Duration) bool {
+	if p.Alive && echo < p.pacedAt {
+		return now-echo < deadAfter+restGrace
+	}
+	return now-echo < p.patience()
 }
 
 // Receive takes a ping.
@@ -128,15 +184,19 @@ func (t *Tracker) Receive(now time.Duration, from *wire.Identity, ping *wire.Pin
 	if ping.Watching {
 		p.wantedAt = now
 	}
-	before := p.Peer
-	if echo := time.Duration(ping.Echo); ping.EchoBoot == t.boot && echo >= p.since && echo >= p.echoed && now-echo < deadAfter {
+	before, rested := p.Peer, p.resting
+	if echo := time.Duration(ping.Echo); ping.EchoBoot == t.boot && echo >= p.since && echo >= p.echoed && p.fresh(now, echo) {
 		t.roundTrip(now, p, from, ping)
+	}
+	if from.Boot == p.Boot {
+		p.needless = ping.Needless
+		p.pace(now)
 	}
 	if p.Peer != before {
 		t.env.Changed(p.Peer)
 	}
-	if ping.Urgent || p.Alive != before.Alive || p.Boot != before.Boot {
-		t.pingOutOfTurn(now, p)
+	if ping.Urgent || rested && !p.resting || p.Alive != before.Alive || p.Boot != before.Boot {
+		t.pingOutOfTurn(now, p, false)
 	}
 }
 
@@ -144,9 +204,10 @@ func (t *Tracker) roundTrip(now time.Duration, p *peer, from *wire.Identity, pin
 	echo := time.Duration(ping.Echo)
 	if from.Boot != p.Boot {
 		p.Store, p.Boot, p.Alive, p.since, p.support = from.Store, from.Boot, false, now, 0
+		p.resting = false
 	}
 	if !p.Alive || echo > p.echoed {
-		p.echoed, p.deadline = echo, now+deadAfter
+		p.echoed, p.heardAt, p.deadline = echo, now, now+p.patience()
 	}
 	if !p.Alive {
 		p.Alive = true
@@ -185,7 +246,7 @@ func (t *Tracker) giveUp(now time.Duration, p *peer) {
 	p.deadline = now + redialEvery
 	t.env.HangUp(p.Address)
 	if p.Alive {
-		p.Alive, p.support = false, 0
+		p.Alive, p.resting, p.support = false, false, 0
 		t.breakOff(p)
 		t.env.Changed(p.Peer)
 	}
@@ -227,30 +288,45 @@ func (t *Tracker) forget(now time.Duration, p *peer) bool {
 }
 
 func (t *Tracker) pingInTurn(now time.Duration, p *peer) {
+	p.extraPings = 0
+	p.pace(now)
 	if p.lost && p.Alive {
 		t.breakOff(p)
 		t.env.Changed(p.Peer)
+	} else if t.maySkip(now, p) {
+		return
 	}
-	p.extraPings = 0
-	t.ping(now, p)
+	t.ping(now, p, p.resting)
 }
 
-func (t *Tracker) pingOutOfTurn(now time.Duration, p *peer) {
+// maySkip reports whether a resting pair needs no ping yet. The run with the lower boot
+// begins their round trips, so that two don't cross. The other steps in if it is late.
+func (t *Tracker) maySkip(now time.Duration, p *peer) bool {
+	wait := restAfter
+	if t.boot > p.Boot {
+		wait += 2 * Interval
+	}
+	return p.resting && p.echoed >= p.pacedAt && now-p.heardAt < wait
+}
+
+func (t *Tracker) pingOutOfTurn(now time.Duration, p *peer, urgent bool) {
 	if p.extraPings++; p.extraPings <= maxExtraPings {
-		t.ping(now, p)
+		t.ping(now, p, urgent)
 	}
 }
 
-func (t *Tracker) ping(now time.Duration, p *peer) {
+func (t *Tracker) ping(now time.Duration, p *peer, urgent bool) {
+	acquainted := p.Alive && p.toEcho.boot == p.Boot
 	ping := &wire.Ping{
 		Stamp:    int64(now),
 		EchoBoot: p.toEcho.boot,
 		Echo:     p.toEcho.stamp,
 		Breaks:   p.ourBreaks,
 		Watching: p.watchers > 0,
-		Urgent:   !p.Alive || p.toEcho.boot != p.Boot,
+		Urgent:   urgent || !acquainted,
+		Needless: now >= p.neededUntil,
 	}
-	if !ping.Urgent {
+	if acquainted {
 		// The peer counts from when it sent its ping, which was earlier, so its support ends first.
 		ping.Support = int64(min(p.deadline, now+supportTerm) - p.toEcho.arrived)
 	}

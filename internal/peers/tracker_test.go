@@ -18,6 +18,7 @@ type pair struct {
 	now   time.Duration
 	a, b  *end
 	boots uint64
+	quiet bool // otherwise both have traffic that depends on the other
 }
 
 type end struct {
@@ -42,8 +43,16 @@ type letter struct {
 	ping *wire.Ping
 }
 
-func newPair() *pair {
-	p := &pair{}
+func newPair() *pair { return start(&pair{}) }
+
+// newQuietPair returns a pair that has come to rest.
+func newQuietPair() *pair {
+	p := start(&pair{quiet: true})
+	p.run(time.Second)
+	return p
+}
+
+func start(p *pair) *pair {
 	p.a, p.b = &end{pair: p}, &end{pair: p}
 	for name, e := range map[string]*end{"a": p.a, "b": p.b} {
 		e.id, e.delay = &wire.Identity{Address: name, Store: 7}, func() time.Duration { return ms }
@@ -69,7 +78,12 @@ func (e *end) restart() {
 	e.started, e.due, e.sees = e.pair.now, 0, replica.Peer{}
 	e.tracker = NewTracker(e.id.Boot, e)
 	e.tracker.Watch(0, e.other().id.Address, true)
+	if !e.pair.quiet {
+		e.need(time.Hour)
+	}
 }
+
+func (e *end) need(hold time.Duration) { e.tracker.Need(e.clock(), e.other().id.Address, hold) }
 
 func (e *end) Ping(_ string, ping *wire.Ping) {
 	if e.sent++; !e.cut {
@@ -195,9 +209,93 @@ func TestPingsLastWhileEitherSideWatches(t *testing.T) {
 	}
 }
 
+func TestAQuietPairMakesOneRoundTripASecond(t *testing.T) {
+	p := newQuietPair()
+	sees, sent := p.a.sees, p.a.sent
+	for range 10_000 {
+		p.run(10 * ms)
+		for _, e := range []*end{p.a, p.b} {
+			if _, until := e.tracker.Support(e.other().id.Address); e.clock()-until > 700*ms {
+				t.Fatalf("at %v support ran out at %v: its tokens would be forfeited", e.clock(), until)
+			}
+		}
+	}
+	if p.a.sees != sees || p.a.sent-sent > 115 {
+		t.Errorf("100 seconds took %d pings, and turned %+v into %+v", p.a.sent-sent, sees, p.a.sees)
+	}
+}
+
+// atEveryPhase tells a story once for each moment between a quiet pair's round trips.
+func atEveryPhase(story func(*pair)) {
+	for phase := time.Duration(0); phase < 1200*ms; phase += 10 * ms {
+		p := newQuietPair()
+		p.run(phase)
+		story(p)
+	}
+}
+
+func TestSupportIsOneRoundTripAway(t *testing.T) {
+	atEveryPhase(func(p *pair) {
+		p.a.need(0)
+		p.run(3 * ms)
+		if _, until := p.a.tracker.Support("b"); until < p.a.clock()+Interval/2 {
+			t.Fatalf("at %v support is until %v", p.a.clock(), until)
+		}
+	})
+}
+
+func TestAQuietPairNoticesAOneWayCutLater(t *testing.T) {
+	atEveryPhase(func(p *pair) {
+		p.a.cut = true
+		p.run(750 * ms)
+		p.want(t, true, "early in the cut")
+		p.run(2500 * ms)
+		p.want(t, false, "after 3.25 s")
+	})
+}
+
+func TestTrafficOnEitherSideEndsTheRest(t *testing.T) {
+	for name, pause := range map[string]func(*pair){
+		"the leader was busy":   func(p *pair) { p.a.need(time.Second); p.run(3 * ms); p.a.paused = true },
+		"a router goes looking": func(p *pair) { p.a.paused = true; p.run(200 * ms); p.b.need(time.Second) },
+	} {
+		atEveryPhase(func(p *pair) {
+			pause(p)
+			if p.run(time.Second); p.b.sees.Alive {
+				t.Fatalf("%s: a is taken for alive a second later", name)
+			}
+		})
+	}
+}
+
+func TestChangesOfPaceAccuseNobody(t *testing.T) {
+	rng, p := rand.New(rand.NewPCG(1, 0)), newQuietPair()
+	p.a.delay = func() time.Duration { return time.Duration(rng.IntN(250)) * ms }
+	p.b.delay = p.a.delay
+	for range 2000 {
+		[]*end{p.a, p.b}[rng.IntN(2)].need(time.Duration(rng.IntN(3)) * 500 * ms)
+		p.run(time.Duration(rng.IntN(4000)) * ms)
+	}
+	if deaths := p.a.deaths + p.b.deaths; deaths > 0 {
+		t.Errorf("%d deaths", deaths)
+	}
+}
+
 // Under any mix of delays, cuts, pauses and restarts: support is never claimed from a run that has given
 // the claimant up, a boot once replaced never returns, and the two find each other when the faults end.
-func TestPromisesHoldUnderRandomFaults(t *testing.T) {
+func TestPromisesHoldUnderRandomFaults(t *testing.T) { testPromises(t, newPair, disturb) }
+
+func TestPromisesHoldWhileTrafficComesAndGoes(t *testing.T) {
+	testPromises(t, newQuietPair, func(rng *rand.Rand, e *end) {
+		if rng.IntN(2) == 0 {
+			disturb(rng, e)
+		} else if !e.paused {
+			e.need(time.Duration(rng.IntN(3)) * 500 * ms)
+		}
+	})
+}
+
+func testPromises(t *testing.T, newPair func() *pair, disturb func(*rand.Rand, *end)) {
 	for seed := range uint64(100) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			rng, p := rand.New(rand.NewPCG(seed, 0)), newPair()

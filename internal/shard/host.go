@@ -29,6 +29,7 @@ type host struct {
 type watched struct {
 	peer   replica.Peer
 	groups map[*group]struct{}
+	heldAt time.Duration // when the Env was last told to keep a close watch
 }
 
 // A syncWaiter is a group, or else a function.

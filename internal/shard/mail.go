@@ -44,6 +44,9 @@ func addressee(m *wire.PeerMessage) replica.Name {
 func (s *Shard) Deliver(now time.Duration, from *wire.Identity, m *wire.PeerMessage) {
 	s.now = now
 	if am := m.GetAdmission(); am != nil {
+		if t := s.tables[m.Table]; t != nil && am.Kind == wire.AdmissionMessage_CALL {
+			s.noteUse(t)
+		}
 		s.gate.Receive(now, from.Address, m.Table, am)
 		return
 	}

@@ -39,6 +39,7 @@ func (s *Shard) Request(now time.Duration, from Client, req *wire.Request) {
 	s.stats.InFlight++
 	c := &call{req: req, client: from, deadline: now + time.Duration(req.TimeoutMs)*time.Millisecond}
 	c.ticket.Handle = c
+	s.noteRequest(req)
 	s.route(c)
 }
 

@@ -46,6 +46,7 @@ type actor struct {
 	ticket uint64
 
 	cramped bool // no snapshot fits on its disk
+	needs   []string
 }
 
 // newStage starts the nodes, and a table of one partition on the first three. The first one leads.
@@ -169,6 +170,10 @@ func (a *actor) Watch(address string, on bool) {
 	if on {
 		a.do(func() { a.learn(address) })
 	}
+}
+
+func (a *actor) Need(address string, hold time.Duration) {
+	a.needs = append(a.needs, fmt.Sprint(address, " ", hold))
 }
 
 func (a *actor) Support(address string) (uint64, time.Duration) {

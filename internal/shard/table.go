@@ -33,6 +33,7 @@ type table struct {
 	directory *wire.Directory
 	admission *admission.Table
 	recorder  *heatmap.Recorder // nil unless an operator is looking
+	use       use
 }
 
 // table returns the table, and starts a record of it if there is none.

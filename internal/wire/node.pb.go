@@ -145,6 +145,7 @@ type Ping struct {
 	WallMs        int64                  `protobuf:"varint,6,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`
 	Watching      bool                   `protobuf:"varint,7,opt,name=watching,proto3" json:"watching,omitempty"` // the sender shares a group with the receiver
 	Urgent        bool                   `protobuf:"varint,8,opt,name=urgent,proto3" json:"urgent,omitempty"`     // answer at once
+	Needless      bool                   `protobuf:"varint,9,opt,name=needless,proto3" json:"needless,omitempty"` // the sender has no traffic that depends on the receiver; if neither has, they ping less often
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +232,13 @@ func (x *Ping) GetWatching() bool {
 func (x *Ping) GetUrgent() bool {
 	if x != nil {
 		return x.Urgent
+	}
+	return false
+}
+
+func (x *Ping) GetNeedless() bool {
+	if x != nil {
+		return x.Needless
 	}
 	return false
 }
@@ -1678,7 +1686,7 @@ const file_node_proto_rawDesc = "" +
 	"\bIdentity\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x06R\x05store\x12\x12\n" +
-	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xcc\x01\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xe8\x01\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12\x1b\n" +
 	"\techo_boot\x18\x02 \x01(\x06R\bechoBoot\x12\x12\n" +
@@ -1687,7 +1695,8 @@ const file_node_proto_rawDesc = "" +
 	"\x06breaks\x18\x05 \x01(\x04R\x06breaks\x12\x17\n" +
 	"\awall_ms\x18\x06 \x01(\x03R\x06wallMs\x12\x1a\n" +
 	"\bwatching\x18\a \x01(\bR\bwatching\x12\x16\n" +
-	"\x06urgent\x18\b \x01(\bR\x06urgent\"\xb1\x01\n" +
+	"\x06urgent\x18\b \x01(\bR\x06urgent\x12\x1a\n" +
+	"\bneedless\x18\t \x01(\bR\bneedless\"\xb1\x01\n" +
 	"\tPeerBatch\x12-\n" +
 	"\x06sender\x18\x02 \x01(\v2\x15.heatsink.v1.IdentityR\x06sender\x12\x18\n" +
 	"\adialled\x18\x03 \x01(\x03R\adialled\x12%\n" +

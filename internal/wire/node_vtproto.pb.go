@@ -53,6 +53,7 @@ func (m *Ping) CloneVT() *Ping {
 	r.WallMs = m.WallMs
 	r.Watching = m.Watching
 	r.Urgent = m.Urgent
+	r.Needless = m.Needless
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -665,6 +666,9 @@ func (this *Ping) EqualVT(that *Ping) bool {
 		return false
 	}
 	if this.Urgent != that.Urgent {
+		return false
+	}
+	if this.Needless != that.Needless {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1751,6 +1755,16 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Needless {
+		i--
+		if m.Needless {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Urgent {
 		i--
@@ -3268,6 +3282,9 @@ func (m *Ping) SizeVT() (n int) {
 	if m.Urgent {
 		n += 2
 	}
+	if m.Needless {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4156,6 +4173,26 @@ func (m *Ping) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Urgent = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Needless", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Needless = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
