@@ -194,7 +194,7 @@ func TestAccessKeys(t *testing.T) {
 		only := func(id string) *wire.Changes {
 			return &wire.Changes{Keys: &wire.AccessKeyList{Keys: []*wire.AccessKey{{Id: id}}}}
 		}
-		if _, err := b.AccessKey("old"); status.Code(err) != codes.Unavailable || b.ready() == nil {
+		if _, err := b.AccessKey("old"); err != errNoKeys || b.ready() == nil {
 			t.Fatalf("before control was heard: %v", err)
 		}
 		c.announce(only("old"))

@@ -1,11 +1,9 @@
 package router
 
 import (
+	"errors"
 	"sync/atomic"
 	"time"
-
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"heatsink/internal/wire"
 )
@@ -18,7 +16,8 @@ const (
 	firstKeysGrace = 2 * time.Second
 )
 
-var errNoKeys = status.Error(codes.Unavailable, "this router has not yet heard from control")
+// errNoKeys is a plain error, since /readyz shows it as it is. The front door takes it for UNAVAILABLE.
+var errNoKeys = errors.New("this router has not yet heard from control")
 
 // keys are the valid access keys, as control last listed them.
 type keys struct{ current atomic.Pointer[keyring] }

@@ -61,7 +61,7 @@ type ClusterFlags struct {
 	Routers     int      `group:"A cluster of its own (the default)" help:"Routers." default:"${routers=2}"`
 	Controls    int      `group:"A cluster of its own (the default)" help:"Control processes." default:"3"`
 	Ceiling     int      `group:"A cluster of its own (the default)" help:"Hard limit of one partition, in units a second." default:"${ceiling=500}"`
-	Procs       int      `group:"A cluster of its own (the default)" help:"GOMAXPROCS of each node and router (default: all of the cluster's cores)." placeholder:"N"`
+	Procs       int      `group:"A cluster of its own (the default)" help:"GOMAXPROCS of each node and router (default: the cluster's cores, up to 8)." placeholder:"N"`
 	Binary      string   `group:"A cluster of its own (the default)" help:"Run the cluster from this build, not from the one that measures it." type:"existingfile" placeholder:"FILE"`
 	Dir         string   `group:"A cluster of its own (the default)" help:"Put data and logs in a new folder under this one, and keep it." type:"path" placeholder:"DIR"`
 	NodeFlag    []string `group:"A cluster of its own (the default)" help:"Pass this to each node." sep:"none" placeholder:"FLAG"`
