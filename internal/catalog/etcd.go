@@ -18,7 +18,6 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
-	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
 	"heatsink/internal/secrets"
@@ -95,7 +94,7 @@ func etcdConfig(cfg Config, dir string) *embed.Config {
 	// That check refuses changes for seconds after any member connects. Ours need no such
 	// care: they remove only members that have stopped, and add only learners.
 	c.StrictReconfigCheck = false
-	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(logBridge{}))
+	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(etcdLogger(cfg))
 	return c
 }
 

@@ -65,6 +65,9 @@ type Config struct {
 	// TrustDisk lets a majority found the cluster anew without hearing from the rest.
 	// If one of that majority has an old disk, the latest changes may be lost.
 	TrustDisk bool
+	// OutOfRoom is called when a write of etcd's finds the disk full. etcd can neither
+	// go on nor be stopped, so if this is nil or returns, the process exits.
+	OutOfRoom func()
 }
 
 // A Member is one control process's part in the catalog.
@@ -77,6 +80,7 @@ type Member struct {
 	etcd     atomic.Pointer[etcd]                 // nil while it waits
 	standing atomic.Pointer[wire.CatalogStanding] // nil between waiting and running
 	awaited  atomic.Pointer[string]               // what it waits for; empty once it is a voter
+	stalled  atomic.Bool
 	door     door
 }
 
@@ -114,6 +118,8 @@ func New(cfg Config, server grpc.ServiceRegistrar) (*Member, error) {
 
 // Run keeps the member in the cluster until the context ends.
 func (m *Member) Run(ctx context.Context) {
+	var watching sync.WaitGroup
+	watching.Go(func() { m.watchDisk(ctx) })
 	for err := error(nil); ctx.Err() == nil; {
 		var e *etcd
 		if whole, ok := wholeLog(err); ok {
@@ -137,6 +143,7 @@ func (m *Member) Run(ctx context.Context) {
 	for _, conn := range m.others {
 		conn.Close()
 	}
+	watching.Wait()
 	m.lock.Close()
 }
 
@@ -180,12 +187,19 @@ func (m *Member) waitsFor(what string) {
 // If it fails after starting etcd, it returns that too.
 func (m *Member) enter(ctx context.Context) (*etcd, error) {
 	best := bestLog(m.cfg.Dir)
+	noRoom := checkRoom(m.cfg.Dir, best)
 	m.standing.Store(&wire.CatalogStanding{
 		Controls: m.cfg.Controls, Spell: rand.Uint64() | 1,
-		LastTerm: best.term, LastIndex: best.index, TrustDisk: m.cfg.TrustDisk,
+		LastTerm: best.term, LastIndex: best.index, TrustDisk: m.cfg.TrustDisk, NoRoom: noRoom != nil,
 	})
 	defer m.standing.Store(nil)
 	for before := (view)(nil); wait.For(ctx, lookEvery); {
+		if full := checkRoom(m.cfg.Dir, best) != nil; full != (noRoom != nil) {
+			return nil, errors.New("the room on its disk has changed") // a standing is fixed for its spell
+		} else if full {
+			m.waitsFor(noRoom.Error())
+			continue
+		}
 		now := m.look(ctx)
 		if leader := now.leader(); leader >= 0 {
 			if roster, err := m.knock(ctx, leader); err == nil {
@@ -196,6 +210,10 @@ func (m *Member) enter(ctx context.Context) (*etcd, error) {
 		} else if now.founder() == m.self && now.sameSpells(before) {
 			// Two looks that agree prove an instant at which everyone was waiting.
 			m.standing.Store(nil)
+			// A third, now that it is seen to have stopped, shuts out one that has since found room and outranks it.
+			if now[m.self] = nil; !m.look(ctx).sameSpells(now) {
+				return nil, errors.New("another process has moved meanwhile")
+			}
 			return m.found(ctx, best)
 		} else if absent := now.absent(m.cfg.Controls); len(absent) > 0 {
 			m.waitsFor("waiting for " + strings.Join(absent, " and ") +

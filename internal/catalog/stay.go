@@ -83,14 +83,14 @@ func (m *Member) voters(e *etcd) []uint64 {
 // It lets the two that remain of three restart in turn, each vouching for the other.
 func (m *Member) evictTheDead(ctx context.Context, e *etcd, voters []uint64, silentSince []time.Time) {
 	for i, s := range m.look(ctx) {
-		if s != nil || voters[i] == 0 {
+		if s != nil && !waits(s) || voters[i] == 0 {
 			silentSince[i] = time.Time{}
 			continue
 		}
 		if silentSince[i].IsZero() {
 			silentSince[i] = time.Now()
 		}
-		dead := time.Since(silentSince[i]) > evictAfter || refuses(m.cfg.Controls[i])
+		dead := waits(s) || time.Since(silentSince[i]) > evictAfter || refuses(m.cfg.Controls[i])
 		if dead && m.door.evict(ctx, e, voters[i], len(voters)) == nil {
 			slog.Warn("catalog: dropped a member that is down; it will rejoin when it returns", "address", m.cfg.Controls[i])
 		}

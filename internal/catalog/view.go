@@ -30,7 +30,7 @@ func (v view) founder() int {
 			return -1
 		}
 		waiting++
-		if best < 0 || cmp.Or(cmp.Compare(s.LastTerm, v[best].LastTerm), cmp.Compare(s.LastIndex, v[best].LastIndex)) > 0 {
+		if best < 0 || outranks(s, v[best]) {
 			best = i
 		}
 	}
@@ -38,6 +38,12 @@ func (v view) founder() int {
 		return best
 	}
 	return -1
+}
+
+// outranks goes by the logs, and between equal ones prefers a process that has room to found.
+func outranks(a, b *wire.CatalogStanding) bool {
+	order := cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
+	return order > 0 || order == 0 && b.NoRoom && !a.NoRoom
 }
 
 // trusting reports whether an operator has said to do without those that are absent.

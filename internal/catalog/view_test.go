@@ -16,6 +16,12 @@ func trusting(term, index uint64) *wire.CatalogStanding {
 	return s
 }
 
+func full(term, index uint64) *wire.CatalogStanding {
+	s := waiting(term, index)
+	s.NoRoom = true
+	return s
+}
+
 func running(member uint64) *wire.CatalogStanding { return &wire.CatalogStanding{Member: member} }
 
 func TestWhoMayFound(t *testing.T) {
@@ -29,6 +35,8 @@ func TestWhoMayFound(t *testing.T) {
 		"two good logs and a silence":   {view{waiting(5, 9), waiting(5, 9), nil}, nobody},
 		"the term decides":              {view{waiting(4, 90), waiting(5, 9), waiting(0, 0)}, 1},
 		"then the index":                {view{waiting(5, 8), waiting(0, 0), waiting(5, 9)}, 2},
+		"then room":                     {view{full(5, 9), waiting(5, 9), waiting(5, 9)}, 1},
+		"but never before a log":        {view{waiting(5, 8), full(5, 9), waiting(5, 8)}, 1},
 		"one still runs":                {view{waiting(5, 9), waiting(5, 9), running(7)}, nobody},
 		"one is starting":               {view{waiting(5, 9), waiting(5, 9), running(0)}, nobody},
 		"a trusted majority":            {view{trusting(5, 8), waiting(5, 9), nil}, 1},

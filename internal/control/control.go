@@ -13,7 +13,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"sync"
+	"syscall"
+	"time"
 
 	"heatsink/internal/catalog"
 	"heatsink/internal/control/steward"
@@ -57,6 +60,7 @@ func Run(ctx context.Context, cfg Config) error {
 	server := link.NewServer(keys.TLS())
 	member, err := catalog.New(catalog.Config{
 		Dir: cfg.Dir, Listen: cfg.Listen, Advertise: cfg.Advertise, Controls: cfg.Control, Secrets: keys, TrustDisk: cfg.TrustDisk,
+		OutOfRoom: startAfresh,
 	}, server)
 	if err != nil {
 		return err
@@ -81,4 +85,16 @@ func Run(ctx context.Context, cfg Config) error {
 	server.Stop()
 	running.Wait()
 	return err
+}
+
+// startAfresh replaces the process with a new run of itself, which waits for room and then
+// rejoins. To the catalog that is a crash and a restart, and those are safe at any moment.
+func startAfresh() {
+	slog.Error("the disk is full; starting afresh, to rejoin when there is room")
+	time.Sleep(time.Second) // a disk can seem to have room and still refuse writes
+	program, err := os.Executable()
+	if err == nil {
+		err = syscall.Exec(program, os.Args, os.Environ())
+	}
+	slog.Error("could not start afresh", "err", err)
 }

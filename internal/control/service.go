@@ -93,6 +93,9 @@ func (s *service) openSteward(ctx context.Context, term *catalog.Term) (*steward
 }
 
 func (s *service) ready() error {
+	if s.member.Stalled() {
+		return errors.New("the disk has stalled")
+	}
 	if err := s.member.Ready(); err != nil {
 		return err
 	}

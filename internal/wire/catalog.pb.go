@@ -33,6 +33,7 @@ type CatalogStanding struct {
 	LastTerm      uint64 `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"` // of the best log on its disk
 	LastIndex     uint64 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	TrustDisk     bool   `protobuf:"varint,7,opt,name=trust_disk,json=trustDisk,proto3" json:"trust_disk,omitempty"`
+	NoRoom        bool   `protobuf:"varint,8,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"` // while it waits: its disk is too full to run a member
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -112,6 +113,13 @@ func (x *CatalogStanding) GetLastIndex() uint64 {
 func (x *CatalogStanding) GetTrustDisk() bool {
 	if x != nil {
 		return x.TrustDisk
+	}
+	return false
+}
+
+func (x *CatalogStanding) GetNoRoom() bool {
+	if x != nil {
+		return x.NoRoom
 	}
 	return false
 }
@@ -632,7 +640,7 @@ var File_catalog_proto protoreflect.FileDescriptor
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\rcatalog.proto\x12\vheatsink.v1\x1a\rcontrol.proto\x1a\n" +
-	"node.proto\x1a\x0fpartition.proto\"\xd0\x01\n" +
+	"node.proto\x1a\x0fpartition.proto\"\xe9\x01\n" +
 	"\x0fCatalogStanding\x12\x1a\n" +
 	"\bcontrols\x18\x01 \x03(\tR\bcontrols\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x06R\x06member\x12\x18\n" +
@@ -642,7 +650,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12\x1d\n" +
 	"\n" +
-	"trust_disk\x18\a \x01(\bR\ttrustDisk\"'\n" +
+	"trust_disk\x18\a \x01(\bR\ttrustDisk\x12\x17\n" +
+	"\ano_room\x18\b \x01(\bR\x06noRoom\"'\n" +
 	"\vCatalogJoin\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\":\n" +
 	"\rCatalogMember\x12\x0e\n" +

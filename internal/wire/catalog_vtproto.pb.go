@@ -31,6 +31,7 @@ func (m *CatalogStanding) CloneVT() *CatalogStanding {
 	r.LastTerm = m.LastTerm
 	r.LastIndex = m.LastIndex
 	r.TrustDisk = m.TrustDisk
+	r.NoRoom = m.NoRoom
 	if rhs := m.Controls; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -267,6 +268,9 @@ func (this *CatalogStanding) EqualVT(that *CatalogStanding) bool {
 		return false
 	}
 	if this.TrustDisk != that.TrustDisk {
+		return false
+	}
+	if this.NoRoom != that.NoRoom {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -569,6 +573,16 @@ func (m *CatalogStanding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NoRoom {
+		i--
+		if m.NoRoom {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.TrustDisk {
 		i--
@@ -1136,6 +1150,9 @@ func (m *CatalogStanding) SizeVT() (n int) {
 	if m.TrustDisk {
 		n += 2
 	}
+	if m.NoRoom {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1476,6 +1493,26 @@ func (m *CatalogStanding) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TrustDisk = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoRoom", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoRoom = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

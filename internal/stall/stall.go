@@ -1,0 +1,57 @@
+// Package stall notices a disk that has stopped answering, and ends the process if it stays so.
+package stall
+
+import (
+	"log/slog"
+	"os"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// LookEvery is how often Look is to be called.
+	LookEvery = 500 * time.Millisecond
+	// Stalls are counted in looks and not by the clock, so a pause of the whole process is never one.
+	looksToStall = 5  // above the slowest sync of a disk that is merely busy
+	looksToExit  = 60 // so that whoever supervises the process finds out
+)
+
+// An Activity lets one goroutine see that another is stuck in a piece of work.
+type Activity struct {
+	steps atomic.Uint64 // odd during the work
+
+	seen  uint64 // these two are the onlooker's
+	looks int
+}
+
+// Begin comes before each piece of work.
+func (a *Activity) Begin() { a.steps.Add(1) }
+
+// End comes after it.
+func (a *Activity) End() { a.steps.Add(1) }
+
+// Count returns how many pieces have ended.
+func (a *Activity) Count() uint64 { return a.steps.Load() / 2 }
+
+// look returns for how many looks the same piece of work has been going on.
+func (a *Activity) look() int {
+	if steps := a.steps.Load(); steps != a.seen || steps%2 == 0 {
+		a.seen, a.looks = steps, 0
+	} else {
+		a.looks++
+	}
+	return a.looks
+}
+
+// Look reports whether any of the activities has stalled. Unless there is an excuse, it exits once one has for long.
+func Look(excused bool, activities ...*Activity) (stalled bool) {
+	stuck := 0
+	for _, a := range activities {
+		stuck = max(stuck, a.look())
+	}
+	if stuck >= looksToExit && !excused {
+		slog.Error("the disk has not answered for too long; exiting", "waited", time.Duration(stuck)*LookEvery)
+		os.Exit(1) // a graceful stop would wait for the disk
+	}
+	return stuck >= looksToStall
+}
