@@ -95,7 +95,11 @@ func (c *call) undone(t *table, reply *wire.Reply, write bool) error {
 	case reply.Status != wire.Reply_REFUSED && write:
 		return errWriteUnknown
 	}
-	return refusal{reason: cmp.Or(reply.Refusal, wire.Refusal_UNREACHABLE), retryAfterMs: reply.RetryAfterMs, table: t.name, write: write}
+	r := refusal{reason: cmp.Or(reply.Refusal, wire.Refusal_UNREACHABLE), retryAfterMs: reply.RetryAfterMs, table: t.name, write: write}
+	if reply.DiskFull {
+		r.detail = "The disks that hold this key's partition are full"
+	}
+	return r
 }
 
 // read decodes the reply to a read.

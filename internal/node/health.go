@@ -5,62 +5,30 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
-	"sync/atomic"
 	"time"
 
 	"heatsink/internal/shard"
+	"heatsink/internal/stall"
 	"heatsink/internal/wait"
 )
 
-const (
-	lookEvery = 500 * time.Millisecond
-	// Stalls are counted in looks and not by the clock, so a pause of the whole process is never one.
-	looksToStall = 5  // then fall silent, so that leaders move away
-	looksToExit  = 60 // then end, so that whoever supervises the process finds out
-
-	// statsTimeout is how long a probe or a scrape waits for a busy shard.
-	statsTimeout = time.Second
-)
-
-// An activity lets one goroutine see that another is stuck in a piece of work.
-type activity struct {
-	steps atomic.Uint64 // odd during the work
-
-	seen  uint64 // these two are the onlooker's
-	looks int
-}
-
-func (a *activity) begin() { a.steps.Add(1) }
-func (a *activity) end()   { a.steps.Add(1) }
-
-// look returns for how many looks the same piece of work has been going on.
-func (a *activity) look() int {
-	if steps := a.steps.Load(); steps != a.seen || steps%2 == 0 {
-		a.seen, a.looks = steps, 0
-	} else {
-		a.looks++
-	}
-	return a.looks
-}
+// statsTimeout is how long a probe or a scrape waits for a busy shard.
+const statsTimeout = time.Second
 
 // watchDisk notices a disk that fills or stalls. A worker that hangs can only be waiting for the disk too.
 func (n *node) watchDisk() {
-	for ok := true; ok; ok = wait.For(n.life, lookEvery) {
-		stuck := n.syncer.busy.look()
-		for _, w := range n.workers {
-			stuck = max(stuck, w.busy.look())
-		}
-		if stuck >= looksToExit && !n.disk.WaitingForRoom() {
-			slog.Error("the disk has not answered for too long; exiting", "waited", time.Duration(stuck)*lookEvery)
-			os.Exit(1) // a graceful stop would wait for the disk
-		}
-		if stalled := stuck >= looksToStall; n.stalled.Swap(stalled) != stalled {
+	activities := []*stall.Activity{&n.syncer.busy}
+	for _, w := range n.workers {
+		activities = append(activities, &w.busy)
+	}
+	for ok := true; ok; ok = wait.For(n.life, stall.LookEvery) {
+		if stalled := stall.Look(n.disk.WaitingForRoom(), activities...); n.stalled.Swap(stalled) != stalled {
 			slog.Warn("the disk's state has changed", "stalled", stalled)
 		}
-		if full := n.disk.Full(); full != n.currentConditions().DiskFull {
-			slog.Warn("the disk's state has changed", "full", full, "reserve_mib", n.cfg.Reserve)
-			n.changeConditions(func(c *shard.Conditions) { c.DiskFull = full })
+		full, spent := n.disk.Fullness()
+		if was := n.currentConditions(); full != was.DiskFull || spent != was.DiskSpent {
+			slog.Warn("the disk's state has changed", "full", full, "too_full_to_delete", spent, "reserve_mib", n.cfg.Reserve)
+			n.changeConditions(func(c *shard.Conditions) { c.DiskFull, c.DiskSpent = full, spent })
 		}
 	}
 }

@@ -56,21 +56,3 @@ func TestPeersWaitForRoom(t *testing.T) {
 		t.Error(err)
 	}
 }
-
-func TestOnlyOneLongPieceOfWorkIsAStall(t *testing.T) {
-	var a activity
-	for range 2 * looksToStall {
-		a.begin()
-		if a.look() != 0 {
-			t.Fatal("work that keeps finishing looks stuck")
-		}
-		a.end()
-	}
-	if a.look(); a.look() != 0 {
-		t.Fatal("idleness looks stuck")
-	}
-	a.begin()
-	if a.look(); a.look() != 1 {
-		t.Fatal("unfinished work doesn't look stuck")
-	}
-}

@@ -35,7 +35,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	e.counter("snapshot_received_bytes", "Data received to rebuild replicas.", float64(n.snapshots.in.bytes.Load()))
 
 	m := n.disk.Metrics()
-	e.counter("syncs", "Syncs of the log, each shared by all that waited.", float64(n.syncer.busy.steps.Load()/2))
+	e.counter("syncs", "Syncs of the log, each shared by all that waited.", float64(n.syncer.busy.Count()))
 	e.counter("sync_seconds", "Time spent in those syncs.", time.Duration(n.syncer.spent.Load()).Seconds())
 	e.gauge("disk_full", "1 while writes are refused for lack of room.", oneIf(n.currentConditions().DiskFull))
 	e.gauge("disk_stalled", "1 while the disk doesn't answer.", oneIf(n.stalled.Load()))

@@ -10,6 +10,7 @@ import (
 	"heatsink/internal/peers"
 	"heatsink/internal/replica"
 	"heatsink/internal/shard"
+	"heatsink/internal/stall"
 	"heatsink/internal/store"
 	"heatsink/internal/wire"
 )
@@ -23,7 +24,7 @@ type worker struct {
 	view  *peers.View
 
 	ticket atomic.Uint64 // the latest sync asked for
-	busy   activity
+	busy   stall.Activity
 }
 
 func newWorker(n *node) *worker {
@@ -63,8 +64,8 @@ func (w *worker) run(ctx context.Context) {
 }
 
 func (w *worker) play(t *turn) (next time.Duration) {
-	w.busy.begin()
-	defer w.busy.end()
+	w.busy.Begin()
+	defer w.busy.End()
 	for _, e := range t.events {
 		now := w.node.now()
 		w.tellNews(now)
@@ -141,7 +142,7 @@ type syncer struct {
 	workers []*worker
 	wake    chan struct{}
 
-	busy  activity
+	busy  stall.Activity
 	spent atomic.Int64 // nanoseconds
 }
 
@@ -176,8 +177,8 @@ func (s *syncer) run(ctx context.Context) {
 }
 
 func (s *syncer) sync() {
-	s.busy.begin()
-	defer s.busy.end()
+	s.busy.Begin()
+	defer s.busy.End()
 	began := time.Now()
 	s.engine.Sync()
 	s.spent.Add(int64(time.Since(began)))

@@ -101,7 +101,7 @@ func (r *Replica) refillEmptied(now time.Duration) {
 
 func (r *Replica) settleLearner(now time.Duration, learner *wire.Member) {
 	f, peer := r.office.follower(learner.Replica), r.host.Peer(learner.Address)
-	if r.alive(learner) && !f.diskFull {
+	if r.alive(learner) && !f.full() {
 		f.lastSeen = now
 	}
 	stuck := now-f.lastSeen > learnerPatience || f.failures.last-f.failures.first > snapshotPatience

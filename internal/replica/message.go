@@ -121,7 +121,7 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 	}
 	out := messageToWire(m)
 	if m.GetType() == raftpb.MsgAppResp || m.GetType() == raftpb.MsgHeartbeatResp {
-		out.Commit, out.DiskFull = r.commit, r.host.DiskFull()
+		out.Commit, out.Fullness = r.commit, r.host.Fullness()
 	}
 	r.send(m.GetTo(), &wire.PeerMessage{Kind: &wire.PeerMessage_Raft{Raft: out}})
 }

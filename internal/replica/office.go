@@ -45,6 +45,7 @@ type office struct {
 	heir      uint64 // the replica that leadership is being handed to
 	heirSince time.Duration
 	reads     reads
+	lag       lag
 }
 
 type follower struct {
@@ -62,9 +63,11 @@ type follower struct {
 	snapshotting bool
 	nextOffer    time.Duration // of leadership: not before, since it left the last one untaken
 	failures     failures      // of snapshots
-	diskFull     bool
+	fullness     wire.Fullness
 	lastSeen     time.Duration // alive, and with room on its disk
 }
+
+func (f *follower) full() bool { return f.fullness != wire.Fullness_ROOMY }
 
 func (r *Replica) takeOffice(now time.Duration) {
 	r.office = &office{since: now, interval: inspectionInterval, proposed: r.log.last.index + 1, urgent: r.log.last.index + 1}
@@ -122,19 +125,19 @@ func (r *Replica) withhold(m *raftpb.Message) bool {
 	case len(m.Entries) == 0: // it carries only the commit index
 		return !f.stalled && f.commit >= r.office.urgent
 	default: // a full disk's reserve is for what can't be committed without it
-		return f.diskFull && r.HasRoom()
+		return f.full() && r.HasRoom(f.fullness)
 	}
 }
 
-// HasRoom reports whether the leader and enough live followers to make a majority have room on their disks.
-func (r *Replica) HasRoom() bool {
-	if r.host.DiskFull() {
+// HasRoom reports whether the leader and enough live followers to make a majority have disks less full than the limit.
+func (r *Replica) HasRoom(limit wire.Fullness) bool {
+	if r.host.Fullness() >= limit {
 		return false
 	}
-	return !slices.ContainsFunc(r.office.followers, func(f *follower) bool { return f.diskFull }) ||
+	return !slices.ContainsFunc(r.office.followers, func(f *follower) bool { return f.fullness >= limit }) ||
 		quorum(r.state.Desc, func(m *wire.Member) bool {
 			f := r.office.follower(m.Replica)
-			return f == nil || !f.diskFull && r.alive(m)
+			return f == nil || f.fullness < limit && r.alive(m)
 		})
 }
 
@@ -146,7 +149,7 @@ func (r *Replica) hearFollower(from uint64, m *wire.RaftMessage) {
 	if !f.confirmed {
 		f.confirmed, f.epoch = true, r.host.Peer(r.state.Desc.Member(from).Address).Epoch
 	}
-	f.unanswered, f.silent, f.diskFull = 0, false, m.DiskFull
+	f.unanswered, f.silent, f.fullness = 0, false, m.Fullness
 	if raftpb.MessageType(m.Type) == raftpb.MsgAppResp && !m.Reject && m.Index > f.match {
 		f.match, f.progressed, f.stalled = m.Index, true, false
 		r.office.interval = inspectionInterval
@@ -173,14 +176,14 @@ func (r *Replica) doubt(now time.Duration, f *follower) {
 
 // behind reports whether a follower that can be reached has anything left to learn.
 func (r *Replica) behind(f *follower) bool {
-	return (!f.confirmed || f.diskFull || f.match < r.log.last.index || f.commit < r.commit) &&
+	return (!f.confirmed || f.full() || f.match < r.log.last.index || f.commit < r.commit) &&
 		!f.snapshotting && r.alive(r.state.Desc.Member(f.id))
 }
 
 // scheduleInspection keeps the leader awake for as long as anything is outstanding, and no longer.
 func (r *Replica) scheduleInspection(now time.Duration) {
 	o := r.office
-	if o.due == 0 && (o.heir != 0 || o.reads.waiting() || r.moving() || slices.ContainsFunc(o.followers, r.behind)) {
+	if o.due == 0 && (o.heir != 0 || o.reads.waiting() || r.overtaken() || r.moving() || slices.ContainsFunc(o.followers, r.behind)) {
 		o.due = now + o.interval
 	}
 }
@@ -210,6 +213,9 @@ func (r *Replica) inspect(now time.Duration) {
 	}
 	if o.heir != 0 && now >= o.heirSince+transferLimit {
 		r.disinherit(now)
+	}
+	if r.diskHoldsUp(now) {
+		r.Abdicate(now)
 	}
 	r.govern(now)
 }
@@ -260,7 +266,7 @@ func (r *Replica) Healthy() bool {
 }
 
 func (r *Replica) caughtUp(f *follower) bool {
-	return f.confirmed && !f.diskFull && f.match > 0 && f.match >= f.catchUpTo && f.match+nearEntries >= r.commit &&
+	return f.confirmed && !f.full() && f.match > 0 && f.match >= f.catchUpTo && f.match+nearEntries >= r.commit &&
 		r.alive(r.state.Desc.Member(f.id))
 }
 
@@ -315,7 +321,9 @@ func (r *Replica) Propose(now time.Duration, commands ...*wire.Command) bool {
 // Transfer begins to hand leadership to another voter, and reports whether it could.
 func (r *Replica) Transfer(now time.Duration, to uint64) bool {
 	f := r.office.follower(to)
-	if f == nil || !r.Serving() || !r.state.Desc.Member(to).Votes() || !r.caughtUp(f) || now < f.nextOffer {
+	// One whose disk stalled as it was elected would never be established.
+	free := r.Serving() || f != nil && r.office.heir == 0 && r.overtaken()
+	if f == nil || !free || !r.state.Desc.Member(to).Votes() || !r.caughtUp(f) || now < f.nextOffer {
 		return false
 	}
 	r.office.heir, r.office.heirSince = to, now

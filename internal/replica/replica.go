@@ -31,7 +31,7 @@ type Host interface {
 	Rand() *rand.Rand
 	// MayLead is false while the node is stopping, or otherwise unfit.
 	MayLead() bool
-	DiskFull() bool
+	Fullness() wire.Fullness
 	LogLimits() LogLimits
 	Send(address string, m *wire.PeerMessage)
 	// Reader sees everything that has been written to Batch.
@@ -89,6 +89,7 @@ type Replica struct {
 // unsynced holds messages that vouch for a write until that write is durable.
 type unsynced struct {
 	ticket   uint64
+	since    time.Duration
 	messages []*raftpb.Message
 }
 
@@ -222,7 +223,7 @@ func (r *Replica) handleReady(now time.Duration, rd raft.Ready) {
 	for _, m := range rd.Messages {
 		switch m.GetType() {
 		case raftpb.MsgStorageAppend:
-			r.persist(m, rd.MustSync)
+			r.persist(now, m, rd.MustSync)
 		case raftpb.MsgStorageApply:
 			r.apply(now, m.Entries)
 			r.deliver(m.Responses)
@@ -238,7 +239,7 @@ func (r *Replica) handleReady(now time.Duration, rd raft.Ready) {
 }
 
 // persist writes entries and votes, and holds back the messages that vouch for them.
-func (r *Replica) persist(m *raftpb.Message, mustSync bool) {
+func (r *Replica) persist(now time.Duration, m *raftpb.Message, mustSync bool) {
 	if m.Term != nil {
 		r.log.record.Term, r.log.record.Vote, r.log.record.Commit = m.GetTerm(), m.GetVote(), m.GetCommit()
 	}
@@ -250,7 +251,7 @@ func (r *Replica) persist(m *raftpb.Message, mustSync bool) {
 	case mustSync:
 		r.log.append(m.Entries)
 		r.log.saveRecord(r.host.Batch())
-		r.unsynced = append(r.unsynced, unsynced{r.host.Sync(), m.Responses})
+		r.unsynced = append(r.unsynced, unsynced{r.host.Sync(), now, m.Responses})
 	case len(r.unsynced) > 0:
 		last := &r.unsynced[len(r.unsynced)-1]
 		last.messages = append(last.messages, m.Responses...)

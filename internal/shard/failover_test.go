@@ -240,6 +240,87 @@ func TestFullDisksRefuseWritesUntilThereIsRoom(t *testing.T) {
 	st.wantSettled(1, "a", "b", "c")
 }
 
+func TestDeletesMayUseTheReserveButNotTheLastOfIt(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	set := func(c Conditions, names ...string) {
+		for _, name := range names {
+			a := st.actors[name]
+			a.do(func() { a.shard.SetConditions(st.now, c) })
+		}
+		st.run(2 * time.Second)
+	}
+	remove := func() *wire.Request {
+		req := st.increment(1)
+		req.Body, _ = (&wire.Write{Kind: wire.Write_DELETE}).MarshalVT()
+		return req
+	}
+	st.do(st.increment(1))
+	set(Conditions{DiskFull: true}, "a", "b", "c")
+	st.do(remove())
+	st.wantCount(1, 0)
+	if r := st.ask("a", st.increment(1)); !r.GetDiskFull() {
+		t.Fatalf("got %v for a write to full disks", r)
+	}
+	set(Conditions{DiskFull: true, DiskSpent: true}, "b")
+	logged := st.holder("b", 1).replica.State().Applied
+	st.do(remove())
+	if st.run(time.Second); st.holder("b", 1).replica.State().Applied != logged {
+		t.Error("a spent disk was written to, though the others made a majority")
+	}
+	set(Conditions{DiskFull: true, DiskSpent: true}, "c")
+	if r := st.ask("a", remove()); !r.GetDiskFull() {
+		t.Fatalf("got %v for a delete with two disks spent", r)
+	}
+}
+
+func TestALeaderWhoseDiskStallsHandsOver(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	st.actors["a"].stuck = true
+	req := st.increment(1)
+	write := st.send("a", req)
+	if st.run(time.Second); st.leader(1) == "a" || write.reply == nil {
+		t.Fatalf("%q leads, and the write got %v", st.leader(1), write.reply)
+	}
+	st.do(req)
+	st.wantCount(1, 2)
+	st.actors["a"].unstick()
+	st.wantSettled(1, "a", "b", "c")
+}
+
+func TestALeaderElectedOnAStalledDiskHandsBack(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	st.run(3 * time.Second)
+	st.actors["b"].stuck = true
+	a, b := st.holder("a", 1), st.holder("b", 1)
+	st.actors["a"].do(func() { a.replica.Transfer(st.now, b.name.Replica); a.s.agenda.add(a) })
+	if !st.runUntil(time.Second, b.replica.Leading) {
+		t.Fatal("the votes of the other two did not elect it")
+	}
+	if st.run(time.Second); b.replica.Leading() {
+		t.Fatal("it keeps the leadership")
+	}
+	st.do(st.increment(1))
+}
+
+func TestALeaderStaysWhileAllDisksAreSlow(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	for _, a := range st.actors {
+		a.stuck = true
+	}
+	write := st.send("a", st.increment(1))
+	st.run(1200 * time.Millisecond)
+	st.actors["b"].unstick()
+	st.actors["c"].unstick()
+	st.run(1200 * time.Millisecond) // its own sync had to wait for an earlier one
+	st.actors["a"].unstick()
+	if st.run(time.Second); st.leader(1) != "a" || write.reply.GetStatus() != wire.Reply_DONE {
+		t.Fatalf("%q leads, and the write got %v", st.leader(1), write.reply)
+	}
+}
+
 func TestCopiesOfAWriteInFlightTogetherApplyOnce(t *testing.T) {
 	st := newStage(t, "a", "b", "c")
 	st.actors["b"].stuck, st.actors["c"].stuck = true, true

@@ -261,6 +261,13 @@ func (l *leadership) end() {
 
 func (l *leadership) choresAt(at time.Duration) { l.choresDue = earliest(l.choresDue, max(at, 1)) }
 
+// abdicate reports whether a handover has begun. Either way it is looked at again.
+func (l *leadership) abdicate(again time.Duration) bool {
+	l.s.agenda.add(l.g)
+	l.choresAt(l.s.now + again)
+	return l.g.replica.Abdicate(l.s.now)
+}
+
 // doChores does what no request asks for.
 func (l *leadership) doChores() {
 	r, now := l.g.replica, l.s.now
@@ -270,16 +277,16 @@ func (l *leadership) doChores() {
 	case !r.Serving():
 		l.choresAt(now + choreRetry)
 		return
-	case !l.s.host.MayLead():
-		r.Abdicate(now)
-		l.s.agenda.add(l.g)
-		if l.s.host.conditions.Stopping {
-			l.choresAt(now + choreRetry)
-		} else {
-			l.choresAt(now + choreDelay)
-		}
+	case l.s.host.conditions.Stopping:
+		l.abdicate(choreRetry)
 		return
-	case st.Settings.Deleted:
+	case !l.s.host.MayLead():
+		// If every disk is full it goes on, since sweeps make room.
+		if l.abdicate(choreDelay) || !r.HasRoom(wire.Fullness_SPENT) {
+			return
+		}
+	}
+	if st.Settings.Deleted {
 		return
 	}
 	if plan := split.ForCapacity(st.Desc, st.Settings, st.Bytes); len(plan.Pieces) > 0 {

@@ -5,12 +5,16 @@ import (
 
 	"heatsink/internal/admission"
 	"heatsink/internal/partition"
+	"heatsink/internal/replica"
 	"heatsink/internal/split"
 	"heatsink/internal/wire"
 )
 
-// busyRetry is how long a client is asked to wait when a queue or a disk is full.
-const busyRetry = 100 * time.Millisecond
+// How long a client is asked to wait when a queue is full, and when the disks are.
+const (
+	busyRetry   = 100 * time.Millisecond
+	fullRetryMs = 1000
+)
 
 // A call is one request on its way through the shard:
 //
@@ -76,12 +80,22 @@ func (s *Shard) admit(g *group, c *call) {
 	if c.req.Kind == wire.Request_WRITE && c.req.Retry && s.replay(g, c) {
 		return
 	}
-	if c.req.Kind == wire.Request_WRITE && !g.replica.HasRoom() {
-		s.refuse(c, wire.Refusal_BUSY, time.Second)
+	if c.req.Kind == wire.Request_WRITE && !hasRoom(g.replica, c.req) {
+		s.stats.Refused[wire.Refusal_BUSY]++
+		s.reply(c, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY, RetryAfterMs: fullRetryMs, DiskFull: true}, 0)
 		return
 	}
 	c.admitter = g.table.admission
 	s.decided(c, c.admitter.Admit(s.now, &c.ticket, c.req, s.pressure))
+}
+
+// hasRoom lets a delete use the disks' reserves, since that is how room is made.
+func hasRoom(r *replica.Replica, req *wire.Request) bool {
+	if r.HasRoom(wire.Fullness_FULL) {
+		return true
+	}
+	var write wire.Write
+	return r.HasRoom(wire.Fullness_SPENT) && write.UnmarshalVT(req.Body) == nil && write.Kind == wire.Write_DELETE
 }
 
 // replay answers a write whose result is on record, and so is committed, and reports whether it did.

@@ -66,6 +66,7 @@ type Snapshot struct {
 // Conditions are the node's circumstances.
 type Conditions struct {
 	DiskFull   bool     // refuse writes that add data, and snapshots; hand leadership over
+	DiskSpent  bool     // as well as full: refuse deletes too
 	Stopping   bool     // hand leadership over, and take none
 	LostStores []uint64 // from control
 }

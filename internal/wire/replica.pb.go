@@ -24,6 +24,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Fullness is what a node's disk has room for.
+type Fullness int32
+
+const (
+	Fullness_ROOMY Fullness = 0
+	Fullness_FULL  Fullness = 1 // down to its reserve, which is only for deleting
+	Fullness_SPENT Fullness = 2 // not even that
+)
+
+// Enum value maps for Fullness.
+var (
+	Fullness_name = map[int32]string{
+		0: "ROOMY",
+		1: "FULL",
+		2: "SPENT",
+	}
+	Fullness_value = map[string]int32{
+		"ROOMY": 0,
+		"FULL":  1,
+		"SPENT": 2,
+	}
+)
+
+func (x Fullness) Enum() *Fullness {
+	p := new(Fullness)
+	*p = x
+	return p
+}
+
+func (x Fullness) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Fullness) Descriptor() protoreflect.EnumDescriptor {
+	return file_replica_proto_enumTypes[0].Descriptor()
+}
+
+func (Fullness) Type() protoreflect.EnumType {
+	return &file_replica_proto_enumTypes[0]
+}
+
+func (x Fullness) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Fullness.Descriptor instead.
+func (Fullness) EnumDescriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{0}
+}
+
 type RaftMessage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Type          int32                  `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"` // a raftpb.MessageType
@@ -34,8 +84,8 @@ type RaftMessage struct {
 	Reject        bool                   `protobuf:"varint,6,opt,name=reject,proto3" json:"reject,omitempty"`
 	RejectHint    uint64                 `protobuf:"varint,7,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
 	Context       []byte                 `protobuf:"bytes,8,opt,name=context,proto3" json:"context,omitempty"`
-	Entries       []*LogEntry            `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`                     // from index + 1
-	DiskFull      bool                   `protobuf:"varint,10,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"` // in answers
+	Entries       []*LogEntry            `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`                               // from index + 1
+	Fullness      Fullness               `protobuf:"varint,10,opt,name=fullness,proto3,enum=heatsink.v1.Fullness" json:"fullness,omitempty"` // in answers
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,11 +183,11 @@ func (x *RaftMessage) GetEntries() []*LogEntry {
 	return nil
 }
 
-func (x *RaftMessage) GetDiskFull() bool {
+func (x *RaftMessage) GetFullness() Fullness {
 	if x != nil {
-		return x.DiskFull
+		return x.Fullness
 	}
-	return false
+	return Fullness_ROOMY
 }
 
 type LogEntry struct {
@@ -350,7 +400,7 @@ var File_replica_proto protoreflect.FileDescriptor
 
 const file_replica_proto_rawDesc = "" +
 	"\n" +
-	"\rreplica.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\"\x9f\x02\n" +
+	"\rreplica.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\"\xb5\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -361,9 +411,9 @@ const file_replica_proto_rawDesc = "" +
 	"\vreject_hint\x18\a \x01(\x04R\n" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\b \x01(\fR\acontext\x12/\n" +
-	"\aentries\x18\t \x03(\v2\x15.heatsink.v1.LogEntryR\aentries\x12\x1b\n" +
-	"\tdisk_full\x18\n" +
-	" \x01(\bR\bdiskFull\"R\n" +
+	"\aentries\x18\t \x03(\v2\x15.heatsink.v1.LogEntryR\aentries\x121\n" +
+	"\bfullness\x18\n" +
+	" \x01(\x0e2\x15.heatsink.v1.FullnessR\bfullness\"R\n" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1e\n" +
 	"\n" +
@@ -380,7 +430,11 @@ const file_replica_proto_rawDesc = "" +
 	"\x05heard\x18\a \x01(\v2\x17.heatsink.v1.DescriptorR\x05heard\"]\n" +
 	"\tTombstone\x12!\n" +
 	"\fnext_replica\x18\x01 \x01(\x04R\vnextReplica\x12-\n" +
-	"\x05proof\x18\x02 \x01(\v2\x17.heatsink.v1.DescriptorR\x05proofB\x18Z\x16heatsink/internal/wireb\x06proto3"
+	"\x05proof\x18\x02 \x01(\v2\x17.heatsink.v1.DescriptorR\x05proof**\n" +
+	"\bFullness\x12\t\n" +
+	"\x05ROOMY\x10\x00\x12\b\n" +
+	"\x04FULL\x10\x01\x12\t\n" +
+	"\x05SPENT\x10\x02B\x18Z\x16heatsink/internal/wireb\x06proto3"
 
 var (
 	file_replica_proto_rawDescOnce sync.Once
@@ -394,23 +448,26 @@ func file_replica_proto_rawDescGZIP() []byte {
 	return file_replica_proto_rawDescData
 }
 
+var file_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_replica_proto_goTypes = []any{
-	(*RaftMessage)(nil),   // 0: heatsink.v1.RaftMessage
-	(*LogEntry)(nil),      // 1: heatsink.v1.LogEntry
-	(*ReplicaRecord)(nil), // 2: heatsink.v1.ReplicaRecord
-	(*Tombstone)(nil),     // 3: heatsink.v1.Tombstone
-	(*Descriptor)(nil),    // 4: heatsink.v1.Descriptor
+	(Fullness)(0),         // 0: heatsink.v1.Fullness
+	(*RaftMessage)(nil),   // 1: heatsink.v1.RaftMessage
+	(*LogEntry)(nil),      // 2: heatsink.v1.LogEntry
+	(*ReplicaRecord)(nil), // 3: heatsink.v1.ReplicaRecord
+	(*Tombstone)(nil),     // 4: heatsink.v1.Tombstone
+	(*Descriptor)(nil),    // 5: heatsink.v1.Descriptor
 }
 var file_replica_proto_depIdxs = []int32{
-	1, // 0: heatsink.v1.RaftMessage.entries:type_name -> heatsink.v1.LogEntry
-	4, // 1: heatsink.v1.ReplicaRecord.heard:type_name -> heatsink.v1.Descriptor
-	4, // 2: heatsink.v1.Tombstone.proof:type_name -> heatsink.v1.Descriptor
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 0: heatsink.v1.RaftMessage.entries:type_name -> heatsink.v1.LogEntry
+	0, // 1: heatsink.v1.RaftMessage.fullness:type_name -> heatsink.v1.Fullness
+	5, // 2: heatsink.v1.ReplicaRecord.heard:type_name -> heatsink.v1.Descriptor
+	5, // 3: heatsink.v1.Tombstone.proof:type_name -> heatsink.v1.Descriptor
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -424,13 +481,14 @@ func file_replica_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_replica_proto_goTypes,
 		DependencyIndexes: file_replica_proto_depIdxs,
+		EnumInfos:         file_replica_proto_enumTypes,
 		MessageInfos:      file_replica_proto_msgTypes,
 	}.Build()
 	File_replica_proto = out.File

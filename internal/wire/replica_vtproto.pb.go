@@ -31,7 +31,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.Commit = m.Commit
 	r.Reject = m.Reject
 	r.RejectHint = m.RejectHint
-	r.DiskFull = m.DiskFull
+	r.Fullness = m.Fullness
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -166,7 +166,7 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 			}
 		}
 	}
-	if this.DiskFull != that.DiskFull {
+	if this.Fullness != that.Fullness {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -293,13 +293,8 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.DiskFull {
-		i--
-		if m.DiskFull {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.Fullness != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Fullness))
 		i--
 		dAtA[i] = 0x50
 	}
@@ -578,8 +573,8 @@ func (m *RaftMessage) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.DiskFull {
-		n += 2
+	if m.Fullness != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Fullness))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -887,9 +882,9 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DiskFull", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Fullness", wireType)
 			}
-			var v int
+			m.Fullness = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -899,12 +894,11 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Fullness |= Fullness(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.DiskFull = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

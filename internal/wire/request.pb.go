@@ -431,7 +431,8 @@ type Reply struct {
 	Units         uint32                 `protobuf:"varint,5,opt,name=units,proto3" json:"units,omitempty"`
 	Refusal       Refusal                `protobuf:"varint,6,opt,name=refusal,proto3,enum=heatsink.v1.Refusal" json:"refusal,omitempty"`
 	RetryAfterMs  uint32                 `protobuf:"varint,7,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
-	Routes        []*Route               `protobuf:"bytes,8,rep,name=routes,proto3" json:"routes,omitempty"` // may come with any status
+	Routes        []*Route               `protobuf:"bytes,8,rep,name=routes,proto3" json:"routes,omitempty"`                       // may come with any status
+	DiskFull      bool                   `protobuf:"varint,15,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"` // is why it was refused as BUSY
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -520,6 +521,13 @@ func (x *Reply) GetRoutes() []*Route {
 		return x.Routes
 	}
 	return nil
+}
+
+func (x *Reply) GetDiskFull() bool {
+	if x != nil {
+		return x.DiskFull
+	}
+	return false
 }
 
 // A Route is a descriptor and its leader, as somebody last knew them.
@@ -624,7 +632,7 @@ const file_request_proto_rawDesc = "" +
 	"\x05WRITE\x10\x01\x12\t\n" +
 	"\x05QUERY\x10\x02\x12\b\n" +
 	"\x04SCAN\x10\x03\x12\t\n" +
-	"\x05PROBE\x10\x04\"\xe2\x02\n" +
+	"\x05PROBE\x10\x04\"\xff\x02\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x19.heatsink.v1.Reply.StatusR\x06status\x12\x12\n" +
@@ -633,7 +641,8 @@ const file_request_proto_rawDesc = "" +
 	"\x05units\x18\x05 \x01(\rR\x05units\x12.\n" +
 	"\arefusal\x18\x06 \x01(\x0e2\x14.heatsink.v1.RefusalR\arefusal\x12$\n" +
 	"\x0eretry_after_ms\x18\a \x01(\rR\fretryAfterMs\x12*\n" +
-	"\x06routes\x18\b \x03(\v2\x12.heatsink.v1.RouteR\x06routes\"L\n" +
+	"\x06routes\x18\b \x03(\v2\x12.heatsink.v1.RouteR\x06routes\x12\x1b\n" +
+	"\tdisk_full\x18\x0f \x01(\bR\bdiskFull\"L\n" +
 	"\x06Status\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\b\n" +
 	"\x04DONE\x10\x01\x12\v\n" +

@@ -211,7 +211,7 @@ func TestAWriteWaitsForRoom(t *testing.T) {
 	fill(e, store.Items, 1, nil)
 	synced := make(chan struct{})
 	go func() { e.Sync(); close(synced) }()
-	for !e.Full() {
+	for _, spent := e.Fullness(); !spent; _, spent = e.Fullness() {
 		select {
 		case <-synced:
 			t.Fatal("synced with no room")
@@ -220,7 +220,7 @@ func TestAWriteWaitsForRoom(t *testing.T) {
 	}
 	full.Store(false)
 	<-synced
-	if e.Full() {
+	if full, _ := e.Fullness(); full {
 		t.Error("still full")
 	}
 }
@@ -245,7 +245,7 @@ func TestTheReserve(t *testing.T) {
 		full bool
 	}{{110, false}, {99, true}, {110, true}, {125, false}} {
 		free = step.free
-		full := e.Full()
+		full, _ := e.Fullness()
 		err := e.Stage([]store.Span{store.Under(store.Items.Key())}).Add(store.Items.Key(1), nil)
 		if full != step.full || errors.Is(err, errFull) != step.full {
 			t.Errorf("with %d free: full is %v, staging gave %v", free, full, err)

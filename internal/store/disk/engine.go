@@ -116,17 +116,26 @@ func (r reader) value(it *pebble.Iterator) []byte {
 // NewBatch implements store.Engine.
 func (e *Engine) NewBatch() store.Batch {
 	b := e.db.NewIndexedBatch()
-	return &batch{reader{e, b}, b}
+	return &batch{reader: reader{e, b}, writes: b}
 }
 
 type batch struct {
 	reader
 	writes *pebble.Batch
+	freed  []store.Span // the items that it deletes from a full disk
 }
 
 func (b *batch) Set(key, value []byte) { b.engine.check(b.writes.Set(key, value, nil)) }
 
-func (b *batch) Delete(key []byte) { b.engine.check(b.writes.Delete(key, nil)) }
+// Delete frees an item's room at once if the disk is full. Compactions would never
+// come to it by themselves, since it is writes that set them off.
+func (b *batch) Delete(key []byte) {
+	b.engine.check(b.writes.Delete(key, nil))
+	if b.engine.full.Load() && store.Family(key[0]) == store.Items {
+		end := append(bytes.Clone(key), 0)
+		b.freed = append(b.freed, store.Span{Start: end[:len(key)], End: end})
+	}
+}
 
 // maxPointDeletes is the size up to which a span is deleted key by key. Each range tombstone
 // makes the next read sort all those in the memtable again, so small ones must not pile up.
@@ -150,6 +159,9 @@ func (b *batch) DeleteSpan(span store.Span) {
 func (b *batch) Commit() {
 	if !b.writes.Empty() {
 		b.engine.check(b.writes.Commit(pebble.NoSync))
+	}
+	if b.freed != nil {
+		b.engine.Reclaim(b.freed)
 	}
 	b.engine.check(b.writes.Close())
 	*b = batch{} // Pebble reuses the batch, so a late call must not reach it
@@ -191,7 +203,7 @@ func (v view) Close() { v.engine.check(v.from.Close()) }
 const (
 	// maxReclaims bounds the queue. What doesn't fit is freed by ordinary compactions, later.
 	maxReclaims = 256
-	// minReclaim is the least that is worth rewriting the neighbouring files for.
+	// minReclaim is the least that is worth rewriting the neighbouring files for, unless the disk is full.
 	minReclaim = 256 << 10
 )
 
@@ -211,7 +223,7 @@ func (e *Engine) reclaimLoop(ctx context.Context) {
 		case spans := <-e.reclaims:
 			for _, span := range spans {
 				size, err := e.db.EstimateDiskUsage(span.Start, span.End)
-				if err == nil && size >= minReclaim {
+				if err == nil && (size >= minReclaim || e.full.Load()) {
 					err = e.db.Compact(ctx, span.Start, span.End, false)
 				}
 				if err != nil && ctx.Err() == nil {

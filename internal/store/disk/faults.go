@@ -71,17 +71,22 @@ func (l logger) Fatalf(format string, args ...any) {
 	l.engine.fail(err)
 }
 
-// Full looks at the disk, and reports whether it is down to its reserve. It stays
-// full until a quarter more than that is free, so that the answer doesn't flutter.
-func (e *Engine) Full() bool {
+// maxLastRoom is enough for the flushes and compactions that are under way.
+const maxLastRoom = 256 << 20
+
+// Fullness looks at the disk. It is full once it is down to its reserve, and stays so until a quarter
+// more than that is free, so that the answer doesn't flutter. It is spent once most of the reserve is gone too.
+func (e *Engine) Fullness() (full, spent bool) {
 	if usage, err := e.fs.GetDiskUsage(e.path()); err == nil {
 		need := uint64(e.options.Reserve)
 		if e.full.Load() {
 			need += need / 4
 		}
 		e.full.Store(usage.AvailBytes < need)
+		spent = usage.AvailBytes < uint64(min(e.options.Reserve/4, maxLastRoom))
 	}
-	return e.full.Load() || e.WaitingForRoom()
+	spent = spent || e.WaitingForRoom()
+	return e.full.Load() || spent, spent
 }
 
 // WaitingForRoom reports whether the reserve is gone too, so that some write is blocked until space is freed.
