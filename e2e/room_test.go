@@ -1,0 +1,213 @@
+package e2e
+
+import (
+	"bufio"
+	"context"
+	"crypto/rand"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"heatsink/internal/lab/client"
+	"heatsink/internal/lab/cluster"
+	"heatsink/internal/lab/history"
+	"heatsink/internal/lab/process"
+	"heatsink/internal/lab/torture"
+	"heatsink/internal/lab/witness"
+)
+
+// smallDisk returns a real file system of that size. It is mounted in a
+// namespace of its own, which takes no privilege, and is reached through /proc.
+func smallDisk(t *testing.T, mib int) string {
+	dir := t.TempDir()
+	script := fmt.Sprintf(`mount -t tmpfs -o size=%dm small "$0" && echo mounted && exec sleep 3600`, mib)
+	cmd := exec.Command("unshare", "--user", "--map-root-user", "--mount", "sh", "-c", script, dir)
+	out, err := cmd.StdoutPipe()
+	check(t, err)
+	holder, err := process.Start(cmd, nil)
+	if err != nil {
+		t.Skip("no file system can be mounted here: ", err)
+	}
+	t.Cleanup(holder.Kill)
+	if said, _ := bufio.NewReader(out).ReadString('\n'); said != "mounted\n" {
+		t.Skip("no file system can be mounted here")
+	}
+	return fmt.Sprintf("/proc/%d/root%s", holder.Pid(), dir)
+}
+
+// fillUp takes the last byte of the members' small disks, and returns how to give the room back.
+func fillUp(members ...*cluster.Member) (free func() error, err error) {
+	var files []string
+	for _, m := range members {
+		ballast, createErr := os.CreateTemp(filepath.Dir(m.Dir), "ballast")
+		if createErr != nil {
+			return nil, createErr
+		}
+		if _, copyErr := io.Copy(ballast, rand.Reader); !errors.Is(copyErr, syscall.ENOSPC) {
+			err = errors.Join(err, copyErr)
+		}
+		files, err = append(files, ballast.Name()), errors.Join(err, ballast.Close())
+	}
+	return func() (err error) {
+		for _, name := range files {
+			err = errors.Join(err, os.Remove(name))
+		}
+		return err
+	}, err
+}
+
+func startOnSmallDisks(t *testing.T) *torture.Rig {
+	disks := []string{smallDisk(t, 96), smallDisk(t, 96), smallDisk(t, 96)}
+	return start(t, cluster.Config{
+		Ceiling: roomyCeiling, Flags: map[cluster.Role][]string{cluster.Node: {"--reserve", "48", "--cache", "16"}},
+		Customize: func(m *cluster.Member) error {
+			if m.Role == cluster.Node {
+				m.Dir, disks = filepath.Join(disks[0], m.Name), disks[1:]
+			}
+			return nil
+		},
+	}, roomy)
+}
+
+func TestDeletingMakesRoomOnFullDisks(t *testing.T) {
+	rig := startOnSmallDisks(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
+	defer cancel()
+	h := hoard{rig: rig, table: "hoard"}
+	check(t, rig.Operator.CreateTable(ctx, client.Table{Name: h.table, ReadBudget: 20_000, WriteBudget: 20_000, Partitions: 1}))
+	rig.Under(t.Context(), players(), func(context.Context) error {
+		defer rig.Fault("full-disks")()
+		held, err := h.fill(ctx, 0)
+		if err != nil {
+			return err
+		}
+		if a := rig.Insist(ctx, rig.NewRequest(history.StrongRead, table, "player-0"), 0); !a.Outcome.Decided() {
+			return fmt.Errorf("full disks stopped a read: %v", &a)
+		}
+		if err := h.remove(ctx, held); err != nil {
+			return err
+		}
+		again, err := h.fill(ctx, held/2)
+		t.Logf("the disks took %d items, and %d once those had been deleted", held, again)
+		return errors.Join(err, rig.Operator.DeleteTable(ctx, h.table), everyRouterWrites(ctx, rig))
+	})
+	verdict(t, rig)
+}
+
+// A hoard is a table of large items that don't compress.
+type hoard struct {
+	rig   *torture.Rig
+	table string
+}
+
+// fill writes at least so many items, and goes on until it has been told for a while that the disks are full.
+func (h hoard) fill(ctx context.Context, atLeast int) (items int, err error) {
+	const settled = 3 * time.Second
+	value := make([]byte, 100<<10)
+	for taken := time.Now(); ctx.Err() == nil; {
+		rand.Read(value)
+		body := fmt.Sprintf(`{"TableName":%q,"Item":{"pk":{"S":"%d"},"a":{"B":%q}}}`, h.table, items, base64.StdEncoding.EncodeToString(value))
+		var a client.Answer
+		h.rig.Operator.Send(client.Request{Target: client.Dynamo + "PutItem", Body: []byte(body)}, &a)
+		if err = a.Err(); err == nil {
+			items, taken = items+1, time.Now()
+		} else if items >= atLeast && time.Since(taken) > settled && a.Outcome == client.Busy && strings.Contains(err.Error(), "are full") {
+			return items, nil
+		} else {
+			witness.Sleep(ctx, 50*time.Millisecond)
+		}
+	}
+	return items, fmt.Errorf("after %d items, of at least %d: %w", items, atLeast, errors.Join(err, ctx.Err()))
+}
+
+func (h hoard) remove(ctx context.Context, items int) error {
+	for i := range items {
+		if err := witness.Until(ctx, func() error {
+			return h.rig.Operator.Call(ctx, client.Dynamo+"DeleteItem", fields{"TableName": h.table, "Key": fields{"pk": fields{"S": fmt.Sprint(i)}}}, nil)
+		}); err != nil {
+			return fmt.Errorf("deleting item %d of %d: %w", i, items, err)
+		}
+	}
+	return nil
+}
+
+func TestNodesOutliveDisksWithNoRoomAtAll(t *testing.T) {
+	rig := startOnSmallDisks(t)
+	ms, ctx := rig.Machines, patiently(t)
+	leader, _ := leaderOf(t, rig)
+	without := func(meanwhile func() error, members ...*cluster.Member) error {
+		defer rig.Fault("no-room")()
+		witness.Sleep(ctx, time.Second)
+		free, err := fillUp(members...)
+		if err != nil {
+			return err
+		}
+		err = errors.Join(awaitComplaint(ctx, members[0], "full"), meanwhile())
+		witness.Sleep(ctx, 4*time.Second)
+		return errors.Join(err, free(), ms.AwaitReady(ctx, members...), everyRouterWrites(ctx, rig), rig.AwaitHealth(ctx))
+	}
+	rig.Under(t.Context(), players(), func(context.Context) error {
+		return errors.Join(
+			without(func() error { return everyRouterWrites(ctx, rig) }, leader),
+			without(func() error { return leader.Restart() }, ms.Members(cluster.Node)...))
+	})
+	verdict(t, rig)
+}
+
+func TestControlWaitsForRoomAndRejoins(t *testing.T) {
+	for _, controls := range []int{1, 3} {
+		t.Run(fmt.Sprint("one of ", controls), func(t *testing.T) { controlRunsOutOfRoom(t, controls) })
+	}
+}
+
+func controlRunsOutOfRoom(t *testing.T, controls int) {
+	disk := smallDisk(t, 320)
+	rig := start(t, cluster.Config{Controls: controls, Ceiling: roomyCeiling, Customize: func(m *cluster.Member) error {
+		if m.Name == "control-0" {
+			m.Dir = filepath.Join(disk, m.Name)
+		}
+		return nil
+	}}, roomy)
+	ms, ctx := rig.Machines, patiently(t)
+	all := ms.Members(cluster.Control)
+	check(t, everyRouterWrites(ctx, rig))
+	rig.Under(t.Context(), players(), func(context.Context) error {
+		defer rig.Fault("control-no-room")()
+		free, err := fillUp(all[0])
+		if err != nil {
+			return err
+		}
+		// The rig holds the cluster to every table that it has added.
+		added, enough := make(chan error, 1), make(chan struct{})
+		go func() { added <- addTablesUntil(ctx, rig, enough) }()
+		err = awaitComplaint(ctx, all[0], "the disk is full")
+		if close(enough); controls > 1 { // the other two can do without it, and can even restart
+			for _, m := range all[1:] {
+				err = errors.Join(err, m.Restart(), ms.AwaitReady(ctx, all[1:]...))
+			}
+		}
+		return errors.Join(err, free(), ms.AwaitReady(ctx, all...), <-added)
+	})
+	servedThroughout(t, verdict(t, rig))
+}
+
+func addTablesUntil(ctx context.Context, rig *torture.Rig, enough <-chan struct{}) error {
+	for i := 0; ; i++ {
+		if err := rig.AddTable(ctx, client.Table{Name: fmt.Sprint("table-", i), ReadBudget: 10, WriteBudget: 10}); err != nil {
+			return err
+		}
+		select {
+		case <-enough:
+			return nil
+		case <-time.After(50 * time.Millisecond):
+		}
+	}
+}

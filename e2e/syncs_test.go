@@ -1,0 +1,207 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"heatsink/internal/lab/client"
+	"heatsink/internal/lab/cluster"
+	"heatsink/internal/lab/history"
+	"heatsink/internal/lab/torture"
+	"heatsink/internal/lab/witness"
+)
+
+func players() []witness.Crowd {
+	return crowd(witness.Keys("player", 200), size(200.0, 2000), witness.Sessions)
+}
+
+func TestANodeWhoseSyncFailsLeavesAndIsRefilled(t *testing.T) {
+	rig, traps := startTrapped(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
+	ms, ctx := rig.Machines, patiently(t)
+	fail := func(m *cluster.Member, errno syscall.Errno, setAside int) error {
+		defer rig.Fault("failed-sync")()
+		witness.Sleep(ctx, time.Second)
+		traps[m].FailSyncs(errno)
+		err := errors.Join(awaitExit(ctx, ms, m), everyRouterWrites(ctx, rig))
+		err = errors.Join(err, ms.Up(m), awaitExit(ctx, ms, m)) // nor does it serve if restarted on that disk
+		traps[m].MendSyncs()
+		err = errors.Join(err, ms.Up(m), ms.AwaitReady(ctx, m), rig.AwaitHealth(ctx))
+		ms.Pardon(m)
+		if aside, _ := filepath.Glob(filepath.Join(m.Dir, "damaged-*")); len(aside) != setAside {
+			err = errors.Join(err, fmt.Errorf("after %q, %s has set aside %q", errno, m.Name, aside))
+		}
+		return err
+	}
+	leader, followers := leaderOf(t, rig)
+	rig.Under(t.Context(), players(), func(context.Context) error {
+		// A lack of room can strike every node at once, so it must not cost the store.
+		return errors.Join(fail(leader, syscall.EIO, 1), fail(followers[0], syscall.EIO, 1), fail(followers[1], syscall.ENOSPC, 0))
+	})
+	verdict(t, rig)
+}
+
+// The leader's disk works, so only its followers' acknowledgements could make a majority.
+func TestNoWriteIsAcknowledgedWhileAMajorityCannotSync(t *testing.T) {
+	rig, traps := startTrapped(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
+	_, followers := leaderOf(t, rig)
+	rig.Under(t.Context(), players(), func(ctx context.Context) error {
+		defer rig.Fault("stalled-disks")()
+		witness.Sleep(ctx, time.Second)
+		for _, m := range followers {
+			traps[m].HangSyncs()
+			defer traps[m].MendSyncs()
+		}
+		if a := rig.Send(rig.NewRequest(history.Append, table, "unsynced"), 0); a.Outcome.Decided() {
+			return fmt.Errorf("with one disk of three: %v", &a)
+		}
+		return nil
+	})
+	verdict(t, rig)
+}
+
+func TestANodeWhoseDiskStallsLeavesAndComesBack(t *testing.T) {
+	rig, traps := startTrapped(t, cluster.Config{Ceiling: roomyCeiling}, client.Table{ReadBudget: 10_000, WriteBudget: 10_000, Partitions: 6})
+	ms, ctx := rig.Machines, patiently(t)
+	leader, _ := leaderOf(t, rig)
+	rig.Under(t.Context(), players(), func(context.Context) error {
+		defer rig.Fault("stalled-disk")()
+		witness.Sleep(ctx, time.Second)
+		traps[leader].HangSyncs()
+		err := errors.Join(everyRouterWrites(ctx, rig), awaitComplaint(ctx, leader, "stalled"))
+		witness.Sleep(ctx, 2*time.Second)
+		traps[leader].MendSyncs()
+		return errors.Join(err, ms.AwaitReady(ctx, leader), rig.AwaitHealth(ctx))
+	})
+	verdict(t, rig)
+	t.Logf("the slowest attempt took %v", slowest(rig))
+}
+
+func TestSlowDisksCauseNoElection(t *testing.T) {
+	rig, traps := startTrapped(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
+	nodes, ctx := rig.Machines.Members(cluster.Node), patiently(t)
+	elections := func() (sum float64) {
+		for _, m := range nodes {
+			n, err := metric(ctx, m, "heatsink_node_elections_total")
+			check(t, err)
+			sum += n
+		}
+		return sum
+	}
+	leader, _ := leaderOf(t, rig)
+	before := elections()
+	rig.Under(t.Context(), players(), func(context.Context) error {
+		defer rig.Fault("slow-disks")()
+		slow := func(delay time.Duration, members ...*cluster.Member) {
+			for _, m := range members {
+				traps[m].SlowSyncs(delay)
+				defer traps[m].MendSyncs()
+			}
+			witness.Sleep(ctx, 4*time.Second)
+		}
+		slow(200*time.Millisecond, leader)
+		slow(time.Second, nodes...)
+		return nil
+	})
+	if after := elections(); after != before || traps[leader].Upset() == 0 {
+		t.Errorf("%v elections, after %d slow syncs on the leader", after-before, traps[leader].Upset())
+	}
+	verdict(t, rig)
+}
+
+func TestControlOutlivesABadDisk(t *testing.T) {
+	rig, traps := startTrapped(t, cluster.Config{Controls: 3, Ceiling: roomyCeiling}, roomy)
+	ms, ctx := rig.Machines, patiently(t)
+	// The rig holds the cluster to every table that it has added.
+	addTable := func(name string) error {
+		return rig.AddTable(ctx, client.Table{Name: name, ReadBudget: 10, WriteBudget: 10})
+	}
+	check(t, everyRouterWrites(ctx, rig))
+	rig.Under(t.Context(), players(), func(context.Context) error {
+		defer rig.Fault("control-disk")()
+		m, err := elected(ctx, rig)
+		if err != nil {
+			return err
+		}
+		traps[m].HangSyncs()
+		err = errors.Join(addTable("while-stalled"), awaitComplaint(ctx, m, "stalled"))
+		traps[m].MendSyncs()
+		if err = errors.Join(err, ms.AwaitReady(ctx, ms.Members(cluster.Control)...)); err != nil {
+			return err
+		}
+		if m, err = elected(ctx, rig); err != nil {
+			return err
+		}
+		traps[m].FailSyncs(syscall.EIO)
+		err = errors.Join(addTable("while-failing"), awaitExit(ctx, ms, m))
+		traps[m].MendSyncs()
+		defer ms.Pardon(m)
+		return errors.Join(err, ms.Up(m), ms.AwaitReady(ctx, m))
+	})
+	servedThroughout(t, verdict(t, rig))
+}
+
+// Whoever supervises a process must find out about a disk that never answers.
+func TestProcessesExitIfTheirDisksStayStalled(t *testing.T) {
+	if !long {
+		t.Skip("it takes over half a minute")
+	}
+	rig, traps := startTrapped(t, cluster.Config{Controls: 3, Ceiling: roomyCeiling}, roomy)
+	ms, ctx := rig.Machines, patiently(t)
+	leader, _ := leaderOf(t, rig)
+	machine := []*cluster.Member{leader, ms.Members(cluster.Control)[0]}
+	rig.Under(t.Context(), players(), func(context.Context) (err error) {
+		defer rig.Fault("stalled-disk")()
+		for _, m := range machine {
+			traps[m].HangSyncs()
+		}
+		for _, m := range machine {
+			err = errors.Join(err, awaitExit(ctx, ms, m))
+			traps[m].MendSyncs()
+			defer ms.Pardon(m)
+		}
+		return errors.Join(err, ms.Up(machine...), ms.AwaitReady(ctx, machine...))
+	})
+	verdict(t, rig)
+}
+
+func elected(ctx context.Context, rig *torture.Rig) (*cluster.Member, error) {
+	var status struct{ Elected string }
+	err := rig.Operator.Call(ctx, client.Operator+"DescribeCluster", fields{}, &status)
+	return rig.Machines.MemberAt(status.Elected), err
+}
+
+// awaitExit waits until the member has exited by itself, saying why.
+func awaitExit(ctx context.Context, ms *torture.Machines, m *cluster.Member) error {
+	defer ms.Down(m)
+	select {
+	case <-m.Done():
+		if last := m.LogTail(3); !strings.Contains(last, "ERROR") && !strings.Contains(last, "error") || strings.Contains(last, ".go:") {
+			return fmt.Errorf("%s gave no plain reason for its exit:\n%s", m.Name, m.LogTail(40))
+		}
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("%s runs on; its log ends:\n%s", m.Name, m.LogTail(5))
+	}
+}
+
+// awaitComplaint waits until the member's /readyz says something.
+func awaitComplaint(ctx context.Context, m *cluster.Member, says string) error {
+	return witness.Until(ctx, func() error {
+		if _, err := m.Get(ctx, "/readyz"); err == nil || !strings.Contains(err.Error(), says) {
+			return fmt.Errorf("%s doesn't say %q, but: %v", m.Name, says, err)
+		}
+		return nil
+	})
+}
+
+func slowest(rig *torture.Rig) time.Duration {
+	took := func(a history.Attempt) time.Duration { return a.Ended - a.Sent }
+	return took(slices.MaxFunc(rig.History().Attempts, func(a, b history.Attempt) int { return int(took(a) - took(b)) }))
+}
