@@ -76,7 +76,7 @@ gives way. The earlier story is back beside it, and passes. The battering test i
 ## A second reading
 
 Later, someone else read every hand-written file from the store up to control, again against the promises. That
-found no way to lose a write or give a wrong answer. It found five other defects, each shown before it was fixed.
+found no way to lose a write or give a wrong answer. It found six other defects, each shown before it was fixed.
 
 - **Two leaders minted one slice**, without end, after a handover whose old leader missed the result ([liveness.md](liveness.md#support-outlived-the-leader)).
 - **A second large item got credit** while the first debtor was paused or cut off ([admission.md](admission.md#is-it-really-one-item)).
@@ -89,6 +89,11 @@ found no way to lose a write or give a wrong answer. It found five other defects
   the others replace both. The old leader learns of it and deletes itself. The newcomer, which still follows it, has no reason to ask
   anybody, and keeps its data and its range. A replica now passes the proof on before it goes. Our first story of this passed,
   because the newcomer's last answer happened to arrive after the deletion, and was rebuffed.
+- **Control called a partition healthy just after one of its disks was wiped**, until its leader's next report. An operator who
+  believed that would go on to the next disk. Control now also compares each voter's store with the one that its node reports.
+
+Seeds 201 to 3,200 of the simulation were then run once, at `50a63f9`. One failed: in seed 2960 a key at ten writes a second
+waited 0.6 s in a new leader's queue, behind the backlog, and so went unwritten for 1.68 s where 1.5 is allowed.
 
 Two known complaints were looked at and left.
 

@@ -285,10 +285,16 @@ func (s *Steward) DescribeCluster(now time.Duration) *wire.ClusterStatus {
 			if c.Partitions++; !led {
 				c.LeaderlessPartitions++
 			}
-			if !led || !p.healthy {
+			if !led || !p.healthy || slices.ContainsFunc(p.route.Desc.Members, s.emptied) {
 				c.UnhealthyPartitions++
 			}
 		}
 	}
 	return c
+}
+
+// emptied reports whether a voter's node has come back as another store. Control may hear of that before it hears from the leader.
+func (s *Steward) emptied(m *wire.Member) bool {
+	id := s.nodes[m.Address].identity()
+	return m.Votes() && id != nil && id.Store != m.Store
 }

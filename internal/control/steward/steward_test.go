@@ -66,6 +66,19 @@ func TestADeadNodeIsRepairedAfterItsGraceAndToldWhenItReturns(t *testing.T) {
 	}
 }
 
+// An operator who is told that all is well goes on to replace the next disk.
+func TestAnEmptiedNodeMakesItsPartitionsUnhealthyBeforeTheirLeadersSaySo(t *testing.T) {
+	w := newWorld(t, 3)
+	table := w.activeTable("players", 1000)
+	if c := w.DescribeCluster(w.clock); c.UnhealthyPartitions != 0 {
+		t.Fatalf("at first: %v", c)
+	}
+	w.Report(w.clock, &wire.NodeReport{Node: &wire.Identity{Address: "n0", Store: 1, Boot: 1}, Full: true})
+	if c := w.DescribeCluster(w.clock); c.UnhealthyPartitions != table.Partitions {
+		t.Errorf("%d of %d partitions are unhealthy", c.UnhealthyPartitions, table.Partitions)
+	}
+}
+
 func TestAMissedDirectoryIsSentAgain(t *testing.T) {
 	w := newWorld(t, 4)
 	table := w.activeTable("players", 100)
