@@ -93,7 +93,7 @@ found no way to lose a write or give a wrong answer. It found six other defects,
   believed that would go on to the next disk. Control now also compares each voter's store with the one that its node reports.
 
 Seeds 201 to 3,200 of the simulation were then run once, at `50a63f9`. One failed: in seed 2960 a key at ten writes a second
-waited 0.6 s in a new leader's queue, behind the backlog, and so went unwritten for 1.68 s where 1.5 is allowed.
+was ranked hot by a new leader, waited 0.6 s at its ceiling behind the backlog, and so went unwritten for 1.68 s where 1.5 is allowed.
 
 Two known complaints were looked at and left.
 
