@@ -26,6 +26,7 @@ var chores = []chore{
 	{"partitions reported", "heatsink_control_partitions_reported_total"},
 	{"catalog writes", "heatsink_control_catalog_writes_total"},
 	{"maps fetched", "heatsink_control_maps_fetched_total"},
+	{"probes", "heatsink_router_probes_total"},
 	{"elections", "heatsink_node_elections_total"},
 	{"peers watched", "heatsink_node_peers_alive"},
 	{"routers' streams", "heatsink_router_node_streams"},

@@ -53,6 +53,7 @@ type Scale struct {
 	TableSkew       float64       `group:"The many tables" help:"A table's share of those is 1/rank^skew." default:"1"`
 	Idle            time.Duration `group:"The many tables" help:"Time to settle, and then as long to measure, with no traffic." default:"10s"`
 	Lose            int           `group:"The many tables" help:"In the end, kill so many nodes of one zone at once." default:"2"`
+	Flood           float64       `group:"The many tables" help:"Last of all, overload the machine with so many requests a second for 18 s, and see it recover."`
 	Opening         `embed:""`
 	Flags           `embed:"" json:"-"`
 }
@@ -92,7 +93,7 @@ const (
 	warmRouters
 	calmStages
 
-	upsetStages = 3
+	upsetStages = 4 // at most
 )
 
 func (b *Scale) play(ctx context.Context, r *rig) error {
@@ -127,7 +128,21 @@ func (b *Scale) play(ctx context.Context, r *rig) error {
 	if err := b.hold(ctx, r, b.Openings, addBackground); err != nil {
 		return err
 	}
-	return b.upset(ctx, r, addBackground)
+	if err := b.upset(ctx, r, addBackground); err != nil || b.Flood == 0 {
+		return err
+	}
+	return b.flood(ctx, r, addBackground)
+}
+
+// flood offers more than the machine can serve, and then the usual rate again. Every
+// table gets an equal part, so that no budget spares the cluster any of the work.
+func (b *Scale) flood(ctx context.Context, r *rig, addBackground func(*trial)) error {
+	t := r.newTrial("a flood ends", 2*stageLength)
+	addBackground(t)
+	s := t.stream(background)
+	s.Skew, s.Rate = 0, load.Ramp{{At: 0, Rate: b.Flood}, {At: stageLength, Rate: b.Flood}, {At: stageLength, Rate: b.Rate}}
+	t.FaultAt = stageLength
+	return r.playCounted(ctx, t)
 }
 
 func (b *Scale) manyTables(r *rig) []client.Table {
@@ -208,6 +223,10 @@ func (r *rig) stage(ctx context.Context, name string, add func(*trial), upset fu
 			return upset()
 		})
 	}
+	return r.playCounted(ctx, t, scripts...)
+}
+
+func (r *rig) playCounted(ctx context.Context, t *trial, scripts ...script) error {
 	census := r.startCensus(ctx)
 	err := r.play(ctx, t, scripts...)
 	t.Chores = census()
@@ -272,6 +291,12 @@ func (b *Scale) judge(r *report.Report, trials []*trial) {
 	}
 	r.Figure("idle_node_pct", idle)
 	r.Figure("control_cores", busiest)
+	if b.Flood > 0 {
+		flood := upsets[len(upsets)-1]
+		height := window{upsetAt, stageLength}
+		r.Figure("flood_served_per_s", flood.Samples.answeredIn(height).count(isDone)/height.seconds())
+		r.Figure("flood_p50_ms", flood.Samples.during(height).latency(0.5))
+	}
 	choreTables(r, slices.Concat(stages, upsets))
 	judgeUpsets(r, slices.Concat(stages[coldRouters:], upsets))
 }
@@ -304,14 +329,14 @@ func choreTables(r *report.Report, trials []*trial) {
 func judgeUpsets(r *report.Report, upsets []*trial) {
 	r.Table("The many tables' traffic", "refused", "the last of them, s after", "longest wait, ms", "p99 ms: first 4 s", "last 4 s")
 	for _, t := range upsets {
-		after := t.Samples.during(window{t.FaultAt, stageLength})
+		after := t.Samples.during(window{t.FaultAt, t.Plan.Duration})
 		refused, last := after.where(isRefused), math.NaN()
 		if len(refused) > 0 {
 			last = (refused[len(refused)-1].Due - t.FaultAt).Seconds()
 			r.Warn("Not served when %v%v.", t.Name, after.causes())
 		}
 		p99Until := func(end time.Duration) float64 { return t.Samples.during(window{end - 4*time.Second, end}).p99() }
-		r.Row(t.Name, len(refused), last, after.longestWait(), p99Until(4*time.Second), p99Until(stageLength))
+		r.Row(t.Name, len(refused), last, after.longestWait(), p99Until(4*time.Second), p99Until(t.Plan.Duration))
 		marks := []report.Mark{{Second: t.FaultAt.Seconds(), Label: t.Name}}
 		r.Sections = append(r.Sections, report.Section{Title: "Second by second: " + t.Name, Marks: marks, Charts: trafficCharts(t)})
 	}
