@@ -13,6 +13,8 @@ import (
 const (
 	// reviewGap is how often a table with traffic measures its partitions and advises routers.
 	reviewGap = 250 * time.Millisecond
+	// Reviews fall on multiples of reviewGrid, so that one wake-up of a quiet node serves many tables.
+	reviewGrid = reviewGap / 5
 	// loadSmoothing is the weight of the latest review in a partition's rates.
 	loadSmoothing = 0.5
 	// A table counts as contended for this long after a refusal.
@@ -73,6 +75,8 @@ func (t *Table) TopKeys(n int) []KeyStatus {
 	slices.SortFunc(keys, func(a, b KeyStatus) int { return cmp.Compare(b.Demand, a.Demand) })
 	return keys[:min(n, len(keys))]
 }
+
+func (l *live) nextReview() time.Duration { return l.reviewed.Truncate(reviewGrid) + reviewGap }
 
 func (t *Table) review(now time.Duration) {
 	l := t.live

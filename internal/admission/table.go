@@ -171,7 +171,7 @@ func (t *Table) wake(now time.Duration) {
 			t.live.accounts[kind].Terms = &t.live.terms[kind]
 		}
 		t.restate()
-		t.schedule(now + reviewGap)
+		t.schedule(t.live.nextReview())
 	}
 	t.live.touched = now
 	if now-t.live.minted >= mintGap {
@@ -265,13 +265,13 @@ func (t *Table) tick(now time.Duration) {
 	if len(l.queue.tickets) > 0 {
 		t.schedule(l.queue.retryAt)
 	}
-	if now >= l.reviewed+reviewGap {
+	if now >= l.nextReview() {
 		if t.review(now); t.idle(now) {
 			t.live = nil
 			return
 		}
 	}
-	t.schedule(l.reviewed + reviewGap)
+	t.schedule(l.nextReview())
 	t.exchange(now)
 }
 
