@@ -51,6 +51,7 @@ type Opening struct {
 	Overload  float64       `group:"The surge" help:"Total traffic grows to so many times the budget (default: it doesn't grow)." placeholder:"TIMES"`
 	HotShare  float64       `group:"The surge" help:"Share of requests that go to the hot keys." default:"0.7"`
 	HotKeys   int           `group:"The surge" help:"How many those are. With 0 nothing happens, which shows the noise." default:"300"`
+	Warm      float64       `group:"The surge" help:"Share of their traffic that they already have in the calm." placeholder:"SHARE"`
 	Skew      float64       `group:"The surge" help:"A hot key's heat is 1/rank^skew." default:"1"`
 	Pack      int           `group:"The surge" help:"Pick hot keys from so many partitions; 0 scatters them." default:"${pack=0}"`
 	HotReads  float64       `group:"The surge" help:"Their share of strong reads." default:"0.7"`
@@ -77,7 +78,7 @@ func (o *Opening) checkShape() error {
 		need(o.Budget >= 2 && o.Load > 0 && o.Burst > 0 && o.Players > 0, "--budget, --load, --burst and --players must be positive"),
 		need(min(o.Partitions, o.Steady, o.HotKeys, o.Pack) >= 0 && min(o.Overload, o.QuietRate, o.Skew) >= 0, "counts and rates can't be negative"),
 		need(o.Players <= load.MaxKey-namedKeys, "--players can be at most 94 million"),
-		need(isShare(o.Reads) && isShare(o.HotReads) && isShare(o.HotShare) && isShare(o.BurstShare), "a share must be from 0 to 1"),
+		need(isShare(o.Reads) && isShare(o.HotReads) && isShare(o.HotShare) && isShare(o.BurstShare) && isShare(o.Warm), "a share must be from 0 to 1"),
 		need(0 <= o.Retries && o.Retries < math.MaxUint8, "--retries must be from 0 to 254"),
 		need(o.WarmUp >= 0 && o.Calm > 0 && 0 <= o.Ramp && o.Ramp < o.Surge, "--calm must be positive, and --surge longer than --ramp"),
 		checkSizes(o.ItemSizes...), checkSizes(o.HotSize),
@@ -200,7 +201,7 @@ func (o *Opening) addStreams(t *trial, hotKeys, steadyKeys []uint32) {
 	t.addStream(elsewhere)
 
 	leaving := load.Ramp{{At: o.surgeAt(), Rate: rates.crowd}, {At: o.plateau().From}}
-	arriving := load.Ramp{{At: o.surgeAt()}, {At: o.plateau().From, Rate: rates.hot}}
+	arriving := load.Ramp{{At: o.surgeAt(), Rate: o.Warm * rates.hot}, {At: o.plateau().From, Rate: rates.hot}}
 	if len(hotKeys) == 0 {
 		leaving, arriving = leaving[:1], nil
 	}
