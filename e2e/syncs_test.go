@@ -83,6 +83,25 @@ func TestANodeWhoseDiskStallsLeavesAndComesBack(t *testing.T) {
 	t.Logf("the slowest attempt took %v", slowest(rig))
 }
 
+// Large items fill a small memtable at once, and the shard then waits for the disk and can't hand over.
+func TestANodeThatIsStuckInItsDiskIsGivenUp(t *testing.T) {
+	small := map[cluster.Role][]string{cluster.Node: {"--cache", "8"}}
+	rig, traps := startTrapped(t, cluster.Config{Ceiling: roomyCeiling, Flags: small}, client.Table{ReadBudget: 20_000, WriteBudget: 20_000, Partitions: 6})
+	leader, _ := leaderOf(t, rig)
+	heavy := crowd(witness.Keys("player", 200), size(200.0, 400), witness.Sessions)
+	heavy[0].Padding = 20_000
+	rig.Under(t.Context(), heavy, func(ctx context.Context) error {
+		defer rig.Fault("stalled-disk")()
+		witness.Sleep(ctx, time.Second)
+		traps[leader].HangSyncs()
+		defer traps[leader].MendSyncs()
+		witness.Sleep(ctx, 5*time.Second)
+		return everyRouterWrites(patiently(t), rig)
+	})
+	verdict(t, rig)
+	t.Logf("the slowest attempt took %v", slowest(rig))
+}
+
 func TestSlowDisksCauseNoElection(t *testing.T) {
 	rig, traps := startTrapped(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
 	nodes, ctx := rig.Machines.Members(cluster.Node), patiently(t)

@@ -12,8 +12,14 @@ import (
 	"heatsink/internal/wait"
 )
 
-// statsTimeout is how long a probe or a scrape waits for a busy shard.
-const statsTimeout = time.Second
+const (
+	// A node whose shards wait on one sync for this long falls silent. Peers then wait another
+	// second. Routers get later word, since they soon ask a follower to take over.
+	frozenToPeers, frozenToRouters = 600 * time.Millisecond, 1200 * time.Millisecond
+
+	// statsTimeout is how long a probe or a scrape waits for a busy shard.
+	statsTimeout = time.Second
+)
 
 // watchDisk notices a disk that fills or stalls. A worker that hangs can only be waiting for the disk too.
 func (n *node) watchDisk() {
@@ -32,6 +38,10 @@ func (n *node) watchDisk() {
 		}
 	}
 }
+
+// silent reports whether pings are to go unanswered, so that peers and routers give this node up. A leader
+// whose syncs hang hands over by itself, and sooner. This is for one that is stuck in the disk and can't.
+func (n *node) silent(frozen time.Duration) bool { return n.stalled.Load() || n.disk.Frozen(frozen) }
 
 // ready says what keeps the node from doing its job, if anything.
 func (n *node) ready() error {

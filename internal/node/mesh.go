@@ -132,7 +132,7 @@ func (m *mesh) HangUp(address string) {
 }
 
 func (m *mesh) Ping(address string, p *wire.Ping) {
-	if m.node.stalled.Load() {
+	if m.node.silent(frozenToPeers) {
 		return
 	}
 	l := m.pings[address]

@@ -56,7 +56,7 @@ func (n *node) readRequests(stream requestStream, r *routerStream) error {
 		if err != nil {
 			return err
 		}
-		if batch.Ping != 0 && !n.stalled.Load() {
+		if batch.Ping != 0 && !n.silent(frozenToRouters) {
 			r.pong.Store(batch.Ping)
 			r.replies.Wake()
 		}

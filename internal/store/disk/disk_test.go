@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -222,6 +223,34 @@ func TestAWriteWaitsForRoom(t *testing.T) {
 	<-synced
 	if full, _ := e.Fullness(); full {
 		t.Error("still full")
+	}
+}
+
+func TestAHungSyncFreezesTheEngineOnlyOnceACommitWaitsForIt(t *testing.T) {
+	const limit = 50 * time.Millisecond
+	var hanging sync.Mutex
+	e := open(t, options(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData {
+			hanging.Lock()
+			defer hanging.Unlock()
+		}
+		return nil
+	}))))
+	defer e.Close()
+	var stuck sync.WaitGroup
+	hanging.Lock()
+	stuck.Go(e.Sync)
+	time.Sleep(2 * limit)
+	if fill(e, store.Items, 1, nil); e.Frozen(limit) {
+		t.Error("frozen, though commits get through")
+	}
+	stuck.Go(func() { fill(e, store.Items, 2000, make([]byte, 1000)) }) // more than a memtable
+	for !e.Frozen(limit) {
+		time.Sleep(time.Millisecond)
+	}
+	hanging.Unlock()
+	if stuck.Wait(); e.Frozen(limit) {
+		t.Error("still frozen")
 	}
 }
 

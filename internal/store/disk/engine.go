@@ -28,6 +28,9 @@ type Engine struct {
 	full    atomic.Bool
 	starved atomic.Int32 // writes that are waiting for room
 
+	committing atomic.Int32 // batches
+	logCall    atomic.Int64 // when the write or sync of the log that is in progress began, or zero
+
 	reclaims   chan []store.Span
 	stop       context.CancelFunc
 	background sync.WaitGroup
@@ -158,7 +161,9 @@ func (b *batch) DeleteSpan(span store.Span) {
 
 func (b *batch) Commit() {
 	if !b.writes.Empty() {
+		b.engine.committing.Add(1)
 		b.engine.check(b.writes.Commit(pebble.NoSync))
+		b.engine.committing.Add(-1)
 	}
 	if b.freed != nil {
 		b.engine.Reclaim(b.freed)

@@ -130,22 +130,25 @@ type guardedFS struct {
 }
 
 func (g guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return g.guard(func() (vfs.File, error) { return g.FS.Create(name, category) })
+	return g.guard(category, func() (vfs.File, error) { return g.FS.Create(name, category) })
 }
 
 func (g guardedFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return g.guard(func() (vfs.File, error) { return g.FS.ReuseForWrite(old, name, category) })
+	return g.guard(category, func() (vfs.File, error) { return g.FS.ReuseForWrite(old, name, category) })
 }
 
 func (g guardedFS) OpenDir(name string) (vfs.File, error) {
-	return g.guard(func() (vfs.File, error) { return g.FS.OpenDir(name) })
+	return g.guard(vfs.WriteCategoryUnspecified, func() (vfs.File, error) { return g.FS.OpenDir(name) })
 }
 
 func (g guardedFS) Unwrap() vfs.FS { return g.FS }
 
-func (g guardedFS) guard(open func() (vfs.File, error)) (file vfs.File, err error) {
+func (g guardedFS) guard(category vfs.DiskWriteCategory, open func() (vfs.File, error)) (file vfs.File, err error) {
 	if err := g.engine.patiently(func() error { file, err = open(); return err }); err != nil {
 		return nil, err
+	}
+	if category == logCategory {
+		file = logFile{file, &g.engine.logCall}
 	}
 	return guardedFile{file, g.engine}, nil
 }

@@ -1,0 +1,49 @@
+package disk
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Frozen reports whether a commit waits, while one call on the log has taken longer than the limit.
+// Commits seldom wait for the disk: only the one that fills a memtable does, for its log to be closed.
+// That takes several syncs, so each is timed by itself, or a slow disk would pass for a frozen one.
+func (e *Engine) Frozen(limit time.Duration) bool {
+	began := e.logCall.Load()
+	return began != 0 && e.committing.Load() > 0 && sinceStart()-time.Duration(began) > limit
+}
+
+var start = time.Now()
+
+func sinceStart() time.Duration { return max(time.Since(start), 1) }
+
+// logCategory is how Pebble marks its write-ahead log.
+const logCategory vfs.DiskWriteCategory = "pebble-wal"
+
+// A logFile notes when the call in progress began. Pebble makes one at a time, on one log.
+type logFile struct {
+	vfs.File
+	began *atomic.Int64
+}
+
+func (f logFile) begin() { f.began.Store(int64(sinceStart())) }
+
+func (f logFile) Write(p []byte) (int, error) {
+	f.begin()
+	defer f.began.Store(0)
+	return f.File.Write(p)
+}
+
+func (f logFile) Preallocate(offset, length int64) error {
+	f.begin()
+	defer f.began.Store(0)
+	return f.File.Preallocate(offset, length)
+}
+
+func (f logFile) SyncData() error {
+	f.begin()
+	defer f.began.Store(0)
+	return f.File.SyncData()
+}
