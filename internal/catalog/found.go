@@ -10,7 +10,6 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
@@ -73,12 +72,7 @@ func onlyData(e *raftpb.Entry) *raftpb.Entry {
 }
 
 func copyDatabase(old log, to string) error {
-	// A snapshot that has been logged and not yet installed is still under its own name.
-	path, err := snap.New(zap.NewNop(), datadir.ToSnapDir(old.dir)).DBFilePath(old.start)
-	if err != nil {
-		path = datadir.ToBackendFileName(old.dir)
-	}
-	source, err := os.Open(path)
+	source, err := os.Open(old.database())
 	if err != nil {
 		return err
 	}

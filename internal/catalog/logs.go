@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
@@ -27,6 +28,15 @@ type log struct {
 	term, index uint64          // where it ends
 }
 
+// database returns the file that the entries apply to.
+func (l log) database() string {
+	// A snapshot that has been logged and not yet installed is still under its own name.
+	if path, err := snap.New(zap.NewNop(), datadir.ToSnapDir(l.dir)).DBFilePath(l.start); err == nil {
+		return path
+	}
+	return datadir.ToBackendFileName(l.dir)
+}
+
 func newLogDir(root string) string { return filepath.Join(root, logPrefix+rand.Text()[:10]) }
 
 func logDirs(root string) (dirs []string) {
@@ -40,11 +50,13 @@ func logDirs(root string) (dirs []string) {
 }
 
 // bestLog returns the most advanced of the logs that can be read, and deletes those that it outranks.
-func bestLog(root string) (best log) {
+// It also names one that can't be read, if there is any.
+func bestLog(root string) (best log, damaged string) {
 	for _, dir := range logDirs(root) {
 		l, err := readLog(dir)
 		if err != nil {
 			slog.Warn("catalog: ignoring a log that can't be read", "dir", dir, "err", err)
+			damaged = dir
 			continue
 		}
 		if cmp.Or(cmp.Compare(l.term, best.term), cmp.Compare(l.index, best.index)) > 0 {
@@ -54,7 +66,7 @@ func bestLog(root string) (best log) {
 			_ = os.RemoveAll(l.dir) // only frees space; discardLogs tries again
 		}
 	}
-	return best
+	return best, damaged
 }
 
 func discardLogs(root, keep string) (err error) {
@@ -71,9 +83,6 @@ func readLog(dir string) (log, error) {
 	quiet, walDir := zap.NewNop(), datadir.ToWALDir(dir)
 	if !wal.Exist(walDir) {
 		return log{dir: dir}, nil
-	}
-	if _, err := os.Stat(datadir.ToBackendFileName(dir)); err != nil {
-		return log{}, err
 	}
 	snapshots, err := wal.ValidSnapshotEntries(quiet, walDir)
 	if err != nil {
@@ -93,5 +102,5 @@ func readLog(dir string) (log, error) {
 		last := l.entries[len(l.entries)-1]
 		l.term, l.index = last.GetTerm(), last.GetIndex()
 	}
-	return l, err
+	return l, errors.Join(err, checkDatabase(l.database()))
 }

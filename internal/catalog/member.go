@@ -186,7 +186,7 @@ func (m *Member) waitsFor(what string) {
 // enter waits until it is safe to run etcd, and returns once this member votes.
 // If it fails after starting etcd, it returns that too.
 func (m *Member) enter(ctx context.Context) (*etcd, error) {
-	best := bestLog(m.cfg.Dir)
+	best, damaged := bestLog(m.cfg.Dir)
 	noRoom := checkRoom(m.cfg.Dir, best)
 	m.standing.Store(&wire.CatalogStanding{
 		Controls: m.cfg.Controls, Spell: rand.Uint64() | 1,
@@ -207,6 +207,8 @@ func (m *Member) enter(ctx context.Context) (*etcd, error) {
 				return m.join(ctx, roster)
 			}
 			m.waitsFor("waiting for its turn to join")
+		} else if now.founder() == m.self && best.index == 0 && damaged != "" {
+			m.waitsFor("the only copy of the catalog, in " + damaged + ", is damaged; put back a copy of that folder, or remove it to start with no tables, and restart")
 		} else if now.founder() == m.self && now.sameSpells(before) {
 			// Two looks that agree prove an instant at which everyone was waiting.
 			m.standing.Store(nil)

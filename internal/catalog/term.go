@@ -30,6 +30,7 @@ type Term struct {
 	etcd      *etcd
 	processes int
 	revision  int64
+	digest    digest
 }
 
 // Lead calls serve for each term that this member leads, until the context ends. The
@@ -56,11 +57,29 @@ func (e *etcd) beginTerm(ctx context.Context, processes int) (*Term, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Term{e, processes, put.Header.Revision}, nil
+	return &Term{etcd: e, processes: processes, revision: put.Header.Revision}, nil
 }
 
-// Load returns every record.
+// Load returns every record, and must come before any Commit. If they are
+// damaged it stops this member, which then rejoins with another's copy.
 func (t *Term) Load(ctx context.Context) (map[string][]byte, error) {
+	records, err := t.read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for name, value := range records {
+		t.digest.set(name, present(value))
+	}
+	stored, err := t.etcd.Server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(digestKey), Revision: t.revision})
+	if err == nil && len(stored.Kvs) > 0 {
+		if err = t.digest.check(stored.Kvs[0].Value); err != nil {
+			t.etcd.Server.HardStop()
+		}
+	}
+	return records, err
+}
+
+func (t *Term) read(ctx context.Context) (map[string][]byte, error) {
 	records := map[string][]byte{}
 	for from := recordPrefix; ; {
 		page, err := t.etcd.Server.Range(ctx, &etcdserverpb.RangeRequest{
@@ -95,13 +114,11 @@ func (t *Term) Commit(ctx context.Context, records map[string][]byte) error {
 		txn.Success = append(txn.Success, &etcdserverpb.RequestOp{Request: read})
 	}
 	for name, value := range records {
-		key, op := []byte(recordPrefix+name), &etcdserverpb.RequestOp{}
-		if value == nil {
-			op.Request = &etcdserverpb.RequestOp_RequestDeleteRange{RequestDeleteRange: &etcdserverpb.DeleteRangeRequest{Key: key}}
-		} else {
-			op.Request = &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: key, Value: value}}
-		}
-		txn.Success = append(txn.Success, op)
+		t.digest.set(name, value)
+		txn.Success = append(txn.Success, write(recordPrefix+name, value))
+	}
+	if len(records) > 0 {
+		txn.Success = append(txn.Success, write(digestKey, t.digest.bytes()))
 	}
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
@@ -110,4 +127,13 @@ func (t *Term) Commit(ctx context.Context, records map[string][]byte) error {
 		return ErrDeposed
 	}
 	return err
+}
+
+func write(key string, value []byte) *etcdserverpb.RequestOp {
+	if value == nil {
+		remove := &etcdserverpb.DeleteRangeRequest{Key: []byte(key)}
+		return &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestDeleteRange{RequestDeleteRange: remove}}
+	}
+	put := &etcdserverpb.PutRequest{Key: []byte(key), Value: value}
+	return &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestPut{RequestPut: put}}
 }

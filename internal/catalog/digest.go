@@ -1,0 +1,103 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"google.golang.org/protobuf/proto"
+)
+
+// digestKey holds a digest of all the records, and is rewritten with every change to them. etcd's
+// database has no checksums, and one flipped bit in a table's seed would hide all of its items.
+const digestKey = "digest"
+
+var errDamaged = errors.New("the catalog's records don't match their digest")
+
+// A digest sums the hashes of records, so that a change costs no more than its own size.
+type digest struct {
+	hashes map[string]uint64
+	sum    uint64
+}
+
+// set takes a record's new value; nil deletes.
+func (d *digest) set(name string, value []byte) {
+	d.sum -= d.hashes[name]
+	if value == nil {
+		delete(d.hashes, name)
+		return
+	}
+	if d.hashes == nil {
+		d.hashes = map[string]uint64{}
+	}
+	hash := xxhash.NewWithSeed(xxhash.Sum64String(name))
+	_, _ = hash.Write(value) // it never fails
+	d.hashes[name] = hash.Sum64()
+	d.sum += hash.Sum64()
+}
+
+func (d *digest) bytes() []byte { return binary.BigEndian.AppendUint64(nil, d.sum) }
+
+// check compares with what is stored. A catalog that has never stored a digest passes.
+func (d *digest) check(stored []byte) error {
+	if stored != nil && string(stored) != string(d.bytes()) {
+		return errDamaged
+	}
+	return nil
+}
+
+// checkDatabase checks the file of a member that isn't running, before it can be copied to the others.
+func checkDatabase(path string) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // the library trusts the offsets that it reads
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%s is damaged: %v", path, cause)
+		}
+	}()
+	db, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	return db.View(func(tx *bbolt.Tx) error {
+		if revisions := tx.Bucket(schema.Key.Name()); revisions != nil {
+			return checkRevisions(revisions)
+		}
+		return nil
+	})
+}
+
+func checkRevisions(revisions *bbolt.Bucket) error {
+	var d digest
+	var stored []byte
+	err := revisions.ForEach(func(revision, raw []byte) error {
+		var kv mvccpb.KeyValue
+		err := proto.Unmarshal(raw, &kv)
+		switch name, isRecord := strings.CutPrefix(string(kv.Key), recordPrefix); {
+		case isRecord && mvcc.IsTombstone(revision):
+			d.set(name, nil)
+		case isRecord:
+			d.set(name, present(kv.Value))
+		case name == digestKey:
+			stored = kv.Value
+		}
+		return err
+	})
+	return errors.Join(err, d.check(stored))
+}
+
+// present keeps an empty value, which etcd returns as nil, from passing for a deletion.
+func present(value []byte) []byte {
+	if value == nil {
+		return []byte{}
+	}
+	return value
+}
