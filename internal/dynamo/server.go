@@ -60,6 +60,8 @@ const (
 type Config struct {
 	TLSCert string `name:"tls-cert" help:"Serve clients over TLS, with this PEM certificate chain." placeholder:"FILE"`
 	TLSKey  string `name:"tls-key" help:"The PEM private key of --tls-cert." placeholder:"FILE"`
+
+	ClientConnections int `help:"The most connections from one IP address (default: no limit, since a load balancer has only one)." placeholder:"N"`
 }
 
 func (c Config) load() (*tls.Config, error) {
@@ -75,16 +77,17 @@ func (c Config) load() (*tls.Config, error) {
 
 // A Server answers clients. Handle and Mount may add to it until Serve is called.
 type Server struct {
-	backend  Backend
-	tls      *tls.Config // nil for plain HTTP
-	verifier sigv4.Verifier
-	bodies   bodyBudget
-	lanes    lanes
-	metrics  metrics
-	routes   map[string]*route            // by X-Amz-Target
-	unrouted *route                       // for every other target
-	views    map[string]func(*call) error // the operations that change nothing
-	pages    fasthttp.RequestHandler
+	backend   Backend
+	tls       *tls.Config // nil for plain HTTP
+	perClient int         // connections
+	verifier  sigv4.Verifier
+	bodies    bodyBudget
+	lanes     lanes
+	metrics   metrics
+	routes    map[string]*route            // by X-Amz-Target
+	unrouted  *route                       // for every other target
+	views     map[string]func(*call) error // the operations that change nothing
+	pages     fasthttp.RequestHandler
 }
 
 // A route is one kind of call.
@@ -96,10 +99,10 @@ type route struct {
 // NewServer returns a server with DynamoDB's calls and the operator's.
 func NewServer(config Config, backend Backend, registry prometheus.Registerer) (*Server, error) {
 	s := &Server{
-		backend: backend, lanes: newLanes(runtime.GOMAXPROCS(0)), metrics: newMetrics(registry),
+		backend: backend, perClient: config.ClientConnections, lanes: newLanes(runtime.GOMAXPROCS(0)), metrics: newMetrics(registry),
 		routes: map[string]*route{}, views: map[string]func(*call) error{},
 	}
-	if config != (Config{}) {
+	if config.TLSCert != "" || config.TLSKey != "" {
 		var err error
 		if s.tls, err = config.load(); err != nil {
 			return nil, err
@@ -143,6 +146,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		ErrorHandler:                 rejectHTTP,
 		Logger:                       debugLog{},
 		Concurrency:                  maxConnections,
+		MaxConnsPerIP:                s.perClient,
 		ReadBufferSize:               maxHeaderBytes,
 		ReadTimeout:                  transferTimeout,
 		WriteTimeout:                 transferTimeout,

@@ -141,6 +141,16 @@ func (p pause) Read([]byte) (int, error) {
 	return 0, io.EOF
 }
 
+func TestOneAddressCannotTakeEveryConnection(t *testing.T) {
+	d := openDoorWith(t, Config{ClientConnections: 2}, func(*Server) {})
+	for _, want := range []int{404, 404, 429} {
+		response, err := http.ReadResponse(bufio.NewReader(d.dial("GET / HTTP/1.1\r\nHost: a\r\n\r\n")), nil)
+		if reset := err != nil && want == 429; !reset && (err != nil || response.StatusCode != want) {
+			t.Fatalf("got %v, %v, want %d", response, err, want)
+		}
+	}
+}
+
 func TestWhatIsNotACall(t *testing.T) {
 	d := openDoor(t)
 	for send, want := range map[string]int{
