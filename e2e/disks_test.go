@@ -53,6 +53,62 @@ func TestACorruptFileGivesNoWrongAnswer(t *testing.T) {
 	verdict(t, rig)
 }
 
+// Nobody wipes this node. It is only started again whenever it exits, as systemd would do.
+func TestANodeWithACorruptFileIsRefilledByItself(t *testing.T) {
+	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
+	ms, ctx := rig.Machines, patiently(t)
+	leader, _ := leaderOf(t, rig)
+	check(t, everyRouterWrites(ctx, rig))
+	check(t, errors.Join(leader.Restart(), ms.AwaitReady(ctx, leader), rig.AwaitHealth(ctx))) // makes sorted tables
+	rig.Under(t.Context(), players(), func(context.Context) error {
+		defer rig.Fault("corrupt-file")()
+		defer ms.Pardon(leader)
+		ms.Down(leader)
+		return errors.Join(corrupt(leader.Dir, ".sst"), witness.Until(ctx, func() error {
+			if !leader.Running() {
+				ms.Down(leader)
+				return errors.Join(ms.Up(leader), errors.New("it keeps exiting"))
+			}
+			if aside, _ := filepath.Glob(filepath.Join(leader.Dir, "damaged-*")); len(aside) == 0 {
+				return errors.New("it has not set its store aside")
+			}
+			return ms.AwaitReady(ctx, leader)
+		}))
+	})
+	verdict(t, rig)
+}
+
+func TestARebuildKeepsToItsPace(t *testing.T) {
+	const mib = 4
+	rig := start(t, cluster.Config{Ceiling: roomyCeiling, Flags: map[cluster.Role][]string{cluster.Node: {"--snapshot-rate", "1"}}}, roomy)
+	ms, ctx := rig.Machines, patiently(t)
+	for _, key := range witness.Keys("ballast", 16*mib) {
+		r := rig.NewRequest(history.Put, table, key)
+		r.Padding = 64 << 10
+		rig.Insist(ctx, r, 0)
+	}
+	_, followers := leaderOf(t, rig)
+	rig.Under(t.Context(), players(), func(context.Context) error {
+		defer rig.Fault("empty-disk")()
+		m, began := followers[0], time.Now()
+		ms.Down(m)
+		if err := errors.Join(m.Wipe(), ms.Up(m)); err != nil {
+			return err
+		}
+		err := witness.Until(ctx, func() error {
+			if installed, err := metric(ctx, m, "heatsink_node_snapshots_total"); installed == 0 {
+				return errors.Join(err, errors.New("it has not been refilled"))
+			}
+			return nil
+		})
+		if took := time.Since(began); took < (mib-1)*time.Second {
+			t.Errorf("%d MiB were rebuilt in %v", mib, took)
+		}
+		return err
+	})
+	servedThroughout(t, verdict(t, rig))
+}
+
 // corrupt flips a byte near the start of every file of a kind.
 func corrupt(dir, extension string) error {
 	const offset = 600

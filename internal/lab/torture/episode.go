@@ -125,7 +125,7 @@ func (e *episode) freeze(meanwhile func(), members ...member) {
 // heal keeps the cuts for a while and ends them.
 func (e *episode) heal() error {
 	e.hold()
-	e.network.Heal()
+	e.Heal()
 	return nil
 }
 

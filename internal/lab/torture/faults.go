@@ -75,7 +75,7 @@ func pauseLeaderAndRouter(e *episode) error {
 		e.wait(2500, 4000)
 	}, sleepers...)
 	e.wait(200, 1000)
-	e.network.Heal()
+	e.Heal()
 	return nil
 }
 
@@ -94,9 +94,9 @@ func cutFromNodes(e *episode) error {
 func cutOneWay(e *episode) error {
 	leader := []member{e.leader}
 	if e.rng.IntN(2) == 0 {
-		e.silence(leader, e.others(leader))
+		e.Silence(leader, e.others(leader))
 	} else {
-		e.silence(e.others(leader), leader)
+		e.Silence(e.others(leader), leader)
 	}
 	return e.heal()
 }

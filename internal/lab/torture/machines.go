@@ -146,13 +146,16 @@ func (ms *Machines) Group(p client.Partition) (leader member, followers []member
 	return ms.MemberAt(p.Leader), followers
 }
 
-// silence holds back what the first members send to the second.
-func (ms *Machines) silence(from, to []member) { ms.network.Cut(names(from), names(to)) }
+// Silence holds back what the first members send to the second.
+func (ms *Machines) Silence(from, to []*cluster.Member) { ms.network.Cut(names(from), names(to)) }
+
+// Heal ends every cut.
+func (ms *Machines) Heal() { ms.network.Heal() }
 
 // separate cuts both ways.
 func (ms *Machines) separate(these, those []member) {
-	ms.silence(these, those)
-	ms.silence(those, these)
+	ms.Silence(these, those)
+	ms.Silence(those, these)
 }
 
 // Isolate cuts a member off from all the others, both ways.

@@ -35,13 +35,13 @@ func storm(e *episode) (err error) {
 			e.Down(m)
 			err = errors.Join(err, e.Up(m))
 		case blow == 3:
-			e.silence([]member{m}, []member{other})
+			e.Silence([]member{m}, []member{other})
 		default:
-			e.network.Heal()
+			e.Heal()
 		}
 		e.wait(0, 500)
 	}
-	e.network.Heal()
+	e.Heal()
 	for _, m := range paused {
 		m.Resume()
 	}
