@@ -115,7 +115,7 @@ func (t *Table) Admit(now time.Duration, tk *Ticket, req *wire.Request, pressure
 
 func (t *Table) observe(now time.Duration, tk *Ticket, req *wire.Request) {
 	offer := heat.Offer{
-		Hash: req.Hash, Kind: tk.kind, Units: tk.Units, Waited: waited(req),
+		Hash: req.Hash, Kind: tk.kind, Units: tk.Units, Waited: waited(req), Watched: now - max(t.live.woke, tk.partition.since),
 		Shed: float64(req.Shed), Usual: float64(req.Usual),
 	}
 	if calm := &tk.partition.load[tk.kind].calmUntil; t.contended(now, tk) {

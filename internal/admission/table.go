@@ -53,9 +53,9 @@ type live struct {
 	queue    queue
 	inbox    []*wire.AdmissionMessage // from this node to itself
 
-	minted, touched, reviewed time.Duration
-	contendedUntil            time.Duration
-	spentUntil                [heat.Kinds]time.Duration
+	woke, minted, touched, reviewed time.Duration
+	contendedUntil                  time.Duration
+	spentUntil                      [heat.Kinds]time.Duration
 }
 
 // Configure takes settings that one of the table's partitions has applied. Older ones are ignored.
@@ -166,7 +166,7 @@ func (t *Table) Reshape(now time.Duration, pieces ...*wire.Descriptor) {
 // wake makes sure that the table is live, and its tokens minted up to now.
 func (t *Table) wake(now time.Duration) {
 	if t.live == nil {
-		t.live = &live{reviewed: now, minted: now - mintGap}
+		t.live = &live{woke: now, reviewed: now, minted: now - mintGap}
 		for kind := range heat.Kinds {
 			t.live.accounts[kind].Terms = &t.live.terms[kind]
 		}

@@ -20,6 +20,11 @@ const (
 //
 // Nothing is learned at a limit. So habits add up to no more than the limit can serve.
 type habit struct {
+	// novelty is above zero for a key that was there for only the end of the calm.
+	// Keys that heat up slowly acquire habits on the way, and must rank behind older ones.
+	novelty float64
+	born    time.Duration
+
 	past, latest span
 	began        time.Duration // the present epoch
 	visits       float64       // since then
@@ -29,6 +34,14 @@ type habit struct {
 type span struct{ visits, seconds float64 }
 
 func (s span) plus(t span) span { return span{s.visits + t.visits, s.seconds + t.seconds} }
+
+func newHabit(now time.Duration) habit { return habit{born: now, began: now} }
+
+// date works out the habit's novelty, if the partition had been watched for so long when the calm ended.
+func (h *habit) date(calmUntil, watched time.Duration) {
+	const margin = 1.5 // a slow key takes a while to be seen
+	h.novelty = float64(min(watched, longPast/2))/float64(max(calmUntil-h.born, usualEpoch)) - margin
+}
 
 func (h *habit) present(now time.Duration) span {
 	return span{h.visits, max(0, now-h.began).Seconds()}
@@ -67,6 +80,7 @@ func (h *habit) usual() float64 { return h.past.visits / max(1, h.past.seconds) 
 func (h *habit) inherit(usual float64) {
 	if h.past.visits == 0 {
 		h.past = span{usual * usualEpoch.Seconds(), usualEpoch.Seconds()}
+		h.born -= longPast
 	}
 }
 

@@ -213,11 +213,15 @@ func (k *Key) rank(now time.Duration, octaves float64) Rank {
 		return Rank{Hot: true, Suspect: true, Grade: grade, Budget: [Kinds]float64{grade, grade}}
 	default:
 		// Every hot key is ordinary at first, and must not get ahead of bystanders then.
-		// One with a habit is judged by how far it is above it, if that is the kinder.
-		above := func(surprise float64) float64 { return max(0, surprise+0.5) * max(0, surprise+0.5) }
-		return ordinary(min(4*k.quickVisits+k.visits*k.visits/2, 0.5+2*above(lasting)+above(sudden)))
+		// One with a habit is judged by how new that is and how far it is above it, if that is the kinder.
+		byVisits := 4*k.quickVisits + squared(k.visits)/2
+		byHabit := 0.5 + 5*squared(k.habit.novelty) + 2*squared(lasting+0.5) + squared(sudden+0.5)
+		return ordinary(min(byVisits, byHabit))
 	}
 }
+
+// squared is zero for a negative number.
+func squared(x float64) float64 { return max(0, x) * max(0, x) }
 
 // Light reports whether the key is far from hot, whatever its habit.
 func (k *Key) Light() bool { return k.visits < manyVisits/2 }
@@ -225,7 +229,7 @@ func (k *Key) Light() bool { return k.visits < manyVisits/2 }
 // Acquit makes a suspect ordinary again, if it has gone quiet.
 func (k *Key) Acquit(now time.Duration) {
 	if k.Rank.Suspect && now-k.last >= probation {
-		k.Rank = ordinary(manyVisits + k.visits*k.visits) // behind keys that were never suspect
+		k.Rank = ordinary(manyVisits + squared(k.visits)) // behind keys that were never suspect
 	}
 }
 

@@ -52,6 +52,8 @@ type Offer struct {
 	Waited time.Duration // at its router
 	// Contended is for how long its partition or its budget has been at the limit, or zero.
 	Contended time.Duration
+	// Watched is for how long this node has been seeing its partition's traffic.
+	Watched time.Duration
 	// NewLeader says that the key's past was seen by another node, which said this of it.
 	NewLeader   bool
 	Heat, Usual float64
@@ -75,10 +77,11 @@ func (t *Tracker) Observe(now time.Duration, o Offer) *Key {
 	k.fade(now)
 	k.inherit(o)
 	if lasting, _ := k.surprise(); k.refusals >= usualRefusals && lasting >= suspectSurprise {
-		k.habit = habit{began: now}
+		k.habit = newHabit(now)
 	} else if o.Contended > 0 {
 		k.habit.interrupt(now, now-o.Contended)
 	}
+	k.habit.date(now-o.Contended, o.Watched-o.Contended)
 	k.Rank = k.rank(now, t.octaves)
 	if o.NewLeader && o.Heat == 0 && k.refusals < 1 && k.requests < usualLimit*usualEpoch.Seconds() {
 		// It may be a steady key, whose requests piled up while there was no leader.
@@ -112,13 +115,13 @@ func (t *Tracker) Track(now time.Duration, hash uint64) *Key {
 	if k := t.byHash[hash]; k != nil {
 		return k
 	}
-	k := &Key{Hash: hash, at: now, habit: habit{began: now}}
+	k := &Key{Hash: hash, at: now, habit: newHabit(now)}
 	if g, seen := t.glimpse(hash); seen {
 		first := Offer{Kind: Read, Units: g.units, Waited: time.Duration(g.waitedMs) * time.Millisecond}
 		if g.write {
 			first.Kind = Write
 		}
-		k.at, k.habit.began = g.at, g.at
+		k.at, k.habit = g.at, newHabit(g.at)
 		k.habit.visits = k.offer(g.at, first)
 		k.Admit(first.Kind, float64(g.units))
 	}
