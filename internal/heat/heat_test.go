@@ -81,6 +81,16 @@ func TestAKeyNeedsOnlyTwoSecondsOfCalmToHaveAHabit(t *testing.T) {
 	}
 }
 
+func TestANewLeaderPutsAKeyThatNobodyCalledHotAheadOfThoseThatAre(t *testing.T) {
+	s := newScene()
+	s.send(7, 15, 10) // too briefly for a habit
+	doubtful := s.Observe(s.now, Offer{Hash: 7, Units: 1, NewLeader: true, Contended: time.Second}).Rank
+	known := s.Observe(s.now, Offer{Hash: 8, Units: 1, NewLeader: true, Heat: 1}).Rank
+	if doubtful.Grade >= known.Grade || doubtful.Hot && !doubtful.Suspect {
+		t.Errorf("%+v, beside a hot key's %+v", doubtful, known)
+	}
+}
+
 func TestHotterKeysRankHigher(t *testing.T) {
 	last := -1.0
 	for _, n := range []int{1, 20, 60, 300, 1000} {

@@ -209,8 +209,8 @@ func (k *Key) rank(now time.Duration, octaves float64) Rank {
 			hotGrade(k.flows[Write].admitted, octaves),
 		}}
 	case k.quickVisits >= quickVisits && sudden >= suddenSurprise, k.visits >= manyVisits && lasting >= suspectSurprise:
-		grade := OrdinaryGrade + (HotGrade-OrdinaryGrade)*min(1, (k.visits+k.quickVisits)/manyVisits, max(lasting, sudden)/hotSurprise)
-		return Rank{Hot: true, Suspect: true, Grade: grade, Budget: [Kinds]float64{grade, grade}}
+		nearlyHot := min(1, (k.visits+k.quickVisits)/manyVisits, max(lasting, sudden)/hotSurprise)
+		return suspect(OrdinaryGrade + (HotGrade-OrdinaryGrade)*nearlyHot)
 	default:
 		// Every hot key is ordinary at first, and must not get ahead of bystanders then.
 		// One with a habit is judged by how new that is and how far it is above it, if that is the kinder.
@@ -259,6 +259,12 @@ func (r Rank) Aged(seniority float64) Rank {
 }
 
 func graded(grade float64) Rank { return Rank{Grade: grade, Budget: [Kinds]float64{grade, grade}} }
+
+func suspect(grade float64) Rank {
+	r := graded(grade)
+	r.Hot, r.Suspect = true, true
+	return r
+}
 
 func hotGrade(heat, octaves float64) float64 {
 	return HotGrade + (MaxGrade-HotGrade)*min(1, math.Log2(1+heat)/octaves)

@@ -83,9 +83,9 @@ func (t *Tracker) Observe(now time.Duration, o Offer) *Key {
 	}
 	k.habit.date(now-o.Contended, o.Watched-o.Contended)
 	k.Rank = k.rank(now, t.octaves)
-	if o.NewLeader && o.Heat == 0 && k.refusals < 1 && k.requests < usualLimit*usualEpoch.Seconds() {
+	if k.Rank.Hot && o.NewLeader && o.Heat == 0 && k.refusals < 1 && k.requests < usualLimit*usualEpoch.Seconds() {
 		// It may be a steady key, whose requests piled up while there was no leader.
-		k.Rank.Suspect = k.Rank.Hot
+		k.Rank = suspect(min(k.Rank.Grade, HotGrade))
 	}
 	if visits := k.offer(now, o); o.Contended == 0 {
 		k.habit.count(now, visits)

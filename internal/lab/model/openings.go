@@ -57,7 +57,10 @@ func Openings() []Opening {
 		}),
 		vary("small table, twice", small, func(s *Scenario) { s.Traffic.BurstShare = 0 }),
 		vary("small table, twice, hot keys were warm", small, func(s *Scenario) { s.Traffic.BurstShare, s.Traffic.Warm = 0, 1 }),
-		vary("small table, twice, over 12 s", small, func(s *Scenario) { s.Traffic.BurstShare, s.Traffic.Ramp = 0, 12*time.Second }),
+		vary("small table, twice, over 12 s", small, func(s *Scenario) {
+			s.Traffic.Cold, s.Traffic.ColdUnits = 500, []uint32{1, 1, 1, 1, 1, 1, 1, 1, 1, 3}
+			s.Traffic.SurgeAt, s.Traffic.Ramp, s.Traffic.Duration = 14*time.Second, 12*time.Second, 36*time.Second
+		}),
 		vary("small table, twice, bursts of 8", small, func(s *Scenario) { s.Traffic.BurstShare = 1 }),
 		vary("the same, with mixed item sizes", small, func(s *Scenario) {
 			s.Traffic.BurstShare, s.Traffic.Cold, s.Traffic.ColdUnits = 1, 470, []uint32{1, 1, 1, 1, 1, 1, 1, 1, 2, 5}
