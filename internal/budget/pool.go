@@ -24,10 +24,14 @@ const (
 	idleYield = (Life - lendLife) * 2 / 3
 	firstFan  = 4
 	fanGrowth = 4
-	// Rounds are widenGap apart while they widen. They are roundGap apart once they reach every
-	// host, or while most answers are still to come: a slow round has not fallen short.
+	// Rounds are widenGap apart while they widen, and roundGap once they reach every host.
 	widenGap = 10 * time.Millisecond
 	roundGap = 40 * time.Millisecond
+	// A round that most hosts have yet to answer is slow, not short, and more calls would only slow it
+	// further. It lasts until no answer has come for roundPatience, which allows for new connections.
+	roundPatience = 100 * time.Millisecond
+	// Hosts are taken at this stride, a prime, so that no round falls wholly on one dead rack.
+	stride = 1_000_003
 
 	// askLife is how long the pool remembers an ask that it couldn't meet.
 	askLife = 150 * time.Millisecond
@@ -71,6 +75,7 @@ type ask struct {
 type round struct {
 	at           time.Duration
 	census       bool
+	heard        time.Duration // its latest answer, or at
 	called       int
 	awaited      int
 	stock, slice float64
@@ -85,7 +90,7 @@ type sweep struct {
 
 // NewPool returns an empty pool, for a leader that has led since the given time.
 func NewPool(terms *Terms, since time.Duration) *Pool {
-	return &Pool{terms: terms, spare: map[string]float64{}, fan: firstFan, noCredit: since + debtMemory, round: round{at: -Life}}
+	return &Pool{terms: terms, spare: map[string]float64{}, fan: firstFan, noCredit: since + debtMemory, round: round{at: -Life, heard: -Life}}
 }
 
 // Receive takes an ASK or a SPILL. Call Tick after it.
@@ -120,6 +125,7 @@ func (p *Pool) enqueue(a *ask) {
 
 func (p *Pool) collect(now time.Duration, from string, spill *wire.AdmissionMessage) {
 	p.spare[from] = max(0, spill.Spare-p.purse.accept(spill)) + spill.Slice*roundGap.Seconds()
+	p.round.heard = now
 	p.round.stock += spill.Stock
 	p.round.slice += spill.Slice
 	if p.round.awaited--; p.round.awaited == 0 {
@@ -219,32 +225,37 @@ func (p *Pool) Tick(now time.Duration) time.Duration {
 	if !contended && have >= unmet+target/2-epsilon || unmet == 0 && target < 1 && !contended {
 		return Never
 	}
-	if due := p.round.at + p.gap(contended); now < due {
-		return due
+	end := p.round.end(contended)
+	if now < end {
+		return end
 	}
 	p.tally(now)
-	p.refan(now, contended, unmet > 0)
+	p.refan(now-end, contended, unmet > 0)
 	p.rewind(now)
 	p.call(now, max(0, unmet+target-have), max(0, needed-have))
 	return now + widenGap
 }
 
-// gap is how long the present round lasts.
-func (p *Pool) gap(contended bool) time.Duration {
-	if r := p.round; contended || r.awaited > 0 && r.census || r.awaited > r.called/3 {
-		return roundGap
+// end is when the next round may begin.
+func (r *round) end(contended bool) time.Duration {
+	switch {
+	case contended || r.census && r.awaited > 0:
+		return r.at + roundGap
+	case r.awaited > r.called/2:
+		return r.heard + roundPatience
+	default:
+		return r.heard + widenGap
 	}
-	return widenGap
 }
 
-// refan sets the least width of the next round.
-func (p *Pool) refan(now time.Duration, contended, short bool) {
-	switch since := now - p.round.at; {
+// refan sets the least width of the next round, which begins so long after it could have.
+func (p *Pool) refan(since time.Duration, contended, short bool) {
+	switch {
 	case contended:
 		p.fan = len(p.terms.Hosts)
 	case since > levelLife:
 		p.fan = firstFan
-	case since > roundGap+widenGap:
+	case since > roundGap:
 		p.fan = max(firstFan, p.fan/2)
 	case short:
 		p.fan = min(p.fan*fanGrowth, len(p.terms.Hosts))
@@ -260,19 +271,21 @@ func (p *Pool) rewind(now time.Duration) {
 	}
 }
 
+func (p *Pool) host(i int) string { return p.terms.Hosts[i*stride%len(p.terms.Hosts)] }
+
 // call asks each lender for a part of the shortfall in proportion to what it has to
 // spare. That keeps tokens equally old everywhere, so that few expire.
 func (p *Pool) call(now time.Duration, shortfall, needed float64) {
 	hosts := p.terms.Hosts
 	enough := float64(len(hosts)) * min(1, shortfall/max(epsilon, p.terms.Budget*idleYield.Seconds()))
 	n := min(max(p.fan, int(math.Ceil(enough))), len(hosts))
-	p.round = round{at: now, census: n == len(hosts), called: n, awaited: n, stock: p.purse.total}
+	p.round = round{at: now, heard: now, census: n == len(hosts), called: n, awaited: n, stock: p.purse.total}
 	var known float64
 	for i := range n {
-		known += p.spare[hosts[(p.next+i)%len(hosts)]]
+		known += p.spare[p.host(p.next+i)]
 	}
 	for range n {
-		host := hosts[p.next%len(hosts)]
+		host := p.host(p.next)
 		p.next = (p.next + 1) % len(hosts)
 		part := 1 / float64(n)
 		if spare, ok := p.spare[host]; ok && known > 0 {
