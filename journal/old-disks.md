@@ -72,3 +72,11 @@ Not covered:
 - Two of a group's disks rolled back together, where a former member's counts as one of the group's.
 - That same accident if control also never heard of the move, which takes control being down for all of it, and the newcomer ever since.
 - A machine restored with its memory, which is noticed only if a leader's heartbeat points past the end of its log.
+
+## A reopened vetting slept
+
+Seed 194 of the simulation, on the day that a change to the pool gave it a new course, left a partition unhealthy for good.
+A restarted replica had passed its vetting and was following a leader. A learner had testified that it knew nothing, which
+didn't matter then. News of a later descriptor made that learner a voter and reopened the vetting, which now needed a fresh
+testimony or control's word. But the replica still believed that it had a leader, so it asked nobody and wasn't reported as leaderless.
+A replica that isn't vetted now forgets its leader. `TestAReplicaWhoseVettingIsReopenedGoesOnAsking` fails without that.

@@ -70,6 +70,9 @@ func (r *Replica) followUp(now time.Duration) {
 	if r.leader != 0 && r.contact(r.leader) == nil { // it has been removed
 		r.forgetLeader()
 	}
+	if r.leader != 0 && !r.vetted() { // its vetting was reopened, and only a search asks the witnesses again
+		r.forgetLeader()
+	}
 	switch {
 	case r.leader != 0:
 		r.search.due = 0

@@ -499,3 +499,32 @@ func TestLeaderThatMissesTheEndOfItsHandoverMintsNoMore(t *testing.T) {
 		wantOnlyTheHeir(st)
 	})
 }
+
+// It heeds no leader while it is being vetted, so it must not sleep in the belief that it has one.
+func TestAReplicaWhoseVettingIsReopenedGoesOnAsking(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	var testimony *wire.PeerMessage
+	st.drop = func(from, to string, m *wire.PeerMessage) bool {
+		if from == "c" && to == "b" && m.GetTestimony().GetNonce() != 0 {
+			testimony = m.CloneVT()
+		}
+		return to == "b" && len(m.GetRaft().GetEntries()) > 0
+	}
+	st.do(st.increment(1))
+	st.restart("b", nil)
+	st.run(time.Second) // it follows a, but is short of its floor
+
+	// One witness once knew nothing, and the other tells of a newer descriptor.
+	blank, news, b := testimony.CloneVT(), testimony.CloneVT(), st.actors["b"]
+	blank.GetTestimony().Desc = nil
+	news.From, news.GetTestimony().Leading = 1, true
+	news.GetTestimony().Desc.Generation++
+	b.do(func() {
+		b.shard.Deliver(st.now, st.actors["c"].self, blank)
+		b.shard.Deliver(st.now, st.actors["a"].self, news)
+	})
+	st.drop = nil
+	if st.run(5 * time.Second); st.holder("b", 1).replica.Waiting() {
+		t.Errorf("b waits for %s", st.holder("b", 1).replica.WaitingFor())
+	}
+}
