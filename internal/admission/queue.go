@@ -143,9 +143,9 @@ func (t *Table) serve(now time.Duration) {
 		tk.partition.ceiling.Awaited, tk.wait.queued = 0, true
 		if tk.key != nil {
 			tk.key.Acquit(now)
-			if tk.key.Light() {
-				tk.wait.seniority = max(tk.wait.seniority, seniority(now-tk.wait.since))
-			}
+		}
+		if tk.key == nil || tk.key.Light() {
+			tk.wait.seniority = max(tk.wait.seniority, seniority(now-tk.wait.since))
 		}
 		tk.wait.grade = tk.rank().Grade
 	}

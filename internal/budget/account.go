@@ -44,7 +44,17 @@ type Terms struct {
 type Backlog struct {
 	ordinary, hot float64
 	least         float64 // what the first in line needs
+	grade         float64 // and its grade
 	credit        bool    // one of them can only be paid by going into debt
+}
+
+// ahead is what an ordinary claim must leave for the first in line. Or else
+// small claims would take each token as it came, and a large one would starve.
+func (b *Backlog) ahead(of Claim) float64 {
+	if b.ordinary > 0 && of.Grade > b.grade {
+		return b.least
+	}
+	return 0
 }
 
 // An Account holds one node's tokens of one budget of one table. All the partitions
@@ -137,7 +147,7 @@ func (a *Account) floor(claim Claim) float64 {
 	case claim.Hot:
 		return a.reserve()*(1+claim.Grade)/2 + a.Backlog.ordinary
 	default:
-		return a.reserve() * claim.Grade / heat.OrdinaryGrade / 2
+		return a.reserve()*claim.Grade/heat.OrdinaryGrade/2 + a.Backlog.ahead(claim)
 	}
 }
 
@@ -171,7 +181,7 @@ func (a *Account) Pay(now time.Duration, claim Claim) (Receipt, bool) {
 func (a *Account) Await(claim Claim) {
 	b, down := &a.Backlog, a.downPayment(claim)
 	if b.least == 0 || b.ordinary == 0 && !claim.Hot {
-		b.least = down
+		b.least, b.grade = down, claim.Grade
 	}
 	b.credit = b.credit || down < claim.Units
 	if claim.Hot {

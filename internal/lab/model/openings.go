@@ -1,6 +1,9 @@
 package model
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // An Opening is a named scenario.
 type Opening struct {
@@ -36,6 +39,9 @@ func Openings() []Opening {
 		s.ReadBudget, s.WriteBudget, s.Partitions = 700, 300, 4
 		s.Traffic.Cold, s.Traffic.Hot, s.Traffic.Skew, s.Traffic.SteadyKeys = 600, 1400, 0, 0
 	}
+	someLarge := func(s *Scenario) {
+		s.Traffic.Cold, s.Traffic.ColdUnits = 480, append(slices.Repeat([]uint32{1}, 18), 2, 6)
+	}
 	return []Opening{
 		vary("within budget"),
 		vary("within budget, packed", packed),
@@ -56,9 +62,8 @@ func Openings() []Opening {
 			s.Traffic.Cold, s.Traffic.ColdUnits = 2360, []uint32{1, 1, 1, 1, 1, 1, 2, 8}
 		}),
 		vary("small table, twice", small, func(s *Scenario) { s.Traffic.BurstShare = 0 }),
-		vary("small table, twice, hot keys were warm", small, func(s *Scenario) { s.Traffic.BurstShare, s.Traffic.Warm = 0, 1 }),
-		vary("small table, twice, over 12 s", small, func(s *Scenario) {
-			s.Traffic.Cold, s.Traffic.ColdUnits = 500, []uint32{1, 1, 1, 1, 1, 1, 1, 1, 1, 3}
+		vary("small table, twice, hot keys were warm", small, someLarge, func(s *Scenario) { s.Traffic.Warm = 0.5 }),
+		vary("small table, twice, over 12 s", small, someLarge, func(s *Scenario) {
 			s.Traffic.SurgeAt, s.Traffic.Ramp, s.Traffic.Duration = 14*time.Second, 12*time.Second, 36*time.Second
 		}),
 		vary("small table, twice, bursts of 8", small, func(s *Scenario) { s.Traffic.BurstShare = 1 }),
