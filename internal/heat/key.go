@@ -48,15 +48,20 @@ const (
 	// either hot or quiet for probation.
 	quickVisits = 1.1
 	probation   = 400 * time.Millisecond
-	// A key with a habit is neither, until its visits are so many standard deviations above
+	// So is one that is halfway to manyVisits and weighs this much. Keys that keep coming
+	// could otherwise fill the ordinary class, each of them too mild to be called hot.
+	suspectWeight = 12
+	// The grades of ordinary keys span this many doublings of weight, and so do those of such suspects.
+	weightOctaves = 6
+	// A key with a habit is neither hot nor quick, until its visits are so many standard deviations above
 	// it. But no habit excuses more than usualLimit requests a second.
-	hotSurprise     = 3.5
-	suspectSurprise = 2
-	suddenSurprise  = 2.5 // within recent, which is the noisier count
-	usualLimit      = 25
+	hotSurprise    = 3.5
+	suddenSurprise = 2.5 // within recent, which is the noisier count
+	usualLimit     = 25
 	// A key that is above its habit, and has been refused this often within memory, loses it:
 	// hot keys share equally, whatever their past.
-	usualRefusals = 3
+	usualRefusals  = 3
+	losingSurprise = 2
 )
 
 // Grades of ordinary keys run from 0 to OrdinaryGrade, and those of hot keys from
@@ -200,7 +205,8 @@ func (k *Key) inBurst(now time.Duration) bool {
 
 // rank ranks the key's next request. Hot keys' grades span this many doublings of heat.
 func (k *Key) rank(now time.Duration, octaves float64) Rank {
-	switch lasting, sudden := k.surprise(); {
+	lasting, sudden := k.surprise()
+	switch weight := k.weight(lasting, sudden); {
 	case k.inBurst(now) && !k.Rank.Hot:
 		return k.Rank
 	case k.busy():
@@ -208,16 +214,22 @@ func (k *Key) rank(now time.Duration, octaves float64) Rank {
 			hotGrade(k.flows[Read].admitted, octaves),
 			hotGrade(k.flows[Write].admitted, octaves),
 		}}
-	case k.quickVisits >= quickVisits && sudden >= suddenSurprise, k.visits >= manyVisits && lasting >= suspectSurprise:
-		nearlyHot := min(1, (k.visits+k.quickVisits)/manyVisits, max(lasting, sudden)/hotSurprise)
-		return suspect(OrdinaryGrade + (HotGrade-OrdinaryGrade)*nearlyHot)
+	case k.quickVisits >= quickVisits && sudden >= suddenSurprise:
+		return suspect(min((k.visits+k.quickVisits)/manyVisits, max(lasting, sudden)/hotSurprise))
+	case !k.Light() && weight >= suspectWeight:
+		return suspect(math.Log2(weight/suspectWeight) / weightOctaves)
 	default:
-		// Every hot key is ordinary at first, and must not get ahead of bystanders then.
-		// One with a habit is judged by how new that is and how far it is above it, if that is the kinder.
-		byVisits := 4*k.quickVisits + squared(k.visits)/2
-		byHabit := 0.5 + 5*squared(k.habit.novelty) + 2*squared(lasting+0.5) + squared(sudden+0.5)
-		return ordinary(min(byVisits, byHabit))
+		return ordinary(weight)
 	}
+}
+
+// weight orders the keys that aren't hot. It is 0 for a first request, and about 2 for a steady key.
+// Every hot key is ordinary at first, and must not get ahead of bystanders then, so it rises steeply
+// with visits. A key with a habit is weighed by how new that is and how far it is above it, if that is less.
+func (k *Key) weight(lasting, sudden float64) float64 {
+	byVisits := 4*k.quickVisits + squared(k.visits)/2
+	byHabit := 0.5 + 5*squared(k.habit.novelty) + 2*squared(lasting+0.5) + squared(sudden+0.5)
+	return min(byVisits, byHabit)
 }
 
 // squared is zero for a negative number.
@@ -226,17 +238,15 @@ func squared(x float64) float64 { return max(0, x) * max(0, x) }
 // Light reports whether the key is far from hot, whatever its habit.
 func (k *Key) Light() bool { return k.visits < manyVisits/2 }
 
-// Acquit makes a suspect ordinary again, if it has gone quiet.
+// Acquit makes a suspect ordinary again, if it is light and has gone quiet.
 func (k *Key) Acquit(now time.Duration) {
-	if k.Rank.Suspect && now-k.last >= probation {
+	if k.Rank.Suspect && now-k.last >= probation && k.Light() {
 		k.Rank = ordinary(manyVisits + squared(k.visits)) // behind keys that were never suspect
 	}
 }
 
-// ordinary ranks by a weight that is 0 for a first request, and about 2 for a steady key.
 func ordinary(weight float64) Rank {
-	const octaves = 6
-	return graded(OrdinaryGrade * min(1, math.Log2(1+weight)/octaves))
+	return graded(OrdinaryGrade * min(1, math.Log2(1+weight)/weightOctaves))
 }
 
 // For returns the rank of a request of this price. A hot key with large items does its harm
@@ -260,8 +270,9 @@ func (r Rank) Aged(seniority float64) Rank {
 
 func graded(grade float64) Rank { return Rank{Grade: grade, Budget: [Kinds]float64{grade, grade}} }
 
-func suspect(grade float64) Rank {
-	r := graded(grade)
+// suspect ranks a key that is so near to being hot, from 0 to 1.
+func suspect(nearness float64) Rank {
+	r := graded(OrdinaryGrade + (HotGrade-OrdinaryGrade)*min(1, nearness))
 	r.Hot, r.Suspect = true, true
 	return r
 }

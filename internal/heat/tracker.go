@@ -76,16 +76,16 @@ func (t *Tracker) Observe(now time.Duration, o Offer) *Key {
 	}
 	k.fade(now)
 	k.inherit(o)
-	if lasting, _ := k.surprise(); k.refusals >= usualRefusals && lasting >= suspectSurprise {
+	if lasting, _ := k.surprise(); k.refusals >= usualRefusals && lasting >= losingSurprise {
 		k.habit = newHabit(now)
 	} else if o.Contended > 0 {
 		k.habit.interrupt(now, now-o.Contended)
 	}
 	k.habit.date(now-o.Contended, o.Watched-o.Contended)
 	k.Rank = k.rank(now, t.octaves)
-	if k.Rank.Hot && o.NewLeader && o.Heat == 0 && k.refusals < 1 && k.requests < usualLimit*usualEpoch.Seconds() {
+	if k.Rank.Hot && !k.Rank.Suspect && o.NewLeader && o.Heat == 0 && k.refusals < 1 && k.requests < usualLimit*usualEpoch.Seconds() {
 		// It may be a steady key, whose requests piled up while there was no leader.
-		k.Rank = suspect(min(k.Rank.Grade, HotGrade))
+		k.Rank = suspect(1)
 	}
 	if visits := k.offer(now, o); o.Contended == 0 {
 		k.habit.count(now, visits)
