@@ -45,6 +45,7 @@ type world struct {
 	// answer, if set, replaces a leader's DONE. It may return nil for no answer.
 	answer func(*wire.Request) *wire.Reply
 	hints  []*wire.HeatHint
+	gap    time.Duration
 }
 
 type nodeState int
@@ -218,7 +219,7 @@ func (s *fakeStream) Send(batch *wire.RequestBatch) error {
 	if w.state[s.node] != up {
 		return s.ctx.Err()
 	}
-	out := &wire.ReplyBatch{Pong: batch.Ping, Hints: w.hints}
+	out := &wire.ReplyBatch{Pong: batch.Ping, Hints: w.hints, GapNs: int64(w.gap)}
 	for _, req := range batch.Requests {
 		w.received = append(w.received, receipt{s.node, req.CloneVT()})
 		if reply := w.serve(s.node, req); reply != nil {

@@ -47,6 +47,7 @@ type conn struct {
 	// The outbox holds IDs, not calls, so a call can be taken back while it is queued.
 	outbox *link.Outbox[uint64]
 	cancel context.CancelFunc
+	gap    atomic.Int64 // what the node last asked for between batches
 
 	pending map[uint64]*call
 	lastID  uint64
@@ -125,6 +126,7 @@ func (n *node) serve(ctx context.Context, s *conn) error {
 		if err != nil {
 			return err
 		}
+		s.gap.Store(batch.GapNs)
 		n.shedder.Hear(n.now(), batch.Hints) // before the replies, whose clients may be back at once
 		n.deliver(s, batch.Replies)
 	}
@@ -140,6 +142,7 @@ func (n *node) send(s *conn, stream Stream) {
 			n.hangUp(s, err)
 			return
 		}
+		s.outbox.Linger(time.Duration(s.gap.Load()))
 	}
 }
 

@@ -50,6 +50,27 @@ func TestCalmCostsOneMessageAndOneStream(t *testing.T) {
 	})
 }
 
+func TestACongestedNodeIsSentFewerBatchesForAsLongAsItAsks(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const gap = 5 * ms
+		ask := func(gap time.Duration) {
+			w.with(func() { w.gap = gap })
+			<-w.start(get(1))
+			time.Sleep(time.Second)
+		}
+		second := func() time.Duration {
+			w.start(get(1))
+			return (<-w.start(get(2))).took
+		}
+		if ask(gap); second() != gap+roundTrip {
+			t.Error("the second request didn't wait for the gap")
+		}
+		if ask(0); second() != roundTrip {
+			t.Error("the second request waited")
+		}
+	})
+}
+
 func TestWriteIsAskedOfTheNextLeaderUnderTheSameID(t *testing.T) {
 	inWorld(t, func(w *world) {
 		pending := w.swallow(put(1, "x"), nil)

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -161,6 +162,38 @@ func TestOutboxPutsColdFirstAndKeepsItRoom(t *testing.T) {
 	if _, open := o.Take(nil); open || len(accepted) != 6 ||
 		!slices.Equal(batch, []string{"c1", "c2", "h1"}) || !slices.Equal(unsent, []string{"huge but alone", "h2", "h3"}) {
 		t.Fatalf("accepted %q, took %q, left %q", accepted, batch, unsent)
+	}
+}
+
+func TestLingeringEndsWithTheGapOrAReasonToSend(t *testing.T) {
+	const meanwhile, gap = time.Millisecond, 5 * time.Millisecond
+	put := func(count, size int) func(*Outbox[int]) {
+		return func(o *Outbox[int]) {
+			for i := range count {
+				o.Put(Lane(i%2), i, size)
+			}
+		}
+	}
+	for name, c := range map[string]struct {
+		gap, want time.Duration
+		happens   func(*Outbox[int])
+	}{
+		"no gap":        {0, 0, put(1, 1)},
+		"a few items":   {gap, gap, put(fullBatch-1, 1)},
+		"a full batch":  {gap, meanwhile, put(fullBatch, 1)},
+		"a large item":  {gap, meanwhile, put(1, 1000)},
+		"a ping":        {gap, meanwhile, (*Outbox[int]).Wake},
+		"closing":       {gap, meanwhile, func(o *Outbox[int]) { o.Close() }},
+		"an absurd gap": {time.Hour, MaxGap, put(1, 1)},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			o, began := NewOutbox[int](Limits{Count: 1000, Bytes: 1000, BatchBytes: 1000}), time.Now()
+			time.AfterFunc(meanwhile, func() { c.happens(o) })
+			if o.Linger(c.gap); time.Since(began) != c.want {
+				t.Errorf("%s: lingered for %v, want %v", name, time.Since(began), c.want)
+			}
+			o.Take(nil) // it must not sleep through what comes afterwards
+		})
 	}
 }
 

@@ -1,6 +1,16 @@
 package link
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// MaxGap is the longest that a sender lingers, whatever it is asked.
+	MaxGap = 8 * time.Millisecond
+	// fullBatch is so many items that the cost of their packet no longer counts.
+	fullBatch = 64
+)
 
 // A Lane is one of an outbox's two queues. Order is kept only within a lane.
 type Lane uint8
@@ -18,20 +28,21 @@ type Limits struct {
 	BatchBytes int // of one Take; this is the most that a cold item waits behind
 }
 
-// An Outbox gathers items from many goroutines for one sender. It never waits to fill
-// a batch: a batch is whatever was queued while the last was being sent, so batches
-// grow with load and cost nothing in calm.
+// An Outbox gathers items from many goroutines for one sender. A batch is whatever was
+// queued while the last was being sent, so batches grow with load and cost nothing in calm.
+// That isn't enough where the load is spread over many streams: see [Outbox.Linger].
 //
 // Every item that Put accepts comes out exactly once: from Take, after which it may
 // have been sent, or from Close, in which case it certainly was not.
 type Outbox[T any] struct {
 	limits Limits
 
-	mu     sync.Mutex
-	ready  sync.Cond
-	lanes  [2]lane[T]
-	woken  bool
-	closed bool
+	mu        sync.Mutex
+	ready     sync.Cond
+	lanes     [2]lane[T]
+	woken     bool
+	closed    bool
+	lingering bool
 }
 
 // NewOutbox returns an empty outbox. Its memory grows only with use.
@@ -50,8 +61,9 @@ func (o *Outbox[T]) Put(in Lane, item T, size int) bool {
 	if ok {
 		l.push(item, size)
 	}
+	awaited := ok && (!o.lingering || o.full())
 	o.mu.Unlock()
-	if ok {
+	if awaited {
 		o.ready.Signal()
 	}
 	return ok
@@ -71,7 +83,7 @@ func (o *Outbox[T]) Wake() {
 func (o *Outbox[T]) Take(batch []T) ([]T, bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for !o.closed && !o.woken && o.lanes[Cold].len()+o.lanes[Hot].len() == 0 {
+	for !o.closed && !o.woken && o.len() == 0 {
 		o.ready.Wait()
 	}
 	o.woken = false
@@ -83,6 +95,28 @@ func (o *Outbox[T]) Take(batch []T) ([]T, bool) {
 		}
 	}
 	return batch, !o.closed
+}
+
+// Linger lets the next batch gather, for a sender that has just sent one to or from a congested
+// node. It returns after the gap, or sooner if there is a full batch or a Wake.
+func (o *Outbox[T]) Linger(gap time.Duration) {
+	if gap <= 0 {
+		return
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.lingering = true
+	alarm := time.AfterFunc(min(gap, MaxGap), func() {
+		o.mu.Lock()
+		o.lingering = false
+		o.mu.Unlock()
+		o.ready.Signal()
+	})
+	for o.lingering && !o.closed && !o.woken && !o.full() {
+		o.ready.Wait()
+	}
+	alarm.Stop()
+	o.lingering = false
 }
 
 // Close ends the outbox and returns the items that were never taken.
@@ -98,6 +132,12 @@ func (o *Outbox[T]) Close() (unsent []T) {
 	}
 	o.ready.Broadcast()
 	return unsent
+}
+
+func (o *Outbox[T]) len() int { return o.lanes[Cold].len() + o.lanes[Hot].len() }
+
+func (o *Outbox[T]) full() bool {
+	return o.len() >= fullBatch || o.lanes[Cold].bytes+o.lanes[Hot].bytes >= o.limits.BatchBytes
 }
 
 // A lane is a queue that reuses its slice: queued[head:] is what waits.

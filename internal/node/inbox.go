@@ -49,6 +49,7 @@ type event struct {
 type queued struct {
 	from    *routerStream
 	request *wire.Request
+	arrived time.Duration
 }
 
 type lane struct {
@@ -95,8 +96,8 @@ func (in *inbox) deliver(ctx context.Context, from *wire.Identity, m *wire.PeerM
 }
 
 // offer queues a request, or reports that its lane is full. The caller signals wake.
-func (in *inbox) offer(from *routerStream, req *wire.Request) bool {
-	which := laneOf(req.Heat > 0)
+func (in *inbox) offer(q queued) bool {
+	which := laneOf(q.request.Heat > 0)
 	limit := [...]int{link.Cold: maxColdQueued, link.Hot: maxHotQueued}[which]
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -104,7 +105,7 @@ func (in *inbox) offer(from *routerStream, req *wire.Request) bool {
 	if len(l.waiting) >= limit || l.bytes >= maxLaneBytes {
 		return false
 	}
-	l.waiting, l.bytes = append(l.waiting, queued{from, req}), l.bytes+len(req.Body)
+	l.waiting, l.bytes = append(l.waiting, q), l.bytes+len(q.request.Body)
 	return true
 }
 

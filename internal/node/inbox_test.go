@@ -12,10 +12,10 @@ func TestAFloodOfHotRequestsNeitherDelaysNorDisplacesAColdOne(t *testing.T) {
 	var in inbox
 	hot, cold := &wire.Request{Heat: 1}, &wire.Request{}
 	flood := 0
-	for in.offer(nil, hot) {
+	for in.offer(queued{request: hot}) {
 		flood++
 	}
-	if !in.offer(nil, cold) || flood != maxHotQueued {
+	if !in.offer(queued{request: cold}) || flood != maxHotQueued {
 		t.Fatalf("the cold request was refused, or %d hot ones were queued", flood)
 	}
 	var next turn
@@ -26,12 +26,12 @@ func TestAFloodOfHotRequestsNeitherDelaysNorDisplacesAColdOne(t *testing.T) {
 
 func TestAFloodOfColdRequestsDoesNotStarveAHotOne(t *testing.T) {
 	var in inbox
-	for in.offer(nil, &wire.Request{}) {
+	for in.offer(queued{request: &wire.Request{}}) {
 	}
 	hot := &wire.Request{Heat: 1}
-	in.offer(nil, hot)
+	in.offer(queued{request: hot})
 	var next turn
-	if in.take(&next); !slices.Contains(next.requests, queued{nil, hot}) {
+	if in.take(&next); !slices.Contains(next.requests, queued{request: hot}) {
 		t.Error("the hot request is still waiting")
 	}
 }

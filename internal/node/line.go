@@ -22,7 +22,8 @@ type line[T any] struct {
 	address string
 	outbox  *link.Outbox[T]
 	fill    func(*wire.PeerBatch, []T)
-	used    atomic.Bool // since the mesh last looked
+	gap     atomic.Int64 // what the other node last asked for between batches of messages
+	used    atomic.Bool  // since the mesh last looked
 
 	ctx   context.Context
 	close context.CancelFunc
@@ -76,6 +77,7 @@ func (l *line[T]) connect() error {
 			return err
 		}
 		batch.Sender, batch.Dialled = nil, 0
+		l.outbox.Linger(time.Duration(max(batch.GapNs, l.gap.Load())))
 	}
 	return context.Cause(ctx)
 }

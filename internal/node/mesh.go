@@ -169,6 +169,14 @@ func (m *mesh) send(address string, message *wire.PeerMessage) {
 	}
 }
 
+func (m *mesh) heedGap(address string, gap int64) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if l := m.messages[address]; l != nil {
+		l.gap.Store(gap)
+	}
+}
+
 func closeLine[T any](lines map[string]*line[T], address string) {
 	if l := lines[address]; l != nil {
 		l.close()
@@ -191,7 +199,7 @@ func (m *mesh) openPings(address string) *line[*wire.Ping] {
 
 func (m *mesh) openMessages(address string) *line[*wire.PeerMessage] {
 	l := newLine[*wire.PeerMessage](m.node, address, messageLimits)
-	l.fill = func(b *wire.PeerBatch, queued []*wire.PeerMessage) { b.Messages = queued }
+	l.fill = func(b *wire.PeerBatch, queued []*wire.PeerMessage) { b.Messages, b.GapNs = queued, int64(m.node.gap()) }
 	go l.run(func(error) { m.track(func(time.Duration) { m.tracker.Lost(address) }) })
 	return l
 }
@@ -253,6 +261,7 @@ func (n *node) takeMessages(ctx context.Context, stream peerStream, batch *wire.
 	in, leave := n.mesh.admit(batch)
 	defer leave()
 	for ; err == nil && !in.replaced.Load(); batch, err = stream.Recv() {
+		n.mesh.heedGap(from.Address, batch.GapNs)
 		for _, m := range batch.Messages {
 			if err := n.workerOf(m.Table).inbox.deliver(ctx, from, m); err != nil {
 				return err

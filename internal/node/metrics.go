@@ -24,6 +24,10 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 	c.shards(e)
 
+	congestion := n.congestion.at(n.now())
+	e.gauge("gap_seconds", "Time left between small batches; above zero, the node is congested.", congestion.gap.Seconds())
+	e.gauge("queueing_seconds", "Median wait of cold requests to be taken up, while there are a great many.", congestion.queueing.Seconds())
+
 	alive, dead := n.mesh.count()
 	e.gauge("peers_alive", "Nodes that share a group with this one, and answer.", float64(alive))
 	e.gauge("peers_dead", "Nodes that share a group with this one, and don't answer.", float64(dead))

@@ -93,7 +93,9 @@ type node struct {
 	started time.Time
 	disk    *disk.Engine
 	hints   heat.Bulletin
-	date    clock.Clock
+
+	congestion congestion
+	date       clock.Clock
 
 	workers   []*worker
 	syncer    *syncer
@@ -211,6 +213,9 @@ func (n *node) start(life context.Context) {
 
 // now is the one clock of the node's decisions.
 func (n *node) now() time.Duration { return time.Since(n.started) }
+
+// gap is what the node now leaves, and asks others to leave, between small batches.
+func (n *node) gap() time.Duration { return n.congestion.at(n.now()).gap }
 
 func (n *node) workerOf(table uint64) *worker { return n.workers[shard.Of(table, len(n.workers))] }
 

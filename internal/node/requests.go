@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"heatsink/internal/link"
 	"heatsink/internal/wire"
@@ -60,8 +61,9 @@ func (n *node) readRequests(stream requestStream, r *routerStream) error {
 			r.pong.Store(batch.Ping)
 			r.replies.Wake()
 		}
+		now := n.now()
 		for _, req := range batch.Requests {
-			if !n.workerOf(req.Table).inbox.offer(r, req) {
+			if !n.workerOf(req.Table).inbox.offer(queued{r, req, now}) {
 				n.overflowed.Add(1)
 				r.Reply(&wire.Reply{Id: req.Id, Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY}, req.Heat > 0)
 			}
@@ -81,9 +83,11 @@ func (n *node) writeReplies(stream requestStream, r *routerStream) error {
 			return nil
 		}
 		batch.Pong, batch.Hints = r.pong.Swap(0), n.hints.Since(n.now(), &cursor)
+		batch.GapNs = int64(n.gap())
 		if err := stream.Send(&batch); err != nil {
 			return err
 		}
 		clear(batch.Replies)
+		r.replies.Linger(time.Duration(batch.GapNs))
 	}
 }

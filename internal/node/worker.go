@@ -78,9 +78,13 @@ func (w *worker) play(t *turn) (next time.Duration) {
 	w.tellNews(w.node.now())
 	// Hot keys wait in their lane. They are refused only once a whole lane's worth is queued.
 	w.shard.SetPressure(max(0, float64(t.backlog-maxHotQueued)/maxColdQueued))
-	for _, q := range t.requests {
+	for i, q := range t.requests {
 		// The time is read afresh: after a pause, an old reading would spend expired tokens.
-		w.shard.Request(w.node.now(), q.from, q.request)
+		now, from := w.node.now(), shard.Client(q.from)
+		if i == 0 && q.request.Heat == 0 {
+			from = &timedClient{from, w.node, timing{q.arrived, now, len(t.requests)}}
+		}
+		w.shard.Request(now, from, q.request)
 	}
 	return w.shard.Flush(w.node.now())
 }

@@ -112,6 +112,7 @@ func (pl *plan) balance() {
 		}
 	}
 	for _, n := range slices.Backward(nodes) {
+		pl.relieve(n)
 		pl.shedLeaders(n)
 		pl.shedReplicas(n, targets)
 	}
@@ -137,10 +138,19 @@ func (pl *plan) shedLeaders(n *node) {
 		if !n.leaderUrge.ripe(c.p != nil, n, pl.now, leaderPatience) {
 			return
 		}
-		pl.take(Transfer, c.p, n, c.to, c.reason)
-		c.p.restUntil = pl.now + leaderRest
+		pl.transfer(n, c)
 		shed += min(c.p.ledWeight().total(), transfersPerPlan/2)
 	}
+}
+
+func (pl *plan) transfer(from *node, c choice) {
+	pl.take(Transfer, c.p, from, c.to, c.reason)
+	c.p.restUntil = pl.now + leaderRest
+}
+
+// mayLeadMore is false of a node that is busy with a repair, or lately couldn't keep up.
+func (pl *plan) mayLeadMore(n *node) bool {
+	return n.condition == Up && n.traffic <= balanceTraffic && pl.now >= n.congestion.sparedUntil
 }
 
 func (pl *plan) bestTransfer(n *node) (best choice) {
@@ -154,7 +164,7 @@ func (pl *plan) bestTransfer(n *node) (best choice) {
 			}
 			if n.condition == Draining {
 				best.consider(choice{p, to, 1 / (1 + to.led.total()), "its node is being drained"})
-			} else if to.traffic <= balanceTraffic { // more means that it is busy with a repair
+			} else if pl.mayLeadMore(to) {
 				best.consider(choice{p, to, gain(p.ledWeight(), n.led, to.led), "its node leads more than its share"})
 			}
 		}

@@ -73,6 +73,7 @@ type node struct {
 	bytes         int64
 	held, led     weight
 	traffic       int // of the moves that it sends or receives
+	congestion    congestion
 	leaderUrge    urge
 	replicaUrge   urge
 }

@@ -110,6 +110,51 @@ func TestHotPiecesSpreadLeadersFirst(t *testing.T) {
 	}
 }
 
+// overwork loads all partitions alike. Each node's queue is then long whenever it leads more than its capacity.
+func overwork(t *testing.T, seconds int, capacity func(address string) int) (w *world, steps []Step) {
+	w = newWorld(t, 6, 3)
+	for _, id := range w.addTable(6 * 24) {
+		w.edit(id, func(p *Partition) { p.Load = 1000 })
+	}
+	w.settle()
+	for range seconds {
+		for address := range w.zones {
+			queueing := congestedQueueing / 10
+			if load(w.Usage(address)) > capacity(address) {
+				queueing = 10 * congestedQueueing
+			}
+			w.SetQueueing(address, queueing)
+		}
+		steps = append(steps, w.second()...)
+	}
+	return w, steps
+}
+
+func oneSlowNode(address string) int {
+	if address == name(0) {
+		return 12_000
+	}
+	return 40_000
+}
+
+func TestASlowNodeLeadsNoMoreThanItCanUntilItHasRecovered(t *testing.T) {
+	w, steps := overwork(t, 50, oneSlowNode)
+	if led := load(w.Usage(name(0))); led > 12_000 || led < 6_000 || len(steps) > 24 {
+		t.Errorf("the slow node leads a load of %d, after %d steps", led, len(steps))
+	}
+	w.settle()
+	w.wantSpread("load", load, 18_000, 30_000)
+}
+
+func TestCongestionMovesNothingIfItIsBriefOrEverywhere(t *testing.T) {
+	if _, steps := overwork(t, congestedReports-1, oneSlowNode); len(steps) > 0 {
+		t.Errorf("after one report: %+v", steps)
+	}
+	if _, steps := overwork(t, 50, func(string) int { return 12_000 }); len(steps) > 0 {
+		t.Errorf("no node has room, yet: %+v", steps)
+	}
+}
+
 func TestOneHotPartitionIsLeftWhereItIs(t *testing.T) {
 	w := newWorld(t, 6, 3)
 	w.fill(120)

@@ -250,6 +250,7 @@ type PeerBatch struct {
 	Dialled       int64                  `protobuf:"varint,3,opt,name=dialled,proto3" json:"dialled,omitempty"` // likewise: on the sender's clock, so that a later stream can silence an earlier
 	Ping          *Ping                  `protobuf:"bytes,4,opt,name=ping,proto3" json:"ping,omitempty"`
 	Messages      []*PeerMessage         `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
+	GapNs         int64                  `protobuf:"varint,5,opt,name=gap_ns,json=gapNs,proto3" json:"gap_ns,omitempty"` // the sender is congested, and asks for this long between small batches
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +311,13 @@ func (x *PeerBatch) GetMessages() []*PeerMessage {
 		return x.Messages
 	}
 	return nil
+}
+
+func (x *PeerBatch) GetGapNs() int64 {
+	if x != nil {
+		return x.GapNs
+	}
+	return 0
 }
 
 type PeerMessage struct {
@@ -1511,7 +1519,8 @@ type NodeReport struct {
 	Directories   map[uint64]uint64      `protobuf:"bytes,6,rep,name=directories,proto3" json:"directories,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // in a full report: every table held, and its directory's version
 	Stopping      bool                   `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	DiskFull      bool                   `protobuf:"varint,8,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
-	WallMs        int64                  `protobuf:"varint,15,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"` // by the machine's own clock, uncorrected
+	WallMs        int64                  `protobuf:"varint,15,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`             // by the machine's own clock, uncorrected
+	QueueingNs    int64                  `protobuf:"varint,12,opt,name=queueing_ns,json=queueingNs,proto3" json:"queueing_ns,omitempty"` // how long cold requests wait to be taken up; zero unless there are a great many
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1609,6 +1618,13 @@ func (x *NodeReport) GetWallMs() int64 {
 	return 0
 }
 
+func (x *NodeReport) GetQueueingNs() int64 {
+	if x != nil {
+		return x.QueueingNs
+	}
+	return 0
+}
+
 type NodeReportAck struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WantFull      bool                   `protobuf:"varint,1,opt,name=want_full,json=wantFull,proto3" json:"want_full,omitempty"`
@@ -1696,12 +1712,13 @@ const file_node_proto_rawDesc = "" +
 	"\awall_ms\x18\x06 \x01(\x03R\x06wallMs\x12\x1a\n" +
 	"\bwatching\x18\a \x01(\bR\bwatching\x12\x16\n" +
 	"\x06urgent\x18\b \x01(\bR\x06urgent\x12\x1a\n" +
-	"\bneedless\x18\t \x01(\bR\bneedless\"\xb1\x01\n" +
+	"\bneedless\x18\t \x01(\bR\bneedless\"\xc8\x01\n" +
 	"\tPeerBatch\x12-\n" +
 	"\x06sender\x18\x02 \x01(\v2\x15.heatsink.v1.IdentityR\x06sender\x12\x18\n" +
 	"\adialled\x18\x03 \x01(\x03R\adialled\x12%\n" +
 	"\x04ping\x18\x04 \x01(\v2\x11.heatsink.v1.PingR\x04ping\x124\n" +
-	"\bmessages\x18\x01 \x03(\v2\x18.heatsink.v1.PeerMessageR\bmessages\"\xe1\x02\n" +
+	"\bmessages\x18\x01 \x03(\v2\x18.heatsink.v1.PeerMessageR\bmessages\x12\x15\n" +
+	"\x06gap_ns\x18\x05 \x01(\x03R\x05gapNs\"\xe1\x02\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x12\n" +
@@ -1799,7 +1816,7 @@ const file_node_proto_rawDesc = "" +
 	"\fwants_credit\x18\t \x01(\bR\vwantsCredit\x12!\n" +
 	"\fsplit_reason\x18\n" +
 	" \x01(\tR\vsplitReason\x12#\n" +
-	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\"\xab\x03\n" +
+	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\"\xcc\x03\n" +
 	"\n" +
 	"NodeReport\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +
@@ -1812,7 +1829,9 @@ const file_node_proto_rawDesc = "" +
 	"\vdirectories\x18\x06 \x03(\v2(.heatsink.v1.NodeReport.DirectoriesEntryR\vdirectories\x12\x1a\n" +
 	"\bstopping\x18\a \x01(\bR\bstopping\x12\x1b\n" +
 	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12\x17\n" +
-	"\awall_ms\x18\x0f \x01(\x03R\x06wallMs\x1a>\n" +
+	"\awall_ms\x18\x0f \x01(\x03R\x06wallMs\x12\x1f\n" +
+	"\vqueueing_ns\x18\f \x01(\x03R\n" +
+	"queueingNs\x1a>\n" +
 	"\x10DirectoriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x94\x01\n" +

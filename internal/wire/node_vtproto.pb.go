@@ -73,6 +73,7 @@ func (m *PeerBatch) CloneVT() *PeerBatch {
 	r.Sender = m.Sender.CloneVT()
 	r.Dialled = m.Dialled
 	r.Ping = m.Ping.CloneVT()
+	r.GapNs = m.GapNs
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*PeerMessage, len(rhs))
 		for k, v := range rhs {
@@ -551,6 +552,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.Stopping = m.Stopping
 	r.DiskFull = m.DiskFull
 	r.WallMs = m.WallMs
+	r.QueueingNs = m.QueueingNs
 	if rhs := m.Led; rhs != nil {
 		tmpContainer := make([]*PartitionStatus, len(rhs))
 		for k, v := range rhs {
@@ -711,6 +713,9 @@ func (this *PeerBatch) EqualVT(that *PeerBatch) bool {
 		return false
 	}
 	if !this.Ping.EqualVT(that.Ping) {
+		return false
+	}
+	if this.GapNs != that.GapNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1613,6 +1618,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 	if this.DiskFull != that.DiskFull {
 		return false
 	}
+	if this.QueueingNs != that.QueueingNs {
+		return false
+	}
 	if this.WallMs != that.WallMs {
 		return false
 	}
@@ -1849,6 +1857,11 @@ func (m *PeerBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GapNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GapNs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Ping != nil {
 		size, err := m.Ping.MarshalToSizedBufferVT(dAtA[:i])
@@ -3073,6 +3086,11 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if m.QueueingNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueingNs))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.DiskFull {
 		i--
 		if m.DiskFull {
@@ -3311,6 +3329,9 @@ func (m *PeerBatch) SizeVT() (n int) {
 	if m.Ping != nil {
 		l = m.Ping.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.GapNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GapNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3864,6 +3885,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.DiskFull {
 		n += 2
 	}
+	if m.QueueingNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueueingNs))
+	}
 	if m.WallMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WallMs))
 	}
@@ -4369,6 +4393,25 @@ func (m *PeerBatch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GapNs", wireType)
+			}
+			m.GapNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GapNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7157,6 +7200,25 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DiskFull = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueingNs", wireType)
+			}
+			m.QueueingNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueingNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WallMs", wireType)

@@ -192,6 +192,7 @@ type ReplyBatch struct {
 	Replies       []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
 	Hints         []*HeatHint            `protobuf:"bytes,2,rep,name=hints,proto3" json:"hints,omitempty"`
 	Pong          uint64                 `protobuf:"varint,3,opt,name=pong,proto3" json:"pong,omitempty"`
+	GapNs         int64                  `protobuf:"varint,4,opt,name=gap_ns,json=gapNs,proto3" json:"gap_ns,omitempty"` // the node is congested, and asks for this long between small batches
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,6 +244,13 @@ func (x *ReplyBatch) GetHints() []*HeatHint {
 func (x *ReplyBatch) GetPong() uint64 {
 	if x != nil {
 		return x.Pong
+	}
+	return 0
+}
+
+func (x *ReplyBatch) GetGapNs() int64 {
+	if x != nil {
+		return x.GapNs
 	}
 	return 0
 }
@@ -598,12 +606,13 @@ const file_request_proto_rawDesc = "" +
 	"\rrequest.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x0fadmission.proto\"T\n" +
 	"\fRequestBatch\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.heatsink.v1.RequestR\brequests\x12\x12\n" +
-	"\x04ping\x18\x03 \x01(\x04R\x04ping\"{\n" +
+	"\x04ping\x18\x03 \x01(\x04R\x04ping\"\x92\x01\n" +
 	"\n" +
 	"ReplyBatch\x12,\n" +
 	"\areplies\x18\x01 \x03(\v2\x12.heatsink.v1.ReplyR\areplies\x12+\n" +
 	"\x05hints\x18\x02 \x03(\v2\x15.heatsink.v1.HeatHintR\x05hints\x12\x12\n" +
-	"\x04pong\x18\x03 \x01(\x04R\x04pong\"\x80\x04\n" +
+	"\x04pong\x18\x03 \x01(\x04R\x04pong\x12\x15\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\x80\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +

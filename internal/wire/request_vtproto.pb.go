@@ -51,6 +51,7 @@ func (m *ReplyBatch) CloneVT() *ReplyBatch {
 	}
 	r := new(ReplyBatch)
 	r.Pong = m.Pong
+	r.GapNs = m.GapNs
 	if rhs := m.Replies; rhs != nil {
 		tmpContainer := make([]*Reply, len(rhs))
 		for k, v := range rhs {
@@ -252,6 +253,9 @@ func (this *ReplyBatch) EqualVT(that *ReplyBatch) bool {
 		}
 	}
 	if this.Pong != that.Pong {
+		return false
+	}
+	if this.GapNs != that.GapNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -492,6 +496,11 @@ func (m *ReplyBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GapNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GapNs))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Pong != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Pong))
@@ -859,6 +868,9 @@ func (m *ReplyBatch) SizeVT() (n int) {
 	if m.Pong != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Pong))
 	}
+	if m.GapNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GapNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1204,6 +1216,25 @@ func (m *ReplyBatch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Pong |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GapNs", wireType)
+			}
+			m.GapNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GapNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

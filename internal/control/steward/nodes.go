@@ -120,6 +120,7 @@ func (s *Steward) Report(now time.Duration, report *wire.NodeReport) (wantFull b
 		s.reconcile(n, report)
 	}
 	s.assess(n)
+	s.placement.SetQueueing(report.Node.Address, time.Duration(report.QueueingNs))
 	age := now - n.syncedAt
 	return !n.synced || n.behind && age >= resyncEvery || age >= auditEvery+time.Duration(report.Node.Store%uint64(auditEvery))
 }

@@ -1,0 +1,104 @@
+package node
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"heatsink/internal/link"
+	"heatsink/internal/shard"
+	"heatsink/internal/wire"
+)
+
+const (
+	// congestionPeriod is how often the verdict is renewed. One that isn't lapses after two.
+	congestionPeriod = 100 * time.Millisecond
+	// A node that takes fewer requests in a period is never congested. If they are slow,
+	// it isn't for the number of its packets, nor would another leader help.
+	leastRequests = 500
+	// usualDelay is a round trip between zones and a sync, with room to spare.
+	usualDelay = 4 * time.Millisecond
+	// queueingMemory is the periods over which queueing is averaged: about a report's worth.
+	queueingMemory = 8
+	maxTimings     = 1024
+)
+
+// congestion judges whether the node has more work than it can keep up with, by timing one
+// cold request of each turn. Hot ones wait by design, so a flood of them is no evidence.
+// It goes by medians, so that one stuck partition or starved table is none either.
+//
+// It has two cures. The gap makes batches larger on all the node's streams, both ways; queueing
+// tells control to give some of its leaders to others. Both are zero until cold requests already wait.
+type congestion struct {
+	verdict atomic.Pointer[verdict]
+
+	mu            sync.Mutex
+	began         time.Duration // the period
+	requests      int
+	delays, waits []time.Duration
+}
+
+type verdict struct {
+	gap      time.Duration // to leave between small batches
+	queueing time.Duration // in the inbox. Unlike the whole delay, it owes nothing to other nodes
+	until    time.Duration
+}
+
+// A timing is of one request, and stands for all those of its turn.
+type timing struct {
+	arrived, taken time.Duration
+	requests       int
+}
+
+func (c *congestion) at(now time.Duration) verdict {
+	if v := c.verdict.Load(); v != nil && now < v.until {
+		return *v
+	}
+	return verdict{}
+}
+
+// served takes the timing of a request that is being answered now.
+func (c *congestion) served(now time.Duration, t timing) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.requests += t.requests
+	if len(c.delays) < maxTimings {
+		c.delays, c.waits = append(c.delays, now-t.arrived), append(c.waits, t.taken-t.arrived)
+	}
+	if now-c.began >= congestionPeriod {
+		c.verdict.Store(c.judge(now))
+		c.began, c.requests, c.delays, c.waits = now, 0, c.delays[:0], c.waits[:0]
+	}
+}
+
+func (c *congestion) judge(now time.Duration) *verdict {
+	if time.Duration(c.requests)*congestionPeriod < leastRequests*(now-c.began) {
+		return nil
+	}
+	// The gap itself adds about one gap to the delay, half on the way to a follower and half on the
+	// way back. Since it is only half of the excess, it dies away once nothing else is causing any.
+	gap := (median(c.delays) - usualDelay) / 2
+	queueing := c.at(now).queueing
+	queueing += (median(c.waits) - queueing) / queueingMemory
+	return &verdict{min(max(gap, 0), link.MaxGap), queueing, now + 2*congestionPeriod}
+}
+
+func median(times []time.Duration) time.Duration {
+	slices.Sort(times)
+	return times[len(times)/2]
+}
+
+// A timedClient stands in for the client of a request that is being timed.
+type timedClient struct {
+	shard.Client
+	node *node
+	timing
+}
+
+func (c *timedClient) Reply(reply *wire.Reply, hot bool) {
+	if reply.Status == wire.Reply_DONE {
+		c.node.congestion.served(c.node.now(), c.timing)
+	}
+	c.Client.Reply(reply, hot)
+}

@@ -1,0 +1,70 @@
+package placement
+
+import "time"
+
+// Weights take all nodes to be alike, and they aren't: one has a slower processor, or a noisy
+// neighbour. That matters only once it falls behind, and then requests queue for it.
+const (
+	// congestedQueueing is several times that of a node that is busy and keeps up.
+	congestedQueueing = time.Millisecond
+	// congestedReports, in a row, rule out a passing stall.
+	congestedReports = 2
+	// A leader goes only to a node whose queueing is this many times shorter, so nothing moves when all are behind.
+	reliefRatio = 3
+	// A node gives up at most this share of its load, in so many steps, until it has reported again.
+	reliefShare, reliefSteps = 1.0 / 3, 8
+	// sparedFor is how long it is then given no leaders, though by weight it has too few.
+	sparedFor = time.Minute
+)
+
+// congestion is what a node has lately said of its queue.
+type congestion struct {
+	queueing    time.Duration
+	reports     int  // in a row that were congested
+	heeded      bool // the last of them
+	sparedUntil time.Duration
+}
+
+// SetQueueing takes a node's report of how long requests wait for it.
+func (c *Cluster) SetQueueing(address string, queueing time.Duration) {
+	g := &c.node(address).congestion
+	g.queueing, g.heeded = queueing, false
+	if g.reports++; queueing < congestedQueueing {
+		g.reports = 0
+	}
+}
+
+// relieve gives some of a congested node's leaders to nodes that keep up.
+func (pl *plan) relieve(n *node) {
+	g := &n.congestion
+	if g.reports < congestedReports || g.heeded {
+		return
+	}
+	g.heeded = true
+	room := reliefShare * n.led.heat
+	for range reliefSteps {
+		c := pl.bestRelief(n, room)
+		if c.p == nil {
+			return
+		}
+		pl.transfer(n, c)
+		g.sparedUntil = pl.now + sparedFor
+		room -= c.p.ledWeight().heat
+	}
+}
+
+// bestRelief prefers a busy partition, and an heir with a short queue.
+func (pl *plan) bestRelief(n *node, room float64) (best choice) {
+	pl.search(n, func(p *partition) {
+		heat := p.ledWeight().heat
+		if p.leader != n || heat < 1 || heat > room {
+			return
+		}
+		for _, to := range p.seats {
+			if lead := n.congestion.queueing - reliefRatio*to.congestion.queueing; pl.mayLeadMore(to) {
+				best.consider(choice{p, to, heat * lead.Seconds(), "its node can't keep up"})
+			}
+		}
+	})
+	return best
+}
