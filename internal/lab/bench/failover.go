@@ -180,6 +180,7 @@ type aftermath struct {
 	struckBeside  samples // those of them that shared a partition with a hot key
 	spared        samples // it didn't
 	withHeir      samples // those of them whose leader took over a hot partition
+	untouched     samples // and those that the victim had no replica of
 	servedAgain   float64 // ms
 }
 
@@ -196,6 +197,7 @@ func (b *Failover) sortAftermath(t *trial) *aftermath {
 	a.struckBeside = a.struck.where(func(s *load.Sample) bool { return heated[partition(s)] })
 	a.spared = measured.where(func(s *load.Sample) bool { return leader(s) != t.Victim })
 	a.withHeir = a.spared.where(func(s *load.Sample) bool { return heirs[leader(s)] })
+	a.untouched = a.spared.where(func(s *load.Sample) bool { return !slices.Contains(m.Partitions[partition(s)].Replicas, t.Victim) })
 
 	// The longest wait alone would miss the part of an outage before anybody asked. So take the later of
 	// it and the first answer, to a request sent after the fault, from the slowest of the hot partitions.
@@ -267,6 +269,11 @@ func (b *Failover) judgeGroups(r *report.Report, runs []*aftermath) {
 		group("other partitions' writes", func(a *aftermath) samples { return a.spared.where(isWrite) }),
 		group("the new leader's node", func(a *aftermath) samples { return a.withHeir }),
 	}
+	// A group that has lost a follower must wait for the other, where it used to wait for the quicker of two. These haven't.
+	untouched := []comparison{
+		group("reads with no replica lost", func(a *aftermath) samples { return a.untouched.where(isRead) }),
+		group("writes with no replica lost", func(a *aftermath) samples { return a.untouched.where(isWrite) }),
+	}
 	rebuilding := compare("other partitions during the rebuild", runs, func(a *aftermath) (samples, window, window) {
 		if b.Ballast == 0 {
 			return nil, a.before, a.after
@@ -274,7 +281,7 @@ func (b *Failover) judgeGroups(r *report.Report, runs []*aftermath) {
 		return a.spared, a.before, a.rebuild()
 	})
 	comparisonTable(r, "Keys that aren't hot (ms; median and range of the runs; the first 2 s are pooled)", "before", "after",
-		slices.Concat([]comparison{struck, beside}, spared, []comparison{rebuilding, elsewhere})...)
+		slices.Concat([]comparison{struck, beside}, spared, untouched, []comparison{rebuilding, elsewhere})...)
 
 	r.Figure("struck_refused", checkServed(r, "No key that isn't hot is refused in the victim's partitions", struck.measured))
 	r.Figure("others_refused", checkServed(r, "Nor in any other", pool(spared[0].measured, spared[1].measured, elsewhere.measured)))
@@ -284,6 +291,8 @@ func (b *Failover) judgeGroups(r *report.Report, runs []*aftermath) {
 		r.Figure(name+"_ratio", c.ratio.median())
 		r.Figure(name+"_ratio_first_2s", c.onsetRatio)
 	}
+	r.Figure("untouched_read_ratio", untouched[0].ratio.median())
+	r.Figure("untouched_write_ratio", untouched[1].ratio.median())
 }
 
 // rebuild returns the window of the rebuild, which is empty if none began.
