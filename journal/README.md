@@ -10,6 +10,7 @@ wrong answers don't suffer from that. Latencies do.
 **The main job**
 
 - [heat](heat.md): which keys are hot, and how a player's burst is told from a flood
+- [habits](habits.md): steady keys, against hot ones that were warm before or heat up slowly
 - [admission](admission.md): leaders spend the budget, against routers that lease it
 - [split-boundaries](split-boundaries.md): where to cut, against a midpoint and a median
 - [failover-queue](failover-queue.md): who waits, and in what order, while there is no leader

@@ -98,3 +98,19 @@ Now, while a write in doubt is being refused as hot, its router refuses fresh wr
 
 That is better, on few runs, and it is not a cure. *Unknown* is a true answer, and only hot keys got it. The cure would be for the leader to put
 writes marked `retry` ahead of others of the same key.
+
+## The oldest request waited longest
+
+After a pause the followers elect at about 1.0 s, yet the last bystander was served at up to 1.53 s. We were about to shorten the time in which a peer is given up.
+Listing the waits by when each request was sent showed something else: the very first were answered last. The new leader serves by grade, so every fresh cold request overtook
+a steady key's old ones, for as long as the backlog lasted.
+
+A request now says how long it has waited at its router, and an ordinary one's grade falls to nothing over a second of that. The backlog takes as long as before, but in order.
+For the same reason, requests that piled up no longer count as having come in quick succession. `bench failover`, alternately on a quiet machine, longest wait in ms:
+
+| | before (a2686eb) | after (e1b934d) |
+|---|---|---|
+| `pause` | 1,453, 1,533, 1,272 | 1,135, 1,142, 1,229 |
+| `pool,pause` | 1,383, 1,279, 1,526 | 1,266, 1,155, 1,452 |
+
+The simulation then found a seed in which a key that nobody had called hot waited 593 ms at a new leader. The leader doubted that it was hot, and so let it wait, but at a hot key's grade. It now has a suspect's.

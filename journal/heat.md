@@ -70,6 +70,7 @@ A steady key needs one whole epoch of 2 s in calm to be known as one. At first i
 whose surge begins after 5 s refused one: the model did in 50 runs of 150. With one epoch, and with a falling
 level counted as contention before anything is refused, it is 9 of 150, all of them keys at 2 a second that
 had barely shown themselves. A key that starts during a surge competes like any other.
+That rule was later replaced: see [habits](habits.md).
 
 ## Telling routers
 

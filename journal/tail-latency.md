@@ -41,3 +41,21 @@ cores with reading and refusing, and a router can't know that a request is hot b
 
 Holding refusals back for a while would slow such a storm at its source. It wasn't built: a client's connections are usually
 shared between its hot and cold keys, so the held ones would starve the very bystanders that it was meant to protect.
+
+## A pause slowed partitions that had nothing to do with it
+
+In the 2 s after a leader was paused, other partitions' p99 rose 13 times. After a crash it didn't. We suspected elections, the backlog and the collector.
+
+Cut into steps of 50 ms, it was not a slow period but three stalls of 20 to 40 ms, at 0.3, 0.5 and 0.95 s, and two of them were in the load generator too. Stalls at doubling
+intervals suggest a table that doubles. While requests hang, clients open thousands of new connections. Each time that a process's table of open files fills, Linux
+doubles it and waits for an RCU grace period, and meanwhile no thread can accept or dial. So any request that needed a new connection waited.
+
+A router now grows the table once, when it starts (`internal/fdtable`), and so does the generator. With the generator alone mended, one stall of 40 ms remained, in the router.
+With both there was none (one run each). Alternately on a quiet machine, other partitions' p99 in those 2 s, over their p99 before:
+
+| | before (a2686eb) | after (e1b934d) |
+|---|---|---|
+| reads | 2.3, 16.9, 16.1 | 1.12, 1.08, 1.08 |
+| writes | 3.0, 10.9, 9.7 | 2.4, 1.8, 1.8 |
+
+Part of that gain is the generator's, and not the store's. Real clients have the same table, and will meet the same stall the first time that they open so many connections.

@@ -1,8 +1,8 @@
 // Command admission compares the designs that lost with the one that won, on the same
-// arrivals, in simulated time. It prints the tables of journal/admission.md and
-// journal/split-boundaries.md.
+// arrivals, in simulated time. It prints the tables of journal/admission.md,
+// journal/split-boundaries.md and journal/habits.md.
 //
-//	go run . budgets | small | boundaries
+//	go run . budgets | small | boundaries | habits
 package main
 
 import (
@@ -16,9 +16,9 @@ import (
 const seeds = 3
 
 func main() {
-	tables := map[string]func(){"budgets": budgets, "small": smallTables, "boundaries": boundaries}
+	tables := map[string]func(){"budgets": budgets, "small": smallTables, "boundaries": boundaries, "habits": habits}
 	if len(os.Args) != 2 || tables[os.Args[1]] == nil {
-		fmt.Fprintln(os.Stderr, "usage: admission budgets | small | boundaries")
+		fmt.Fprintln(os.Stderr, "usage: admission budgets | small | boundaries | habits")
 		os.Exit(2)
 	}
 	tables[os.Args[1]]()
