@@ -81,6 +81,22 @@ func TestAMachineStartsWithAWrongClock(t *testing.T) {
 	verdict(t, rig)
 }
 
+// The cluster's time is then wrong, but the routers' own clocks have not moved.
+func TestEveryNodesClockJumps(t *testing.T) {
+	rig, traps := startWithClocks(t)
+	ms, ctx := rig.Machines, patiently(t)
+	rig.Under(t.Context(), players(), func(context.Context) (err error) {
+		for _, ahead := range []time.Duration{fiftyYears, 0} {
+			for _, m := range ms.Members(cluster.Node) {
+				traps[m].SetClock(ahead)
+			}
+			err = errors.Join(err, awaitSkew(ctx, -ahead, ms.Members(cluster.Router)...), everyRouterWrites(ctx, rig))
+		}
+		return err
+	})
+	servedThroughout(t, verdict(t, rig))
+}
+
 // awaitSkew waits until each member says how wrong its clock is, which also proves that it is.
 func awaitSkew(ctx context.Context, ahead time.Duration, members ...*cluster.Member) error {
 	return witness.Until(ctx, func() error {
