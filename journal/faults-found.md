@@ -8,7 +8,7 @@ This page has what the check on real processes found ([docs/promises.md](../docs
 | [an adversarial review](review.md) | three gaps in vetting an old disk; a logged split thrown away; a burst after a stall |
 | [battering control](control-recovery.md) | ways for the catalog not to come back |
 
-Real processes never showed a lost write or a wrong answer, in over nine million operations. That is less comfort than it
+Real processes never showed a lost write or a wrong answer about an item, in over nine million operations. That is less comfort than it
 sounds: some of those runs were on code in which the simulation and the review then found ways to lose a write. Each of those needs three or four
 things to happen in order, and torture inflicts about twelve faults a minute. It is good at what a simulation leaves out, and at the promises about service.
 
@@ -23,7 +23,8 @@ things to happen in order, and torture inflicts about twelve faults a minute. It
 | **Control came back 7 s late** after everything was killed, and fresh routers refused all requests meanwhile. | Sorting the bystanders' refusals by the fault before them. No check fails on lateness. | See [control-recovery.md](control-recovery.md): a join waited out one of etcd's timeouts. |
 | Bystanders are throttled during a fault or just after it, probably as a backlog is released. | The count in every report. | Open: 59 attempts in the last torture, of 334,000 operations. |
 | **Bystanders are refused as hot** (promise 6) in a partition that stays overloaded and may not split. | A benchmark, twice with the same seed: 46 and 47 of about 10,000 requests. Torture lets partitions split, and misses it. | Open. It needs steady keys with no history: a second of calm before the surge gave 47, and ten seconds gave none (one run each). |
-| A control process exits when its disk is full. | Filling real disks. Nodes wait for room instead. | Open. It rejoins when restarted. |
+| A control process exits when its disk is full. | Filling real disks. Nodes wait for room instead. | It now waits too ([bad-disks.md](bad-disks.md#control)). |
+| **Control served a table under a wrong name**, after one flipped bit in one of its three databases. | A test that damaged control's files, as others had damaged only nodes'. | The records have a digest ([bad-disks.md](bad-disks.md#control)). |
 
 ## In the check itself
 
@@ -34,4 +35,5 @@ things to happen in order, and torture inflicts about twelve faults a minute. It
   demanded a rebuild (seed 7). The second node waited for the first, as [it must](old-disks.md). The fault now starts from a healthy cluster, with the same limits.
 - **A clock was moved too far.** Taking the routers from 10 minutes fast to 10 minutes slow was meant to stay within the 15 that a signature
   allows. It seems that the SDK corrects its own clock by the router's, so 56 of its requests were 20 minutes off. The run is reported as it fell.
+  We later took that for a fault of the store ([clocks.md](clocks.md)).
 - The search for a linear order timed out on a hot key, until it got a hint ([checking-histories.md](checking-histories.md)).

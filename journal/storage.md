@@ -68,6 +68,7 @@ Tried on real file systems, with three nodes and one client writing without a br
   a disk that is merely busy, or overload would cause elections.
 
 Not solved: with every replica's disk full, `DeleteItem` is refused like any other write.
+(That, and the 3.9 s, were mended later: see [bad-disks.md](bad-disks.md).)
 
 ## Idle cost
 

@@ -87,6 +87,11 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "A node's disk takes over 50 ms to sync."}
 
+      - alert: HeatsinkClockWrong
+        expr: abs(heatsink_clock_skew_seconds) > 60
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A machine's clock is over a minute from the time that most nodes agree on."}
       - alert: HeatsinkRouterFull
         expr: avg_over_time(heatsink_router_capacity_used_ratio[5m]) > 0.5
         for: 5m

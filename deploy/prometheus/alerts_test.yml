@@ -241,6 +241,22 @@ tests:
       - {series: 'heatsink_router_capacity_used_ratio{instance="a"}', values: 0x39 1}
     alert_rule_test: [{alertname: HeatsinkRouterFull, eval_time: 40m}]
 
+  - name: HeatsinkClockWrong fires
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_clock_skew_seconds{instance="a"}', values: -600x40}
+    alert_rule_test:
+      - alertname: HeatsinkClockWrong
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: "A machine's clock is over a minute from the time that most nodes agree on."}
+  - name: but not for a few seconds
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_clock_skew_seconds{instance="a"}', values: 5x40}
+    alert_rule_test: [{alertname: HeatsinkClockWrong, eval_time: 40m}]
+
   - name: HeatsinkRouterOutOfTouch fires
     interval: 1m
     input_series:
