@@ -273,6 +273,19 @@ func TestDeletesMayUseTheReserveButNotTheLastOfIt(t *testing.T) {
 	}
 }
 
+func TestSweepsGoOnWhenEveryDiskIsFull(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	for _, name := range st.names {
+		a := st.actors[name]
+		a.do(func() { a.shard.SetConditions(st.now, Conditions{DiskFull: true}) })
+	}
+	st.run(12 * time.Minute)
+	if ledger := st.holder("a", 1).replica.State().Ledger; ledger.Volumes[ledger.Open].KeepUntilMs != 0 {
+		t.Error("old request IDs still take room")
+	}
+}
+
 func TestALeaderWhoseDiskStallsHandsOver(t *testing.T) {
 	st := newStage(t, "a", "b", "c")
 	st.do(st.increment(1))
