@@ -256,8 +256,12 @@ func (t *Tracker) giveUp(now time.Duration, p *peer) {
 func (t *Tracker) Tick(now time.Duration) time.Duration {
 	if late := now - t.due; late > lateTick {
 		// The silence was ours. Everyone gets the time back, and enough for a new round trip.
+		// But one whose pings were read ahead of this tick has had its deadline renewed already.
 		for _, p := range t.peers {
 			p.deadline = max(p.deadline+late, now+2*Interval)
+			if p.Alive {
+				p.deadline = min(p.deadline, now+p.patience())
+			}
 		}
 	}
 	pinging := now >= t.nextPing

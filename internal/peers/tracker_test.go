@@ -107,6 +107,10 @@ func (e *end) step() {
 	if e.clock() >= e.due {
 		e.due = e.tracker.Tick(e.clock())
 	}
+	e.receive()
+}
+
+func (e *end) receive() {
 	e.inbox = slices.DeleteFunc(e.inbox, func(l letter) bool {
 		if l.at <= e.pair.now {
 			e.tracker.Receive(e.clock(), l.from, l.ping)
@@ -169,6 +173,21 @@ func TestAPausedNodeBlamesNobodyButLearnsThatItWasGivenUp(t *testing.T) {
 	p.want(t, true, "after the pause")
 	if p.a.deaths != 0 || p.b.deaths != 1 || p.a.sees.Epoch == before.Epoch {
 		t.Errorf("a saw %d deaths and b %d; a's epoch went from %d to %d", p.a.deaths, p.b.deaths, before.Epoch, p.a.sees.Epoch)
+	}
+}
+
+// On waking, a node may read what arrived meanwhile before its timer fires.
+func TestAPauseDoesNotDelayNewsOfALaterDeath(t *testing.T) {
+	for phase := time.Duration(0); phase < Interval; phase += 10 * ms {
+		p := newPair()
+		p.run(time.Second + phase)
+		p.a.paused = true
+		p.run(700 * ms)
+		p.a.receive()
+		p.a.paused, p.b.paused = false, true
+		if p.run(deadAfter + 10*ms); p.a.sees.Alive {
+			t.Fatalf("paused at %v: b has been silent for a second since, and is taken for alive", phase)
+		}
 	}
 }
 
