@@ -74,6 +74,16 @@ func TestRoutersShedMostOfARetryStorm(t *testing.T) {
 	}
 }
 
+// withEitherRouter tells a pause both ways: what is sent meanwhile lands on the successor, or on the leader that wakes.
+func withEitherRouter(s model.Scenario) []model.Scenario {
+	if !slices.ContainsFunc(s.Faults, func(f model.Fault) bool { return f.Kind == model.Pause }) {
+		return []model.Scenario{s}
+	}
+	trusting := s
+	trusting.Trusting = true
+	return []model.Scenario{s, trusting}
+}
+
 func TestNoScheduleOverspends(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
@@ -96,12 +106,14 @@ func TestNoScheduleOverspends(t *testing.T) {
 				Node: rapid.IntRange(0, s.Nodes-1).Draw(t, "node"), Kind: model.FaultKind(rapid.IntRange(0, 3).Draw(t, "kind")),
 			})
 		}
-		r := model.Run(s)
-		if peak := r.PeakShare(); peak > 1.1 {
-			t.Fatalf("admitted %.1f%% of the budget", 100*peak)
-		}
-		if i := slices.IndexFunc(r.Outcomes, func(o model.Outcome) bool { return o.Decided == 0 }); i >= 0 {
-			t.Fatalf("never answered: %+v", r.Outcomes[i])
+		for _, s := range withEitherRouter(s) {
+			r := model.Run(s)
+			if peak := r.PeakShare(); peak > 1.1 {
+				t.Fatalf("admitted %.1f%% of the budget", 100*peak)
+			}
+			if i := slices.IndexFunc(r.Outcomes, func(o model.Outcome) bool { return o.Decided == 0 }); i >= 0 {
+				t.Fatalf("never answered: %+v", r.Outcomes[i])
+			}
 		}
 	})
 }
@@ -166,8 +178,10 @@ func TestASilentDebtorLetsNoSecondItemOvershoot(t *testing.T) {
 			s.Routers, s.LogDebts = 2, true
 			s.Traffic.Hot, s.Traffic.HotKeys, s.Traffic.HotUnits = 20, 12, item
 			s.Faults = []model.Fault{{At: 5 * second, For: 3 * second, Node: node, Kind: kind}}
-			if peak := model.Run(s).Peak(true); peak < item+budget || peak > 11*budget+item {
-				t.Errorf("%v units in 10 s after %+v", peak, s.Faults[0])
+			for _, s := range withEitherRouter(s) {
+				if peak := model.Run(s).Peak(true); peak < item+budget || peak > 11*budget+item {
+					t.Errorf("%v units in 10 s after %+v", peak, s.Faults[0])
+				}
 			}
 		}
 	}
@@ -181,9 +195,11 @@ func TestBystandersOutliveThePool(t *testing.T) {
 			s.Partitions, s.Reshape, s.Ceiling = 6, true, 200
 			s.Traffic.Cold, s.Traffic.SteadyKeys, s.Traffic.Skew, s.Traffic.Packing = 300, 30, 1, 0.1
 			s.Faults = []model.Fault{{At: s.Traffic.SurgeAt + 7*second, For: 2 * second, Kind: model.FaultKind(kind)}}
-			r := model.Run(s)
-			if b := r.Bystanders(); b.Refused > 0 || r.PeakShare() > 1.1 {
-				t.Errorf("bystanders: %+v, of which steady: %+v; peak %.1f%%", b, r.Bystanders(model.Steady), 100*r.PeakShare())
+			for _, s := range withEitherRouter(s) {
+				r := model.Run(s)
+				if b := r.Bystanders(); b.Refused > 0 || r.PeakShare() > 1.1 {
+					t.Errorf("bystanders: %+v, of which steady: %+v; peak %.1f%%", b, r.Bystanders(model.Steady), 100*r.PeakShare())
+				}
 			}
 		})
 	}

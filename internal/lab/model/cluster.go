@@ -38,6 +38,8 @@ type Scenario struct {
 	Carved bool
 	// LogDebts passes a write's debt on to the next leader, as a log does. Otherwise it is forgotten, like a read's.
 	LogDebts bool
+	// Trusting routers send to a paused leader until it is replaced, so that it wakes to a larger backlog.
+	Trusting bool
 	// Replan, if set, replaces the plan of each split for heat.
 	Replan func(d *wire.Descriptor, plan split.Plan, now time.Duration) split.Plan
 
@@ -174,7 +176,7 @@ func (c *cluster) route(call *call) {
 	switch {
 	case c.now > call.outcome.At+timeout:
 		call.outcome.Decided = c.now
-	case g.leader.down, g.leader.paused && c.now > g.leader.pausedAt+shunAfter:
+	case g.leader.down, g.leader.paused && !c.Trusting && c.now > g.leader.pausedAt+shunAfter:
 		c.at(c.now+20*time.Millisecond, func() { c.route(call) })
 	default:
 		n := g.leader
