@@ -21,7 +21,7 @@ const (
 	Answered      Promise = "every request is answered in 5 s"
 	WithinBudget  Promise = "a table stays within 110% of its budget"
 	WithinCeiling Promise = "a partition stays within its ceiling"
-	NotThrottled  Promise = "a bystander is not throttled"
+	NotRefused    Promise = "a bystander is not refused"
 )
 
 // examplesShown bounds how many violations of one promise a report prints.
@@ -57,7 +57,7 @@ func Check(h *History) *Report {
 		checkLinearizable(it, r.reporter(Linearizable))
 	}
 	checkAnswers(h, r.reporter(Answered))
-	checkBystanders(h, r.reporter(NotThrottled))
+	checkBystanders(h, r.reporter(NotRefused))
 	checkCeilings(h, items, r.reporter(WithinCeiling))
 	r.BudgetPeak = checkBudgets(h, items, r.reporter(WithinBudget))
 	return r
@@ -72,7 +72,7 @@ func summarize(h *History, items []*item) *Report {
 	for _, a := range h.Attempts {
 		requests[a.Op] = true
 		r.Outcomes[a.Outcome]++
-		if a.Outcome == Throttled || a.Outcome == Unavailable {
+		if a.Outcome.refused() {
 			r.Refusals[a.Detail]++
 		}
 		if a.Bystander && a.Outcome == Throttled {

@@ -56,7 +56,8 @@ func TestBadHistoriesAreCaught(t *testing.T) {
 		"no answer":                                {Answered, []Attempt{try(1, Append, 0, 1, Unanswered)}},
 		"strange answer":                           {Answered, []Attempt{try(1, Append, 0, 1, Malformed)}},
 		"read of unknown outcome":                  {Answered, []Attempt{try(1, StrongRead, 0, 1, Unknown)}},
-		"bystander throttled":                      {NotThrottled, []Attempt{try(1, Append, 0, 1, Throttled).bystander()}},
+		"bystander throttled":                      {NotRefused, []Attempt{try(1, Append, 0, 1, Throttled).bystander()}},
+		"bystander not served":                     {NotRefused, []Attempt{try(1, StrongRead, 0, 1, Unavailable).bystander()}},
 	} {
 		if r := Check(&History{Attempts: c.attempts}); len(r.Violations[c.broken]) == 0 {
 			t.Errorf("%s: %q passed; found instead: %v", name, c.broken, r.Err())

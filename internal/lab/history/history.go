@@ -77,7 +77,9 @@ const (
 func (o Outcome) Decided() bool { return o == Done || o == ConditionFailed }
 
 // Harmless reports whether the attempt is promised to have no effect, ever.
-func (o Outcome) Harmless() bool { return o == Throttled || o == Unavailable || o == Unsent }
+func (o Outcome) Harmless() bool { return o.refused() || o == Unsent }
+
+func (o Outcome) refused() bool { return o == Throttled || o == Unavailable }
 
 // A Value is an item's content. The zero Value is no item.
 type Value struct {

@@ -35,13 +35,13 @@ func (f Fault) hit(a *Attempt) bool {
 	return f.From <= a.Ended && a.Sent <= f.To && slices.Contains(f.Targets, a.Router)
 }
 
-// checkBystanders finds quiet keys that were throttled. While a fault is in force,
+// checkBystanders finds quiet keys that were refused, for whatever reason. While a fault is in force,
 // and until the requests that it held up have run out, that is counted but allowed.
 func checkBystanders(h *History, breach reporter) {
 	for i := range h.Attempts {
 		a := &h.Attempts[i]
 		near := func(f Fault) bool { return f.From <= a.Ended && a.Sent-AnswerLimit <= f.To }
-		if a.Bystander && a.Outcome == Throttled && !slices.ContainsFunc(h.Faults, near) {
+		if a.Bystander && a.Outcome.refused() && !slices.ContainsFunc(h.Faults, near) {
 			breach("%v is a bystander, and was refused: %s", a, a.Detail)
 		}
 	}

@@ -24,7 +24,7 @@ const (
 	Recovers  history.Promise = "the cluster recovers by itself"
 	NoCrashes history.Promise = "no process exits by itself"
 	// Serves is there because a store that refused every write would keep all the others.
-	Serves history.Promise = "every table takes writes"
+	Serves history.Promise = "every table takes writes, to the end"
 )
 
 // recoveryLimit is how long the cluster may take to be whole again once a fault is undone.
@@ -162,7 +162,7 @@ func (r *Rig) Hash(ctx context.Context, table, key string) (hash client.Hash, er
 // Reshaped returns how many splits and how many replaced replicas the rig has seen.
 func (r *Rig) Reshaped() (splits, moves int) { return r.shapes.counts() }
 
-// Verdict waits for the cluster to be whole, reads every key back, saves the history and checks it.
+// Verdict waits for the cluster to be whole, reads every key back, writes to each again, saves the history and checks it.
 // The error is about the rig itself; broken promises are in the report.
 func (r *Rig) Verdict(ctx context.Context) (*history.Report, error) {
 	stalled := r.stalled
@@ -172,6 +172,10 @@ func (r *Rig) Verdict(ctx context.Context) (*history.Report, error) {
 	reading, cancel := context.WithTimeout(ctx, recoveryLimit)
 	defer cancel()
 	stalled = errors.Join(stalled, r.ReadBack(reading))
+	played := len(r.History().Attempts)
+	writing, cancel := context.WithTimeout(ctx, recoveryLimit)
+	defer cancel()
+	stalled = errors.Join(stalled, r.WriteAgain(writing))
 
 	h := r.History()
 	h.Seed, h.Ceiling, h.Budgets = r.seed, r.ceiling, map[string]history.Budget{}
@@ -183,8 +187,8 @@ func (r *Rig) Verdict(ctx context.Context) (*history.Report, error) {
 	if stalled != nil {
 		report.Breach(Recovers, stalled.Error())
 	}
-	for _, table := range neverWritten(h) {
-		report.Breach(Serves, "no write to "+table+" was acknowledged, so the run proves nothing of it")
+	for _, evidence := range unserved(h.Attempts[:played], h.Attempts[played:]) {
+		report.Breach(Serves, evidence)
 	}
 	if r.Machines != nil {
 		if crashes := r.Machines.Crashed(); crashes != nil {
@@ -198,13 +202,24 @@ func (r *Rig) Verdict(ctx context.Context) (*history.Report, error) {
 	return report, err
 }
 
-// neverWritten returns the tables that were sent writes, and acknowledged none.
-func neverWritten(h *history.History) []string {
+// unserved names the tables that acknowledged no write of the run, and the keys that acknowledged none after it.
+func unserved(run, after []history.Attempt) (evidence []string) {
+	for _, table := range neverWritten(run, func(a history.Attempt) string { return a.Table }) {
+		evidence = append(evidence, "no write to "+table+" was acknowledged, so the run proves nothing of it")
+	}
+	for _, key := range neverWritten(after, func(a history.Attempt) string { return a.Table + "/" + a.Key }) {
+		evidence = append(evidence, key+" took no write once the faults were over")
+	}
+	return evidence
+}
+
+// neverWritten returns the places that were sent writes, and acknowledged none.
+func neverWritten(attempts []history.Attempt, place func(history.Attempt) string) []string {
 	written := map[string]bool{}
-	for _, a := range h.Attempts {
+	for _, a := range attempts {
 		if a.Kind.Writes() {
-			written[a.Table] = written[a.Table] || a.Outcome == history.Done
+			written[place(a)] = written[place(a)] || a.Outcome == history.Done
 		}
 	}
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(written)), func(table string) bool { return written[table] })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(written)), func(name string) bool { return written[name] })
 }

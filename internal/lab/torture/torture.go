@@ -47,9 +47,10 @@ type Config struct {
 	Nodes    int           `default:"6" help:"Storage nodes."`
 	Ceiling  int           `default:"500" help:"A partition's ceiling. The load is about five times this many requests a second."`
 
-	Cluster     string `type:"existingfile" placeholder:"cluster.json" env:"-" help:"Load and check this running cluster, and leave the faults to you. It drains its nodes in turn, to keep replicas moving."`
-	RoutersFail bool   `help:"With --cluster: your faults hit routers too, so they need not answer."`
-	Check       string `type:"existingfile" placeholder:"history.jsonl" help:"Only check a saved history."`
+	Cluster     string        `type:"existingfile" placeholder:"cluster.json" env:"-" help:"Load and check this running cluster, and leave the faults to you. It drains its nodes in turn, to keep replicas moving."`
+	RoutersFail bool          `help:"With --cluster: your faults hit routers too, so they need not answer."`
+	Calm        time.Duration `help:"With --cluster: you inflict no fault for this long at first, so no bystander may be refused."`
+	Check       string        `type:"existingfile" placeholder:"history.jsonl" help:"Only check a saved history."`
 
 	Binary string `kong:"-"` // the program to test; by default this one
 }
@@ -127,8 +128,10 @@ func (cfg *Config) rig(ctx context.Context) (*Rig, func(context.Context) error, 
 		}
 		r := Attach(manifest, cfg.Dir, cfg.Seed)
 		return r, func(ctx context.Context) error {
-			defer r.Fault("from-outside", excused...)()
-			witness.Sleep(ctx, cfg.Duration)
+			if witness.Sleep(ctx, min(cfg.Calm, cfg.Duration)); cfg.Calm < cfg.Duration {
+				defer r.Fault("from-outside", excused...)()
+				witness.Sleep(ctx, cfg.Duration-cfg.Calm)
+			}
 			return nil
 		}, nil
 	}

@@ -124,8 +124,13 @@ func (w *Witness) pursue(ctx context.Context, rng *rand.Rand, r Request, lastSee
 
 // ReadBack reads strongly every key that has been written to, until each has
 // answered or ctx ends. It ends a history, so that lost writes show.
-func (w *Witness) ReadBack(ctx context.Context) error {
-	const readers = 32
+func (w *Witness) ReadBack(ctx context.Context) error { return w.revisit(ctx, history.StrongRead) }
+
+// WriteAgain does the same with one more write to each, to show that they all still take one.
+func (w *Witness) WriteAgain(ctx context.Context) error { return w.revisit(ctx, history.Append) }
+
+func (w *Witness) revisit(ctx context.Context, kind history.Kind) error {
+	const clients = 32
 	written := map[[2]string]bool{}
 	for _, a := range w.History().Attempts {
 		if a.Kind.Writes() {
@@ -137,19 +142,19 @@ func (w *Witness) ReadBack(ctx context.Context) error {
 		keys <- key
 	}
 	close(keys)
-	failures := make(chan error, readers)
-	var reading sync.WaitGroup
-	for router := range readers {
-		reading.Go(func() {
+	failures := make(chan error, clients)
+	var sending sync.WaitGroup
+	for router := range clients {
+		sending.Go(func() {
 			for key := range keys {
-				if a := w.Insist(ctx, w.NewRequest(history.StrongRead, key[0], key[1]), router); !a.Outcome.Decided() {
+				if a := w.Insist(ctx, w.NewRequest(kind, key[0], key[1]), router); !a.Outcome.Decided() {
 					failures <- fmt.Errorf("%v: %s", &a, a.Detail)
 					return
 				}
 			}
 		})
 	}
-	reading.Wait()
+	sending.Wait()
 	close(failures)
 	return <-failures
 }
