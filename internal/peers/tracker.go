@@ -32,6 +32,9 @@ const (
 	restAfter = 900 * time.Millisecond
 	// restGrace is added to deadAfter while it rests.
 	restGrace = time.Second
+	// rousedDeadAfter is the most that is left of that once the rest ends. It must exceed supportTerm. A router
+	// may wait as long again before it asks a follower, and the two together bound a lone request's wait.
+	rousedDeadAfter = 700 * time.Millisecond
 	// supportTerm is the furthest ahead that a ping promises not to give its receiver up.
 	supportTerm = 600 * time.Millisecond
 	// A promise is trusted for nine tenths of its length, since clocks differ in rate.
@@ -143,15 +146,14 @@ func (t *Tracker) Need(now time.Duration, address string, hold time.Duration) {
 	}
 }
 
-// pace starts or ends the rest. A pair that is roused has the usual slack for one round trip,
-// which is longer than any promise.
+// pace starts or ends the rest.
 func (p *peer) pace(now time.Duration) {
 	was := p.resting
 	switch p.resting = p.Alive && p.needless && now >= p.neededUntil; {
 	case p.resting && !was:
 		p.pacedAt, p.deadline = now, p.deadline+restGrace
 	case was && !p.resting:
-		p.pacedAt, p.deadline = now, min(p.deadline, now+deadAfter-Interval)
+		p.pacedAt, p.deadline = now, min(p.deadline, now+rousedDeadAfter)
 	}
 }
 
@@ -196,7 +198,8 @@ func (t *Tracker) Receive(now time.Duration, from *wire.Identity, ping *wire.Pin
 		t.env.Changed(p.Peer)
 	}
 	if ping.Urgent || rested && !p.resting || p.Alive != before.Alive || p.Boot != before.Boot {
-		t.pingOutOfTurn(now, p, false)
+		// In a rest, a ping out of turn may bring no new echo, and the next would be a long time coming.
+		t.pingOutOfTurn(now, p, rested && p.heardAt < now)
 	}
 }
 

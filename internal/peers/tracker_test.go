@@ -244,6 +244,21 @@ func TestAQuietPairMakesOneRoundTripASecond(t *testing.T) {
 	}
 }
 
+func TestRenewalsLeaveAQuietPairItsSlack(t *testing.T) {
+	rng, p := rand.New(rand.NewPCG(1, 0)), newQuietPair()
+	for range 100_000 {
+		p.run(10 * ms)
+		for _, e := range []*end{p.a, p.b} {
+			if rng.IntN(300) == 0 {
+				e.need(0)
+			}
+			if slack := e.tracker.peers[0].deadline - e.clock(); slack < 750*ms {
+				t.Fatalf("at %v a stall of %v would be taken for death", e.clock(), slack)
+			}
+		}
+	}
+}
+
 // atEveryPhase tells a story once for each moment between a quiet pair's round trips.
 func atEveryPhase(story func(*pair)) {
 	for phase := time.Duration(0); phase < 1200*ms; phase += 10 * ms {
