@@ -59,7 +59,7 @@ type Scale struct {
 }
 
 var scalePresets = presets{
-	{"production", "--tables=30000 --total-partitions=100000 --nodes=600 --routers=200 --lose=30 --procs=1 --node-flag=--cache=16 --rate=1500 --budget=2000 --quiet-rate=200", "The full shape. It takes tens of gigabytes."},
+	{"production", "--tables=30000 --total-partitions=100000 --nodes=600 --routers=200 --lose=30 --procs=1 --node-flag=--cache=16 --rate=3000 --budget=2500 --quiet-rate=200", "The full shape. It takes tens of gigabytes."},
 	{"dense", "--tables=3000 --total-partitions=10000 --nodes=3 --routers=2 --lose=1", "10,000 replicas on each node."},
 }
 
