@@ -37,6 +37,7 @@ wrong answers don't suffer from that. Latencies do.
 
 - [measuring](measuring.md): how not to flatter
 - [item-cache](item-cache.md), [transport](transport.md), [router-cpu](router-cpu.md), [wakeups](wakeups.md), [tail-latency](tail-latency.md)
+- [congestion](congestion.md): larger batches and fewer leaders for a node that is behind
 - [scale](scale.md)
 
 **Finding bugs**

@@ -66,6 +66,7 @@ smaller batches. The node's own CPU rose only from 36 to 43 µs, but these machi
 only three quarters busy at either size, so something else binds as well. With even shares in a closed loop, the slowest of 24 machines sets the pace; we didn't measure by how much.
 
 *Not built:* let a busy process hold each stream's batch for a fraction of a millisecond. It should cut the packets. But it would add that delay to bystanders exactly when a flood makes the process busy, and they come first.
+A later design does so only when cold requests already wait: see [congestion](congestion.md).
 
 `heatsink bench merge` had a bottleneck of its own. It sorted all samples again for each machine, and hadn't finished 46 million after 100 s. It now sorts once.
 
