@@ -89,7 +89,8 @@ no election of its own and no log.
 Tokens travel only as the answer to a question. The answer states their life from when the question *arrived*,
 and the asker counts it from when the question *left*. That needs no agreement between clocks, and no delay
 can freshen a token. It is why lenders don't push their spill, as first sketched: the pool calls for it. That
-also makes calm free. Nobody calls unless somebody asks, and a call goes to four nodes before it goes to more.
+also makes calm free. Nobody calls unless somebody asks, and a call goes to few nodes before it goes to more
+([how few](scale.md#a-pool-that-called-on-everyone)).
 
 `TestNoScheduleOverspends` draws delays up to a second, losses up to half, and crashes, pauses, cuts and
 handovers, and holds the bound.

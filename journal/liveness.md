@@ -103,3 +103,57 @@ while, in a network namespace, and timed the first message after the cut ended (
 
 All that time the node would have lived on its own slices. Every stream now has that option, on Linux. It should also end a
 connection for messages that is silently blocked while pings get through. No test covers it, since that takes dropped packets.
+
+## Pairs that rest
+
+With 600 nodes on one machine, 72,000 pings a second took 13 of 29 cores whatever the traffic. `perf` showed that
+the cost is in waking the receiver, not in our code. These were weighed by reasoning, and only the last was built:
+
+| | verdict |
+|---|---|
+| Align all nodes' ticks, so that one wake-up takes 24 pings | The whole machine would stall five times a second, which is bad for the tail. It gains a real fleet nothing |
+| Ping half as often | Halves the cost, and leaves support about 120 ms of slack |
+| Quiet pairs ping slowly and promise for longer | Simple. But behind a rejecting firewall a deposed leader would mint for seconds, and a request couldn't hurry its failover |
+| **Quiet pairs ping slowly, promises stay short, and traffic renews them** | Built |
+
+A pair rests while neither side needs the other. It then makes one round trip a second, in which the answer goes at once
+and so needs no wake-up of its own, and it gives up after two seconds. A lone request renews its leader's support with one round trip,
+which it doesn't wait for. Two requests to a table within half a second end the rest of the pairs that its leaders
+here depend on. So do two calls from its pool, and any request to a follower, which means that a router is looking for the leader.
+
+A quiet leader's support now lapses for half of each second. Its tokens live 0.8 s, so some are always left. But a lapse used to
+forfeit its time, and that would have halved a quiet table's savings. Support that returns in the same term proves that there was no successor,
+so a lapse shorter than a token's life is now made up. An idle table had always minted backwards on the same argument.
+
+| 600 nodes, one run each | before | after |
+|---|--:|--:|
+| pings a second, idle | 72,364 | 14,532 |
+| the nodes' cores, idle | 13.0 | 3.0 |
+| pings a second, at 2,000 requests a second over 30,000 tables | 72,241 | 22,289 |
+| the nodes' cores, the same | 19.0 | 11.7 |
+
+Under production's load nearly every pair is busy, and nothing is saved or lost.
+
+**What it costs.** A paused or cut-off leader of a partition without traffic is replaced after one to two seconds, not one. A crash is known at once, as before.
+On three real nodes, one write to a resting partition, in ms:
+
+| | before | after |
+|---|---|---|
+| no fault (nine writes) | 1.6 to 2.2 | 1.5 to 1.9 |
+| as its leader is paused | 1,008, 968, 972 | 1,069, 706, 865 |
+| 0.6 s into the pause | 706, 706, 710 | 1,207, 1,171, 784 |
+| 1.3 s into the pause | 706, 708, 706 | 707, 707, 705 |
+
+PAUSE
+
+**What went wrong on the way.**
+
+- We first let whichever side's timer came first begin the round trip. The other's next ping then echoed nothing new, and both pinged: 6,500 a second
+  on 150 nodes, where 3,600 would do. Now the lower boot begins.
+- The 706 ms in the second row was too good. A renewal out of turn could leave one side without a new echo for 1.5 s, and so with half a second of slack. It now takes
+  a third message when it has to.
+- We had assumed that a router asks the followers after 200 ms of silence. For a request already sent it is 700 ms. So a roused pair waits 0.7 s at most,
+  and by that sum a lone request waits up to 1.4 s and an election. The table is from before these last two changes.
+
+The older stories in `tracker_test.go` now run on a pair with traffic, with their limits unchanged. Resting pairs have stories of their own, and
+their own run of the random faults. They notice a cut that runs one way within 3.25 s, where a busy pair takes 1.25.
