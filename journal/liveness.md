@@ -137,23 +137,24 @@ Under production's load nearly every pair is busy, and nothing is saved or lost.
 **What it costs.** A paused or cut-off leader of a partition without traffic is replaced after one to two seconds, not one. A crash is known at once, as before.
 On three real nodes, one write to a resting partition, in ms:
 
-| | before | after |
-|---|---|---|
-| no fault (nine writes) | 1.6 to 2.2 | 1.5 to 1.9 |
-| as its leader is paused | 1,008, 968, 972 | 1,069, 706, 865 |
-| 0.6 s into the pause | 706, 706, 710 | 1,207, 1,171, 784 |
-| 1.3 s into the pause | 706, 708, 706 | 707, 707, 705 |
+| | before | first version | as it stands |
+|---|---|---|---|
+| no fault (nine writes) | 1.6 to 2.2 | 1.5 to 1.9 | 1.7 to 2.1 |
+| as its leader is paused | 1,008, 968, 972 | 1,069, 706, 865 | **1,429, 1,429, 1,449** |
+| 0.6 s into the pause | 706, 706, 710 | 1,207, 1,171, 784 | 708, 873, 1,170 |
+| 1.3 s into the pause | 706, 708, 706 | 707, 707, 705 | 706, 706, 706 |
 
-PAUSE
+So a lone request can wait 0.45 s longer, which is only just inside the target of 1.5 s. A partition with traffic fails over as before: in `bench failover --fault pause`,
+alternately with its parent on a busy machine, the first version served again in 1,256, 1,071 and 1,324 ms, against 1,385, 1,141 and 1,333.
 
 **What went wrong on the way.**
 
 - We first let whichever side's timer came first begin the round trip. The other's next ping then echoed nothing new, and both pinged: 6,500 a second
   on 150 nodes, where 3,600 would do. Now the lower boot begins.
-- The 706 ms in the second row was too good. A renewal out of turn could leave one side without a new echo for 1.5 s, and so with half a second of slack. It now takes
+- The first version's 706 ms in the second row was too good. A renewal out of turn could leave one side without a new echo for 1.5 s, and so with half a second of slack. It now takes
   a third message when it has to.
 - We had assumed that a router asks the followers after 200 ms of silence. For a request already sent it is 700 ms. So a roused pair waits 0.7 s at most,
-  and by that sum a lone request waits up to 1.4 s and an election. The table is from before these last two changes.
+  and by that sum a lone request waits up to 1.4 s and an election. Probing at 200 ms would win that half second back; it is not built.
 
 The older stories in `tracker_test.go` now run on a pair with traffic, with their limits unchanged. Resting pairs have stories of their own, and
 their own run of the random faults. They notice a cut that runs one way within 3.25 s, where a busy pair takes 1.25.
