@@ -144,7 +144,7 @@ func (tk *Ticket) rank() heat.Rank {
 	switch {
 	case tk.scan:
 		return heat.Rank{Hot: true, Grade: scanGrade, Budget: [heat.Kinds]float64{scanGrade}}
-	case tk.key != nil:
+	case tk.key != nil && !tk.wait.reprieved:
 		return tk.key.Rank.For(tk.Units).Aged(tk.wait.seniority)
 	default:
 		return heat.Rank{}.For(tk.Units).Aged(tk.wait.seniority)

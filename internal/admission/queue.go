@@ -52,6 +52,7 @@ type wait struct {
 	grade     float64       // as of the last time that the queue was served
 	seniority float64       // from 0 to 1: see senior
 	queued    bool
+	reprieved bool // it ranks like a key's first request
 	refill    bool // it is hot, and the ceiling's level has already let it by
 	cleared   bool // it is hot, and the table's level has already let it by
 }
@@ -141,13 +142,7 @@ func (t *Table) serve(now time.Duration) {
 	}
 	for _, tk := range q.tickets {
 		tk.partition.ceiling.Awaited, tk.wait.queued = 0, true
-		if tk.key != nil {
-			tk.key.Acquit(now)
-		}
-		if tk.key == nil || tk.key.Light() {
-			tk.wait.seniority = max(tk.wait.seniority, seniority(now-tk.wait.since))
-		}
-		tk.wait.grade = tk.rank().Grade
+		tk.regrade(now)
 	}
 	q.crowded, q.overload.waiting = false, 0
 	slices.SortStableFunc(q.tickets, func(a, b *Ticket) int {
@@ -161,6 +156,20 @@ func (t *Table) serve(now time.Duration) {
 	if q.retryAt = now + retryGap; len(q.tickets) > longQueue {
 		q.retryAt = now + longRetryGap
 	}
+}
+
+// regrade brings a waiting ticket's place in the queue up to date.
+func (tk *Ticket) regrade(now time.Duration) {
+	w := &tk.wait
+	earned := seniority(now - w.since)
+	if tk.key != nil {
+		tk.key.Acquit(now)
+		w.reprieved = w.reprieved || earned == 1 && tk.key.Reprieve(now)
+	}
+	if tk.key == nil || tk.key.Light() || w.reprieved {
+		w.seniority = max(w.seniority, earned)
+	}
+	w.grade = tk.rank().Grade
 }
 
 func (t *Table) revisit(now time.Duration, tk *Ticket) {

@@ -99,10 +99,13 @@ type Key struct {
 	requests, units, refusals, visits float64 // within memory, with what routers shed
 	quickVisits                       float64 // within recent
 
-	flows    [Kinds]flow
-	habit    habit
-	told     told
-	informed bool // a router has repeated what an earlier leader knew
+	flows [Kinds]flow
+	habit habit
+	told  told
+	// doubted: it looks hot to a new leader, but nobody has said that it is.
+	doubted      bool
+	nextReprieve time.Duration
+	informed     bool // a router has repeated what an earlier leader knew
 }
 
 // A flow is a key's reads or its writes, in units.
@@ -237,6 +240,16 @@ func squared(x float64) float64 { return max(0, x) * max(0, x) }
 
 // Light reports whether the key is far from hot, whatever its habit.
 func (k *Key) Light() bool { return k.visits < manyVisits/2 }
+
+// Reprieve reports whether one of a doubted key's waiting requests should go first, which is so once
+// a second. That is too little to help a flood, and keeps a steady key from being shut out by a backlog.
+func (k *Key) Reprieve(now time.Duration) bool {
+	if !k.doubted || now < k.nextReprieve {
+		return false
+	}
+	k.nextReprieve = now + time.Second
+	return true
+}
 
 // Acquit makes a suspect ordinary again, if it is light and has gone quiet.
 func (k *Key) Acquit(now time.Duration) {

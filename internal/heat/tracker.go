@@ -83,8 +83,9 @@ func (t *Tracker) Observe(now time.Duration, o Offer) *Key {
 	}
 	k.habit.date(now-o.Contended, o.Watched-o.Contended)
 	k.Rank = k.rank(now, t.octaves)
-	if k.Rank.Hot && !k.Rank.Suspect && o.NewLeader && o.Heat == 0 && k.refusals < 1 && k.requests < usualLimit*usualEpoch.Seconds() {
-		// It may be a steady key, whose requests piled up while there was no leader.
+	// It may be a steady key, whose requests piled up while there was no leader.
+	k.doubted = k.Rank.Hot && o.NewLeader && o.Heat == 0 && k.refusals < 1 && k.requests < usualLimit*usualEpoch.Seconds()
+	if k.doubted && !k.Rank.Suspect {
 		k.Rank = suspect(1)
 	}
 	if visits := k.offer(now, o); o.Contended == 0 {
