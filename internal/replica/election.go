@@ -141,8 +141,10 @@ func (r *Replica) considerCandidate(now time.Duration, from uint64, m *wire.Raft
 	if r.vetting != nil && (!poll && m.Term <= r.vetting.spentTerm || position{m.LogTerm, m.Index}.before(r.floor())) {
 		return false
 	}
-	// Of two that poll each other at once, the higher ID gives way.
-	if !(position{m.LogTerm, m.Index}).before(r.log.last) && (!poll || from < r.id) {
+	switch trails := (position{m.LogTerm, m.Index}).before(r.log.last); {
+	case trails && r.search.due != 0: // it can't win, but has given up the leader too, and so would now vote for this one
+		r.search.due = min(r.search.due, max(now+r.stagger(), 1))
+	case !trails && (!poll || from < r.id): // of two that poll each other at once, the higher ID gives way
 		r.search.due = max(r.search.due, now+candidateGrace)
 		r.search.retry = max(r.search.retry, firstRetry)
 	}
