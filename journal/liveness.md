@@ -90,6 +90,21 @@ down and campaign against its own heir (reasoned, not run).
 The probe then found no overlap that long in 600 seeds. It found 247 of 60 ms or more, and all but one were in seeds with
 the rejecting firewall described above.
 
+## Old answers revived a lease
+
+A quiet leader makes up a short lapse of its lease, on the argument that if support comes back there was no successor. To check that,
+a temporary probe noted every stretch of time that anybody minted for, over 9,000 seeds. Leaving out the rejecting firewall, 130 seeds
+had a stretch that was minted twice, and in 21 a deposed leader had made it up: at most 0.27 s of a slice in a run.
+
+The argument misses that a cut can hold up a follower's answers. When it heals, the old leader sees the node alive, takes those
+answers for acceptance in the new epoch, and has a lease until it hears of the later term, a round trip later. That moment was enough to mint for the time before it.
+
+A leader that has been stranded now forfeits the time until it is back (`TestAStrandedLeaderMintsNothingForTheTimeThatItWasAway`).
+Of the same 130 seeds, 70 then had an overlap, and 4 a made-up one. The change also alters their course, so that flatters it.
+
+So "one minter at a time" is still not exact. The largest overlap left adds up to 1.2 s in a run, over all partitions. Those that we looked
+at came with overloaded nodes, or just after a split; we did not trace them to a cause. The most that a table used in those 9,000 seeds was 105.4% of its budget.
+
 ## A stream that nobody watches
 
 A silent peer's connections are replaced every 3 s, because TCP doubles its pause between tries. But a borrower and the

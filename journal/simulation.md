@@ -45,6 +45,9 @@ since any fix changes what a seed does next, so a seed that passes again proves 
 | 1 of 10,000 | A million messages in a third of a second. A heartbeat made each of two restarted followers ask for testimony, each asking set off heartbeats to all, and the leader couldn't answer yet. | An inquiry that is already waiting is ignored. |
 | 1 of 200, while a planted bug had changed their course | A group stayed dead. Its founder was deposed before its first turn, Raft reported no change, and it went on believing that it led. | The leader is read afresh when the term changes. |
 | 38 of 10,000 | After a failover, writes came back too late. In the seeds that we read, empty buckets made a steady key at 10 a second look hot on a table with room to spare. | Fixed and tested in `internal/budget`: a new leader's levels start full. |
+| 1 of 10,000 | A failover took 1.6 s. A node woke from a pause, read its pings, and only then ran its late timer, which added the pause to deadlines that had just been renewed. | The time given back never puts a deadline further off than a fresh echo would. Tested in `internal/peers`. |
+| 1 of 9,000 | A failover took 1.5 s. The follower with the better log polled three times before the other had given the leader up, and backed off. The other then polled in vain. | A poll from a worse log makes a replica that knows no leader ask again at once. |
+| 21 of 9,000, with a probe | A deposed leader made up a lapse in its lease, for time that its successor had minted. | See [liveness.md](liveness.md#old-answers-revived-a-lease). |
 | reading a trace | A follower with a full disk was offered a snapshot for every strong read. | At most five a second. No story. |
 
 Two failures were the test's. A run that was cut short didn't record its open attempts, so their writes

@@ -127,6 +127,13 @@ func (t *Table) Resign(now time.Duration, partition uint64) {
 	}
 }
 
+// Forfeit gives up whatever the partition has yet to mint for the time until now.
+func (t *Table) Forfeit(now time.Duration, partition uint64) {
+	if p := t.find(partition); p != nil {
+		p.mintedTo, p.since = max(p.mintedTo, now), now
+	}
+}
+
 // Reshape replaces a partition that is led here with the pieces of its split, which are
 // all led here too. Given one descriptor, it notes a change of split credit.
 //

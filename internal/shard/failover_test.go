@@ -541,3 +541,39 @@ func TestAReplicaWhoseVettingIsReopenedGoesOnAsking(t *testing.T) {
 		t.Errorf("b waits for %s", st.holder("b", 1).replica.WaitingFor())
 	}
 }
+
+// By the time that the laggard gives the leader up, the only one who can win is asking ever more rarely.
+func TestALaggardsPollHurriesTheBetterCandidate(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.drop = func(_, to string, m *wire.PeerMessage) bool { return to == "c" && len(m.GetRaft().GetEntries()) > 0 }
+	st.do(st.increment(1))
+	st.sever("a", "b")
+	st.run(10 * time.Second)
+	st.drop = nil
+	st.sever("a", "c")
+	if !st.runUntil(100*time.Millisecond, func() bool { return st.holder("b", 1).leads() }) {
+		t.Fatal("no new leader")
+	}
+}
+
+// The answers that bring it back may be old ones that the cut held up, so they don't show that it had no successor.
+func TestAStrandedLeaderMintsNothingForTheTimeThatItWasAway(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	settings := st.holder("a", 1).replica.State().Settings.CloneVT()
+	settings.Version, settings.ReadBudget = 2, 100
+	st.admin(1, &wire.AdminOp{Kind: &wire.AdminOp_Configure{Configure: settings}})
+	st.sever("b", "c")
+	st.sever("a", "b", "c")
+	st.run(time.Minute)
+	st.heal("a", "b", "c")
+	st.run(50 * time.Millisecond)
+	var reads []*ticket
+	for hash := range uint64(100) {
+		reads = append(reads, st.send("a", get(hash)))
+	}
+	st.run(50 * time.Millisecond)
+	reads = slices.DeleteFunc(reads, func(k *ticket) bool { return k.reply.GetStatus() != wire.Reply_DONE })
+	if len(reads) == 0 || len(reads) > 11 {
+		t.Errorf("%d reads were served in a tenth of a second, on a budget of 100", len(reads))
+	}
+}

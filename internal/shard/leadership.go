@@ -196,6 +196,8 @@ func (l *leadership) review() {
 		l.choresDue = 0
 		return
 	} else if was {
+		// What brought it back may be old answers that a cut held up, so it may have had a successor all the same.
+		admission.Forfeit(l.s.now, l.g.name.Partition)
 		l.choresAt(l.s.now)
 	}
 	switch st := r.State(); {

@@ -211,7 +211,7 @@ func (s *Shard) reply(c *call, r *wire.Reply, used uint32) {
 type gatekeeper struct{ s *Shard }
 
 func (k gatekeeper) MintUntil(table, partition uint64) time.Duration {
-	if g := k.s.group(table, partition); g != nil {
+	if g := k.s.group(table, partition); g.leads() {
 		return g.replica.SupportedUntil()
 	}
 	return 0
