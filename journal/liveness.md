@@ -167,7 +167,8 @@ alternately with its parent on a busy machine, the first version served again in
 - We first let whichever side's timer came first begin the round trip. The other's next ping then echoed nothing new, and both pinged: 6,500 a second
   on 150 nodes, where 3,600 would do. Now the lower boot begins.
 - The first version's 706 ms in the second row was too good. A renewal out of turn could leave one side without a new echo for 1.5 s, and so with half a second of slack. It now takes
-  a third message when it has to.
+  a third message when it has to. That took the idle pings on 600 nodes from 14,532 a second to 18,285, and their cores from 3.0 to 3.5. We think that a pair
+  which has once needed three goes on needing them.
 - We had assumed that a router asks the followers after 200 ms of silence. For a request already sent it is 700 ms. So a roused pair waits 0.7 s at most,
   and by that sum a lone request waits up to 1.4 s and an election. Probing at 200 ms would win that half second back; it is not built.
 

@@ -112,7 +112,7 @@ The profile is flat: about a third in Go's scheduler, and most of the rest in gR
 | 600 nodes, 1,130 maps a second | 0.88 | 0.90 |
 | 600 nodes, rebuilding | 1.25 | 0.99 |
 
-**At 600 nodes it gained nothing under traffic.** We think that is because the old build kept the machine nearly full, where waking a thread is cheaper: on a fuller machine the new build
+**At 600 nodes it gained nothing under traffic**, and at the preset's present rate, with 1,590 maps a second, control uses 1.04. We think that is because the old build kept the machine nearly full, where waking a thread is cheaper: on a fuller machine the new build
 used 0.5 to 0.8 cores for 2,000 maps a second or more. What is left is one call for each first meeting of a router and a table, and these routers see too few requests to batch them. Two threads were no better than eight, in one run each.
 
 *Not built:* answering a first fetch without the proof, if control is no further behind than the router's own watch. A deposed process could then hand out a table that had been deleted and made
