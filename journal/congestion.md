@@ -31,7 +31,7 @@ First a fixed wait after every batch on every stream, to see what could be had.
 | 6 ms | 1,085 | | 65 |
 
 That is a large gain, and at both sizes. An earlier try ([transport](transport.md#lingering)) had found none, with a gap of 0.2 ms, on one kind of stream, and over loopback.
-But a fixed gap would triple a calm request's latency, so the question is when to have one. These were *reasoned*, and only the last was built.
+But a fixed gap would multiply a calm request's latency, so the question is when to have one. These were *reasoned*, and only the last was built.
 
 | the sign | what is wrong with it |
 |---|---|
@@ -47,7 +47,7 @@ small clusters quick. The node sends its gap with each batch, and routers and pe
 
 Placement weighs load, and takes all nodes to be alike. Now a node that falls behind says so, and control hands up to a third of its load to its followers with each report.
 
-The first version went by the same time in the node, from 15 ms. That was wrong: the time includes other nodes' gaps, so healthy nodes crossed the line too, and nine of 24 gave away half their leaders or more.
+The first version went by the same time in the node, from 15 ms. That was wrong: the time includes other nodes' gaps, so healthy nodes crossed the line too, and eight of 24 gave away half their leaders or more.
 The wait in the node's own inbox tells them apart: 7 and 10 ms on the two machines whose hosts were busiest, and 0.05 to 0.55 ms on the rest.
 
 | runs of 15 s, alternately | 24 |
