@@ -134,6 +134,18 @@ says nothing of clients without such a bound. After the flood nothing was refuse
 We can't say which change cured it. Resumed handshakes, batched fetches and resting pairs all came between. The first run also logged 962 stalls of its disk, and these logged none. On 150
 nodes, the build from before the resting pairs didn't collapse under a flood either. Hanging up still costs handshakes, so a disk that stalls for everyone might bring it back.
 
+## Long waits across zones
+
+The first runs across three zones had bystanders wait 991 ms, and 6.4 s under tenfold retries, and one crash took 500 ms to get over. To tell the machines' stalls from ours, a small separate program ran on each
+machine. It slept 2 ms at a time, synced a file, echoed UDP packets to the others, and read TCP's counters, and logged whatever was late. We ran everything three more times, on three sets of machines.
+
+- **The network stalls by itself.** Echoes took 100 to 620 ms, on one path or a few, also while no load was running. The disks never stalled. In the last set, the tournaments had six seconds with waits over 100 ms, and five
+  began with a late echo between a load machine and a router. The sixth, of 197 ms, is unexplained. The 991 and the 500 ms didn't come back (nine crashes took 48 to 99 ms), so that they were such stalls is likely and not shown.
+- **One load machine couldn't send 110,000 attempts a second.** Its tunnel dropped 15% of its packets, and its TCP timed out up to 21,000 times a second. Five timeouts in a row, doubling from 0.2 s, are 6.2 s, which
+  fits the 6.4. A router can't answer within 5 s what hasn't reached it. With the same load from three machines, the longest waits were 37 and 191 ms.
+- **One kind is ours, and isn't mended.** In all twelve failover runs whose waits we listed, 4 to 20 requests for keys that aren't hot waited over 100 ms, and up to 0.9 s, in the surge's first two seconds. That is long before the fault, and the probe saw nothing.
+  There 300 hot keys share one partition that may not split, so we think that these wait at its ceiling while the hot keys are still being told apart. None was refused.
+
 ## Left as found
 
 - **A request to a quiet cluster costs about 3 ms of CPU**, nearly all of it in waking processes. A fifth of that is the Go runtime's monitor thread, which each first system call wakes.
