@@ -86,5 +86,21 @@ We ran seeds 1 to 10,000 to the end four times, with fixes between. It takes six
 The last held 206,000 faults, 491,000 elections, 59,000 splits, 47,000 moves, 202,000 snapshots and 76 million
 attempts. The most that any table used of its budget in 10 s was 105.0%.
 
+After later changes to heat, the pool and the pings, we ran it again:
+
+| commit | seeds | failed |
+|---|---|---|
+| `9d8137e` | 1 to 10,000 | 1: the pause that was given back twice |
+| `87fa36b` | the same, most of them on the same course | none |
+| `849adf8` | 30,001 to 39,000 | 2: the laggard's poll, and a key that a new leader doubted and so shut out |
+| `7c2b5f5` | 1 to 10,000 | **2, both still open**: seeds 2908 and 3735 |
+
+All five broke only the limit of 1.5 s on a failover. The last run used at most 106.0% of a budget.
+
+The two that are open share a cause. The partition lost its leader within three seconds of the table's making, before the probe's key, at 10 writes
+a second, had a habit. From then on, retries and further failovers kept the partition near its ceiling, and nothing is learned at a limit. So the key was
+called hot, routers told each successor so, and in a later backlog it was refused, and went unwritten for over 1.5 s. Heat did what it was built to do, but a
+steady key paid for it. A cure must let a key earn a habit at a limit, without letting a flood do the same. We have none, and have left the test as it is.
+
 One clean run doesn't show that no bugs are left. Every change to the code sends the seeds down new paths, and each of
 the three earlier runs met a bug that those before it had missed. Expect more at one seed in 10,000, or rarer.
