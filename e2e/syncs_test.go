@@ -102,7 +102,16 @@ func TestANodeThatIsStuckInItsDiskIsGivenUp(t *testing.T) {
 	t.Logf("the slowest attempt took %v", slowest(rig))
 }
 
-func TestSlowDisksCauseNoElection(t *testing.T) {
+func TestSlowDisksCauseNoElection(t *testing.T) { slowDisks(t, players()) }
+
+// The first memtables are small, so these writes fill one while every sync takes a second.
+func TestSlowDisksCauseNoElectionThoughAMemtableFills(t *testing.T) {
+	heavy := crowd(witness.Keys("player", 200), 100, witness.Sessions)
+	heavy[0].Padding, heavy[0].After = 10_000, 4*time.Second
+	slowDisks(t, heavy)
+}
+
+func slowDisks(t *testing.T, crowds []witness.Crowd) {
 	rig, traps := startTrapped(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
 	nodes, ctx := rig.Machines.Members(cluster.Node), patiently(t)
 	elections := func() (sum float64) {
@@ -115,7 +124,7 @@ func TestSlowDisksCauseNoElection(t *testing.T) {
 	}
 	leader, _ := leaderOf(t, rig)
 	before := elections()
-	rig.Under(t.Context(), players(), func(context.Context) error {
+	rig.Under(t.Context(), crowds, func(context.Context) error {
 		defer rig.Fault("slow-disks")()
 		slow := func(delay time.Duration, members ...*cluster.Member) {
 			for _, m := range members {

@@ -68,3 +68,11 @@ checked in a stopped member's file before its log counts, and whenever a process
 given to a member that joins; it is then refused, never served.
 
 Reading that code showed that a lone control process with an unreadable log would found an empty catalog, and delete the old one. It now waits for an operator.
+
+## A slow disk passed for a stalled one
+
+`TestSlowDisksCauseNoElection` failed in a later run of the whole suite. One node had logged a stall, and been given up. Its first memtable had filled while every sync took a second,
+and closing a log takes several syncs in a row, so one commit lasted the 2.5 s that make a stall. Whether it fills in those seconds depends on the run's seed.
+
+A slow sync that ends now starts the count afresh: the disk is slow, but it answers. The test has a sibling whose writes fill a memtable on purpose. Four runs of the pair, side by side:
+two had a failure before, and none after. A hung read on a disk whose syncs are also slow is no longer noticed.

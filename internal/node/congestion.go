@@ -14,7 +14,7 @@ import (
 const (
 	// congestionPeriod is how often the verdict is renewed. One that isn't lapses after two.
 	congestionPeriod = 100 * time.Millisecond
-	// A node that takes fewer requests in a period is never congested. If they are slow,
+	// A node that takes fewer cold requests in a period is never congested. If they are slow,
 	// it isn't for the number of its packets, nor would another leader help.
 	leastRequests = 500
 	// usualDelay is a round trip between zones and a sync, with room to spare.
@@ -45,7 +45,7 @@ type verdict struct {
 	until    time.Duration
 }
 
-// A timing is of one request, and stands for all those of its turn.
+// A timing is of one request, and stands for all the cold ones of its turn.
 type timing struct {
 	arrived, taken time.Duration
 	requests       int

@@ -28,6 +28,11 @@ func (n *node) watchDisk() {
 		activities = append(activities, &w.busy)
 	}
 	for ok := true; ok; ok = wait.For(n.life, stall.LookEvery) {
+		if n.disk.Plodded() { // the commit that fills a memtable waits for several syncs in a row
+			for _, a := range activities {
+				a.Forgive()
+			}
+		}
 		if stalled := stall.Look(n.disk.WaitingForRoom(), activities...); n.stalled.Swap(stalled) != stalled {
 			slog.Warn("the disk's state has changed", "stalled", stalled)
 		}

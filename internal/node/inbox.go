@@ -113,6 +113,7 @@ func (in *inbox) offer(q queued) bool {
 type turn struct {
 	events   []event
 	requests []queued
+	cold     int // the first so many of them
 	backlog  int // requests left in the inbox
 }
 
@@ -129,6 +130,7 @@ func (in *inbox) take(t *turn) {
 	}
 	cold, hot := &in.lanes[link.Cold], &in.lanes[link.Hot]
 	t.requests = cold.take(t.requests[:0], turnRequests-minTurnHot)
+	t.cold = len(t.requests)
 	t.requests = hot.take(t.requests, min(turnHot, turnRequests-len(t.requests)))
 	t.backlog = len(cold.waiting) + len(hot.waiting)
 }

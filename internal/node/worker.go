@@ -81,8 +81,8 @@ func (w *worker) play(t *turn) (next time.Duration) {
 	for i, q := range t.requests {
 		// The time is read afresh: after a pause, an old reading would spend expired tokens.
 		now, from := w.node.now(), shard.Client(q.from)
-		if i == 0 && q.request.Heat == 0 {
-			from = &timedClient{from, w.node, timing{q.arrived, now, len(t.requests)}}
+		if i == 0 && t.cold > 0 {
+			from = &timedClient{from, w.node, timing{q.arrived, now, t.cold}}
 		}
 		w.shard.Request(now, from, q.request)
 	}

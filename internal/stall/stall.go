@@ -33,6 +33,9 @@ func (a *Activity) End() { a.steps.Add(1) }
 // Count returns how many pieces have ended.
 func (a *Activity) Count() uint64 { return a.steps.Load() / 2 }
 
+// Forgive starts the count of looks afresh, because the work is known to be getting on. Only the onlooker may call it.
+func (a *Activity) Forgive() { a.looks = 0 }
+
 // look returns for how many looks the same piece of work has been going on.
 func (a *Activity) look() int {
 	if steps := a.steps.Load(); steps != a.seen || steps%2 == 0 {

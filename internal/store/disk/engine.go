@@ -30,6 +30,7 @@ type Engine struct {
 
 	committing atomic.Int32 // batches
 	logCall    atomic.Int64 // when the write or sync of the log that is in progress began, or zero
+	plodded    atomic.Bool
 
 	reclaims   chan []store.Span
 	stop       context.CancelFunc

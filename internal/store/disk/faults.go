@@ -167,8 +167,17 @@ func (f guardedFile) Write(p []byte) (written int, err error) {
 	return written, err
 }
 
-func (f guardedFile) Sync() error     { return f.engine.synced(f.File.Sync()) }
-func (f guardedFile) SyncData() error { return f.engine.synced(f.File.SyncData()) }
+func (f guardedFile) Sync() error     { return f.sync(f.File.Sync) }
+func (f guardedFile) SyncData() error { return f.sync(f.File.SyncData) }
+
+func (f guardedFile) sync(sync func() error) error {
+	began := time.Now()
+	err := sync()
+	if time.Since(began) > slowSync {
+		f.engine.plodded.Store(true)
+	}
+	return f.engine.synced(err)
+}
 
 func (f guardedFile) SyncTo(length int64) (bool, error) {
 	full, err := f.File.SyncTo(length)

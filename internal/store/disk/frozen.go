@@ -15,6 +15,12 @@ func (e *Engine) Frozen(limit time.Duration) bool {
 	return began != 0 && e.committing.Load() > 0 && sinceStart()-time.Duration(began) > limit
 }
 
+// slowSync is so long that the few syncs which one commit may wait for could pass for a stall.
+const slowSync = 250 * time.Millisecond
+
+// Plodded reports whether a slow sync has ended since the last call: the disk is slow, but it answers.
+func (e *Engine) Plodded() bool { return e.plodded.Swap(false) }
+
 var start = time.Now()
 
 func sinceStart() time.Duration { return max(time.Since(start), 1) }
