@@ -42,3 +42,12 @@ things to happen in order, and torture inflicts about twelve faults a minute. It
 - **A planted bug got through.** One round of all the faults had caught a read without confirmation, and in a later run it didn't. Twelve of the fault that is aimed at it gave 162 violations.
   We didn't find out whether that was chance, or the trap has become weaker.
 - The search for a linear order timed out on a hot key, until it got a hint ([checking-histories.md](checking-histories.md)).
+
+## One large write to an idle table was refused
+
+A hand-made request, not a fault, found this: a single put of 400 KB to a new table with a budget of 1,000 was refused after 2.5 s, on 6 tables of 25. Bisecting led to the change that
+shortened a pool's rounds. The pool's next call now came right behind its loan, and a lender keeps nothing for its own backlog. So the borrower gave the tokens back before
+its queue had been tried, again and again.
+
+A lender now keeps what its first waiting request needs, if it has all of that. None of 75 tables refused afterwards. The model, in which we first tried to repeat it, never showed it;
+`TestACallRightBehindALoanDoesNotTakeItBack` does.

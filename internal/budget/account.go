@@ -215,15 +215,23 @@ func Decline(call *wire.AdmissionMessage) *wire.AdmissionMessage {
 	return &wire.AdmissionMessage{Kind: wire.AdmissionMessage_SPILL, Write: call.Write, Boot: call.Boot, StampNs: call.StampNs}
 }
 
-// lend answers a call with what this node isn't about to use. It keeps nothing for its
-// backlog: on a tiny budget every node could be holding part of a token, for ever.
+// promised is what the first in line is about to take, if that is enough to pay for it: a call may come right
+// behind the loan that made it so. Less is not kept, or on a tiny budget every node could hold part of a token for ever.
+func (a *Account) promised(now time.Duration) float64 {
+	if b := a.Backlog; a.purse.total+epsilon >= b.least && (!b.credit || now < a.loans.creditUntil) {
+		return b.least
+	}
+	return 0
+}
+
+// lend answers a call with what this node isn't about to use.
 func (a *Account) lend(now time.Duration, to string, call *wire.AdmissionMessage) {
-	keep := a.reserve() * (0.5 + 2*a.level)
+	keep, free := a.reserve()*(0.5+2*a.level), a.purse.total-a.promised(now)
 	spill := Decline(call)
 	spill.Slice, spill.Stock = a.Slice, a.stock()+fullShared*a.Unsaved
 	spill.InDebt, spill.Owed = a.inDebt(now), a.owed
-	spill.Spare = max(0, min(a.purse.total-keep, a.purse.lasting(now+lendLife)))
-	amount, life := max(min(call.Want, spill.Spare), min(call.Need, a.purse.total-a.reserve()/2)), lendLife
+	spill.Spare = max(0, min(free-keep, a.purse.lasting(now+lendLife)))
+	amount, life := max(min(call.Want, spill.Spare), min(call.Need, free-a.reserve()/2)), lendLife
 	if a.level == 1 && a.purse.lasting(now+freshLife) >= 2*amount {
 		life = freshLife // there is plenty, and the borrower will have to ask less often
 	}
