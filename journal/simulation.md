@@ -104,5 +104,7 @@ a second, had a habit. From then on, retries and further failovers kept the part
 called hot, routers told each successor so, and in a later backlog it was refused, and went unwritten for over 1.5 s. Heat did what it was built to do, but a
 steady key paid for it. A cure must let a key earn a habit at a limit, without letting a flood do the same. We have none, and have left the test as it is.
 
+At `1091ebf`, 3735 takes another course, and 4592 fails in its place. There too the probe's key had no habit, and was refused as hot.
+
 One clean run doesn't show that no bugs are left. Every change to the code sends the seeds down new paths, and each of
 the three earlier runs met a bug that those before it had missed. Expect more at one seed in 10,000, or rarer.

@@ -59,3 +59,12 @@ With both there was none (one run each). Alternately on a quiet machine, other p
 | writes | 3.0, 10.9, 9.7 | 2.4, 1.8, 1.8 |
 
 Part of that gain is the generator's, and not the store's. Real clients have the same table, and will meet the same stall the first time that they open so many connections.
+
+## What is left after a failover
+
+Other partitions' writes still had a p99 of 1.5 times after a pause. Our guess was the quorum: a group that has lost a follower waits for the other, where it used to wait for the quicker of two.
+So the benchmark now tells apart the partitions that lost no replica. They had slowed just as much (1.47, 1.51 and 1.51, against 1.58, 1.52 and 1.52).
+
+Second by second, the writes' p99 is 3.5 to 4 ms before the fault and after it, but for two spikes of 8 to 13 ms, at about 15 and 19.5 s. With the fault put off from 15 s to 21, both came at the same times, in three runs of three.
+So they aren't the fault's. The same seed writes the same bytes, and with `rebuild`, which stores other data first, the ratio is under 1. That fits memtables that fill and are flushed, to one disk that six nodes share; we didn't confirm it.
+Pacing a flush's writes is what we would try next. We left the benchmark's timing as it is.
