@@ -99,7 +99,7 @@ After later changes to heat, the pool and the pings, we ran it again:
 
 All of them broke only the limit of 1.5 s on a failover. The last three runs used at most 106.0% of a budget.
 
-The two of `7c2b5f5` share a cause, and those of `1091ebf` look like them. The partition lost its leader within three seconds of the table's making, before the probe's key, at 10 writes
+The two of `7c2b5f5` share a cause, and 4592 has it too. The partition lost its leader within three seconds of the table's making, before the probe's key, at 10 writes
 a second, had a habit. From then on, retries and further failovers kept the partition near its ceiling, and nothing is learned at a limit. So the key was
 called hot, routers told each successor so, and in a later backlog it was refused, and went unwritten for over 1.5 s. Heat did what it was built to do, but a
 steady key paid for it. A cure must let a key earn a habit at a limit, without letting a flood do the same. We have none, and have left the test as it is.
