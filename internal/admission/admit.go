@@ -141,14 +141,14 @@ func (t *Table) contended(now time.Duration, tk *Ticket) bool {
 // rank is that of the key's latest request, so a request that waits
 // loses its place if its key turns out to be hot.
 func (tk *Ticket) rank() heat.Rank {
-	switch {
-	case tk.scan:
+	if tk.scan {
 		return heat.Rank{Hot: true, Grade: scanGrade, Budget: [heat.Kinds]float64{scanGrade}}
-	case tk.key != nil && !tk.wait.reprieved:
-		return tk.key.Rank.For(tk.Units).Aged(tk.wait.seniority)
-	default:
-		return heat.Rank{}.For(tk.Units).Aged(tk.wait.seniority)
 	}
+	var rank heat.Rank
+	if tk.key != nil && !tk.wait.reprieved {
+		rank = tk.key.Rank
+	}
+	return rank.For(tk.Units).Aged(tk.wait.seniority)
 }
 
 func (tk *Ticket) claims() (onCeiling, onBudget budget.Claim) {

@@ -187,17 +187,18 @@ func (k *Key) Served(kind Kind) float64 { return k.flows[kind].served }
 // heat counts only what was admitted, so keys that are held to one grade get equal shares.
 func (k *Key) heat() float64 { return k.flows[Read].admitted + k.flows[Write].admitted }
 
-// surprise says how far the key is above its habit, within memory and within recent.
-func (k *Key) surprise() (lasting, sudden float64) {
+// surprise says how far one of the key's counts of visits is above its habit.
+func (k *Key) surprise(visits float64, within time.Duration) float64 {
 	if k.requests > usualLimit*memory.Seconds() {
-		return math.Inf(1), math.Inf(1)
+		return math.Inf(1)
 	}
-	return k.habit.surprise(k.visits, memory), k.habit.surprise(k.quickVisits, recent)
+	return k.habit.surprise(visits, within)
 }
 
-// busy reports whether the key keeps coming, and more than its past excuses.
-func (k *Key) busy() bool {
-	lasting, _ := k.surprise()
+func (k *Key) lasting() float64 { return k.surprise(k.visits, memory) }
+
+// busy reports whether the key keeps coming, and more than its past excuses, given its lasting surprise.
+func (k *Key) busy(lasting float64) bool {
 	return k.visits >= manyVisits && k.requests >= fewRequests && lasting >= hotSurprise
 }
 
@@ -208,15 +209,18 @@ func (k *Key) inBurst(now time.Duration) bool {
 
 // rank ranks the key's next request. Hot keys' grades span this many doublings of heat.
 func (k *Key) rank(now time.Duration, octaves float64) Rank {
-	lasting, sudden := k.surprise()
-	switch weight := k.weight(lasting, sudden); {
-	case k.inBurst(now) && !k.Rank.Hot:
+	if k.inBurst(now) && !k.Rank.Hot {
 		return k.Rank
-	case k.busy():
+	}
+	lasting := k.lasting()
+	if k.busy(lasting) {
 		return Rank{Hot: true, Grade: hotGrade(k.heat(), octaves), Budget: [Kinds]float64{
 			hotGrade(k.flows[Read].admitted, octaves),
 			hotGrade(k.flows[Write].admitted, octaves),
 		}}
+	}
+	sudden := k.surprise(k.quickVisits, recent)
+	switch weight := k.weight(lasting, sudden); {
 	case k.quickVisits >= quickVisits && sudden >= suddenSurprise:
 		return suspect(min((k.visits+k.quickVisits)/manyVisits, max(lasting, sudden)/hotSurprise))
 	case !k.Light() && weight >= suspectWeight:

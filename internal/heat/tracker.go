@@ -76,7 +76,7 @@ func (t *Tracker) Observe(now time.Duration, o Offer) *Key {
 	}
 	k.fade(now)
 	k.inherit(o)
-	if lasting, _ := k.surprise(); k.refusals >= usualRefusals && lasting >= losingSurprise {
+	if k.refusals >= usualRefusals && k.lasting() >= losingSurprise {
 		k.habit = newHabit(now)
 	} else if o.Contended > 0 {
 		k.habit.interrupt(now, now-o.Contended)

@@ -16,6 +16,7 @@ import (
 	"heatsink/internal/lab/cluster"
 	"heatsink/internal/lab/load"
 	"heatsink/internal/lab/report"
+	"heatsink/internal/wait"
 )
 
 // The targets at scale.
@@ -187,11 +188,10 @@ func (b *Scale) measureIdle(ctx context.Context, r *rig, tables []client.Table) 
 
 // rest is a trial with no traffic: it lets the cluster settle for its duration, and measures for as long again.
 func (r *rig) rest(ctx context.Context, t *trial) {
-	wait := func() { clock(time.Now()).waitUntil(ctx, t.Plan.Duration) }
-	wait()
+	wait.For(ctx, t.Plan.Duration)
 	census := r.startCensus(ctx)
 	meter := startMeter(r.roles())
-	wait()
+	wait.For(ctx, t.Plan.Duration)
 	t.Metered, t.Used = t.whole(), meter()
 	t.Chores = census()
 }
@@ -202,7 +202,7 @@ func (b *Scale) measureCooledKey(ctx context.Context, r *rig) error {
 	if err := r.createTables(ctx, wide); err != nil {
 		return err
 	}
-	clock(time.Now()).waitUntil(ctx, upsetAt) // its partitions' first reports are not the key's doing
+	wait.For(ctx, upsetAt) // its partitions' first reports are not the key's doing
 	err := r.stage(ctx, report.Sprintf("one key among %v partitions", wide[0].Partitions), func(t *trial) {
 		t.addStream(load.Stream{Name: steady, Table: t.addTable(wide[0]), Keys: []uint32{0}, Sizes: []int{steadySize}, Rate: load.Level(1)})
 	}, nil)
