@@ -76,3 +76,12 @@ and closing a log takes several syncs in a row, so one commit lasted the 2.5 s t
 
 A slow sync that ends now starts the count afresh: the disk is slow, but it answers. The test has a sibling whose writes fill a memtable on purpose. Four runs of the pair, side by side:
 two had a failure before, and none after. A hung read on a disk whose syncs are also slow is no longer noticed.
+
+## Open: a disk that our own data filled to the last byte
+
+`TestDeletingMakesRoomOnFullDisks` failed once (seed 3937818564), after passing in several runs of the suite. Its disks hold 96 MiB, of which 48 are the reserve. In the second
+filling, two nodes went through the whole reserve within about half a second of noticing that they were full. One recovered when the table was deleted. The other never reported room again, and its partition stayed unhealthy.
+No answer was wrong, and the other two went on serving.
+
+We think that it waits for room to write, and must write to delete. That is read from the logs, and not confirmed. A file that holds the reserve, and is given up when a write
+finds no room, should break the circle. It isn't built, and the test is unchanged.
