@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -18,6 +19,8 @@ import (
 
 // startTimeout is far above the usual two seconds, for small machines that run many tests at once.
 const startTimeout = 2 * time.Minute
+
+const program = "heatsink/cmd/heatsink"
 
 // binDir is set by Main.
 var binDir string
@@ -55,11 +58,30 @@ var build = sync.OnceValues(func() (string, error) {
 		args = append(args, "-race")
 		os.Setenv("GORACE", "halt_on_error=1") // so that a member's race fails the test, as a crash
 	}
-	if out, err := exec.Command("go", append(args, "heatsink/cmd/heatsink")...).CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", append(args, program)...).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building heatsink: %w\n%s", err, out)
 	}
-	return path, nil
+	return path, declareSources()
 })
+
+// declareSources keeps "go test" from reusing an earlier result once the program has changed.
+// It knows what a test imports and which files it looks at, but not what a child process compiles.
+func declareSources() error {
+	const format = `{{if and .Module .Module.Main}}{{println .Module.GoMod}}
+		{{- range .GoFiles}}{{$.Dir}}/{{println .}}{{end}}
+		{{- range .EmbedFiles}}{{$.Dir}}/{{println .}}{{end}}
+		{{- println .Dir}}{{end}}`
+	out, err := exec.Command("go", "list", "-buildvcs=false", "-deps", "-f", format, program).Output()
+	if err != nil {
+		return fmt.Errorf("listing heatsink's sources: %w", err)
+	}
+	for path := range strings.Lines(string(out)) {
+		if _, err := os.Stat(strings.TrimSuffix(path, "\n")); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // Start starts a cluster that ends with the test, filling in the Config's Binary and Dir.
 // The test fails if a member has exited by itself, and a failed test shows the end of every log.
