@@ -8,7 +8,7 @@ import (
 
 	"heatsink/internal/lab/cluster"
 	"heatsink/internal/lab/relay"
-	"heatsink/internal/lab/witness"
+	"heatsink/internal/wait"
 )
 
 // Torture heals its cuts before it asks for service. Here every router must be served while they last.
@@ -34,7 +34,7 @@ func TestNoCutLeavesAUselessLeader(t *testing.T) {
 		leader, followers := leaderOf(t, rig)
 		rig.Under(t.Context(), players(), func(context.Context) error {
 			over := rig.Fault("cut " + name)
-			witness.Sleep(t.Context(), 300*time.Millisecond)
+			wait.For(t.Context(), 300*time.Millisecond)
 			cut(members{leader}, followers)
 			began := time.Now()
 			err := everyRouterWrites(patiently(t), rig)

@@ -15,6 +15,7 @@ import (
 	"heatsink/internal/lab/cluster"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/witness"
+	"heatsink/internal/wait"
 )
 
 // A node with a damaged file may exit, or repair itself. Either way no client may be told a wrong thing.
@@ -30,7 +31,7 @@ func TestACorruptFileGivesNoWrongAnswer(t *testing.T) {
 				return err
 			}
 			leader, _ := ms.Group(partition)
-			witness.Sleep(ctx, time.Second)
+			wait.For(ctx, time.Second)
 			ms.Down(leader)
 			if kind == ".sst" {
 				err = errors.Join(ms.Up(leader), rig.AwaitHealth(ctx))
@@ -39,7 +40,7 @@ func TestACorruptFileGivesNoWrongAnswer(t *testing.T) {
 			if err = errors.Join(err, corrupt(leader.Dir, kind), ms.Up(leader)); err != nil {
 				return err
 			}
-			witness.Sleep(ctx, time.Second)
+			wait.For(ctx, time.Second)
 			err = rig.ReadBack(patiently(t))
 			t.Logf("with a corrupt %s file, running is %v; the log ends: %s", kind, leader.Running(), leader.LogTail(1))
 			ms.Down(leader)

@@ -14,6 +14,7 @@ import (
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/lab/witness"
+	"heatsink/internal/wait"
 )
 
 // roomy is a table of one partition whose limits are never reached, on a cluster with roomyCeiling.
@@ -139,7 +140,7 @@ func everyRouterWrites(ctx context.Context, rig *torture.Rig) error {
 func TestARollingRestartRefusesNothing(t *testing.T) {
 	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, client.Table{ReadBudget: 10_000, WriteBudget: 10_000, Partitions: 12})
 	rig.Under(t.Context(), crowd(witness.Keys("player", 500), size(100.0, 2000), witness.Sessions), func(ctx context.Context) error {
-		witness.Sleep(ctx, time.Second)
+		wait.For(ctx, time.Second)
 		return rig.Inflict(ctx, "rolling-restart")
 	})
 	servedThroughout(t, verdict(t, rig))

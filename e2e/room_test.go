@@ -22,6 +22,7 @@ import (
 	"heatsink/internal/lab/process"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/lab/witness"
+	"heatsink/internal/wait"
 )
 
 // smallDisk returns a real file system of that size. It is mounted in a
@@ -122,7 +123,7 @@ func (h hoard) fill(ctx context.Context, atLeast int) (items int, err error) {
 		} else if items >= atLeast && time.Since(taken) > settled && a.Outcome == client.Busy && strings.Contains(err.Error(), "are full") {
 			return items, nil
 		} else {
-			witness.Sleep(ctx, 50*time.Millisecond)
+			wait.For(ctx, 50*time.Millisecond)
 		}
 	}
 	return items, fmt.Errorf("after %d items, of at least %d: %w", items, atLeast, errors.Join(err, ctx.Err()))
@@ -145,13 +146,13 @@ func TestNodesOutliveDisksWithNoRoomAtAll(t *testing.T) {
 	leader, _ := leaderOf(t, rig)
 	without := func(meanwhile func() error, members ...*cluster.Member) error {
 		defer rig.Fault("no-room")()
-		witness.Sleep(ctx, time.Second)
+		wait.For(ctx, time.Second)
 		free, err := fillUp(members...)
 		if err != nil {
 			return err
 		}
 		err = errors.Join(awaitComplaint(ctx, members[0], "full"), meanwhile())
-		witness.Sleep(ctx, 4*time.Second)
+		wait.For(ctx, 4*time.Second)
 		return errors.Join(err, free(), ms.AwaitReady(ctx, members...), everyRouterWrites(ctx, rig), rig.AwaitHealth(ctx))
 	}
 	rig.Under(t.Context(), players(), func(context.Context) error {

@@ -15,6 +15,7 @@ import (
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/lab/witness"
+	"heatsink/internal/wait"
 )
 
 // neighbours returns n keys that lie side by side in the middle of the table, in order, and their hashes.
@@ -73,7 +74,7 @@ func TestSplitsUnderHeavyWrites(t *testing.T) {
 	rig.Under(t.Context(), append(crowd(keys, rate, witness.Increments), crowd(keys, rate/5, []history.Kind{history.StrongRead})...),
 		func(ctx context.Context) (err error) {
 			for _, at := range points {
-				witness.Sleep(ctx, 400*time.Millisecond)
+				wait.For(ctx, 400*time.Millisecond)
 				err = errors.Join(err, split(ctx, rig, at))
 			}
 			return err
@@ -148,7 +149,7 @@ func TestAFollowerMissesSeveralSplits(t *testing.T) {
 		defer rig.Fault("kill-each-replica")()
 		ms.Down(followers[0])
 		for _, at := range append(closingIn(hashes, 4), hashes[10], hashes[30], hashes[20]) {
-			witness.Sleep(ctx, size(300*time.Millisecond, 3*time.Second))
+			wait.For(ctx, size(300*time.Millisecond, 3*time.Second))
 			err = errors.Join(err, split(ctx, rig, at))
 		}
 		if err = errors.Join(err, ms.Up(followers[0]), rig.AwaitHealth(ctx)); err != nil {
@@ -181,7 +182,7 @@ func TestOneKeyAtTenTimesTheCeilingSettles(t *testing.T) {
 			return err
 		})
 		splitsWhenAlone, _ = rig.Reshaped()
-		witness.Sleep(ctx, watch)
+		wait.For(ctx, watch)
 		return err
 	})
 	verdict(t, rig)

@@ -16,6 +16,7 @@ import (
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/lab/witness"
+	"heatsink/internal/wait"
 )
 
 func players() []witness.Crowd {
@@ -27,7 +28,7 @@ func TestANodeWhoseSyncFailsLeavesAndIsRefilled(t *testing.T) {
 	ms, ctx := rig.Machines, patiently(t)
 	fail := func(m *cluster.Member, errno syscall.Errno, setAside int) error {
 		defer rig.Fault("failed-sync")()
-		witness.Sleep(ctx, time.Second)
+		wait.For(ctx, time.Second)
 		traps[m].FailSyncs(errno)
 		err := errors.Join(awaitExit(ctx, ms, m), everyRouterWrites(ctx, rig))
 		err = errors.Join(err, ms.Up(m), awaitExit(ctx, ms, m)) // nor does it serve if restarted on that disk
@@ -53,7 +54,7 @@ func TestNoWriteIsAcknowledgedWhileAMajorityCannotSync(t *testing.T) {
 	_, followers := leaderOf(t, rig)
 	rig.Under(t.Context(), players(), func(ctx context.Context) error {
 		defer rig.Fault("stalled-disks")()
-		witness.Sleep(ctx, time.Second)
+		wait.For(ctx, time.Second)
 		for _, m := range followers {
 			traps[m].HangSyncs()
 			defer traps[m].MendSyncs()
@@ -72,10 +73,10 @@ func TestANodeWhoseDiskStallsLeavesAndComesBack(t *testing.T) {
 	leader, _ := leaderOf(t, rig)
 	rig.Under(t.Context(), players(), func(context.Context) error {
 		defer rig.Fault("stalled-disk")()
-		witness.Sleep(ctx, time.Second)
+		wait.For(ctx, time.Second)
 		traps[leader].HangSyncs()
 		err := errors.Join(everyRouterWrites(ctx, rig), awaitComplaint(ctx, leader, "stalled"))
-		witness.Sleep(ctx, 2*time.Second)
+		wait.For(ctx, 2*time.Second)
 		traps[leader].MendSyncs()
 		return errors.Join(err, ms.AwaitReady(ctx, leader), rig.AwaitHealth(ctx))
 	})
@@ -92,10 +93,10 @@ func TestANodeThatIsStuckInItsDiskIsGivenUp(t *testing.T) {
 	heavy[0].Padding = 20_000
 	rig.Under(t.Context(), heavy, func(ctx context.Context) error {
 		defer rig.Fault("stalled-disk")()
-		witness.Sleep(ctx, time.Second)
+		wait.For(ctx, time.Second)
 		traps[leader].HangSyncs()
 		defer traps[leader].MendSyncs()
-		witness.Sleep(ctx, 5*time.Second)
+		wait.For(ctx, 5*time.Second)
 		return everyRouterWrites(patiently(t), rig)
 	})
 	verdict(t, rig)
@@ -131,7 +132,7 @@ func slowDisks(t *testing.T, crowds []witness.Crowd) {
 				traps[m].SlowSyncs(delay)
 				defer traps[m].MendSyncs()
 			}
-			witness.Sleep(ctx, 4*time.Second)
+			wait.For(ctx, 4*time.Second)
 		}
 		slow(200*time.Millisecond, leader)
 		slow(time.Second, nodes...)

@@ -15,6 +15,7 @@ import (
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/lab/witness"
+	"heatsink/internal/wait"
 )
 
 type fields = map[string]any
@@ -64,7 +65,7 @@ func scan(ctx context.Context, rig *torture.Rig, segments int) (map[string]int, 
 				seen[item.PK.S]++
 			}
 			in["ExclusiveStartKey"], more = page.LastEvaluatedKey, page.LastEvaluatedKey != nil
-			witness.Sleep(ctx, 5*time.Millisecond)
+			wait.For(ctx, 5*time.Millisecond)
 		}
 	}
 	return seen, nil
@@ -75,7 +76,7 @@ func TestALoweredBudgetBindsOnceTheTableIsActive(t *testing.T) {
 	rig := start(t, cluster.Config{}, client.Table{ReadBudget: before, WriteBudget: before, Partitions: 6})
 	var earlier int
 	rig.Under(t.Context(), crowd(witness.Keys("match", 20), 5*after, witness.Scores), func(ctx context.Context) error {
-		witness.Sleep(ctx, time.Second)
+		wait.For(ctx, time.Second)
 		update := fields{"TableName": table, "ProvisionedThroughput": fields{"ReadCapacityUnits": after, "WriteCapacityUnits": after}}
 		err := errors.Join(rig.Operator.Call(ctx, client.Dynamo+"UpdateTable", update, nil), witness.Until(patiently(t), func() error {
 			if status, err := rig.Operator.TableStatus(ctx, table); status != "ACTIVE" {
@@ -84,7 +85,7 @@ func TestALoweredBudgetBindsOnceTheTableIsActive(t *testing.T) {
 			return nil
 		}))
 		earlier = len(rig.History().Attempts)
-		witness.Sleep(ctx, 11*time.Second)
+		wait.For(ctx, 11*time.Second)
 		return err
 	})
 	verdict(t, rig)

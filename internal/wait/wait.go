@@ -6,12 +6,13 @@ import (
 	"time"
 )
 
-// For sleeps for d, and reports false if ctx ended first.
+// For sleeps for d or until ctx ends, and reports whether ctx is still alive.
 func For(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
+	if d > 0 {
+		select {
+		case <-ctx.Done():
+		case <-time.After(d):
+		}
 	}
+	return ctx.Err() == nil
 }

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"heatsink/internal/lab/cluster"
-	"heatsink/internal/lab/witness"
+	"heatsink/internal/wait"
 )
 
 // An episode is one fault, from its start until it has been undone.
@@ -79,7 +79,7 @@ func (e *episode) whole() error {
 
 // wait sleeps for a time between the two, in milliseconds.
 func (e *episode) wait(least, most int) {
-	witness.Sleep(e.ctx, time.Duration(least+e.rng.IntN(most-least+1))*time.Millisecond)
+	wait.For(e.ctx, time.Duration(least+e.rng.IntN(most-least+1))*time.Millisecond)
 }
 
 // hold keeps a fault in force: sometimes too briefly to be noticed, mostly long enough for an election.

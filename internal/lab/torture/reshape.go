@@ -9,6 +9,7 @@ import (
 
 	"heatsink/internal/lab/client"
 	"heatsink/internal/lab/witness"
+	"heatsink/internal/wait"
 )
 
 // Splitter returns a script that splits the busy tables at about the given interval.
@@ -16,7 +17,7 @@ import (
 func (r *Rig) Splitter(interval time.Duration) func(context.Context) {
 	return func(ctx context.Context) {
 		rng := rand.New(rand.NewPCG(r.seed, 2<<32))
-		for witness.Sleep(ctx, interval/2+time.Duration(rng.Int64N(int64(interval)))) {
+		for wait.For(ctx, interval/2+time.Duration(rng.Int64N(int64(interval)))) {
 			crowd := pick(rng, r.busy)
 			hash, err := r.Hash(ctx, crowd.Table, pick(rng, crowd.Keys))
 			// A little to one side of a busy key, so that its partition can be split again.
@@ -32,7 +33,7 @@ func (r *Rig) Splitter(interval time.Duration) func(context.Context) {
 func (r *Rig) Mover(each time.Duration) func(context.Context) {
 	return func(ctx context.Context) {
 		rng := rand.New(rand.NewPCG(r.seed, 3<<32))
-		for witness.Sleep(ctx, each/4) {
+		for wait.For(ctx, each/4) {
 			partitions, _ := r.Describe(ctx, pick(rng, r.busy).Table)
 			if len(partitions) == 0 {
 				continue
@@ -47,7 +48,7 @@ func (r *Rig) Mover(each time.Duration) func(context.Context) {
 func (r *Rig) drain(ctx context.Context, node string, period time.Duration) {
 	which := map[string]string{"Node": node}
 	_ = r.Operator.Call(ctx, client.Operator+"DrainNode", which, nil)
-	witness.Sleep(ctx, period)
+	wait.For(ctx, period)
 	undoing, cancel := context.WithTimeout(context.WithoutCancel(ctx), recoveryLimit)
 	defer cancel()
 	_ = witness.Until(undoing, func() error { return r.Operator.Call(undoing, client.Operator+"UndrainNode", which, nil) })

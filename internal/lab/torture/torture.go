@@ -21,6 +21,7 @@ import (
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/relay"
 	"heatsink/internal/lab/witness"
+	"heatsink/internal/wait"
 )
 
 // What a run leaves in its folder, beside the members' logs.
@@ -128,9 +129,9 @@ func (cfg *Config) rig(ctx context.Context) (*Rig, func(context.Context) error, 
 		}
 		r := Attach(manifest, cfg.Dir, cfg.Seed)
 		return r, func(ctx context.Context) error {
-			if witness.Sleep(ctx, min(cfg.Calm, cfg.Duration)); cfg.Calm < cfg.Duration {
+			if wait.For(ctx, min(cfg.Calm, cfg.Duration)); cfg.Calm < cfg.Duration {
 				defer r.Fault("from-outside", excused...)()
-				witness.Sleep(ctx, cfg.Duration-cfg.Calm)
+				wait.For(ctx, cfg.Duration-cfg.Calm)
 			}
 			return nil
 		}, nil
@@ -147,7 +148,7 @@ func (cfg *Config) rig(ctx context.Context) (*Rig, func(context.Context) error, 
 // deal inflicts the faults like cards from a deck, shuffled again whenever it runs out.
 func (r *Rig) deal(ctx context.Context, deck []string, duration time.Duration) error {
 	end := time.Now().Add(duration)
-	witness.Sleep(ctx, firstFault)
+	wait.For(ctx, firstFault)
 	for round := 0; round == 0 || time.Now().Before(end); round++ {
 		for _, i := range r.rng.Perm(len(deck)) {
 			if round > 0 && time.Now().After(end) {
@@ -157,7 +158,7 @@ func (r *Rig) deal(ctx context.Context, deck []string, duration time.Duration) e
 				return err
 			}
 			// Often too short to recover in, so that the next fault lands on this one's aftermath.
-			witness.Sleep(ctx, time.Duration(r.rng.Int64N(int64(2*time.Second))))
+			wait.For(ctx, time.Duration(r.rng.Int64N(int64(2*time.Second))))
 		}
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"heatsink/internal/lab/history"
+	"heatsink/internal/wait"
 )
 
 // A Crowd sends requests to a set of keys at a steady rate, however slowly they are answered.
@@ -75,7 +76,7 @@ func (w *Witness) play(ctx context.Context, rng *rand.Rand, c Crowd) {
 	defer requests.Wait()
 	var inFlight atomic.Int64
 	lastSeen := make([]atomic.Uint64, len(c.Keys))
-	for next := time.Now().Add(c.After); Sleep(ctx, time.Until(next)); {
+	for next := time.Now().Add(c.After); wait.For(ctx, time.Until(next)); {
 		next = next.Add(time.Duration(rng.ExpFloat64() / c.Rate * float64(time.Second)))
 		own := rand.New(rand.NewPCG(rng.Uint64(), 0))
 		if inFlight.Load() >= maxInFlight {
@@ -111,13 +112,13 @@ func (w *Witness) pursue(ctx context.Context, rng *rand.Rand, r Request, lastSee
 		twin.Go(func() { w.Send(r, router+1) })
 	}
 	a := w.Send(r, router)
-	for try := 1; try < rawAttempts && !a.Outcome.Decided() && rng.IntN(abandoned) != 0 && Sleep(ctx, retryPause); try++ {
+	for try := 1; try < rawAttempts && !a.Outcome.Decided() && rng.IntN(abandoned) != 0 && wait.For(ctx, retryPause); try++ {
 		a = w.Send(r, router+try)
 	}
 	if a.Outcome == history.Done && r.Kind.Writes() && r.Kind != history.Delete {
 		lastSeen.Store(r.Op)
 	}
-	if r.Kind.Writes() && !a.Outcome.Harmless() && rng.IntN(replayed) == 0 && Sleep(ctx, time.Duration(rng.Int64N(int64(replayDelay)))) {
+	if r.Kind.Writes() && !a.Outcome.Harmless() && rng.IntN(replayed) == 0 && wait.For(ctx, time.Duration(rng.Int64N(int64(replayDelay)))) {
 		w.Send(r, len(w.routers)-1)
 	}
 }
@@ -162,29 +163,16 @@ func (w *Witness) revisit(ctx context.Context, kind history.Kind) error {
 // Insist sends the request through one router after another until it is decided or ctx ends.
 func (w *Witness) Insist(ctx context.Context, r Request, router int) history.Attempt {
 	for ; ; router++ {
-		if a := w.Send(r, router); a.Outcome.Decided() || !Sleep(ctx, 4*retryPause) {
+		if a := w.Send(r, router); a.Outcome.Decided() || !wait.For(ctx, 4*retryPause) {
 			return a
 		}
 	}
 }
 
-// Sleep waits for d, and reports whether ctx is still alive.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
-		timer := time.NewTimer(d)
-		defer timer.Stop()
-		select {
-		case <-timer.C:
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
-}
-
 // Until tries until it succeeds. If ctx ends first, it returns the last error that wasn't about that.
 func Until(ctx context.Context, try func() error) error {
 	err := try()
-	for err != nil && Sleep(ctx, 2*retryPause) {
+	for err != nil && wait.For(ctx, 2*retryPause) {
 		if latest := try(); latest == nil || ctx.Err() == nil {
 			err = latest
 		}
