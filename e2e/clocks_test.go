@@ -101,7 +101,7 @@ func TestEveryNodesClockJumps(t *testing.T) {
 func awaitSkew(ctx context.Context, ahead time.Duration, members ...*cluster.Member) error {
 	return witness.Until(ctx, func() error {
 		for _, m := range members {
-			if skew, err := metric(ctx, m, "heatsink_clock_skew_seconds"); err != nil || math.Abs(skew-ahead.Seconds()) > 60 {
+			if skew, err := m.Metric(ctx, "heatsink_clock_skew_seconds"); err != nil || math.Abs(skew-ahead.Seconds()) > 60 {
 				return errors.Join(err, fmt.Errorf("%s says that its clock is %.0f s ahead, not %v", m.Name, skew, ahead))
 			}
 		}

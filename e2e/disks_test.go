@@ -97,7 +97,7 @@ func TestARebuildKeepsToItsPace(t *testing.T) {
 			return err
 		}
 		err := witness.Until(ctx, func() error {
-			if installed, err := metric(ctx, m, "heatsink_node_snapshots_total"); installed == 0 {
+			if installed, err := m.Metric(ctx, "heatsink_node_snapshots_total"); installed == 0 {
 				return errors.Join(err, errors.New("it has not been refilled"))
 			}
 			return nil

@@ -11,7 +11,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -100,17 +99,6 @@ func leaderOf(t *testing.T, rig *torture.Rig) (leader *cluster.Member, followers
 	partition, err := rig.Locate(patiently(t), table, 0)
 	check(t, err)
 	return rig.Machines.Group(partition)
-}
-
-// metric returns the value of a series that has no labels.
-func metric(ctx context.Context, m *cluster.Member, name string) (float64, error) {
-	page, err := m.Get(ctx, "/metrics")
-	if err != nil {
-		return 0, err
-	}
-	_, rest, _ := strings.Cut(page, "\n"+name+" ")
-	value, _, _ := strings.Cut(rest, "\n")
-	return strconv.ParseFloat(value, 64)
 }
 
 // servedThroughout fails the test if any attempt was refused, or left undecided.

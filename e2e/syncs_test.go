@@ -117,7 +117,7 @@ func slowDisks(t *testing.T, crowds []witness.Crowd) {
 	nodes, ctx := rig.Machines.Members(cluster.Node), patiently(t)
 	elections := func() (sum float64) {
 		for _, m := range nodes {
-			n, err := metric(ctx, m, "heatsink_node_elections_total")
+			n, err := m.Metric(ctx, "heatsink_node_elections_total")
 			check(t, err)
 			sum += n
 		}

@@ -3,6 +3,7 @@ package operator
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"os/exec"
@@ -22,18 +23,14 @@ func (s site) scrape() (series []string) {
 	eventually(s.t, func() error {
 		series = nil
 		for _, m := range s.Members() {
-			text, err := m.Get(s.t.Context(), "/metrics")
+			values, err := m.Scrape(s.t.Context())
 			if err != nil {
 				return err
 			}
-			if m.Role == cluster.Node && !strings.Contains(text, "heatsink_node_replicas ") {
+			if _, whole := values["heatsink_node_replicas"]; m.Role == cluster.Node && !whole {
 				return fmt.Errorf("%s was too busy to say everything", m.Name)
 			}
-			for line := range strings.Lines(text) {
-				if !strings.HasPrefix(line, "#") {
-					series = append(series, line[:strings.LastIndexByte(line, ' ')])
-				}
-			}
+			series = slices.AppendSeq(series, maps.Keys(values))
 		}
 		return nil
 	})

@@ -3,7 +3,6 @@ package control_test
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	labclient "heatsink/internal/lab/client"
@@ -61,8 +60,8 @@ func notOn(m *cluster.Member) func(labclient.Partition) bool {
 func (f filled) awaitEmpty(m *cluster.Member) {
 	f.t.Helper()
 	f.await(m.Name+" is empty", func() bool {
-		metrics, _ := m.Get(f.ctx, "/metrics")
-		return strings.Contains(metrics, "\nheatsink_node_replicas 0\n")
+		replicas, err := m.Metric(f.ctx, "heatsink_node_replicas")
+		return err == nil && replicas == 0
 	})
 }
 

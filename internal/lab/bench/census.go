@@ -2,14 +2,11 @@ package bench
 
 import (
 	"context"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"heatsink/internal/lab/cluster"
 )
 
 // scrapes is how many members are asked for their metrics at once.
@@ -66,7 +63,7 @@ func (r *rig) readAll(ctx context.Context) map[int]reading {
 	group.SetLimit(scrapes)
 	for _, m := range r.members.Members() {
 		group.Go(func() error {
-			if read, err := readMetrics(ctx, m); err == nil {
+			if read, err := m.Scrape(ctx); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				readings[m.Pid()] = read
@@ -76,15 +73,4 @@ func (r *rig) readAll(ctx context.Context) map[int]reading {
 	}
 	_ = group.Wait()
 	return readings
-}
-
-func readMetrics(ctx context.Context, m *cluster.Member) (reading, error) {
-	page, err := m.Get(ctx, "/metrics")
-	read := reading{}
-	for line := range strings.Lines(page) {
-		if series, text, _ := strings.Cut(strings.TrimSpace(line), " "); strings.HasPrefix(series, "heatsink_") {
-			read[series], _ = strconv.ParseFloat(text, 64)
-		}
-	}
-	return read, err
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -194,6 +195,33 @@ func (m *Member) Get(ctx context.Context, path string) (string, error) {
 		err = errors.New(strings.TrimSpace(string(body)))
 	}
 	return string(body), err
+}
+
+// Scrape returns the member's metrics by series, which is a name with any labels: name{label="value"}.
+func (m *Member) Scrape(ctx context.Context) (map[string]float64, error) {
+	page, err := m.Get(ctx, "/metrics")
+	if err != nil {
+		return nil, err
+	}
+	values := map[string]float64{}
+	for line := range strings.Lines(page) {
+		if i := strings.LastIndexByte(line, ' '); i > 0 && line[0] != '#' {
+			if values[line[:i]], err = strconv.ParseFloat(strings.TrimSpace(line[i:]), 64); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return values, nil
+}
+
+// Metric returns the value of one series. It is an error if the member didn't give it.
+func (m *Member) Metric(ctx context.Context, series string) (float64, error) {
+	values, err := m.Scrape(ctx)
+	value, given := values[series]
+	if err == nil && !given {
+		err = fmt.Errorf("%s has no metric %s", m.Name, series)
+	}
+	return value, err
 }
 
 func (m *Member) current() *process.Process {
