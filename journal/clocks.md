@@ -35,6 +35,12 @@ The options were reasoned; only the last was built.
 Control has no vote, since it may share a machine with a node. At least two nodes, and over half of those heard in the last 5 s, must be within a minute
 of the median. Otherwise control says nothing, and everyone carries the last word forward on the monotonic clock, as they do while it is down.
 
+**That majority was counted wrongly at first.** A later reading of the code found that after a power cut the first two nodes to report were "most", though they
+might share the one machine whose clock is wrong. The next node to start would take their word, since it has no history to set against it, and so for a second or more could
+expire items early. `TestTheFirstNodesToReportDoNotSetTheTime` showed control handing out that wrong time; the early deletion is only reasoned. The majority is now of all the nodes
+in the catalog, but for dead ones that hold nothing. Waiting a second for more votes would have been simpler, and would not help when the right machines boot more slowly.
+The price is that there is no cluster time while half of the nodes are down.
+
 ## Blame whoever moved
 
 Simply believing the cluster would have made two cases worse than before.

@@ -16,6 +16,10 @@ const (
 // A Poll finds the time that most nodes agree on. The process that holds it has no vote,
 // since it may share a machine with one of them. The zero Poll is ready.
 type Poll struct {
+	// Voters is how many nodes there are, heard or not. Without it, the first few to report
+	// would be a majority, and they may all be on the one machine whose clock is wrong.
+	Voters int
+
 	votes  map[string]word
 	result *word // of the latest count, if that found a majority
 }
@@ -31,7 +35,7 @@ func (p *Poll) Vote(now Instant, node string, wallMs int64) {
 }
 
 // Result returns the cluster's time in Unix milliseconds, or zero unless at least
-// two of the nodes heard lately, and more than half of them, agree on it.
+// two nodes, and more than half of all, have lately agreed on it.
 func (p *Poll) Result(now Instant) int64 {
 	if p.result == nil || now.longAfter(p.result.heard, countEvery) {
 		p.result = p.count(now)
@@ -44,7 +48,8 @@ func (p *Poll) Result(now Instant) int64 {
 
 func (p *Poll) count(now Instant) *word {
 	maps.DeleteFunc(p.votes, func(_ string, w word) bool { return now.longAfter(w.heard, voteLife) })
-	if len(p.votes) < 2 {
+	majority := max(2, max(p.Voters, len(p.votes))/2+1)
+	if len(p.votes) < majority {
 		return nil
 	}
 	times := make([]time.Time, 0, len(p.votes))
@@ -53,7 +58,7 @@ func (p *Poll) count(now Instant) *word {
 	}
 	slices.SortFunc(times, time.Time.Compare)
 	median := times[len(times)/2]
-	if near := slices.DeleteFunc(times, func(t time.Time) bool { return !agree(t, median) }); len(near) <= len(p.votes)/2 {
+	if near := slices.DeleteFunc(times, func(t time.Time) bool { return !agree(t, median) }); len(near) < majority {
 		return nil
 	}
 	return &word{median, now}

@@ -146,11 +146,13 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 	if report.GetNode().GetAddress() == "" {
 		return nil, status.Error(codes.InvalidArgument, "a report must name its node")
 	}
-	s.time.vote(report.Node.Address, report.WallMs)
-	ack := &wire.NodeReportAck{ClusterMs: s.time.agreed(), Ops: o.couriers.collect(report.Node.Address)}
+	ack, voters := &wire.NodeReportAck{Ops: o.couriers.collect(report.Node.Address)}, 0
 	o.with(func(st *steward.Steward, now time.Duration) {
 		ack.WantFull, ack.LostStores = st.Report(now, report), o.lost
+		voters = st.NodesInService()
 	})
+	s.time.vote(report.Node.Address, report.WallMs, voters)
+	ack.ClusterMs = s.time.agreed()
 	s.metrics.reports.Inc()
 	s.metrics.reported.Add(float64(len(report.Led) + len(report.Leaderless)))
 	return ack, nil

@@ -13,9 +13,10 @@ type timekeeper struct {
 	poll clock.Poll
 }
 
-func (k *timekeeper) vote(node string, wallMs int64) {
+func (k *timekeeper) vote(node string, wallMs int64, voters int) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	k.poll.Voters = voters
 	k.poll.Vote(clock.Now(), node, wallMs)
 }
 

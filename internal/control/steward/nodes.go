@@ -125,6 +125,9 @@ func (s *Steward) Report(now time.Duration, report *wire.NodeReport) (wantFull b
 	return !n.synced || n.behind && age >= resyncEvery || age >= auditEvery+time.Duration(report.Node.Store%uint64(auditEvery))
 }
 
+// NodesInService counts the nodes, up or down, but for those that are dead and have been replaced.
+func (s *Steward) NodesInService() int { return len(s.nodes) - s.replaced }
+
 // Lost returns the stores that an operator has declared lost.
 func (s *Steward) Lost() []uint64 { return s.lost }
 

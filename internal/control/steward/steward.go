@@ -57,6 +57,7 @@ type Steward struct {
 	tombstones map[uint64]struct{}
 	deletedBy  map[uint64]*wire.TableTombstone // the latest deletions, by call
 	nodes      map[string]*node
+	replaced   int // of the nodes, as of the last review: dead, with nothing left on them
 	lost       []uint64
 	keyring    *wire.Keyring
 	news       news
@@ -95,8 +96,11 @@ func (s *Steward) Flush(now time.Duration) Output {
 }
 
 func (s *Steward) review() {
-	for _, n := range s.nodes {
-		s.assess(n)
+	s.replaced = 0
+	for address, n := range s.nodes {
+		if s.assess(n); n.condition == placement.Dead && s.placement.Usage(address).Replicas == 0 {
+			s.replaced++
+		}
 	}
 	for t := range s.wanting {
 		s.grantCredit(t)
