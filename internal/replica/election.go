@@ -28,20 +28,26 @@ type search struct {
 	due      time.Duration // zero while a leader is known
 	retry    time.Duration
 	nextPlea time.Duration
+	insisted bool // on its turn, which it does only once
 }
 
 func (r *Replica) restartSearch(now, after time.Duration) {
-	r.search.due, r.search.retry = max(now+after, 1), firstRetry
+	r.search.due, r.search.retry, r.search.insisted = max(now+after, 1), firstRetry, false
 }
 
-// stagger is how long this replica lets others campaign first. The order differs by
-// partition, so that a dead node's leaders land evenly on its peers.
-func (r *Replica) stagger() time.Duration {
+// precedes reports whether one replica has its turn to lead before another. The order
+// differs by partition, so that a dead node's leaders land evenly on its peers.
+func (r *Replica) precedes(one, another uint64) bool {
 	const mix = 0x9e3779b97f4a7c15
-	place := func(replica uint64) uint64 { return (r.partition ^ replica*mix) * mix >> 32 }
+	place := func(replica uint64) uint64 { return (r.partition ^ replica*mix) * mix }
+	return place(one) < place(another)
+}
+
+// stagger is how long this replica lets others campaign first.
+func (r *Replica) stagger() time.Duration {
 	var wait time.Duration
 	for _, m := range r.state.GetDesc().GetMembers() {
-		if m.Votes() && r.alive(m) && place(m.Replica) < place(r.id) {
+		if m.Votes() && r.alive(m) && r.precedes(m.Replica, r.id) {
 			wait += staggerStep
 		}
 	}
@@ -141,14 +147,25 @@ func (r *Replica) considerCandidate(now time.Duration, from uint64, m *wire.Raft
 	if r.vetting != nil && (!poll && m.Term <= r.vetting.spentTerm || position{m.LogTerm, m.Index}.before(r.floor())) {
 		return false
 	}
-	switch trails := (position{m.LogTerm, m.Index}).before(r.log.last); {
-	case trails && r.search.due != 0: // it can't win, but has given up the leader too, and so would now vote for this one
-		r.search.due = min(r.search.due, max(now+r.stagger(), 1))
-	case !trails && (!poll || from < r.id): // of two that poll each other at once, the higher ID gives way
+	switch theirs := (position{m.LogTerm, m.Index}); {
+	case theirs.before(r.log.last):
+		if r.search.due != 0 { // it can't win, but has given up the leader too, and so would now vote for this one
+			r.search.due = min(r.search.due, max(now+r.stagger(), 1))
+		}
+	case !poll || r.precedes(from, r.id): // of two that poll each other at once, the later in turn gives way
 		r.search.due = max(r.search.due, now+candidateGrace)
 		r.search.retry = max(r.search.retry, firstRetry)
+	case theirs == r.log.last && theirTerm == r.term && r.mayInsist():
+		r.search.due, r.search.insisted = max(now, 1), true
+		return false
 	}
 	return true
+}
+
+// mayInsist reports whether the replica may answer a poll that is out of turn with one of its own. Survivors never
+// give a leader up at the same moment. The first to do so is turned down and backs off, so the other would win every partition.
+func (r *Replica) mayInsist() bool {
+	return r.search.due != 0 && !r.search.insisted && len(r.unsynced) == 0 && r.mayCampaign() && r.host.MayLead()
 }
 
 // hearSeeker acts on the sign that another replica knows no leader.

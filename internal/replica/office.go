@@ -332,12 +332,10 @@ func (r *Replica) Transfer(now time.Duration, to uint64) bool {
 	return true
 }
 
-// Abdicate hands leadership to any voter that is staying and can take it.
+// Abdicate hands leadership to any voter that is staying and can take it, each with the same chance.
 func (r *Replica) Abdicate(now time.Duration) bool {
-	followers := r.office.followers
-	first := r.host.Rand().IntN(len(followers) + 1)
-	for i := range followers {
-		f := followers[(first+i)%len(followers)]
+	for _, i := range r.host.Rand().Perm(len(r.office.followers)) {
+		f := r.office.followers[i]
 		if r.state.Desc.Member(f.id).Role != wire.Member_OUTGOING && r.Transfer(now, f.id) {
 			return true
 		}

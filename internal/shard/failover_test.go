@@ -556,6 +556,30 @@ func TestALaggardsPollHurriesTheBetterCandidate(t *testing.T) {
 	}
 }
 
+func TestLeadersLandOnBothSurvivors(t *testing.T) {
+	const pieces = 64
+	for name, fail := range map[string]func(*stage){
+		"both notice at once": func(st *stage) { st.kill("a") },
+		"one notices first":   func(st *stage) { st.sever("a", "b"); st.run(time.Second); st.sever("a", "c") },
+		"it hands over": func(st *stage) {
+			a := st.actors["a"]
+			a.do(func() { a.shard.SetConditions(st.now, Conditions{Stopping: true}) })
+		},
+	} {
+		st := newStage(t, "a", "b", "c")
+		for hash := range uint64(pieces) {
+			st.admin(hash, splitOp())
+			st.run(time.Millisecond)
+		}
+		st.run(5 * time.Second)
+		fail(st)
+		st.run(50 * time.Millisecond)
+		if b, c := st.actors["b"].shard.Stats().Leaders, st.actors["c"].shard.Stats().Leaders; b+c != pieces || min(b, c) < pieces*3/8 {
+			t.Errorf("%s: they lead %d and %d of %d", name, b, c, pieces)
+		}
+	}
+}
+
 // The answers that bring it back may be old ones that the cut held up, so they don't show that it had no successor.
 func TestAStrandedLeaderMintsNothingForTheTimeThatItWasAway(t *testing.T) {
 	st := newStage(t, "a", "b", "c")
