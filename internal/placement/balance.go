@@ -123,11 +123,15 @@ func (pl *plan) balance() {
 func (pl *plan) search(n *node, visit func(*partition)) {
 	start := pl.rand.IntN(len(n.partitions) + 1)
 	for i := range n.partitions {
-		if p := n.partitions[(start+i)%len(n.partitions)]; p.Healthy && pl.now >= p.restUntil && p.steerable() {
+		if p := n.partitions[(start+i)%len(n.partitions)]; pl.now >= p.restUntil && p.steerable() && (p.Healthy || p.bereft()) {
 			visit(p)
 		}
 	}
 }
+
+// bereft reports whether one of the partition's nodes is down. Its leadership may move all the same:
+// repair takes minutes, and the survivor with the longer logs may have won every election.
+func (p *partition) bereft() bool { return running(p.seats) < len(p.seats) }
 
 func (pl *plan) shedLeaders(n *node) {
 	if pl.now < n.leaderUrge.restUntil {
@@ -196,7 +200,7 @@ func (pl *plan) bestMove(n *node, targets []*node) (best choice, blocked bool) {
 		if crowded > 0 {
 			candidates = targets
 		}
-		if p.leader == n || len(candidates) == 0 {
+		if p.leader == n || !p.Healthy || len(candidates) == 0 {
 			return
 		}
 		others := p.without(n)

@@ -208,6 +208,17 @@ func TestRepairWaitsForDeath(t *testing.T) {
 	}
 }
 
+func TestLeadersThatPiledUpAreSpreadBeforeTheRepair(t *testing.T) {
+	w := newWorld(t, 3, 3)
+	ids := w.addTable(60)
+	w.set(name(0), Silent)
+	for _, id := range ids {
+		w.edit(id, func(p *Partition) { p.Leader = name(1) })
+	}
+	w.settle()
+	w.wantSpread("leaders", leaders, 28, 32)
+}
+
 func TestTheMostEndangeredAreRepairedFirst(t *testing.T) {
 	w := newWorld(t, 8, 0)
 	big := Partition{Voters: []string{name(0), name(1), name(2)}, Leader: name(0), Bytes: 1 << 40}
@@ -221,6 +232,49 @@ func TestTheMostEndangeredAreRepairedFirst(t *testing.T) {
 	steps := w.second()
 	if len(steps) != 2 || steps[0].Partition.First != 13 || steps[0].From != name(2) || steps[1].Partition.First != 7 {
 		t.Errorf("want the one with a second replica leaving, then the busy one, and no room for more: %+v", steps)
+	}
+}
+
+// A drained replica works until it is gone. With a full one, the partition takes no writes.
+func TestAFullDiskIsMoreDangerThanADrain(t *testing.T) {
+	w := newWorld(t, 8, 0)
+	for i := range uint64(2) {
+		w.edit(ID{1, i}, func(p *Partition) { p.Voters = []string{name(0), name(1), name(2 + int(i))} })
+	}
+	w.set(name(1), Dead)
+	w.set(name(2), Draining)
+	w.set(name(3), Closed)
+	if steps := w.second(); len(steps) == 0 || steps[0].Partition.First != 1 {
+		t.Errorf("want the one with a full disk first: %+v", steps)
+	}
+}
+
+// Moves end one by one, so there would never be room for a large one if small ones took each place as it came free.
+func TestALargeEndangeredPartitionIsNotOvertaken(t *testing.T) {
+	for what, leaders := range map[string]int{"sender": 1, "receiver": 4} {
+		w := newWorld(t, 18, 3)
+		for i := 3 + 3*(4/leaders); i < 18; i += 3 { // many leaders send to one node, or one to many
+			w.set(name(i), Closed)
+		}
+		for i := range 200 {
+			leader := name(1 + 3*(i%leaders))
+			w.edit(ID{1, uint64(i)}, func(p *Partition) { p.Voters, p.Leader = []string{name(0), leader, name(2)}, leader })
+		}
+		large := ID{2, 0}
+		w.edit(large, func(p *Partition) { p.Voters, p.Leader = []string{name(0), name(1), name(5)}, name(1) })
+		w.set(name(0), Dead)
+		w.edit(large, func(p *Partition) { p.Changing = true })
+		underWay := w.Plan(w.now)
+		w.edit(large, func(p *Partition) { p.Changing, p.Bytes = false, 1<<30 })
+		w.set(name(5), Closed)
+		for ended := 0; w.Destination(large) == ""; ended++ {
+			if ended > urgentTraffic {
+				t.Errorf("it still waits for its %s after %d moves", what, ended)
+				break
+			}
+			w.carryOut(underWay[0])
+			underWay = append(underWay[1:], w.Plan(w.now)...)
+		}
 	}
 }
 

@@ -141,6 +141,10 @@ type evacuee struct {
 	danger int
 }
 
+// peril is what a replica on a node in each condition adds to its partition's danger. One that is being drained
+// works until it is gone. One that is closed may take no more writes, and beside a dead one it stops them all.
+var peril = [...]int{Draining: 1, Closed: 3, Silent: 9, Dead: 9, unlisted: 9}
+
 // evacuees returns the replicas that must leave their nodes: first those whose partitions
 // are nearest to losing their quorum, and among equals the busiest.
 func (pl *plan) evacuees() (list []evacuee) {
@@ -149,12 +153,12 @@ func (pl *plan) evacuees() (list []evacuee) {
 			continue
 		}
 		for _, p := range n.partitions {
-			if !p.steerable() || !p.leader.hasRoom(p, urgentTraffic) {
+			if !p.steerable() || p.leader.traffic >= urgentTraffic {
 				continue
 			}
 			danger, worst := 0, Up
 			for _, seat := range p.seats {
-				danger += int(seat.condition * seat.condition)
+				danger += peril[seat.condition]
 				worst = max(worst, seat.condition)
 			}
 			if n.condition == worst { // a running replica stays while another is down
@@ -167,28 +171,36 @@ func (pl *plan) evacuees() (list []evacuee) {
 }
 
 func (pl *plan) evacuate() {
+	// A node that has too little room for one evacuee gives none to those behind it. Or
+	// else small ones would take each place as it came free, and a large one would go last.
+	awaited := map[*node]bool{}
 	attempts := 0
 	for _, e := range pl.evacuees() {
 		if pl.moves >= maxMoves || attempts >= maxAttempts {
 			return
 		}
-		if !e.steerable() || !e.leader.hasRoom(e.partition, urgentTraffic) {
+		free := func(n *node) bool { return !awaited[n] && n.hasRoom(e.partition, urgentTraffic) }
+		if !e.steerable() {
+			continue
+		} else if !free(e.leader) {
+			awaited[e.leader] = true
 			continue
 		}
 		attempts++
 		to := pl.choose(e.without(e.from), peersForRepair, func(n *node) int {
-			if n.hasRoom(e.partition, urgentTraffic) {
+			if free(n) {
 				return 0
 			}
 			return 1
 		})
-		if to.condition != Up || !to.hasRoom(e.partition, urgentTraffic) {
-			continue
+		switch {
+		case to.condition != Up:
+		case !free(to):
+			awaited[to] = true
+		case e.from.condition >= Dead:
+			pl.take(Move, e.partition, e.from, to, "its node is dead")
+		default:
+			pl.take(Move, e.partition, e.from, to, "its node is being drained")
 		}
-		reason := "its node is being drained"
-		if e.from.condition >= Dead {
-			reason = "its node is dead"
-		}
-		pl.take(Move, e.partition, e.from, to, reason)
 	}
 }

@@ -84,15 +84,19 @@ func (w *world) fill(partitions int) {
 	}
 }
 
+func (w *world) carryOut(s Step) {
+	w.edit(s.Partition, func(p *Partition) {
+		if s.Kind == Transfer {
+			p.Leader = s.To
+		} else {
+			p.Voters[slices.Index(p.Voters, s.From)] = s.To
+		}
+	})
+}
+
 func (w *world) second() []Step {
 	for _, s := range w.pending {
-		w.edit(s.Partition, func(p *Partition) {
-			if s.Kind == Transfer {
-				p.Leader = s.To
-			} else {
-				p.Voters[slices.Index(p.Voters, s.From)] = s.To
-			}
-		})
+		w.carryOut(s)
 	}
 	w.now += time.Second
 	w.pending = w.Plan(w.now)
