@@ -8,6 +8,7 @@ package e2e
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"strconv"
@@ -99,6 +100,17 @@ func leaderOf(t *testing.T, rig *torture.Rig) (leader *cluster.Member, followers
 	partition, err := rig.Locate(patiently(t), table, 0)
 	check(t, err)
 	return rig.Machines.Group(partition)
+}
+
+// awaitSeries waits until one of a member's metrics has the value.
+func awaitSeries(ctx context.Context, m *cluster.Member, series string, want float64) error {
+	return witness.Until(ctx, func() error {
+		got, err := m.Metric(ctx, series)
+		if err == nil && got != want {
+			err = fmt.Errorf("%s has %s at %v, not %v", m.Name, series, got, want)
+		}
+		return err
+	})
 }
 
 // servedThroughout fails the test if any attempt was refused, or left undecided.
