@@ -46,9 +46,9 @@ type Config struct {
 	Control   []string `help:"The addresses of all control processes." required:"" placeholder:"HOST:PORT"`
 	Zone      string   `help:"This node's zone. A partition's replicas go to different zones." placeholder:"NAME"`
 
-	Cache        int  `help:"MiB of memory for data read and written lately." default:"256" placeholder:"MIB"`
-	Reserve      int  `help:"Refuse writes when the disk has fewer MiB free than this." default:"256" placeholder:"MIB"`
-	SnapshotRate int  `help:"MiB a second for rebuilding replicas, each way." default:"32" placeholder:"MIB"`
+	Cache        int  `help:"MiB of memory for data read and written lately (default: ${default})." default:"256" placeholder:"MIB"`
+	Reserve      int  `help:"Refuse writes when the disk has fewer MiB free than this (default: ${default})." default:"256" placeholder:"MIB"`
+	SnapshotRate int  `help:"MiB a second for rebuilding replicas, each way (default: ${default})." default:"32" placeholder:"MIB"`
 	Shards       int  `help:"Threads that serve tables (default: one for each core, up to 4)." placeholder:"N"`
 	TrustDisk    bool `help:"Vouch that --dir is not an old copy, so that replicas need not wait to hear from a dead peer. If it is one, acknowledged writes can be lost."`
 

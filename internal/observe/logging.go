@@ -7,7 +7,7 @@ import (
 
 // Logging holds the flags that shape a process's log.
 type Logging struct {
-	LogLevel  slog.Level `help:"Least level to log: debug, info, warn or error." default:"info" placeholder:"LEVEL"`
+	LogLevel  slog.Level `help:"Least level to log: debug, info, warn or error (default: ${default})." default:"info" placeholder:"LEVEL"`
 	LogFormat string     `help:"Write the log as text or json." enum:"text,json" default:"text"`
 }
 
