@@ -105,3 +105,16 @@ bound is the mark of a deleted table: a key of ten bytes on each node that held 
 refuses it as hot until the router's time is up. The router can't call that a refusal, because the paused node may wake, lead again and
 then read the try. To rule that out, a request would have to name the term and generation in which it may be proposed, and every election
 and split would cost the requests in flight another hop. *Unknown* is a true answer, and a retry under the same ID is safe (reasoned, not built).
+
+## A third reading
+
+The changes made after the second reading were read by someone else again, with their tests and the documents.
+
+- **The first two nodes to report set the cluster's time** ([clocks.md](clocks.md#whose-time)). That was the one defect found in the store.
+- **`go test` reused the results of `e2e` after the store had changed.** The tests build the program in a child process, which the cache can't see into. They now
+  look at each of its source files, and the cache does record that. Importing the program's packages would have missed `main`, and `-count=1` relies on everyone remembering it.
+- **The capacity page still used figures that had since been measured again**, and the guide called control small on a figure that had no command: 270 MB. In production's
+  shape `BenchmarkControlAtScale` gives 921 MiB (one run). Links, and the tests that documents name, are now checked by a test. Figures can't be.
+
+`.ci/run` had grown to 25 minutes on 32 cores, nearly all in three runs of `e2e`: light, light under the race detector, and at full size. None repeats another, since their loads and
+faults differ. `t.Parallel` would have let one cluster's load into another's timing, so the three now run side by side, each pinned to a third of the cores. They still share the disk.
