@@ -33,7 +33,7 @@ const (
 // Failover is the benchmark of a leader that fails in the middle of a surge.
 type Failover struct {
 	Runs    int           `help:"How many runs, each on a fresh cluster." default:"3"`
-	Fault   string        `group:"The fault" help:"What happens to the node: crash, pause or cut." enum:"crash,pause,cut" default:"crash"`
+	Fault   string        `group:"The fault" help:"What happens to the node: crash, pause, cut or none." enum:"crash,pause,cut,none" default:"crash"`
 	Strike  string        `group:"The fault" help:"Which node: the leader of the hottest key (hot), or the one that holds the table's pool (pool)." enum:"hot,pool" default:"hot"`
 	FaultAt time.Duration `group:"The fault" help:"How long into the surge." default:"10s"`
 	Ballast int           `group:"The fault" help:"Store so many MB first, and also judge the time in which the node's replicas are rebuilt." placeholder:"MB"`
@@ -46,6 +46,7 @@ var failoverPresets = presets{
 	{"crash", "--fault=crash", "The leader is killed. This is the default."},
 	{"pause", "--fault=pause", "It freezes, with its connections open."},
 	{"cut", "--fault=cut", "It is cut off from every other process."},
+	{"no-fault", "--fault=none", "Nothing happens to it, which shows how large a ratio comes about by itself."},
 	{"sudden", "--polite=true --patience=20ms", "Clients retry only what goes unanswered, so their storm starts with the fault."},
 	{"rebuild", "--ballast=600 --control-flag=--grace=3s --surge=40s", "It stays down, and its replicas are rebuilt elsewhere."},
 	{"pool", "--strike=pool --overload=2 --pack=4 --reshape=on --surge=24s", "The pool's node fails after the splits, with the budget used up."},
@@ -243,7 +244,11 @@ func (b *Failover) judge(r *report.Report, trials []*trial) {
 	}
 	b.describe(r, trials)
 	whom := map[string]string{"hot": "the leader of the hottest key", "pool": "the node that holds the table's pool"}[b.Strike]
-	r.Describe("%v into the surge comes a %v of %v. Hot keys' clients also retry after %v without an answer.", b.FaultAt, b.Fault, whom, b.Patience)
+	what := "comes a " + b.Fault + " of"
+	if b.Fault == noFault {
+		what = "nothing happens to"
+	}
+	r.Describe("%v into the surge %v %v. Hot keys' clients also retry after %v without an answer.", b.FaultAt, what, whom, b.Patience)
 
 	b.judgeGroups(r, runs)
 	b.judgeOutage(r, runs)
