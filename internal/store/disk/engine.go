@@ -118,7 +118,9 @@ func (r reader) value(it *pebble.Iterator) []byte {
 }
 
 // NewBatch implements store.Engine.
-func (e *Engine) NewBatch() store.Batch {
+func (e *Engine) NewBatch() store.Batch { return e.newBatch() }
+
+func (e *Engine) newBatch() *batch {
 	b := e.db.NewIndexedBatch()
 	return &batch{reader: reader{e, b}, writes: b}
 }

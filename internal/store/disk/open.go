@@ -83,6 +83,7 @@ func Open(o Options) (*Engine, error) {
 		e.lock.Close()
 		return nil, fmt.Errorf("%s: %w", o.Dir, err)
 	}
+	e.settleInstalls()
 	ctx, stop := context.WithCancel(context.Background())
 	e.stop = stop
 	e.background.Go(func() { e.reclaimLoop(ctx) })

@@ -5,10 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,19 +17,22 @@ import (
 )
 
 // maxStagedBatch is the size up to which staged data is installed as a batch. An ingestion
-// costs several syncs and often a flush, and many small ones would swamp the top level.
+// costs several syncs, and many small ones would swamp the top level.
 const maxStagedBatch = 256 << 10
 
 var errFull = errors.New("the disk is full")
 
 // Stage implements store.Engine.
-func (e *Engine) Stage(spans []store.Span) store.Staged { return &staged{engine: e, spans: spans} }
+func (e *Engine) Stage(spans []store.Span) store.Staged {
+	return &staged{engine: e, id: fmt.Sprintf("%016x", rand.Uint64()), spans: spans}
+}
 
 // staged holds pairs in memory until there are too many, and from then on writes a table
 // file for each span. Each file carries a tombstone for its whole span, which hides what
 // was there before but not the file's own pairs.
 type staged struct {
 	engine *Engine
+	id     string
 	spans  []store.Span
 	last   []byte
 
@@ -74,7 +77,7 @@ func (s *staged) startTable(clears ...store.Span) error {
 		return err
 	}
 	e := s.engine
-	name := e.path("staging", fmt.Sprintf("%016x.sst", rand.Uint64()))
+	name := e.path("staging", fmt.Sprintf("%s-%d.sst", s.id, len(s.files)))
 	file, err := e.fs.Create(name, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -100,18 +103,42 @@ func (s *staged) endTable() error {
 }
 
 func (s *staged) Finish() error {
-	for s.files != nil && len(s.files) < len(s.spans) {
+	if s.files == nil || s.sealed() {
+		return nil
+	}
+	for len(s.files) < len(s.spans) {
 		if err := s.startTable(s.spans[len(s.files)]); err != nil {
 			return err
 		}
 	}
-	return s.endTable()
+	if err := s.startTable(); err != nil {
+		return err
+	}
+	return errors.Join(s.table.Set(s.receiptKey(), nil), s.endTable())
 }
 
+// sealed reports whether the file with the receipt has been written.
+func (s *staged) sealed() bool { return len(s.files) > len(s.spans) }
+
+// An installation's two records. They exist only while it lasts, or after a crash in the middle of it.
+const (
+	intents  = string(store.Node) + "intent"
+	receipts = string(store.Node) + "receipt"
+)
+
+func (s *staged) intentKey() []byte  { return append([]byte(intents), s.id...) }
+func (s *staged) receiptKey() []byte { return append([]byte(receipts), s.id...) }
+
+// Install keeps the writes of also out of the files. They are to keys that were written lately, and Pebble
+// can ingest over those only by closing its log and flushing, which holds up every partition on the node.
+//
+// So they are logged first as an intent, and made afterwards as a batch. A receipt is ingested
+// with the data, and tells [Engine.settleInstalls] on which side of the ingestion a crash fell.
 func (s *staged) Install(also func(store.Writer)) {
 	e := s.engine
+	b := e.newBatch()
+	defer b.Commit()
 	if s.files == nil {
-		b := e.NewBatch()
 		for _, span := range s.spans {
 			b.DeleteSpan(span)
 		}
@@ -119,41 +146,28 @@ func (s *staged) Install(also func(store.Writer)) {
 			b.Set(p.key, p.value)
 		}
 		also(b)
-		b.Commit()
 		return
 	}
-	rest := edits{points: map[string][]byte{}}
-	also(&rest)
 	e.check(s.Finish())
-	e.check(s.writeEdits(&rest))
-	// An ingestion may bypass the log, and would then outlive batches committed before it.
-	e.Sync()
+	also(b)
+	// The sync is also for earlier batches: an ingestion may bypass the log, and would then outlive them.
+	e.check(e.db.Set(s.intentKey(), b.writes.Repr(), pebble.Sync))
 	e.check(e.db.Ingest(context.Background(), s.files))
 	s.files = nil
+	b.Delete(s.intentKey())
+	b.Delete(s.receiptKey())
 }
 
-// writeEdits makes a file for each cleared span and each key outside those,
-// since files that are ingested together may not overlap.
-func (s *staged) writeEdits(rest *edits) error {
-	keys := slices.Sorted(maps.Keys(rest.points))
-	for _, span := range rest.cover() {
-		var clears []store.Span
-		if span.cleared {
-			clears = append(clears, span.Span)
+// settleInstalls completes each installation that a crash cut short after its ingestion, and forgets the others.
+func (e *Engine) settleInstalls() {
+	e.Scan(store.Under([]byte(intents)), false, func(key, writes []byte) bool {
+		s, b := staged{id: string(key[len(intents):])}, e.db.NewBatch()
+		if _, ingested := e.Get(s.receiptKey()); ingested {
+			e.check(b.SetRepr(bytes.Clone(writes)))
 		}
-		err := s.startTable(clears...)
-		for ; err == nil && len(keys) > 0 && span.Contains([]byte(keys[0])); keys = keys[1:] {
-			if value := rest.points[keys[0]]; value != nil {
-				err = s.table.Set([]byte(keys[0]), value)
-			} else {
-				err = s.table.Delete([]byte(keys[0]))
-			}
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return s.endTable()
+		e.check(errors.Join(b.Delete(s.intentKey(), nil), b.Delete(s.receiptKey(), nil), b.Commit(pebble.Sync), b.Close()))
+		return true
+	})
 }
 
 func (s *staged) Discard() {
@@ -162,45 +176,4 @@ func (s *staged) Discard() {
 		_ = s.engine.fs.Remove(name)
 	}
 	s.files = nil
-}
-
-// edits is a store.Writer that keeps the net effect of its writes, since a table file has no order in time.
-type edits struct {
-	points map[string][]byte // nil deletes the key
-	clears []store.Span
-}
-
-func (w *edits) Set(key, value []byte) { w.points[string(key)] = append([]byte{}, value...) }
-func (w *edits) Delete(key []byte)     { w.points[string(key)] = nil }
-
-func (w *edits) DeleteSpan(span store.Span) {
-	if bytes.Compare(span.Start, span.End) < 0 {
-		maps.DeleteFunc(w.points, func(key string, _ []byte) bool { return span.Contains([]byte(key)) })
-		w.clears = append(w.clears, store.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)})
-	}
-}
-
-type editedSpan struct {
-	store.Span
-	cleared bool
-}
-
-// cover returns, in order, spans that don't overlap and that hold every edit.
-func (w *edits) cover() []editedSpan {
-	var all, merged []editedSpan
-	for _, span := range w.clears {
-		all = append(all, editedSpan{span, true})
-	}
-	for key := range w.points {
-		all = append(all, editedSpan{store.Span{Start: []byte(key), End: []byte(key + "\x00")}, false})
-	}
-	slices.SortStableFunc(all, func(a, b editedSpan) int { return bytes.Compare(a.Start, b.Start) })
-	for _, span := range all {
-		if n := len(merged) - 1; n < 0 || !merged[n].Contains(span.Start) {
-			merged = append(merged, span)
-		} else if bytes.Compare(merged[n].End, span.End) < 0 {
-			merged[n].End = span.End
-		}
-	}
-	return merged
 }
