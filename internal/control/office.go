@@ -8,6 +8,7 @@ import (
 	"heatsink/internal/catalog"
 	"heatsink/internal/control/client"
 	"heatsink/internal/control/steward"
+	"heatsink/internal/wait"
 	"heatsink/internal/wire"
 )
 
@@ -53,12 +54,7 @@ func (o *office) with(f func(s *steward.Steward, now time.Duration)) {
 	f(o.steward, o.now)
 }
 
-func (o *office) nudge() {
-	select {
-	case o.wake <- struct{}{}:
-	default:
-	}
-}
+func (o *office) nudge() { wait.Wake(o.wake) }
 
 // decide returns f's answer once everything that it rests on is committed.
 func decide[T any](ctx context.Context, o *office, f func(*steward.Steward, time.Duration) (T, error)) (answer T, err error) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"heatsink/internal/keyspace"
+	"heatsink/internal/wait"
 	"heatsink/internal/wire"
 )
 
@@ -86,12 +87,7 @@ func (t *Table) enqueue(c *call) *hold {
 	return h
 }
 
-func (h *hold) wake() {
-	select {
-	case h.woken <- struct{}{}:
-	default:
-	}
-}
+func (h *hold) wake() { wait.Wake(h.woken) }
 
 func (h *hold) run() {
 	h.table.metrics.holds.Inc()

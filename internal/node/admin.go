@@ -82,7 +82,7 @@ func (n *node) reportTo(control wire.ControlClient) {
 
 func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAck, error) {
 	c := n.currentConditions()
-	report := &wire.NodeReport{Node: n.self, Zone: n.cfg.Zone, Full: full, Stopping: c.Stopping, DiskFull: c.DiskFull}
+	report := &wire.NodeReport{Node: n.self, Zone: n.cfg.Zone, Full: full, Stopping: c.Stopping, DiskFull: c.DiskFull()}
 	report.QueueingNs = int64(n.congestion.at(n.now()).queueing)
 	for _, w := range n.workers {
 		if _, err := ask(n.life, w, func(now time.Duration) any { w.shard.Report(now, report); return nil }); err != nil {

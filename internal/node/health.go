@@ -10,6 +10,7 @@ import (
 	"heatsink/internal/shard"
 	"heatsink/internal/stall"
 	"heatsink/internal/wait"
+	"heatsink/internal/wire"
 )
 
 const (
@@ -21,8 +22,8 @@ const (
 	statsTimeout = time.Second
 )
 
-// watchDisk notices a disk that fills or stalls. A worker that hangs can only be waiting for the disk too.
-func (n *node) watchDisk() {
+// watchStalls notices a disk that stalls. A worker that hangs can only be waiting for the disk too.
+func (n *node) watchStalls() {
 	activities := []*stall.Activity{&n.syncer.busy}
 	for _, w := range n.workers {
 		activities = append(activities, &w.busy)
@@ -36,12 +37,37 @@ func (n *node) watchDisk() {
 		if stalled := stall.Look(n.disk.WaitingForRoom(), activities...); n.stalled.Swap(stalled) != stalled {
 			slog.Warn("the disk's state has changed", "stalled", stalled)
 		}
+	}
+}
+
+// watchRoom notices a disk that fills.
+func (n *node) watchRoom() {
+	const lookEvery = 500 * time.Millisecond
+	ticker := time.NewTicker(lookEvery)
+	defer ticker.Stop()
+	for {
 		full, spent := n.disk.Fullness()
-		if was := n.currentConditions(); full != was.DiskFull || spent != was.DiskSpent {
+		if is := fullness(full, spent); is != n.currentConditions().Disk {
 			slog.Warn("the disk's state has changed", "full", full, "too_full_to_delete", spent, "reserve_mib", n.cfg.Reserve)
-			n.changeConditions(func(c *shard.Conditions) { c.DiskFull, c.DiskSpent = full, spent })
+			n.changeConditions(func(c *shard.Conditions) { c.Disk = is })
+		}
+		select {
+		case <-n.life.Done():
+			return
+		case <-ticker.C:
+		case <-n.disk.FullnessChanged():
 		}
 	}
+}
+
+func fullness(full, spent bool) wire.Fullness {
+	switch {
+	case spent:
+		return wire.Fullness_SPENT
+	case full:
+		return wire.Fullness_FULL
+	}
+	return wire.Fullness_ROOMY
 }
 
 // silent reports whether pings are to go unanswered, so that peers and routers give this node up. A leader
@@ -53,7 +79,7 @@ func (n *node) ready() error {
 	switch c := n.currentConditions(); {
 	case c.Stopping:
 		return errors.New("stopping")
-	case c.DiskFull:
+	case c.DiskFull():
 		return errors.New("the disk is full")
 	case n.stalled.Load():
 		return errors.New("the disk has stalled")

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"heatsink/internal/link"
+	"heatsink/internal/wait"
 	"heatsink/internal/wire"
 )
 
@@ -68,7 +69,7 @@ func (in *inbox) post(call func(now time.Duration)) {
 	in.mu.Lock()
 	in.events = append(in.events, event{call: call})
 	in.mu.Unlock()
-	signal(in.wake)
+	wait.Wake(in.wake)
 }
 
 // deliver queues a peer's message, waiting for room if need be. The caller signals wake.
@@ -81,7 +82,7 @@ func (in *inbox) deliver(ctx context.Context, from *wire.Identity, m *wire.PeerM
 		}
 		drained := in.drained
 		in.mu.Unlock()
-		signal(in.wake)
+		wait.Wake(in.wake)
 		select {
 		case <-drained:
 		case <-ctx.Done():

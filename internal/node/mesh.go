@@ -12,6 +12,7 @@ import (
 	"heatsink/internal/link"
 	"heatsink/internal/peers"
 	"heatsink/internal/replica"
+	"heatsink/internal/wait"
 	"heatsink/internal/wire"
 )
 
@@ -268,7 +269,7 @@ func (n *node) takeMessages(ctx context.Context, stream peerStream, batch *wire.
 			}
 		}
 		for _, m := range batch.Messages { // afterwards, so that one turn takes them all
-			signal(n.workerOf(m.Table).inbox.wake)
+			wait.Wake(n.workerOf(m.Table).inbox.wake)
 		}
 	}
 	return err

@@ -41,7 +41,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	m := n.disk.Metrics()
 	e.counter("syncs", "Syncs of the log, each shared by all that waited.", float64(n.syncer.busy.Count()))
 	e.counter("sync_seconds", "Time spent in those syncs.", time.Duration(n.syncer.spent.Load()).Seconds())
-	e.gauge("disk_full", "1 while writes are refused for lack of room.", oneIf(n.currentConditions().DiskFull))
+	e.gauge("disk_full", "1 while writes are refused for lack of room.", oneIf(n.currentConditions().DiskFull()))
 	e.gauge("disk_stalled", "1 while the disk doesn't answer.", oneIf(n.stalled.Load()))
 	e.gauge("disk_bytes", "Size of the store's files.", float64(m.DiskSpaceUsage()))
 	e.gauge("compaction_debt_bytes", "Data that compactions have yet to rewrite.", float64(m.Compact.EstimatedDebt))

@@ -208,7 +208,8 @@ func (n *node) start(life context.Context) {
 	}
 	n.tasks.Go(func() { n.syncer.run(life) })
 	n.tasks.Go(n.mesh.run)
-	n.tasks.Go(n.watchDisk)
+	n.tasks.Go(n.watchStalls)
+	n.tasks.Go(n.watchRoom)
 }
 
 // now is the one clock of the node's decisions.
@@ -228,7 +229,7 @@ func (n *node) changeConditions(change func(*shard.Conditions)) {
 	for _, w := range n.workers {
 		w.inbox.post(func(now time.Duration) { w.shard.SetConditions(now, c) })
 	}
-	signal(n.reportNow)
+	wait.Wake(n.reportNow)
 }
 
 func (n *node) currentConditions() shard.Conditions {
@@ -252,12 +253,4 @@ func (n *node) handOver() {
 	}
 	slog.Info("stopping", "still_leading", s.Leaders)
 	wait.For(n.life, farewell)
-}
-
-// signal wakes the channel's reader, now or when it next looks. The channel holds one.
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }

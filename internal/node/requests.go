@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"heatsink/internal/link"
+	"heatsink/internal/wait"
 	"heatsink/internal/wire"
 )
 
@@ -69,7 +70,7 @@ func (n *node) readRequests(stream requestStream, r *routerStream) error {
 			}
 		}
 		for _, req := range batch.Requests { // afterwards, so that one turn takes them all
-			signal(n.workerOf(req.Table).inbox.wake)
+			wait.Wake(n.workerOf(req.Table).inbox.wake)
 		}
 	}
 }

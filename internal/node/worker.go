@@ -12,6 +12,7 @@ import (
 	"heatsink/internal/shard"
 	"heatsink/internal/stall"
 	"heatsink/internal/store"
+	"heatsink/internal/wait"
 	"heatsink/internal/wire"
 )
 
@@ -44,9 +45,9 @@ func (w *worker) load(index, count int) {
 func (w *worker) run(ctx context.Context) {
 	// The timer only ever moves earlier. Deadlines mostly recede, and a needless flush is
 	// cheaper than resetting it at every turn.
-	timer := time.AfterFunc(0, func() { signal(w.inbox.wake) })
+	timer := time.AfterFunc(0, func() { wait.Wake(w.inbox.wake) })
 	defer timer.Stop()
-	defer context.AfterFunc(ctx, func() { signal(w.inbox.wake) })()
+	defer context.AfterFunc(ctx, func() { wait.Wake(w.inbox.wake) })()
 	var t turn
 	var alarm time.Duration
 	for ctx.Err() == nil {
@@ -134,7 +135,7 @@ func (w *worker) WallClock(address string) int64 {
 
 func (w *worker) Sync(ticket uint64) {
 	w.ticket.Store(ticket)
-	signal(w.node.syncer.wake)
+	wait.Wake(w.node.syncer.wake)
 }
 
 func (w *worker) SendSnapshot(snap *shard.Snapshot) { w.node.snapshots.send(w, snap) }

@@ -221,21 +221,21 @@ func TestStoppingNodeHandsOverAndLeavesNothingUnknown(t *testing.T) {
 
 func TestFullDisksRefuseWritesUntilThereIsRoom(t *testing.T) {
 	st := newStage(t, "a", "b", "c")
-	fill := func(name string, full bool) {
+	fill := func(name string, disk wire.Fullness) {
 		a := st.actors[name]
-		a.do(func() { a.shard.SetConditions(st.now, Conditions{DiskFull: full}) })
+		a.do(func() { a.shard.SetConditions(st.now, Conditions{Disk: disk}) })
 	}
-	fill("b", true)
+	fill("b", wire.Fullness_FULL)
 	st.do(st.increment(1))
 	st.do(st.increment(1))
-	fill("c", true)
+	fill("c", wire.Fullness_FULL)
 	st.do(st.increment(1)) // tells the leader
 	if r := st.ask("a", st.increment(1)); r.GetRefusal() != wire.Refusal_BUSY {
 		t.Fatalf("got %v with two disks full", r)
 	}
 	st.wantCount(1, 3)
-	fill("b", false)
-	fill("c", false)
+	fill("b", wire.Fullness_ROOMY)
+	fill("c", wire.Fullness_ROOMY)
 	st.do(st.increment(1))
 	st.wantSettled(1, "a", "b", "c")
 }
@@ -255,19 +255,19 @@ func TestDeletesMayUseTheReserveButNotTheLastOfIt(t *testing.T) {
 		return req
 	}
 	st.do(st.increment(1))
-	set(Conditions{DiskFull: true}, "a", "b", "c")
+	set(Conditions{Disk: wire.Fullness_FULL}, "a", "b", "c")
 	st.do(remove())
 	st.wantCount(1, 0)
 	if r := st.ask("a", st.increment(1)); !r.GetDiskFull() {
 		t.Fatalf("got %v for a write to full disks", r)
 	}
-	set(Conditions{DiskFull: true, DiskSpent: true}, "b")
+	set(Conditions{Disk: wire.Fullness_SPENT}, "b")
 	logged := st.holder("b", 1).replica.State().Applied
 	st.do(remove())
 	if st.run(time.Second); st.holder("b", 1).replica.State().Applied != logged {
 		t.Error("a spent disk was written to, though the others made a majority")
 	}
-	set(Conditions{DiskFull: true, DiskSpent: true}, "c")
+	set(Conditions{Disk: wire.Fullness_SPENT}, "c")
 	if r := st.ask("a", remove()); !r.GetDiskFull() {
 		t.Fatalf("got %v for a delete with two disks spent", r)
 	}
@@ -278,7 +278,7 @@ func TestSweepsGoOnWhenEveryDiskIsFull(t *testing.T) {
 	st.do(st.increment(1))
 	for _, name := range st.names {
 		a := st.actors[name]
-		a.do(func() { a.shard.SetConditions(st.now, Conditions{DiskFull: true}) })
+		a.do(func() { a.shard.SetConditions(st.now, Conditions{Disk: wire.Fullness_FULL}) })
 	}
 	st.run(12 * time.Minute)
 	if ledger := st.holder("a", 1).replica.State().Ledger; ledger.Volumes[ledger.Open].KeepUntilMs != 0 {

@@ -45,19 +45,10 @@ func newHost(cfg *Config) *host {
 
 func (h *host) Self() *wire.Identity                     { return h.cfg.Self }
 func (h *host) Rand() *rand.Rand                         { return h.cfg.Rand }
-func (h *host) MayLead() bool                            { return !h.conditions.Stopping && !h.conditions.DiskFull }
+func (h *host) MayLead() bool                            { return !h.conditions.Stopping && !h.conditions.DiskFull() }
+func (h *host) Fullness() wire.Fullness                  { return h.conditions.Disk }
 func (h *host) Lost(store uint64) bool                   { return slices.Contains(h.conditions.LostStores, store) }
 func (h *host) Send(address string, m *wire.PeerMessage) { h.cfg.Env.Send(address, m) }
-
-func (h *host) Fullness() wire.Fullness {
-	switch {
-	case h.conditions.DiskSpent:
-		return wire.Fullness_SPENT
-	case h.conditions.DiskFull:
-		return wire.Fullness_FULL
-	}
-	return wire.Fullness_ROOMY
-}
 
 func (h *host) LogLimits() replica.LogLimits {
 	return cmp.Or(h.cfg.LogLimits, replica.DefaultLogLimits)

@@ -161,7 +161,7 @@ func TestMoveToANodeThatCantTakeItIsGivenUp(t *testing.T) {
 		"its disk fills once it has its snapshot": func(st *stage) {
 			d := st.actors["d"]
 			st.runUntil(time.Second, func() bool { return st.holder("d", 1) != nil })
-			d.shard.SetConditions(st.now, Conditions{DiskFull: true})
+			d.shard.SetConditions(st.now, Conditions{Disk: wire.Fullness_FULL})
 		},
 		"every snapshot fails": func(st *stage) { st.actors["d"].cramped = true },
 	} {

@@ -65,11 +65,13 @@ type Snapshot struct {
 
 // Conditions are the node's circumstances.
 type Conditions struct {
-	DiskFull   bool     // refuse writes that add data, and snapshots; hand leadership over
-	DiskSpent  bool     // as well as full: refuse deletes too
+	Disk       wire.Fullness
 	Stopping   bool     // hand leadership over, and take none
 	LostStores []uint64 // from control
 }
+
+// DiskFull reports whether to refuse snapshots and writes that add data, and to hand leadership over.
+func (c Conditions) DiskFull() bool { return c.Disk >= wire.Fullness_FULL }
 
 // Stats are a Shard's gauges and counters.
 type Stats struct {

@@ -90,7 +90,7 @@ func (s *Shard) receiver(h *wire.SnapshotHeader) (*group, error) {
 	switch g := s.group(desc.Table, desc.Id); {
 	case h.ToStore != s.cfg.Self.Store || g == nil || g.name.Replica != h.To:
 		return nil, errors.New("no such replica here")
-	case s.host.conditions.DiskFull:
+	case s.host.conditions.DiskFull():
 		return nil, errors.New("the disk is full")
 	case g.table.overlaps(desc):
 		return nil, errors.New("the range is still held by a replica that has yet to split, or to be removed")

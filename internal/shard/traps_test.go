@@ -185,7 +185,7 @@ func TestHandoverDuringASplitLeavesBothPiecesLed(t *testing.T) {
 
 func TestEmptyNewcomerDoesNotWeakenTheQuorum(t *testing.T) {
 	st := newStage(t, "a", "b", "c", "d")
-	st.actors["d"].shard.SetConditions(st.now, Conditions{DiskFull: true}) // so it takes no snapshot
+	st.actors["d"].shard.SetConditions(st.now, Conditions{Disk: wire.Fullness_FULL}) // so it takes no snapshot
 	st.admin(1, st.moveOp("c", "d"))
 	st.run(5 * time.Second)
 	st.kill("a")

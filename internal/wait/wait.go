@@ -1,4 +1,4 @@
-// Package wait lets time pass, for code that must stop when its context ends.
+// Package wait lets time pass, for code that must stop when its context ends, and wakes those who wait.
 package wait
 
 import (
@@ -15,4 +15,12 @@ func For(ctx context.Context, d time.Duration) bool {
 		}
 	}
 	return ctx.Err() == nil
+}
+
+// Wake wakes the channel's reader, now or when it next looks. The channel holds one.
+func Wake(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
 }

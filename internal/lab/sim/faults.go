@@ -6,6 +6,7 @@ import (
 
 	"heatsink/internal/lab/history"
 	"heatsink/internal/store/memory"
+	"heatsink/internal/wire"
 )
 
 // faults overlap freely: any number of nodes may be down, paused or cut off at once.
@@ -241,13 +242,13 @@ func (f *faults) degrade(m *machine) func() {
 }
 
 func (f *faults) fillDisk(m *machine) func() {
-	set := func(full bool) {
-		if m.diskFull = full; m.process != nil {
+	set := func(is wire.Fullness) {
+		if m.fullness = is; m.process != nil {
 			m.process.tellConditions()
 		}
 	}
-	set(true)
-	return func() { set(false) }
+	set(wire.Fullness_FULL)
+	return func() { set(wire.Fullness_ROOMY) }
 }
 
 func (f *faults) swap(m *machine, d disk) func() {

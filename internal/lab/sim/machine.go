@@ -23,7 +23,7 @@ type machine struct {
 	wallError time.Duration
 	syncTime  time.Duration
 	stall     time.Duration // how long a shard may take to get round to its work
-	diskFull  bool
+	fullness  wire.Fullness
 	logLimits replica.LogLimits
 }
 

@@ -102,7 +102,7 @@ func (p *process) tick() { p.after(p.until(p.tracker.Tick(p.now())), p.tick) }
 func (p *process) workerOf(table uint64) *worker { return p.workers[shard.Of(table, len(p.workers))] }
 
 func (p *process) tellConditions() {
-	c := shard.Conditions{DiskFull: p.machine.diskFull, Stopping: p.stopping}
+	c := shard.Conditions{Disk: p.machine.fullness, Stopping: p.stopping}
 	for _, k := range p.workers {
 		k.post(func() { k.shard.SetConditions(p.now(), c) })
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"log/slog"
 	"sync"
 	"sync/atomic"
 
@@ -25,14 +24,17 @@ type Engine struct {
 	id      uint64
 	fresh   bool
 
-	full    atomic.Bool
-	starved atomic.Int32 // writes that are waiting for room
+	room      *room
+	scheduler *scheduler
 
 	committing atomic.Int32 // batches
 	logCall    atomic.Int64 // when the write or sync of the log that is in progress began, or zero
 	plodded    atomic.Bool
 
-	reclaims   chan []store.Span
+	// Items are many, and must not crowd a whole table out of the queue for compaction.
+	deletedSpans, deletedItems chan []store.Span
+	deleted                    atomic.Bool // something was queued since restLoop last flushed
+
 	stop       context.CancelFunc
 	background sync.WaitGroup
 }
@@ -137,7 +139,7 @@ func (b *batch) Set(key, value []byte) { b.engine.check(b.writes.Set(key, value,
 // come to it by themselves, since it is writes that set them off.
 func (b *batch) Delete(key []byte) {
 	b.engine.check(b.writes.Delete(key, nil))
-	if b.engine.full.Load() && store.Family(key[0]) == store.Items {
+	if b.engine.room.full.Load() && store.Family(key[0]) == store.Items {
 		end := append(bytes.Clone(key), 0)
 		b.freed = append(b.freed, store.Span{Start: end[:len(key)], End: end})
 	}
@@ -169,7 +171,7 @@ func (b *batch) Commit() {
 		b.engine.committing.Add(-1)
 	}
 	if b.freed != nil {
-		b.engine.Reclaim(b.freed)
+		b.engine.reclaim(b.engine.deletedItems, b.freed)
 	}
 	b.engine.check(b.writes.Close())
 	*b = batch{} // Pebble reuses the batch, so a late call must not reach it
@@ -207,37 +209,3 @@ func (v view) Each(visit func(key, value []byte) bool) {
 }
 
 func (v view) Close() { v.engine.check(v.from.Close()) }
-
-const (
-	// maxReclaims bounds the queue. What doesn't fit is freed by ordinary compactions, later.
-	maxReclaims = 256
-	// minReclaim is the least that is worth rewriting the neighbouring files for, unless the disk is full.
-	minReclaim = 256 << 10
-)
-
-// Reclaim implements store.Engine.
-func (e *Engine) Reclaim(spans []store.Span) {
-	select {
-	case e.reclaims <- spans:
-	default:
-	}
-}
-
-func (e *Engine) reclaimLoop(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case spans := <-e.reclaims:
-			for _, span := range spans {
-				size, err := e.db.EstimateDiskUsage(span.Start, span.End)
-				if err == nil && (size >= minReclaim || e.full.Load()) {
-					err = e.db.Compact(ctx, span.Start, span.End, false)
-				}
-				if err != nil && ctx.Err() == nil {
-					slog.Warn("deleted data could not be freed yet", "err", err)
-				}
-			}
-		}
-	}
-}

@@ -52,6 +52,8 @@ func (e *Engine) markDamaged(why error) {
 func (e *Engine) backgroundError(err error) {
 	if isDamage(err) {
 		e.fail(err)
+	} else if isNoRoom(err) {
+		e.scheduler.pause()
 	}
 	slog.Warn("a flush or compaction failed", "err", err)
 }
@@ -71,48 +73,6 @@ func (l logger) Fatalf(format string, args ...any) {
 	l.engine.fail(err)
 }
 
-// maxLastRoom is enough for the flushes and compactions that are under way.
-const maxLastRoom = 256 << 20
-
-// Fullness looks at the disk. It is full once it is down to its reserve, and stays so until a quarter
-// more than that is free, so that the answer doesn't flutter. It is spent once most of the reserve is gone too.
-func (e *Engine) Fullness() (full, spent bool) {
-	if usage, err := e.fs.GetDiskUsage(e.path()); err == nil {
-		need := uint64(e.options.Reserve)
-		if e.full.Load() {
-			need += need / 4
-		}
-		e.full.Store(usage.AvailBytes < need)
-		spent = usage.AvailBytes < uint64(min(e.options.Reserve/4, maxLastRoom))
-	}
-	spent = spent || e.WaitingForRoom()
-	return e.full.Load() || spent, spent
-}
-
-// WaitingForRoom reports whether the reserve is gone too, so that some write is blocked until space is freed.
-func (e *Engine) WaitingForRoom() bool { return e.starved.Load() > 0 }
-
-// patiently repeats a write for as long as it fails for lack of room. Unlike a sync, a write
-// that failed has lost nothing, and to Pebble it is then merely slow instead of fatal.
-func (e *Engine) patiently(write func() error) error {
-	const retryEvery = 100 * time.Millisecond
-	err := write()
-	if !isNoRoom(err) {
-		return err
-	}
-	slog.Error("the disk has no room at all; waiting for some", "dir", e.path())
-	e.starved.Add(1)
-	defer e.starved.Add(-1)
-	for ; isNoRoom(err); err = write() {
-		time.Sleep(retryEvery)
-	}
-	return err
-}
-
-func isNoRoom(err error) bool {
-	return err != nil && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT))
-}
-
 // synced never lets a failed sync return. The kernel has marked the lost pages clean,
 // so a second try would succeed without writing them.
 func (e *Engine) synced(err error) error {
@@ -123,7 +83,7 @@ func (e *Engine) synced(err error) error {
 	return nil
 }
 
-// A guardedFS stands under Pebble, and applies patiently and synced to every file that it writes.
+// A guardedFS stands under Pebble, and decides what a lack of room or a failed sync means for each file that it writes.
 type guardedFS struct {
 	vfs.FS
 	engine *Engine
@@ -144,27 +104,56 @@ func (g guardedFS) OpenDir(name string) (vfs.File, error) {
 func (g guardedFS) Unwrap() vfs.FS { return g.FS }
 
 func (g guardedFS) guard(category vfs.DiskWriteCategory, open func() (vfs.File, error)) (file vfs.File, err error) {
-	if err := g.engine.patiently(func() error { file, err = open(); return err }); err != nil {
+	if err := g.engine.write(category, func() error { file, err = open(); return err }); err != nil {
 		return nil, err
 	}
 	if category == logCategory {
 		file = logFile{file, &g.engine.logCall}
 	}
-	return guardedFile{file, g.engine}, nil
+	return guardedFile{file, g.engine, category}, nil
+}
+
+// compactionCategory is how Pebble marks the output of compactions, but not of flushes.
+const compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+
+var errCramped = fmt.Errorf("what room is left is for the log: %w", syscall.ENOSPC)
+
+// write waits for room, unless it is for a compaction. That holds its output and its input
+// at once, so it may well be what took the room, and abandoning it gives the room back.
+func (e *Engine) write(category vfs.DiskWriteCategory, write func() error) error {
+	switch {
+	case category != compactionCategory:
+		return e.room.patiently(write)
+	case !e.room.mayCompact():
+		return errCramped
+	}
+	return write()
 }
 
 type guardedFile struct {
 	vfs.File
-	engine *Engine
+	engine   *Engine
+	category vfs.DiskWriteCategory
 }
 
 func (f guardedFile) Write(p []byte) (written int, err error) {
-	err = f.engine.patiently(func() error {
+	err = f.engine.write(f.category, func() error {
 		n, err := f.File.Write(p[written:])
 		written += n
 		return err
 	})
+	f.engine.room.wrote(written)
 	return written, err
+}
+
+// Preallocate only makes the log's syncs quicker, which is not worth a full disk's room.
+func (f guardedFile) Preallocate(offset, length int64) error {
+	room := f.engine.room
+	if room.look(); room.full.Load() {
+		return nil
+	}
+	defer room.wrote(int(length))
+	return f.File.Preallocate(offset, length)
 }
 
 func (f guardedFile) Sync() error     { return f.sync(f.File.Sync) }

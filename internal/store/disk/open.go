@@ -7,6 +7,7 @@
 //	LOCK          keeps a second process out
 //	data/         Pebble's files
 //	staging/      snapshots on their way in; emptied at start
+//	BALLAST       holds some room, once the disk is nearly full; see room
 //	DAMAGED       left by a run that found data/ untrustworthy
 //	damaged-*/    an earlier data/, set aside; the operator may delete it
 package disk
@@ -68,7 +69,8 @@ func Open(o Options) (*Engine, error) {
 	if o.exit == nil {
 		o.exit = func() { os.Exit(1) }
 	}
-	e := &Engine{options: o, reclaims: make(chan []store.Span, maxReclaims)}
+	e := &Engine{options: o, room: newRoom(o)}
+	e.deletedSpans, e.deletedItems = make(chan []store.Span, maxReclaims), make(chan []store.Span, maxReclaims)
 	e.fs = guardedFS{o.fs, e}
 	if err := e.claimFolder(); err != nil {
 		return nil, err
@@ -86,7 +88,9 @@ func Open(o Options) (*Engine, error) {
 	e.settleInstalls()
 	ctx, stop := context.WithCancel(context.Background())
 	e.stop = stop
-	e.background.Go(func() { e.reclaimLoop(ctx) })
+	e.background.Go(func() { e.reclaimLoop(ctx, e.deletedSpans) })
+	e.background.Go(func() { e.reclaimLoop(ctx, e.deletedItems) })
+	e.background.Go(func() { e.restLoop(ctx) })
 	return e, nil
 }
 
@@ -122,6 +126,7 @@ func (e *Engine) openData() (err error) {
 		why, _ := io.ReadAll(note)
 		return fmt.Errorf("%w: %s", errDamaged, why)
 	}
+	e.scheduler = newScheduler()
 	e.pebble = e.pebbleOptions()
 	e.db, err = pebble.Open(e.path("data"), e.pebble)
 	if isDamage(err) || errors.Is(err, fs.ErrNotExist) {
@@ -196,10 +201,9 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		// Memtables are charged to the cache, and start small: an idle node holds almost nothing.
 		MemTableSize:                uint64(min(max(e.options.Cache/8, minMemTable), maxMemTable)),
 		MemTableStopWritesThreshold: 4,
-		// A write stall would stop every partition alike. Reads get slower first.
-		L0StopWritesThreshold:      200,
-		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
-		MaxOpenFiles:               10_000,
+		L0StopWritesThreshold:       maxTopLayers,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		MaxOpenFiles:                10_000,
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { e.fail(fmt.Errorf("%w: %s", errDamaged, info)) },
 			BackgroundError: e.backgroundError,
@@ -207,9 +211,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		},
 	}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the lower levels inherit it
-	// The usual scheduler wakes ten times a second for ever, nine tenths of an idle node's CPU.
-	// This is the same one without the ticker; it still acts whenever a compaction ends.
-	o.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	o.Experimental.CompactionScheduler = e.scheduler
 	o.EnsureDefaults()
 	return o
 }

@@ -49,7 +49,7 @@ func (s *staged) Add(key, value []byte) error {
 	if bytes.Compare(key, s.last) <= 0 || !slices.ContainsFunc(s.spans, func(s store.Span) bool { return s.Contains(key) }) {
 		return fmt.Errorf("key %x is out of order or outside the staged spans", key)
 	}
-	if s.engine.full.Load() {
+	if s.engine.room.full.Load() {
 		return errFull
 	}
 	s.last = append(s.last[:0], key...)
