@@ -16,6 +16,7 @@ import (
 
 	"heatsink/internal/budget"
 	"heatsink/internal/heat"
+	"heatsink/internal/keyspace"
 	"heatsink/internal/split"
 	"heatsink/internal/wire"
 )
@@ -40,7 +41,12 @@ type Config struct {
 	Address string         // of this node, as directories name it
 	Boot    uint64         // differs from one run of the process, and so of its clock, to the next
 	Hints   *heat.Bulletin // shared by the node's shards
+	Minted  Ledger         // may be nil
 }
+
+// A Ledger is told of each stretch of time for which a range's slice is minted.
+// No one node can tell that a token is minted only once; whoever keeps a ledger for all of them can.
+type Ledger func(table uint64, hashes keyspace.Range, from, to time.Duration)
 
 // Counters count requests since the process started, apart from Units and Borrowed.
 type Counters struct {

@@ -246,6 +246,9 @@ func (t *Table) mint(now time.Duration) {
 		} else {
 			p.mintedTo, p.since = now, now // what it had saved is expiring, so it will have to start afresh
 		}
+		if ledger, from, to := t.gate.cfg.Minted, max(from, now-budget.Life), min(now, until); ledger != nil && from < to {
+			ledger(t.id, p.desc.Range(), from, to)
+		}
 		if until >= now && from == t.live.minted {
 			together += p.share
 		} else {

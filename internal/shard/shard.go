@@ -51,6 +51,7 @@ type Config struct {
 	TrustDisk    bool              // the operator vouches that the disk is not an old copy
 	ItemCache    int               // bytes for the items read and written most lately
 	LogLimits    replica.LogLimits // zero for the default
+	Minted       admission.Ledger  // may be nil
 }
 
 // Of returns the shard that owns a table.
@@ -110,7 +111,7 @@ type Shard struct {
 func Open(now time.Duration, cfg Config) *Shard {
 	s := &Shard{cfg: cfg, now: now, tables: map[uint64]*table{}}
 	s.host = newHost(&s.cfg)
-	s.gate = admission.New(admission.Config{Address: cfg.Self.Address, Boot: cfg.Self.Boot, Hints: cfg.Hints}, gatekeeper{s})
+	s.gate = admission.New(admission.Config{Address: cfg.Self.Address, Boot: cfg.Self.Boot, Hints: cfg.Hints, Minted: cfg.Minted}, gatekeeper{s})
 	mine := func(table uint64) bool { return Of(table, cfg.Count) == cfg.Index }
 	s.loadDirectories(mine)
 	for _, stored := range replica.Find(cfg.Engine, mine) {

@@ -91,7 +91,12 @@ func (n *network) lose(p packet) {
 }
 
 func (n *network) refuse(dialler *process, by *machine) {
-	dialler.after(2*n.latency(), func() { dialler.tracker.Refused(dialler.now(), by.address) })
+	dialler.after(2*n.latency(), func() {
+		if p := by.process; p != nil {
+			p.refusals = append(p.refusals, n.w.now)
+		}
+		dialler.tracker.Refused(dialler.now(), by.address)
+	})
 }
 
 // closed resets the connections to a process that has ended. Those who hear of it redial, and are refused.

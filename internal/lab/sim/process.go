@@ -29,7 +29,8 @@ type process struct {
 	pauses   int
 	deferred []func() // until the pause ends
 	stopping bool
-	owed     int // replies
+	owed     int             // replies
+	refusals []time.Duration // when peers were told that it had gone, though it hadn't
 }
 
 func newProcess(m *machine, self *wire.Identity) *process {
@@ -42,8 +43,8 @@ func newProcess(m *machine, self *wire.Identity) *process {
 		p.workers = append(p.workers, k)
 		k.shard = shard.Open(p.now(), shard.Config{
 			Self: self, Index: i, Count: count, Engine: m.disk.Engine, Env: k, Hints: &p.hints, LogLimits: m.logLimits,
-			ItemCache: 32 << 10,
-			Rand:      rand.New(rand.NewPCG(w.id(), 0)), Log: slog.New(slog.DiscardHandler),
+			ItemCache: 32 << 10, Minted: p.minted,
+			Rand: rand.New(rand.NewPCG(w.id(), 0)), Log: slog.New(slog.DiscardHandler),
 		})
 	}
 	p.tellConditions()
@@ -68,6 +69,11 @@ func (p *process) countStats() {
 
 func (p *process) now() time.Duration {
 	return time.Duration(float64(p.w.now-p.started) * p.machine.rate)
+}
+
+// worldTime returns the world's time at which the process's clock read at.
+func (p *process) worldTime(at time.Duration) time.Duration {
+	return p.started + time.Duration(float64(at)/p.machine.rate)
 }
 
 // until returns the world's time that passes before the process's clock reads at.

@@ -37,6 +37,7 @@ const (
 	StaysUp      history.Promise = "one fault at a time stops no key's writes for long"
 	Agrees       history.Promise = "replicas hold the same bytes"
 	AnswersOnce  history.Promise = "a node answers each request exactly once"
+	MintsOnce    history.Promise = "no token is minted twice"
 	FallsSilent  history.Promise = "idle groups send nothing"
 	DoesNotCrash history.Promise = "no node panics or spins"
 )
@@ -66,9 +67,10 @@ type world struct {
 	clients  *clients
 	faults   *faults
 
-	history  history.History
-	counts   map[string]int
-	breaches []breach
+	history   history.History
+	counts    map[string]int
+	stretches []stretch
+	breaches  []breach
 }
 
 type breach struct {
@@ -82,6 +84,7 @@ func Run(seed uint64, trace io.Writer) Result {
 	w.history = history.History{Seed: seed, Ceiling: ceiling, Budgets: map[string]history.Budget{}}
 	w.play()
 	w.clients.abandon()
+	w.checkMinting()
 	w.counts["events"] = int(w.serial)
 	report := history.Check(&w.history)
 	for _, b := range w.breaches {
