@@ -20,6 +20,7 @@ wrong answers don't suffer from that. Latencies do.
 
 - [consensus](consensus.md): Raft without its clock, one thread for a table, splits without elections
 - [liveness](liveness.md): nodes ping, groups sleep
+- [minting](minting.md): one minter at a time, and the three ways in which there were two
 - [old-disks](old-disks.md): suspect every restart
 - [storage](storage.md): one Pebble, and a disk that misbehaves
 - [bad-disks](bad-disks.md): syncs that fail or hang, full disks and flipped bits, on real processes

@@ -20,7 +20,7 @@ arrivals instead would keep a node "alive" that can talk but not hear, and its l
 A reset connection proves nothing, but a refused redial does, so a crash is known in milliseconds.
 A firewall that rejects connections looks the same. That is safe for reads and writes, which trust no
 clock. The rejected leader may mint for 0.6 s alongside its successor. The simulation has that fault,
-and the budget's bound has held under it; we have no proof that it always must.
+and the budget's bound has held under it, though [it needn't](minting.md#what-is-left).
 
 Pings have their own connection and never pass through a shard. A node that finds its own timer
 late gives every peer the time back, so waking from a pause accuses nobody.
@@ -84,7 +84,7 @@ Two rules close it, and `TestLeaderThatMissesTheEndOfItsHandoverMintsNoMore` has
 - A follower that learns of a new leader writes to the last one, which then checks on it and finds the later term.
   That covers an offer that is taken late. It costs two messages.
 
-The follower waits until it knows the new leader. Were it to write on seeing the new term, the old leader might step
+The second rule has since given way to [a stricter one](minting.md#three-causes). The follower used to wait until it knew the new leader: were it to write on seeing the new term, the old leader might step
 down and campaign against its own heir (reasoned, not run).
 
 The probe then found no overlap that long in 600 seeds. It found 247 of 60 ms or more, and all but one were in seeds with
@@ -102,8 +102,8 @@ answers for acceptance in the new epoch, and has a lease until it hears of the l
 A leader that has been stranded now forfeits the time until it is back (`TestAStrandedLeaderMintsNothingForTheTimeThatItWasAway`).
 Of the same 130 seeds, 70 then had an overlap, and 4 a made-up one. The change also alters their course, so that flatters it.
 
-So "one minter at a time" is still not exact. The largest overlap left adds up to 1.2 s in a run, over all partitions. Those that we looked
-at came with overloaded nodes, or just after a split; we did not trace them to a cause. The most that a table used in those 9,000 seeds was 105.4% of its budget.
+So "one minter at a time" was still not exact. The largest overlap left added up to 1.2 s in a run, over all partitions, and the most that a table used
+in those 9,000 seeds was 105.4% of its budget. [minting.md](minting.md) traces the rest, and closes them.
 
 ## A stream that nobody watches
 

@@ -10,7 +10,7 @@ are our own ideas, and their bugs need three or four things to coincide.
 20 s of faults under about 185 requests a second, with splits and moves going on, and takes about half
 a second of CPU. Its history goes to the same checker as the torture's. Then, with the faults ended, it looks inside:
 every group is whole within 30 s, replicas hold the same bytes, no removed replica lingers, each
-request got exactly one reply, and idle groups fall silent.
+request got exactly one reply, idle groups fall silent, and [no token was minted twice](minting.md).
 
     go test ./internal/lab/sim                                       # 200 seeds
     go test ./internal/lab/sim -run Seeds -seeds 10000 -timeout 3h -v
@@ -48,6 +48,8 @@ since any fix changes what a seed does next, so a seed that passes again proves 
 | 1 of 10,000 | A failover took 1.6 s. A node woke from a pause, read its pings, and only then ran its late timer, which added the pause to deadlines that had just been renewed. | The time given back never puts a deadline further off than a fresh echo would. Tested in `internal/peers`. |
 | 1 of 9,000 | A failover took 1.5 s. The follower with the better log polled three times before the other had given the leader up, and backed off. The other then polled in vain. | A poll from a worse log makes a replica that knows no leader ask again at once. |
 | 21 of 9,000, with a probe | A deposed leader made up a lapse in its lease, for time that its successor had minted. | See [liveness.md](liveness.md#old-answers-revived-a-lease). |
+| 15 of 2,000, once it was checked | Two nodes minted one slice at once, in three ways. | See [minting.md](minting.md). |
+| 1 of 1,000 | A group stayed dead. One voter's disk was lost, and only the replica that was leaving knew that a move had left its joint configuration. It had the longest log, so it refused its vote to the two who thought that they needed it, and as a learner it couldn't campaign. One crash of the leader at that moment is enough, until that leader returns. | An inquiry says what its sender has applied. A replica in a joint configuration, with no leader, commits as much of that as it holds. |
 | reading a trace | A follower with a full disk was offered a snapshot for every strong read. | At most five a second. No story. |
 
 Two failures were the test's. A run that was cut short didn't record its open attempts, so their writes

@@ -89,12 +89,20 @@ func (r *Replica) mustSplitFirst(later *wire.Descriptor) bool {
 		}
 		if r.office != nil { // its successor committed it
 			r.adoptTerm(r.term + 1)
-		} else if !r.raft.HasReady() { // or else Raft's log may differ from the one just read; the question will come again
-			r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), To: &r.id, Term: new(r.term), Commit: new(split.Index)})
+		} else {
+			r.commitTo(split.Index)
 		}
 		return true
 	}
 	return false
+}
+
+// commitTo commits, without a leader's word, an entry that has just been read from the log.
+// It does nothing if Raft's log may differ from that one: the question will come again.
+func (r *Replica) commitTo(index uint64) {
+	if !r.raft.HasReady() {
+		r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), To: &r.id, Term: new(r.term), Commit: &index})
+	}
 }
 
 func (r *Replica) trimLog() {

@@ -88,18 +88,6 @@ func (r *Replica) followUp(now time.Duration) {
 	}
 }
 
-// followLeader notes who leads, and gives that one's predecessor cause to check on this replica. Cut off from its
-// successor, an idle leader would hear of no later term, and would count on this node's support for ever.
-func (r *Replica) followLeader() {
-	if r.leader == 0 || r.leader == r.followed {
-		return
-	}
-	if r.office == nil && r.followed != r.id {
-		r.inquire(r.followed)
-	}
-	r.followed = r.leader
-}
-
 func (r *Replica) forgetLeader() {
 	must(r.raft.ForgetLeader())
 	if r.office == nil {
@@ -133,11 +121,8 @@ func (r *Replica) considerCandidate(now time.Duration, from uint64, m *wire.Raft
 	if poll {
 		r.hearSeeker(now, from)
 	}
-	theirTerm := m.Term
-	if poll {
-		theirTerm-- // a poll names the term that its sender would start
-	}
-	if theirTerm > r.term {
+	theirTerm := sendersTerm(m)
+	if theirTerm > r.raft.BasicStatus().GetTerm() {
 		// Somebody has already left our leader's term, and so a majority was ready to. If we are
 		// that leader this may be the only sign: every member that we know of may be gone.
 		if r.forgetLeader(); r.office != nil {
@@ -182,6 +167,9 @@ func (r *Replica) PeerChanged(now time.Duration, was, is Peer) {
 	for m := range r.Contacts {
 		if m.Address != is.Address {
 			continue
+		}
+		if m.Replica == r.pledge.petitioner { // nothing may be heard from a run that has ended
+			r.pledge.petition = nil
 		}
 		switch f := r.office.follower(m.Replica); {
 		case f != nil:

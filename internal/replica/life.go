@@ -92,7 +92,7 @@ func Hollow(now time.Duration, host Host, owner Owner, name Name) *Replica {
 // It takes the place of hollow, if there is one, and keeps that one's promises.
 //
 // The first member founds the group: it leads at once. If that is the leader of
-// parent, its followers' support carries over, so a split interrupts nothing.
+// parent, it mints on from the split once a follower has answered, so a split costs no tokens.
 func Create(now time.Duration, host Host, owner Owner, state *wire.PartitionState, hollow, parent *Replica) *Replica {
 	me := state.Desc.MemberOn(host.Self().Store)
 	state.Applied, state.AppliedTerm = firstIndex, firstTerm
@@ -129,7 +129,7 @@ func (r *Replica) found(now time.Duration, parent *Replica) {
 	r.term, r.leader = founderTerm, r.id
 	r.takeOffice(now)
 	if parent != nil && parent.office != nil {
-		r.office.inheritSupport(parent.office)
+		r.office.inherited = min(parent.SupportedUntil(), parent.office.wholeAt)
 	}
 }
 

@@ -183,6 +183,20 @@ func (r *Replica) applyMembership(now time.Duration, e *raftpb.Entry) {
 	}
 }
 
+// learnEndOfMove takes the last entry that another replica has applied. That one may be the leaver, and alone
+// in knowing that the joint configuration has ended. It can't campaign, and if its log is the longest it
+// won't vote for those who still think that they need it.
+func (r *Replica) learnEndOfMove(applied *wire.LogPosition) {
+	index := min(applied.GetIndex(), r.log.last.index)
+	if index <= r.commit || r.state == nil || r.memberAs(wire.Member_OUTGOING) == nil {
+		return
+	}
+	// An entry of the same term, and no later, comes from the same leader's log, and so is committed too.
+	if term, err := r.log.Term(index); err == nil && term == applied.Term {
+		r.commitTo(index)
+	}
+}
+
 func confState(desc *wire.Descriptor) *raftpb.ConfState {
 	cs := &raftpb.ConfState{AutoLeave: new(false)}
 	for _, m := range desc.GetMembers() {
@@ -226,7 +240,7 @@ func (r *Replica) Split(now time.Duration, proposal uint64, plan split.Plan) err
 	if !r.Propose(now, &wire.Command{Proposal: proposal, Kind: &wire.Command_Split{Split: cmd}}) {
 		return errBusy
 	}
-	r.office.changing = r.office.proposed
+	r.office.changing, r.office.split = r.office.proposed, r.office.proposed
 	return nil
 }
 

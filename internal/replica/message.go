@@ -84,7 +84,7 @@ func (r *Replica) receiveRaft(now time.Duration, from uint64, m *wire.RaftMessag
 		r.inquire(from) // it may be a member that this replica has forgotten, and know of others
 		return
 	}
-	if !r.vetted() {
+	if !r.vetted() || r.deferToLeader(from, m) {
 		return
 	}
 	switch raftpb.MessageType(m.Type) {
@@ -112,15 +112,19 @@ func (r *Replica) receiveRaft(now time.Duration, from uint64, m *wire.RaftMessag
 	default: // a read from one that has just stopped leading; the router will bring it itself
 		return
 	}
+	if fromLeader(raftpb.MessageType(m.Type)) {
+		r.renewPledge(m)
+	}
 	r.step(messageFromWire(from, r.id, m))
 }
 
 func (r *Replica) sendRaft(m *raftpb.Message) {
-	if m.GetType() == raftpb.MsgApp && r.office != nil && r.withhold(m) {
+	if r.withhold(m) {
 		return
 	}
 	out := messageToWire(m)
-	if m.GetType() == raftpb.MsgAppResp || m.GetType() == raftpb.MsgHeartbeatResp {
+	out.Round = r.roundOf(m)
+	if isAnswer(m.GetType()) {
 		out.Commit, out.Fullness = r.commit, r.host.Fullness()
 	}
 	r.send(m.GetTo(), &wire.PeerMessage{Kind: &wire.PeerMessage_Raft{Raft: out}})

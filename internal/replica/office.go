@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -42,6 +41,12 @@ type office struct {
 	// The latest change to the descriptor that was proposed is at or before this index.
 	changing uint64
 
+	// These bound its support (support.go).
+	round     uint64
+	split     uint64        // the index of the latest split proposed
+	wholeAt   time.Duration // when no follower could yet have applied that
+	inherited time.Duration // a founder's, from the partition that split
+
 	heir      uint64 // the replica that leadership is being handed to
 	heirSince time.Duration
 	reads     reads
@@ -51,9 +56,9 @@ type office struct {
 type follower struct {
 	id            uint64
 	match, commit uint64
-	// It is confirmed once it has accepted this leader during its node's present epoch.
-	confirmed bool
-	epoch     uint64
+	// It is confirmed once it has accepted this leader during its node's present epoch, by answering in this round or later.
+	confirmed    bool
+	epoch, round uint64
 	// It has caught up only when it reaches where the log ended when it was last doubted.
 	catchUpTo    uint64
 	progressed   bool          // since the last inspection
@@ -70,7 +75,7 @@ type follower struct {
 func (f *follower) full() bool { return f.fullness != wire.Fullness_ROOMY }
 
 func (r *Replica) takeOffice(now time.Duration) {
-	r.office = &office{since: now, interval: inspectionInterval, proposed: r.log.last.index + 1, urgent: r.log.last.index + 1}
+	r.office = &office{since: now, round: 1, interval: inspectionInterval, proposed: r.log.last.index + 1, urgent: r.log.last.index + 1}
 	r.enrolFollowers(now)
 }
 
@@ -90,7 +95,7 @@ func (r *Replica) enrolFollowers(now time.Duration) {
 		if f := r.office.follower(m.Replica); f != nil {
 			followers = append(followers, f)
 		} else if m.Replica != r.id {
-			followers = append(followers, &follower{id: m.Replica, catchUpTo: r.log.last.index, progressed: true, lastSeen: now})
+			followers = append(followers, &follower{id: m.Replica, round: r.office.round, catchUpTo: r.log.last.index, progressed: true, lastSeen: now})
 		}
 	}
 	r.office.followers = followers
@@ -108,19 +113,13 @@ func (o *office) follower(id uint64) *follower {
 	return nil
 }
 
-func (o *office) inheritSupport(parent *office) {
-	for _, f := range o.followers {
-		if p := parent.follower(f.id); p != nil {
-			f.confirmed, f.epoch = p.confirmed, p.epoch
-		}
-	}
-}
-
-// withhold reports whether an append is better not sent. Raft takes it for lost.
+// withhold reports whether a leader's message is better not sent. Raft takes it for lost.
 func (r *Replica) withhold(m *raftpb.Message) bool {
 	f := r.office.follower(m.GetTo())
 	switch {
-	case f == nil:
+	case m.GetType() == raftpb.MsgTimeoutNow: // the handover may have been called off since the last Flush
+		return f == nil || f.id != r.office.heir
+	case f == nil || m.GetType() != raftpb.MsgApp:
 		return false
 	case len(m.Entries) == 0: // it carries only the commit index
 		return !f.stalled && f.commit >= r.office.urgent
@@ -146,7 +145,7 @@ func (r *Replica) hearFollower(from uint64, m *wire.RaftMessage) {
 	if f == nil {
 		return
 	}
-	if !f.confirmed {
+	if !f.confirmed && m.Round >= f.round {
 		f.confirmed, f.epoch = true, r.host.Peer(r.state.Desc.Member(from).Address).Epoch
 	}
 	f.unanswered, f.silent, f.fullness = 0, false, m.Fullness
@@ -161,7 +160,8 @@ func (r *Replica) hearFollower(from uint64, m *wire.RaftMessage) {
 
 // doubt stops counting on a follower until it has answered a heartbeat.
 func (r *Replica) doubt(now time.Duration, f *follower) {
-	f.confirmed, f.stalled, f.catchUpTo, f.lastSeen = false, true, r.log.last.index, now
+	r.office.unconfirm(f)
+	f.stalled, f.catchUpTo, f.lastSeen = true, r.log.last.index, now
 	f.commit = 0 // it is not saved with every change, so a restart may have lowered it
 	r.raft.ReportUnreachable(f.id)
 	if f.id == r.office.heir {
@@ -228,7 +228,7 @@ func (r *Replica) disinherit(now time.Duration) {
 	r.raft.TransferLeader(r.id)
 	r.office.heir = 0
 	for _, f := range r.office.followers {
-		f.confirmed = false
+		r.office.unconfirm(f)
 	}
 	r.raft.Tick()
 }
@@ -268,28 +268,6 @@ func (r *Replica) Healthy() bool {
 func (r *Replica) caughtUp(f *follower) bool {
 	return f.confirmed && !f.full() && f.match > 0 && f.match >= f.catchUpTo && f.match+nearEntries >= r.commit &&
 		r.alive(r.state.Desc.Member(f.id))
-}
-
-// SupportedUntil returns until when no other replica can be elected, going by clocks.
-// Budgets rely on it. Reads and writes never do.
-func (r *Replica) SupportedUntil() time.Duration {
-	if r.office == nil {
-		return 0
-	}
-	supported := Majority(r.state.Desc, func(m *wire.Member) time.Duration {
-		f := r.office.follower(m.Replica)
-		if f == nil {
-			return math.MaxInt64
-		}
-		if epoch, until := r.host.Support(m.Address); f.confirmed && epoch == f.epoch {
-			return until
-		}
-		return 0
-	})
-	if r.office.heir != 0 { // followers vote for an heir whatever their nodes have promised
-		return min(supported, r.office.heirSince)
-	}
-	return supported
 }
 
 // Clock returns the partition's clock in milliseconds. It runs only under an established

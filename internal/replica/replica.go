@@ -73,9 +73,9 @@ type Replica struct {
 	raft  *raft.RawNode
 
 	term, leader, commit uint64 // as of the last Flush
-	followed             uint64 // the last leader that it knew, even if it has since given that one up
 
 	vetting *vetting // nil once nothing that it may have forgotten can matter
+	pledge  pledge   // to the leader that it follows
 	search  search   // for a leader, while none is known
 	office  *office  // nil unless it leads
 
@@ -204,6 +204,9 @@ func (r *Replica) wake(now time.Duration) {
 
 func (r *Replica) handleReady(now time.Duration, rd raft.Ready) {
 	term := r.term
+	if r.office != nil && !r.dividing() {
+		r.office.wholeAt = now
+	}
 	if rd.HardState != nil {
 		r.term, r.commit = rd.GetTerm(), rd.GetCommit()
 	}
@@ -219,7 +222,6 @@ func (r *Replica) handleReady(now time.Duration, rd raft.Ready) {
 	if r.office == nil && r.leader == r.id {
 		r.takeOffice(now)
 	}
-	r.followLeader()
 	for _, m := range rd.Messages {
 		switch m.GetType() {
 		case raftpb.MsgStorageAppend:

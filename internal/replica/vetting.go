@@ -139,7 +139,7 @@ func (r *Replica) floor() (floor position) {
 }
 
 func (r *Replica) inquire(of uint64) {
-	inquiry := &wire.Inquiry{}
+	inquiry := &wire.Inquiry{Applied: &wire.LogPosition{Term: r.state.GetAppliedTerm(), Index: r.state.GetApplied()}}
 	if r.vetting != nil {
 		inquiry.Nonce = r.vetting.nonce
 	}
@@ -157,6 +157,12 @@ func (r *Replica) inquireOfAll() {
 }
 
 func (r *Replica) receiveInquiry(now time.Duration, from uint64, q *wire.Inquiry) {
+	if r.office != nil && q.LaterTerm > r.term {
+		r.adoptTerm(q.LaterTerm)
+		r.restartSearch(now, candidateGrace) // the asker is about to vote for that term's candidate
+	} else if r.leader == 0 {
+		r.learnEndOfMove(q.Applied)
+	}
 	if slices.Contains(r.inquiries, inquiry{from, q.Nonce}) {
 		return // the heartbeats that it would set off bring more inquiries, and so on
 	}
@@ -198,7 +204,7 @@ func (r *Replica) receiveTestimony(now time.Duration, from uint64, t *wire.Testi
 		return
 	}
 	if from == r.leader && !t.Leading && (t.Term >= r.term || removes(t.Desc, from)) {
-		r.forgetLeader()
+		r.release(now)
 	}
 	known := r.Descriptor()
 	if r.state == nil && t.Desc.Member(r.id) != nil {

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"heatsink/internal/keyspace"
 	"heatsink/internal/store/memory"
 	"heatsink/internal/wire"
 )
@@ -465,10 +466,14 @@ func TestAnInquiryThatIsRepeatedBeforeItsAnswerCostsNothing(t *testing.T) {
 	}
 }
 
-// minters returns the nodes that believe that they alone may mint the first partition's tokens.
+// minters returns the nodes that believe that they alone may mint the tokens of the last hash.
 func (st *stage) minters() (names []string) {
 	for _, name := range st.names {
-		if s := st.actors[name].shard; s != nil && (gatekeeper{s}).MintUntil(testTable, firstPartition) > st.now {
+		s := st.actors[name].shard
+		if s == nil {
+			continue
+		}
+		if g := s.holder(testTable, keyspace.All.Last); g != nil && (gatekeeper{s}).MintUntil(testTable, g.name.Partition) > st.now {
 			names = append(names, name)
 		}
 	}
@@ -580,7 +585,6 @@ func TestLeadersLandOnBothSurvivors(t *testing.T) {
 	}
 }
 
-// The answers that bring it back may be old ones that the cut held up, so they don't show that it had no successor.
 func TestAStrandedLeaderMintsNothingForTheTimeThatItWasAway(t *testing.T) {
 	st := newStage(t, "a", "b", "c")
 	settings := st.holder("a", 1).replica.State().Settings.CloneVT()

@@ -196,7 +196,7 @@ func (l *leadership) review() {
 		l.choresDue = 0
 		return
 	} else if was {
-		// What brought it back may be old answers that a cut held up, so it may have had a successor all the same.
+		// A table with traffic has forfeited this time already. An idle one hasn't looked.
 		admission.Forfeit(l.s.now, l.g.name.Partition)
 		l.choresAt(l.s.now)
 	}

@@ -294,3 +294,21 @@ func TestAFounderDeposedBeforeItsFirstTurnKnowsIt(t *testing.T) {
 		t.Error("it believes that it leads a term that it never won, and so will never campaign")
 	}
 }
+
+// c, now a learner, has the longest log. b and d believe that they still need its vote.
+func TestGroupOutlivesALeaderThatToldOnlyTheLeaverOfTheEndOfAMove(t *testing.T) {
+	st := newStage(t, "a", "b", "c", "d")
+	left := func(name string) bool {
+		return st.holder(name, 1).replica.State().Desc.Member(3).GetRole() == wire.Member_LEARNER
+	}
+	ends := st.holder("a", 1).replica.State().Applied + 3 // the third entry of a move leaves the joint configuration
+	st.drop = func(from, to string, m *wire.PeerMessage) bool {
+		return from == "a" && to != "c" && m.GetRaft().GetCommit() >= ends
+	}
+	st.admin(1, st.moveOp("c", "d"))
+	if st.run(time.Second); !left("c") || left("b") || left("d") {
+		t.Fatal("c is not alone in knowing")
+	}
+	st.kill("a")
+	st.do(st.increment(1))
+}

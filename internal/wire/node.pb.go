@@ -478,6 +478,8 @@ func (*PeerMessage_Admission) isPeerMessage_Kind() {}
 type Inquiry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	LaterTerm     uint64                 `protobuf:"varint,2,opt,name=later_term,json=laterTerm,proto3" json:"later_term,omitempty"` // to a leader: some replica has reached this term, so step down
+	Applied       *LogPosition           `protobuf:"bytes,3,opt,name=applied,proto3" json:"applied,omitempty"`                       // the last entry that the sender has applied, and so knows to be committed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -517,6 +519,20 @@ func (x *Inquiry) GetNonce() uint64 {
 		return x.Nonce
 	}
 	return 0
+}
+
+func (x *Inquiry) GetLaterTerm() uint64 {
+	if x != nil {
+		return x.LaterTerm
+	}
+	return 0
+}
+
+func (x *Inquiry) GetApplied() *LogPosition {
+	if x != nil {
+		return x.Applied
+	}
+	return nil
 }
 
 // A Testimony answers an Inquiry, or tells a replica unasked that it was removed.
@@ -1729,9 +1745,12 @@ const file_node_proto_rawDesc = "" +
 	"\ttestimony\x18\a \x01(\v2\x16.heatsink.v1.TestimonyH\x00R\ttestimony\x12=\n" +
 	"\tadmission\x18\b \x01(\v2\x1d.heatsink.v1.AdmissionMessageH\x00R\tadmission\x12\x19\n" +
 	"\bto_store\x18\t \x01(\x06R\atoStoreB\x06\n" +
-	"\x04kind\"\x1f\n" +
+	"\x04kind\"r\n" +
 	"\aInquiry\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xf8\x01\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
+	"\n" +
+	"later_term\x18\x02 \x01(\x04R\tlaterTerm\x122\n" +
+	"\aapplied\x18\x03 \x01(\v2\x18.heatsink.v1.LogPositionR\aapplied\"\xf8\x01\n" +
 	"\tTestimony\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12+\n" +
 	"\x04desc\x18\x02 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x12\x12\n" +
@@ -1883,13 +1902,14 @@ var file_node_proto_goTypes = []any{
 	nil,                      // 20: heatsink.v1.NodeReport.DirectoriesEntry
 	(*RaftMessage)(nil),      // 21: heatsink.v1.RaftMessage
 	(*AdmissionMessage)(nil), // 22: heatsink.v1.AdmissionMessage
-	(*Descriptor)(nil),       // 23: heatsink.v1.Descriptor
-	(*PartitionState)(nil),   // 24: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 25: heatsink.v1.Directory
-	(*Settings)(nil),         // 26: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 27: heatsink.v1.HeatQuestion
-	(*HeatReport)(nil),       // 28: heatsink.v1.HeatReport
-	(*Route)(nil),            // 29: heatsink.v1.Route
+	(*LogPosition)(nil),      // 23: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 24: heatsink.v1.Descriptor
+	(*PartitionState)(nil),   // 25: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 26: heatsink.v1.Directory
+	(*Settings)(nil),         // 27: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 28: heatsink.v1.HeatQuestion
+	(*HeatReport)(nil),       // 29: heatsink.v1.HeatReport
+	(*Route)(nil),            // 30: heatsink.v1.Route
 }
 var file_node_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
@@ -1899,43 +1919,44 @@ var file_node_proto_depIdxs = []int32{
 	5,  // 4: heatsink.v1.PeerMessage.inquiry:type_name -> heatsink.v1.Inquiry
 	6,  // 5: heatsink.v1.PeerMessage.testimony:type_name -> heatsink.v1.Testimony
 	22, // 6: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	23, // 7: heatsink.v1.Testimony.desc:type_name -> heatsink.v1.Descriptor
-	1,  // 8: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	24, // 9: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	25, // 10: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
-	7,  // 11: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
-	12, // 12: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	16, // 13: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
-	14, // 14: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	26, // 15: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
-	13, // 16: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	15, // 17: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
-	13, // 18: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
-	13, // 19: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	25, // 20: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
-	13, // 21: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	23, // 22: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	27, // 23: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	23, // 24: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	26, // 25: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	25, // 26: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 27: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 28: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	17, // 29: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	28, // 30: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	29, // 31: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	1,  // 32: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	17, // 33: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	17, // 34: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	20, // 35: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	12, // 36: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	10, // 37: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	11, // 38: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	38, // [38:39] is the sub-list for method output_type
-	37, // [37:38] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	23, // 7: heatsink.v1.Inquiry.applied:type_name -> heatsink.v1.LogPosition
+	24, // 8: heatsink.v1.Testimony.desc:type_name -> heatsink.v1.Descriptor
+	1,  // 9: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
+	25, // 10: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	26, // 11: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	7,  // 12: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
+	12, // 13: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
+	16, // 14: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	14, // 15: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
+	27, // 16: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	13, // 17: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
+	15, // 18: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	13, // 19: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
+	13, // 20: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
+	26, // 21: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	13, // 22: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
+	24, // 23: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	28, // 24: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	24, // 25: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	27, // 26: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	26, // 27: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 28: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 29: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	17, // 30: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	29, // 31: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	30, // 32: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	1,  // 33: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	17, // 34: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	17, // 35: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	20, // 36: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	12, // 37: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	10, // 38: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	11, // 39: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	39, // [39:40] is the sub-list for method output_type
+	38, // [38:39] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }

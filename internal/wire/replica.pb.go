@@ -86,6 +86,7 @@ type RaftMessage struct {
 	Context       []byte                 `protobuf:"bytes,8,opt,name=context,proto3" json:"context,omitempty"`
 	Entries       []*LogEntry            `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`                               // from index + 1
 	Fullness      Fullness               `protobuf:"varint,10,opt,name=fullness,proto3,enum=heatsink.v1.Fullness" json:"fullness,omitempty"` // in answers
+	Round         uint64                 `protobuf:"varint,11,opt,name=round,proto3" json:"round,omitempty"`                                 // the leader's round of doubt; answers, and an heir's call for votes, repeat the last one heard
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +189,13 @@ func (x *RaftMessage) GetFullness() Fullness {
 		return x.Fullness
 	}
 	return Fullness_ROOMY
+}
+
+func (x *RaftMessage) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
 }
 
 type LogEntry struct {
@@ -400,7 +408,7 @@ var File_replica_proto protoreflect.FileDescriptor
 
 const file_replica_proto_rawDesc = "" +
 	"\n" +
-	"\rreplica.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\"\xb5\x02\n" +
+	"\rreplica.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\"\xcb\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -413,7 +421,8 @@ const file_replica_proto_rawDesc = "" +
 	"\acontext\x18\b \x01(\fR\acontext\x12/\n" +
 	"\aentries\x18\t \x03(\v2\x15.heatsink.v1.LogEntryR\aentries\x121\n" +
 	"\bfullness\x18\n" +
-	" \x01(\x0e2\x15.heatsink.v1.FullnessR\bfullness\"R\n" +
+	" \x01(\x0e2\x15.heatsink.v1.FullnessR\bfullness\x12\x14\n" +
+	"\x05round\x18\v \x01(\x04R\x05round\"R\n" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1e\n" +
 	"\n" +

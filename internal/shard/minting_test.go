@@ -1,0 +1,105 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"heatsink/internal/wire"
+)
+
+// wantOneMinter lets time pass, and wants no two nodes to mint at any step, and one to at the end.
+func (st *stage) wantOneMinter(d time.Duration) {
+	st.t.Helper()
+	if st.runUntil(d, func() bool { return len(st.minters()) > 1 }) || len(st.minters()) != 1 {
+		st.t.Fatalf("%v mint at %v", st.minters(), st.now)
+	}
+}
+
+func (st *stage) deliver(from, to string, m *wire.PeerMessage) {
+	a := st.actors[to]
+	a.do(func() { a.shard.Deliver(st.now, st.actors[from].self, m) })
+}
+
+func hasType(m *wire.PeerMessage, t raftpb.MessageType) bool {
+	return m.GetRaft() != nil && m.GetRaft().Type == int32(t)
+}
+
+func TestAnAnswerThatACutHeldUpRevivesNoLease(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	var answer *wire.PeerMessage
+	st.drop = func(from, _ string, m *wire.PeerMessage) bool {
+		if from == "b" && hasType(m, raftpb.MsgHeartbeatResp) {
+			answer = m.CloneVT()
+		}
+		return false
+	}
+	st.do(get(1))
+	st.sever("a", "b", "c")
+	st.drop = func(_, to string, _ *wire.PeerMessage) bool { return to == "a" } // all that follows is further back in the queue
+	st.run(time.Second)
+	st.heal("a", "b", "c")
+	st.deliver("b", "a", answer)
+	st.wantOneMinter(time.Second)
+}
+
+// The followers commit the split between them, and tire of waiting for the piece's founder.
+func TestALeaderWhoseDiskHoldsUpASplitStopsMinting(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.drop = func(_, _ string, m *wire.PeerMessage) bool { return hasType(m, raftpb.MsgTimeoutNow) }
+	st.actors["a"].stuck = true
+	st.order(100, splitOp())
+	st.run(time.Millisecond)
+	st.wantOneMinter(2 * time.Second)
+	st.actors["a"].unstick()
+	st.wantOneMinter(2 * time.Second)
+}
+
+// c has won b's poll, but b takes the leader back before it is asked for its vote.
+func TestAFollowerHasItsLeaderStepDownBeforeItVotesForAnother(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	var request *wire.PeerMessage
+	st.drop = func(from, to string, m *wire.PeerMessage) bool {
+		if hasType(m, raftpb.MsgVote) && request == nil && from == "c" && to == "b" {
+			request = m.CloneVT()
+		}
+		return request != nil && from == "c" || from == "b" && hasType(m, raftpb.MsgPreVote)
+	}
+	st.sever("a", "b", "c")
+	st.runUntil(time.Second, func() bool { return request != nil })
+	st.heal("a", "b")
+	st.run(0)
+	st.wantOneMinter(0)
+
+	st.drop = func(_, to string, _ *wire.PeerMessage) bool { return to == "a" }
+	st.deliver("c", "b", request)
+	st.wantOneMinter(0)
+
+	st.drop = nil
+	st.deliver("c", "b", request)
+	st.wantOneMinter(0)
+	if leader := st.leader(1); leader != "c" {
+		t.Fatalf("%q leads: the election should have needed no second try", leader)
+	}
+}
+
+func TestASplitCostsNoTokens(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	settings := st.holder("a", 1).replica.State().Settings.CloneVT()
+	settings.Version, settings.ReadBudget = 2, 100
+	st.admin(1, &wire.AdminOp{Kind: &wire.AdminOp_Configure{Configure: settings}})
+	st.run(time.Minute)
+	st.drop = func(_, to string, m *wire.PeerMessage) bool { return to == "a" && m.Partition != firstPartition }
+	st.admin(100, splitOp()) // the piece that nobody has yet answered for has all but the whole slice
+	var reads []*ticket
+	for hash := range uint64(60) {
+		reads = append(reads, st.send("a", get(hash)))
+	}
+	st.run(time.Millisecond)
+	for hash, k := range reads {
+		if k.reply.GetStatus() != wire.Reply_DONE {
+			t.Fatalf("read %d found none of the 80 tokens that were saved", hash)
+		}
+	}
+}

@@ -1,0 +1,79 @@
+# One minter at a time
+
+## The problem
+
+The budget's bound rests on one claim: nobody else mints for a leader's hashes while it does. A temporary probe had shown
+that claim to be false in about one seed in a hundred, for reasons unknown ([liveness.md](liveness.md#old-answers-revived-a-lease)).
+No promise was broken, since a table used at most 106.2% of its budget. But a bound with an unexplained leak is only an observation.
+
+## The check came first
+
+The simulation now keeps a ledger of every stretch of time that any process mints for, and fails a seed if two overlap for the same hash.
+It costs the product one optional function, `admission.Ledger`. We weighed two ways to do without, and built neither.
+Sampling the leases would miss tokens minted afterwards, for time that is past, and most of an idle table's are.
+The table's total was already checked, and had hidden all this.
+
+At `a707217` the check failed 15 of 2,000 seeds, with overlaps from 5 µs to 0.8 s. An overlap costs its length times the partition's slice.
+The worst, 0.39 s of 45% of the hashes, was 1.8% of what a table may spend in 10 s: nearly all the slack between 108% and 110%.
+
+## Three causes
+
+We had expected clock rates to be among them. They weren't: all were bugs. We read the traces of 13 of the 15 seeds, about half of them only far enough to see which kind they looked like.
+The other two overlapped for under 0.1 ms.
+
+| cause | seen in | longest | fix |
+|---|---|---|---|
+| **A split that the leader couldn't apply.** Its followers had committed it, but a leader applies only what its own disk has synced. They waited half a second for the piece's founder, and elected another. The leader was still minting for the whole range, with every right to lead the old group. | 182, 479, 811, 865, 867, 1537, 1548 | 0.8 s | Its support ends when the split is committed. A piece inherits none for the future, and makes up the time once a follower has answered. |
+| **An old answer.** A leader doubts a follower, and takes the next answer as acceptance. But a cut or a long queue may have held that answer since before the follower voted for another. | 481, 1185, 1591, 1950 | 0.57 s | Each doubt begins a round. Messages name it, answers repeat it, and an older round confirms nothing. |
+| **A late candidate.** A follower that had accepted the leader again still went along with anybody in a later term: one who had won a poll earlier, or an heir that woke from a pause with an offer long called off. | 774, 1702 | 0.39 s | The follower holds the request, tells its leader of the later term, and votes once that one has stepped down. An heir whose offer is of the follower's latest round is voted for at once. |
+
+The first needs only a slow disk and a split, so it is the one that production would have met. Each has a story in `internal/shard/minting_test.go` that fails without its fix.
+
+An ordinary failover takes no longer: the follower has given the leader's node up by then, and asks nobody.
+
+## Why that is enough
+
+This is an argument, not a machine-checked proof. Suppose that a leader mints for time *t*, and that another had been elected before *t*.
+Some voter is in both majorities. It answered the leader's latest round for it, so it was following the leader after any break that the leader knows of,
+and it voted later, or that answer would have had a later term. It could do so in only three ways:
+
+1. Its node gave the leader's up. But it had promised not to before *t*, and a later promise comes with a new epoch, and so a new round.
+2. The leader said that it had stepped down. Then it mints no more.
+3. It voted for an heir, whose offer was no older than its answer. The leader mints for no time after that offer, and calling it off begins a new round.
+
+A voter that restarts forgets its pledge, but can't vote before the leader has testified, which also begins a new round. Since a lease at *t* shows
+that there was no successor at any time before *t*, making up a lapse is safe too.
+
+## What is left
+
+- **A firewall that refuses connections to a running node.** Its peers take that for a crash, and don't wait out their promises. The old leader can mint until those end:
+  at most 0.54 s after each such refusal, for the hashes that it leads. That adds up to 5.4% of the budget in 10 s if it leads a whole table, so the bound there is 113.4%, and not 108%.
+  Clients must still be able to reach the old leader, or its pool, to spend them. The simulation allows an overlap only inside those 0.6 s, and has never seen a table pass 106.2%.
+- **Clocks whose rates differ by more than a tenth**, and an operator who vouches for a disk, so that it votes unvetted.
+- A follower also forgets its leader if that one, still in office, has to ask it for testimony, or if its own vetting is reopened. It would take a leaderless third member at that moment to do harm.
+  We found these by reading, and no seed has.
+
+## Options that lost
+
+All were only reasoned.
+
+| | why not |
+|---|---|
+| After a refused connection, the successor mints only once the promise has ended | It would close the firewall's gap. But after every real crash a table of one partition would have no tokens for 0.6 s, and the target is to serve again in 0.3. |
+| Voters tell the candidate how long they have promised, and it waits | Promises are between nodes, and pings renew them for ever. Ending one takes a new epoch for all the pair's groups, and the successor would still wait. |
+| Every vote for an heir waits for the old leader to step down | Simpler, with no round in the request. But a leader hands over just when its disk is stalling, and may not be able to say any more. |
+| Pieces inherit support, and their followers wait for a live founder | A founder stuck in its disk would keep the piece without a leader. |
+
+## What went wrong on the way
+
+- The leader that was told of a later term campaigned at once, and beat the candidate that it had made way for. It now waits 100 ms.
+- At first a replica without data pledged too. A split puts another in its place, which knows nothing of that, so it now pledges nothing.
+- An earlier fix had each follower write to its last leader on learning of a new one. That only shortened the third kind of overlap, and is gone.
+- The fixes sent seed 405 down a new path, to [a group that stayed dead](simulation.md#bugs-found) for a reason that had nothing to do with tokens.
+
+## Result
+
+| | seeds | with a token minted twice, but for the firewall |
+|---|--:|--:|
+| before | 2,000 | 15 |
+| after | 3,000 | 0 |
