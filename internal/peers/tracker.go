@@ -211,6 +211,10 @@ func (t *Tracker) roundTrip(now time.Duration, p *peer, from *wire.Identity, pin
 	}
 	if !p.Alive || echo > p.echoed {
 		p.echoed, p.heardAt, p.deadline = echo, now, now+p.patience()
+	} else if !p.resting && echo >= p.pacedAt {
+		// It runs, but has heard nothing new. So its last echo was old news too, and the
+		// wait counts from the stamp, as far as that breaks no promise.
+		p.deadline = min(p.deadline, max(echo+deadAfter, now+supportTerm))
 	}
 	if !p.Alive {
 		p.Alive = true

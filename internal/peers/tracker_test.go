@@ -383,3 +383,19 @@ func TestAViewDeliversOnlyFromTheRunThatItAnnounced(t *testing.T) {
 		t.Errorf("told of boots %v; delivers the old: %v", told, v.Delivers(old, m))
 	}
 }
+
+// A deaf peer's last echo comes up to an Interval after the cut, and must not earn it that much more time.
+func TestADeafPeerIsGivenUpASecondAfterTheCut(t *testing.T) {
+	for offset := time.Duration(0); offset < Interval; offset += 20 * ms {
+		for phase := time.Duration(0); phase < Interval; phase += 20 * ms {
+			p := newPair()
+			p.run(offset)
+			p.b.restart()
+			p.run(time.Second + phase)
+			p.a.cut = true
+			if p.run(deadAfter + 5*ms); p.a.sees.Alive {
+				t.Fatalf("with ticks %v apart and a cut %v after one, b is taken for alive", offset, phase)
+			}
+		}
+	}
+}
