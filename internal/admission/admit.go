@@ -159,7 +159,7 @@ func (tk *Ticket) claims() (onCeiling, onBudget budget.Claim) {
 
 func (t *Table) decide(now time.Duration, tk *Ticket) Decision {
 	var d Decision
-	if in := t.try(now, tk); in != none {
+	if in := t.plead(now, tk); in != none {
 		d = t.hold(now, tk, in)
 	}
 	t.schedule(t.live.accounts[tk.kind].Tick(now))
@@ -196,6 +196,9 @@ func (t *Table) try(now time.Duration, tk *Ticket) obstacle {
 	tk.receipt, tk.paidAt = receipt, now
 	if tk.kind == heat.Write {
 		tk.Debt = uint32(math.Ceil(account.Owed()))
+	}
+	if tk.key != nil {
+		tk.key.Turn[tk.kind] = now
 	}
 	tk.fly(+1)
 	t.count(tk, float64(tk.Units))
@@ -240,7 +243,7 @@ func (t *Table) count(tk *Ticket, units float64) {
 func (t *Table) refuse(now time.Duration, tk *Ticket, in obstacle) Decision {
 	d := Decision{Verdict: Refused, Cause: wire.Refusal_TABLE_BUDGET, RetryAfter: retryAfter}
 	switch {
-	case tk.rank().Hot && !tk.scan:
+	case tk.key != nil && tk.key.Rank.Hot:
 		d.Cause, d.RetryAfter = wire.Refusal_HOT_KEY, heat.RetryAfter
 	case in == atCeiling || in == atRefill:
 		d.Cause = wire.Refusal_PARTITION_CEILING

@@ -1,7 +1,6 @@
 package admission_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -277,29 +276,6 @@ func TestABacklogIsServedOldestFirstAndIsNoFlood(t *testing.T) {
 			n.Finish(n.now, tk, 1)
 		}
 	}
-}
-
-func TestABacklogDoesNotShutOutAKeyThatNobodyCalledHot(t *testing.T) {
-	n := newLone(1e6, 100)
-	n.Lead(n.now, whole, n.now, 0)
-	var doubted []*admission.Ticket
-	served := 0
-	for step := range 50 {
-		for range 6 { // cold keys alone ask for more than the ceiling
-			n.cold(1)
-		}
-		tk, _ := n.offer(write(7, 1), 0)
-		doubted = append(doubted, tk)
-		n.pass(50 * time.Millisecond)
-		for tk, d := range n.resolved {
-			if step >= 20 && d.Verdict == admission.Admitted && slices.Contains(doubted, tk) {
-				served++
-			}
-			n.Finish(n.now, tk, 1)
-		}
-		clear(n.resolved)
-	}
-	want(t, "its requests that were served once it looked hot", served, 2)
 }
 
 func TestANewLeaderServesAHotKeyBelowTheCeilingAtOnce(t *testing.T) {

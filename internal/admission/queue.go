@@ -161,13 +161,11 @@ func (t *Table) serve(now time.Duration) {
 // regrade brings a waiting ticket's place in the queue up to date.
 func (tk *Ticket) regrade(now time.Duration) {
 	w := &tk.wait
-	earned := seniority(now - w.since)
 	if tk.key != nil {
 		tk.key.Acquit(now)
-		w.reprieved = w.reprieved || earned == 1 && tk.key.Reprieve(now)
 	}
-	if tk.key == nil || tk.key.Light() || w.reprieved {
-		w.seniority = max(w.seniority, earned)
+	if tk.key == nil || !tk.key.Busy() || w.reprieved {
+		w.seniority = max(w.seniority, seniority(now-w.since))
 	}
 	w.grade = tk.rank().Grade
 }
@@ -176,7 +174,7 @@ func (t *Table) revisit(now time.Duration, tk *Ticket) {
 	d := Decision{Verdict: NotLed}
 	if p, ok := t.partitions.Get(tk.hash); ok {
 		tk.partition = p
-		switch in := t.try(now, tk); {
+		switch in := t.plead(now, tk); {
 		case in == none:
 			d.Verdict = Admitted
 		case t.mayWait(now, tk, in):

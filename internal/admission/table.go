@@ -56,6 +56,7 @@ type live struct {
 	woke, minted, touched, reviewed time.Duration
 	contendedUntil                  time.Duration
 	spentUntil                      [heat.Kinds]time.Duration
+	rationedUntil                   time.Duration // when the ration will have paid for the reprieves so far
 }
 
 // Configure takes settings that one of the table's partitions has applied. Older ones are ignored.

@@ -31,7 +31,7 @@ type told struct {
 // second, after Age. Steady keys are named only if the table is contended: only then
 // would a new leader, which doesn't know their habits, take them for hot.
 func (k *Key) Hint(now time.Duration, table uint64, contended bool) *wire.HeatHint {
-	hot, changed := k.Rank.Hot && k.busy(k.lasting()), false
+	hot, changed := k.Rank.Hot && k.hot(k.lasting()), false
 	var share [Kinds]float64
 	for kind := range Kinds {
 		share[kind] = k.flows[kind].steer(hot, k.units/max(k.requests, forgetBelow))

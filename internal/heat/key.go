@@ -91,6 +91,8 @@ type Key struct {
 	Rank     Rank          // of its latest request
 	Price    [Kinds]uint32 // what its latest request truly cost, if more than it said
 	InFlight float64       // units admitted and not finished; the key is kept while there are any
+	// Turn is when one of its requests was last admitted, or promised that it would be.
+	Turn [Kinds]time.Duration
 
 	at   time.Duration // when the counts below were last faded
 	last time.Duration // its latest request
@@ -99,13 +101,10 @@ type Key struct {
 	requests, units, refusals, visits float64 // within memory, with what routers shed
 	quickVisits                       float64 // within recent
 
-	flows [Kinds]flow
-	habit habit
-	told  told
-	// doubted: it looks hot to a new leader, but nobody has said that it is.
-	doubted      bool
-	nextReprieve time.Duration
-	informed     bool // a router has repeated what an earlier leader knew
+	flows    [Kinds]flow
+	habit    habit
+	told     told
+	informed bool // a router has repeated what an earlier leader knew
 }
 
 // A flow is a key's reads or its writes, in units.
@@ -197,8 +196,8 @@ func (k *Key) surprise(visits float64, within time.Duration) float64 {
 
 func (k *Key) lasting() float64 { return k.surprise(k.visits, memory) }
 
-// busy reports whether the key keeps coming, and more than its past excuses, given its lasting surprise.
-func (k *Key) busy(lasting float64) bool {
+// hot reports whether the key keeps coming, and more than its past excuses, given its lasting surprise.
+func (k *Key) hot(lasting float64) bool {
 	return k.visits >= manyVisits && k.requests >= fewRequests && lasting >= hotSurprise
 }
 
@@ -213,7 +212,7 @@ func (k *Key) rank(now time.Duration, octaves float64) Rank {
 		return k.Rank
 	}
 	lasting := k.lasting()
-	if k.busy(lasting) {
+	if k.hot(lasting) {
 		return Rank{Hot: true, Grade: hotGrade(k.heat(), octaves), Budget: [Kinds]float64{
 			hotGrade(k.flows[Read].admitted, octaves),
 			hotGrade(k.flows[Write].admitted, octaves),
@@ -223,7 +222,7 @@ func (k *Key) rank(now time.Duration, octaves float64) Rank {
 	switch weight := k.weight(lasting, sudden); {
 	case k.quickVisits >= quickVisits && sudden >= suddenSurprise:
 		return suspect(min((k.visits+k.quickVisits)/manyVisits, max(lasting, sudden)/hotSurprise))
-	case !k.Light() && weight >= suspectWeight:
+	case !k.light() && weight >= suspectWeight:
 		return suspect(math.Log2(weight/suspectWeight) / weightOctaves)
 	default:
 		return ordinary(weight)
@@ -242,22 +241,15 @@ func (k *Key) weight(lasting, sudden float64) float64 {
 // squared is zero for a negative number.
 func squared(x float64) float64 { return max(0, x) * max(0, x) }
 
-// Light reports whether the key is far from hot, whatever its habit.
-func (k *Key) Light() bool { return k.visits < manyVisits/2 }
+// light reports whether the key is far from hot, whatever its habit.
+func (k *Key) light() bool { return k.visits < manyVisits/2 }
 
-// Reprieve reports whether one of a doubted key's waiting requests should go first, which is so once
-// a second. That is too little to help a flood, and keeps a steady key from being shut out by a backlog.
-func (k *Key) Reprieve(now time.Duration) bool {
-	if !k.doubted || now < k.nextReprieve {
-		return false
-	}
-	k.nextReprieve = now + time.Second
-	return true
-}
+// Busy reports whether the key is hot or suspect, or comes so often that only its habit excuses it.
+func (k *Key) Busy() bool { return k.Rank.Hot || !k.light() }
 
 // Acquit makes a suspect ordinary again, if it is light and has gone quiet.
 func (k *Key) Acquit(now time.Duration) {
-	if k.Rank.Suspect && now-k.last >= probation && k.Light() {
+	if k.Rank.Suspect && now-k.last >= probation && k.light() {
 		k.Rank = ordinary(manyVisits + squared(k.visits)) // behind keys that were never suspect
 	}
 }

@@ -31,6 +31,7 @@ type Tracker struct {
 	keys    []*Key
 	byHash  map[uint64]*Key
 	hand    int // where the next search for a key to evict starts
+	busy    int // keys, at the last Age
 
 	glimpses, older map[uint64]glimpse
 	generation      time.Duration // when glimpses began
@@ -84,8 +85,8 @@ func (t *Tracker) Observe(now time.Duration, o Offer) *Key {
 	k.habit.date(now-o.Contended, o.Watched-o.Contended)
 	k.Rank = k.rank(now, t.octaves)
 	// It may be a steady key, whose requests piled up while there was no leader.
-	k.doubted = k.Rank.Hot && o.NewLeader && o.Heat == 0 && k.refusals < 1 && k.requests < usualLimit*usualEpoch.Seconds()
-	if k.doubted && !k.Rank.Suspect {
+	doubted := o.NewLeader && o.Heat == 0 && k.refusals < 1 && k.requests < usualLimit*usualEpoch.Seconds()
+	if doubted && k.Rank.Hot && !k.Rank.Suspect {
 		k.Rank = suspect(1)
 	}
 	if visits := k.offer(now, o); o.Contended == 0 {
@@ -122,7 +123,7 @@ func (t *Tracker) Track(now time.Duration, hash uint64) *Key {
 		if g.write {
 			first.Kind = Write
 		}
-		k.at, k.habit = g.at, newHabit(g.at)
+		k.at, k.habit, k.Turn[first.Kind] = g.at, newHabit(g.at), g.at
 		k.habit.visits = k.offer(g.at, first)
 		k.Admit(first.Kind, float64(g.units))
 	}
@@ -180,6 +181,7 @@ func (t *Tracker) Age(now time.Duration) {
 	if now-t.generation >= glimpseTime {
 		t.rotate(now)
 	}
+	t.busy = 0
 	t.keys = slices.DeleteFunc(t.keys, func(k *Key) bool {
 		k.fade(now)
 		k.flows[Read].relent()
@@ -187,6 +189,8 @@ func (t *Tracker) Age(now time.Duration) {
 		cooled := k.requests < forgetBelow && k.InFlight == 0
 		if cooled {
 			delete(t.byHash, k.Hash)
+		} else if k.Busy() {
+			t.busy++
 		}
 		return cooled
 	})
@@ -194,6 +198,9 @@ func (t *Tracker) Age(now time.Duration) {
 
 // Keys yields the keys being followed, as of the last Age or their last request.
 func (t *Tracker) Keys() iter.Seq[*Key] { return slices.Values(t.keys) }
+
+// Busy counts the keys that were busy at the last Age.
+func (t *Tracker) Busy() int { return t.busy }
 
 // Empty reports whether the Tracker remembers nothing.
 func (t *Tracker) Empty() bool { return len(t.keys)+len(t.glimpses)+len(t.older) == 0 }
