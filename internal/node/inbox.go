@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -22,6 +23,9 @@ const (
 	turnHot      = 32
 	// minTurnHot keeps the hot lane moving under a flood of cold requests: all get an answer.
 	minTurnHot = 4
+	// Where requests are dear, as scans are, a turn takes only as many as fit in turnTime.
+	turnTime        = 50 * time.Millisecond
+	minTurnRequests = 2 * minTurnHot
 
 	// maxPeerBytes bounds the messages from other nodes. Beyond it their streams wait.
 	maxPeerBytes = 64 * mib
@@ -51,6 +55,12 @@ type queued struct {
 	from    *routerStream
 	request *wire.Request
 	arrived time.Duration
+}
+
+// stale reports whether the request has spent half its time in the inbox. A lane of dear requests holds far more than
+// a tenth of a second's work. Served in order, each would be answered only after its router had given up on it.
+func (q queued) stale(now time.Duration) bool {
+	return now-q.arrived > time.Duration(q.request.TimeoutMs)*time.Millisecond/2
 }
 
 type lane struct {
@@ -114,13 +124,25 @@ func (in *inbox) offer(q queued) bool {
 type turn struct {
 	events   []event
 	requests []queued
-	cold     int // the first so many of them
-	backlog  int // requests left in the inbox
+	cold     int      // the first so many of them
+	stale    []queued // to be refused
+	backlog  int      // requests left in the inbox
+	room     int      // for requests in the next one; zero for the most
+}
+
+// pace takes the time that the turn's requests took.
+func (t *turn) pace(took time.Duration) {
+	if took > turnTime {
+		t.room = max(minTurnRequests, int(time.Duration(len(t.requests))*turnTime/took))
+	} else if len(t.requests) > 0 {
+		t.room = min(2*t.room, turnRequests)
+	}
 }
 
 // take refills the turn.
-func (in *inbox) take(t *turn) {
+func (in *inbox) take(t *turn, now time.Duration) {
 	clear(t.events)
+	clear(t.stale)
 	clear(t.requests)
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -130,10 +152,21 @@ func (in *inbox) take(t *turn) {
 		in.drained = nil
 	}
 	cold, hot := &in.lanes[link.Cold], &in.lanes[link.Hot]
-	t.requests = cold.take(t.requests[:0], turnRequests-minTurnHot)
+	room := cmp.Or(t.room, turnRequests)
+	t.stale = hot.takeStale(cold.takeStale(t.stale[:0], now, room), now, room)
+	t.requests = cold.take(t.requests[:0], room-minTurnHot)
 	t.cold = len(t.requests)
-	t.requests = hot.take(t.requests, min(turnHot, turnRequests-len(t.requests)))
+	t.requests = hot.take(t.requests, min(turnHot, room-len(t.requests)))
 	t.backlog = len(cold.waiting) + len(hot.waiting)
+}
+
+// takeStale leaves a turn's worth, so a node that was only held up refuses nothing that it can serve at once.
+func (l *lane) takeStale(to []queued, now time.Duration, room int) []queued {
+	n := 0
+	for n < len(l.waiting)-room && l.waiting[n].stale(now) {
+		n++
+	}
+	return l.take(to, n)
 }
 
 func (l *lane) take(to []queued, most int) []queued {

@@ -64,15 +64,20 @@ func (n *node) readRequests(stream requestStream, r *routerStream) error {
 		}
 		now := n.now()
 		for _, req := range batch.Requests {
-			if !n.workerOf(req.Table).inbox.offer(queued{r, req, now}) {
-				n.overflowed.Add(1)
-				r.Reply(&wire.Reply{Id: req.Id, Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY}, req.Heat > 0)
+			if q := (queued{r, req, now}); !n.workerOf(req.Table).inbox.offer(q) {
+				n.turnAway(q)
 			}
 		}
 		for _, req := range batch.Requests { // afterwards, so that one turn takes them all
 			wait.Wake(n.workerOf(req.Table).inbox.wake)
 		}
 	}
+}
+
+// turnAway refuses a request that no shard has seen.
+func (n *node) turnAway(q queued) {
+	n.overflowed.Add(1)
+	q.from.Reply(&wire.Reply{Id: q.request.Id, Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY}, q.request.Heat > 0)
 }
 
 func (n *node) writeReplies(stream requestStream, r *routerStream) error {

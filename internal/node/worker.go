@@ -51,7 +51,7 @@ func (w *worker) run(ctx context.Context) {
 	var t turn
 	var alarm time.Duration
 	for ctx.Err() == nil {
-		w.inbox.take(&t)
+		w.inbox.take(&t, w.node.now())
 		next := w.play(&t)
 		if t.backlog > 0 || w.view.HasNews() {
 			continue
@@ -77,8 +77,12 @@ func (w *worker) play(t *turn) (next time.Duration) {
 		}
 	}
 	w.tellNews(w.node.now())
+	for _, q := range t.stale {
+		w.node.turnAway(q)
+	}
 	// Hot keys wait in their lane. They are refused only once a whole lane's worth is queued.
 	w.shard.SetPressure(max(0, float64(t.backlog-maxHotQueued)/maxColdQueued))
+	began := w.node.now()
 	for i, q := range t.requests {
 		// The time is read afresh: after a pause, an old reading would spend expired tokens.
 		now, from := w.node.now(), shard.Client(q.from)
@@ -87,7 +91,9 @@ func (w *worker) play(t *turn) (next time.Duration) {
 		}
 		w.shard.Request(now, from, q.request)
 	}
-	return w.shard.Flush(w.node.now())
+	now := w.node.now()
+	t.pace(now - began)
+	return w.shard.Flush(now)
 }
 
 func (w *worker) tellNews(now time.Duration) {
@@ -137,6 +143,8 @@ func (w *worker) Sync(ticket uint64) {
 	w.ticket.Store(ticket)
 	wait.Wake(w.node.syncer.wake)
 }
+
+func (w *worker) Progress() { w.busy.Advance() }
 
 func (w *worker) SendSnapshot(snap *shard.Snapshot) { w.node.snapshots.send(w, snap) }
 

@@ -94,8 +94,12 @@ func (h *host) update(is replica.Peer) (was replica.Peer, groups []*group) {
 	return was, slices.SortedFunc(maps.Keys(w.groups), compareGroups)
 }
 
-func (h *host) Reader() store.Reader    { return h.disk }
-func (h *host) Batch() store.ReadWriter { return h.disk }
+func (h *host) Reader() store.Reader { return h.Batch() }
+
+func (h *host) Batch() store.ReadWriter {
+	h.cfg.Env.Progress()
+	return h.disk
+}
 
 func (h *host) Sync() uint64 {
 	h.syncWanted = true

@@ -30,6 +30,7 @@ type call struct {
 	admitter *admission.Table
 	ticket   admission.Ticket
 	result   *result // of a read that is waiting to pay its true price
+	bulk     uint32  // the units that it has of the shard's
 }
 
 type result struct {
@@ -67,7 +68,9 @@ func (s *Shard) route(c *call) {
 	case c.admitter == nil:
 		s.admit(g, c)
 	case c.req.Kind == wire.Request_WRITE:
-		g.lead.write(c)
+		if s.bulk.admits(s.now, c, g.replica.State()) {
+			g.lead.write(c)
+		}
 	case c.req.Strong:
 		g.lead.confirm(c)
 	default:
@@ -191,6 +194,7 @@ func (s *Shard) reply(c *call, r *wire.Reply, used uint32) {
 	if c.admitter != nil {
 		c.admitter.Finish(s.now, &c.ticket, used)
 	}
+	s.bulk.count(c, 0)
 	lost := r.Status == wire.Reply_MISADDRESSED || r.Status == wire.Reply_UNKNOWN
 	if r.Status == wire.Reply_MISADDRESSED {
 		s.stats.Misaddressed++

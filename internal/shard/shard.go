@@ -32,6 +32,8 @@ type Env interface {
 	Sync(ticket uint64)
 	// SendSnapshot streams the snapshot, closes its View, and calls SnapshotSent.
 	SendSnapshot(*Snapshot)
+	// Progress comes between uses of the disk. It tells a call that has much to do from one that is stuck.
+	Progress()
 }
 
 // A Client is one router's stream. Reply may not block.
@@ -96,6 +98,7 @@ type Shard struct {
 
 	tables    map[uint64]*table
 	agenda    agenda
+	bulk      bulk
 	early     earlyMail
 	snapshots snapshotQueue
 	reports   reports
@@ -171,6 +174,7 @@ func (s *Shard) Flush(now time.Duration) (next time.Duration) {
 	s.openEarlyMail()
 	s.agenda.takeTurns(now, (*group).flush)
 	s.host.commit()
+	s.releaseBulk()
 	s.answerHotReads()
 	s.startSnapshots()
 

@@ -192,6 +192,8 @@ func (a *actor) Sync(ticket uint64) {
 	}
 }
 
+func (a *actor) Progress() {}
+
 func (a *actor) unstick() { a.stuck = false; a.Sync(a.ticket) }
 
 func (a *actor) SendSnapshot(snap *Snapshot) {

@@ -30,6 +30,9 @@ func (a *Activity) Begin() { a.steps.Add(1) }
 // End comes after it.
 func (a *Activity) End() { a.steps.Add(1) }
 
+// Advance ends one piece and begins the next.
+func (a *Activity) Advance() { a.steps.Add(2) }
+
 // Count returns how many pieces have ended.
 func (a *Activity) Count() uint64 { return a.steps.Load() / 2 }
 

@@ -231,6 +231,8 @@ func (k *worker) Watch(address string, on bool) {
 	}
 }
 
+func (k *worker) Progress() {}
+
 func (k *worker) Need(address string, hold time.Duration) { k.tracker.Need(k.now(), address, hold) }
 
 func (k *worker) Support(address string) (uint64, time.Duration) { return k.tracker.Support(address) }
