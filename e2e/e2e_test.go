@@ -102,15 +102,26 @@ func leaderOf(t *testing.T, rig *torture.Rig) (leader *cluster.Member, followers
 	return rig.Machines.Group(partition)
 }
 
-// awaitSeries waits until one of a member's metrics has the value.
-func awaitSeries(ctx context.Context, m *cluster.Member, series string, want float64) error {
+// awaitAtLeast waits until one of a member's metrics has reached the value.
+func awaitAtLeast(ctx context.Context, m *cluster.Member, series string, least float64) error {
 	return witness.Until(ctx, func() error {
 		got, err := m.Metric(ctx, series)
-		if err == nil && got != want {
-			err = fmt.Errorf("%s has %s at %v, not %v", m.Name, series, got, want)
+		if err == nil && got < least {
+			err = fmt.Errorf("%s has %s at %v, not %v", m.Name, series, got, least)
 		}
 		return err
 	})
+}
+
+// elections returns how many the nodes have won, handovers included.
+func elections(t *testing.T, rig *torture.Rig) (sum float64) {
+	t.Helper()
+	for _, m := range rig.Machines.Members(cluster.Node) {
+		n, err := m.Metric(patiently(t), "heatsink_node_elections_total")
+		check(t, err)
+		sum += n
+	}
+	return sum
 }
 
 // servedThroughout fails the test if any attempt was refused, or left undecided.

@@ -41,7 +41,7 @@ func startJustSplit(t *testing.T) (rig *torture.Rig, leader *cluster.Member, fol
 // cutOff cuts the link between two nodes, and waits until the second has given the first up.
 func cutOff(ctx context.Context, rig *torture.Rig, node, from *cluster.Member) error {
 	rig.Machines.Silence([]*cluster.Member{node}, []*cluster.Member{from})
-	return awaitSeries(ctx, from, "heatsink_node_peers_dead", 1)
+	return awaitAtLeast(ctx, from, "heatsink_node_peers_dead", 1)
 }
 
 // sharedBy waits until the survivors lead every partition, and each at least a quarter.
@@ -110,7 +110,13 @@ func TestTheMostEndangeredAreRebuiltFirst(t *testing.T) {
 	ms, ctx := rig.Machines, patiently(t)
 	dead, full := ms.Members(cluster.Node)[0], ms.Members(cluster.Node)[1]
 	check(t, full.Restart("--reserve", "1000000000")) // more than any disk has free
-	check(t, awaitSeries(ctx, full, "heatsink_node_replicas_waiting", 0))
+	check(t, witness.Until(ctx, func() error { // or it would wait for the dead one
+		waiting, err := full.Metric(ctx, "heatsink_node_replicas_waiting")
+		if waiting > 0 {
+			return errors.New("its replicas have not been vetted")
+		}
+		return err
+	}))
 
 	left := func() (endangered, others int, err error) {
 		partitions, err := rig.Describe(ctx, table)

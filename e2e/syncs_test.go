@@ -115,16 +115,8 @@ func TestSlowDisksCauseNoElectionThoughAMemtableFills(t *testing.T) {
 func slowDisks(t *testing.T, crowds []witness.Crowd) {
 	rig, traps := startTrapped(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
 	nodes, ctx := rig.Machines.Members(cluster.Node), patiently(t)
-	elections := func() (sum float64) {
-		for _, m := range nodes {
-			n, err := m.Metric(ctx, "heatsink_node_elections_total")
-			check(t, err)
-			sum += n
-		}
-		return sum
-	}
 	leader, _ := leaderOf(t, rig)
-	before := elections()
+	before := elections(t, rig)
 	rig.Under(t.Context(), crowds, func(context.Context) error {
 		defer rig.Fault("slow-disks")()
 		slow := func(delay time.Duration, members ...*cluster.Member) {
@@ -138,7 +130,7 @@ func slowDisks(t *testing.T, crowds []witness.Crowd) {
 		slow(time.Second, nodes...)
 		return nil
 	})
-	if after := elections(); after != before || traps[leader].Upset() == 0 {
+	if after := elections(t, rig); after != before || traps[leader].Upset() == 0 {
 		t.Errorf("%v elections, after %d slow syncs on the leader", after-before, traps[leader].Upset())
 	}
 	verdict(t, rig)

@@ -1,0 +1,188 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"heatsink/internal/inspect"
+	"heatsink/internal/lab/client"
+	"heatsink/internal/lab/cluster"
+	"heatsink/internal/lab/history"
+	"heatsink/internal/lab/torture"
+	"heatsink/internal/lab/witness"
+	"heatsink/internal/wait"
+)
+
+// openLoop sends a request at every interval, however many are unanswered. It returns what became of each, in order.
+func openLoop(rig *torture.Rig, interval, length time.Duration, request func(i int) client.Request) []client.Outcome {
+	outcomes := make([]client.Outcome, length/interval)
+	var sending sync.WaitGroup
+	began := time.Now()
+	for i := range outcomes {
+		time.Sleep(time.Until(began.Add(time.Duration(i) * interval)))
+		sending.Go(func() {
+			var answer client.Answer
+			rig.Operator.Send(request(i), &answer)
+			outcomes[i] = answer.Outcome
+		})
+	}
+	sending.Wait()
+	return outcomes
+}
+
+// searches returns reads and writes in turn, which look far into a large item and find nothing.
+// They cost the nodes much more than they do clients and routers, and they cost no disk anything.
+func searches(t *testing.T, rig *torture.Rig) func(i int) client.Request {
+	const items, moves = 4, 40_000
+	key := func(i int) fields { return fields{"S": fmt.Sprint("replay-", i%items)} }
+	for i := range items {
+		item := fields{
+			"pk": key(i), "moves": fields{"L": slices.Repeat([]fields{{"NULL": true}}, moves)},
+			"film": fields{"S": strings.Repeat("x", 300_000)},
+		}
+		check(t, rig.Operator.Call(t.Context(), client.Dynamo+"PutItem", fields{"TableName": table, "Item": item}, nil))
+	}
+	last := fmt.Sprintf("moves[%d] = :mate", moves-1)
+	condition := last + strings.Repeat(" OR "+last, 5)
+	return func(i int) client.Request {
+		values := fields{":mate": fields{"S": "mate"}}
+		call, in := "DeleteItem", fields{"TableName": table, "ExpressionAttributeValues": values}
+		if i%2 == 0 {
+			in["Key"], in["ConditionExpression"] = fields{"pk": key(i / 2)}, condition
+		} else {
+			call, in["KeyConditionExpression"], in["FilterExpression"], values[":pk"] = "Query", "pk = :pk", condition, key(i/2)
+		}
+		body, _ := json.Marshal(in) // it has only strings in it
+		return client.Request{Router: i, Target: client.Dynamo + call, Body: body}
+	}
+}
+
+// No limit is in reach, and the leader is asked for several times what it can do on this machine.
+func TestOverloadCausesNoElectionAndEndsWithTheStorm(t *testing.T) {
+	const unlimited, overload = 100_000_000, 5
+	rig := start(t, cluster.Config{Ceiling: unlimited}, client.Table{ReadBudget: unlimited, WriteBudget: unlimited, Partitions: 1, Fixed: true})
+	search, cost := searches(t, rig), patience
+	for i := range 10 {
+		began := time.Now()
+		rig.Operator.Send(search(2*i+1), new(client.Answer))
+		cost = min(cost, time.Since(began))
+	}
+
+	before := elections(t, rig)
+	var outcomes []client.Outcome
+	rig.Under(t.Context(), crowd(witness.Keys("player", 200), 50, witness.Sessions), func(context.Context) error {
+		defer rig.Fault("overload")()
+		outcomes = openLoop(rig, cost/overload, size(6*time.Second, 20*time.Second), search)
+		return nil
+	})
+	count := map[client.Outcome]int{}
+	for _, outcome := range outcomes[len(outcomes)*2/3:] {
+		count[outcome]++
+	}
+	t.Logf("one every %v; in the last third of the storm: %v", cost/overload, count)
+	// A small machine has no cores to spare for the followers, and may serve next to nothing.
+	if long && (count[client.Busy] == 0 || count[client.Done] == 0) {
+		t.Error("want some refused as busy, and some still served")
+	}
+	if i := slices.IndexFunc(outcomes, func(o client.Outcome) bool { return o > client.Unknown }); i >= 0 {
+		t.Errorf("request %d was %v", i, outcomes[i])
+	}
+	verdict(t, rig)
+	if after := elections(t, rig); after != before {
+		t.Errorf("%v elections", after-before)
+	}
+}
+
+// The partition has no leader for as long as one of its followers is paused.
+func TestARouterHoldsAStormColdKeysFirstAndJoinsCopies(t *testing.T) {
+	const storm, bystanders, copies = 1200, 10, 10 // a router holds 1,024 requests of hot keys
+	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
+	ms, ctx := rig.Machines, patiently(t)
+	router := ms.Members(cluster.Router)[0]
+	leader, followers := leaderOf(t, rig)
+	check(t, everyRouterWrites(ctx, rig))
+	over := rig.Fault("kill-leader")
+	followers[0].Pause()
+	ms.Down(leader)
+
+	var sending sync.WaitGroup
+	send := func(r witness.Request) { sending.Go(func() { rig.Send(r, 0) }) }
+	for range storm {
+		send(rig.NewRequest(history.EventualRead, table, "final"))
+	}
+	check(t, awaitAtLeast(ctx, router, "heatsink_router_held_total", storm))
+	for _, key := range witness.Keys("player", bystanders) {
+		r := rig.NewRequest(history.EventualRead, table, key)
+		r.Bystander = true
+		send(r)
+	}
+	write := rig.NewRequest(history.Append, table, "retried")
+	for range copies {
+		send(write)
+		time.Sleep(5 * time.Millisecond)
+	}
+	check(t, awaitAtLeast(ctx, router, "heatsink_router_held_total", storm+bystanders+copies))
+	followers[0].Resume()
+	sending.Wait()
+
+	var turnedAway, ahead, behind int // of the storm, and of the first bystander to be answered
+	overtaken := false
+	for _, a := range rig.History().Attempts { // in the order of their answers
+		switch {
+		case a.Key != "final" && a.Outcome != history.Done:
+			t.Errorf("a bystander: %v", &a)
+		case a.Key != "final":
+			overtaken = overtaken || a.Bystander
+		case a.Detail == "busy":
+			turnedAway++
+		case a.Outcome == history.Done && overtaken:
+			behind++
+		case a.Outcome == history.Done:
+			ahead++
+		}
+	}
+	joined, err := router.Metric(ctx, "heatsink_router_joined_total")
+	t.Logf("of the storm, %d were turned away, %d served before the bystanders and %d after; %v copies were joined", turnedAway, ahead, behind, joined)
+	if turnedAway == 0 || behind < 2*ahead || joined == 0 {
+		t.Error("want some turned away, most served after the bystanders that came last, and copies joined")
+	}
+	check(t, errors.Join(err, ms.Up(leader)))
+	over()
+	verdict(t, rig)
+}
+
+// The storm stops with the leader, so the next one has only a router's word to go by.
+func TestANewLeaderKnowsAHotKeyFromItsFirstRequest(t *testing.T) {
+	const ceiling = 30
+	rig := start(t, cluster.Config{Ceiling: ceiling}, client.Table{ReadBudget: 10 * ceiling, WriteBudget: 10 * ceiling, Partitions: 1, Fixed: true})
+	ms, ctx := rig.Machines, patiently(t)
+	leader, _ := leaderOf(t, rig)
+	isHot := func() error {
+		var heat inspect.Heat
+		err := rig.Operator.Call(ctx, inspect.DescribeHeat, fields{"TableName": table}, &heat)
+		if err == nil && (len(heat.Keys) == 0 || !heat.Keys[0].Hot) {
+			err = fmt.Errorf("the key is not known to be hot: %+v", heat.Keys)
+		}
+		return err
+	}
+	rig.Under(ctx, crowd([]string{"final"}, 10*ceiling, []history.Kind{history.StrongRead}), func(context.Context) error {
+		wait.For(ctx, time.Second)
+		return witness.Until(ctx, isHot)
+	})
+	over := rig.Fault("kill-leader")
+	ms.Down(leader)
+	leaderOf(t, rig)
+	// The router sheds only reads of this key, so one write is sure to arrive.
+	rig.Send(rig.NewRequest(history.Append, table, "final"), 0)
+	check(t, errors.Join(isHot(), ms.Up(leader)))
+	over()
+	rig.Insist(ctx, rig.NewRequest(history.Append, table, "player"), 0)
+	verdict(t, rig)
+}
