@@ -23,6 +23,7 @@ type Engine struct {
 	db      *pebble.DB
 	id      uint64
 	fresh   bool
+	pacer   pacer
 
 	room      *room
 	scheduler *scheduler
@@ -50,6 +51,7 @@ func (e *Engine) Metrics() *pebble.Metrics { return e.db.Metrics() }
 
 // Close makes everything durable. Every batch, view and staging must have ended.
 func (e *Engine) Close() error {
+	e.pacer.watch(nil)
 	e.stop()
 	e.background.Wait()
 	return errors.Join(e.db.Close(), e.lock.Close())

@@ -6,7 +6,7 @@
 //	HEATSINK      names the cluster; package secrets checks it
 //	LOCK          keeps a second process out
 //	data/         Pebble's files
-//	staging/      snapshots on their way in; emptied at start
+//	staging/      snapshots on their way in, and dead files on their way out; emptied at start
 //	BALLAST       holds some room, once the disk is nearly full; see room
 //	DAMAGED       left by a run that found data/ untrustworthy
 //	damaged-*/    an earlier data/, set aside; the operator may delete it
@@ -71,7 +71,7 @@ func Open(o Options) (*Engine, error) {
 	}
 	e := &Engine{options: o, room: newRoom(o)}
 	e.deletedSpans, e.deletedItems = make(chan []store.Span, maxReclaims), make(chan []store.Span, maxReclaims)
-	e.fs = guardedFS{o.fs, e}
+	e.fs, e.pacer.room = guardedFS{o.fs, e}, e.room
 	if err := e.claimFolder(); err != nil {
 		return nil, err
 	}
@@ -86,6 +86,7 @@ func Open(o Options) (*Engine, error) {
 		return nil, fmt.Errorf("%s: %w", o.Dir, err)
 	}
 	e.settleInstalls()
+	e.pacer.watch(e.db)
 	ctx, stop := context.WithCancel(context.Background())
 	e.stop = stop
 	e.background.Go(func() { e.reclaimLoop(ctx, e.deletedSpans) })
@@ -192,14 +193,15 @@ func (e *Engine) setAside(why error) error {
 
 func (e *Engine) pebbleOptions() *pebble.Options {
 	const minMemTable, maxMemTable = 1 << 20, 64 << 20
+	memTableSize := uint64(min(max(e.options.Cache/8, minMemTable), maxMemTable))
 	o := &pebble.Options{
-		FS:     e.fs,
+		FS:     pacedFS{e.fs, &e.pacer, memTableSize, e.path("staging")},
 		Logger: logger{e},
 		// From FormatWALSyncChunks on, damage inside the log can't pass for a torn tail.
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		CacheSize:          e.options.Cache,
 		// Memtables are charged to the cache, and start small: an idle node holds almost nothing.
-		MemTableSize:                uint64(min(max(e.options.Cache/8, minMemTable), maxMemTable)),
+		MemTableSize:                memTableSize,
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       maxTopLayers,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },

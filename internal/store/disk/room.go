@@ -104,6 +104,9 @@ func (r *room) wrote(bytes int) {
 	}
 }
 
+// scarce reports whether the disk is near enough to full that room should be given back at once.
+func (r *room) scarce() bool { return r.look() < ballastBelow*r.reserve+deadBehind }
+
 // mayCompact reports whether more than the margin is left.
 func (r *room) mayCompact() bool {
 	if r.cramped.Load() {

@@ -82,8 +82,7 @@ func (s *staged) startTable(clears ...store.Span) error {
 	if err != nil {
 		return err
 	}
-	// Written back as it grows: one big sync at the end would hold up the log's syncs.
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: e.pebble.BytesPerSync})
+	file = &slicedFile{File: file} // the transfer sets the pace
 	s.files = append(s.files, name)
 	s.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.pebble.MakeWriterOptions(0, e.db.TableFormat()))
 	for _, span := range clears {
@@ -148,6 +147,7 @@ func (s *staged) Install(also func(store.Writer)) {
 		also(b)
 		return
 	}
+	defer e.pacer.hurry()() // data that was written lately must be flushed before it can be replaced
 	e.check(s.Finish())
 	also(b)
 	// The sync is also for earlier batches: an ingestion may bypass the log, and would then outlive them.
