@@ -136,7 +136,6 @@ func (s *staged) receiptKey() []byte { return append([]byte(receipts), s.id...) 
 func (s *staged) Install(also func(store.Writer)) {
 	e := s.engine
 	b := e.newBatch()
-	defer b.Commit()
 	if s.files == nil {
 		for _, span := range s.spans {
 			b.DeleteSpan(span)
@@ -145,6 +144,7 @@ func (s *staged) Install(also func(store.Writer)) {
 			b.Set(p.key, p.value)
 		}
 		also(b)
+		b.Commit()
 		return
 	}
 	defer e.pacer.hurry()() // data that was written lately must be flushed before it can be replaced
@@ -156,6 +156,7 @@ func (s *staged) Install(also func(store.Writer)) {
 	s.files = nil
 	b.Delete(s.intentKey())
 	b.Delete(s.receiptKey())
+	b.Commit() // not deferred: after a panic it would record data that was never ingested
 }
 
 // settleInstalls completes each installation that a crash cut short after its ingestion, and forgets the others.
