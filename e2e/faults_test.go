@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"testing"
 	"time"
@@ -142,6 +143,25 @@ func TestARollingRestartRefusesNothing(t *testing.T) {
 	rig.Under(t.Context(), crowd(witness.Keys("player", 500), size(100.0, 2000), witness.Sessions), func(ctx context.Context) error {
 		wait.For(ctx, time.Second)
 		return rig.Inflict(ctx, "rolling-restart")
+	})
+	servedThroughout(t, verdict(t, rig))
+}
+
+// HEATSINK_EARLIER names the program of an earlier release. Its nodes are upgraded one by one, and then put back.
+func TestAnUpgradeRefusesNothing(t *testing.T) {
+	earlier := os.Getenv("HEATSINK_EARLIER")
+	if earlier == "" {
+		t.Skip("HEATSINK_EARLIER is not set")
+	}
+	rig := start(t, cluster.Config{Binary: earlier, Ceiling: roomyCeiling}, client.Table{ReadBudget: 10_000, WriteBudget: 10_000, Partitions: 12})
+	rig.Under(t.Context(), crowd(witness.Keys("player", 500), size(100.0, 2000), witness.Sessions), func(ctx context.Context) (err error) {
+		for _, program := range []string{clustertest.Binary(t), earlier} {
+			for _, m := range rig.Machines.Members(cluster.Node) {
+				m.Argv[0] = program
+			}
+			err = errors.Join(err, rig.Inflict(ctx, "rolling-restart"))
+		}
+		return err
 	})
 	servedThroughout(t, verdict(t, rig))
 }

@@ -69,6 +69,9 @@ All were only reasoned.
 - The leader that was told of a later term campaigned at once, and beat the candidate that it had made way for. It now waits 100 ms.
 - At first a replica without data pledged too. A split puts another in its place, which knows nothing of that, so it now pledges nothing.
 - An earlier fix had each follower write to its last leader on learning of a new one. That only shortened the third kind of overlap, and is gone.
+- Rounds broke rolling upgrades, which a reader noticed and no test could have. An earlier build names no round, so an upgraded leader never confirmed its followers:
+  it had no support, and with real programs the upgrade waited 90 s for a healthy partition and failed. Zero now means only "a build without rounds", and such an answer
+  confirms as it used to. `TestAnUpgradeRefusesNothing` runs two builds together; it passes from `a707217` and back.
 - The fixes sent seed 405 down a new path, to [a group that stayed dead](simulation.md#bugs-found) for a reason that had nothing to do with tokens.
 
 ## Result

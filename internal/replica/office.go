@@ -75,7 +75,7 @@ type follower struct {
 func (f *follower) full() bool { return f.fullness != wire.Fullness_ROOMY }
 
 func (r *Replica) takeOffice(now time.Duration) {
-	r.office = &office{since: now, round: 1, interval: inspectionInterval, proposed: r.log.last.index + 1, urgent: r.log.last.index + 1}
+	r.office = &office{since: now, round: firstRound, interval: inspectionInterval, proposed: r.log.last.index + 1, urgent: r.log.last.index + 1}
 	r.enrolFollowers(now)
 }
 
@@ -145,7 +145,7 @@ func (r *Replica) hearFollower(from uint64, m *wire.RaftMessage) {
 	if f == nil {
 		return
 	}
-	if !f.confirmed && m.Round >= f.round {
+	if !f.confirmed && f.confirms(m) {
 		f.confirmed, f.epoch = true, r.host.Peer(r.state.Desc.Member(from).Address).Epoch
 	}
 	f.unanswered, f.silent, f.fullness = 0, false, m.Fullness

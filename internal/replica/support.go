@@ -21,6 +21,15 @@ import (
 //
 // journal/minting.md has the argument, and the cases that it doesn't cover.
 
+// An office numbers its rounds from firstRound. The numbers below that mean something else.
+const (
+	// roundless is all that builds from before rounds send. In a rolling upgrade their word is taken as it was then.
+	roundless = iota
+	// unpledged is the answer of a follower that has heard no round of this term.
+	unpledged
+	firstRound
+)
+
 // A pledge is what a follower has accepted from its latest leader.
 type pledge struct {
 	term, round uint64
@@ -66,6 +75,11 @@ func (o *office) unconfirm(f *follower) {
 	f.confirmed, f.round = false, o.round
 }
 
+// confirms reports whether the follower's answer shows that it has accepted the leader since it was last doubted.
+func (f *follower) confirms(answer *wire.RaftMessage) bool {
+	return answer.Round >= f.round || answer.Round == roundless
+}
+
 // roundOf returns the round that an outgoing message names, or zero.
 func (r *Replica) roundOf(m *raftpb.Message) uint64 {
 	switch t := m.GetType(); {
@@ -74,6 +88,8 @@ func (r *Replica) roundOf(m *raftpb.Message) uint64 {
 	case isAnswer(t) && m.GetTerm() == r.pledge.term,
 		t == raftpb.MsgVote && len(m.Context) > 0 && m.GetTerm() == r.pledge.term+1: // only an heir's has a context
 		return r.pledge.round
+	case isAnswer(t):
+		return unpledged
 	}
 	return 0
 }
@@ -106,7 +122,7 @@ func (r *Replica) deferToLeader(from uint64, m *wire.RaftMessage) bool {
 	if term <= status.GetTerm() || r.pledge.term != status.GetTerm() || leader == nil || leader.Replica == from || !r.alive(leader) {
 		return false
 	}
-	if raftpb.MessageType(m.Type) == raftpb.MsgVote && m.Round != 0 && m.Round >= r.pledge.round {
+	if raftpb.MessageType(m.Type) == raftpb.MsgVote && m.Round >= r.pledge.round { // an heir's: other votes name no round
 		return false
 	}
 	r.pledge.petitioner, r.pledge.petition = from, m

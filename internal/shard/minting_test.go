@@ -103,3 +103,17 @@ func TestASplitCostsNoTokens(t *testing.T) {
 		}
 	}
 }
+
+// In a rolling upgrade, the first node to be upgraded may lead two that haven't been.
+func TestALeaderCountsOnFollowersOfABuildWithoutRounds(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.drop = func(_, _ string, m *wire.PeerMessage) bool {
+		if raft := m.GetRaft(); raft != nil {
+			raft.Round = 0
+		}
+		return false
+	}
+	st.heal("a", "b", "c") // so it doubts them
+	st.wantSettled(1, "a", "b", "c")
+	st.wantOneMinter(0)
+}
