@@ -1,9 +1,11 @@
 package shard
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"heatsink/internal/item"
 	"heatsink/internal/wire"
 )
 
@@ -57,5 +59,39 @@ func TestLargeWritesThatWaitAreSentOnWhenTheLeaderFalls(t *testing.T) {
 	st.run(time.Millisecond)
 	if first, last := large[0].reply, large[len(large)-1].reply; first.GetStatus() != wire.Reply_UNKNOWN || last.GetStatus() != wire.Reply_MISADDRESSED {
 		t.Fatalf("the first got %v, and the last %v", first, last)
+	}
+}
+
+// An update of a large item is logged once to learn its price, and then waits for that much of its ceiling.
+func TestLargeWritesThatWaitForTokensHoldUpNoOtherPartition(t *testing.T) {
+	const units, elsewhere = 256, 1000
+	st := newStage(t, "a", "b", "c")
+	st.admin(elsewhere, splitOp())
+	put := func(hash uint64) *wire.Request {
+		req := st.increment(hash)
+		body, err := (&wire.Write{Kind: wire.Write_PUT, Item: item.Item(nil).With(
+			item.Attribute{Name: "pk", Value: item.String("k")}, item.Attribute{Name: "film", Value: item.String(strings.Repeat("x", (units-1)<<10))},
+		)}).MarshalVT()
+		must(err)
+		req.Body, req.Units = body, units
+		return req
+	}
+	const items = 2 * maxBulk / units
+	for hash := range uint64(items) {
+		st.do(put(hash))
+	}
+	settings := st.holder("a", 1).replica.State().Settings.CloneVT()
+	settings.Version, settings.Ceiling = 2, 2*units
+	for _, hash := range []uint64{0, elsewhere} {
+		st.admin(hash, &wire.AdminOp{Kind: &wire.AdminOp_Configure{Configure: settings}})
+	}
+	st.run(time.Minute)
+	for hash := range uint64(items) {
+		st.send("a", st.increment(hash))
+	}
+	st.run(10 * time.Millisecond)
+	write := st.send("a", put(elsewhere))
+	if st.run(10 * time.Millisecond); write.reply.GetStatus() != wire.Reply_DONE {
+		t.Errorf("a write to an idle partition got %v", write.reply)
 	}
 }

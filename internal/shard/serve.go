@@ -126,6 +126,7 @@ func (s *Shard) decided(c *call, d admission.Decision) {
 		c.admitter = nil
 		s.reply(c, &wire.Reply{Status: wire.Reply_MISADDRESSED}, 0)
 	case admission.Waiting:
+		s.bulk.count(c, 0) // its wait for tokens must not hold up the large writes of others
 	}
 }
 
