@@ -11,6 +11,7 @@ wrong answers don't suffer from that. Latencies do.
 
 - [heat](heat.md): which keys are hot, and how a player's burst is told from a flood
 - [habits](habits.md): steady keys, against hot ones that were warm before or heat up slowly
+- [starvation](starvation.md): a backlog must shut out no key, even a hot one
 - [admission](admission.md): leaders spend the budget, against routers that lease it
 - [split-boundaries](split-boundaries.md): where to cut, against a midpoint and a median
 - [failover-queue](failover-queue.md): who waits, and in what order, while there is no leader

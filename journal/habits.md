@@ -68,4 +68,4 @@ On real processes, one opening each on a busy machine, bystanders refused:
 - If the hot keys filled most of the limit before the surge (the third row: 92%), steady keys can still be refused. Cold ones weren't.
 - Where hot keys have habits, the mild ones keep more than an equal share.
 - On a small table with warm hot keys, bystanders aren't refused but they do wait in the first seconds: their reads' p99 rose 86 times in the run above, and one waited 726 ms.
-- A key that a new leader only doubts gets one request a second ahead of the backlog. The simulation asked for that. It still fails [2 seeds in 10,000](simulation.md), in which a key that never had its 2 s of calm is refused as hot.
+- A key that a new leader only doubts gets one request a second ahead of the backlog. The simulation asked for that. It still failed 2 seeds in 10,000, which led to [a wider rule](starvation.md).

@@ -95,16 +95,16 @@ After later changes to heat, the pool and the pings, we ran it again:
 | `9d8137e` | 1 to 10,000 | 1: the pause that was given back twice |
 | `87fa36b` | the same, most of them on the same course | none |
 | `849adf8` | 30,001 to 39,000 | 2: the laggard's poll, and a key that a new leader doubted and so shut out |
-| `7c2b5f5` | 1 to 10,000 | **2, both still open**: seeds 2908 and 3735 |
+| `7c2b5f5` | 1 to 10,000 | **2**: seeds 2908 and 3735 |
 | `f6d0e98` | the same | the same two |
-| `1091ebf` | the same | **2, open**: 2908 at another moment, and 4592. Nothing was aimed at 3735, so its pass proves nothing |
+| `1091ebf` | the same | **2**: 2908 at another moment, and 4592. Nothing was aimed at 3735, so its pass proves nothing |
 
 All of them broke only the limit of 1.5 s on a failover. The last three runs used at most 106.0% of a budget.
 
 The two of `7c2b5f5` share a cause, and 4592 has it too. The partition lost its leader within three seconds of the table's making, before the probe's key, at 10 writes
 a second, had a habit. From then on, retries and further failovers kept the partition near its ceiling, and nothing is learned at a limit. So the key was
 called hot, routers told each successor so, and in a later backlog it was refused, and went unwritten for over 1.5 s. Heat did what it was built to do, but a
-steady key paid for it. A cure must let a key earn a habit at a limit, without letting a flood do the same. We have none, and have left the test as it is.
+steady key paid for it. We thought that a cure must let a key earn a habit at a limit. [It needn't](starvation.md), and the test is as it was.
 
 At `1091ebf`, 3735 takes another course, and 4592 fails in its place. There too the probe's key had no habit, and was refused as hot.
 
