@@ -1,30 +1,53 @@
 #!/usr/bin/env bash
-# Plants each bug in a copy of HEAD, and checks that a test catches it there.
+# Plants each bug in a copy of HEAD, and checks that the tests catch it there.
 #
-#   experiments/planted-bugs/run.sh                  the simulation, with its default seeds
-#   experiments/planted-bugs/run.sh COMMAND...       any other test, run from the copy's root
-#   BUGS=ack-before-sync experiments/planted-bugs/run.sh
+#   experiments/planted-bugs/run.sh                             both tests, all bugs
+#   experiments/planted-bugs/run.sh simulation                  one test: simulation or torture
+#   experiments/planted-bugs/run.sh torture ack-before-sync     and only these bugs
 #
-# A bug counts as caught only if the command fails and names a broken promise.
+# A bug counts as caught only if the test fails, and names the promise that the patch says it breaks.
 set -euo pipefail
 here=$(cd "$(dirname "$0")" && pwd)
-[ $# -gt 0 ] || set -- go test ./internal/lab/sim -run Seeds
-copy=$(mktemp -d)
-trap 'rm -rf "$copy"' EXIT
-git -C "$here/../.." archive HEAD | tar -x -C "$copy"
-cd "$copy"
+tests=${1:-simulation torture}
+bugs=${*:2}
+[[ $tests =~ ^(simulation|torture|simulation\ torture)$ ]] || { echo "usage: $0 [simulation|torture [BUG...]]" >&2 && exit 2; }
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+mkdir "$work/copy"
+git -C "$here/../.." archive HEAD | tar -x -C "$work/copy"
+git -C "$here" log -1 --format='at %h'
+cd "$work/copy"
 
-missed=0
-for bug in ${BUGS:-$(basename -s .patch "$here"/*.patch)}; do
+header() { sed -n "s/^$1: //p" "$here/$bug.patch"; }
+
+simulation() { go test ./internal/lab/sim -run Seeds -timeout 1h; }
+
+torture() {
+  rm -rf "$work/torture"
+  # shellcheck disable=SC2046 # the header holds several flags
+  go run ./cmd/heatsink torture --dir "$work/torture" --seed 1 $(header Torture)
+}
+
+# catches prints the seed of each run that broke the bug's promise, and how often it did.
+catches() {
+  awk -v promise="$(header Breaks)" '
+    match($0, /seed [0-9]+ broke promises/) { seed = substr($0, RSTART + 5, RLENGTH - 20) }
+    $1 == "BROKEN," && index($0, promise) { print seed, $2 }' "$work/output" | sort -n
+}
+
+status=0
+for bug in ${bugs:-$(basename -s .patch "$here"/*.patch)}; do
   git apply "$here/$bug.patch"
-  if ! "$@" >output 2>&1 && grep -q BROKEN output; then
-    echo "$bug: caught, in $(grep -c 'broke promises' output) runs"
-    sed -n 's/.*BROKEN, [0-9]* times: //p' output | sort | uniq -c | sort -rn
-  else
-    echo "$bug: MISSED"
-    tail -5 output
-    missed=1
-  fi
+  for test in $tests; do
+    if ! "$test" >"$work/output" 2>&1 && [ -n "$(catches)" ]; then
+      catches | awk -v what="$bug, $test" '{ seeds = seeds " " $1; times += $2 }
+        END { print what ": caught. Violations: " times ". Seeds (" NR "):" seeds }'
+    else
+      echo "$bug, $test: MISSED"
+      tail -5 "$work/output"
+      status=1
+    fi
+  done
   git apply --reverse "$here/$bug.patch"
 done
-exit $missed
+exit $status
