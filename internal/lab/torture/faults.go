@@ -8,6 +8,7 @@ import (
 
 	"heatsink/internal/lab/client"
 	"heatsink/internal/lab/cluster"
+	"heatsink/internal/lab/trap"
 )
 
 type fault struct {
@@ -42,6 +43,7 @@ var faults = []fault{
 	{name: "old-disk-in-a-storm", startsWhole: true, inflict: oldDiskInAStorm},
 	{name: "forgetful-majority", startsWhole: true, inflict: forgetfulMajority},
 	{name: "last-copy-crashes", startsWhole: true, inflict: lastCopyCrashes},
+	{name: "last-copy-is-unsynced", startsWhole: true, inflict: lastCopyIsUnsynced},
 	{name: "control-empty-disk", startsWhole: true, inflict: func(e *episode) error { return emptyDisk(e, e.any(cluster.Control)) }},
 	{name: "control-old-disk", startsWhole: true, inflict: controlOldDisk},
 }
@@ -181,6 +183,25 @@ func lastCopyCrashes(e *episode) error {
 		}, e.followers[1])
 	}, e.followers[0])
 	return errors.Join(e.leader.Wipe(), e.Up(e.leader, e.followers[0], e.followers[1]), e.whole())
+}
+
+// lastCopyIsUnsynced is lastCopyCrashes with that follower's syncs hanging, so that it needs
+// neither luck nor a slow disk. Where syncs can't be trapped, the two are the same.
+func lastCopyIsUnsynced(e *episode) error {
+	if trap.Supported() != nil {
+		return lastCopyCrashes(e)
+	}
+	var disk trap.Trap
+	defer disk.MendSyncs()
+	last, untrapped := e.followers[1], e.followers[1].Prepare
+	last.Prepare = append(untrapped, disk.Set)
+	err := e.crash(func() {}, last)
+	last.Prepare = untrapped
+	if err = errors.Join(err, e.whole()); err != nil {
+		return err
+	}
+	disk.HangSyncs()
+	return lastCopyCrashes(e)
 }
 
 // deadUntilReplaced keeps a node down until its replicas have been rebuilt elsewhere. It returns with copies that count for nothing.
