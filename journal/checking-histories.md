@@ -50,6 +50,10 @@ Three of the planted bugs need a particular coincidence, so torture has a fault 
 
 That the plain faults would miss these was reasoned, not run.
 
+The last trap turned out to depend on the disk. With the cluster's files in memory a sync takes no time, and 26 of them missed the planted bug. On a real disk
+they lost only 2 writes. So we added `last-copy-is-unsynced`, the same fault with that follower's syncs made to hang. In memory, three runs of 30 s each found
+184 to 382 violations. Without the bug, 28 of them in a row lost nothing.
+
 ## A store that does nothing keeps every promise
 
 Each check says what may not happen, and a refusal is always allowed. So we built a router that refused every write as `busy`, and ran

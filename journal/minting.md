@@ -11,7 +11,7 @@ No promise was broken, since a table used at most 106.2% of its budget. But a bo
 The simulation now keeps a ledger of every stretch of time that any process mints for, and fails a seed if two overlap for the same hash.
 It costs the product one optional function, `admission.Ledger`. We weighed two ways to do without, and built neither.
 Sampling the leases would miss tokens minted afterwards, for time that is past, and most of an idle table's are.
-The table's total was already checked, and had hidden all this.
+The table's total was already checked, and had hidden all this: it even passes 200 seeds with a leader that ignores its lease, where the ledger fails 84.
 
 At `a707217` the check failed 15 of 2,000 seeds, with overlaps from 5 µs to 0.8 s. An overlap costs its length times the partition's slice.
 The worst, 0.39 s of 45% of the hashes, was 1.8% of what a table may spend in 10 s: nearly all the slack between 108% and 110%.

@@ -59,15 +59,19 @@ and somebody other than its author checked the change.
 
 ## Does it catch bugs?
 
-`experiments/planted-bugs/run.sh` plants five, one at a time. Of the 200 default seeds:
+`experiments/planted-bugs/run.sh simulation` plants five, one at a time. A seed counts only if it names the promise that the bug should break.
+Of the 200 default seeds, at `97a5a0c`:
 
-| planted bug | seeds that caught it | mostly as |
-|---|---|---|
-| an acknowledgement before the sync | 22 | a lost write |
-| a read without confirmation | 17 | a history that isn't linearizable |
-| request IDs left behind by a split | 106 | a write applied twice |
-| a rolled-back disk that votes | 23 | a lost write |
-| a token minted twice | 160 | over 110% of the budget |
+| planted bug | caught as | by so many seeds | the first five |
+|---|---|--:|---|
+| an acknowledgement before the sync | a lost write | 24 | 27, 39, 54, 66, 70 |
+| a read without confirmation | a history that isn't linearizable | 24 | 1, 6, 7, 9, 10 |
+| request IDs left behind by a split | a write applied twice | 102 | 2, 4, 5, 7, 8 |
+| a rolled-back disk that votes | a lost write | 23 | 8, 39, 45, 54, 62 |
+| a token minted twice | over 110% of the budget | 154 | 1, 2, 3, 4, 5 |
+
+The last is a lender that keeps what it lends. We once tried a subtler one too, a leader that mints with no lease at all. No seed
+went over 110%, and 84 failed [the ledger's check](minting.md#the-check-came-first).
 
 At first only 2 seeds caught the early acknowledgement: a power cut rarely falls between a write and
 a quick sync. So there is now a fault that slows every disk and then cuts the power. The rolled-back disk
