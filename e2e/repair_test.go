@@ -110,7 +110,7 @@ func TestTheMostEndangeredAreRebuiltFirst(t *testing.T) {
 	ms, ctx := rig.Machines, patiently(t)
 	dead, full := ms.Members(cluster.Node)[0], ms.Members(cluster.Node)[1]
 	check(t, full.Restart("--reserve", "1000000000")) // more than any disk has free
-	check(t, witness.Until(ctx, func() error { // or it would wait for the dead one
+	check(t, witness.Until(ctx, func() error {        // or it would wait for the dead one
 		waiting, err := full.Metric(ctx, "heatsink_node_replicas_waiting")
 		if waiting > 0 {
 			return errors.New("its replicas have not been vetted")
