@@ -157,14 +157,7 @@ func (h *hold) search(waited time.Duration) {
 
 func (h *hold) probe(n *node, leaderUnreachable bool) {
 	t := h.table
-	t.metrics.probes.Inc()
-	reply := n.exchange(&call{
-		req:      &wire.Request{Table: t.id, Hash: h.hash, Kind: wire.Request_PROBE, LeaderUnreachable: leaderUnreachable},
-		began:    time.Now(),
-		deadline: time.Now().Add(probeTimeout),
-		done:     make(chan *wire.Reply, 1),
-	})
-	t.heed(reply)
+	reply := t.probe(n, h.hash, leaderUnreachable)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	delete(h.probing, n)
@@ -172,5 +165,26 @@ func (h *hold) probe(n *node, leaderUnreachable bool) {
 	if reply.Status == wire.Reply_DONE {
 		t.routes.confirm(h.hash, n)
 		h.wake()
+	}
+}
+
+func (t *Table) probe(n *node, hash uint64, leaderUnreachable bool) *wire.Reply {
+	t.metrics.probes.Inc()
+	reply := n.exchange(&call{
+		req:      &wire.Request{Table: t.id, Hash: hash, Kind: wire.Request_PROBE, LeaderUnreachable: leaderUnreachable},
+		began:    time.Now(),
+		deadline: time.Now().Add(probeTimeout),
+		done:     make(chan *wire.Reply, 1),
+	})
+	t.heed(reply)
+	return reply
+}
+
+// rouse probes every member of a partition on which a request is overdue. If it has no other traffic, its nodes
+// watch each other only loosely, and would take seconds to notice a pause or a cut. A probe ends that.
+func (t *Table) rouse(hash uint64) {
+	to, _ := t.locate(hash)
+	for _, m := range to.route.Desc.Members {
+		go t.probe(t.nodeAt(m.Address), hash, false)
 	}
 }

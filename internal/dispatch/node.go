@@ -17,6 +17,8 @@ const (
 	idleAfter = 5 * time.Minute
 	// redialGap spaces the attempts on a node that refuses them, however many partitions ask.
 	redialGap = 20 * time.Millisecond
+	// A request that is overdue rouses its partition. One on each stream in a rouseGap adds nothing to an overload.
+	overdue, rouseGap = 200 * time.Millisecond, time.Second
 )
 
 // outboxLimits allow for a node that stalls until it is shunned, at full speed.
@@ -55,6 +57,7 @@ type conn struct {
 	open    bool
 	heard   bool // since the last beat
 	silence silence
+	roused  time.Time
 	timer   *time.Timer
 	beating bool // otherwise the timer runs to idleAfter
 }
@@ -208,6 +211,9 @@ func (n *node) look(s *conn) {
 	for id, c := range s.pending {
 		if s.silence >= recallAt || !now.Before(c.deadline) {
 			s.recall(id, c)
+		} else if c.table != nil && now.Sub(c.began) >= overdue && now.Sub(s.roused) >= rouseGap {
+			s.roused = now
+			go c.table.rouse(c.req.Hash)
 		}
 	}
 	if s.beating = len(s.pending) > 0 || s.silence > 0; s.beating {

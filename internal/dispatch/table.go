@@ -58,6 +58,7 @@ func (t *Table) Dropped() bool {
 // A call is one request on its way. Its caller's goroutine drives it, and for each try
 // lends it to a connection or a hold, which ends the loan by sending on done, once.
 type call struct {
+	table    *Table // nil for a probe
 	req      *wire.Request
 	began    time.Time
 	deadline time.Time
@@ -91,9 +92,9 @@ func (t *Table) Do(req *wire.Request, deadline time.Time) *wire.Reply {
 	defer t.capacity.leave(weight)
 	c := t.calls.Get().(*call)
 	defer t.calls.Put(c)
-	c.req, c.began, c.deadline = req, time.Now(), deadline
+	c.table, c.req, c.began, c.deadline = t, req, time.Now(), deadline
 	answer := t.pursue(c)
-	c.req = nil // or the pool would keep its body
+	c.table, c.req = nil, nil // or the pool would keep them
 	return answer
 }
 

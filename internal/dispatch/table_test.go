@@ -139,8 +139,16 @@ func TestLiveNodeThatNeverAnswersCostsOnlyThatRequest(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.with(func() { w.answer = always(nil) })
 		w.expect(w.start(put(1, "x")), unknown, patience)
-		if tries := w.requests(wire.Request_WRITE, wire.Request_PROBE); len(tries) != 1 {
+		n := w.nodeAt("a")
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		if tries := w.requests(wire.Request_WRITE); len(tries) != 1 || !n.shunnedAt.IsZero() {
 			t.Fatalf("a node that answers pings was given up on: %v", tries)
+		}
+		// A search for another leader would take far more than the three that rouse the members each second.
+		probes := w.requests(wire.Request_PROBE)
+		if len(probes) > 3*4 || slices.ContainsFunc(probes, func(r receipt) bool { return r.LeaderUnreachable }) {
+			t.Fatalf("another leader was looked for: %v", probes)
 		}
 	})
 }
@@ -161,6 +169,21 @@ func TestPausedLeader(t *testing.T) {
 				t.Errorf("%s was sent with retry = %v", try.RequestId, try.Retry)
 			}
 		}
+	})
+}
+
+func TestOverdueRequestsRouseTheirPartitionOnce(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.with(func() { w.answer = always(nil) })
+		first, second := w.start(put(1, "x")), w.start(put(2, "y"))
+		if time.Sleep(overdue - ms); len(w.requests(wire.Request_PROBE)) > 0 {
+			t.Error("probed before anything was overdue")
+		}
+		if time.Sleep(rouseGap - beat); len(w.requests(wire.Request_PROBE)) != 3 {
+			t.Errorf("want one probe for each member: %v", w.requests(wire.Request_PROBE))
+		}
+		w.expect(first, unknown, patience)
+		w.expect(second, unknown, patience)
 	})
 }
 
