@@ -15,6 +15,8 @@ wrong answers don't suffer from that. Latencies do.
 - [admission](admission.md): leaders spend the budget, against routers that lease it
 - [split-boundaries](split-boundaries.md): where to cut, against a midpoint and a median
 - [failover-queue](failover-queue.md): who waits, and in what order, while there is no leader
+- [landing](landing.md): where a lost node's leaders go, and why they all went to one
+- [overload](overload.md): bound the work, not the number of requests
 - [baseline](baseline.md): the first version that did the job, and its figures
 
 **Keeping data**

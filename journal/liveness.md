@@ -170,7 +170,26 @@ alternately with its parent on a busy machine, the first version served again in
   a third message when it has to. That took the idle pings on 600 nodes from 14,532 a second to 18,285, and their cores from 3.0 to 3.5. We think that a pair
   which has once needed three goes on needing them.
 - We had assumed that a router asks the followers after 200 ms of silence. For a request already sent it is 700 ms. So a roused pair waits 0.7 s at most,
-  and by that sum a lone request waits up to 1.4 s and an election. Probing at 200 ms would win that half second back; it is not built.
+  and by that sum a lone request waits up to 1.4 s and an election. Probing at 200 ms would win that half second back; it was [built later](#an-overdue-request-rouses-its-partition).
 
 The older stories in `tracker_test.go` now run on a pair with traffic, with their limits unchanged. Resting pairs have stories of their own, and
 their own run of the random faults. They notice a cut that runs one way within 3.25 s, where a busy pair takes 1.25.
+
+## An overdue request rouses its partition
+
+The 3.25 s above harm nobody until a request comes, so we timed that: one write to a resting partition, just after a fault. Under a cut between nodes it was far over the 1.5 s allowed.
+The leader still answers the router's pings, so nobody went looking for another.
+
+A router now probes all three members once a request is 200 ms old. A probe already ended a follower's rest, and on the leader it is a second request, which does the same. So nodes needed no change.
+Each stream does this at most once a second, which bounds it in an overload at three probes a second for each router and node.
+
+| one write, ms, on a busy machine | before, ten runs | after, ten runs |
+|---|---|---|
+| as the leader is paused | 1,069 to 1,490 | 919 to 973 |
+| 0.6 s into the pause | 712 to 1,396 | 706 to 959 |
+| it can't hear its followers | 1,345 to **2,646** | 909 to 923 |
+| they can't hear it | 1,339 to **3,158** | 916 to 1,214 |
+| cut both ways | 1,016 to **1,911** | 913 to 946 |
+
+If two resting partitions are overdue on one stream at once, only one is roused. We also weighed probing only when the node is silent, which misses the cuts, and having the leader notice
+that it can't commit, which leaves the followers resting when they can't hear it (both only reasoned).

@@ -71,6 +71,20 @@ Other work kept 22 of the machine's 32 cores busy, and the p99 before the fault 
 so this says little about the pace, and we didn't tune against it. It needs measuring on a quiet machine.
 The knobs are `urgentTraffic` and the nodes' `--snapshot-rate`.
 
+### What "most endangered" means with three replicas
+
+A partition that has lost two has no majority, and can't be rebuilt at all. So among those that can, it means trouble on a second node, and any dead replica before a drained one.
+Reading the code with that in mind found two faults, each of which a new test in `internal/placement` then showed:
+
+- A dead replica beside a *draining* one ranked above one beside a *full* one. But a drained replica works until it is gone, and with a dead one and a full one the partition takes no writes.
+- The order held only among partitions of one size. Moves end one by one, so small ones took each place as it came free, and a large or busy one never found room.
+  A node that has too little room for one now gives none to those behind it. In the model, 4,500 replicas are still rebuilt in 10 s.
+
+On real processes, with six nodes, one dead and one full, the dead node held 60 replicas of each kind. No other was rebuilt while more than 13 of the endangered were left, and three by the time
+that none was (one run, before those two changes). With the rule taken out, 18 others were done while 34 of 43 waited. That is now `TestTheMostEndangeredAreRebuiltFirst`.
+
+Two survivors in one zone don't count as more danger, and a second fault doesn't shorten `--grace`.
+
 ## Left undone
 
 - All nodes are taken to be the same size. One with a full disk gets nothing new, but isn't relieved.
