@@ -28,7 +28,8 @@ so that its timers were out of step, and four clusters shared the cores. With si
 | Keep the refused poll, and answer it late | More state, and the candidate may have moved on. Only reasoned |
 | **A replica that is polled out of turn polls back** | Built. It does so once, and only if its log is as long and it is fit to lead |
 
-It costs those partitions one more round trip, and nothing when the survivors notice together.
+It costs those partitions one more round trip, and nothing when the survivors notice together. In `bench failover`, alternately on a very busy machine, a crashed
+leader's partitions served again in 153, 122 and 237 ms at a707217, and in 193, 151 and 190 ms with this and other changes. No bystander was refused.
 
 **A handover wasn't a fair coin.** It drew one of three starting points for two followers, so the first got two thirds.
 
