@@ -115,7 +115,12 @@ func (r *Replica) receiveRaft(now time.Duration, from uint64, m *wire.RaftMessag
 	if fromLeader(raftpb.MessageType(m.Type)) {
 		r.renewPledge(m)
 	}
-	r.step(messageFromWire(from, r.id, m))
+	in := messageFromWire(from, r.id, m)
+	if m.Fullness < r.host.Fullness() {
+		// Far more may be on its way than the reserve holds. The answer tells the leader, which sends again what it must.
+		in.Entries = nil
+	}
+	r.step(in)
 }
 
 func (r *Replica) sendRaft(m *raftpb.Message) {
@@ -126,6 +131,8 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 	out.Round = r.roundOf(m)
 	if isAnswer(m.GetType()) {
 		out.Commit, out.Fullness = r.commit, r.host.Fullness()
+	} else if f := r.office.follower(m.GetTo()); f != nil {
+		out.Fullness = f.fullness
 	}
 	r.send(m.GetTo(), &wire.PeerMessage{Kind: &wire.PeerMessage_Raft{Raft: out}})
 }

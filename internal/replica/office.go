@@ -23,6 +23,8 @@ const (
 	offerInterval = 2 * time.Second
 	// A follower is caught up if it trails by no more than this.
 	nearEntries = 256
+	// A follower whose disk is spent is not brought up to date if it trails by more bytes than this.
+	maxSpentBacklog = 16 << 10
 )
 
 // An office is what a replica knows only while it leads. It lasts one term.
@@ -124,8 +126,18 @@ func (r *Replica) withhold(m *raftpb.Message) bool {
 	case len(m.Entries) == 0: // it carries only the commit index
 		return !f.stalled && f.commit >= r.office.urgent
 	default: // a full disk's reserve is for what can't be committed without it
-		return f.full() && r.HasRoom(f.fullness)
+		return f.full() && r.HasRoom(f.fullness) || f.fullness == wire.Fullness_SPENT && backlog(m) > maxSpentBacklog
 	}
+}
+
+// backlog returns how many of an append's bytes have been committed without its receiver.
+func backlog(m *raftpb.Message) (bytes int) {
+	for _, e := range m.Entries {
+		if e.GetIndex() <= m.GetCommit() {
+			bytes += len(e.Data)
+		}
+	}
+	return bytes
 }
 
 // HasRoom reports whether the leader and enough live followers to make a majority have disks less full than the limit.
