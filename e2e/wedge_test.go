@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -20,29 +21,29 @@ import (
 
 // A store must write in order to delete. These tests try to leave it no room to.
 
-// putLarge writes an item of 100 KiB that doesn't compress.
-func putLarge(rig *torture.Rig, table string) error {
-	value := make([]byte, 100<<10)
+// putLarge writes an item that doesn't compress.
+func putLarge(rig *torture.Rig, kib int) error {
+	value := make([]byte, kib<<10)
 	rand.Read(value)
-	body := fmt.Sprintf(`{"TableName":%q,"Item":{"pk":{"S":%q},"a":{"B":%q}}}`, table, rand.Text(), base64.StdEncoding.EncodeToString(value))
+	body := fmt.Sprintf(`{"TableName":"hoard","Item":{"pk":{"S":%q},"a":{"B":%q}}}`, rand.Text(), base64.StdEncoding.EncodeToString(value))
 	var a client.Answer
 	rig.Operator.Send(client.Request{Target: client.Dynamo + "PutItem", Body: []byte(body)}, &a)
 	return a.Err()
 }
 
 // flood has many clients write as fast as they can, until all have been told for a while that the disks are full.
-func flood(ctx context.Context, rig *torture.Rig, table string) error {
-	const clients, settled = 32, 2 * time.Second
+func flood(ctx context.Context, rig *torture.Rig, clients, kib int) error {
+	const settled = 2 * time.Second
 	var all sync.WaitGroup
 	for range clients {
 		all.Go(func() {
 			for taken := time.Now(); ctx.Err() == nil; {
-				if err := putLarge(rig, table); err == nil {
+				if err := putLarge(rig, kib); err == nil {
 					taken = time.Now()
 				} else if time.Since(taken) > settled && strings.Contains(err.Error(), "are full") {
 					return
 				} else {
-					wait.For(ctx, 50*time.Millisecond)
+					wait.For(ctx, time.Duration(clients)*2*time.Millisecond)
 				}
 			}
 		})
@@ -74,16 +75,40 @@ func TestNodesRecoverFromAFloodThatFillsTheirDisks(t *testing.T) {
 	ctx := patiently(t)
 	rig.Under(t.Context(), players(), func(context.Context) error {
 		defer rig.Fault("full-disks")()
-		return errors.Join(flood(ctx, rig, "hoard"), deleteHoard(ctx, rig))
+		return errors.Join(flood(ctx, rig, 32, 100), deleteHoard(ctx, rig))
 	})
 	verdict(t, rig)
+}
+
+// More is sent at one moment than a disk holds.
+func TestNodesRecoverFromABurstThatWouldFillTheirDisks(t *testing.T) {
+	for name, sizes := range map[string][]int{"all": {96, 96, 96}, "one": {96, 512, 512}} {
+		t.Run(name, func(t *testing.T) {
+			rig := start(t, cluster.Config{
+				Ceiling: roomyCeiling, Flags: map[cluster.Role][]string{cluster.Node: {"--reserve", "48", "--cache", "16", "--shards", "1"}},
+				Customize: func(m *cluster.Member) error {
+					if m.Role == cluster.Node {
+						m.Dir, sizes = filepath.Join(smallDisk(t, sizes[0]), m.Name), sizes[1:]
+					}
+					return nil
+				},
+			}, roomy)
+			ctx := patiently(t)
+			check(t, rig.Operator.CreateTable(ctx, client.Table{Name: "hoard", ReadBudget: 100, WriteBudget: 700_000, Partitions: 32}))
+			rig.Under(t.Context(), players(), func(context.Context) error {
+				defer rig.Fault("full-disks")()
+				return errors.Join(flood(ctx, rig, 200, 390), deleteHoard(ctx, rig))
+			})
+			verdict(t, rig)
+		})
+	}
 }
 
 func TestDeletingATableMakesRoomAfterOthersTookTheLastByte(t *testing.T) {
 	rig := startWithReserve(t, "24")
 	ctx := patiently(t)
 	for range 300 {
-		check(t, witness.Until(ctx, func() error { return putLarge(rig, "hoard") }))
+		check(t, witness.Until(ctx, func() error { return putLarge(rig, 100) }))
 	}
 	rig.Under(t.Context(), players(), func(context.Context) error {
 		defer rig.Fault("no-room")()

@@ -27,6 +27,9 @@ const (
 	turnTime        = 50 * time.Millisecond
 	minTurnRequests = 2 * minTurnHot
 
+	// turnPeerBytes of messages are written at once, so that a disk that they fill is noticed before the rest are taken.
+	turnPeerBytes = 2 * mib
+
 	// maxPeerBytes bounds the messages from other nodes. Beyond it their streams wait.
 	maxPeerBytes = 64 * mib
 )
@@ -48,6 +51,7 @@ type inbox struct {
 type event struct {
 	from    *wire.Identity
 	message *wire.PeerMessage
+	size    int
 	call    func(now time.Duration)
 }
 
@@ -100,7 +104,7 @@ func (in *inbox) deliver(ctx context.Context, from *wire.Identity, m *wire.PeerM
 		}
 		in.mu.Lock()
 	}
-	in.events = append(in.events, event{from: from, message: m})
+	in.events = append(in.events, event{from: from, message: m, size: size})
 	in.peerBytes += size
 	in.mu.Unlock()
 	return nil

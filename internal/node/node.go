@@ -111,8 +111,8 @@ type node struct {
 	overflowed atomic.Uint64 // requests refused for a full inbox
 	reportNow  chan struct{}
 
-	mu         sync.Mutex
-	conditions shard.Conditions
+	changing   sync.Mutex
+	conditions atomic.Pointer[shard.Conditions] // replaced, never altered
 }
 
 // Run serves until ctx ends, then hands over what it leads and stops.
@@ -222,20 +222,22 @@ func (n *node) workerOf(table uint64) *worker { return n.workers[shard.Of(table,
 
 // changeConditions tells the shards, and control, of a change in the node's circumstances.
 func (n *node) changeConditions(change func(*shard.Conditions)) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	change(&n.conditions)
-	c := n.conditions
+	n.changing.Lock()
+	defer n.changing.Unlock()
+	c := n.currentConditions()
+	change(&c)
+	n.conditions.Store(&c)
 	for _, w := range n.workers {
-		w.inbox.post(func(now time.Duration) { w.shard.SetConditions(now, c) })
+		wait.Wake(w.inbox.wake)
 	}
 	wait.Wake(n.reportNow)
 }
 
 func (n *node) currentConditions() shard.Conditions {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.conditions
+	if c := n.conditions.Load(); c != nil {
+		return *c
+	}
+	return shard.Conditions{}
 }
 
 func (n *node) handOver() {

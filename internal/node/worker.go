@@ -16,6 +16,10 @@ import (
 	"heatsink/internal/wire"
 )
 
+// writingShare is the part of the disk's free room that the node's leaders may have in writes under way. A node
+// holds three replicas for each that it leads, and for a while stores each write up to three times.
+const writingShare = 16
+
 // A worker is the goroutine that owns one shard, and that shard's shard.Env.
 // Others touch only its inbox and its atomics.
 type worker struct {
@@ -23,6 +27,7 @@ type worker struct {
 	inbox inbox
 	shard *shard.Shard
 	view  *peers.View
+	told  *shard.Conditions // the last that the shard was given
 
 	ticket atomic.Uint64 // the latest sync asked for
 	busy   stall.Activity
@@ -67,6 +72,7 @@ func (w *worker) run(ctx context.Context) {
 func (w *worker) play(t *turn) (next time.Duration) {
 	w.busy.Begin()
 	defer w.busy.End()
+	unwritten := 0
 	for _, e := range t.events {
 		now := w.node.now()
 		w.tellNews(now)
@@ -75,6 +81,10 @@ func (w *worker) play(t *turn) (next time.Duration) {
 		} else if w.view.Delivers(e.from, e.message) {
 			w.shard.Deliver(now, e.from, e.message)
 		}
+		if unwritten += e.size; unwritten > turnPeerBytes {
+			w.shard.Flush(w.node.now())
+			unwritten = 0
+		}
 	}
 	w.tellNews(w.node.now())
 	for _, q := range t.stale {
@@ -82,6 +92,7 @@ func (w *worker) play(t *turn) (next time.Duration) {
 	}
 	// Hot keys wait in their lane. They are refused only once a whole lane's worth is queued.
 	w.shard.SetPressure(max(0, float64(t.backlog-maxHotQueued)/maxColdQueued))
+	w.shard.LimitWriting(w.node.disk.Free() / int64(writingShare*len(w.node.workers)))
 	began := w.node.now()
 	for i, q := range t.requests {
 		// The time is read afresh: after a pause, an old reading would spend expired tokens.
@@ -96,7 +107,12 @@ func (w *worker) play(t *turn) (next time.Duration) {
 	return w.shard.Flush(now)
 }
 
+// tellNews gives the shard what must not wait behind the inbox.
 func (w *worker) tellNews(now time.Duration) {
+	if c := w.node.conditions.Load(); c != w.told {
+		w.told = c
+		w.shard.SetConditions(now, *c)
+	}
 	w.view.Tell(func(p replica.Peer) { w.shard.PeerChanged(now, p) })
 }
 

@@ -20,8 +20,8 @@ const (
 // ago its client gave up, and an entry of a hundred bytes can rewrite an item of 400 KB. Budgets don't bound that work,
 // since together they may be many times what the node can do. So the rest waits here, where it can still be refused.
 type bulk struct {
-	units     uint32
-	cold, hot []bulkWaiter
+	units, limit uint32
+	cold, hot    []bulkWaiter
 }
 
 type bulkWaiter struct {
@@ -30,13 +30,19 @@ type bulkWaiter struct {
 	since time.Duration
 }
 
+// LimitWriting lowers the bound to so many bytes, and counts smaller writes as bulky in proportion.
+// What is logged can't be called back, so it must also fit on the disks.
+func (s *Shard) LimitWriting(bytes int64) {
+	s.bulk.limit = uint32(min(max(bytes/item.WriteUnitBytes, 1), maxBulk))
+}
+
 // admits reports whether the write may be proposed. If not, it is kept for releaseBulk.
 func (b *bulk) admits(now time.Duration, c *call, st *wire.PartitionState) bool {
 	// An update may have paid for one unit, and read a large item only to find that it owes more.
 	units := max(c.ticket.Units, item.WriteUnits(int(st.Bytes/max(st.Items, 1))))
 	switch {
-	case units < bulkyUnits:
-	case c.bulk > 0 || b.units < maxBulk && len(b.cold)+len(b.hot) == 0:
+	case units < bulkyUnits*b.limit/maxBulk:
+	case c.bulk > 0 || b.units < b.limit && len(b.cold)+len(b.hot) == 0:
 		b.count(c, units)
 	case c.ticket.Hot:
 		b.hot = append(b.hot, bulkWaiter{c, units, now})
@@ -54,10 +60,10 @@ func (b *bulk) count(c *call, units uint32) { b.units, c.bulk = b.units-c.bulk+u
 func (s *Shard) releaseBulk() {
 	b := &s.bulk
 	for _, lane := range [...]*[]bulkWaiter{&b.cold, &b.hot} {
-		for len(*lane) > 0 && (b.units < maxBulk || s.now-(*lane)[0].since > bulkPatience) {
+		for len(*lane) > 0 && (b.units < b.limit || s.now-(*lane)[0].since > bulkPatience) {
 			w := (*lane)[0]
 			(*lane)[0], *lane = bulkWaiter{}, (*lane)[1:]
-			if b.units < maxBulk {
+			if b.units < b.limit {
 				b.count(w.call, w.units)
 				s.route(w.call)
 			} else {

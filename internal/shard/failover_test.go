@@ -274,6 +274,66 @@ func TestDeletesMayUseTheReserveButNotTheLastOfIt(t *testing.T) {
 	}
 }
 
+func TestAFollowerThatHasJustFilledUpTakesOnlyWhatIsNeeded(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	st.run(time.Second)
+	logged := st.holder("b", 1).replica.State().Applied
+	for _, name := range []string{"b", "c"} {
+		a := st.actors[name]
+		a.do(func() { a.shard.SetConditions(st.now, Conditions{Disk: wire.Fullness_FULL}) })
+		st.do(st.increment(1)) // the leader has not heard yet
+		st.run(time.Second)
+		if written := st.holder(name, 1).replica.State().Applied != logged; written != (name == "c") {
+			t.Errorf("%s was written to: %v", name, written)
+		}
+	}
+	st.wantCount(1, 3)
+}
+
+func TestASpentDiskIsNotSentALongBacklog(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	set := func(name string, disk wire.Fullness) {
+		a := st.actors[name]
+		a.do(func() { a.shard.SetConditions(st.now, Conditions{Disk: disk}) })
+	}
+	st.do(st.increment(1))
+	st.run(time.Second)
+	set("b", wire.Fullness_SPENT)
+	logged := st.holder("b", 1).replica.State().Applied
+	for range 400 {
+		st.do(st.increment(1))
+	}
+	set("c", wire.Fullness_SPENT)
+	st.do(st.increment(1)) // the leader has not heard yet, and needs one of them
+	if st.run(3 * time.Second); st.holder("b", 1).replica.State().Applied != logged {
+		t.Error("the follower that was far behind was written to")
+	}
+	set("b", wire.Fullness_ROOMY)
+	set("c", wire.Fullness_ROOMY)
+	st.run(3 * time.Second)
+	st.wantSettled(1, "a", "b", "c")
+}
+
+func TestWritesForWhichThereMayBeNoRoomWaitWhereTheyCanBeRefused(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	a := st.actors["a"]
+	a.shard.LimitWriting(2 << 10)
+	var writes []*ticket
+	for range 5 {
+		writes = append(writes, st.send("a", st.increment(2)))
+	}
+	a.do(func() { a.shard.SetConditions(st.now, Conditions{Disk: wire.Fullness_FULL}) })
+	st.run(2 * time.Second)
+	for i, w := range writes {
+		if done := w.reply.GetStatus() == wire.Reply_DONE; w.reply == nil || done != (i < 2) {
+			t.Errorf("write %d got %v", i, w.reply)
+		}
+	}
+	st.wantCount(2, 2)
+}
+
 func TestSweepsGoOnWhenEveryDiskIsFull(t *testing.T) {
 	st := newStage(t, "a", "b", "c")
 	st.do(st.increment(1))

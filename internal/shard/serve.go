@@ -68,9 +68,7 @@ func (s *Shard) route(c *call) {
 	case c.admitter == nil:
 		s.admit(g, c)
 	case c.req.Kind == wire.Request_WRITE:
-		if s.bulk.admits(s.now, c, g.replica.State()) {
-			g.lead.write(c)
-		}
+		s.write(g, c)
 	case c.req.Strong:
 		g.lead.confirm(c)
 	default:
@@ -84,12 +82,24 @@ func (s *Shard) admit(g *group, c *call) {
 		return
 	}
 	if c.req.Kind == wire.Request_WRITE && !hasRoom(g.replica, c.req) {
-		s.stats.Refused[wire.Refusal_BUSY]++
-		s.reply(c, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY, RetryAfterMs: fullRetryMs, DiskFull: true}, 0)
+		s.refuseForRoom(c)
 		return
 	}
 	c.admitter = g.table.admission
 	s.decided(c, c.admitter.Admit(s.now, &c.ticket, c.req, s.pressure))
+}
+
+func (s *Shard) write(g *group, c *call) {
+	if !hasRoom(g.replica, c.req) { // the disks have filled while it waited
+		s.refuseForRoom(c)
+	} else if s.bulk.admits(s.now, c, g.replica.State()) {
+		g.lead.write(c)
+	}
+}
+
+func (s *Shard) refuseForRoom(c *call) {
+	s.stats.Refused[wire.Refusal_BUSY]++
+	s.reply(c, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY, RetryAfterMs: fullRetryMs, DiskFull: true}, 0)
 }
 
 // hasRoom lets a delete use the disks' reserves, since that is how room is made.

@@ -112,7 +112,7 @@ type Shard struct {
 
 // Open loads the shard's replicas from the disk.
 func Open(now time.Duration, cfg Config) *Shard {
-	s := &Shard{cfg: cfg, now: now, tables: map[uint64]*table{}}
+	s := &Shard{cfg: cfg, now: now, tables: map[uint64]*table{}, bulk: bulk{limit: maxBulk}}
 	s.host = newHost(&s.cfg)
 	s.gate = admission.New(admission.Config{Address: cfg.Self.Address, Boot: cfg.Self.Boot, Hints: cfg.Hints, Minted: cfg.Minted}, gatekeeper{s})
 	mine := func(table uint64) bool { return Of(table, cfg.Count) == cfg.Index }

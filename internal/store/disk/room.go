@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"log/slog"
+	"math"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -15,8 +16,8 @@ import (
 )
 
 const (
-	// maxLastRoom is enough for the flushes and compactions that a deletion sets off.
-	maxLastRoom = 256 << 20
+	// maxLastRoom is enough to flush the largest memtables, and then for the compactions that a deletion sets off.
+	maxLastRoom = 512 << 20
 	// lookEveryBytes is the most that is written to a full disk between two looks at it.
 	lookEveryBytes = 256 << 10
 	// ballastBelow is how many reserves may be free before ballast is worth its room.
@@ -30,27 +31,28 @@ const (
 //	the last room   it is spent, and the node takes no deletes but of whole tables and replicas;
 //	the margin      compactions are abandoned, so what remains is for the log and for flushes.
 //
-// Others may take the room too. So the last room, but for the margin, is held by a file, the
+// Others may take the room too. So part of the last room is held by a file, the
 // ballast, until it is needed. It counts as free.
 type room struct {
 	fs                    vfs.FS
 	dir                   string
 	reserve, last, margin int64
 
+	free    atomic.Int64 // at the last look
 	credit  atomic.Int64 // bytes that may be written before the next look
 	full    atomic.Bool
 	cramped atomic.Bool  // down to the margin
 	starved atomic.Int32 // writes that are waiting for room
 	changed chan struct{}
 
-	mu      sync.Mutex
-	free    int64
+	mu      sync.Mutex // for a look, and the ballast
 	ballast int64
 }
 
 func newRoom(o Options) *room {
-	last := min(o.Reserve/4, maxLastRoom)
-	r := &room{fs: o.fs, dir: o.Dir, reserve: o.Reserve, last: last, margin: last / 4, changed: make(chan struct{}, 1)}
+	last := min(o.Reserve/2, maxLastRoom)
+	r := &room{fs: o.fs, dir: o.Dir, reserve: o.Reserve, last: last, margin: last / 8, changed: make(chan struct{}, 1)}
+	r.free.Store(math.MaxInt64)
 	r.credit.Store(lookEveryBytes)
 	if info, err := r.fs.Stat(r.ballastPath()); err == nil {
 		r.ballast = info.Size()
@@ -71,6 +73,9 @@ func (e *Engine) Fullness() (full, spent bool) {
 // FullnessChanged tells its one reader when to call Fullness at once. A busy node can write its whole reserve within a second.
 func (e *Engine) FullnessChanged() <-chan struct{} { return e.room.changed }
 
+// Free returns how many bytes were free at the last look.
+func (e *Engine) Free() int64 { return e.room.free.Load() }
+
 // WaitingForRoom reports whether the ballast is gone too, so that some write is blocked until space is freed.
 func (e *Engine) WaitingForRoom() bool { return e.room.starved.Load() > 0 }
 
@@ -82,16 +87,16 @@ func (r *room) look() int64 {
 	usage, err := r.fs.GetDiskUsage(r.dir)
 	if err != nil {
 		r.credit.Store(lookEveryBytes)
-		return r.free
+		return r.free.Load()
 	}
 	free, need := int64(usage.AvailBytes)+r.ballast, r.reserve
 	if r.full.Load() {
 		need += need / 4
 	}
-	if full := free < need; r.full.Swap(full) != full || (free < r.last) != (r.free < r.last) {
+	full, was := free < need, r.free.Swap(free)
+	if r.full.Swap(full) != full || (free < r.last) != (was < r.last) {
 		wait.Wake(r.changed)
 	}
-	r.free = free
 	r.cramped.Store(int64(usage.AvailBytes) < r.margin)
 	r.credit.Store(max((free-r.reserve)/2, lookEveryBytes))
 	return free
@@ -147,7 +152,7 @@ func (r *room) takeBallast() {
 	const least = 1 << 20
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	size := r.last - r.margin
+	size := r.last/2 - r.margin
 	if r.ballast > 0 || size < least {
 		return
 	}
