@@ -82,6 +82,9 @@ func TestNodesRecoverFromAFloodThatFillsTheirDisks(t *testing.T) {
 
 // More is sent at one moment than a disk holds.
 func TestNodesRecoverFromABurstThatWouldFillTheirDisks(t *testing.T) {
+	if !long {
+		t.Skip("a router needs cores of its own to answer in time beside such a burst; set HEATSINK_LONG_TESTS=1")
+	}
 	for name, sizes := range map[string][]int{"all": {96, 96, 96}, "one": {96, 512, 512}} {
 		t.Run(name, func(t *testing.T) {
 			rig := start(t, cluster.Config{

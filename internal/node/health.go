@@ -40,13 +40,19 @@ func (n *node) watchStalls() {
 	}
 }
 
-// watchRoom notices a disk that fills.
+// watchRoom notices a disk that fills. Compactions take room and give it back several times a second,
+// and leaders should not come and go with them, so a disk counts as full for a while longer than it is.
 func (n *node) watchRoom() {
-	const lookEvery = 500 * time.Millisecond
+	const lookEvery, staysFull = 500 * time.Millisecond, 2 * time.Second
 	ticker := time.NewTicker(lookEvery)
 	defer ticker.Stop()
+	var fullUntil time.Duration
 	for {
 		full, spent := n.disk.Fullness()
+		if full {
+			fullUntil = n.now() + staysFull
+		}
+		full = full || n.now() < fullUntil
 		if is := fullness(full, spent); is != n.currentConditions().Disk {
 			slog.Warn("the disk's state has changed", "full", full, "too_full_to_delete", spent, "reserve_mib", n.cfg.Reserve)
 			n.changeConditions(func(c *shard.Conditions) { c.Disk = is })
