@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/base64"
@@ -21,14 +22,19 @@ import (
 
 // A store must write in order to delete. These tests try to leave it no room to.
 
-// putLarge writes an item that doesn't compress.
-func putLarge(rig *torture.Rig, kib int) error {
-	value := make([]byte, kib<<10)
+// hoarder returns a function that writes a new item which doesn't compress. The request is made once and
+// only its key changes, so as to leave this process's cores to the clients that time the cluster.
+func hoarder(rig *torture.Rig, kib int) (put func() error) {
+	value, key := make([]byte, kib<<10), rand.Text()
 	rand.Read(value)
-	body := fmt.Sprintf(`{"TableName":"hoard","Item":{"pk":{"S":%q},"a":{"B":%q}}}`, rand.Text(), base64.StdEncoding.EncodeToString(value))
-	var a client.Answer
-	rig.Operator.Send(client.Request{Target: client.Dynamo + "PutItem", Body: []byte(body)}, &a)
-	return a.Err()
+	body := fmt.Appendf(nil, `{"TableName":"hoard","Item":{"pk":{"S":"%s"},"a":{"B":"%s"}}}`, key, base64.StdEncoding.EncodeToString(value))
+	keyAt := bytes.Index(body, []byte(key))
+	return func() error {
+		copy(body[keyAt:], rand.Text())
+		var a client.Answer
+		rig.Operator.Send(client.Request{Target: client.Dynamo + "PutItem", Body: body}, &a)
+		return a.Err()
+	}
 }
 
 // flood has many clients write as fast as they can, until all have been told for a while that the disks are full.
@@ -36,9 +42,10 @@ func flood(ctx context.Context, rig *torture.Rig, clients, kib int) error {
 	const settled = 2 * time.Second
 	var all sync.WaitGroup
 	for range clients {
+		put := hoarder(rig, kib)
 		all.Go(func() {
 			for taken := time.Now(); ctx.Err() == nil; {
-				if err := putLarge(rig, kib); err == nil {
+				if err := put(); err == nil {
 					taken = time.Now()
 				} else if time.Since(taken) > settled && strings.Contains(err.Error(), "are full") {
 					return
@@ -111,7 +118,7 @@ func TestDeletingATableMakesRoomAfterOthersTookTheLastByte(t *testing.T) {
 	rig := startWithReserve(t, "24")
 	ctx := patiently(t)
 	for range 300 {
-		check(t, witness.Until(ctx, func() error { return putLarge(rig, 100) }))
+		check(t, witness.Until(ctx, hoarder(rig, 100)))
 	}
 	rig.Under(t.Context(), players(), func(context.Context) error {
 		defer rig.Fault("no-room")()
