@@ -38,7 +38,8 @@ func hoarder(rig *torture.Rig, kib int) (put func() error) {
 }
 
 // flood has many clients write as fast as they can, until all have been told for a while that the disks are full.
-func flood(ctx context.Context, rig *torture.Rig, clients, kib int) error {
+// Each pauses after a refusal.
+func flood(ctx context.Context, rig *torture.Rig, clients, kib int, pause time.Duration) error {
 	const settled = 2 * time.Second
 	var all sync.WaitGroup
 	for range clients {
@@ -50,7 +51,7 @@ func flood(ctx context.Context, rig *torture.Rig, clients, kib int) error {
 				} else if time.Since(taken) > settled && strings.Contains(err.Error(), "are full") {
 					return
 				} else {
-					wait.For(ctx, time.Duration(clients)*2*time.Millisecond)
+					wait.For(ctx, pause)
 				}
 			}
 		})
@@ -82,7 +83,7 @@ func TestNodesRecoverFromAFloodThatFillsTheirDisks(t *testing.T) {
 	ctx := patiently(t)
 	rig.Under(t.Context(), players(), func(context.Context) error {
 		defer rig.Fault("full-disks")()
-		return errors.Join(flood(ctx, rig, 32, 100), deleteHoard(ctx, rig))
+		return errors.Join(flood(ctx, rig, 32, 100, 50*time.Millisecond), deleteHoard(ctx, rig))
 	})
 	verdict(t, rig)
 }
@@ -107,7 +108,7 @@ func TestNodesRecoverFromABurstThatWouldFillTheirDisks(t *testing.T) {
 			check(t, rig.Operator.CreateTable(ctx, client.Table{Name: "hoard", ReadBudget: 100, WriteBudget: 700_000, Partitions: 32}))
 			rig.Under(t.Context(), players(), func(context.Context) error {
 				defer rig.Fault("full-disks")()
-				return errors.Join(flood(ctx, rig, 200, 390), deleteHoard(ctx, rig))
+				return errors.Join(flood(ctx, rig, 200, 390, 400*time.Millisecond), deleteHoard(ctx, rig))
 			})
 			verdict(t, rig)
 		})
