@@ -26,10 +26,13 @@ so that its timers were out of step, and four clusters shared the cores. With si
 | Wait longer than any difference between them | Adds that to half of all failovers. Only reasoned |
 | Win, and then hand half over | A second interruption. Only reasoned |
 | Keep the refused poll, and answer it late | More state, and the candidate may have moved on. Only reasoned |
-| **A replica that is polled out of turn polls back** | Built. It does so once, and only if its log is as long and it is fit to lead |
+| **A replica that is polled out of turn polls back** | Built. It turns the rival down for half a second at most, and only if its log is as long and it is fit to lead |
 
 It costs those partitions one more round trip, and nothing when the survivors notice together. In `bench failover`, alternately on a very busy machine, a crashed
 leader's partitions served again in 153, 122 and 237 ms at a707217, and in 193, 151 and 190 ms with this and other changes. No bystander was refused.
+
+The first version turned down only one poll. On two overloaded cores its test failed 4 times in 24, with up to 64 on one survivor: a node that is slow finds a rival's poll and its repeat
+waiting together, and granted the second. With the half second it passed 72 times in 72, on a machine that was busier still. The table above is of the first version.
 
 **A handover wasn't a fair coin.** It drew one of three starting points for two followers, so the first got two thirds.
 
@@ -41,3 +44,4 @@ healthy partitions, and these have a dead replica until the repair is over. It n
 ## Left as it is
 
 The halves are equal in number, not in load: an election knows nothing of heat. Control evens that out afterwards. Leaders can land only on nodes that already hold a replica.
+A survivor that is far behind when the leader crashes has the shorter logs, and with control down nothing then spreads the leaders.

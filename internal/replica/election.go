@@ -18,6 +18,8 @@ const (
 	// How long another candidate, or a new group's founder, is left to get on with it.
 	candidateGrace = 100 * time.Millisecond
 	founderGrace   = 500 * time.Millisecond
+	// How long a replica insists on its turn. It needs one round trip, but a busy node's can outlast several of a rival's polls.
+	insistFor = 500 * time.Millisecond
 	// A follower asks to lead, and a leader agrees, at most this often: one router that is
 	// cut off from some nodes must not keep a group changing hands.
 	pleaInterval = 2 * time.Second
@@ -28,11 +30,11 @@ type search struct {
 	due      time.Duration // zero while a leader is known
 	retry    time.Duration
 	nextPlea time.Duration
-	insisted bool // on its turn, which it does only once
+	insisted time.Duration // when it first did, on its turn; or zero
 }
 
 func (r *Replica) restartSearch(now, after time.Duration) {
-	r.search.due, r.search.retry, r.search.insisted = max(now+after, 1), firstRetry, false
+	r.search.due, r.search.retry, r.search.insisted = max(now+after, 1), firstRetry, 0
 }
 
 // precedes reports whether one replica has its turn to lead before another. The order
@@ -140,8 +142,10 @@ func (r *Replica) considerCandidate(now time.Duration, from uint64, m *wire.Raft
 	case !poll || r.precedes(from, r.id): // of two that poll each other at once, the later in turn gives way
 		r.search.due = max(r.search.due, now+candidateGrace)
 		r.search.retry = max(r.search.retry, firstRetry)
-	case theirs == r.log.last && theirTerm == r.term && r.mayInsist():
-		r.search.due, r.search.insisted = max(now, 1), true
+	case theirs == r.log.last && theirTerm == r.term && r.mayInsist(now):
+		if r.search.insisted == 0 {
+			r.search.due, r.search.insisted = max(now, 1), max(now, 1)
+		}
 		return false
 	}
 	return true
@@ -149,8 +153,9 @@ func (r *Replica) considerCandidate(now time.Duration, from uint64, m *wire.Raft
 
 // mayInsist reports whether the replica may answer a poll that is out of turn with one of its own. Survivors never
 // give a leader up at the same moment. The first to do so is turned down and backs off, so the other would win every partition.
-func (r *Replica) mayInsist() bool {
-	return r.search.due != 0 && !r.search.insisted && len(r.unsynced) == 0 && r.mayCampaign() && r.host.MayLead()
+func (r *Replica) mayInsist(now time.Duration) bool {
+	s := r.search
+	return s.due != 0 && (s.insisted == 0 || now < s.insisted+insistFor) && len(r.unsynced) == 0 && r.mayCampaign() && r.host.MayLead()
 }
 
 // hearSeeker acts on the sign that another replica knows no leader.

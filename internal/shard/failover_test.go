@@ -626,6 +626,25 @@ func TestLeadersLandOnBothSurvivors(t *testing.T) {
 	for name, fail := range map[string]func(*stage){
 		"both notice at once": func(st *stage) { st.kill("a") },
 		"one notices first":   func(st *stage) { st.sever("a", "b"); st.run(time.Second); st.sever("a", "c") },
+		"one is slow": func(st *stage) {
+			var late []func()
+			st.drop = func(from, to string, m *wire.PeerMessage) bool {
+				m = m.CloneVT()
+				late = append(late, func() { st.actors[to].shard.Deliver(st.now, st.actors[from].self, m) })
+				return true
+			}
+			st.sever("a", "b")
+			st.run(300 * time.Millisecond)
+			polls := late
+			st.sever("a", "c")
+			st.run(0)
+			st.drop = nil
+			st.actors["c"].do(func() {
+				for _, deliver := range polls {
+					deliver()
+				}
+			})
+		},
 		"it hands over": func(st *stage) {
 			a := st.actors["a"]
 			a.do(func() { a.shard.SetConditions(st.now, Conditions{Stopping: true}) })
