@@ -77,6 +77,20 @@ All were only reasoned.
 ## Result
 
 | | seeds | with a token minted twice, but for the firewall |
-|---|--:|--:|
-| before | 2,000 | 15 |
-| after | 3,000 | 0 |
+|---|---|--:|
+| before | 1 to 2,000 | 15 |
+| after | 1 to 3,000 | 0 |
+| after, at `3b7f492` | 30,001 to 39,000, where the old probe had found 130 | 0 |
+
+The last run broke no other promise either. In it 11,002 firewalls let 2,543 s be minted twice, summed over partitions, and a table used at most 106.0% of its budget.
+
+On real processes we ran `97a5a0c` and its parent alternately, three times each. The machine was far too busy for the p99s to mean anything.
+
+| | before | after |
+|---|---|---|
+| bystanders refused, in any of these runs | 0 | 0 |
+| `bench failover --preset crash`: served again, ms | 88, 143, 92 | 100, 86, **242** |
+| `bench tournament --preset packed`: % of the room that hot keys got | 99.5, 94.0, 99.7 | **88.2**, 99.8, 99.9 |
+| and the last split, s | 2.6, 2.5, 2.7 | **6.6**, 2.8, 2.2 |
+
+In the bad opening the load generators themselves were 5 s late. We put the 242 ms down to the machine too, but didn't trace it.
