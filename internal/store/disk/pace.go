@@ -26,6 +26,9 @@ const (
 	layersBehind = 5
 	// Freeing is behind once the dead tables come to this, as when a large replica has gone.
 	deadBehind = 256 << 20
+	// Nothing is paced while the log takes this many bytes a second. Chores would then never
+	// end, and reads would always have more places to search.
+	busyLog = 12 << 20
 	// lookEvery is how often a chore checks that.
 	lookEvery = 20 * time.Millisecond
 )
@@ -34,13 +37,14 @@ const (
 const flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
 
 // A pacer spreads the store's chores over time, for as long as that costs nothing. Once one
-// is behind, or somebody waits for it, or room is scarce, it runs as Pebble would run it.
+// is behind, or somebody waits for it, or room is scarce, or the log is busy, it runs as Pebble would run it.
 type pacer struct {
 	room    *room
 	awaited atomic.Int32
 
-	mu sync.RWMutex
-	db *pebble.DB // nil while it opens or closes
+	mu  sync.Mutex
+	db  *pebble.DB // nil while it opens or closes
+	log logRate
 }
 
 func (p *pacer) watch(db *pebble.DB) {
@@ -50,9 +54,28 @@ func (p *pacer) watch(db *pebble.DB) {
 }
 
 func (p *pacer) pressed(isBehind func(*pebble.Metrics) bool) bool {
-	p.mu.RLock()
-	defer p.mu.RUnlock()
-	return p.db == nil || p.room.scarce() || isBehind(p.db.Metrics())
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.db == nil || p.room.scarce() {
+		return true
+	}
+	m := p.db.Metrics()
+	return p.log.update(sinceStart(), m.WAL.BytesIn) > busyLog || isBehind(m)
+}
+
+// A logRate is how many bytes a second were logged between its last two readings.
+type logRate struct {
+	at        time.Duration
+	bytes     uint64
+	perSecond float64
+}
+
+func (r *logRate) update(now time.Duration, bytes uint64) (perSecond float64) {
+	const shortest = 100 * time.Millisecond // or one large write would pass for a flood
+	if now-r.at >= shortest {
+		*r = logRate{now, bytes, float64(bytes-r.bytes) / (now - r.at).Seconds()}
+	}
+	return r.perSecond
 }
 
 // hurry suspends the pace until done is called.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -43,6 +44,24 @@ func TestAChoreRestsOnlyWhileThatCostsNothing(t *testing.T) {
 	*free = 1 << 40
 	if e.Close(); rests(false) {
 		t.Error("it rests when the store is closed")
+	}
+}
+
+func TestTheLogIsBusyInAFloodButNotAfterOneLargeWrite(t *testing.T) {
+	var log logRate
+	for _, step := range []struct {
+		at    time.Duration
+		bytes uint64
+		busy  bool
+	}{
+		{time.Second, 1 << 20, false},
+		{time.Second + lookEvery, 2 << 20, false},
+		{2 * time.Second, 50 << 20, true},
+		{3 * time.Second, 51 << 20, false},
+	} {
+		if rate := log.update(step.at, step.bytes); rate > busyLog != step.busy {
+			t.Errorf("at %v the rate is %.0f", step.at, rate)
+		}
 	}
 }
 
