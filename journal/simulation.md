@@ -70,7 +70,7 @@ Of the 200 default seeds, at `97a5a0c`:
 | a rolled-back disk that votes | a lost write | 23 | 8, 39, 45, 54, 62 |
 | a token minted twice | over 110% of the budget | 154 | 1, 2, 3, 4, 5 |
 
-The last is a lender that keeps what it lends. We once tried a subtler one too, a leader that mints with no lease at all. No seed
+At `55b1910` the counts were 24, 20, 108, 27 and 156. The last is a lender that keeps what it lends. We once tried a subtler one too, a leader that mints with no lease at all. No seed
 went over 110%, and 84 failed [the ledger's check](minting.md#the-check-came-first).
 
 At first only 2 seeds caught the early acknowledgement: a power cut rarely falls between a write and
