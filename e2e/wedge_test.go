@@ -63,6 +63,19 @@ func flood(ctx context.Context, rig *torture.Rig, clients, kib int, pause time.D
 	return nil
 }
 
+// startOnDisks starts a node on a disk of each size, in MiB.
+func startOnDisks(t *testing.T, sizes []int, flags ...string) *torture.Rig {
+	return start(t, cluster.Config{
+		Ceiling: roomyCeiling, Flags: map[cluster.Role][]string{cluster.Node: append(flags, "--cache", "16")},
+		Customize: func(m *cluster.Member) error {
+			if m.Role == cluster.Node {
+				m.Dir, sizes = filepath.Join(smallDisk(t, sizes[0]), m.Name), sizes[1:]
+			}
+			return nil
+		},
+	}, roomy)
+}
+
 func startWithReserve(t *testing.T, mib string) *torture.Rig {
 	rig := startOnSmallDisks(t)
 	for _, m := range rig.Machines.Members(cluster.Node) {
@@ -95,15 +108,7 @@ func TestNodesRecoverFromABurstThatWouldFillTheirDisks(t *testing.T) {
 	}
 	for name, sizes := range map[string][]int{"all": {96, 96, 96}, "one": {96, 512, 512}} {
 		t.Run(name, func(t *testing.T) {
-			rig := start(t, cluster.Config{
-				Ceiling: roomyCeiling, Flags: map[cluster.Role][]string{cluster.Node: {"--reserve", "48", "--cache", "16", "--shards", "1"}},
-				Customize: func(m *cluster.Member) error {
-					if m.Role == cluster.Node {
-						m.Dir, sizes = filepath.Join(smallDisk(t, sizes[0]), m.Name), sizes[1:]
-					}
-					return nil
-				},
-			}, roomy)
+			rig := startOnDisks(t, sizes, "--reserve", "48", "--shards", "1")
 			ctx := patiently(t)
 			check(t, rig.Operator.CreateTable(ctx, client.Table{Name: "hoard", ReadBudget: 100, WriteBudget: 700_000, Partitions: 32}))
 			rig.Under(t.Context(), players(), func(context.Context) error {
@@ -126,6 +131,28 @@ func TestDeletingATableMakesRoomAfterOthersTookTheLastByte(t *testing.T) {
 		nodes := rig.Machines.Members(cluster.Node)
 		_, err := fillUp(nodes...)
 		return errors.Join(err, awaitComplaint(ctx, nodes[0], "full"), deleteHoard(ctx, rig))
+	})
+	verdict(t, rig)
+}
+
+// So small a reserve has no ballast, as if whoever filled the disk had taken that too.
+func TestNodesWaitForRoomOnceTheBallastIsGone(t *testing.T) {
+	rig := startOnDisks(t, []int{96, 96, 96}, "--reserve", "4")
+	ctx, nodes := patiently(t), rig.Machines.Members(cluster.Node)
+	rig.Under(t.Context(), players(), func(context.Context) error {
+		defer rig.Fault("no-room")()
+		free, err := fillUp(nodes...)
+		if err != nil {
+			return err
+		}
+		err = errors.Join(nodes[0].Restart(), witness.Until(ctx, func() error {
+			if last := nodes[0].LogTail(5); !strings.Contains(last, "no room at all") {
+				return fmt.Errorf("%s isn't waiting for room:\n%s", nodes[0].Name, last)
+			}
+			return nil
+		}))
+		wait.For(ctx, 4*time.Second)
+		return errors.Join(err, free(), rig.Machines.AwaitReady(ctx, nodes...), everyRouterWrites(ctx, rig))
 	})
 	verdict(t, rig)
 }

@@ -24,23 +24,30 @@ const (
 	maxTopLayers = 200
 )
 
-// Reclaim implements store.Engine.
-func (e *Engine) Reclaim(spans []store.Span) { e.reclaim(e.deletedSpans, spans) }
+// reclaims are deleted spans that wait for a compaction.
+type reclaims struct {
+	queue chan []store.Span
+	busy  atomic.Bool
+}
 
-func (e *Engine) reclaim(queue chan<- []store.Span, spans []store.Span) {
+// Reclaim implements store.Engine.
+func (e *Engine) Reclaim(spans []store.Span) { e.reclaim(&e.deletedSpans, spans) }
+
+func (e *Engine) reclaim(r *reclaims, spans []store.Span) {
 	e.deleted.Store(true)
 	select {
-	case queue <- spans:
+	case r.queue <- spans:
 	default:
 	}
 }
 
-func (e *Engine) reclaimLoop(ctx context.Context, queue <-chan []store.Span) {
+func (e *Engine) reclaimLoop(ctx context.Context, r *reclaims) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case spans := <-queue:
+		case spans := <-r.queue:
+			r.busy.Store(true)
 			for _, span := range spans {
 				err := e.compact(ctx, span)
 				for isNoRoom(err) && wait.For(ctx, restFor) {
@@ -50,6 +57,7 @@ func (e *Engine) reclaimLoop(ctx context.Context, queue <-chan []store.Span) {
 					slog.Warn("deleted data could not be freed yet", "err", err)
 				}
 			}
+			r.busy.Store(false)
 		}
 	}
 }
@@ -75,8 +83,10 @@ func (e *Engine) restLoop(ctx context.Context) {
 			return
 		}
 		if e.db.Metrics().Levels[0].Sublevels < maxTopLayers/2 && e.deleted.Swap(false) {
-			e.room.dropBallast()
 			e.flush(ctx)
+		}
+		if e.deletedSpans.busy.Load() { // items are deleted all the time, even as somebody else fills the disk
+			e.room.dropBallast()
 		}
 		e.scheduler.resume()
 	}

@@ -33,7 +33,7 @@ type Engine struct {
 	plodded    atomic.Bool
 
 	// Items are many, and must not crowd a whole table out of the queue for compaction.
-	deletedSpans, deletedItems chan []store.Span
+	deletedSpans, deletedItems reclaims
 	deleted                    atomic.Bool // something was queued since restLoop last flushed
 
 	stop       context.CancelFunc
@@ -173,7 +173,7 @@ func (b *batch) Commit() {
 		b.engine.committing.Add(-1)
 	}
 	if b.freed != nil {
-		b.engine.reclaim(b.engine.deletedItems, b.freed)
+		b.engine.reclaim(&b.engine.deletedItems, b.freed)
 	}
 	b.engine.check(b.writes.Close())
 	*b = batch{} // Pebble reuses the batch, so a late call must not reach it

@@ -70,7 +70,7 @@ func Open(o Options) (*Engine, error) {
 		o.exit = func() { os.Exit(1) }
 	}
 	e := &Engine{options: o, room: newRoom(o)}
-	e.deletedSpans, e.deletedItems = make(chan []store.Span, maxReclaims), make(chan []store.Span, maxReclaims)
+	e.deletedSpans.queue, e.deletedItems.queue = make(chan []store.Span, maxReclaims), make(chan []store.Span, maxReclaims)
 	e.fs, e.pacer.room = guardedFS{o.fs, e}, e.room
 	if err := e.claimFolder(); err != nil {
 		return nil, err
@@ -89,8 +89,8 @@ func Open(o Options) (*Engine, error) {
 	e.pacer.watch(e.db)
 	ctx, stop := context.WithCancel(context.Background())
 	e.stop = stop
-	e.background.Go(func() { e.reclaimLoop(ctx, e.deletedSpans) })
-	e.background.Go(func() { e.reclaimLoop(ctx, e.deletedItems) })
+	e.background.Go(func() { e.reclaimLoop(ctx, &e.deletedSpans) })
+	e.background.Go(func() { e.reclaimLoop(ctx, &e.deletedItems) })
 	e.background.Go(func() { e.restLoop(ctx) })
 	return e, nil
 }

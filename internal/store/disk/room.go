@@ -76,7 +76,7 @@ func (e *Engine) FullnessChanged() <-chan struct{} { return e.room.changed }
 // Free returns how many bytes were free at the last look.
 func (e *Engine) Free() int64 { return e.room.free.Load() }
 
-// WaitingForRoom reports whether the ballast is gone too, so that some write is blocked until space is freed.
+// WaitingForRoom reports whether some write is blocked until space is freed.
 func (e *Engine) WaitingForRoom() bool { return e.room.starved.Load() > 0 }
 
 // look returns how many bytes are free. A full disk stays so until a quarter more
@@ -124,19 +124,19 @@ func (r *room) mayCompact() bool {
 // that failed has lost nothing, and to Pebble it is then merely slow instead of fatal.
 func (r *room) patiently(write func() error) error {
 	const retryEvery = 100 * time.Millisecond
+	// Whoever is filling the disk must run out of room first, or it would take the ballast's too.
+	const keepBallastFor = 2 * time.Second
 	err := write()
-	if isNoRoom(err) {
-		r.dropBallast()
-		err = write()
-	}
 	if !isNoRoom(err) {
 		return err
 	}
 	slog.Error("the disk has no room at all; waiting for some", "dir", r.dir)
 	r.starved.Add(1)
 	defer r.starved.Add(-1)
-	for ; isNoRoom(err); err = write() {
-		time.Sleep(retryEvery)
+	for began := time.Now(); isNoRoom(err); err = write() {
+		if time.Sleep(retryEvery); time.Since(began) > keepBallastFor {
+			r.dropBallast()
+		}
 	}
 	return err
 }
