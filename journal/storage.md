@@ -18,7 +18,8 @@ in-memory engine that the simulation uses, which is why the simulation's disks c
 
 **An ingested file can outlive earlier batches.** Ingestion may skip the log, so after a power cut
 a snapshot could be there while the writes before it were not. `Install` syncs first. With that line
-removed, the conformance test fails.
+removed, the conformance test fails. (How the replica's own records go with the files, and how flushes are paced, is in
+[tail-latency.md](tail-latency.md#the-disks-chores).)
 
 **`Get` ignores the bloom filters of the lowest level.** We had turned filters on and thought it was
 done, until we read `file_cache.go`. That default suits keys that exist. But every write first looks up
