@@ -109,7 +109,7 @@ A file that has a second name is never shortened, since an ingested table and a 
 
 ### Installing a snapshot
 
-We expected a rebuild's first seconds to need a ramp on the transfers. But transfers cost nothing that we could see. Installing did: the shard stood still for 5 to 13 ms as a rule, and other requests waited up to 40.
+We expected a rebuild's first seconds to need a ramp on the transfers. But transfers cost nothing that we could see. Installing did: the shard stood still for 5 to 13 ms as a rule, and sometimes far longer.
 The replica's new state and its emptied log were ingested as files with the data. Those keys are always in the memtable, so Pebble closed its log twice and flushed, and when it had too many memtables, it held every commit until the flush was over.
 Pacing alone made that far worse: one install on a busy machine held a node for 290 ms.
 
@@ -148,12 +148,12 @@ Before (`cd86e4e`) and after (`8bb383c`, which has other changes too), alternate
 | in its first 2 s | 0.96, 0.98, 1.01 | 0.95, 1.43, 0.98 |
 | `tournament --preset packed`: bystanders' writes in the calm, p99 in ms | 6.6, 5.2, 4.9 | 3.5, 3.5, 3.9 |
 
-So **a pause now costs no more than doing nothing does, and doing nothing still misses 1.2**: the window after holds every node's first flush, and the window before hardly any. Reads gained nothing.
+So **a pause now costs writes no more than doing nothing does, and doing nothing still misses 1.2**: the window after holds every node's first flush, and the window before hardly any. Reads gained nothing.
 The 2.2 that a rebuild's first 2 s once gave didn't come back in the old code either, so we can't claim that cure. In one run after, writes had a p99 of 32 ms *before* the fault. We don't know why; the probes weren't in that build.
 
 ## When the pool's node is paused
 
-This preset still misses: reads 1.6 to 2.4, and 3 to 7 in the first 2 s. We suspected that bystanders wait for the pool. We saw no sign of it: for 0.6 s after the pause their latency doesn't move.
+This preset still misses: in three runs, each at a different stage of the work above, reads had 1.6 to 2.4, and 3 to 7 in the first 2 s. We suspected that bystanders wait for the pool. We saw no sign of it: for 0.6 s after the pause their latency doesn't move.
 Then both routers collect garbage at once, and the reads that overlap that have a p99 of 38 to 61 ms. Every request that waits for the paused node holds a connection, so its client opens another. A router went from 600 goroutines to 2,800,
 and gained 45 MB, which sets off a collection just when there is most to scan. A second, lower hump comes with the elections and the backlog. All this is on a machine whose cluster already keeps 15 of its 22 cores busy, and then has five nodes for the work of six.
 
