@@ -118,3 +118,14 @@ The changes made after the second reading were read by someone else again, with 
 
 `.ci/run` had grown to 25 minutes on 32 cores, nearly all in three runs of `e2e`: light, light under the race detector, and at full size. None repeats another, since their loads and
 faults differ. `t.Parallel` would have let one cluster's load into another's timing, so the three now run side by side, each pinned to a third of the cores. They still share the disk.
+
+## A fourth reading
+
+Somebody who wrote none of them read the changes to minting, elections, snapshots, full disks and overload as they landed. Nothing was found that loses a write or gives a wrong answer.
+
+- **Rounds broke rolling upgrades** ([minting.md](minting.md#what-went-wrong-on-the-way)). Every test ran one build, so none could see it.
+- **A throttled partition held up other tables' large writes.** An update of a large item is logged once to learn its price. It then kept its part of the shard's
+  bound on large writes while it waited for tokens, so 32 such waiters, on items of 256 KiB, used all of it. A write now gives that up while it waits.
+- **An installation's batch was committed by `defer`**, so a panic in the ingestion would have recorded a snapshot whose data was absent. Reasoned, and never seen.
+- **Keeping a backlog from a spent disk costs reads if the leader then dies.** In a scripted story the successor served nothing for a minute, and did once the rule was taken out.
+  We kept the rule, and [list the limit](../docs/promises.md#where-the-promises-stop). Sending the backlog could take that disk's last byte, and then its idle partitions would stop too (reasoned).
