@@ -27,6 +27,7 @@ wrong answers don't suffer from that. Latencies do.
 - [old-disks](old-disks.md): suspect every restart
 - [storage](storage.md): one Pebble, and a disk that misbehaves
 - [bad-disks](bad-disks.md): syncs that fail or hang, full disks and flipped bits, on real processes
+- [full-disks](full-disks.md): a compaction that waited for its own room, bursts, and ballast
 - [clocks](clocks.md): the time that most nodes agree on
 - [request-ids](request-ids.md): remembering every write for ten minutes
 - [items](items.md), [time-to-live](time-to-live.md)

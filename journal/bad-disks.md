@@ -40,7 +40,7 @@ We paid 0.4 s to be rid of that. With every sync at 1 s and memtables of 1 MiB t
 ## Deleting from a full disk
 
 Deletes were refused like any write, and a leader on a full disk stopped its sweeps, so nothing expired either. Now both may use the reserve, down to a quarter
-of it or 256 MiB, whichever is less. Followers say which of the three states they are in, so that a delete can't take one's last byte and stop its reads.
+of it or 256 MiB, whichever is less ([now half](full-disks.md)). Followers say which of the three states they are in, so that a delete can't take one's last byte and stop its reads.
 
 Admitting them frees nothing by itself: a tombstone takes room until a compaction meets its item, and it is writes that cause compactions. So on a full disk each deleted
 item's key is compacted at once. In `TestDeletingMakesRoomOnFullDisks` the disks took 185 items of 100 KiB, and 175 once those had been deleted.
@@ -77,11 +77,17 @@ and closing a log takes several syncs in a row, so one commit lasted the 2.5 s t
 A slow sync that ends now starts the count afresh: the disk is slow, but it answers. The test has a sibling whose writes fill a memtable on purpose. Four runs of the pair, side by side:
 two had a failure before, and none after. A hung read on a disk whose syncs are also slow is no longer noticed.
 
-## Open: a disk that our own data filled to the last byte
+## A shard that is stuck stays stuck
 
-`TestDeletingMakesRoomOnFullDisks` failed once (seed 3937818564), after passing in several runs of the suite. Its disks hold 96 MiB, of which 48 are the reserve. In the second
-filling, two nodes went through the whole reserve within about half a second of noticing that they were full. One recovered when the table was deleted. The other never reported room again, and its partition stayed unhealthy.
-No answer was wrong, and the other two went on serving.
+We looked for a way to keep a shard's thread out of the wait for a full memtable, and built none. All of this is reasoned.
 
-We think that it waits for room to write, and must write to delete. That is read from the logs, and not confirmed. A file that holds the reserve, and is given up when a write
-finds no room, should break the circle. It isn't built, and the test is unchanged.
+- *Commit on another thread.* Reads would have to see the batches that wait, which is a second memtable in front of Pebble's.
+- *Hand over from outside the thread.* The handover is a step of the Raft group, and ends the leader's right to mint. Both are the shard's state.
+- *Tell peers to stop waiting.* Their second of patience is what lets the leader mint, so it can't be cut short unless the leader is known to have stopped.
+
+With a dozen runnable threads to a core, the slowest attempt of `TestANodeThatIsStuckInItsDiskIsGivenUp` took 1.9 to 4.2 s in 19 runs that passed, and 2.4 to 4.2 s in six of commit a707217.
+One more run failed (seed 1898125931). The other two nodes fell seconds behind the load, so the test had not mended the disk after 30 s, and its node exited, as it should.
+
+## A disk that our own data filled to the last byte
+
+That has [a file of its own](full-disks.md).

@@ -23,6 +23,7 @@ things to happen in order, and torture inflicts about twelve faults a minute. It
 | **Control came back 7 s late** after everything was killed, and fresh routers refused all requests meanwhile. | Sorting the bystanders' refusals by the fault before them. No check fails on lateness. | See [control-recovery.md](control-recovery.md): a join waited out one of etcd's timeouts. |
 | Bystanders are throttled during a fault or just after it, probably as a backlog is released. | The count in every report. | Open: 61 and 254 attempts in the last two tortures, of 346,000 and 375,000 operations. |
 | **Bystanders are refused as hot** (promise 6) in a partition that stays overloaded and may not split. | A benchmark, twice with the same seed: 46 and 47 of about 10,000 requests. Torture lets partitions split, and misses it. | Open. It needs steady keys with no history: a second of calm before the surge gave 47, and ten seconds gave none (one run each). |
+| **A node filled its disk to the last byte, and never recovered.** | One failure of `TestDeletingMakesRoomOnFullDisks`, and then floods and bursts written to repeat it. | A compaction waited for room that it held itself, and writes under way could exceed the reserve. Both are fixed ([full-disks.md](full-disks.md)). |
 | A control process exits when its disk is full. | Filling real disks. Nodes wait for room instead. | It now waits too ([bad-disks.md](bad-disks.md#control)). |
 | **Control served a table under a wrong name**, after one flipped bit in one of its three databases. | A test that damaged control's files, as others had damaged only nodes'. | The records have a digest ([bad-disks.md](bad-disks.md#control)). |
 | **A lone write of 400 KB was refused on an idle table**, for up to 25 s. | One of 62 raw requests by hand failed, which had passed half an hour before. On 25 new tables, 6 refused it. | [Mended](#one-large-write-to-an-idle-table-was-refused) in 1091ebf. Torture's largest write costs 3 units, so it could not have told. |

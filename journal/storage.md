@@ -56,7 +56,7 @@ the same minute, and all three would discard their data.
 | a sync or a read hangs | after 2.5 to 3 s, stops pinging; after 30 s, exits |
 
 We considered a ballast file, to be deleted when the disk fills. It would cost every node its size
-for ever and help once. Waiting needs nothing set aside.
+for ever and help once. Waiting needs nothing set aside. (That [was not enough](full-disks.md).)
 
 Tried on real file systems, with three nodes and one client writing without a break:
 
