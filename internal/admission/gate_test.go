@@ -353,3 +353,18 @@ func TestAStallOfManyPartitionsIsMadeUpFor(t *testing.T) {
 		t.Errorf("%d writes were done in the 10 s after a stall, on a budget of %d", done, rate)
 	}
 }
+
+func TestSmallRequestsDoNotOvertakeAnOlderOneOfSeveralUnits(t *testing.T) {
+	for limit, n := range map[string]*lone{"budget": newLone(100, 1e6), "ceiling": newLone(1e6, 100)} {
+		n.Lead(n.now, whole, n.now, 0)
+		req := write(7, 3)
+		req.WaitedMs = 1000
+		tk, _ := n.offer(req, 0)
+		for range 10 {
+			n.cold(1)
+		}
+		n.pass(35 * time.Millisecond)
+		_, served := n.resolved[tk]
+		want(t, "the first three tokens of the "+limit+" went to it", served, true)
+	}
+}

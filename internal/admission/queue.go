@@ -122,7 +122,7 @@ func (t *Table) await(tk *Ticket, in obstacle) {
 	case in == atAccount:
 		t.live.accounts[tk.kind].Await(onBudget)
 	case in == atRefill:
-		tk.partition.ceiling.Awaited += onCeiling.Units
+		tk.partition.ceiling.Await(onCeiling)
 	}
 }
 
@@ -141,7 +141,7 @@ func (t *Table) serve(now time.Duration) {
 		t.live.accounts[i].Backlog = budget.Backlog{}
 	}
 	for _, tk := range q.tickets {
-		tk.partition.ceiling.Awaited, tk.wait.queued = 0, true
+		tk.partition.ceiling.Backlog, tk.wait.queued = budget.Backlog{}, true
 		tk.regrade(now)
 	}
 	q.crowded, q.overload.waiting = false, 0

@@ -157,7 +157,7 @@ func (t *Table) Reshape(now time.Duration, pieces ...*wire.Descriptor) {
 		for kind, l := range parent.load {
 			p.load[kind].allowance, p.load[kind].calmUntil = max(l.served, l.allowance), l.calmUntil
 		}
-		p.ceiling.Awaited, p.status.SplitReason = 0, parent.status.SplitReason
+		p.ceiling.Backlog, p.status.SplitReason = budget.Backlog{}, parent.status.SplitReason
 		t.add(p)
 	}
 	t.restate()

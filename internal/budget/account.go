@@ -40,23 +40,6 @@ type Terms struct {
 	Send   func(address string, m *wire.AdmissionMessage)
 }
 
-// A Backlog is what requests are waiting for an account to pay.
-type Backlog struct {
-	ordinary, hot float64
-	least         float64 // what the first in line needs
-	grade         float64 // and its grade
-	credit        bool    // one of them can only be paid by going into debt
-}
-
-// ahead is what an ordinary claim must leave for the first in line. Or else
-// small claims would take each token as it came, and a large one would starve.
-func (b *Backlog) ahead(of Claim) float64 {
-	if b.ordinary > 0 && of.Grade > b.grade {
-		return b.least
-	}
-	return 0
-}
-
 // An Account holds one node's tokens of one budget of one table. All the partitions
 // that the node leads share it, so a split divides no tokens, and a range too narrow to
 // have a slice lives off its neighbours without a message.
@@ -121,7 +104,7 @@ func (a *Account) reserve() float64 {
 
 // stock is the tokens that are not spoken for. It may be negative.
 func (a *Account) stock() float64 {
-	return a.purse.total - a.owed - a.Backlog.ordinary - a.Backlog.hot
+	return a.purse.total - a.owed - a.Backlog.total()
 }
 
 // Level says how full the table's budget is, from 0 to 1. A hot key is served only while
@@ -178,18 +161,7 @@ func (a *Account) Pay(now time.Duration, claim Claim) (Receipt, bool) {
 }
 
 // Await adds a claim that Pay has just turned down to the backlog.
-func (a *Account) Await(claim Claim) {
-	b, down := &a.Backlog, a.downPayment(claim)
-	if b.least == 0 || b.ordinary == 0 && !claim.Hot {
-		b.least, b.grade = down, claim.Grade
-	}
-	b.credit = b.credit || down < claim.Units
-	if claim.Hot {
-		b.hot += down
-	} else {
-		b.ordinary += down
-	}
-}
+func (a *Account) Await(claim Claim) { a.Backlog.add(claim, a.downPayment(claim)) }
 
 // Refund returns some of a payment. Tokens come back no younger than they left.
 func (a *Account) Refund(now time.Duration, r Receipt, units float64) {

@@ -37,8 +37,8 @@ type Claim struct {
 // debt at a time. It is repaid only from above the ordinary keys' reserve, and hot keys
 // get nothing until it is.
 type Ceiling struct {
-	// Awaited is the units that requests are waiting for. Hot keys leave them too.
-	Awaited float64
+	// Backlog is rebuilt by its owner: set to zero, then Await for each request that waits.
+	Backlog Backlog
 
 	rate, tokens, owed float64
 	born, at           time.Duration
@@ -75,16 +75,16 @@ func (c *Ceiling) grown() float64 {
 // Level says how full the ceiling is, from 0 to 1. A hot key must not take unless this is at least its grade.
 func (c *Ceiling) Level(now time.Duration) float64 {
 	c.fill(now)
-	return max(0, min(1, 1+(c.tokens-c.owed-queueWeight*c.Awaited-c.grown())/c.depth()))
+	return max(0, min(1, 1+(c.tokens-c.owed-queueWeight*c.Backlog.total()-c.grown())/c.depth()))
 }
 
 // floor is what a claim must leave behind. A hot key's grade decides whether it may
 // take at all, not how much: otherwise keys with small items would starve the rest.
 func (c *Ceiling) floor(claim Claim) float64 {
 	if claim.Hot {
-		return heat.OrdinaryGrade*c.grown() + c.Awaited
+		return heat.OrdinaryGrade*c.grown() + c.Backlog.total()
 	}
-	return claim.Grade * c.grown()
+	return claim.Grade*c.grown() + c.Backlog.ahead(claim)
 }
 
 // Allows reports whether Take would keep the partition under its ceiling. It doesn't look at the level.
@@ -96,6 +96,9 @@ func (c *Ceiling) Allows(now time.Duration, claim Claim) bool {
 	room := c.tokens - c.floor(claim) + epsilon
 	return room >= claim.Units || c.owed == 0 && room >= c.depth()/2
 }
+
+// Await adds a claim that Allows has just turned down to the backlog.
+func (c *Ceiling) Await(claim Claim) { c.Backlog.add(claim, min(claim.Units, c.depth()/2)) }
 
 // Take charges a claim that Allows has just allowed.
 func (c *Ceiling) Take(claim Claim) {
