@@ -19,9 +19,10 @@ const (
 	shortPatience = 50 * time.Millisecond
 	tinyTokens    = 16
 
-	// An ordinary request that has waited this long for a leader ranks like a key's first. Or else a
-	// steady key's would stay at the back of the whole backlog. A light key's earns as much by waiting
-	// here, so that keys whose habits excuse them can't starve it.
+	// An ordinary request that has waited for a leader for outage ranks like a key's first. Or else a
+	// steady key's would stay at the back of the whole backlog. It is well under the time that a failover takes.
+	outage = 500 * time.Millisecond
+	// A request whose key isn't busy earns as much by waiting here, so that keys whose habits excuse them can't starve it.
 	senior = time.Second
 
 	// maxWaiting bounds the queue of one table on one node. Hot keys may fill a quarter, and suspects half.
@@ -50,7 +51,7 @@ type wait struct {
 	since     time.Duration
 	giveUp    time.Duration // by when its router must have the answer
 	grade     float64       // as of the last time that the queue was served
-	seniority float64       // from 0 to 1: see senior
+	seniority float64       // from 0 to 1: see outage and senior
 	queued    bool
 	reprieved bool // it ranks like a key's first request
 	refill    bool // it is hot, and the ceiling's level has already let it by
@@ -59,10 +60,10 @@ type wait struct {
 
 func waited(req *wire.Request) time.Duration { return time.Duration(req.WaitedMs) * time.Millisecond }
 
-func seniority(waited time.Duration) float64 { return min(1, float64(waited)/float64(senior)) }
+func seniority(waited, full time.Duration) float64 { return min(1, float64(waited)/float64(full)) }
 
 func waitOf(now time.Duration, req *wire.Request) wait {
-	w := wait{giveUp: now + patience, seniority: seniority(waited(req))}
+	w := wait{giveUp: now + patience, seniority: seniority(waited(req), outage)}
 	if req.TimeoutMs != 0 { // leave it time to be served after it is admitted
 		w.giveUp = min(w.giveUp, now+time.Duration(req.TimeoutMs)*time.Millisecond*3/4)
 	}
@@ -165,7 +166,7 @@ func (tk *Ticket) regrade(now time.Duration) {
 		tk.key.Acquit(now)
 	}
 	if tk.key == nil || !tk.key.Busy() || w.reprieved {
-		w.seniority = max(w.seniority, seniority(now-w.since))
+		w.seniority = max(w.seniority, seniority(now-w.since, senior))
 	}
 	w.grade = tk.rank().Grade
 }
