@@ -114,3 +114,20 @@ For the same reason, requests that piled up no longer count as having come in qu
 | `pool,pause` | 1,383, 1,279, 1,526 | 1,266, 1,155, 1,452 |
 
 The simulation then found a seed in which a key that nobody had called hot waited 593 ms at a new leader. The leader doubted that it was hot, and so let it wait, but at a hot key's grade. It now has a suspect's.
+
+## The oldest were still served last
+
+One run of `pause` took 1,587 ms, though its new leader was serving well before that. So we listed the slowest requests of each run, with when they were sent. There were three layers,
+each hidden by the one before. Longest wait in ms, seeds 1 to 3, on a shared machine and not alternately:
+
+| | who waited longest | `pause` | `pool,pause`, one run |
+|---|---|---|--:|
+| before | a few cold writes, long after all the rest | 1,354, 1,231, 1,216 | 1,690 |
+| tokens are left for the first in line | steady keys' first requests | 1,255, 1,213, 1,064 | |
+| full seniority after half a second | whatever was sent in the first 60 ms | 1,236, 1,122, 1,208 | 1,322 |
+| the router releases by age | the same, but no later than others | 1,014, 1,037, 998 | 1,240 |
+
+1. Requests of one unit took each token as it came, so one of two units starved until the backlog was gone. The budget already left tokens for the first in line, but only if that outranked the
+   taker, and seniority makes all ranks equal. The ceiling left none. Our first fix made equals wait for an item of any size, and a test of oversized items then refused bystanders. So they wait only for a modest one.
+2. Full seniority took a second of waiting, and a failover is a little shorter. Steady keys never quite reached it, and every fresh cold request still overtook them.
+3. A request that was sent to the paused leader is recalled after 700 ms, and so joined the router's queue behind younger ones. The second step had removed what little the leader did to correct that.

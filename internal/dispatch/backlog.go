@@ -3,6 +3,7 @@ package dispatch
 import (
 	"bytes"
 	"slices"
+	"sort"
 	"time"
 
 	"heatsink/internal/wire"
@@ -22,8 +23,8 @@ const (
 	firstWindow = 16
 )
 
-// A backlog is the requests that wait for one partition's leader. Cold keys leave first
-// and are evicted last, and copies of one write take a single place.
+// A backlog is the requests that wait for one partition's leader. Cold keys leave first,
+// oldest first, and are evicted last, and copies of one write take a single place.
 //
 // Release is clocked by the leader, like TCP's slow start: a window of requests is out
 // at a time, and widens with each that isn't refused. A fixed rate would have to guess
@@ -74,7 +75,9 @@ func (b *backlog) add(c *call) (evicted *call) {
 			evicted, b.hot = b.hot[last], b.hot[:last]
 			b.forget(evicted)
 		}
-		b.cold = append(b.cold, c)
+		// Those that were sent to a silent leader come back last, but have waited longest.
+		place := sort.Search(len(b.cold), func(i int) bool { return b.cold[i].began.After(c.began) })
+		b.cold = slices.Insert(b.cold, place, c)
 	}
 	b.perKey[c.req.Hash]++
 	if c.req.Kind == wire.Request_WRITE {

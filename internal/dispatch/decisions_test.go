@@ -141,3 +141,19 @@ func TestRoutesEndTheSameInAnyOrder(t *testing.T) {
 		}
 	})
 }
+
+func TestABacklogReleasesTheOldestFirst(t *testing.T) {
+	b, fault := newBacklog(), time.Now()
+	for _, ms := range []int{300, 400, 0, 100, 500} { // two had gone to the silent leader
+		c := waiting(put(uint64(ms), ms), 0)
+		c.began = fault.Add(time.Duration(ms) * time.Millisecond)
+		b.add(c)
+	}
+	var order []uint64
+	for c := b.release(); c != nil; c = b.release() {
+		order = append(order, c.req.Hash)
+	}
+	if !slices.Equal(order, []uint64{0, 100, 300, 400, 500}) {
+		t.Errorf("released in the order %v", order)
+	}
+}
