@@ -44,6 +44,21 @@ and it voted later, or that answer would have had a later term. It could do so i
 A voter that restarts forgets its pledge, but can't vote before the leader has testified, which also begins a new round. Since a lease at *t* shows
 that there was no successor at any time before *t*, making up a lapse is safe too.
 
+## A fourth cause, one seed in 20,000
+
+The argument takes for granted that a follower who has answered its leader doesn't campaign. At `21acc4b`, seed 300068 had one that did, and a whole table was minted twice for 0.8 s.
+
+A replica keeps its own copy of who leads, and renewed it when Raft reported a change. This one gave its leader's node up and cleared the copy. Its shard was overloaded,
+so the leader's next heartbeat arrived before Raft had been asked again, and Raft, with the same leader as last time, reported nothing. From then on the follower answered
+its leader while searching for another, and elected the third member. The old leader was overloaded too, and minted on those answers before it read the poll behind them.
+
+The copy is now renewed whenever it is empty. Reading turned up a second way to the same end, which no seed has been traced to: a search that fell due in the very turn in which a heartbeat
+was accepted went ahead. It now asks Raft first. The second change needs the first, or an overdue search would wake its shard for ever.
+`TestAFollowerThatTakesItsLeaderBackCallsOffItsSearch` has a story for each.
+
+With the fix the seed passes, but takes another course from 4.3 s, which proves little. Switched on only from 6 s, the fix leaves the trace the same until the follower would have campaigned, at 8.1 s, and the seed passes too.
+So do seeds 700,001 to 704,000, though at one failure in 20,000 that shows only that nothing else broke.
+
 ## What is left
 
 - **A firewall that refuses connections to a running node.** Its peers take that for a crash, and don't wait out their promises. The old leader can mint until those end:

@@ -197,7 +197,7 @@ func (r *Replica) Due() time.Duration {
 func (r *Replica) wake(now time.Duration) {
 	if r.office != nil {
 		r.inspect(now)
-	} else {
+	} else if r.raft.BasicStatus().Lead == raft.None { // one accepted since the last Flush is about to count on this replica
 		r.seekLeader(now)
 	}
 }
@@ -212,8 +212,8 @@ func (r *Replica) handleReady(now time.Duration, rd raft.Ready) {
 	}
 	if rd.SoftState != nil {
 		r.leader = rd.Lead
-	} else if r.term != term {
-		// A founder may be deposed before its first Ready, which then shows no change.
+	} else if r.term != term || r.leader == 0 {
+		// A Ready shows no change if a founder is deposed before its first, or a leader is forgotten and accepted again between two.
 		r.leader = r.raft.BasicStatus().Lead
 	}
 	if r.office != nil && (r.leader != r.id || r.term != term) {

@@ -84,6 +84,41 @@ func TestAFollowerHasItsLeaderStepDownBeforeItVotesForAnother(t *testing.T) {
 	}
 }
 
+// A busy shard takes in a lot between two flushes. Having answered its leader, b must not campaign with c, who has none.
+func TestAFollowerThatTakesItsLeaderBackCallsOffItsSearch(t *testing.T) {
+	for name, wait := range map[string]func(b *actor){
+		"straight after giving it up": func(*actor) {},
+		"just as the search is due":   func(b *actor) { b.flush(); b.st.now += 100 * time.Millisecond },
+	} {
+		t.Run(name, func(t *testing.T) {
+			st := newStage(t, "a", "b", "c")
+			var heartbeat *wire.PeerMessage
+			st.drop = func(_, to string, m *wire.PeerMessage) bool {
+				if to == "b" && hasType(m, raftpb.MsgHeartbeat) {
+					heartbeat = m.CloneVT()
+				}
+				return true
+			}
+			st.sever("a", "c")
+			st.heal("a", "b") // so it doubts b
+			st.run(0)
+
+			st.drop = func(_, to string, m *wire.PeerMessage) bool { return to == "a" && !hasType(m, raftpb.MsgHeartbeatResp) }
+			b := st.actors["b"]
+			alive := b.shard.host.Peer("a")
+			dead := alive
+			dead.Alive = false
+			b.shard.PeerChanged(st.now, dead)
+			b.flush()
+			b.shard.PeerChanged(st.now, alive)
+			wait(b)
+			b.shard.Deliver(st.now, st.actors["a"].self, heartbeat)
+			b.flush()
+			st.wantOneMinter(2 * time.Second)
+		})
+	}
+}
+
 func TestASplitCostsNoTokens(t *testing.T) {
 	st := newStage(t, "a", "b", "c")
 	settings := st.holder("a", 1).replica.State().Settings.CloneVT()
