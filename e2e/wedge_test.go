@@ -15,6 +15,7 @@ import (
 
 	"heatsink/internal/lab/client"
 	"heatsink/internal/lab/cluster"
+	"heatsink/internal/lab/cluster/clustertest"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/lab/witness"
 	"heatsink/internal/wait"
@@ -86,19 +87,12 @@ func startWithReserve(t *testing.T, mib string) *torture.Rig {
 	return rig
 }
 
-func needCoresForAFlood(t *testing.T) {
-	if !long {
-		t.Skip("a router needs cores of its own to answer in time beside a flood; set HEATSINK_LONG_TESTS=1")
-	}
-}
-
 func deleteHoard(ctx context.Context, rig *torture.Rig) error {
 	return errors.Join(rig.Operator.DeleteTable(ctx, "hoard"), everyRouterWrites(ctx, rig), rig.AwaitHealth(ctx))
 }
 
 // The reserve is less than a second's writes, and less than a compaction of the store needs.
 func TestNodesRecoverFromAFloodThatFillsTheirDisks(t *testing.T) {
-	needCoresForAFlood(t)
 	rig := startWithReserve(t, "24")
 	ctx := patiently(t)
 	rig.Under(t.Context(), players(), func(context.Context) error {
@@ -110,7 +104,9 @@ func TestNodesRecoverFromAFloodThatFillsTheirDisks(t *testing.T) {
 
 // More is sent at one moment than a disk holds.
 func TestNodesRecoverFromABurstThatWouldFillTheirDisks(t *testing.T) {
-	needCoresForAFlood(t)
+	if clustertest.Raced() {
+		t.Skip("under the race detector, filling the larger disks takes over a minute")
+	}
 	for name, sizes := range map[string][]int{"all": {96, 96, 96}, "one": {96, 512, 512}} {
 		t.Run(name, func(t *testing.T) {
 			rig := startOnDisks(t, sizes, "--reserve", "48", "--shards", "1")

@@ -65,8 +65,11 @@ At commit 2677a87, six runs at a time on ten cores that had about four runnable 
 The two tests of a flood and of the last byte, and the two of `store/disk` beside them, all fail on the code before, each in its one run.
 
 The burst's test broke the promise of an answer within 5 s in 3 of 15 runs, with about seven runnable threads to a core. No node had run out of room. In the run that we traced, the router that took the burst
-had lost touch with all three nodes before any disk was full. Its clients now make their requests once, and not for each attempt, and it runs with the long tests only. It has since passed 14 times in 14, on a less busy machine.
-The flood's test broke the same promise in its one run under the race detector on two shared cores, so it too runs only with the long tests. Its load and its checks are unchanged.
+had lost touch with all three nodes before any disk was full. Its clients now make their requests once, and not for each attempt. It has since passed 14 times in 14, on a less busy machine.
+The flood's test broke the same promise in its one run under the race detector on two shared cores.
+
+Both were then moved to the long tests, which hid that and mended nothing, so they are back in the plain suite. On two cores of their own each passed 3 runs of 3, and the flood
+also passed under the race detector. The burst isn't run under that. A router that gets next to no CPU still can't answer in time, and [the promises](../docs/promises.md#where-the-promises-stop) say so.
 
 ## Left open
 

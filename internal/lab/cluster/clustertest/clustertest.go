@@ -54,7 +54,7 @@ func Binary(t testing.TB) string {
 var build = sync.OnceValues(func() (string, error) {
 	path := filepath.Join(binDir, "heatsink")
 	args := []string{"build", "-buildvcs=false", "-o", path}
-	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if Raced() {
 		args = append(args, "-race")
 		os.Setenv("GORACE", "halt_on_error=1") // so that a member's race fails the test, as a crash
 	}
@@ -109,4 +109,10 @@ func Start(t testing.TB, cfg cluster.Config) *cluster.Cluster {
 		}
 	})
 	return c
+}
+
+// Raced reports whether the tests, and so their clusters, run under the race detector.
+func Raced() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
