@@ -21,7 +21,7 @@ things to happen in order, and torture inflicts about twelve faults a minute. It
 | **Answers came after 5.0 to 5.8 s** (promise 4), 559 of them. | The race detector, two cores, and a machine with twice as much work as cores. Requests were held for 4.5 s, and then all timed out together. | The router gives up at 4 s (27d1519). The same tests then passed on the same two cores, on a somewhat calmer machine. |
 | **One hot key made four pieces**, of which one let nothing more be served. | `TestOneKeyAtTenTimesTheCeilingSettles`, on its first run. | While demand rose, the lag in the key's own rate looked like traffic spread over the range. The rest is now measured directly. |
 | **Control came back 7 s late** after everything was killed, and fresh routers refused all requests meanwhile. | Sorting the bystanders' refusals by the fault before them. No check fails on lateness. | See [control-recovery.md](control-recovery.md): a join waited out one of etcd's timeouts. |
-| Bystanders are throttled during a fault or just after it, probably as a backlog is released. | The count in every report. | Open: 61 and 254 attempts in the last two tortures, of 346,000 and 375,000 operations. |
+| Bystanders are throttled during a fault or just after it, probably as a backlog is released. | The count in every report. | Open: 93 and 726 attempts in the last two tortures, of 290,000 and 388,000 operations. |
 | **Bystanders are refused as hot** (promise 6) in a partition that stays overloaded and may not split. | A benchmark, twice with the same seed: 46 and 47 of about 10,000 requests. Torture lets partitions split, and misses it. | Open. It needs steady keys with no history: a second of calm before the surge gave 47, and ten seconds gave none (one run each). |
 | **A node filled its disk to the last byte, and never recovered.** | One failure of `TestDeletingMakesRoomOnFullDisks`, and then floods and bursts written to repeat it. | A compaction waited for room that it held itself, and writes under way could exceed the reserve. Both are fixed ([full-disks.md](full-disks.md)). |
 | A control process exits when its disk is full. | Filling real disks. Nodes wait for room instead. | It now waits too ([bad-disks.md](bad-disks.md#control)). |
