@@ -102,8 +102,11 @@ After later changes to heat, the pool and the pings, we ran it again:
 | `7c2b5f5` | 1 to 10,000 | **2**: seeds 2908 and 3735 |
 | `f6d0e98` | the same | the same two |
 | `1091ebf` | the same | **2**: 2908 at another moment, and 4592. Nothing was aimed at 3735, so its pass proves nothing |
+| `8bb383c` | 200,001 to 210,000 | none |
+| `21acc4b` | 300,001 to 320,000 | 1: [a token minted twice](minting.md), by a check that was new |
+| `28ead10` | 1 to 10,000 | none |
 
-All of them broke only the limit of 1.5 s on a failover. The last three runs used at most 106.0% of a budget.
+Those up to `1091ebf` broke only the limit of 1.5 s on a failover. The last three of them used at most 106.0% of a budget.
 
 The two of `7c2b5f5` share a cause, and 4592 has it too. The partition lost its leader within three seconds of the table's making, before the probe's key, at 10 writes
 a second, had a habit. From then on, retries and further failovers kept the partition near its ceiling, and nothing is learned at a limit. So the key was

@@ -32,6 +32,9 @@ So there is no ration unless it could go round all the busy keys in 1.5 s. `go r
 | a small table | 0.03%, 0 of 30 | 0.08%, 0 | 0.03%, 0 |
 | its hot keys had 0.5 a second | 0.51%, 0 of 30 | 0.73%, **2** | 0.51%, 0 |
 
+A later, harsher model (a small table whose bystanders alone nearly fill the write budget, with a throwaway program) shows that it still isn't free: their p99 wait was 169 ms with reprieves and 154 without,
+and where they were already being refused, 1,046 were in place of 951. We kept it, since it is what ended the simulation's failures.
+
 So in a real tournament a hot key can still go without for seconds. The ration serves the common case of a few busy keys and a backlog.
 
 ## Each step
