@@ -104,7 +104,7 @@ After later changes to heat, the pool and the pings, we ran it again:
 | `1091ebf` | the same | **2**: 2908 at another moment, and 4592. Nothing was aimed at 3735, so its pass proves nothing |
 | `8bb383c` | 200,001 to 210,000 | none |
 | `21acc4b` | 300,001 to 320,000 | 1: [a token minted twice](minting.md), by a check that was new |
-| `28ead10` | 1 to 10,000 | none |
+| `28ead10` | 1 to 10,000, and 500,001 to 520,000, which were new | none |
 
 Those up to `1091ebf` broke only the limit of 1.5 s on a failover. The last three of them used at most 106.0% of a budget.
 
