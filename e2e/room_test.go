@@ -66,12 +66,16 @@ func fillUp(members ...*cluster.Member) (free func() error, err error) {
 }
 
 func startOnSmallDisks(t *testing.T) *torture.Rig {
-	disks := []string{smallDisk(t, 96), smallDisk(t, 96), smallDisk(t, 96)}
+	return startOnDisks(t, []int{96, 96, 96}, "--reserve", "48")
+}
+
+// startOnDisks starts a node on a disk of each size, in MiB.
+func startOnDisks(t *testing.T, sizes []int, flags ...string) *torture.Rig {
 	return start(t, cluster.Config{
-		Ceiling: roomyCeiling, Flags: map[cluster.Role][]string{cluster.Node: {"--reserve", "48", "--cache", "16"}},
+		Ceiling: roomyCeiling, Flags: map[cluster.Role][]string{cluster.Node: append(flags, "--cache", "16")},
 		Customize: func(m *cluster.Member) error {
 			if m.Role == cluster.Node {
-				m.Dir, disks = filepath.Join(disks[0], m.Name), disks[1:]
+				m.Dir, sizes = filepath.Join(smallDisk(t, sizes[0]), m.Name), sizes[1:]
 			}
 			return nil
 		},

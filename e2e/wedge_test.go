@@ -7,7 +7,6 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -62,19 +61,6 @@ func flood(ctx context.Context, rig *torture.Rig, clients, kib int, pause time.D
 		return errors.New("writes were never refused for full disks")
 	}
 	return nil
-}
-
-// startOnDisks starts a node on a disk of each size, in MiB.
-func startOnDisks(t *testing.T, sizes []int, flags ...string) *torture.Rig {
-	return start(t, cluster.Config{
-		Ceiling: roomyCeiling, Flags: map[cluster.Role][]string{cluster.Node: append(flags, "--cache", "16")},
-		Customize: func(m *cluster.Member) error {
-			if m.Role == cluster.Node {
-				m.Dir, sizes = filepath.Join(smallDisk(t, sizes[0]), m.Name), sizes[1:]
-			}
-			return nil
-		},
-	}, roomy)
 }
 
 func startWithReserve(t *testing.T, mib string) *torture.Rig {

@@ -4,8 +4,8 @@ import "time"
 
 // Rank alone can shut a key out altogether, for as long as those that rank above it have a backlog,
 // as they do after every failover. So a key that has had no turn is reprieved: one of its requests
-// ranks like a key's first. Busy keys' reprieves come out of a ration that is too small to hurt
-// bystanders. journal/starvation.md has the reasons.
+// ranks like a key's first. Busy keys' reprieves come out of a ration that is small, so as to cost
+// bystanders little. journal/starvation.md has the reasons.
 const (
 	// The ration is this share of the ceiling or of this node's slices, and at most maxRation units a second.
 	rationShare = 0.1

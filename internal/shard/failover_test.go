@@ -190,8 +190,7 @@ func TestLostStoreIsNotWaitedFor(t *testing.T) {
 	st.kill("a")
 	st.restart("b", nil)
 	st.run(time.Minute)
-	b := st.actors["b"]
-	b.do(func() { b.shard.SetConditions(st.now, Conditions{LostStores: []uint64{st.actors["a"].self.Store}}) })
+	st.tell(Conditions{LostStores: []uint64{st.actors["a"].self.Store}}, "b")
 	st.wantCount(1, 1)
 }
 
@@ -211,9 +210,8 @@ func TestEmptyDiskIsRefilledWithoutControl(t *testing.T) {
 
 func TestStoppingNodeHandsOverAndLeavesNothingUnknown(t *testing.T) {
 	st := newStage(t, "a", "b", "c")
-	a := st.actors["a"]
 	write := st.send("a", st.increment(1))
-	a.do(func() { a.shard.SetConditions(st.now, Conditions{Stopping: true}) })
+	st.tell(Conditions{Stopping: true}, "a")
 	st.run(10 * time.Millisecond)
 	if leader := st.leader(1); leader == "a" || leader == "" || write.reply.GetStatus() != wire.Reply_DONE {
 		t.Fatalf("%q leads, and the write got %v", leader, write.reply)
@@ -222,21 +220,17 @@ func TestStoppingNodeHandsOverAndLeavesNothingUnknown(t *testing.T) {
 
 func TestFullDisksRefuseWritesUntilThereIsRoom(t *testing.T) {
 	st := newStage(t, "a", "b", "c")
-	fill := func(name string, disk wire.Fullness) {
-		a := st.actors[name]
-		a.do(func() { a.shard.SetConditions(st.now, Conditions{Disk: disk}) })
-	}
-	fill("b", wire.Fullness_FULL)
+	st.tell(Conditions{Disk: wire.Fullness_FULL}, "b")
 	st.do(st.increment(1))
 	st.do(st.increment(1))
-	fill("c", wire.Fullness_FULL)
+	st.tell(Conditions{Disk: wire.Fullness_FULL}, "c")
 	st.do(st.increment(1)) // tells the leader
 	if r := st.ask("a", st.increment(1)); r.GetRefusal() != wire.Refusal_BUSY {
 		t.Fatalf("got %v with two disks full", r)
 	}
 	st.wantCount(1, 3)
-	fill("b", wire.Fullness_ROOMY)
-	fill("c", wire.Fullness_ROOMY)
+	st.tell(Conditions{Disk: wire.Fullness_ROOMY}, "b")
+	st.tell(Conditions{Disk: wire.Fullness_ROOMY}, "c")
 	st.do(st.increment(1))
 	st.wantSettled(1, "a", "b", "c")
 }
@@ -244,10 +238,7 @@ func TestFullDisksRefuseWritesUntilThereIsRoom(t *testing.T) {
 func TestDeletesMayUseTheReserveButNotTheLastOfIt(t *testing.T) {
 	st := newStage(t, "a", "b", "c")
 	set := func(c Conditions, names ...string) {
-		for _, name := range names {
-			a := st.actors[name]
-			a.do(func() { a.shard.SetConditions(st.now, c) })
-		}
+		st.tell(c, names...)
 		st.run(2 * time.Second)
 	}
 	remove := func() *wire.Request {
@@ -280,8 +271,7 @@ func TestAFollowerThatHasJustFilledUpTakesOnlyWhatIsNeeded(t *testing.T) {
 	st.run(time.Second)
 	logged := st.holder("b", 1).replica.State().Applied
 	for _, name := range []string{"b", "c"} {
-		a := st.actors[name]
-		a.do(func() { a.shard.SetConditions(st.now, Conditions{Disk: wire.Fullness_FULL}) })
+		st.tell(Conditions{Disk: wire.Fullness_FULL}, name)
 		st.do(st.increment(1)) // the leader has not heard yet
 		st.run(time.Second)
 		if written := st.holder(name, 1).replica.State().Applied != logged; written != (name == "c") {
@@ -293,24 +283,20 @@ func TestAFollowerThatHasJustFilledUpTakesOnlyWhatIsNeeded(t *testing.T) {
 
 func TestASpentDiskIsNotSentALongBacklog(t *testing.T) {
 	st := newStage(t, "a", "b", "c")
-	set := func(name string, disk wire.Fullness) {
-		a := st.actors[name]
-		a.do(func() { a.shard.SetConditions(st.now, Conditions{Disk: disk}) })
-	}
 	st.do(st.increment(1))
 	st.run(time.Second)
-	set("b", wire.Fullness_SPENT)
+	st.tell(Conditions{Disk: wire.Fullness_SPENT}, "b")
 	logged := st.holder("b", 1).replica.State().Applied
 	for range 400 {
 		st.do(st.increment(1))
 	}
-	set("c", wire.Fullness_SPENT)
+	st.tell(Conditions{Disk: wire.Fullness_SPENT}, "c")
 	st.do(st.increment(1)) // the leader has not heard yet, and needs one of them
 	if st.run(3 * time.Second); st.holder("b", 1).replica.State().Applied != logged {
 		t.Error("the follower that was far behind was written to")
 	}
-	set("b", wire.Fullness_ROOMY)
-	set("c", wire.Fullness_ROOMY)
+	st.tell(Conditions{Disk: wire.Fullness_ROOMY}, "b")
+	st.tell(Conditions{Disk: wire.Fullness_ROOMY}, "c")
 	st.run(3 * time.Second)
 	st.wantSettled(1, "a", "b", "c")
 }
@@ -324,7 +310,7 @@ func TestWritesForWhichThereMayBeNoRoomWaitWhereTheyCanBeRefused(t *testing.T) {
 	for range 5 {
 		writes = append(writes, st.send("a", st.increment(2)))
 	}
-	a.do(func() { a.shard.SetConditions(st.now, Conditions{Disk: wire.Fullness_FULL}) })
+	st.tell(Conditions{Disk: wire.Fullness_FULL}, "a")
 	st.run(2 * time.Second)
 	for i, w := range writes {
 		if done := w.reply.GetStatus() == wire.Reply_DONE; w.reply == nil || done != (i < 2) {
@@ -337,10 +323,7 @@ func TestWritesForWhichThereMayBeNoRoomWaitWhereTheyCanBeRefused(t *testing.T) {
 func TestSweepsGoOnWhenEveryDiskIsFull(t *testing.T) {
 	st := newStage(t, "a", "b", "c")
 	st.do(st.increment(1))
-	for _, name := range st.names {
-		a := st.actors[name]
-		a.do(func() { a.shard.SetConditions(st.now, Conditions{Disk: wire.Fullness_FULL}) })
-	}
+	st.tell(Conditions{Disk: wire.Fullness_FULL}, st.names...)
 	st.run(12 * time.Minute)
 	if ledger := st.holder("a", 1).replica.State().Ledger; ledger.Volumes[ledger.Open].KeepUntilMs != 0 {
 		t.Error("old request IDs still take room")
@@ -645,10 +628,7 @@ func TestLeadersLandOnBothSurvivors(t *testing.T) {
 				}
 			})
 		},
-		"it hands over": func(st *stage) {
-			a := st.actors["a"]
-			a.do(func() { a.shard.SetConditions(st.now, Conditions{Stopping: true}) })
-		},
+		"it hands over": func(st *stage) { st.tell(Conditions{Stopping: true}, "a") },
 	} {
 		st := newStage(t, "a", "b", "c")
 		for hash := range uint64(pieces) {

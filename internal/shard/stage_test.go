@@ -108,6 +108,14 @@ func (st *stage) kill(name string) {
 	st.announce(name, st.names...)
 }
 
+// tell gives nodes new conditions.
+func (st *stage) tell(c Conditions, names ...string) {
+	for _, name := range names {
+		a := st.actors[name]
+		a.do(func() { a.shard.SetConditions(st.now, c) })
+	}
+}
+
 // sever cuts the links between a node and others, and tells both ends.
 func (st *stage) sever(name string, others ...string) { st.link(true, name, others) }
 func (st *stage) heal(name string, others ...string)  { st.link(false, name, others) }

@@ -6,11 +6,12 @@ import (
 	"maps"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"heatsink/internal/lab/cluster/clustertest"
 )
 
 var (
@@ -21,7 +22,7 @@ var (
 
 // defaultSeeds spares the race detector, which makes a run ten times slower and has only one goroutine to watch.
 func defaultSeeds() uint64 {
-	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if clustertest.Raced() {
 		return 20
 	}
 	return 200
