@@ -11,13 +11,13 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/lab/client"
-	"heatsink/internal/lab/cluster"
-	"heatsink/internal/lab/cluster/clustertest"
+	"heatsink/internal/cli/client"
+	"heatsink/internal/cli/cluster"
+	"heatsink/internal/lab/clustertest"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/lab/trap"
 	"heatsink/internal/lab/witness"
-	"heatsink/internal/sigv4"
+	"heatsink/internal/rpc/sigv4"
 )
 
 const fiftyYears = 50 * 365 * 24 * time.Hour

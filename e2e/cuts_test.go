@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/lab/cluster"
+	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/relay"
-	"heatsink/internal/wait"
+	"heatsink/internal/sys/wait"
 )
 
 // Torture heals its cuts before it asks for service. Here every router must be served while they last.

@@ -15,12 +15,12 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/lab/client"
-	"heatsink/internal/lab/cluster"
+	"heatsink/internal/cli/client"
+	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/lab/witness"
-	"heatsink/internal/secrets"
+	"heatsink/internal/sys/secrets"
 )
 
 // TestMisuse does its worst beside an honest client, which must notice nothing.

@@ -9,13 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/lab/client"
-	"heatsink/internal/lab/cluster"
+	"heatsink/internal/cli/client"
+	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/relay"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/lab/witness"
-	"heatsink/internal/wait"
+	"heatsink/internal/sys/wait"
 )
 
 // pieces is enough that chance leaves a survivor under a quarter of them in one run of 40,000.

@@ -16,13 +16,13 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/lab/client"
-	"heatsink/internal/lab/cluster"
+	"heatsink/internal/cli/client"
+	"heatsink/internal/cli/cluster"
+	"heatsink/internal/cli/process"
 	"heatsink/internal/lab/history"
-	"heatsink/internal/lab/process"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/lab/witness"
-	"heatsink/internal/wait"
+	"heatsink/internal/sys/wait"
 )
 
 // smallDisk returns a real file system of that size. It is mounted in a

@@ -18,9 +18,9 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
 	"github.com/aws/smithy-go"
 
-	"heatsink/internal/lab/client"
-	"heatsink/internal/lab/cluster"
-	"heatsink/internal/lab/cluster/clustertest"
+	"heatsink/internal/cli/client"
+	"heatsink/internal/cli/cluster"
+	"heatsink/internal/lab/clustertest"
 )
 
 // TestTheSDKForGo uses a cluster as an application would, through two routers.

@@ -11,13 +11,13 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/inspect"
-	"heatsink/internal/lab/client"
-	"heatsink/internal/lab/cluster"
+	"heatsink/internal/cli/client"
+	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/lab/witness"
-	"heatsink/internal/wait"
+	"heatsink/internal/router/inspect"
+	"heatsink/internal/sys/wait"
 )
 
 // openLoop sends a request at every interval, however many are unanswered. It returns what became of each, in order.

@@ -12,12 +12,12 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/lab/client"
-	"heatsink/internal/lab/cluster"
-	"heatsink/internal/lab/cluster/clustertest"
+	"heatsink/internal/cli/client"
+	"heatsink/internal/cli/cluster"
+	"heatsink/internal/lab/clustertest"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/lab/witness"
-	"heatsink/internal/wait"
+	"heatsink/internal/sys/wait"
 )
 
 // A store must write in order to delete. These tests try to leave it no room to.

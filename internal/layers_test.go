@@ -15,10 +15,10 @@ import (
 // pure lists the packages that only decide, in layers. Each may import its own layer and those before it.
 // The simulation replays exactly only for as long as they start no goroutine and read no clock.
 var pure = [][]string{
-	{"keyspace", "item", "expr", "store", "store/cached", "wire"},
-	{"admission", "budget", "heat", "split", "placement", "heatmap"},
-	{"replica", "peers", "partition"},
-	{"shard", "control/steward"},
+	{"data/keyspace", "data/item", "data/expr", "node/store", "node/store/cached", "rpc/wire"},
+	{"fairness/admission", "fairness/budget", "fairness/heat", "fairness/split", "fairness/heatmap", "control/placement"},
+	{"node/replica", "node/peers", "node/partition"},
+	{"node/shard", "control/controller"},
 }
 
 var (
@@ -82,7 +82,7 @@ func TestPurePackagesStayPure(t *testing.T) {
 }
 
 func TestTheStoreDoesNotDependOnItsLab(t *testing.T) {
-	tools := []string{"lab", "dev", "terminal"}
+	tools := []string{"lab"}
 	eachFile(t, func(pkg, path string, file *ast.File) {
 		if top, _, _ := strings.Cut(pkg, "/"); slices.Contains(tools, top) {
 			return

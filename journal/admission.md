@@ -176,7 +176,7 @@ Logging a read would make it a write. A debtor that falls silent before its firs
 ## Cost
 
 Admitting and finishing a request takes about 250 ns, and a router's look at a cold key 4 ns (`go test -bench
-. ./internal/admission ./internal/heat`, on a busy machine). A table without traffic has no accounts, no ticks
+. ./internal/fairness/admission ./internal/fairness/heat`, on a busy machine). A table without traffic has no accounts, no ticks
 and no messages. Its tokens for the last 0.8 s are minted when a request comes.
 
 ## On real processes

@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `03e795b065fa87135b5f92a65cf04ba6e12a97c0`. It is the first version that did the main job from start
+The baseline is commit `03e795b065fa87135b5f92a65cf04ba6e12a97c0`. It is the first version that did the main job from start
 to finish: budgets, admission by heat, splits under load, and a benchmark to show them. The item cache and the plain-frame transport came after it.
 
 The benchmark was made stricter after the tag ([measuring](measuring.md)): hot items grew to the size of calm ones, bursts and steady
@@ -8,7 +8,7 @@ keys came to be judged, and load that goes unsent became a miss. So the tag's ow
 Both versions below were measured by the later one.
 
 ```sh
-git worktree add /tmp/baseline baseline && (cd /tmp/baseline && go build -o heatsink ./cmd/heatsink)
+git worktree add /tmp/baseline 03e795b && (cd /tmp/baseline && go build -o heatsink ./cmd/heatsink)
 go build -o heatsink ./cmd/heatsink
 for run in 1 2 3; do for build in /tmp/baseline/heatsink $PWD/heatsink; do
   ./heatsink bench tournament --preset packed --openings 2 --binary $build

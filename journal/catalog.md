@@ -8,7 +8,7 @@ tell 200 routers of changes, and use under one core. It can be replaced at any s
 ## What we chose
 
 **The elected process is etcd's leader, and it alone answers.** It keeps everything in memory, in a
-state machine without I/O (`internal/control/steward`). The others only say where it is. Each
+state machine without I/O (`internal/control/controller`). The others only say where it is. Each
 term starts by rewriting one key, and every later transaction is conditional on that key.
 
 The usual shape is that every process serves from its own etcd watch, and a lease picks one to do

@@ -66,4 +66,4 @@ filter hands that to the test, which answers with any date it likes. The product
 
 `TestOneMachinesClockJumps` moves the clock of control, a router and the leader together: by 10 minutes and 50 years each way, and then with control down.
 At each step it tries UUIDv7s, time to live and a stale signature. At full size that was 25,266 operations, of which none was refused.
-Two more tests start such a machine with a wrong clock, and move every node's. Sleep is tested only in `internal/clock`, and console sessions not under a jump.
+Two more tests start such a machine with a wrong clock, and move every node's. Sleep is tested only in `internal/sys/clock`, and console sessions not under a jump.

@@ -48,7 +48,7 @@ second or so, and empties or rolls back a disk every third time. It never lost a
 - **`--force-new-cluster` panics if the member was a learner**, and a learner can have the best log.
   The founder would have crashed at every start. We already had to patch its log first, since that flag drops
   entries beyond a commit index that etcd doesn't sync. We now build the new member's folder ourselves
-  (`internal/catalog/found.go`): the old database, and the old log with everything about members blanked.
+  (`internal/control/catalog/found.go`): the old database, and the old log with everything about members blanked.
   That leans on etcd's storage packages, so these tests must pass before etcd is upgraded.
 - **Joins that took 6.5 s each.** We waited for etcd to say that it was ready. It does so when it applies an
   entry of its own, and we believe that a snapshot had swallowed that entry: the wait was exactly its request timeout.

@@ -2,7 +2,7 @@
 
 The leader of a hot partition dies, clients retry tenfold, and all of it lands on the new leader.
 Bystanders must be served again within 300 ms of a crash and 1.5 s of a pause, and none may be refused.
-The code is `hold.go`, `backlog.go`, `silence.go` and `doubts.go` in `internal/dispatch`.
+The code is `hold.go`, `backlog.go`, `silence.go` and `doubts.go` in `internal/router/dispatch`.
 
 The figures come from `experiments/failover-queue`: one partition with a ceiling of 500, two routers, 150 bystander
 requests a second, and writes on three hot keys whose clients send each again every 50 ms, up to ten times, under the same ID.

@@ -17,7 +17,7 @@ thousands of versions there.
 
 ## What was done
 
-**A copy of recent items** (`internal/store/cached`). A table's keys have one owner, so a map in front
+**A copy of recent items** (`internal/node/store/cached`). A table's keys have one owner, so a map in front
 of the engine needs no lock and can't go stale. Writes go through it. It is two generations of a plain
 map, 8 MiB a shard by default.
 

@@ -13,7 +13,7 @@ The whole request is meant to cost well under 100 µs of CPU.
    anyway, and each replica would parse text for every condition. Reasoned, not run.
 3. **Translate JSON straight into a canonical binary form**, and never build a tree. Chosen.
 
-For a player's session of about 256 bytes (`go test ./internal/item -bench .`, three runs on a busy
+For a player's session of about 256 bytes (`go test ./internal/data/item -bench .`, three runs on a busy
 machine, so only the ratio means much):
 
 | | time | allocations |

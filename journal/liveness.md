@@ -3,7 +3,7 @@
 ## The problem
 
 100,000 groups can't each send heartbeats, so nodes watch each other and wake a group only when
-something has happened to one of its nodes. That moves three duties from Raft to `internal/peers`:
+something has happened to one of its nodes. That moves three duties from Raft to `internal/node/peers`:
 
 1. Notice a dead leader, and never mistake a busy one for it.
 2. Notice a lost message, since no next heartbeat will repair it.

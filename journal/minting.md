@@ -27,7 +27,7 @@ The other two overlapped for under 0.1 ms.
 | **An old answer.** A leader doubts a follower, and takes the next answer as acceptance. But a cut or a long queue may have held that answer since before the follower voted for another. | 481, 1185, 1591, 1950 | 0.57 s | Each doubt begins a round. Messages name it, answers repeat it, and an older round confirms nothing. |
 | **A late candidate.** A follower that had accepted the leader again still went along with anybody in a later term: one who had won a poll earlier, or an heir that woke from a pause with an offer long called off. | 774, 1702 | 0.39 s | The follower holds the request, tells its leader of the later term, and votes once that one has stepped down. An heir whose offer is of the follower's latest round is voted for at once. |
 
-The first needs only a slow disk and a split, so it is the one that production would have met. Each has a story in `internal/shard/minting_test.go` that fails without its fix.
+The first needs only a slow disk and a split, so it is the one that production would have met. Each has a story in `internal/node/shard/minting_test.go` that fails without its fix.
 
 An ordinary failover takes no longer: the follower has given the leader's node up by then, and asks nobody.
 

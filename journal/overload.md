@@ -37,7 +37,7 @@ hundred bytes can rewrite 400 KB. Admission bounds a partition's work in flight 
 | Apply fewer entries in a turn | Shortens turns, but the backlog stays where it can't be refused. Only reasoned |
 | A limit on requests in flight that follows the turns' times | General. But any hiccup would lower it, and a stuck partition's requests would fill it. Only reasoned |
 | Refuse large writes beyond a fixed number of bytes | One batch of 25 large items would be refused on an idle table. Only reasoned |
-| **Make them wait, for up to a second** | Built: `internal/shard/bulk.go`. A shard logs 8 MiB of writes of 16 KiB or more. Smaller ones never wait for them, unless their partition's items are mostly large |
+| **Make them wait, for up to a second** | Built: `internal/node/shard/bulk.go`. A shard logs 8 MiB of writes of 16 KiB or more. Smaller ones never wait for them, unless their partition's items are mostly large |
 
 The first version went by what a write had paid. With 128 partitions, 1,000 items and a ceiling of 5,000 it still served nothing for three seconds together, because an update pays one unit
 until it has read its item. Counting it as at least its partition's mean item kept that storm at 76 to 162 served a second. A reader then found that an update which was

@@ -6,7 +6,7 @@ Put 100,000 partitions on 600 nodes, each in three zones. A node pings every nod
 partition with, so it should have few such peers. Hot pieces of a split start on one leader and must
 spread. Every step costs the partition's clients a little, so there should be none without a gain.
 
-The figures from `internal/placement`'s tests are of a model in which every step takes one second.
+The figures from `internal/control/placement`'s tests are of a model in which every step takes one second.
 
 ## Peers
 
@@ -74,7 +74,7 @@ The knobs are `urgentTraffic` and the nodes' `--snapshot-rate`.
 ### What "most endangered" means with three replicas
 
 A partition that has lost two has no majority, and can't be rebuilt at all. So among those that can, it means trouble on a second node, and any dead replica before a drained one.
-Reading the code with that in mind found two faults, each of which a new test in `internal/placement` then showed:
+Reading the code with that in mind found two faults, each of which a new test in `internal/control/placement` then showed:
 
 - A dead replica beside a *draining* one ranked above one beside a *full* one. But a drained replica works until it is gone, and with a dead one and a full one the partition takes no writes.
 - The order held only among partitions of one size. Moves end one by one, so small ones took each place as it came free, and a large or busy one never found room.

@@ -79,7 +79,7 @@ They weren't. Eight clients with a valid key sent 15 MiB items, all duly rejecte
 | a set of four million numbers | 341 ms, 749 ms | 1.0 ms, 11–14 ms |
 
 Each large request computes for many of Go's 10 ms time slices, and a small one queued behind all eight at each of its hops. Now large bodies take turns on
-half the cores, and huge ones on one (`internal/dynamo/lanes.go`), and an item's translation stops at 2 MiB, where it used to sort the whole set first.
+half the cores, and huge ones on one (`internal/router/dynamo/lanes.go`), and an item's translation stops at 2 MiB, where it used to sort the whole set first.
 The p99 is still several times calm. We suspect the copying and collecting of the buffers, which happen outside the lanes, but have not shown it.
 
 Reading the code for other ways to multiply a request found one: an expression of 4 KB can name one large value a thousand times, and compiling copies each use.

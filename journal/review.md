@@ -51,7 +51,7 @@ The rest were only reasoned about.
 
 ## Tried and found safe
 
-`internal/shard/traps_test.go` adds the known traps of splits and moves that had no test: a vote cast before the split
+`internal/node/shard/traps_test.go` adds the known traps of splits and moves that had no test: a vote cast before the split
 applies; a piece's snapshot over its lagging parent; a late split of a piece that has moved away, or moved back; a parent's
 read of a key that its piece has changed; a split or move overtaken by another change; two changes at once; a handover
 during a split; an empty newcomer and a dead leader; late messages to a removed replica. All passed as they were.

@@ -2,7 +2,7 @@
 
 A router has to find a leader for each request, through splits, moves and deaths, and then say
 truthfully what happened. It has to do so for 200 routers and 30,000 tables without control
-being asked, and for a few microseconds. The code is `internal/dispatch`, on `internal/link`;
+being asked, and for a few microseconds. The code is `internal/router/dispatch`, on `internal/rpc/link`;
 the caches of tables and keys are in `internal/router`.
 
 All figures here are rough. They were taken on a 32-core machine that was busy with other work.

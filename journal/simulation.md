@@ -31,7 +31,7 @@ below was understood by replaying it. So sockets, goroutines, Pebble, the router
 
 ## Bugs found
 
-Each now has a story in `internal/shard` that fails without the fix, except where noted. That matters,
+Each now has a story in `internal/node/shard` that fails without the fix, except where noted. That matters,
 since any fix changes what a seed does next, so a seed that passes again proves little.
 
 | seen in | what went wrong | fix |
@@ -44,8 +44,8 @@ since any fix changes what a seed does next, so a seed that passes again proves 
 | 1 of 2,000 | A partition took no writes. Its leader was moving to a node that was stopping, and began the handover again each time that it timed out. | A refusal ends it at once, and that node isn't asked for 2 s. |
 | 1 of 10,000 | A million messages in a third of a second. A heartbeat made each of two restarted followers ask for testimony, each asking set off heartbeats to all, and the leader couldn't answer yet. | An inquiry that is already waiting is ignored. |
 | 1 of 200, while a planted bug had changed their course | A group stayed dead. Its founder was deposed before its first turn, Raft reported no change, and it went on believing that it led. | The leader is read afresh when the term changes. |
-| 38 of 10,000 | After a failover, writes came back too late. In the seeds that we read, empty buckets made a steady key at 10 a second look hot on a table with room to spare. | Fixed and tested in `internal/budget`: a new leader's levels start full. |
-| 1 of 10,000 | A failover took 1.6 s. A node woke from a pause, read its pings, and only then ran its late timer, which added the pause to deadlines that had just been renewed. | The time given back never puts a deadline further off than a fresh echo would. Tested in `internal/peers`. |
+| 38 of 10,000 | After a failover, writes came back too late. In the seeds that we read, empty buckets made a steady key at 10 a second look hot on a table with room to spare. | Fixed and tested in `internal/fairness/budget`: a new leader's levels start full. |
+| 1 of 10,000 | A failover took 1.6 s. A node woke from a pause, read its pings, and only then ran its late timer, which added the pause to deadlines that had just been renewed. | The time given back never puts a deadline further off than a fresh echo would. Tested in `internal/node/peers`. |
 | 1 of 9,000 | A failover took 1.5 s. The follower with the better log polled three times before the other had given the leader up, and backed off. The other then polled in vain. | A poll from a worse log makes a replica that knows no leader ask again at once. |
 | 21 of 9,000, with a probe | A deposed leader made up a lapse in its lease, for time that its successor had minted. | See [liveness.md](liveness.md#old-answers-revived-a-lease). |
 | 15 of 2,000, once it was checked | Two nodes minted one slice at once, in three ways. | See [minting.md](minting.md). |

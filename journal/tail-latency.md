@@ -50,7 +50,7 @@ Cut into steps of 50 ms, it was not a slow period but three stalls of 20 to 40 m
 intervals suggest a table that doubles. While requests hang, clients open thousands of new connections. Each time that a process's table of open files fills, Linux
 doubles it and waits for an RCU grace period, and meanwhile no thread can accept or dial. So any request that needed a new connection waited.
 
-A router now grows the table once, when it starts (`internal/fdtable`), and so does the generator. With the generator alone mended, one stall of 40 ms remained, in the router.
+A router now grows the table once, when it starts (`internal/sys/fdtable`), and so does the generator. With the generator alone mended, one stall of 40 ms remained, in the router.
 With both there was none (one run each). Alternately on a quiet machine, other partitions' p99 in those 2 s, over their p99 before:
 
 | | before (a2686eb) | after (e1b934d) |
@@ -89,7 +89,7 @@ Each node's first flush falls at 15 or at 19 s, so the guess was right as far as
 ### Flushes and compactions
 
 Pebble writes 25 MB in a fifth of a second, and leaves the last megabyte of every file to one sync. The log's syncs queue behind that. Now each 128 KiB is started on its way at once, and the writer rests 4 ms
-(`internal/store/disk/pace.go`). A flush takes a second, and the writes that overlap it had a p99 of 5.2 ms against 3.6. Slices of 64 KiB gave 4.0 against 4.1, but in a run with two other changes, and they double the time
+(`internal/node/store/disk/pace.go`). A flush takes a second, and the writes that overlap it had a p99 of 5.2 ms against 3.6. Slices of 64 KiB gave 4.0 against 4.1, but in a run with two other changes, and they double the time
 for which a full memtable is held. We didn't pursue them.
 
 Making the nodes flush at different times was not built (*reasoned*). The same number of requests would meet a flush, and real nodes don't share a disk.

@@ -5,7 +5,7 @@ import (
 	"math"
 
 	"heatsink/internal/control"
-	"heatsink/internal/secrets"
+	"heatsink/internal/sys/secrets"
 )
 
 type initCmd struct {

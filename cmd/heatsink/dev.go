@@ -4,7 +4,7 @@ import (
 	"context"
 	"os"
 
-	"heatsink/internal/dev"
+	"heatsink/internal/cli/dev"
 )
 
 type devCmd struct {

@@ -10,9 +10,9 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"heatsink/internal/cli/terminal"
 	"heatsink/internal/lab/bench"
-	"heatsink/internal/observe"
-	"heatsink/internal/terminal"
+	"heatsink/internal/sys/observe"
 )
 
 const description = `A partitioned, replicated key-value store in which a hot key costs only itself.

@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/lab/client"
-	"heatsink/internal/lab/cluster"
-	"heatsink/internal/lab/cluster/clustertest"
-	"heatsink/internal/lab/process"
+	"heatsink/internal/cli/client"
+	"heatsink/internal/cli/cluster"
+	"heatsink/internal/cli/process"
+	"heatsink/internal/lab/clustertest"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"heatsink/internal/lab/cluster"
+	"heatsink/internal/cli/cluster"
 )
 
 // A browser is one tab of a headless Chromium.

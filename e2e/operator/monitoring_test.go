@@ -13,9 +13,9 @@ import (
 	"strings"
 	"testing"
 
-	"heatsink/internal/lab/client"
-	"heatsink/internal/lab/cluster"
-	"heatsink/internal/lab/cluster/clustertest"
+	"heatsink/internal/cli/client"
+	"heatsink/internal/cli/cluster"
+	"heatsink/internal/lab/clustertest"
 )
 
 // scrape returns the series of every member, without their values.

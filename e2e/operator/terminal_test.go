@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"heatsink/internal/dynamo"
-	"heatsink/internal/inspect"
-	"heatsink/internal/lab/cluster"
+	"heatsink/internal/cli/cluster"
+	"heatsink/internal/router/dynamo"
+	"heatsink/internal/router/inspect"
 )
 
 func (s site) partitions(table string) []dynamo.Partition {

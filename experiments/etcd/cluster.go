@@ -17,11 +17,11 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"google.golang.org/grpc"
 
+	"heatsink/internal/cli/client"
+	"heatsink/internal/cli/cluster"
+	"heatsink/internal/cli/process"
 	"heatsink/internal/lab/bench"
-	"heatsink/internal/lab/client"
-	"heatsink/internal/lab/cluster"
 	"heatsink/internal/lab/load"
-	"heatsink/internal/lab/process"
 )
 
 const members = 3

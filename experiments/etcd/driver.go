@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
-	"heatsink/internal/lab/client"
+	"heatsink/internal/cli/client"
 	"heatsink/internal/lab/load"
 )
 

@@ -1,8 +1,8 @@
 // Package control is the control role: a member of the catalog which, while it is
 // elected, answers for tables, keys and nodes, and steers the storage nodes.
 //
-// The decisions are in packages steward and placement. Here are their goroutines and sockets:
-// the service takes calls, an office runs the steward for one term and commits what it
+// The decisions are in packages controller and placement. Here are their goroutines and sockets:
+// the service takes calls, an office runs the controller for one term and commits what it
 // decides, and couriers carry its errands to the nodes.
 package control
 
@@ -18,12 +18,12 @@ import (
 	"syscall"
 	"time"
 
-	"heatsink/internal/catalog"
-	"heatsink/internal/control/steward"
-	"heatsink/internal/link"
-	"heatsink/internal/observe"
-	"heatsink/internal/secrets"
-	"heatsink/internal/wire"
+	"heatsink/internal/control/catalog"
+	"heatsink/internal/control/controller"
+	"heatsink/internal/rpc/link"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/observe"
+	"heatsink/internal/sys/secrets"
 )
 
 // Config holds the flags of `heatsink control`.
@@ -35,8 +35,8 @@ type Config struct {
 	Control   []string `required:"" placeholder:"HOST:PORT" help:"The advertised addresses of all control processes: 1, 3 or 5."`
 	TrustDisk bool     `help:"If the catalog has lost its quorum, go on with a majority of the control processes instead of waiting for all. Only when the rest are gone for good, and no --dir is an old copy."`
 
-	steward.Policy `embed:""`
-	observe.Config `embed:""`
+	controller.Policy `embed:""`
+	observe.Config    `embed:""`
 }
 
 // Run runs a control process until the context ends.

@@ -10,16 +10,16 @@ import (
 
 	"google.golang.org/grpc"
 
-	"heatsink/internal/control/steward"
-	"heatsink/internal/link"
-	"heatsink/internal/wire"
+	"heatsink/internal/control/controller"
+	"heatsink/internal/rpc/link"
+	"heatsink/internal/rpc/wire"
 )
 
 const (
 	// maxBatch bounds what one call puts ahead of requests in a node's queues.
 	maxBatch = 256
 	// maxQueued holds a node's part of the largest table, twice. Errands beyond it fail, and are repeated.
-	maxQueued = 2 * steward.MaxPartitions
+	maxQueued = 2 * controller.MaxPartitions
 	// callTimeout is how long a paused node holds up the errands that are waiting for it.
 	callTimeout = 3 * time.Second
 	// callsPerLane lets new errands pass a batch that is stuck.
@@ -34,7 +34,7 @@ type laneID struct {
 }
 
 type lane struct {
-	queue []steward.Errand
+	queue []controller.Errand
 	calls int
 }
 
@@ -45,7 +45,7 @@ type lane struct {
 type couriers struct {
 	ctx    context.Context
 	tls    *tls.Config
-	answer func([]steward.Errand, []*wire.AdminResult)
+	answer func([]controller.Errand, []*wire.AdminResult)
 
 	mu      sync.Mutex
 	conns   map[string]*grpc.ClientConn
@@ -54,15 +54,15 @@ type couriers struct {
 	running sync.WaitGroup
 }
 
-func newCouriers(ctx context.Context, config *tls.Config, answer func([]steward.Errand, []*wire.AdminResult)) *couriers {
+func newCouriers(ctx context.Context, config *tls.Config, answer func([]controller.Errand, []*wire.AdminResult)) *couriers {
 	return &couriers{
 		ctx: ctx, tls: config, answer: answer,
 		conns: map[string]*grpc.ClientConn{}, lanes: map[laneID]*lane{}, mail: map[string]map[uint64]*wire.AdminOp{},
 	}
 }
 
-func (c *couriers) dispatch(errands []steward.Errand) {
-	var overflow []steward.Errand
+func (c *couriers) dispatch(errands []controller.Errand) {
+	var overflow []controller.Errand
 	c.mu.Lock()
 	for _, errand := range errands {
 		if errand.Op.GetSetDirectory() != nil {
@@ -88,7 +88,7 @@ func (c *couriers) dispatch(errands []steward.Errand) {
 	}
 }
 
-func (c *couriers) post(errand steward.Errand) {
+func (c *couriers) post(errand controller.Errand) {
 	if c.mail[errand.Address] == nil {
 		c.mail[errand.Address] = map[uint64]*wire.AdminOp{}
 	}
@@ -111,7 +111,7 @@ func (c *couriers) drain(id laneID, l *lane) {
 }
 
 // take returns the next batch. If there is none, the caller must leave the lane.
-func (c *couriers) take(id laneID, l *lane) (batch []steward.Errand) {
+func (c *couriers) take(id laneID, l *lane) (batch []controller.Errand) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	n := min(len(l.queue), maxBatch)
@@ -123,7 +123,7 @@ func (c *couriers) take(id laneID, l *lane) (batch []steward.Errand) {
 	return batch
 }
 
-func (c *couriers) call(address string, batch []steward.Errand) []*wire.AdminResult {
+func (c *couriers) call(address string, batch []controller.Errand) []*wire.AdminResult {
 	conn, err := c.conn(address)
 	if err != nil {
 		return nil

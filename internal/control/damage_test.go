@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/lab/cluster"
+	"heatsink/internal/cli/cluster"
 )
 
 // The files of a control process, as patterns under its folder.

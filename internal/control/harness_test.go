@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"heatsink/internal/cli/cluster"
 	"heatsink/internal/control/client"
-	"heatsink/internal/lab/cluster"
-	"heatsink/internal/lab/cluster/clustertest"
-	"heatsink/internal/secrets"
-	"heatsink/internal/wire"
+	"heatsink/internal/lab/clustertest"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/secrets"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }

@@ -6,8 +6,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"heatsink/internal/control/steward"
-	"heatsink/internal/wire"
+	"heatsink/internal/control/controller"
+	"heatsink/internal/rpc/wire"
 )
 
 // metrics has the same few series however large the cluster is.
@@ -58,7 +58,7 @@ func (g clusterGauges) Collect(out chan<- prometheus.Metric) {
 		return
 	}
 	var c *wire.ClusterStatus
-	o.with(func(s *steward.Steward, now time.Duration) { c = s.DescribeCluster(now) })
+	o.with(func(s *controller.Controller, now time.Duration) { c = s.DescribeCluster(now) })
 	emit(electedGauge, 1)
 	emit(tablesGauge, c.Tables)
 	emit(partitionsGauge, c.Partitions)

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"testing"
 
-	labclient "heatsink/internal/lab/client"
-	"heatsink/internal/lab/cluster"
-	"heatsink/internal/wire"
+	labclient "heatsink/internal/cli/client"
+	"heatsink/internal/cli/cluster"
+	"heatsink/internal/rpc/wire"
 )
 
 // A filled rig has one table with items in every partition.

@@ -5,14 +5,14 @@ import (
 	"sync"
 	"time"
 
-	"heatsink/internal/catalog"
+	"heatsink/internal/control/catalog"
 	"heatsink/internal/control/client"
-	"heatsink/internal/control/steward"
-	"heatsink/internal/wait"
-	"heatsink/internal/wire"
+	"heatsink/internal/control/controller"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/wait"
 )
 
-// longestTick is the most that the steward's time advances at once. After a longer gap it
+// longestTick is the most that the controller's time advances at once. After a longer gap it
 // was this process that stood still, and the nodes must not all be taken for dead.
 const longestTick = 500 * time.Millisecond
 
@@ -24,7 +24,7 @@ const restForEach, longestRest = 5 * time.Millisecond, 20 * time.Millisecond
 // Watchers that have nothing to hear are all answered together, every rollCall, so that they share one commit.
 const rollCall = client.WatchHold - 2*watchGap
 
-// An office is one term of the elected process. Calls take turns on the steward, and then wait
+// An office is one term of the elected process. Calls take turns on the controller, and then wait
 // for the next commit, which carries all their changes together and proves that the term lasts.
 type office struct {
 	ctx      context.Context // ends with the term
@@ -33,33 +33,33 @@ type office struct {
 	metrics  *metrics
 	wake     chan struct{}
 
-	mu        sync.Mutex
-	steward   *steward.Steward
-	now       time.Duration
-	lastTick  time.Time
-	committed chan struct{} // closed by the next commit; nil if nobody waits
-	callers   int           // who wait for it
-	news      chan struct{} // closed when the steward's cursor has moved, and at each roll call
-	nextRoll  time.Duration
-	settling  map[uint64]chan struct{} // closed when that table settles
-	lost      []uint64                 // as committed
+	mu         sync.Mutex
+	controller *controller.Controller
+	now        time.Duration
+	lastTick   time.Time
+	committed  chan struct{} // closed by the next commit; nil if nobody waits
+	callers    int           // who wait for it
+	news       chan struct{} // closed when the controller's cursor has moved, and at each roll call
+	nextRoll   time.Duration
+	settling   map[uint64]chan struct{} // closed when that table settles
+	lost       []uint64                 // as committed
 }
 
-// with gives f sole use of the steward. What it learns there may not be committed yet.
-func (o *office) with(f func(s *steward.Steward, now time.Duration)) {
+// with gives f sole use of the controller. What it learns there may not be committed yet.
+func (o *office) with(f func(s *controller.Controller, now time.Duration)) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	tick := time.Now()
 	o.now, o.lastTick = o.now+min(tick.Sub(o.lastTick), longestTick), tick
-	f(o.steward, o.now)
+	f(o.controller, o.now)
 }
 
 func (o *office) nudge() { wait.Wake(o.wake) }
 
 // decide returns f's answer once everything that it rests on is committed.
-func decide[T any](ctx context.Context, o *office, f func(*steward.Steward, time.Duration) (T, error)) (answer T, err error) {
+func decide[T any](ctx context.Context, o *office, f func(*controller.Controller, time.Duration) (T, error)) (answer T, err error) {
 	var committed chan struct{}
-	o.with(func(s *steward.Steward, now time.Duration) {
+	o.with(func(s *controller.Controller, now time.Duration) {
 		if answer, err = f(s, now); o.committed == nil {
 			o.committed = make(chan struct{})
 		}
@@ -87,16 +87,16 @@ func (o *office) await(ctx context.Context, event <-chan struct{}, limit time.Du
 	}
 }
 
-// run commits and sends what the steward has decided, until the term ends.
+// run commits and sends what the controller has decided, until the term ends.
 func (o *office) run() error {
-	ticker := time.NewTicker(steward.RetryEvery)
+	ticker := time.NewTicker(controller.RetryEvery)
 	defer ticker.Stop()
 	for cursor := uint64(0); ; {
-		var out steward.Output
+		var out controller.Output
 		var lost []uint64
 		var waiting []chan struct{}
 		var rest time.Duration
-		o.with(func(s *steward.Steward, now time.Duration) {
+		o.with(func(s *controller.Controller, now time.Duration) {
 			out, lost = s.Flush(now), s.Lost()
 			rest = o.restAfter(out)
 			waiting = o.takeWaiting(out.Settled, cursor != s.Cursor())
@@ -109,7 +109,7 @@ func (o *office) run() error {
 			o.metrics.records.Add(float64(len(out.Records)))
 			o.metrics.errands.Add(float64(len(out.Errands)))
 		}
-		o.with(func(*steward.Steward, time.Duration) { o.lost = lost })
+		o.with(func(*controller.Controller, time.Duration) { o.lost = lost })
 		o.couriers.dispatch(out.Errands)
 		for _, event := range waiting {
 			close(event)
@@ -127,7 +127,7 @@ func (o *office) run() error {
 }
 
 // restAfter returns the rest that is to follow the coming commit.
-func (o *office) restAfter(out steward.Output) time.Duration {
+func (o *office) restAfter(out controller.Output) time.Duration {
 	switch {
 	case len(out.Records)+len(out.Errands) == 0:
 		return min(time.Duration(o.callers)*restForEach, longestRest)
@@ -156,11 +156,11 @@ func (o *office) takeWaiting(settled []uint64, news bool) (events []chan struct{
 }
 
 // answer takes the results of a batch of errands, or nil if there are none.
-func (o *office) answer(errands []steward.Errand, results []*wire.AdminResult) {
+func (o *office) answer(errands []controller.Errand, results []*wire.AdminResult) {
 	if len(results) != len(errands) {
 		results = make([]*wire.AdminResult, len(errands))
 	}
-	o.with(func(s *steward.Steward, now time.Duration) {
+	o.with(func(s *controller.Controller, now time.Duration) {
 		for i, errand := range errands {
 			s.Answer(now, errand, results[i])
 		}

@@ -14,8 +14,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"heatsink/internal/lab/cluster"
-	"heatsink/internal/wire"
+	"heatsink/internal/cli/cluster"
+	"heatsink/internal/rpc/wire"
 )
 
 // brief is how long a test gives control to do something that it mustn't.

@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/lab/cluster"
-	"heatsink/internal/link"
-	"heatsink/internal/secrets"
-	"heatsink/internal/wire"
+	"heatsink/internal/cli/cluster"
+	"heatsink/internal/rpc/link"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/secrets"
 )
 
 // A puppet is a storage node that only says yes, and reports like a real one: every second,

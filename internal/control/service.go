@@ -15,12 +15,12 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	"heatsink/internal/catalog"
+	"heatsink/internal/control/catalog"
 	"heatsink/internal/control/client"
-	"heatsink/internal/control/steward"
-	"heatsink/internal/secrets"
-	"heatsink/internal/wait"
-	"heatsink/internal/wire"
+	"heatsink/internal/control/controller"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/secrets"
+	"heatsink/internal/sys/wait"
 )
 
 const (
@@ -33,7 +33,7 @@ const (
 	watchGap = 50 * time.Millisecond
 	// timeHold paces a router that asks for the time until the nodes have agreed on it.
 	timeHold = 150 * time.Millisecond
-	// routesInAnswer ends an answer to GetRoutes, which holds the steward while it is made.
+	// routesInAnswer ends an answer to GetRoutes, which holds the controller while it is made.
 	routesInAnswer = 4096
 	// reopenAfter follows a failure to read the catalog.
 	reopenAfter = time.Second
@@ -56,14 +56,14 @@ func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	began := time.Now()
-	st, err := s.openSteward(ctx, term)
+	st, err := s.openController(ctx, term)
 	if err != nil {
 		slog.Error("elected, but can't read the catalog", "err", err)
 		wait.For(ctx, reopenAfter)
 		return
 	}
 	o := &office{
-		ctx: ctx, term: term, metrics: s.metrics, steward: st, lastTick: time.Now(), lost: st.Lost(),
+		ctx: ctx, term: term, metrics: s.metrics, controller: st, lastTick: time.Now(), lost: st.Lost(),
 		wake: make(chan struct{}, 1), news: make(chan struct{}), settling: map[uint64]chan struct{}{},
 	}
 	o.couriers = newCouriers(ctx, s.secrets.TLS(), o.answer)
@@ -76,14 +76,14 @@ func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
 	slog.Info("no longer elected", "because", err)
 }
 
-func (s *service) openSteward(ctx context.Context, term *catalog.Term) (*steward.Steward, error) {
+func (s *service) openController(ctx context.Context, term *catalog.Term) (*controller.Controller, error) {
 	records, err := term.Load(ctx)
 	if err != nil {
 		return nil, err
 	}
 	var seed [32]byte
 	cryptorand.Read(seed[:])
-	return steward.Open(steward.Config{
+	return controller.Open(controller.Config{
 		Policy: s.cfg.Policy, Rand: rand.New(rand.NewChaCha8(seed)), Log: slog.Default(),
 		FirstKey: &wire.AccessKey{
 			Id: s.secrets.AccessKey, Secret: string(s.secrets.SecretKey), Tables: []string{"*"}, Read: true, Write: true, Admin: true,
@@ -119,7 +119,7 @@ func hint(ctx context.Context, elected string) {
 }
 
 // call is decide for a call that may have come to the wrong process.
-func call[T any](ctx context.Context, s *service, f func(*steward.Steward, time.Duration) (T, error)) (none T, _ error) {
+func call[T any](ctx context.Context, s *service, f func(*controller.Controller, time.Duration) (T, error)) (none T, _ error) {
 	o, err := s.elected(ctx)
 	if err != nil {
 		return none, err
@@ -137,7 +137,7 @@ func callID(ctx context.Context) uint64 {
 	return max(rand.Uint64(), 1)
 }
 
-// Report doesn't wait for a commit: if what it brings is lost, the next steward asks again.
+// Report doesn't wait for a commit: if what it brings is lost, the next controller asks again.
 func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.NodeReportAck, error) {
 	o, err := s.elected(ctx)
 	if err != nil {
@@ -147,7 +147,7 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 		return nil, status.Error(codes.InvalidArgument, "a report must name its node")
 	}
 	ack, voters := &wire.NodeReportAck{Ops: o.couriers.collect(report.Node.Address)}, 0
-	o.with(func(st *steward.Steward, now time.Duration) {
+	o.with(func(st *controller.Controller, now time.Duration) {
 		ack.WantFull, ack.LostStores = st.Report(now, report), o.lost
 		voters = st.NodesInService()
 	})
@@ -159,13 +159,13 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 }
 
 // changeTable makes a change, and gives the table's partitions a moment to follow.
-func (s *service) changeTable(ctx context.Context, change func(*steward.Steward, time.Duration) (*wire.Table, error)) (*wire.Table, error) {
+func (s *service) changeTable(ctx context.Context, change func(*controller.Controller, time.Duration) (*wire.Table, error)) (*wire.Table, error) {
 	o, err := s.elected(ctx)
 	if err != nil {
 		return nil, err
 	}
 	var settled chan struct{}
-	table, err := decide(ctx, o, func(st *steward.Steward, now time.Duration) (*wire.Table, error) {
+	table, err := decide(ctx, o, func(st *controller.Controller, now time.Duration) (*wire.Table, error) {
 		table, err := change(st, now)
 		if err == nil && !st.Settled(table.Id) {
 			if o.settling[table.Id] == nil {
@@ -184,33 +184,35 @@ func (s *service) changeTable(ctx context.Context, change func(*steward.Steward,
 }
 
 func (s *service) CreateTable(ctx context.Context, table *wire.Table) (*wire.Table, error) {
-	return s.changeTable(ctx, func(st *steward.Steward, now time.Duration) (*wire.Table, error) {
+	return s.changeTable(ctx, func(st *controller.Controller, now time.Duration) (*wire.Table, error) {
 		return st.CreateTable(now, callID(ctx), s.time.date(), table)
 	})
 }
 
 func (s *service) UpdateTable(ctx context.Context, update *wire.TableUpdate) (*wire.Table, error) {
-	return s.changeTable(ctx, func(st *steward.Steward, _ time.Duration) (*wire.Table, error) { return st.UpdateTable(update) })
+	return s.changeTable(ctx, func(st *controller.Controller, _ time.Duration) (*wire.Table, error) { return st.UpdateTable(update) })
 }
 
 func (s *service) DeleteTable(ctx context.Context, table *wire.TableName) (*wire.Table, error) {
-	return s.changeTable(ctx, func(st *steward.Steward, _ time.Duration) (*wire.Table, error) {
+	return s.changeTable(ctx, func(st *controller.Controller, _ time.Duration) (*wire.Table, error) {
 		return st.DeleteTable(callID(ctx), table.Name)
 	})
 }
 
 func (s *service) DescribeTable(ctx context.Context, table *wire.TableName) (*wire.Table, error) {
-	return call(ctx, s, func(st *steward.Steward, _ time.Duration) (*wire.Table, error) { return st.DescribeTable(table.Name) })
+	return call(ctx, s, func(st *controller.Controller, _ time.Duration) (*wire.Table, error) {
+		return st.DescribeTable(table.Name)
+	})
 }
 
 func (s *service) ListTables(ctx context.Context, request *wire.ListTablesRequest) (*wire.TableList, error) {
-	return call(ctx, s, func(st *steward.Steward, _ time.Duration) (*wire.TableList, error) {
+	return call(ctx, s, func(st *controller.Controller, _ time.Duration) (*wire.TableList, error) {
 		return st.ListTables(request), nil
 	})
 }
 
 func (s *service) GetRoutes(ctx context.Context, request *wire.TableNames) (*wire.RoutesList, error) {
-	return call(ctx, s, func(st *steward.Steward, _ time.Duration) (*wire.RoutesList, error) {
+	return call(ctx, s, func(st *controller.Controller, _ time.Duration) (*wire.RoutesList, error) {
 		list := &wire.RoutesList{}
 		for i, routes := 0, 0; i < len(request.Names) && routes < routesInAnswer; i++ {
 			found := st.Routes(request.Names[i])
@@ -226,14 +228,14 @@ func (s *service) DescribePartitions(ctx context.Context, table *wire.TableName)
 	if err != nil {
 		return nil, err
 	}
-	survey, err := decide(ctx, o, func(st *steward.Steward, now time.Duration) (*steward.Survey, error) {
+	survey, err := decide(ctx, o, func(st *controller.Controller, now time.Duration) (*controller.Survey, error) {
 		return st.Survey(now, table.Name)
 	})
 	if err != nil {
 		return nil, err
 	}
 	o.await(ctx, survey.Done, surveyWait)
-	return decide(ctx, o, func(*steward.Steward, time.Duration) (*wire.PartitionList, error) { return survey.Result(), nil })
+	return decide(ctx, o, func(*controller.Controller, time.Duration) (*wire.PartitionList, error) { return survey.Result(), nil })
 }
 
 func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.Changes, error) {
@@ -245,7 +247,7 @@ func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.
 		o.await(ctx, nil, watchGap)
 	}
 	var news chan struct{}
-	o.with(func(st *steward.Steward, _ time.Duration) {
+	o.with(func(st *controller.Controller, _ time.Duration) {
 		if st.Cursor() == request.Cursor {
 			news = o.news
 		}
@@ -255,7 +257,7 @@ func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.
 	} else if news != nil {
 		o.await(ctx, news, client.WatchHold-watchGap)
 	}
-	return decide(ctx, o, func(st *steward.Steward, _ time.Duration) (*wire.Changes, error) {
+	return decide(ctx, o, func(st *controller.Controller, _ time.Duration) (*wire.Changes, error) {
 		changes := st.Changes(request.Cursor)
 		changes.ClusterMs = s.time.agreed()
 		return changes, nil
@@ -265,25 +267,25 @@ func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.
 func (s *service) CreateAccessKey(ctx context.Context, key *wire.AccessKey) (*wire.AccessKey, error) {
 	key.Id, key.Secret = secrets.NewAccessKey()
 	key.CreatedMs = s.time.date()
-	return call(ctx, s, func(st *steward.Steward, _ time.Duration) (*wire.AccessKey, error) {
+	return call(ctx, s, func(st *controller.Controller, _ time.Duration) (*wire.AccessKey, error) {
 		return st.CreateAccessKey(callID(ctx), key)
 	})
 }
 
 func (s *service) ListAccessKeys(ctx context.Context, _ *wire.Empty) (*wire.AccessKeyList, error) {
-	return call(ctx, s, func(st *steward.Steward, _ time.Duration) (*wire.AccessKeyList, error) {
+	return call(ctx, s, func(st *controller.Controller, _ time.Duration) (*wire.AccessKeyList, error) {
 		return st.ListAccessKeys(), nil
 	})
 }
 
 func (s *service) RevokeAccessKey(ctx context.Context, key *wire.AccessKeyId) (*wire.Empty, error) {
-	return call(ctx, s, func(st *steward.Steward, _ time.Duration) (*wire.Empty, error) {
+	return call(ctx, s, func(st *controller.Controller, _ time.Duration) (*wire.Empty, error) {
 		return &wire.Empty{}, st.RevokeAccessKey(callID(ctx), key.Id)
 	})
 }
 
 func (s *service) DescribeCluster(ctx context.Context, _ *wire.Empty) (*wire.ClusterStatus, error) {
-	return call(ctx, s, func(st *steward.Steward, now time.Duration) (*wire.ClusterStatus, error) {
+	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.ClusterStatus, error) {
 		cluster := st.DescribeCluster(now)
 		cluster.Elected, cluster.Controls = s.cfg.Advertise, s.cfg.Control
 		return cluster, nil
@@ -291,13 +293,13 @@ func (s *service) DescribeCluster(ctx context.Context, _ *wire.Empty) (*wire.Clu
 }
 
 func (s *service) ChangeNode(ctx context.Context, change *wire.NodeChange) (*wire.NodeStatus, error) {
-	return call(ctx, s, func(st *steward.Steward, now time.Duration) (*wire.NodeStatus, error) {
+	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.NodeStatus, error) {
 		return st.ChangeNode(now, change)
 	})
 }
 
 func (s *service) MovePartition(ctx context.Context, move *wire.PartitionMove) (*wire.Empty, error) {
-	return call(ctx, s, func(st *steward.Steward, now time.Duration) (*wire.Empty, error) {
+	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.Empty, error) {
 		return &wire.Empty{}, st.MovePartition(now, move)
 	})
 }

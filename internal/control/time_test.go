@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/lab/cluster"
-	"heatsink/internal/wire"
+	"heatsink/internal/cli/cluster"
+	"heatsink/internal/rpc/wire"
 )
 
 // After a power cut, the first nodes to report may be those of the one machine whose clock is wrong.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"sync"
 
-	"heatsink/internal/clock"
+	"heatsink/internal/sys/clock"
 )
 
 // A timekeeper works out the cluster's time from nodes' reports.

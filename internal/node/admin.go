@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"heatsink/internal/clock"
-	"heatsink/internal/shard"
-	"heatsink/internal/wait"
-	"heatsink/internal/wire"
+	"heatsink/internal/node/shard"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/clock"
+	"heatsink/internal/sys/wait"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"heatsink/internal/link"
-	"heatsink/internal/shard"
-	"heatsink/internal/wire"
+	"heatsink/internal/node/shard"
+	"heatsink/internal/rpc/link"
+	"heatsink/internal/rpc/wire"
 )
 
 const (

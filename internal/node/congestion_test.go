@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/link"
+	"heatsink/internal/rpc/link"
 )
 
 // serveFor plays a second of turns, one each millisecond, and returns when it ends.

@@ -7,10 +7,10 @@ import (
 	"log/slog"
 	"time"
 
-	"heatsink/internal/shard"
-	"heatsink/internal/stall"
-	"heatsink/internal/wait"
-	"heatsink/internal/wire"
+	"heatsink/internal/node/shard"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/stall"
+	"heatsink/internal/sys/wait"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"heatsink/internal/link"
-	"heatsink/internal/wait"
-	"heatsink/internal/wire"
+	"heatsink/internal/rpc/link"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/wait"
 )
 
 const (

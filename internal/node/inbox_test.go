@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/wire"
+	"heatsink/internal/rpc/wire"
 )
 
 func TestAFloodOfHotRequestsNeitherDelaysNorDisplacesAColdOne(t *testing.T) {

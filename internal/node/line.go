@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"heatsink/internal/link"
-	"heatsink/internal/peers"
-	"heatsink/internal/wait"
-	"heatsink/internal/wire"
+	"heatsink/internal/node/peers"
+	"heatsink/internal/rpc/link"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/wait"
 )
 
 // Redials start quickly and slow down. A dying process may close its connections a moment

@@ -8,12 +8,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"heatsink/internal/keyspace"
-	"heatsink/internal/link"
-	"heatsink/internal/peers"
-	"heatsink/internal/replica"
-	"heatsink/internal/wait"
-	"heatsink/internal/wire"
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/node/peers"
+	"heatsink/internal/node/replica"
+	"heatsink/internal/rpc/link"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/wait"
 )
 
 var (

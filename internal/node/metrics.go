@@ -7,7 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"heatsink/internal/wire"
+	"heatsink/internal/rpc/wire"
 )
 
 // A collector reads the node's figures when they are scraped. No label names a table,

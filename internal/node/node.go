@@ -24,17 +24,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"heatsink/internal/clock"
 	"heatsink/internal/control/client"
-	"heatsink/internal/heat"
-	"heatsink/internal/keyspace"
-	"heatsink/internal/link"
-	"heatsink/internal/observe"
-	"heatsink/internal/secrets"
-	"heatsink/internal/shard"
-	"heatsink/internal/store/disk"
-	"heatsink/internal/wait"
-	"heatsink/internal/wire"
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/fairness/heat"
+	"heatsink/internal/node/shard"
+	"heatsink/internal/node/store/disk"
+	"heatsink/internal/rpc/link"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/clock"
+	"heatsink/internal/sys/observe"
+	"heatsink/internal/sys/secrets"
+	"heatsink/internal/sys/wait"
 )
 
 // Config holds a node's flags.

@@ -13,12 +13,12 @@ import (
 
 	"google.golang.org/grpc"
 
-	"heatsink/internal/item"
-	"heatsink/internal/keyspace"
-	"heatsink/internal/lab/cluster"
-	"heatsink/internal/observe"
-	"heatsink/internal/secrets"
-	"heatsink/internal/wire"
+	"heatsink/internal/cli/cluster"
+	"heatsink/internal/data/item"
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/observe"
+	"heatsink/internal/sys/secrets"
 )
 
 func TestMain(m *testing.M) {

@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"heatsink/internal/link"
-	"heatsink/internal/wait"
-	"heatsink/internal/wire"
+	"heatsink/internal/rpc/link"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/wait"
 )
 
 // replyLimits bound what waits for one router. Only a router that has stopped reading can reach

@@ -10,10 +10,10 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"heatsink/internal/link"
-	"heatsink/internal/shard"
-	"heatsink/internal/store"
-	"heatsink/internal/wire"
+	"heatsink/internal/node/shard"
+	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/link"
+	"heatsink/internal/rpc/wire"
 )
 
 const (

@@ -7,13 +7,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"heatsink/internal/peers"
-	"heatsink/internal/replica"
-	"heatsink/internal/shard"
-	"heatsink/internal/stall"
-	"heatsink/internal/store"
-	"heatsink/internal/wait"
-	"heatsink/internal/wire"
+	"heatsink/internal/node/peers"
+	"heatsink/internal/node/replica"
+	"heatsink/internal/node/shard"
+	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/stall"
+	"heatsink/internal/sys/wait"
 )
 
 // writingShare is the part of the disk's free room that the node's leaders may have in writes under way. A node

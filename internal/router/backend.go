@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"heatsink/internal/clock"
-	"heatsink/internal/dispatch"
-	"heatsink/internal/wait"
-	"heatsink/internal/wire"
+	"heatsink/internal/router/dispatch"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/clock"
+	"heatsink/internal/sys/wait"
 )
 
 const (

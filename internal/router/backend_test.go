@@ -12,8 +12,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"heatsink/internal/dispatch"
-	"heatsink/internal/wire"
+	"heatsink/internal/router/dispatch"
+	"heatsink/internal/rpc/wire"
 )
 
 const controlDelay = 10 * time.Millisecond

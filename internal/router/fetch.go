@@ -7,7 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"heatsink/internal/wire"
+	"heatsink/internal/rpc/wire"
 )
 
 // maxBatch is how many tables one call names. A router that starts under full load wants thousands in its first second.

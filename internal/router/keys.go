@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"heatsink/internal/wire"
+	"heatsink/internal/rpc/wire"
 )
 
 const (

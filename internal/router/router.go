@@ -10,13 +10,13 @@ import (
 	"log/slog"
 	"net"
 
-	"heatsink/internal/console"
 	"heatsink/internal/control/client"
-	"heatsink/internal/dispatch"
-	"heatsink/internal/dynamo"
-	"heatsink/internal/inspect"
-	"heatsink/internal/observe"
-	"heatsink/internal/secrets"
+	"heatsink/internal/router/console"
+	"heatsink/internal/router/dispatch"
+	"heatsink/internal/router/dynamo"
+	"heatsink/internal/router/inspect"
+	"heatsink/internal/sys/observe"
+	"heatsink/internal/sys/secrets"
 )
 
 // Config is a router's command line.

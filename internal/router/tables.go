@@ -12,10 +12,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"heatsink/internal/dispatch"
-	"heatsink/internal/dynamo"
-	"heatsink/internal/wait"
-	"heatsink/internal/wire"
+	"heatsink/internal/router/dispatch"
+	"heatsink/internal/router/dynamo"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/wait"
 )
 
 const (

@@ -18,8 +18,8 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"heatsink/internal/link"
-	"heatsink/internal/wire"
+	"heatsink/internal/rpc/link"
+	"heatsink/internal/rpc/wire"
 )
 
 // Metadata that client and server exchange.

@@ -12,9 +12,9 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	"heatsink/internal/link"
-	"heatsink/internal/secrets"
-	"heatsink/internal/wire"
+	"heatsink/internal/rpc/link"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/secrets"
 )
 
 // A behaviour is how one control process answers DescribeTable. A nil one isn't running.

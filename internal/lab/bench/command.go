@@ -19,9 +19,9 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"heatsink/internal/lab/client"
+	"heatsink/internal/cli/client"
+	"heatsink/internal/cli/process"
 	"heatsink/internal/lab/load"
-	"heatsink/internal/lab/process"
 	"heatsink/internal/lab/report"
 )
 

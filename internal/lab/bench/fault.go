@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"heatsink/internal/lab/client"
-	"heatsink/internal/lab/cluster"
+	"heatsink/internal/cli/client"
+	"heatsink/internal/cli/cluster"
 )
 
 // The ways in which a node can be made to fail.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"heatsink/internal/lab/client"
+	"heatsink/internal/cli/client"
 	"heatsink/internal/lab/load"
 	"heatsink/internal/lab/report"
 )

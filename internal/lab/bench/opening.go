@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"heatsink/internal/lab/client"
+	"heatsink/internal/cli/client"
 	"heatsink/internal/lab/load"
 )
 

@@ -11,8 +11,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"heatsink/internal/lab/client"
-	"heatsink/internal/lab/cluster"
+	"heatsink/internal/cli/client"
+	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/load"
 	"heatsink/internal/lab/report"
 )

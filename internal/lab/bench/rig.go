@@ -13,9 +13,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"heatsink/internal/lab/client"
+	"heatsink/internal/cli/client"
 	"heatsink/internal/lab/load"
-	"heatsink/internal/wait"
+	"heatsink/internal/sys/wait"
 )
 
 const (

@@ -12,11 +12,11 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"heatsink/internal/lab/client"
-	"heatsink/internal/lab/cluster"
+	"heatsink/internal/cli/client"
+	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/load"
 	"heatsink/internal/lab/report"
-	"heatsink/internal/wait"
+	"heatsink/internal/sys/wait"
 )
 
 // The targets at scale.

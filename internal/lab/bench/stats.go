@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"heatsink/internal/lab/client"
+	"heatsink/internal/cli/client"
 	"heatsink/internal/lab/load"
 	"heatsink/internal/lab/report"
 )

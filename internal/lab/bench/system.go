@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"os"
 
-	"heatsink/internal/lab/client"
-	"heatsink/internal/lab/cluster"
+	"heatsink/internal/cli/client"
+	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/load"
 	"heatsink/internal/lab/relay"
 	"heatsink/internal/lab/torture"

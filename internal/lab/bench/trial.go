@@ -6,9 +6,9 @@ import (
 	"sort"
 	"time"
 
-	"heatsink/internal/lab/client"
+	"heatsink/internal/cli/client"
+	"heatsink/internal/cli/process"
 	"heatsink/internal/lab/load"
-	"heatsink/internal/lab/process"
 )
 
 // A trial is one run of a plan on fresh tables, and all that was seen of it.

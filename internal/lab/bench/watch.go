@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"heatsink/internal/cli/process"
 	"heatsink/internal/lab/load"
-	"heatsink/internal/lab/process"
 )
 
 // mapPoll is how often partitions are described, and so how late a split can be seen.

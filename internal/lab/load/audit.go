@@ -8,7 +8,7 @@ import (
 	"sort"
 	"time"
 
-	"heatsink/internal/lab/client"
+	"heatsink/internal/cli/client"
 )
 
 const never = time.Duration(math.MaxInt64)

@@ -14,8 +14,8 @@ import (
 	"slices"
 	"time"
 
-	"heatsink/internal/fdtable"
-	"heatsink/internal/lab/process"
+	"heatsink/internal/cli/process"
+	"heatsink/internal/sys/fdtable"
 )
 
 const (

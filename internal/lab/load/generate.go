@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"heatsink/internal/lab/client"
+	"heatsink/internal/cli/client"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/lab/client"
+	"heatsink/internal/cli/client"
 )
 
 // A fakeStore is a map, which a test can make misbehave.

@@ -11,7 +11,7 @@ import (
 	"fmt"
 	"time"
 
-	"heatsink/internal/lab/client"
+	"heatsink/internal/cli/client"
 )
 
 // A Plan is the traffic of one run.

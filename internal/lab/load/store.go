@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 
-	"heatsink/internal/lab/client"
+	"heatsink/internal/cli/client"
 )
 
 // A Target says where a store is, and how to be let in.

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"heatsink/internal/heat"
-	"heatsink/internal/keyspace"
-	"heatsink/internal/split"
-	"heatsink/internal/wire"
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/fairness/heat"
+	"heatsink/internal/fairness/split"
+	"heatsink/internal/rpc/wire"
 )
 
 const (

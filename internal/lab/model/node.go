@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"heatsink/internal/admission"
-	"heatsink/internal/budget"
-	"heatsink/internal/heat"
-	"heatsink/internal/split"
-	"heatsink/internal/wire"
+	"heatsink/internal/fairness/admission"
+	"heatsink/internal/fairness/budget"
+	"heatsink/internal/fairness/heat"
+	"heatsink/internal/fairness/split"
+	"heatsink/internal/rpc/wire"
 )
 
 // How long the others take to replace a leader.

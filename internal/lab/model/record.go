@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"heatsink/internal/keyspace"
+	"heatsink/internal/data/keyspace"
 )
 
 // An Outcome is what became of a request.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/lab/cluster"
+	"heatsink/internal/cli/cluster"
 )
 
 func TestACutHoldsOneDirectionUntilItHeals(t *testing.T) {

@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"heatsink/internal/expr"
-	"heatsink/internal/heat"
-	"heatsink/internal/item"
-	"heatsink/internal/keyspace"
+	"heatsink/internal/data/expr"
+	"heatsink/internal/data/item"
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/fairness/heat"
 	"heatsink/internal/lab/history"
-	"heatsink/internal/wire"
+	"heatsink/internal/rpc/wire"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"heatsink/internal/keyspace"
+	"heatsink/internal/data/keyspace"
 	"heatsink/internal/lab/history"
-	"heatsink/internal/wire"
+	"heatsink/internal/rpc/wire"
 )
 
 // ceiling is low enough for the busiest keys to cause splits.
@@ -130,7 +130,7 @@ func (c *control) takeReport(m *machine) {
 				c.table(status.Route.Desc.Table).routes.learn(status.Route)
 			}
 			for _, status := range report.Leaderless {
-				c.table(status.Route.Desc.Table).routes.learn(status.Route) // as the steward does
+				c.table(status.Route.Desc.Table).routes.learn(status.Route) // as the controller does
 				c.collect(m, status.Route.Desc)
 			}
 		})

@@ -9,10 +9,10 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"heatsink/internal/keyspace"
+	"heatsink/internal/data/keyspace"
 	"heatsink/internal/lab/history"
-	"heatsink/internal/partition"
-	"heatsink/internal/wire"
+	"heatsink/internal/node/partition"
+	"heatsink/internal/rpc/wire"
 )
 
 const groupMessages = "messages within groups"

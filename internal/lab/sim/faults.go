@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"heatsink/internal/lab/history"
-	"heatsink/internal/store/memory"
-	"heatsink/internal/wire"
+	"heatsink/internal/node/store/memory"
+	"heatsink/internal/rpc/wire"
 )
 
 // faults overlap freely: any number of nodes may be down, paused or cut off at once.

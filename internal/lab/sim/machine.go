@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"heatsink/internal/replica"
-	"heatsink/internal/store/memory"
-	"heatsink/internal/wire"
+	"heatsink/internal/node/replica"
+	"heatsink/internal/node/store/memory"
+	"heatsink/internal/rpc/wire"
 )
 
 // A machine is an address, a disk and two clocks, on which one process after another runs.

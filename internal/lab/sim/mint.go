@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"heatsink/internal/keyspace"
+	"heatsink/internal/data/keyspace"
 )
 
 const (

@@ -6,11 +6,11 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"heatsink/internal/heat"
-	"heatsink/internal/peers"
-	"heatsink/internal/replica"
-	"heatsink/internal/shard"
-	"heatsink/internal/wire"
+	"heatsink/internal/fairness/heat"
+	"heatsink/internal/node/peers"
+	"heatsink/internal/node/replica"
+	"heatsink/internal/node/shard"
+	"heatsink/internal/rpc/wire"
 )
 
 // A process is one run of a node: what package node does with goroutines, done with events.

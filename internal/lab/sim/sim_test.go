@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"heatsink/internal/lab/cluster/clustertest"
+	"heatsink/internal/lab/clustertest"
 )
 
 var (

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"heatsink/internal/lab/cluster"
-	"heatsink/internal/wait"
+	"heatsink/internal/cli/cluster"
+	"heatsink/internal/sys/wait"
 )
 
 // An episode is one fault, from its start until it has been undone.

@@ -6,8 +6,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"heatsink/internal/lab/client"
-	"heatsink/internal/lab/cluster"
+	"heatsink/internal/cli/client"
+	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/trap"
 )
 

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"sync"
 
-	"heatsink/internal/lab/client"
-	"heatsink/internal/lab/cluster"
+	"heatsink/internal/cli/client"
+	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/relay"
 )
 

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"heatsink/internal/lab/client"
+	"heatsink/internal/cli/client"
 	"heatsink/internal/lab/witness"
-	"heatsink/internal/wait"
+	"heatsink/internal/sys/wait"
 )
 
 // Splitter returns a script that splits the busy tables at about the given interval.

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"heatsink/internal/lab/cluster"
+	"heatsink/internal/cli/cluster"
 )
 
 // stormBlows is how many changes a storm makes, a fraction of a second apart.

@@ -16,12 +16,12 @@ import (
 	"slices"
 	"time"
 
-	"heatsink/internal/lab/client"
-	"heatsink/internal/lab/cluster"
+	"heatsink/internal/cli/client"
+	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/relay"
 	"heatsink/internal/lab/witness"
-	"heatsink/internal/wait"
+	"heatsink/internal/sys/wait"
 )
 
 // What a run leaves in its folder, beside the members' logs.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"heatsink/internal/lab/history"
-	"heatsink/internal/wait"
+	"heatsink/internal/sys/wait"
 )
 
 // A Crowd sends requests to a set of keys at a steady rate, however slowly they are answered.

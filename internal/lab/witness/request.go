@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"heatsink/internal/lab/client"
+	"heatsink/internal/cli/client"
 	"heatsink/internal/lab/history"
 )
 

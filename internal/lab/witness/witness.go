@@ -20,7 +20,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
 
 	"heatsink/internal/lab/history"
-	"heatsink/internal/sigv4"
+	"heatsink/internal/rpc/sigv4"
 )
 
 const (

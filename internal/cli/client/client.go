@@ -1,0 +1,139 @@
+// Package client is a small signed client of Heatsink's routers, for tools.
+//
+// Applications should use an AWS SDK. This one exists because a load generator
+// must cost less than the system that it measures, and must see every attempt:
+// Send never retries, and costs a few microseconds besides its system calls.
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"heatsink/internal/rpc/sigv4"
+	"heatsink/internal/sys/wait"
+)
+
+// The prefixes of a call's target.
+const (
+	Dynamo   = "DynamoDB_20120810."
+	Operator = "Heatsink."
+)
+
+const (
+	// itemTimeout is past the 5 s in which a router answers, so that NoAnswer is never our own haste.
+	itemTimeout = 7 * time.Second
+	// callTimeout allows for calls that wait for control, or for a split.
+	callTimeout = 30 * time.Second
+	// idleTimeout drops a connection before a router would, so that no request is sent on a closed one.
+	idleTimeout = 30 * time.Second
+
+	callAttempts = 10
+	retryPause   = 200 * time.Millisecond
+)
+
+// A Client has its own connections to each of a set of routers. It is safe for concurrent use.
+type Client struct {
+	routers []*fasthttp.HostClient
+	signer  *sigv4.Signer
+}
+
+// New returns a client of the routers, each given as HOST:PORT or as an http or https URL.
+func New(endpoints []string, accessKey, secretKey string) *Client {
+	c := &Client{signer: sigv4.NewSigner(accessKey, secretKey)}
+	for _, endpoint := range endpoints {
+		address, secure := strings.CutPrefix(strings.TrimSuffix(endpoint, "/"), "https://")
+		c.routers = append(c.routers, &fasthttp.HostClient{
+			Addr:                      strings.TrimPrefix(address, "http://"),
+			IsTLS:                     secure,
+			Dial:                      func(address string) (net.Conn, error) { return net.DialTimeout("tcp", address, itemTimeout) },
+			MaxConns:                  math.MaxInt32, // one for each caller; callers bound themselves
+			MaxIdleConnDuration:       idleTimeout,
+			MaxIdemponentCallAttempts: 1,
+			NoDefaultUserAgentHeader:  true,
+		})
+	}
+	return c
+}
+
+// Close closes the connections that aren't in use.
+func (c *Client) Close() {
+	for _, router := range c.routers {
+		router.CloseIdleConnections()
+	}
+}
+
+// A Request is one call, ready to send.
+type Request struct {
+	Router int    // counted round the client's routers
+	Target string // such as Dynamo + "GetItem"
+	ID     []byte // a write's request ID, if any
+	Body   []byte
+}
+
+// Send makes one attempt.
+func (c *Client) Send(r Request, answer *Answer) { c.send(r, answer, itemTimeout) }
+
+func (c *Client) send(r Request, answer *Answer, timeout time.Duration) {
+	router := c.routers[r.Router%len(c.routers)]
+	req := fasthttp.AcquireRequest()
+	defer fasthttp.ReleaseRequest(req)
+	req.Header.SetMethod(fasthttp.MethodPost)
+	req.Header.SetHost(router.Addr)
+	if router.IsTLS {
+		req.URI().SetScheme("https")
+	}
+	if len(r.ID) > 0 {
+		req.Header.SetBytesV("X-Heatsink-Request-Id", r.ID)
+	}
+	req.SetBodyRaw(r.Body)
+	c.signer.Sign(&req.Header, router.Addr, r.Target, r.Body, time.Now())
+
+	answer.Outcome = NoAnswer
+	if answer.failure = router.DoTimeout(req, &answer.resp, timeout); answer.failure == nil {
+		answer.Outcome = classify(&answer.resp)
+	}
+}
+
+// Call sends in as JSON and decodes the answer into out, unless that is nil.
+// It retries through other routers for a while, so the call must be safe to repeat.
+// A failure that came from a router, or from reaching one, is an *Error.
+func (c *Client) Call(ctx context.Context, target string, in, out any) error {
+	body, err := json.Marshal(in)
+	if err != nil {
+		return err
+	}
+	var answer Answer
+	first := rand.IntN(len(c.routers))
+	for attempt := 1; ; attempt++ {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		timeout := callTimeout
+		if deadline, ok := ctx.Deadline(); ok {
+			timeout = min(timeout, time.Until(deadline))
+		}
+		c.send(Request{Router: first + attempt, Target: target, Body: body}, &answer, timeout)
+		if !answer.Outcome.Retryable() || attempt == callAttempts {
+			break
+		}
+		wait.For(ctx, retryPause)
+	}
+	if err := answer.Err(); err != nil || out == nil {
+		return err
+	}
+	return json.Unmarshal(answer.Body(), out)
+}
+
+// IsType reports whether the error is a router's, of the given DynamoDB type.
+func IsType(err error, errorType string) bool {
+	e, ok := errors.AsType[*Error](err)
+	return ok && e.Type == errorType
+}

@@ -1,0 +1,116 @@
+package terminal
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"heatsink/internal/fairness/heatmap"
+	"heatsink/internal/router/inspect"
+)
+
+func (c *OnTable) look(ctx context.Context, since int64, keys int) (heat inspect.Heat, err error) {
+	err = c.call(ctx, inspect.DescribeHeat, object{"TableName": c.Table, "Since": since, "Keys": keys}, &heat)
+	return heat, err
+}
+
+func warnOfSilence(p *page, heat inspect.Heat) {
+	if len(heat.Silent) > 0 {
+		p.line("No answer from %s, so this may be incomplete.", strings.Join(heat.Silent, ", "))
+	}
+}
+
+// HotKeys shows a table's heat.
+type HotKeys struct {
+	OnTable `embed:""`
+	Limit   int `help:"Show so many keys." default:"20"`
+}
+
+// Help is shown by --help.
+func (*HotKeys) Help() string {
+	return `It takes a second or two: nodes note names and latencies only while somebody looks. Bystanders are the keys that share a partition with a hot key, or did in the last minute. Latencies are taken at the leaders, of served writes and strong reads.`
+}
+
+// Run runs the command.
+func (c *HotKeys) Run(ctx context.Context) error {
+	// The second in which the look begins is never whole, so wait for the one after it.
+	const pollEvery, polls = 500 * time.Millisecond, 10
+	heat, err := c.look(ctx, 0, c.Limit)
+	since := heat.Until + 1
+	heat.Seconds = nil
+	for poll := 0; err == nil && len(heat.Seconds) == 0 && poll < polls; poll++ {
+		if err = sleep(ctx, pollEvery); err == nil {
+			heat, err = c.look(ctx, since, c.Limit)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return c.show(heat, func(p *page) {
+		warnOfSilence(p, heat)
+		if len(heat.Seconds) > 0 {
+			showSecond(p, heat.Picture, heat.Seconds[len(heat.Seconds)-1])
+		}
+		showKeys(p, heat.Keys)
+	})
+}
+
+func showSecond(p *page, table heatmap.Picture, s heatmap.Second) {
+	p.line("UNITS/S\tBUDGET\tSERVED\tOF WHICH BORROWED\tREFUSED")
+	p.row("reads", table.ReadBudget, s.Reads.Served, s.Reads.Borrowed, s.Reads.Refused)
+	p.row("writes", table.WriteBudget, s.Writes.Served, s.Writes.Borrowed, s.Writes.Refused)
+	p.line("\nREQUESTS/S\tSERVED\tREFUSED\tREAD P99\tWRITE P99")
+	crowd := func(name string, e heatmap.Experience) { p.row(name, e.Served, e.Refused, p99(e.Reads), p99(e.Writes)) }
+	crowd("hot keys", s.Hot)
+	crowd("bystanders", s.Bystanders)
+	crowd("others", s.Others)
+	p.line("")
+}
+
+func p99(l heatmap.Latency) string {
+	if l.Count == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%.1f ms", l.P99)
+}
+
+func showKeys(p *page, keys []heatmap.Key) {
+	if len(keys) == 0 {
+		p.line("No key is busy.")
+		return
+	}
+	p.line("HASH\tHOT\tASKED\tSERVED\tKEY")
+	for _, k := range keys {
+		p.row(k.Hash, k.Hot, k.Demand, k.Served, k.Name)
+	}
+	if !slices.ContainsFunc(keys, func(k heatmap.Key) bool { return k.Name != "" }) {
+		p.line("A name is shown once its key is asked for again, and only to an access key that may read the table.")
+	}
+}
+
+// Splits shows a table's splits.
+type Splits struct {
+	OnTable `embed:""`
+}
+
+// Help is shown by --help.
+func (*Splits) Help() string {
+	return `Each node remembers the latest splits that it took part in. For why a partition has not split, see "heatsink partitions".`
+}
+
+// Run runs the command.
+func (c *Splits) Run(ctx context.Context) error {
+	heat, err := c.look(ctx, time.Now().Unix(), 1)
+	if err != nil {
+		return err
+	}
+	return c.show(object{"Splits": heat.Splits, "Silent": heat.Silent}, func(p *page) {
+		warnOfSilence(p, heat)
+		p.line("TIME\tFIRST HASH\tLAST HASH\tPIECES\tREASON")
+		for _, s := range slices.Backward(heat.Splits) {
+			p.row(atSeconds(s.Time), s.FirstHash, s.LastHash, s.Pieces, s.Reason)
+		}
+	})
+}

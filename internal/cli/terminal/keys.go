@@ -1,0 +1,72 @@
+package terminal
+
+import (
+	"context"
+
+	"heatsink/internal/cli/client"
+)
+
+// Keys are the commands about access keys.
+type Keys struct {
+	Create CreateKey `cmd:"" help:"Create an access key, and show its secret this once."`
+	List   ListKeys  `cmd:"" help:"List the access keys, without their secrets."`
+	Revoke RevokeKey `cmd:"" help:"Revoke an access key, and end its console sessions."`
+}
+
+type accessKey struct {
+	ID               string `json:"AccessKeyId"`
+	Secret           string `json:"SecretAccessKey,omitempty"`
+	Tables, Rights   []string
+	Comment          string
+	CreationDateTime float64
+}
+
+// CreateKey makes an access key.
+type CreateKey struct {
+	Tables  []string `required:"" help:"Patterns of the table names that it may use. In them * matches anything." placeholder:"PATTERN" env:"-"`
+	Rights  []string `required:"" help:"Some of read, write and admin. Admin on '*' also rules nodes and keys." placeholder:"RIGHT" env:"-"`
+	Comment string   `help:"What it is for." placeholder:"TEXT"`
+	Access  `embed:""`
+}
+
+// Run runs the command.
+func (c *CreateKey) Run() error {
+	var out struct{ AccessKey accessKey }
+	if err := c.callOnce(client.Operator+"CreateAccessKey", object{"Tables": c.Tables, "Rights": c.Rights, "Comment": c.Comment}, &out); err != nil {
+		return err
+	}
+	return c.say(out, "# The secret can't be shown again.\nAWS_ACCESS_KEY_ID=%s\nAWS_SECRET_ACCESS_KEY=%s", out.AccessKey.ID, out.AccessKey.Secret)
+}
+
+// ListKeys lists the access keys.
+type ListKeys struct {
+	Access `embed:""`
+}
+
+// Run runs the command.
+func (c *ListKeys) Run(ctx context.Context) error {
+	var out struct{ AccessKeys []accessKey }
+	if err := c.call(ctx, client.Operator+"ListAccessKeys", object{}, &out); err != nil {
+		return err
+	}
+	return c.show(out, func(p *page) {
+		p.line("ID\tRIGHTS\tTABLES\tCREATED\tCOMMENT")
+		for _, k := range out.AccessKeys {
+			p.row(k.ID, k.Rights, k.Tables, atSeconds(k.CreationDateTime), k.Comment)
+		}
+	})
+}
+
+// RevokeKey revokes an access key.
+type RevokeKey struct {
+	ID     string `arg:"" help:"The key's ID."`
+	Access `embed:""`
+}
+
+// Run runs the command.
+func (c *RevokeKey) Run(ctx context.Context) error {
+	if err := c.call(ctx, client.Operator+"RevokeAccessKey", object{"AccessKeyId": c.ID}, nil); err != nil {
+		return err
+	}
+	return c.say(object{}, "Revoked %s. Routers that are in touch with control stop taking it within a second.", c.ID)
+}

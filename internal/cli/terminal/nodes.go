@@ -1,0 +1,176 @@
+package terminal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"heatsink/internal/cli/client"
+	"heatsink/internal/router/inspect"
+)
+
+// newsDelay is ample time for a leader to miss a replica, and for control to hear of it.
+// Without that wait, a script that wipes one node after another could pass the check and lose two.
+const newsDelay = 3 * time.Second
+
+func (a *Access) describeCluster(ctx context.Context) (s inspect.Cluster, err error) {
+	err = a.call(ctx, inspect.DescribeCluster, object{}, &s)
+	return s, err
+}
+
+// Status shows the cluster.
+type Status struct {
+	Check  bool `help:"Fail unless every partition is healthy, now and 3 s later, as before the next step of a rolling restart."`
+	Access `embed:""`
+}
+
+// Run runs the command.
+func (c *Status) Run(ctx context.Context) error {
+	s, err := c.describeCluster(ctx)
+	if err == nil && c.Check && s.UnhealthyPartitions == 0 {
+		if err = sleep(ctx, newsDelay); err == nil {
+			s, err = c.describeCluster(ctx)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	err = c.show(s, func(p *page) {
+		p.line("Control:     %s is elected, of %s", s.Elected, strings.Join(s.Controls, ", "))
+		p.line("Tables:      %d", s.Tables)
+		p.line("Partitions:  %d, of which %d unhealthy and %d leaderless; %d replicas moving", s.Partitions, s.UnhealthyPartitions, s.LeaderlessPartitions, s.Moves)
+		if !s.CanCreateTables {
+			p.line("Tables can't be created just now: too few nodes are up and have room.")
+		}
+		for _, what := range s.Waiting {
+			p.line("Waiting:     %s", what)
+		}
+		p.line("\nNODE\tZONE\tSTATE\tREPLICAS\tLEADERS\tDATA\tUNITS/S")
+		for _, n := range s.Nodes {
+			if n.State == "down" {
+				n.State = fmt.Sprintf("down for %.0f s", n.SilentSeconds)
+			}
+			p.row(n.Address, n.Zone, n.State, n.Replicas, n.Leaders, size(n.Bytes), n.Load)
+		}
+	})
+	if err == nil && c.Check && s.UnhealthyPartitions > 0 {
+		return fmt.Errorf("%d partitions are unhealthy", s.UnhealthyPartitions)
+	}
+	return err
+}
+
+// OnNode is what the commands that change a node share.
+type OnNode struct {
+	Node   string `arg:"" help:"Its address, as heatsink status shows it."`
+	Access `embed:""`
+}
+
+type nodeAnswer struct{ Replicas uint32 }
+
+func (c *OnNode) change(ctx context.Context, call string) (answer nodeAnswer, err error) {
+	err = c.call(ctx, client.Operator+call, object{"Node": c.Node}, &answer)
+	return answer, err
+}
+
+// Drain empties a node.
+type Drain struct {
+	Wait   bool `help:"Return only when it is empty."`
+	OnNode `embed:""`
+}
+
+// Help is shown by --help.
+func (*Drain) Help() string {
+	return `The node serves on while its replicas move, and takes no new ones until it is undrained. A replica stays for as long as no other node can take it. A mere restart needs no drain.`
+}
+
+// Run runs the command.
+func (c *Drain) Run(ctx context.Context) error {
+	answer, err := c.change(ctx, "DrainNode")
+	if err == nil && c.Wait {
+		answer, err = nodeAnswer{}, c.awaitEmpty(ctx)
+	}
+	switch {
+	case err != nil:
+		return err
+	case answer.Replicas > 0:
+		return c.say(answer, `Draining %s, which holds %d replicas. "heatsink status" shows it as drained once it is empty.`, c.Node, answer.Replicas)
+	}
+	return c.say(answer, `%s is empty. To retire it, stop it and run "heatsink remove %[1]s".`, c.Node)
+}
+
+func (c *Drain) awaitEmpty(ctx context.Context) error {
+	const pollEvery, tellEvery = time.Second, 10
+	for round := 1; ; round++ {
+		s, err := c.describeCluster(ctx)
+		if err != nil {
+			return err
+		}
+		i := slices.IndexFunc(s.Nodes, func(n inspect.Node) bool { return n.Address == c.Node })
+		if i < 0 || s.Nodes[i].Replicas == 0 {
+			return nil
+		}
+		if round%tellEvery == 0 && s.Moves == 0 {
+			fmt.Fprintf(os.Stderr, "%d replicas left, and none is moving. Is another node up that could take them?\n", s.Nodes[i].Replicas)
+		} else if round%tellEvery == 0 {
+			fmt.Fprintf(os.Stderr, "%d replicas left\n", s.Nodes[i].Replicas)
+		}
+		if err := sleep(ctx, pollEvery); err != nil {
+			return fmt.Errorf("%w; the drain goes on", err)
+		}
+	}
+}
+
+// Undrain ends a drain.
+type Undrain struct {
+	OnNode `embed:""`
+}
+
+// Run runs the command.
+func (c *Undrain) Run(ctx context.Context) error {
+	answer, err := c.change(ctx, "UndrainNode")
+	if err != nil {
+		return err
+	}
+	return c.say(answer, "%s may hold replicas again.", c.Node)
+}
+
+// Remove forgets a node.
+type Remove struct {
+	OnNode `embed:""`
+}
+
+// Run runs the command.
+func (c *Remove) Run(ctx context.Context) error {
+	answer, err := c.change(ctx, "RemoveNode")
+	if err != nil {
+		return err
+	}
+	return c.say(answer, "Removed %s.", c.Node)
+}
+
+// DeclareLost stops the wait for a dead node.
+type DeclareLost struct {
+	Yes    bool `help:"Confirm it." env:"-"`
+	OnNode `embed:""`
+}
+
+const lostWarning = `Replicas that wait for word from the node go on without it, and its own are rebuilt at once. If one of those that wait was restored from an old copy of its disk, acknowledged writes can be lost. If the node can be started again, do that instead.`
+
+// Help is shown by --help.
+func (*DeclareLost) Help() string { return lostWarning }
+
+// Run runs the command.
+func (c *DeclareLost) Run(ctx context.Context) error {
+	if !c.Yes {
+		return errors.New("nothing was done. " + lostWarning + "\nTo go ahead, add --yes")
+	}
+	answer, err := c.change(ctx, "DeclareNodeLost")
+	if err != nil {
+		return err
+	}
+	return c.say(answer, `%s is lost. Once its %d replicas have been rebuilt, run "heatsink remove %[1]s".`, c.Node, answer.Replicas)
+}

@@ -1,0 +1,217 @@
+package terminal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"heatsink/internal/cli/client"
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/router/dynamo"
+	"heatsink/internal/router/inspect"
+)
+
+// Tables lists tables.
+type Tables struct {
+	Containing string `arg:"" optional:"" help:"Only tables whose name contains this."`
+	Busiest    bool   `help:"Only tables with traffic, the busiest first."`
+	Limit      int    `help:"List so many at most; 0 lists all." default:"100"`
+	Access     `embed:""`
+}
+
+// Run runs the command.
+func (c *Tables) Run(ctx context.Context) error {
+	list, err := c.find(ctx)
+	if err != nil {
+		return err
+	}
+	return c.show(list, func(p *page) {
+		p.line("TABLE\tSTATUS\tREAD BUDGET\tWRITE BUDGET\tUNITS/S\tPARTITIONS\tITEMS\tSIZE")
+		for _, t := range list.Tables {
+			p.row(t.Name, t.Status, t.ReadBudget, t.WriteBudget, t.Load, t.Partitions, t.Items, size(t.Bytes))
+		}
+		if list.More {
+			p.line("There are more. Give part of a name, or a higher --limit.")
+		}
+	})
+}
+
+func (c *Tables) find(ctx context.Context) (inspect.Tables, error) {
+	list, search := inspect.Tables{Tables: []inspect.Table{}}, inspect.Search{Containing: c.Containing, Busiest: c.Busiest}
+	for {
+		if search.Limit = inspect.MaxTables; c.Limit > 0 {
+			search.Limit = min(search.Limit, c.Limit-len(list.Tables))
+		}
+		var next inspect.Tables
+		err := c.call(ctx, inspect.FindTables, search, &next)
+		list.Tables, list.More = append(list.Tables, next.Tables...), next.More
+		if err != nil || !list.More || c.Busiest || len(list.Tables) == c.Limit {
+			return list, err
+		}
+		search.After = list.Tables[len(list.Tables)-1].Name
+	}
+}
+
+// OnTable is what the commands about one table share.
+type OnTable struct {
+	Table  string `arg:"" help:"The table's name."`
+	Access `embed:""`
+}
+
+type partitionList struct{ Partitions []dynamo.Partition }
+
+func (c *OnTable) partitions(ctx context.Context) (list partitionList, err error) {
+	err = c.call(ctx, client.Operator+"DescribePartitions", object{"TableName": c.Table}, &list)
+	return list, err
+}
+
+// Partitions shows a table's partitions.
+type Partitions struct {
+	OnTable `embed:""`
+}
+
+// Run runs the command.
+func (c *Partitions) Run(ctx context.Context) error {
+	list, err := c.partitions(ctx)
+	if err != nil {
+		return err
+	}
+	return c.show(list, func(p *page) {
+		p.line("PARTITION\tFIRST HASH\tLEADER\tFOLLOWERS\tHEALTHY\tSIZE\tUNITS/S\tNOTE")
+		for _, part := range list.Partitions {
+			note := part.SplitReason
+			if part.WaitingFor != "" {
+				note = "waiting for " + part.WaitingFor
+			}
+			followers := slices.DeleteFunc(part.Replicas, func(address string) bool { return address == part.Leader })
+			p.row(part.ID, part.FirstHash, part.Leader, followers, part.Healthy, size(part.Bytes), part.Load, note)
+		}
+	})
+}
+
+// A location is where a key lives.
+type location struct {
+	Key, Hash   string
+	PartitionID string `json:"PartitionId"`
+	Leader      string
+	Replicas    []string
+}
+
+// hashes fills in the keys' hashes and partitions. The table's schema says of what type they are.
+func (c *OnTable) hashes(ctx context.Context, keys ...string) ([]location, error) {
+	type attribute struct{ AttributeName, AttributeType string }
+	var described struct {
+		Table struct{ KeySchema, AttributeDefinitions []attribute }
+	}
+	if err := c.call(ctx, client.Dynamo+"DescribeTable", object{"TableName": c.Table}, &described); err != nil {
+		return nil, err
+	}
+	var typed []object
+	for _, a := range described.Table.AttributeDefinitions {
+		if a.AttributeName == described.Table.KeySchema[0].AttributeName {
+			for _, key := range keys {
+				typed = append(typed, object{a.AttributeName: object{a.AttributeType: key}})
+			}
+		}
+	}
+	var found struct{ Locations []location }
+	err := c.call(ctx, client.Operator+"LocateKeys", object{"TableName": c.Table, "Keys": typed}, &found)
+	return found.Locations, err
+}
+
+// Locate shows where keys live.
+type Locate struct {
+	OnTable `embed:""`
+	Key     []string `arg:"" help:"Values of the partition key: strings or numbers as they are, binaries in base64."`
+}
+
+// Run runs the command.
+func (c *Locate) Run(ctx context.Context) error {
+	locations, err := c.hashes(ctx, c.Key...)
+	if err != nil {
+		return err
+	}
+	list, err := c.partitions(ctx)
+	if err != nil {
+		return err
+	}
+	for i := range locations {
+		l := &locations[i]
+		l.Key = c.Key[i]
+		for _, p := range list.Partitions { // by hash, since there may have been a split between the two calls
+			if p.FirstHash <= l.Hash && l.Hash <= p.LastHash {
+				l.PartitionID, l.Leader, l.Replicas = p.ID, p.Leader, p.Replicas
+			}
+		}
+	}
+	return c.show(object{"Locations": locations}, func(p *page) {
+		p.line("KEY\tHASH\tPARTITION\tLEADER\tREPLICAS")
+		for _, l := range locations {
+			p.row(l.Key, l.Hash, l.PartitionID, l.Leader, l.Replicas)
+		}
+	})
+}
+
+// Split splits a partition.
+type Split struct {
+	OnTable `embed:""`
+	At      string `help:"Start a partition at this hash, of 16 hex digits." xor:"where" placeholder:"HASH" env:"-"`
+	Around  string `help:"Give this key a partition to itself." xor:"where" placeholder:"KEY" env:"-"`
+}
+
+// Help is shown by --help.
+func (*Split) Help() string {
+	return "Partitions split by themselves, for heat and for size. This is for getting ahead of a surge that you know of."
+}
+
+// Run runs the command.
+func (c *Split) Run(ctx context.Context) error {
+	starts, err := c.starts(ctx)
+	if err != nil {
+		return err
+	}
+	for _, hash := range starts {
+		if err := c.call(ctx, client.Operator+"SplitPartition", object{"TableName": c.Table, "AtHash": hash}, nil); err != nil {
+			return err
+		}
+	}
+	return c.show(object{"AtHashes": starts}, func(p *page) {
+		for _, hash := range starts {
+			p.line("A partition of %s starts at %s.", c.Table, hash)
+		}
+	})
+}
+
+func (c *Split) starts(ctx context.Context) ([]string, error) {
+	if c.At != "" {
+		return []string{c.At}, nil
+	}
+	if c.Around == "" {
+		return nil, errors.New("say where: --at HASH, or --around KEY")
+	}
+	locations, err := c.hashes(ctx, c.Around)
+	if err != nil {
+		return nil, err
+	}
+	hash, err := keyspace.Parse(locations[0].Hash)
+	// After the last hash comes the first, where a partition starts anyway.
+	return []string{keyspace.Format(hash), keyspace.Format(hash + 1)}, err
+}
+
+// Move starts a move.
+type Move struct {
+	OnTable   `embed:""`
+	Partition string `arg:"" help:"The partition's ID, as heatsink partitions shows it."`
+	From      string `arg:"" help:"The node that holds the replica."`
+	To        string `arg:"" help:"The node to move it to."`
+}
+
+// Run runs the command.
+func (c *Move) Run(ctx context.Context) error {
+	in := object{"TableName": c.Table, "PartitionId": c.Partition, "From": c.From, "To": c.To}
+	if err := c.call(ctx, client.Operator+"MovePartition", in, nil); err != nil {
+		return fmt.Errorf("not moved: %w", err)
+	}
+	return c.say(object{}, `The move has begun; "heatsink partitions %s" shows when it is over. Balancing may undo it later.`, c.Table)
+}

@@ -1,0 +1,158 @@
+// Package terminal holds the operator's commands. Each makes a few signed calls to a
+// router, and prints the answer as a table or as JSON.
+package terminal
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"heatsink/internal/cli/client"
+	"heatsink/internal/cli/cluster"
+	"heatsink/internal/sys/wait"
+)
+
+// Commands are embedded in the command line. Their Run methods need a context bound in kong.
+type Commands struct {
+	Status      Status      `cmd:"" help:"Show the cluster's nodes and health."`
+	Tables      Tables      `cmd:"" help:"List tables, by name or by load."`
+	Partitions  Partitions  `cmd:"" help:"Show a table's partitions."`
+	HotKeys     HotKeys     `cmd:"" help:"Show a table's hottest keys, and how their neighbours fare."`
+	Splits      Splits      `cmd:"" help:"Show when a table's partitions split, and why."`
+	Locate      Locate      `cmd:"" help:"Show where keys live."`
+	Split       Split       `cmd:"" help:"Split a partition."`
+	Move        Move        `cmd:"" help:"Move one replica of a partition to another node."`
+	Drain       Drain       `cmd:"" help:"Move everything off a node."`
+	Undrain     Undrain     `cmd:"" help:"Let a drained node hold replicas again."`
+	Remove      Remove      `cmd:"" help:"Forget a node that is empty and stopped."`
+	DeclareLost DeclareLost `cmd:"" help:"Declare that a node's disk will never return."`
+	Keys        Keys        `cmd:"" help:"Create, list and revoke access keys."`
+}
+
+const (
+	// callTimeout outlasts a router's own wait for control, so that its reason is what is shown.
+	callTimeout = 18 * time.Second
+	// defaultEndpoint is the first router of heatsink dev.
+	defaultEndpoint = "127.0.0.1:8000"
+)
+
+// Access is the flags of every command. There is none for a secret: other users can read a command line.
+type Access struct {
+	Cluster       string   `group:"Which cluster" help:"The cluster.json that heatsink dev wrote. It names the routers and a key." type:"path" placeholder:"FILE"`
+	Endpoints     []string `group:"Which cluster" help:"Routers, as HOST:PORT or https://HOST:PORT (default: 127.0.0.1:8000)." placeholder:"ADDRESS"`
+	AccessKey     string   `group:"Which cluster" help:"ID of the key to sign with (default: $$AWS_ACCESS_KEY_ID)." placeholder:"ID"`
+	SecretKeyFile string   `group:"Which cluster" help:"A file that holds its secret (default: $$HEATSINK_SECRET_KEY, then $$AWS_SECRET_ACCESS_KEY)." type:"path" placeholder:"FILE"`
+	JSON          bool     `help:"Print JSON."`
+
+	endpoints []string
+	client    *client.Client
+	out       io.Writer
+}
+
+// AfterApply readies a command to run. Flags and HEATSINK_ variables win over --cluster, and that over AWS's variables.
+func (a *Access) AfterApply(cli *kong.Context) error {
+	known := cluster.Manifest{AccessKey: os.Getenv("AWS_ACCESS_KEY_ID"), SecretKey: os.Getenv("AWS_SECRET_ACCESS_KEY")}
+	if a.Cluster != "" {
+		var err error
+		if known, err = cluster.ReadManifest(a.Cluster); err != nil {
+			return fmt.Errorf("--cluster: %w; heatsink dev writes it once it serves, and removes it when it stops", err)
+		}
+	}
+	id, secret := cmp.Or(a.AccessKey, known.AccessKey), cmp.Or(os.Getenv("HEATSINK_SECRET_KEY"), known.SecretKey)
+	if a.SecretKeyFile != "" {
+		text, err := os.ReadFile(a.SecretKeyFile)
+		if err != nil {
+			return fmt.Errorf("--secret-key-file: %w", err)
+		}
+		secret = strings.TrimSpace(string(text))
+	}
+	if id == "" || secret == "" {
+		return errors.New("no access key: set HEATSINK_ACCESS_KEY and HEATSINK_SECRET_KEY, or for heatsink dev give --cluster DIR/cluster.json")
+	}
+	for _, a.endpoints = range [][]string{a.Endpoints, known.Endpoints(), {defaultEndpoint}} {
+		if len(a.endpoints) > 0 {
+			break
+		}
+	}
+	a.client, a.out = client.New(a.endpoints, id, secret), cli.Stdout
+	return nil
+}
+
+// call tries each router in turn, so the call must be safe to repeat.
+func (a *Access) call(ctx context.Context, target string, in, out any) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return a.advise(a.client.Call(ctx, target, in, out))
+}
+
+// callOnce is for a call that isn't.
+func (a *Access) callOnce(target string, in, out any) error {
+	body, err := json.Marshal(in)
+	if err != nil {
+		return err
+	}
+	var answer client.Answer
+	if a.client.Send(client.Request{Target: target, Body: body}, &answer); answer.Err() != nil {
+		return a.advise(answer.Err())
+	}
+	return json.Unmarshal(answer.Body(), out)
+}
+
+// advise adds to an error what to do about it.
+func (a *Access) advise(err error) error {
+	if errors.Is(err, context.DeadlineExceeded) {
+		return errors.New("no answer in time. Most commands need control: /readyz on a control process's --metrics address says what it waits for")
+	}
+	e, ok := errors.AsType[*client.Error](err)
+	if !ok {
+		return err
+	}
+	var advice string
+	switch {
+	case e.Outcome == client.NoAnswer, e.Outcome == client.Wrong:
+		advice = fmt.Sprintf("Is a router listening at %s? Name one with --endpoints, or give --cluster", strings.Join(a.endpoints, " or "))
+	case e.Type == "UnrecognizedClientException", e.Type == "InvalidSignatureException":
+		advice = "Check that the key and its secret are this cluster's; --help says where they are taken from"
+	case e.Type == "AccessDeniedException":
+		advice = `Use another key; an administrator makes one with "heatsink keys create"`
+	case e.Type == "ResourceNotFoundException":
+		advice = `"heatsink tables", "heatsink status" and "heatsink keys list" show what there is`
+	default:
+		return errors.New(e.Message)
+	}
+	return fmt.Errorf("%s.\n%s", strings.TrimSuffix(e.Message, "."), advice)
+}
+
+// show prints the answer as JSON if that was asked for, and otherwise as text does.
+func (a *Access) show(answer any, text func(*page)) error {
+	if a.JSON {
+		encoder := json.NewEncoder(a.out)
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(answer)
+	}
+	p := newPage(a.out)
+	text(p)
+	return p.Flush()
+}
+
+// say is show for an answer that takes one sentence.
+func (a *Access) say(answer any, format string, args ...any) error {
+	return a.show(answer, func(p *page) { p.line(format, args...) })
+}
+
+type object = map[string]any
+
+func sleep(ctx context.Context, d time.Duration) error {
+	if !wait.For(ctx, d) {
+		return errors.New("interrupted")
+	}
+	return nil
+}

@@ -1,0 +1,87 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+
+	"heatsink/internal/sys/stall"
+	"heatsink/internal/sys/wait"
+)
+
+// probeEvery paces the syncs that show whether the disk answers. An idle etcd makes none.
+const probeEvery = 2 * time.Second
+
+// Stalled reports whether the disk has stopped answering. If this member leads, its next write
+// will hang and stop its heartbeats too, so the others need no more than that to replace it.
+func (m *Member) Stalled() bool { return m.stalled.Load() }
+
+func (m *Member) watchDisk(ctx context.Context) {
+	var probe stall.Activity
+	var probing sync.WaitGroup
+	defer probing.Wait()
+	probing.Go(func() {
+		for wait.For(ctx, probeEvery) {
+			probe.Begin()
+			_, _ = m.lock.WriteAt([]byte{'\n'}, 0) // only the time matters: etcd meets errors soon enough
+			_ = m.lock.Sync()
+			probe.End()
+		}
+	})
+	for wait.For(ctx, stall.LookEvery) {
+		if stalled := stall.Look(false, &probe); m.stalled.Swap(stalled) != stalled {
+			slog.Warn("the disk's state has changed", "stalled", stalled)
+		}
+	}
+}
+
+// checkRoom says if a new member would not fit beside the old one. It takes a segment
+// of log and a spare, and a database, which is briefly there twice.
+func checkRoom(root string, old log) error {
+	const mib, slack = 1 << 20, 16 << 20
+	need := 2*wal.SegmentSizeBytes + slack
+	if db, err := os.Stat(datadir.ToBackendFileName(old.dir)); old.dir != "" && err == nil {
+		need += 2 * db.Size()
+	}
+	var disk syscall.Statfs_t
+	if syscall.Statfs(root, &disk) == nil && int64(disk.Bavail)*int64(disk.Bsize) < need {
+		return fmt.Errorf("the disk is full: waiting for %d MiB to be free in %s", need/mib+1, root)
+	}
+	return nil
+}
+
+// lastRites sees the errors that etcd can't live with, before they end the process.
+type lastRites struct {
+	outOfRoom func()
+	otherwise zapcore.CheckWriteHook
+}
+
+func (l lastRites) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) {
+	for _, field := range fields {
+		if err, ok := field.Interface.(error); ok && l.outOfRoom != nil && isNoRoom(err) {
+			l.outOfRoom()
+		}
+	}
+	l.otherwise.OnWrite(entry, fields)
+}
+
+// isNoRoom reads the text, because etcd's database doesn't wrap its errors.
+func isNoRoom(err error) bool {
+	return strings.Contains(err.Error(), syscall.ENOSPC.Error()) || strings.Contains(err.Error(), syscall.EDQUOT.Error())
+}
+
+func etcdLogger(cfg Config) *zap.Logger {
+	return zap.New(logBridge{},
+		zap.WithFatalHook(lastRites{cfg.OutOfRoom, zapcore.WriteThenFatal}),
+		zap.WithPanicHook(lastRites{cfg.OutOfRoom, zapcore.WriteThenPanic}))
+}

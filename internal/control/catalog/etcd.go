@@ -1,0 +1,240 @@
+package catalog
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/url"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.uber.org/zap/zapcore"
+
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/secrets"
+	"heatsink/internal/sys/wait"
+)
+
+const (
+	// A failover takes one to two election timeouts. No request for items waits for it.
+	heartbeatMs, electionMs = 50, 750
+	// maxRequestBytes holds a commit that rewrites every record of the largest cluster.
+	maxRequestBytes = 128 << 20
+	// quotaBytes is etcd's own suggested maximum, some hundred times what 100,000 partitions need.
+	quotaBytes = 8 << 30
+	// snapshotEvery keeps short the log that a joining member replays.
+	snapshotEvery = 2000
+)
+
+// etcd is one run of one member. It has no client port: control calls it directly.
+type etcd struct {
+	*embed.Etcd
+	dir string
+}
+
+func startFounder(cfg Config, best log) (*etcd, error) {
+	dir := newLogDir(cfg.Dir)
+	if best.index > 0 {
+		if err := transplant(best, dir, peerURL(cfg.Advertise)); err != nil {
+			return nil, errors.Join(err, os.RemoveAll(dir))
+		}
+	}
+	return start(etcdConfig(cfg, dir))
+}
+
+func startLearner(cfg Config, roster *wire.CatalogRoster) (*etcd, error) {
+	c := etcdConfig(cfg, newLogDir(cfg.Dir))
+	c.ClusterState = embed.ClusterStateFlagExisting
+	for _, member := range roster.Members {
+		if member.PeerUrl != peerURL(cfg.Advertise) {
+			c.InitialCluster += fmt.Sprintf(",%x=%s", member.Id, member.PeerUrl)
+		}
+	}
+	return start(c)
+}
+
+func start(c *embed.Config) (*etcd, error) {
+	e, err := embed.StartEtcd(c)
+	if err != nil {
+		return nil, fmt.Errorf("starting etcd: %w", err)
+	}
+	if err := syncFolders(c.Dir); err != nil {
+		e.Close()
+		return nil, err
+	}
+	return &etcd{e, c.Dir}, nil
+}
+
+func etcdConfig(cfg Config, dir string) *embed.Config {
+	listen, _ := listenAddress(cfg.Listen) // New has checked both
+	advertise, _ := peerAddress(cfg.Advertise)
+	c := embed.NewConfig()
+	c.Name, c.Dir = cfg.Advertise, dir
+	c.ListenPeerUrls = []url.URL{{Scheme: "https", Host: listen}}
+	c.AdvertisePeerUrls = []url.URL{{Scheme: "https", Host: advertise}}
+	c.ListenClientUrls, c.AdvertiseClientUrls = nil, nil
+	c.InitialCluster, c.InitialClusterToken = c.Name+"="+peerURL(cfg.Advertise), cfg.Secrets.ClusterID
+	c.PeerTLSInfo = transport.TLSInfo{ClientCertAuth: true, ServerName: secrets.ServerName, SkipClientSANVerify: true, MinVersion: tls.VersionTLS13}
+	c.PeerTLSInfo.TrustedCAFile, c.PeerTLSInfo.CertFile, c.PeerTLSInfo.KeyFile = cfg.Secrets.Files()
+	c.TlsMinVersion = "TLS1.3"
+	c.SocketOpts.ReuseAddress = true
+	c.TickMs, c.ElectionMs = heartbeatMs, electionMs
+	c.MaxRequestBytes, c.QuotaBackendBytes, c.SnapshotCount = maxRequestBytes, quotaBytes, snapshotEvery
+	c.AutoCompactionMode, c.AutoCompactionRetention = "revision", "100"
+	// That check refuses changes for seconds after any member connects. Ours need no such
+	// care: they remove only members that have stopped, and add only learners.
+	c.StrictReconfigCheck = false
+	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(etcdLogger(cfg))
+	return c
+}
+
+// stop hands the leadership over if it can. etcd would wait for seconds on a successor that is stopping too.
+func (e *etcd) stop() {
+	impatience := time.AfterFunc(electionMs*time.Millisecond, e.Server.HardStop)
+	defer impatience.Stop()
+	e.Close()
+}
+
+func (e *etcd) awaitReady(ctx context.Context) error {
+	select {
+	case <-e.Server.ReadyNotify():
+		return nil
+	case <-e.Server.StopNotify():
+		return errors.New("etcd stopped")
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (e *etcd) leading() bool {
+	select {
+	case <-e.Server.StoppingNotify():
+		return false
+	default:
+		return e.Server.Leader() == e.Server.MemberID()
+	}
+}
+
+// whileLeading returns a context that ends soon after this member stops leading.
+func (e *etcd) whileLeading(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		for e.leading() && wait.For(ctx, lookEvery) {
+		}
+	}()
+	return ctx, cancel
+}
+
+// redundant reports whether every write would reach a majority of this many processes.
+func redundant(voters, processes int) bool { return voters/2 >= processes/2 }
+
+func (e *etcd) voters() []*membership.Member {
+	return slices.DeleteFunc(e.Server.Cluster().Members(), func(m *membership.Member) bool { return m.IsLearner })
+}
+
+// catchUp returns once this member has applied everything committed before the call.
+func (e *etcd) catchUp(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	_, err := e.Server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(termKey)})
+	return err
+}
+
+func peerAddress(address string) (string, error) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return "", err
+	}
+	n, err := strconv.ParseUint(port, 10, 16)
+	if err != nil || n == 0 || n == 65535 {
+		return "", fmt.Errorf("%s needs a port from 1 to 65534, since control also uses the next one", address)
+	}
+	return net.JoinHostPort(host, strconv.FormatUint(n+1, 10)), nil
+}
+
+func peerURL(address string) string {
+	peer, _ := peerAddress(address) // a malformed address matches no member
+	return "https://" + peer
+}
+
+// listenAddress resolves the host, since etcd listens only on IP addresses.
+func listenAddress(address string) (string, error) {
+	peer, err := peerAddress(address)
+	if err != nil {
+		return "", err
+	}
+	resolved, err := net.ResolveTCPAddr("tcp", peer)
+	if err != nil {
+		return "", err
+	}
+	if resolved.IP == nil {
+		resolved.IP = net.IPv4zero
+	}
+	return resolved.String(), nil
+}
+
+// checkPeerPort reports a taken port at the start, rather than when etcd first needs it.
+func checkPeerPort(listen string) error {
+	address, err := listenAddress(listen)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return fmt.Errorf("control also needs the port after --listen: %w", err)
+	}
+	return listener.Close()
+}
+
+// logBridge passes etcd's log to slog. Its warnings and errors are routine while members
+// come and go, so only what ends the process is logged above the debug level.
+type logBridge struct{ fields []zapcore.Field }
+
+func slogLevel(level zapcore.Level) slog.Level {
+	switch {
+	case level > zapcore.ErrorLevel:
+		return slog.LevelError
+	case level >= zapcore.InfoLevel:
+		return slog.LevelDebug
+	}
+	return slog.LevelDebug - 1 // these show requests, which hold secrets
+}
+
+func (logBridge) Enabled(level zapcore.Level) bool {
+	return slog.Default().Enabled(context.Background(), slogLevel(level))
+}
+
+func (b logBridge) With(fields []zapcore.Field) zapcore.Core {
+	return logBridge{append(b.fields[:len(b.fields):len(b.fields)], fields...)}
+}
+
+func (b logBridge) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.CheckedEntry {
+	if b.Enabled(entry.Level) {
+		return checked.AddCore(entry, b)
+	}
+	return checked
+}
+
+func (b logBridge) Write(entry zapcore.Entry, fields []zapcore.Field) error {
+	values := zapcore.NewMapObjectEncoder()
+	for _, field := range append(fields, b.fields...) {
+		if !strings.HasPrefix(field.Key, "request") {
+			field.AddTo(values)
+		}
+	}
+	slog.Log(context.Background(), slogLevel(entry.Level), "etcd: "+entry.Message, "details", values.Fields)
+	return nil
+}
+
+func (logBridge) Sync() error { return nil }

@@ -1,0 +1,312 @@
+// Package catalog is a small replicated store for control's records: etcd, embedded.
+//
+// etcd believes its disk. Started on an old copy it votes with promises forgotten, and
+// on an empty one it may found a second cluster. So here no member ever resumes. A
+// process starts out waiting, with etcd off, and leaves that state in one of two ways:
+//
+//   - Someone leads: it has its old member removed, and joins as an empty learner.
+//   - Everyone waits: the one with the best log founds the cluster anew, alone and
+//     with that whole log, and the others join it.
+//
+// A running member that can never again be part of a quorum goes back to waiting,
+// unless it was one of only two voters: then it holds every write, and founds at once.
+// Nothing is written until a quorum of the voters is a majority of all the processes.
+//
+// A process's standing is whether it waits or runs, and a spell is one unbroken wait. A view is
+// everyone's standing at one look, and the rules above are functions of it (view.go).
+// A Term is one leader's sole right to the records.
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/rpc/link"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/secrets"
+	"heatsink/internal/sys/wait"
+)
+
+const (
+	// lookEvery paces a member that waits for others. It sets how long a start takes.
+	lookEvery = 25 * time.Millisecond
+	// askTimeout is how long a paused process can delay one look at the others.
+	askTimeout = 500 * time.Millisecond
+	// joinTimeout covers the transfer of the largest catalog.
+	joinTimeout = 2 * time.Minute
+	// retryAfter follows a failure to found or to join.
+	retryAfter = 200 * time.Millisecond
+)
+
+var errRemoved = errors.New("this member was removed")
+
+// Config says where a member lives. etcd uses the port after each address's.
+type Config struct {
+	Dir       string
+	Listen    string
+	Advertise string
+	Controls  []string // every member's advertised address
+	Secrets   *secrets.Secrets
+	// TrustDisk lets a majority found the cluster anew without hearing from the rest.
+	// If one of that majority has an old disk, the latest changes may be lost.
+	TrustDisk bool
+	// OutOfRoom is called when a write of etcd's finds the disk full. etcd can neither
+	// go on nor be stopped, so if this is nil or returns, the process exits.
+	OutOfRoom func()
+}
+
+// A Member is one control process's part in the catalog.
+type Member struct {
+	cfg    Config
+	self   int // in cfg.Controls
+	others []*grpc.ClientConn
+	lock   *fileutil.LockedFile
+
+	etcd     atomic.Pointer[etcd]                 // nil while it waits
+	standing atomic.Pointer[wire.CatalogStanding] // nil between waiting and running
+	awaited  atomic.Pointer[string]               // what it waits for; empty once it is a voter
+	stalled  atomic.Bool
+	door     door
+}
+
+// New prepares a member, and registers the calls that members make to each other.
+func New(cfg Config, server grpc.ServiceRegistrar) (*Member, error) {
+	cfg.Controls = slices.Compact(slices.Sorted(slices.Values(cfg.Controls)))
+	m := &Member{cfg: cfg, self: slices.Index(cfg.Controls, cfg.Advertise)}
+	if len(cfg.Controls)%2 == 0 {
+		return nil, fmt.Errorf("--control must name 1, 3 or 5 different addresses, not %d", len(cfg.Controls))
+	}
+	if m.self < 0 {
+		return nil, fmt.Errorf("--control must include this process's own address, %s (see --advertise)", cfg.Advertise)
+	}
+	if err := checkPeerPort(cfg.Listen); err != nil {
+		return nil, err
+	}
+	var err error
+	if m.lock, err = fileutil.TryLockFile(filepath.Join(cfg.Dir, "lock"), os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
+		return nil, fmt.Errorf("%s can't be locked; is another process using it? %w", cfg.Dir, err)
+	}
+	for _, address := range cfg.Controls {
+		if _, err := peerAddress(address); err != nil {
+			return nil, fmt.Errorf("--control: %w", err)
+		}
+		conn, err := link.Dial(address, cfg.Secrets.TLS(), quickReconnect)
+		if err != nil {
+			return nil, err
+		}
+		m.others = append(m.others, conn)
+	}
+	m.waitsFor("starting")
+	wire.RegisterCatalogServer(server, service{m: m})
+	return m, nil
+}
+
+// Run keeps the member in the cluster until the context ends.
+func (m *Member) Run(ctx context.Context) {
+	var watching sync.WaitGroup
+	watching.Go(func() { m.watchDisk(ctx) })
+	for err := error(nil); ctx.Err() == nil; {
+		var e *etcd
+		if whole, ok := wholeLog(err); ok {
+			e, err = m.found(ctx, whole)
+		} else {
+			e, err = m.enter(ctx)
+		}
+		if e != nil {
+			if err == nil {
+				m.waitsFor("")
+				err = m.stay(ctx, e)
+			}
+			m.etcd.Store(nil)
+			e.stop()
+		}
+		if ctx.Err() == nil {
+			m.waitsFor("rejoining the catalog: " + err.Error())
+			wait.For(ctx, retryAfter/2+rand.N(retryAfter))
+		}
+	}
+	for _, conn := range m.others {
+		conn.Close()
+	}
+	watching.Wait()
+	m.lock.Close()
+}
+
+// Ready returns nil if this member votes in a cluster that can take writes, or else what it waits for.
+func (m *Member) Ready() error {
+	e := m.etcd.Load()
+	switch awaited := *m.awaited.Load(); {
+	case awaited != "":
+		return errors.New(awaited)
+	case e == nil || e.Server.Lead() == 0:
+		return errors.New("the catalog has no leader")
+	case !redundant(len(e.voters()), len(m.cfg.Controls)):
+		return errors.New("waiting for more control processes to join the catalog")
+	}
+	return nil
+}
+
+// Elected returns the address of the catalog's leader, or "" if none is known.
+func (m *Member) Elected() string {
+	if e := m.etcd.Load(); e != nil {
+		if leader := e.Server.Cluster().Member(e.Server.Leader()); leader != nil {
+			if i := m.indexOf(leader.PeerURLs[0]); i >= 0 {
+				return m.cfg.Controls[i]
+			}
+		}
+	}
+	return ""
+}
+
+func (m *Member) indexOf(url string) int {
+	return slices.IndexFunc(m.cfg.Controls, func(address string) bool { return peerURL(address) == url })
+}
+
+func (m *Member) waitsFor(what string) {
+	if old := m.awaited.Swap(&what); old != nil && *old != what && what != "" {
+		slog.Info("catalog: " + what)
+	}
+}
+
+// enter waits until it is safe to run etcd, and returns once this member votes.
+// If it fails after starting etcd, it returns that too.
+func (m *Member) enter(ctx context.Context) (*etcd, error) {
+	best, damaged := bestLog(m.cfg.Dir)
+	noRoom := checkRoom(m.cfg.Dir, best)
+	m.standing.Store(&wire.CatalogStanding{
+		Controls: m.cfg.Controls, Spell: rand.Uint64() | 1,
+		LastTerm: best.term, LastIndex: best.index, TrustDisk: m.cfg.TrustDisk, NoRoom: noRoom != nil,
+	})
+	defer m.standing.Store(nil)
+	for before := (view)(nil); wait.For(ctx, lookEvery); {
+		if full := checkRoom(m.cfg.Dir, best) != nil; full != (noRoom != nil) {
+			return nil, errors.New("the room on its disk has changed") // a standing is fixed for its spell
+		} else if full {
+			m.waitsFor(noRoom.Error())
+			continue
+		}
+		now := m.look(ctx)
+		if leader := now.leader(); leader >= 0 {
+			if roster, err := m.knock(ctx, leader); err == nil {
+				m.standing.Store(nil)
+				return m.join(ctx, roster)
+			}
+			m.waitsFor("waiting for its turn to join")
+		} else if now.founder() == m.self && best.index == 0 && damaged != "" {
+			m.waitsFor("the only copy of the catalog, in " + damaged + ", is damaged; put back a copy of that folder, or remove it to start with no tables, and restart")
+		} else if now.founder() == m.self && now.sameSpells(before) {
+			// Two looks that agree prove an instant at which everyone was waiting.
+			m.standing.Store(nil)
+			// A third, now that it is seen to have stopped, shuts out one that has since found room and outranks it.
+			if now[m.self] = nil; !m.look(ctx).sameSpells(now) {
+				return nil, errors.New("another process has moved meanwhile")
+			}
+			return m.found(ctx, best)
+		} else if absent := now.absent(m.cfg.Controls); len(absent) > 0 {
+			m.waitsFor("waiting for " + strings.Join(absent, " and ") +
+				", which may hold the latest changes, or may have another --control or --secrets; if gone for good, restart with --trust-disk")
+		}
+		before = now
+	}
+	return nil, ctx.Err()
+}
+
+func (m *Member) knock(ctx context.Context, leader int) (*wire.CatalogRoster, error) {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	return wire.NewCatalogClient(m.others[leader]).Join(ctx, &wire.CatalogJoin{Address: m.cfg.Advertise})
+}
+
+func (m *Member) found(ctx context.Context, best log) (*etcd, error) {
+	slog.Info("catalog: founding the cluster on this process's log", "term", best.term, "index", best.index)
+	e, err := startFounder(m.cfg, best)
+	if err != nil {
+		return nil, err
+	}
+	if err := e.awaitReady(ctx); err != nil {
+		return e, err
+	}
+	m.etcd.Store(e)
+	return e, discardLogs(m.cfg.Dir, e.dir)
+}
+
+// join keeps the older logs until the new one has caught up, since the leader may be alone.
+func (m *Member) join(ctx context.Context, roster *wire.CatalogRoster) (*etcd, error) {
+	m.waitsFor("copying the catalog from its leader")
+	e, err := startLearner(m.cfg, roster)
+	if err != nil {
+		return nil, err
+	}
+	m.etcd.Store(e)
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	// Only the leader is asked how things stand. A learner's own list of members may
+	// be from any point in the log, and it never notices that its leader has died.
+	for wait.For(ctx, lookEvery) {
+		leader := m.look(ctx).leader()
+		if leader < 0 {
+			return e, errors.New("the leader was lost meanwhile")
+		}
+		err := m.askPromotion(ctx, leader, e)
+		if status.Code(err) == codes.NotFound {
+			return e, errRemoved
+		}
+		if err == nil && e.catchUp(ctx) == nil {
+			slog.Info("catalog: joined as a voter")
+			return e, discardLogs(m.cfg.Dir, e.dir)
+		}
+	}
+	return e, ctx.Err()
+}
+
+func (m *Member) askPromotion(ctx context.Context, leader int, e *etcd) error {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	_, err := wire.NewCatalogClient(m.others[leader]).Promote(ctx, &wire.CatalogMember{Id: uint64(e.Server.MemberID())})
+	return err
+}
+
+// look asks every process, this one included, where it stands.
+func (m *Member) look(ctx context.Context) view {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	v := make(view, len(m.others))
+	var asking sync.WaitGroup
+	for i, conn := range m.others {
+		asking.Go(func() {
+			if i == m.self {
+				v[i] = m.ownStanding()
+			} else if s, err := wire.NewCatalogClient(conn).Standing(ctx, &wire.Empty{}); err == nil && slices.Equal(s.Controls, m.cfg.Controls) {
+				v[i] = s
+			}
+		})
+	}
+	asking.Wait()
+	return v
+}
+
+func (m *Member) ownStanding() *wire.CatalogStanding {
+	if s := m.standing.Load(); s != nil {
+		return s
+	}
+	s := &wire.CatalogStanding{Controls: m.cfg.Controls}
+	if e := m.etcd.Load(); e != nil {
+		s.Member, s.Leading = uint64(e.Server.MemberID()), e.leading()
+	}
+	return s
+}

@@ -1,0 +1,121 @@
+package catalog
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	// changeTimeout bounds one change of members.
+	changeTimeout = 3 * time.Second
+	// doorTimeout is how long a process that died while joining keeps the next one out.
+	doorTimeout = 10 * time.Second
+)
+
+// quickReconnect finds a restarted member soon, which is cheap among so few.
+var quickReconnect = grpc.WithConnectParams(grpc.ConnectParams{
+	Backoff:           backoff.Config{BaseDelay: lookEvery, Multiplier: 1.2, MaxDelay: 4 * lookEvery},
+	MinConnectTimeout: changeTimeout,
+})
+
+// The door lets processes join one at a time. A starting etcd questions every other
+// member before it answers any, so two that start together would wait for each other.
+type door struct {
+	sync.Mutex
+	holder string // a peer URL
+	since  time.Time
+}
+
+var errNotNow = status.Error(codes.Unavailable, "not the catalog's leader, or another process is joining")
+
+type service struct {
+	wire.UnimplementedCatalogServer
+	m *Member
+}
+
+func (s service) Standing(context.Context, *wire.Empty) (*wire.CatalogStanding, error) {
+	return s.m.ownStanding(), nil
+}
+
+func (s service) Join(ctx context.Context, request *wire.CatalogJoin) (*wire.CatalogRoster, error) {
+	e, d, url := s.m.etcd.Load(), &s.m.door, peerURL(request.Address)
+	if e == nil || !e.leading() || s.m.indexOf(url) < 0 || !d.TryLock() {
+		return nil, errNotNow
+	}
+	defer d.Unlock()
+	ctx, cancel := e.whileLeading(ctx)
+	defer cancel()
+	if err := e.catchUp(ctx); err != nil {
+		return nil, err
+	}
+	members := e.Server.Cluster().Members()
+	joining := slices.ContainsFunc(members, func(m *membership.Member) bool { return m.IsLearner && m.PeerURLs[0] == d.holder })
+	if joining && d.holder != url && time.Since(d.since) < doorTimeout {
+		return nil, errNotNow
+	}
+	d.holder, d.since = url, time.Now()
+	for _, old := range members {
+		if old.IsLearner || old.PeerURLs[0] == url {
+			if _, err := e.Server.RemoveMember(ctx, uint64(old.ID)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	members, err := e.Server.AddMember(ctx, membership.Member{
+		ID:             types.ID(rand.Uint64() | 1),
+		RaftAttributes: membership.RaftAttributes{PeerURLs: []string{url}, IsLearner: true},
+	})
+	if err != nil {
+		return nil, err
+	}
+	roster := &wire.CatalogRoster{}
+	for _, m := range members {
+		roster.Members = append(roster.Members, &wire.CatalogMember{Id: uint64(m.ID), PeerUrl: m.PeerURLs[0]})
+	}
+	return roster, nil
+}
+
+// evict removes a voter, unless another process is joining or too few would be left.
+func (d *door) evict(ctx context.Context, e *etcd, id uint64, processes int) error {
+	if !d.TryLock() {
+		return errNotNow
+	}
+	defer d.Unlock()
+	if !redundant(len(e.voters())-1, processes) {
+		return errNotNow
+	}
+	ctx, cancel := e.whileLeading(ctx)
+	defer cancel()
+	_, err := e.Server.RemoveMember(ctx, id)
+	return err
+}
+
+func (s service) Promote(ctx context.Context, learner *wire.CatalogMember) (*wire.Empty, error) {
+	e := s.m.etcd.Load()
+	if e == nil || !e.leading() {
+		return nil, errNotNow
+	}
+	ctx, cancel := e.whileLeading(ctx)
+	defer cancel()
+	err := e.catchUp(ctx)
+	switch member := e.Server.Cluster().Member(types.ID(learner.Id)); {
+	case err != nil:
+	case member == nil:
+		err = status.Error(codes.NotFound, "not a member")
+	case member.IsLearner:
+		_, err = e.Server.PromoteMember(ctx, learner.Id)
+	}
+	return &wire.Empty{}, err
+}

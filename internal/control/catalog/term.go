@@ -1,0 +1,139 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"heatsink/internal/sys/wait"
+)
+
+const (
+	// termKey is rewritten by each elected process, which fences off those before it.
+	termKey = "term"
+	// Records lie between these two keys.
+	recordPrefix, recordsEnd = "r/", "r0"
+	// commitTimeout ends a term whose writes go nowhere.
+	commitTimeout = 5 * time.Second
+	// pageRecords bounds the memory that etcd uses for one read of a load.
+	pageRecords = 20000
+)
+
+// ErrDeposed means that the term is over.
+var ErrDeposed = errors.New("no longer the elected control process")
+
+// A Term is one process's sole right to the records, so it can keep them all in memory.
+// After any error the term is over, and a failed Commit may or may not have taken effect.
+type Term struct {
+	etcd      *etcd
+	processes int
+	revision  int64
+	digest    digest
+}
+
+// Lead calls serve for each term that this member leads, until the context ends. The
+// context that serve gets ends soon after its term does. The elected process is simply
+// etcd's leader: that needs no lease, and its reads and writes take no extra hop.
+func (m *Member) Lead(ctx context.Context, serve func(context.Context, *Term)) {
+	for wait.For(ctx, lookEvery) {
+		e := m.etcd.Load()
+		if e == nil || m.Ready() != nil || !e.leading() {
+			continue
+		}
+		ctx, end := e.whileLeading(ctx)
+		if term, err := e.beginTerm(ctx, len(m.cfg.Controls)); err == nil {
+			serve(ctx, term)
+		}
+		end()
+	}
+}
+
+func (e *etcd) beginTerm(ctx context.Context, processes int) (*Term, error) {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	put, err := e.Server.Put(ctx, &etcdserverpb.PutRequest{Key: []byte(termKey)})
+	if err != nil {
+		return nil, err
+	}
+	return &Term{etcd: e, processes: processes, revision: put.Header.Revision}, nil
+}
+
+// Load returns every record, and must come before any Commit. If they are
+// damaged it stops this member, which then rejoins with another's copy.
+func (t *Term) Load(ctx context.Context) (map[string][]byte, error) {
+	records, err := t.read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for name, value := range records {
+		t.digest.set(name, present(value))
+	}
+	stored, err := t.etcd.Server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(digestKey), Revision: t.revision})
+	if err == nil && len(stored.Kvs) > 0 {
+		if err = t.digest.check(stored.Kvs[0].Value); err != nil {
+			t.etcd.Server.HardStop()
+		}
+	}
+	return records, err
+}
+
+func (t *Term) read(ctx context.Context) (map[string][]byte, error) {
+	records := map[string][]byte{}
+	for from := recordPrefix; ; {
+		page, err := t.etcd.Server.Range(ctx, &etcdserverpb.RangeRequest{
+			Key: []byte(from), RangeEnd: []byte(recordsEnd), Limit: pageRecords, Revision: t.revision,
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, kv := range page.Kvs {
+			records[string(kv.Key[len(recordPrefix):])] = kv.Value
+			from = string(kv.Key) + "\x00"
+		}
+		if !page.More {
+			return records, nil
+		}
+	}
+}
+
+// Commit writes the records, all or none; a nil value deletes. Success also proves that no later
+// term had begun when it was called; with no records that is all it does, and it touches no disk.
+func (t *Term) Commit(ctx context.Context, records map[string][]byte) error {
+	if !redundant(len(t.etcd.voters()), t.processes) {
+		return ErrDeposed
+	}
+	txn := &etcdserverpb.TxnRequest{Compare: []*etcdserverpb.Compare{{
+		Key: []byte(termKey), Target: etcdserverpb.Compare_MOD, Result: etcdserverpb.Compare_EQUAL,
+		TargetUnion: &etcdserverpb.Compare_ModRevision{ModRevision: t.revision},
+	}}}
+	if len(records) == 0 {
+		// Without a read in it, etcd would answer from this member's own copy, however stale.
+		read := &etcdserverpb.RequestOp_RequestRange{RequestRange: &etcdserverpb.RangeRequest{Key: []byte(termKey)}}
+		txn.Success = append(txn.Success, &etcdserverpb.RequestOp{Request: read})
+	}
+	for name, value := range records {
+		t.digest.set(name, value)
+		txn.Success = append(txn.Success, write(recordPrefix+name, value))
+	}
+	if len(records) > 0 {
+		txn.Success = append(txn.Success, write(digestKey, t.digest.bytes()))
+	}
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	response, err := t.etcd.Server.Txn(ctx, txn)
+	if err == nil && !response.Succeeded {
+		return ErrDeposed
+	}
+	return err
+}
+
+func write(key string, value []byte) *etcdserverpb.RequestOp {
+	if value == nil {
+		remove := &etcdserverpb.DeleteRangeRequest{Key: []byte(key)}
+		return &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestDeleteRange{RequestDeleteRange: remove}}
+	}
+	put := &etcdserverpb.PutRequest{Key: []byte(key), Value: value}
+	return &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestPut{RequestPut: put}}
+}

@@ -1,0 +1,88 @@
+package catalog
+
+import (
+	"testing"
+
+	"heatsink/internal/rpc/wire"
+)
+
+func waiting(term, index uint64) *wire.CatalogStanding {
+	return &wire.CatalogStanding{Spell: 1, LastTerm: term, LastIndex: index}
+}
+
+func trusting(term, index uint64) *wire.CatalogStanding {
+	s := waiting(term, index)
+	s.TrustDisk = true
+	return s
+}
+
+func full(term, index uint64) *wire.CatalogStanding {
+	s := waiting(term, index)
+	s.NoRoom = true
+	return s
+}
+
+func running(member uint64) *wire.CatalogStanding { return &wire.CatalogStanding{Member: member} }
+
+func TestWhoMayFound(t *testing.T) {
+	const nobody = -1
+	for name, c := range map[string]struct {
+		view view
+		want int
+	}{
+		"a new cluster":                 {view{waiting(0, 0), waiting(0, 0), waiting(0, 0)}, 0},
+		"two empty disks and a silence": {view{waiting(0, 0), waiting(0, 0), nil}, nobody},
+		"two good logs and a silence":   {view{waiting(5, 9), waiting(5, 9), nil}, nobody},
+		"the term decides":              {view{waiting(4, 90), waiting(5, 9), waiting(0, 0)}, 1},
+		"then the index":                {view{waiting(5, 8), waiting(0, 0), waiting(5, 9)}, 2},
+		"then room":                     {view{full(5, 9), waiting(5, 9), waiting(5, 9)}, 1},
+		"but never before a log":        {view{waiting(5, 8), full(5, 9), waiting(5, 8)}, 1},
+		"one still runs":                {view{waiting(5, 9), waiting(5, 9), running(7)}, nobody},
+		"one is starting":               {view{waiting(5, 9), waiting(5, 9), running(0)}, nobody},
+		"a trusted majority":            {view{trusting(5, 8), waiting(5, 9), nil}, 1},
+		"a trusted minority":            {view{trusting(5, 9), nil, nil}, nobody},
+		"alone":                         {view{waiting(3, 3)}, 0},
+	} {
+		if got := c.view.founder(); got != c.want {
+			t.Errorf("%s: the founder is %d, want %d", name, got, c.want)
+		}
+	}
+}
+
+func TestWhoHoldsEveryWrite(t *testing.T) {
+	for name, c := range map[string]struct {
+		view   view
+		voters []uint64
+		want   bool
+	}{
+		"one of two voters":       {view{running(1), waiting(1, 1), nil}, []uint64{1, 2, 0}, true},
+		"one of three":            {view{running(1), waiting(1, 1), waiting(1, 1)}, []uint64{1, 2, 3}, false},
+		"a learner":               {view{running(1), waiting(1, 1), nil}, []uint64{0, 2, 0}, false},
+		"its partner is silent":   {view{running(1), nil, trusting(1, 1)}, []uint64{1, 2, 0}, false},
+		"its partner has founded": {view{running(1), running(8), nil}, []uint64{1, 2, 0}, false},
+	} {
+		if got := c.view.soleSurvivor(0, c.voters); got != c.want {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
+
+func TestWhenARunningMemberGivesUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		view   view
+		voters []uint64
+		want   bool
+	}{
+		"cut off":                       {view{running(1), nil, nil}, []uint64{1, 2, 3}, false},
+		"one restarted, one silent":     {view{running(1), waiting(1, 1), nil}, []uint64{1, 2, 3}, false},
+		"the same, and trusted":         {view{running(1), trusting(1, 1), nil}, []uint64{1, 2, 3}, true},
+		"both restarted":                {view{running(1), waiting(1, 1), waiting(0, 0)}, []uint64{1, 2, 3}, true},
+		"one of two voters restarted":   {view{running(1), waiting(1, 1), running(9)}, []uint64{1, 2, 0}, true},
+		"a learner whose founder waits": {view{running(9), waiting(1, 1), nil}, []uint64{0, 2, 0}, true},
+		"the others went on without it": {view{running(1), {Member: 8, Leading: true}, running(9)}, []uint64{1, 2, 3}, true},
+	} {
+		if got := c.view.doomed(c.voters); got != c.want {
+			t.Errorf("%s: doomed is %v", name, got)
+		}
+	}
+}

@@ -1,0 +1,70 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+
+	"heatsink/internal/fairness/split"
+	"heatsink/internal/rpc/wire"
+)
+
+// Leaders split for heat without asking anyone, each within its own credit. Control keeps the
+// table's partitions plus their credit within the limit, and steers the rest to where it is wanted.
+
+// maxReclaims is how many partitions are asked at a time to give up credit that others want.
+const maxReclaims = 16
+
+// splitLimit is the most partitions that splits for heat may leave a table with.
+func splitLimit(settings *wire.Settings, bytes int64) int {
+	needed := min(split.InitialPartitions(settings, 1), MaxPartitions)
+	return 1000 + 4*max(needed, int(uint64(max(bytes, 0))/settings.SplitBytes)+1)
+}
+
+// firstCredit hands out three quarters of the room, so that splits go on with control down.
+func firstCredit(settings *wire.Settings, partitions int) uint32 {
+	return uint32(max(0, splitLimit(settings, 0)-partitions) * 3 / 4 / partitions)
+}
+
+// grantCredit serves the table's partitions that have run out.
+func (s *Controller) grantCredit(t *table) {
+	var wanting, holding []*partition
+	var bytes int64
+	used, granting := 0, false
+	for p := range t.all() {
+		if p.standsIn() {
+			return // its pieces can't be counted yet
+		}
+		credit := p.route.Desc.SplitCredit
+		bytes, used = bytes+p.bytes, used+1+int(max(credit, p.granting))
+		switch {
+		case p.granting > 0: // it counts as spent, so it has to arrive
+			granting = true
+			s.setCredit(p, p.granting)
+		case p.wantsCredit:
+			wanting = append(wanting, p)
+		case credit > 0 && p.leader() != "":
+			holding = append(holding, p)
+		}
+	}
+	spare := splitLimit(t.Settings, bytes) - used
+	switch {
+	case len(wanting) == 0:
+		if !granting {
+			delete(s.wanting, t)
+		}
+	case spare > 0:
+		for _, p := range wanting[:min(len(wanting), spare)] {
+			p.granting = p.route.Desc.SplitCredit + uint32(max(1, spare/2/len(wanting)))
+			s.setCredit(p, p.granting)
+		}
+	default:
+		slices.SortStableFunc(holding, func(a, b *partition) int { return cmp.Compare(b.route.Desc.SplitCredit, a.route.Desc.SplitCredit) })
+		for _, p := range holding[:min(len(holding), maxReclaims)] {
+			s.setCredit(p, p.route.Desc.SplitCredit/4) // the rest is spare once its descriptor says so
+		}
+	}
+}
+
+func (s *Controller) setCredit(p *partition, credit uint32) {
+	s.ask(p, &wire.AdminOp{Generation: p.route.Desc.Generation, Kind: &wire.AdminOp_SetSplitCredit{SetSplitCredit: credit}})
+}

@@ -1,0 +1,139 @@
+package controller
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"heatsink/internal/control/placement"
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/rpc/wire"
+)
+
+// The catalog's keys. Each partition has a record of its own, so that a split or
+// a move costs the same however large its table is.
+const (
+	keyringKey      = "keys"
+	lostKey         = "lost"
+	nodePrefix      = "node/"      // address
+	tablePrefix     = "table/"     // ID
+	partitionPrefix = "partition/" // table ID, first hash
+	tombstonePrefix = "tombstone/" // ID
+)
+
+func tableKey(id uint64) string { return tablePrefix + keyspace.Format(id) }
+
+func partitionKey(id placement.ID) string {
+	return partitionPrefix + keyspace.Format(id.Table) + "/" + keyspace.Format(id.First)
+}
+
+type message interface{ MarshalVT() ([]byte, error) }
+
+func (s *Controller) takeRecords() map[string][]byte {
+	if len(s.dirty) == 0 {
+		return nil
+	}
+	records := make(map[string][]byte, len(s.dirty))
+	for key, m := range s.dirty {
+		if records[key] = nil; m != nil {
+			records[key], _ = m.MarshalVT() // generated code, which can't fail
+		}
+	}
+	s.dirty = map[string]message{}
+	return records
+}
+
+// Open returns the controller that these records describe.
+func Open(cfg Config, records map[string][]byte) (*Controller, error) {
+	s := &Controller{
+		cfg:    cfg,
+		tables: map[uint64]*table{}, byName: map[string]*table{}, nodes: map[string]*node{},
+		tombstones: map[uint64]struct{}{}, deletedBy: map[uint64]*wire.TableTombstone{},
+		unsettled: map[*table]struct{}{}, touched: map[*table]struct{}{}, wanting: map[*table]struct{}{},
+		dirty: map[string]message{}, placement: placement.New(cfg.Rand),
+	}
+	// Partitions come after their tables, and in hash order.
+	keys := slices.Sorted(maps.Keys(records))
+	for _, partitions := range []bool{false, true} {
+		for _, key := range keys {
+			if strings.HasPrefix(key, partitionPrefix) != partitions {
+				continue
+			}
+			if err := s.load(key, records[key]); err != nil {
+				return nil, fmt.Errorf("the catalog's record %q: %w", key, err)
+			}
+		}
+	}
+	if s.keyring == nil {
+		s.keyring = &wire.Keyring{Keys: []*wire.AccessKey{cfg.FirstKey}, Changed: 1}
+		s.dirty[keyringKey] = s.keyring
+	}
+	s.names = slices.Sorted(maps.Keys(s.byName))
+	slices.SortFunc(s.news.log, func(a, b notice) int { return cmp.Compare(a.cursor, b.cursor) })
+	s.news.cursor = max(s.news.cursor, s.keyring.Changed)
+	s.trimNews()
+	for _, t := range s.tables {
+		for p := range t.all() {
+			s.tellPlacement(p)
+		}
+		t.membersChanged, s.touched[t] = true, struct{}{}
+	}
+	return s, nil
+}
+
+func (s *Controller) load(key string, value []byte) (err error) {
+	switch prefix, rest, _ := strings.Cut(key, "/"); {
+	case key == keyringKey:
+		s.keyring = new(wire.Keyring)
+		return s.keyring.UnmarshalVT(value)
+	case key == lostKey:
+		var lost wire.LostStores
+		err, s.lost = lost.UnmarshalVT(value), lost.Stores
+	case prefix+"/" == nodePrefix:
+		n := &node{record: new(wire.NodeRecord)}
+		if err = n.record.UnmarshalVT(value); err == nil {
+			s.nodes[rest] = n
+			s.assess(n)
+		}
+	case prefix+"/" == tablePrefix:
+		t := &table{TableRecord: new(wire.TableRecord)}
+		if err = t.UnmarshalVT(value); err == nil {
+			s.enter(t)
+			s.news.add(t.notice())
+		}
+	case prefix+"/" == tombstonePrefix:
+		tombstone := new(wire.TableTombstone)
+		if err = tombstone.UnmarshalVT(value); err == nil {
+			s.remember(tombstone)
+		}
+	case prefix+"/" == partitionPrefix:
+		return s.loadPartition(rest, value)
+	default:
+		return errors.New("it was written by a later version of Heatsink")
+	}
+	return err
+}
+
+// loadPartition lets a partition reach to the last hash, until the next one cuts it short.
+func (s *Controller) loadPartition(name string, value []byte) error {
+	desc := new(wire.Descriptor)
+	_, hash, _ := strings.Cut(name, "/")
+	first, err := keyspace.Parse(hash)
+	if err := errors.Join(err, desc.UnmarshalVT(value)); err != nil {
+		return err
+	}
+	t := s.tables[desc.Table]
+	if t == nil {
+		return errors.New("its table is missing")
+	}
+	if before, ok := t.partitions.Get(first); ok {
+		before.span.Last = first - 1
+	}
+	p := &partition{table: t, span: keyspace.Range{First: first, Last: math.MaxUint64}, route: &wire.Route{Desc: desc}}
+	t.partitions.Set(p.span, p)
+	return nil
+}

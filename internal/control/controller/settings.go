@@ -1,0 +1,105 @@
+package controller
+
+import (
+	"cmp"
+	"regexp"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/fairness/split"
+	"heatsink/internal/rpc/wire"
+)
+
+// Tags that mean something to Heatsink.
+const (
+	ownTagPrefix  = "heatsink:"
+	partitionsTag = ownTagPrefix + "partitions"
+	reshapeTag    = ownTagPrefix + "reshape"
+)
+
+const (
+	// MaxPartitions is the most that a table's budget or its tag may call for.
+	// A slip of the finger shouldn't be able to fill every node's memory.
+	MaxPartitions = 10000
+	// maxBudget keeps sums of units far from overflowing.
+	maxBudget = 1 << 40
+	// DynamoDB's limits.
+	maxTags, maxTagKey, maxTagValue = 50, 128, 256
+)
+
+var validName = regexp.MustCompile(`^[\w.-]{3,255}$`)
+
+func invalid(format string, args ...any) error {
+	return status.Errorf(codes.InvalidArgument, format, args...)
+}
+
+// settings returns what the table's partitions must log, but for its version.
+func (p Policy) settings(t *wire.Table) *wire.Settings {
+	return &wire.Settings{
+		ReadBudget:   cmp.Or(t.Billing.ReadUnits, p.DefaultBudget),
+		WriteBudget:  cmp.Or(t.Billing.WriteUnits, p.DefaultBudget),
+		Ceiling:      p.Ceiling,
+		ReshapeOff:   t.Tags[reshapeTag] == "off",
+		SplitBytes:   p.SplitBytes,
+		TtlAttribute: t.TtlAttribute,
+		Deleted:      t.Status == wire.Table_DELETING,
+	}
+}
+
+// check returns what is wrong with a table as its owner has described it.
+func (p Policy) check(t *wire.Table) error {
+	switch b := t.Billing; {
+	case !validName.MatchString(t.Name):
+		return invalid("a table's name must be 3 to 255 letters, digits or _.-")
+	case t.PartitionKey.GetName() == "":
+		return invalid("a table needs a partition key")
+	case b == nil || !b.PayPerRequest && (b.ReadUnits == 0 || b.WriteUnits == 0):
+		return invalid("a PROVISIONED table needs ReadCapacityUnits and WriteCapacityUnits of at least 1")
+	case max(b.ReadUnits, b.WriteUnits) > maxBudget:
+		return status.Errorf(codes.ResourceExhausted, "a budget may be at most %d units a second", maxBudget)
+	case len(t.Tags) > maxTags:
+		return invalid("a table may have at most %d tags", maxTags)
+	}
+	for key, value := range t.Tags {
+		if err := checkTag(key, value); err != nil {
+			return err
+		}
+	}
+	settings := p.settings(t)
+	if needed := split.InitialPartitions(settings, 1); needed > MaxPartitions && (!settings.ReshapeOff || t.Tags[partitionsTag] == "") {
+		return status.Errorf(codes.ResourceExhausted,
+			"budgets of %d reads and %d writes a second need %d partitions at a ceiling of %d, and the limit is %d: lower them, or raise control's --ceiling",
+			settings.ReadBudget, settings.WriteBudget, needed, p.Ceiling, MaxPartitions)
+	}
+	return nil
+}
+
+func checkTag(key, value string) error {
+	switch {
+	case key == "" || utf8.RuneCountInString(key) > maxTagKey || utf8.RuneCountInString(value) > maxTagValue:
+		return invalid("a tag needs a key of 1 to %d characters, and a value of at most %d", maxTagKey, maxTagValue)
+	case key == partitionsTag:
+		if n, err := strconv.Atoi(value); err != nil || n < 1 || n > MaxPartitions {
+			return invalid("the tag %s must be a number from 1 to %d, not %q", key, MaxPartitions, value)
+		}
+	case key == reshapeTag:
+		if value != "on" && value != "off" {
+			return invalid("the tag %s must be on or off, not %q", key, value)
+		}
+	case strings.HasPrefix(key, ownTagPrefix):
+		return invalid("unknown tag %s: Heatsink's own are %s and %s", key, partitionsTag, reshapeTag)
+	}
+	return nil
+}
+
+// initialPartitions is for a table that has passed check.
+func initialPartitions(t *wire.Table, settings *wire.Settings) int {
+	if n, err := strconv.Atoi(t.Tags[partitionsTag]); err == nil {
+		return n
+	}
+	return split.InitialPartitions(settings, 1)
+}

@@ -1,0 +1,185 @@
+package expr
+
+import (
+	"slices"
+
+	"heatsink/internal/data/item"
+)
+
+// ErrTooLarge is the error of an update whose result would pass item.MaxSize.
+const ErrTooLarge item.Invalid = "Item size to update has exceeded the maximum allowed size"
+
+const (
+	errMissingOperand item.Invalid = "The provided expression refers to an attribute that does not exist in the item"
+	errOperandType    item.Invalid = "An operand in the update expression has an incorrect data type"
+	errPath           item.Invalid = "The document path provided in the update expression is invalid for update"
+)
+
+// maxBytesHandled bounds the values that one update may copy. A short expression
+// can name a large attribute hundreds of times, and every replica would build
+// the whole result only to find it too large.
+const maxBytesHandled = 16 * item.MaxSize
+
+// CheckUpdate fails if the update would change the primary key, make an attribute
+// that no item may have, or has actions that overlap.
+func CheckUpdate(update Expr, schema item.Schema) error {
+	for _, action := range update.args {
+		switch path := action.arg(0).path; {
+		case len(path) == 0:
+		case schema.IsKey(path[0].name):
+			return item.BadParameter("Cannot update attribute %s. This attribute is part of the key", path[0].name)
+		case len(path[0].name) > item.MaxNameBytes:
+			return item.ErrNameTooLong
+		}
+	}
+	return checkApart(update.targets(true))
+}
+
+// Touched returns the paths of an update's actions: what UPDATED_OLD returns.
+func (e Expr) Touched() Projection { return projectionOf(e.targets(true)) }
+
+// Written is Touched without the paths that are removed: what UPDATED_NEW returns.
+func (e Expr) Written() Projection { return projectionOf(e.targets(false)) }
+
+func (e Expr) targets(removedToo bool) []Path {
+	paths := make([]Path, 0, len(e.args))
+	for _, action := range e.args {
+		if removedToo || action.op != Remove {
+			paths = append(paths, action.arg(0).path)
+		}
+	}
+	return paths
+}
+
+// Apply evaluates an update. Every operand and list index refers to the item as
+// it was before, so the order of the actions doesn't matter. Errors are item.Invalid.
+func (e Expr) Apply(it item.Item) (item.Item, error) {
+	u := updater{old: it}
+	edits := make([]edit, len(e.args))
+	for i, action := range e.args {
+		v, err := u.outcome(action)
+		if err != nil {
+			return nil, err
+		}
+		edits[i] = edit{action.arg(0).path, v}
+		if len(edits[i].path) == 0 {
+			return nil, errPath
+		}
+		if v.Exists() && len(edits[i].path)-1+v.Depth() > item.MaxDepth {
+			return nil, item.ErrTooDeep
+		}
+	}
+	sortEdits(edits)
+	v, err := rewrite(item.Map(it), edits, 0)
+	if err == nil && v.Attributes().Size() > item.MaxSize {
+		return nil, ErrTooLarge
+	}
+	return v.Attributes(), err
+}
+
+type updater struct {
+	old     item.Item
+	handled int // bytes
+}
+
+// outcome returns what an action leaves at its path.
+func (u *updater) outcome(action Expr) (item.Value, error) {
+	if action.op == Remove {
+		return item.Value{}, nil
+	}
+	v, err := u.evaluate(action.arg(1))
+	if err != nil || action.op == Set {
+		return v, err
+	}
+	switch old := action.arg(0).path.in(u.old); {
+	case old.Exists() && old.Type != v.Type:
+	case action.op == Add && v.Type == item.N:
+		return item.Add(old, v) // an absent number counts as zero
+	case action.op == Add && v.Type.IsSet():
+		return item.Union(v, old), nil
+	case action.op == Add && v.Type == item.L: // only AttributeUpdates allows this
+		return item.Concat(old, v), nil
+	case action.op == Delete && v.Type.IsSet():
+		return item.Difference(old, v), nil
+	}
+	return item.Value{}, errOperandType
+}
+
+func (u *updater) evaluate(e Expr) (v item.Value, err error) {
+	switch e.op {
+	case IfNotExists:
+		if v = e.arg(0).operand(u.old); !v.Exists() {
+			return u.evaluate(e.arg(1))
+		}
+	case ListAppend, Plus, Minus:
+		v, err = u.combine(e)
+	default:
+		if v = e.operand(u.old); !v.Exists() {
+			err = errMissingOperand
+		}
+	}
+	if u.handled += len(v.Bytes()); u.handled > maxBytesHandled {
+		return item.Value{}, ErrTooLarge
+	}
+	return v, err
+}
+
+func (u *updater) combine(e Expr) (item.Value, error) {
+	a, err := u.evaluate(e.arg(0))
+	if err != nil {
+		return a, err
+	}
+	b, err := u.evaluate(e.arg(1))
+	switch {
+	case err != nil:
+		return b, err
+	case a.Type != b.Type:
+	case e.op == ListAppend && a.Type == item.L:
+		return item.Concat(a, b), nil
+	case e.op == Plus && a.Type == item.N:
+		return item.Add(a, b)
+	case e.op == Minus && a.Type == item.N:
+		return item.Subtract(a, b)
+	}
+	return item.Value{}, errOperandType
+}
+
+// rewrite makes sorted edits in v, which their paths all reach after depth steps.
+// Each map and list on the way is copied once, however many edits lie in it.
+func rewrite(v item.Value, edits []edit, depth int) (item.Value, error) {
+	if len(edits) == 0 {
+		return v, nil
+	}
+	if len(edits[0].path) == depth {
+		return edits[0].value, nil
+	}
+	var attributes []item.Attribute
+	var elements []item.Value
+	if v.Type == item.L {
+		elements = slices.Collect(v.Elements())
+	}
+	length := len(elements)
+	for s, below := range branches(edits, depth) {
+		if s.inList() && v.Type != item.L || !s.inList() && v.Type != item.M {
+			return item.Value{}, errPath
+		}
+		var old item.Value
+		if len(below[0].path) > depth+1 {
+			old = s.from(v)
+		}
+		switch part, err := rewrite(old, below, depth+1); {
+		case err != nil:
+			return part, err
+		case !s.inList():
+			attributes = append(attributes, item.Attribute{Name: s.name, Value: part})
+		case s.index < length:
+			elements[s.index] = part
+		default:
+			elements = append(elements, part)
+		}
+	}
+	if v.Type == item.L {
+		return item.List(elements...), nil
+	}
+	return item.Map(v.Attributes().With(attributes...)), nil
+}

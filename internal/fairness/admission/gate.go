@@ -1,0 +1,171 @@
+// Package admission decides which requests a leader serves, so that a hot key costs only itself.
+//
+// A request must pass four limits: the node's capacity, its partition's ceiling, the work
+// already in flight, and its table's budget. At each, it must leave more for others the
+// hotter its key is (package heat). A hot key that finds a limit's level below
+// its grade is refused. An ordinary key rarely meets a limit, and then waits, ahead of every
+// hot key. journal/admission.md has the reasons.
+//
+// A Gate belongs to one single-threaded shard. It has no clock, goroutine or socket, and
+// a table without traffic costs it no ticks, no messages and next to no memory.
+package admission
+
+import (
+	"container/heap"
+	"time"
+
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/fairness/budget"
+	"heatsink/internal/fairness/heat"
+	"heatsink/internal/fairness/split"
+	"heatsink/internal/rpc/wire"
+)
+
+// A Host is the shard that owns a Gate. Its methods may call back into the Gate,
+// except for MintUntil and Send.
+type Host interface {
+	// MintUntil says until when this node is sure to be the partition's only minter.
+	// It is asked often, and may return an earlier time than before (at a handover).
+	MintUntil(table, partition uint64) time.Duration
+	// Send may lose or delay the message, but must not deliver it twice.
+	Send(address string, table uint64, m *wire.AdmissionMessage)
+	// Resolve ends the wait of a ticket. It is called only from Tick.
+	Resolve(t *Ticket, d Decision)
+	// Split asks for a split for heat. It is called only from Tick, and again
+	// every second or two for as long as the split is wanted and hasn't happened.
+	Split(table, partition uint64, plan split.Plan)
+}
+
+// Config says who a Gate is.
+type Config struct {
+	Address string         // of this node, as directories name it
+	Boot    uint64         // differs from one run of the process, and so of its clock, to the next
+	Hints   *heat.Bulletin // shared by the node's shards
+	Minted  Ledger         // may be nil
+}
+
+// A Ledger is told of each stretch of time for which a range's slice is minted.
+// No one node can tell that a token is minted only once; whoever keeps a ledger for all of them can.
+type Ledger func(table uint64, hashes keyspace.Range, from, to time.Duration)
+
+// Counters count requests since the process started, apart from Units and Borrowed.
+type Counters struct {
+	Admitted uint64
+	Waited   uint64
+	Refused  [wire.Refusal_BUSY + 1]uint64 // by cause
+	Units    uint64                        // admitted
+	Borrowed float64                       // tokens received from the pool
+}
+
+// A Gate admits requests to the partitions that one shard leads.
+type Gate struct {
+	cfg      Config
+	host     Host
+	tables   map[uint64]*Table
+	agenda   agenda
+	counters Counters
+	// Calls that the host is owed. They are made last, since the host may call back.
+	owed []func()
+}
+
+// New returns a Gate with no tables.
+func New(cfg Config, host Host) *Gate {
+	return &Gate{cfg: cfg, host: host, tables: map[uint64]*Table{}}
+}
+
+// Table returns the table's admission on this node, and creates it if need be.
+func (g *Gate) Table(id uint64) *Table {
+	t := g.tables[id]
+	if t == nil {
+		t = &Table{gate: g, id: id, due: budget.Never}
+		g.tables[id] = t
+	}
+	return t
+}
+
+// Drop forgets a table. Its waiting tickets resolve as NotLed.
+func (g *Gate) Drop(now time.Duration, id uint64) {
+	if t := g.tables[id]; t != nil {
+		for len(t.led) > 0 {
+			t.Resign(now, t.led[0].desc.Id)
+		}
+		delete(g.tables, id)
+	}
+}
+
+// Receive takes a message from the node at this address.
+func (g *Gate) Receive(now time.Duration, from string, table uint64, m *wire.AdmissionMessage) {
+	if t := g.tables[table]; t != nil && len(t.led) > 0 && t.settings != nil {
+		t.wake(now)
+		t.receive(now, from, m)
+		t.exchange(now)
+	} else if m.Kind == wire.AdmissionMessage_CALL {
+		g.host.Send(from, table, budget.Decline(m))
+	}
+}
+
+// NextTick says when Tick next has work, which may be at once. Any call can change it.
+func (g *Gate) NextTick() (at time.Duration, ok bool) {
+	if len(g.agenda) == 0 {
+		return 0, false
+	}
+	return g.agenda[0].due, true
+}
+
+// Tick does whatever is due. An early call costs next to nothing.
+func (g *Gate) Tick(now time.Duration) {
+	var due []*Table
+	for len(g.agenda) > 0 && g.agenda[0].due <= now {
+		t := heap.Pop(&g.agenda).(*Table)
+		t.due = budget.Never
+		due = append(due, t)
+	}
+	for _, t := range due {
+		t.tick(now)
+	}
+	owed := g.owed
+	g.owed = nil
+	for _, call := range owed {
+		call()
+	}
+}
+
+// Counters returns the totals over all tables, dropped ones included.
+func (g *Gate) Counters() Counters { return g.counters }
+
+// schedule makes sure that the table is ticked by this time.
+func (t *Table) schedule(at time.Duration) {
+	if at >= t.due {
+		return
+	}
+	listed := t.due != budget.Never
+	t.due = at
+	if listed {
+		heap.Fix(&t.gate.agenda, t.place)
+	} else {
+		heap.Push(&t.gate.agenda, t)
+	}
+}
+
+// An agenda is a heap of the tables that need a tick, soonest first.
+type agenda []*Table
+
+func (a agenda) Len() int           { return len(a) }
+func (a agenda) Less(i, j int) bool { return a[i].due < a[j].due }
+
+func (a agenda) Swap(i, j int) {
+	a[i], a[j] = a[j], a[i]
+	a[i].place, a[j].place = i, j
+}
+
+func (a *agenda) Push(t any) {
+	t.(*Table).place = len(*a)
+	*a = append(*a, t.(*Table))
+}
+
+func (a *agenda) Pop() any {
+	last := len(*a) - 1
+	t := (*a)[last]
+	(*a)[last], *a = nil, (*a)[:last]
+	return t
+}

@@ -1,0 +1,370 @@
+package admission_test
+
+import (
+	"testing"
+	"time"
+
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/fairness/admission"
+	"heatsink/internal/fairness/budget"
+	"heatsink/internal/fairness/split"
+	"heatsink/internal/rpc/wire"
+)
+
+// A lone node leads the one partition of a table, which has been idle for a minute.
+type lone struct {
+	*admission.Table
+	gate     *admission.Gate
+	now      time.Duration
+	lease    time.Duration
+	resolved map[*admission.Ticket]admission.Decision
+	fresh    uint64
+}
+
+var whole = &wire.Descriptor{Id: 1, Last: keyspace.All.Last}
+
+func newLone(rate, ceiling uint64) *lone {
+	n := &lone{now: time.Minute, lease: budget.Never, resolved: map[*admission.Ticket]admission.Decision{}, fresh: 1000}
+	n.gate = admission.New(admission.Config{Address: "a", Boot: 1}, n)
+	n.Table = n.gate.Table(1)
+	n.Configure(0, &wire.Settings{Version: 1, ReadBudget: rate, WriteBudget: rate, Ceiling: ceiling})
+	n.Lead(0, whole, 0, 0)
+	return n
+}
+
+func (n *lone) MintUntil(_, _ uint64) time.Duration                { return n.lease }
+func (n *lone) Send(string, uint64, *wire.AdmissionMessage)        {}
+func (n *lone) Split(_, _ uint64, _ split.Plan)                    {}
+func (n *lone) Resolve(tk *admission.Ticket, d admission.Decision) { n.resolved[tk] = d }
+
+func (n *lone) pass(d time.Duration) {
+	end := n.now + d
+	for at, ok := n.gate.NextTick(); ok && at <= end; at, ok = n.gate.NextTick() {
+		n.now = max(n.now, at)
+		n.gate.Tick(n.now)
+	}
+	n.now = end
+}
+
+func (n *lone) offer(req *wire.Request, pressure float64) (*admission.Ticket, admission.Decision) {
+	tk := new(admission.Ticket)
+	return tk, n.Admit(n.now, tk, req, pressure)
+}
+
+func write(hash uint64, units uint32) *wire.Request {
+	return &wire.Request{Hash: hash, Kind: wire.Request_WRITE, Units: units}
+}
+
+// cold writes to a key never seen before.
+func (n *lone) cold(units uint32) (*admission.Ticket, admission.Decision) {
+	n.fresh++
+	return n.offer(write(n.fresh, units), 0)
+}
+
+// drain serves cold writes until one has to wait, and counts them.
+func (n *lone) drain(used uint32, limit int) (admitted int) {
+	for ; admitted < limit; admitted++ {
+		tk, d := n.cold(1)
+		if d.Verdict != admission.Admitted {
+			break
+		}
+		n.Finish(n.now, tk, used)
+	}
+	return admitted
+}
+
+// flood serves one key until it is refused.
+func (n *lone) flood(hash uint64) admission.Decision {
+	for {
+		tk, d := n.offer(write(hash, 1), 0)
+		switch d.Verdict {
+		case admission.Refused:
+			return d
+		case admission.Admitted:
+			n.Finish(n.now, tk, 1)
+		}
+	}
+}
+
+func want[T comparable](t *testing.T, what string, got, want T) {
+	t.Helper()
+	if got != want {
+		t.Errorf("%s: got %v, want %v", what, got, want)
+	}
+}
+
+func TestIdlenessSavesUpLessThanASecond(t *testing.T) {
+	if n := newLone(100, 10000).drain(1, 1000); n < 75 || n > 80 {
+		t.Errorf("%d admitted at once on a budget of 100", n)
+	}
+	want(t, "admitted at once under a ceiling of 100", newLone(10000, 100).drain(1, 1000), 50)
+}
+
+func TestRefusalsNameTheirCause(t *testing.T) {
+	for _, c := range []struct {
+		rate, ceiling uint64
+		cause         wire.Refusal
+	}{{100, 10000, wire.Refusal_TABLE_BUDGET}, {10000, 100, wire.Refusal_PARTITION_CEILING}} {
+		n := newLone(c.rate, c.ceiling)
+		want(t, "a hot key", n.flood(7).Cause, wire.Refusal_HOT_KEY)
+		if served := n.drain(1, 1000); served < 12 {
+			t.Errorf("the hot key left room for only %d cold requests", served)
+		}
+		var last *admission.Ticket
+		for range 1000 {
+			last, _ = n.cold(1)
+		}
+		n.pass(time.Millisecond)
+		for range 3000 { // whatever is admitted finishes
+			for tk, d := range n.resolved {
+				if d.Verdict == admission.Admitted {
+					n.Finish(n.now, tk, 1)
+					delete(n.resolved, tk)
+				}
+			}
+			n.pass(time.Millisecond)
+		}
+		want(t, "the last of too many cold keys", n.resolved[last].Cause, c.cause)
+	}
+}
+
+func TestPressureRefusesTheHottestFirst(t *testing.T) {
+	n := newLone(10000, 10000)
+	for range 100 {
+		tk, _ := n.offer(write(7, 1), 0)
+		n.Finish(n.now, tk, 1)
+	}
+	_, hot := n.offer(write(7, 1), 0.8)
+	_, cold := n.offer(write(8, 1), 0.8)
+	_, full := n.offer(write(9, 1), 1)
+	want(t, "hot", hot.Cause, wire.Refusal_HOT_KEY)
+	want(t, "cold", cold.Verdict, admission.Admitted)
+	want(t, "cold, with no capacity left", full.Cause, wire.Refusal_BUSY)
+}
+
+func TestAReplayCostsTheCeilingButNotTheBudget(t *testing.T) {
+	want(t, "replays on a budget of 10, under a ceiling of 1,000", newLone(10, 1000).drain(0, 1000), 500)
+}
+
+func TestNothingIsMintedWithoutALease(t *testing.T) {
+	n := newLone(100, 10000)
+	n.lease = n.now - budget.Life
+	want(t, "admitted", n.drain(1, 1000), 0)
+	n.pass(time.Second)
+	n.lease = budget.Never
+	want(t, "admitted for the time without one", n.drain(1, 1000), 0)
+}
+
+func TestAShortLapseOfTheLeaseIsMadeUp(t *testing.T) {
+	n := newLone(100, 10000)
+	n.lease = n.now - budget.Life/2
+	during := n.drain(1, 1000)
+	n.lease = budget.Never
+	n.pass(time.Millisecond)
+	if after := n.drain(1, 1000); during > 40 || during+after < 70 || during+after > 81 {
+		t.Errorf("%d were admitted during the lapse, and %d after it", during, after)
+	}
+}
+
+func TestASuccessorStartsEmptyAndInDebt(t *testing.T) {
+	n := newLone(100, 10000)
+	n.Lead(n.now, whole, n.now+time.Second, 150)
+	tk, d := n.cold(1)
+	want(t, "at first", d.Verdict, admission.Waiting)
+	n.pass(time.Second)
+	want(t, "resolved before it may mint", len(n.resolved), 0)
+	n.pass(50 * time.Millisecond)
+	want(t, "then", n.resolved[tk], admission.Decision{})
+	want(t, "debt to log", tk.Debt, 150)
+	n.Finish(n.now, tk, 1)
+
+	n.pass(2 * time.Second)
+	tk, _ = n.cold(1)
+	want(t, "debt, two idle seconds later", tk.Debt, 0)
+}
+
+func TestATruePriceIsPaidAndRemembered(t *testing.T) {
+	n := newLone(100, 10000)
+	tk, _ := n.offer(write(7, 1), 0)
+	want(t, "repriced", n.Reprice(n.now, tk, 30).Verdict, admission.Admitted)
+	n.Finish(n.now, tk, 30)
+
+	tk, _ = n.offer(write(7, 1), 0)
+	want(t, "paid up front the next time", tk.Units, 30)
+	n.Finish(n.now, tk, 2) // the item has shrunk
+	if left := n.drain(1, 1000); left < 80-32-5 || left > 80-32 {
+		t.Errorf("%d tokens are left of 80, after spending 32", left)
+	}
+}
+
+func TestAStallCannotStoreUpABurst(t *testing.T) {
+	n := newLone(1000, 10000)
+	admitted := 0
+	for range 1000 { // nothing finishes
+		if _, d := n.cold(1); d.Verdict == admission.Admitted {
+			admitted++
+		}
+		n.pass(time.Millisecond)
+	}
+	want(t, "in flight", admitted+len(n.resolved), 200)
+}
+
+func TestAHotKeyHasBoundedWorkInFlight(t *testing.T) {
+	n := newLone(10000, 500)
+	admitted := 0
+	for range 100 {
+		if _, d := n.offer(write(7, 1), 0); d.Verdict == admission.Admitted {
+			admitted++
+		}
+	}
+	want(t, "in flight, besides its first request, which left only a glimpse", admitted-1, 50)
+	_, d := n.cold(1)
+	want(t, "its neighbour", d.Verdict, admission.Admitted)
+}
+
+func TestScansYield(t *testing.T) {
+	n := newLone(10000, 100)
+	n.flood(7)
+	tk, d := n.offer(&wire.Request{Kind: wire.Request_SCAN, Units: 1}, 0)
+	want(t, "while a key is being refused", d.Verdict, admission.Waiting)
+	n.pass(time.Second)
+	d, resolved := n.resolved[tk]
+	want(t, "admitted afterwards", resolved && d.Verdict == admission.Admitted, true)
+}
+
+func TestWaitingRequestsFollowASplitAndLeaveWithTheLeadership(t *testing.T) {
+	n := newLone(10000, 2)
+	n.drain(1, 1000)
+	low, _ := n.offer(write(1, 1), 0)
+	high, _ := n.offer(write(1<<63, 1), 0)
+	n.Reshape(n.now, &wire.Descriptor{Id: 1, Last: 1<<63 - 1}, &wire.Descriptor{Id: 2, First: 1 << 63, Last: keyspace.All.Last})
+	n.Resign(n.now, 1)
+	n.pass(time.Second)
+	want(t, "resolved", len(n.resolved), 3)
+	want(t, "in the piece that is gone", n.resolved[low].Verdict, admission.NotLed)
+	want(t, "in the other", n.resolved[high].Verdict, admission.Admitted)
+}
+
+func TestANewLeaderTakesTheRoutersWord(t *testing.T) {
+	n := newLone(1000, 1000)
+	n.Lead(n.now, whole, n.now, 0)
+	n.pass(50 * time.Millisecond)
+	req := write(7, 1)
+	req.Heat = 500
+	hot, _ := n.offer(req, 0)
+	cold, _ := n.cold(1)
+	want(t, "the hot key's first request is hot", hot.Hot, true)
+	want(t, "a cold key's is", cold.Hot, false)
+	want(t, "the top key", n.TopKeys(1)[0].Hash, 7)
+}
+
+func TestABacklogIsServedOldestFirstAndIsNoFlood(t *testing.T) {
+	n := newLone(1e6, 500)
+	n.Lead(n.now, whole, n.now, 0)
+	for range 4 { // one key's, over the three seconds of an outage
+		req := write(7, 1)
+		req.WaitedMs = 2000
+		for range 100 {
+			n.cold(1)
+		}
+		tk, _ := n.offer(req, 0)
+		n.pass(40 * time.Millisecond)
+		d, decided := n.resolved[tk]
+		want(t, "an old request went ahead of the fresh ones", decided && d.Verdict == admission.Admitted, true)
+		want(t, "it is hot", tk.Hot, false)
+		for tk := range n.resolved {
+			n.Finish(n.now, tk, 1)
+		}
+	}
+}
+
+func TestANewLeaderServesAHotKeyBelowTheCeilingAtOnce(t *testing.T) {
+	n := newLone(1e6, 500)
+	n.Lead(n.now, whole, n.now, 0)
+	for i := range 1000 {
+		n.pass(3 * time.Millisecond)
+		req := write(7, 1)
+		req.Heat = 1600
+		tk, d := n.offer(req, 0)
+		if d.Verdict != admission.Admitted {
+			t.Fatalf("request %d: %+v", i, d)
+		}
+		n.Finish(n.now, tk, 1)
+	}
+}
+
+func BenchmarkAdmit(b *testing.B) {
+	for name, keys := range map[string]uint64{"cold": 1 << 40, "hot": 300} {
+		b.Run(name, func(b *testing.B) {
+			n, req := newLone(1e9, 1e9), write(0, 1)
+			var tk admission.Ticket
+			for i := uint64(0); b.Loop(); i++ {
+				n.now += 10 * time.Microsecond
+				req.Hash = i % keys * 0x9e3779b97f4a7c15
+				n.Admit(n.now, &tk, req, 0)
+				n.Finish(n.now, &tk, 1)
+				n.gate.Tick(n.now)
+			}
+		})
+	}
+}
+
+// Each partition's work in flight is small, but a node may lead many, and a stall holds them all.
+func TestAStallOfManyPartitionsIsMadeUpFor(t *testing.T) {
+	const rate, partitions = 1000, 16
+	n := newLone(rate, 10000)
+	var pieces []*wire.Descriptor
+	for i, r := range keyspace.All.Divide(partitions) {
+		pieces = append(pieces, &wire.Descriptor{Id: uint64(i + 1), First: r.First, Last: r.Last})
+	}
+	n.Reshape(n.now, pieces...)
+	var flying []*admission.Ticket
+	// step offers twice the budget for a millisecond, and counts the requests that end.
+	step := func(stalled bool) (done int) {
+		for range 2 {
+			n.fresh += 0x9e3779b97f4a7c15
+			if tk, d := n.offer(write(n.fresh, 1), 0); d.Verdict == admission.Admitted {
+				flying = append(flying, tk)
+			}
+		}
+		n.pass(time.Millisecond)
+		for tk, d := range n.resolved {
+			if d.Verdict == admission.Admitted {
+				flying = append(flying, tk)
+			}
+		}
+		if clear(n.resolved); stalled {
+			return 0
+		}
+		for _, tk := range flying {
+			n.Finish(n.now, tk, 1)
+		}
+		done, flying = len(flying), nil
+		return done
+	}
+	for range 2000 {
+		step(true)
+	}
+	done := 0
+	for range 10_000 {
+		done += step(false)
+	}
+	if done > 11*rate || done < 10*rate {
+		t.Errorf("%d writes were done in the 10 s after a stall, on a budget of %d", done, rate)
+	}
+}
+
+func TestSmallRequestsDoNotOvertakeAnOlderOneOfSeveralUnits(t *testing.T) {
+	for limit, n := range map[string]*lone{"budget": newLone(100, 1e6), "ceiling": newLone(1e6, 100)} {
+		n.Lead(n.now, whole, n.now, 0)
+		req := write(7, 3)
+		req.WaitedMs = 1000
+		tk, _ := n.offer(req, 0)
+		for range 10 {
+			n.cold(1)
+		}
+		n.pass(35 * time.Millisecond)
+		_, served := n.resolved[tk]
+		want(t, "the first three tokens of the "+limit+" went to it", served, true)
+	}
+}

@@ -1,0 +1,84 @@
+package admission_test
+
+import (
+	"testing"
+	"time"
+
+	"heatsink/internal/fairness/admission"
+	"heatsink/internal/rpc/wire"
+)
+
+// behindABacklog has a new leader's cold keys alone ask for more than its ceiling of 100, while
+// each busy key asks 20 times a second. It counts each one's requests served from 0.75 s to 2 s.
+func behindABacklog(busyKeys uint64, stamp func(*wire.Request)) (served map[uint64]int) {
+	n := newLone(1e6, 100)
+	n.Lead(n.now, whole, n.now, 0)
+	keys, served := map[*admission.Ticket]uint64{}, map[uint64]int{}
+	for step := range 40 {
+		finish := func(tk *admission.Ticket, d admission.Decision) {
+			if key, busy := keys[tk]; busy && step >= 15 && d.Verdict == admission.Admitted {
+				served[key]++
+			}
+			n.Finish(n.now, tk, 1)
+		}
+		for range 6 {
+			finish(n.cold(1))
+		}
+		for key := range busyKeys {
+			req := write(key, 1)
+			stamp(req)
+			tk, d := n.offer(req, 0)
+			keys[tk] = key
+			finish(tk, d)
+		}
+		n.pass(50 * time.Millisecond)
+		for tk, d := range n.resolved {
+			finish(tk, d)
+		}
+		clear(n.resolved)
+	}
+	return served
+}
+
+var pasts = map[string]func(*wire.Request){
+	"unknown": func(*wire.Request) {},
+	"steady":  func(req *wire.Request) { req.Usual = 20 },
+	"hot":     func(req *wire.Request) { req.Heat = 100 },
+}
+
+func TestABacklogShutsOutNoKey(t *testing.T) {
+	for past, stamp := range pasts {
+		served, total := behindABacklog(6, stamp), 0
+		for _, n := range served {
+			total += n
+		}
+		// The ration is 10 a second, and can be drawn a second in advance.
+		if len(served) != 6 || total > 23 {
+			t.Errorf("%s keys were served %v times", past, served)
+		}
+	}
+}
+
+func TestACrowdOfBusyKeysGetsNoReprieve(t *testing.T) {
+	want(t, "hot keys served ahead of the backlog", len(behindABacklog(100, pasts["hot"])), 0)
+}
+
+func TestAtANewLeaderASteadyKeysFirstRequestKeepsItsPlace(t *testing.T) {
+	n := newLone(1e6, 100)
+	n.Lead(n.now, whole, n.now, 0)
+	var steady []*admission.Ticket
+	for range 3 {
+		for range 10 {
+			n.cold(1)
+		}
+		req := write(7, 1)
+		req.Usual = 20
+		tk, _ := n.offer(req, 0)
+		steady = append(steady, tk)
+		n.pass(50 * time.Millisecond)
+	}
+	for i, tk := range steady { // 15 tokens have come
+		_, served := n.resolved[tk]
+		want(t, "served", served, i == 0)
+	}
+}

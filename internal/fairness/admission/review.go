@@ -1,0 +1,179 @@
+package admission
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"heatsink/internal/fairness/budget"
+	"heatsink/internal/fairness/heat"
+	"heatsink/internal/fairness/split"
+)
+
+const (
+	// reviewGap is how often a table with traffic measures its partitions and advises routers.
+	reviewGap = 250 * time.Millisecond
+	// Reviews fall on multiples of reviewGrid, so that one wake-up of a quiet node serves many tables.
+	reviewGrid = reviewGap / 5
+	// loadSmoothing is the weight of the latest review in a partition's rates.
+	loadSmoothing = 0.5
+	// A table counts as contended for this long after a refusal.
+	contention = 5 * time.Second
+	// A budget counts as spent for spentFor after its level was seen below spentLevel.
+	spentLevel = heat.MaxGrade
+	spentFor   = 2 * reviewGap
+	// idleAfter is how long a table stays live without traffic. It must exceed
+	// budget.Life, or tokens would be dropped with it.
+	idleAfter = 5 * budget.Life
+)
+
+// A load is a partition's reads or its writes, in units.
+type load struct {
+	offered, admitted            float64 // since the last review; offered includes what routers shed
+	offeredCold, demandCold      float64 // the parts that belong to no tracked key
+	demand, served               float64 // a second
+	allowance                    float64 // its parent's served, which stands in for its own at first
+	lightInFlight, heavyInFlight float64
+	calmUntil                    time.Duration // the last request that found no limit near
+}
+
+// Status is what a leader's admission knows of its partition.
+type Status struct {
+	Load        float64 // units admitted a second
+	Demand      float64 // units offered a second, counting those that routers shed
+	SplitReason string  // the latest decision to split for heat, or not to
+	WantsCredit bool
+}
+
+// Status describes a partition that is led here.
+func (t *Table) Status(partition uint64) Status {
+	if p := t.find(partition); p != nil {
+		return p.status
+	}
+	return Status{}
+}
+
+// A KeyStatus describes a busy key. Rates are in units a second.
+type KeyStatus struct {
+	Hash           uint64
+	Hot            bool
+	Demand, Served float64
+}
+
+// TopKeys returns up to n of the table's keys on this node, the most wanted first.
+func (t *Table) TopKeys(n int) []KeyStatus {
+	if t.live == nil {
+		return nil
+	}
+	var keys []KeyStatus
+	for k := range t.live.keys.Keys() {
+		keys = append(keys, KeyStatus{
+			Hash: k.Hash, Hot: k.Rank.Hot,
+			Demand: k.Demand(heat.Read) + k.Demand(heat.Write), Served: k.Served(heat.Read) + k.Served(heat.Write),
+		})
+	}
+	slices.SortFunc(keys, func(a, b KeyStatus) int { return cmp.Compare(b.Demand, a.Demand) })
+	return keys[:min(n, len(keys))]
+}
+
+func (l *live) nextReview() time.Duration { return l.reviewed.Truncate(reviewGrid) + reviewGap }
+
+func (t *Table) review(now time.Duration) {
+	l := t.live
+	period := now - l.reviewed
+	l.reviewed = now
+	for kind := range heat.Kinds {
+		if l.accounts[kind].Level(now) < spentLevel {
+			l.spentUntil[kind], l.contendedUntil = now+spentFor, now+contention
+		}
+	}
+	l.keys.Age(now)
+	t.advise(now)
+	for _, p := range t.led {
+		// A late review follows a stall, which says nothing of how long the demand has lasted.
+		if p.watch.Observe(min(period, 2*reviewGap), p.measure(period), float64(t.settings.Ceiling)) {
+			t.considerSplit(now, p)
+		}
+	}
+}
+
+// advise posts hints for the keys that are still led here.
+func (t *Table) advise(now time.Duration) {
+	if t.gate.cfg.Hints == nil {
+		return
+	}
+	for k := range t.live.keys.Keys() {
+		if hint := k.Hint(now, t.id, now < t.live.contendedUntil); hint != nil {
+			if _, led := t.partitions.Get(k.Hash); led {
+				t.gate.cfg.Hints.Post(now, hint)
+			}
+		}
+	}
+}
+
+// measure closes a period, and returns its demand.
+func (p *partition) measure(period time.Duration) (demand float64) {
+	p.status.Load, p.status.Demand = 0, 0
+	for i := range p.load {
+		l := &p.load[i]
+		demand += l.offered / period.Seconds()
+		l.demand += loadSmoothing * (l.offered/period.Seconds() - l.demand)
+		l.served += loadSmoothing * (max(0, l.admitted)/period.Seconds() - l.served)
+		l.demandCold += loadSmoothing * (l.offeredCold/period.Seconds() - l.demandCold)
+		l.offered, l.offeredCold, l.admitted = 0, 0, 0
+		l.allowance *= 1 - loadSmoothing
+		if l.demand < 0.01 {
+			l.demand, l.demandCold, l.served = 0, 0, 0
+		}
+		p.status.Load += l.served
+		p.status.Demand += l.demand
+	}
+	return demand
+}
+
+func (t *Table) considerSplit(now time.Duration, p *partition) {
+	plan := split.ForHeat(p.desc, t.settings, t.demand(now, p))
+	p.status.SplitReason, p.status.WantsCredit = plan.Reason, plan.WantsCredit
+	if id := p.desc.Id; len(plan.Pieces) > 0 {
+		t.gate.owed = append(t.gate.owed, func() { t.gate.host.Split(t.id, id, plan) })
+	}
+}
+
+// demand is what is asked of a partition, scaled to what each budget could pay for.
+func (t *Table) demand(now time.Duration, p *partition) split.Demand {
+	var keys []*heat.Key
+	for k := range t.live.keys.Keys() {
+		if p.desc.Range().Contains(k.Hash) {
+			keys = append(keys, k)
+		}
+	}
+	d, unspent := split.Demand{Keys: make([]split.Key, len(keys))}, 0.0
+	for kind := range heat.Kinds {
+		l := p.load[kind]
+		payable := l.served
+		if now >= t.live.spentUntil[kind] {
+			payable = min(l.demand, t.live.terms[kind].Budget)
+			unspent += payable
+		}
+		d.Total += payable
+		// The keys' own rates trail a surge, so they give only the proportions.
+		var tracked float64
+		for _, k := range keys {
+			tracked += k.Demand(kind)
+		}
+		for i, k := range keys {
+			d.Keys[i].Hash = k.Hash
+			if tracked > 0 && l.demand > 0 {
+				d.Keys[i].Rate += payable * (1 - l.demandCold/l.demand) * k.Demand(kind) / tracked
+			}
+		}
+	}
+	d.BudgetSpent = unspent < d.Total/10
+	return d
+}
+
+func (t *Table) idle(now time.Duration) bool {
+	l := t.live
+	return now-l.touched >= idleAfter && l.keys.Empty() && len(l.queue.tickets) == 0 &&
+		(len(t.led) == 0 || l.accounts[heat.Read].Owed()+l.accounts[heat.Write].Owed() == 0)
+}

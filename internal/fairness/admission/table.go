@@ -1,0 +1,340 @@
+package admission
+
+import (
+	"slices"
+	"time"
+
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/fairness/budget"
+	"heatsink/internal/fairness/heat"
+	"heatsink/internal/fairness/split"
+	"heatsink/internal/rpc/wire"
+)
+
+// mintGap spares a busy table from asking after each partition's lease for every request.
+const mintGap = time.Millisecond
+
+// A Table is the admission of one table on one node.
+type Table struct {
+	gate      *Gate
+	id        uint64
+	settings  *wire.Settings
+	directory *wire.Directory
+
+	led        []*partition
+	partitions keyspace.Map[*partition] // the same, by hash
+	live       *live                    // nil while the table has no traffic
+
+	due   time.Duration // its next tick
+	place int           // in the gate's agenda
+}
+
+// A partition is one that this node leads.
+type partition struct {
+	desc     *wire.Descriptor
+	share    float64       // of the hash space, and so of the budgets
+	since    time.Duration // when this node began to lead its hashes, or last lacked a lease
+	mintedTo time.Duration
+	ceiling  budget.Ceiling
+	load     [heat.Kinds]load
+	watch    split.Watch
+	status   Status
+
+	contendedUntil time.Duration
+}
+
+// live is what a table needs only while it has traffic. Nothing is lost by dropping it:
+// the tokens of an idle table are minted, back to budget.Life ago, when they are wanted.
+type live struct {
+	terms    [heat.Kinds]budget.Terms
+	accounts [heat.Kinds]budget.Account
+	pools    [heat.Kinds]*budget.Pool // if this node leads the lowest range and somebody has asked
+	keys     heat.Tracker
+	queue    queue
+	inbox    []*wire.AdmissionMessage // from this node to itself
+
+	woke, minted, touched, reviewed time.Duration
+	contendedUntil                  time.Duration
+	spentUntil                      [heat.Kinds]time.Duration
+	rationedUntil                   time.Duration // when the ration will have paid for the reprieves so far
+}
+
+// Configure takes settings that one of the table's partitions has applied. Older ones are ignored.
+func (t *Table) Configure(now time.Duration, s *wire.Settings) {
+	if s == nil || t.settings != nil && s.Version <= t.settings.Version {
+		return
+	}
+	t.mint(now)
+	t.settings = s
+	for _, p := range t.led {
+		p.ceiling.SetRate(now, float64(s.Ceiling))
+	}
+	t.restate()
+}
+
+// SetDirectory says where to borrow. Older directories are ignored.
+func (t *Table) SetDirectory(d *wire.Directory) {
+	if d != nil && (t.directory == nil || d.Version > t.directory.Version) {
+		t.directory = d
+		t.restate()
+	}
+}
+
+// Lead starts admitting for a partition, with no tokens. It mints from mintFrom on,
+// by when its predecessor must have stopped. Debt is Ticket.Debt of its last write.
+func (t *Table) Lead(now time.Duration, d *wire.Descriptor, mintFrom time.Duration, debt uint32) {
+	t.Resign(now, d.Id)
+	t.add(&partition{
+		desc: d, since: now, mintedTo: max(now, mintFrom),
+		ceiling: budget.NewCeiling(now, float64(t.settings.GetCeiling())),
+	})
+	t.restate()
+	if debt > 0 && t.settings != nil {
+		t.wake(now)
+		t.live.accounts[heat.Write].Owe(float64(debt))
+		t.schedule(now)
+	}
+}
+
+func (t *Table) add(p *partition) {
+	p.share = p.desc.Range().Share()
+	t.led = append(t.led, p)
+	t.partitions.Set(p.desc.Range(), p)
+}
+
+func (t *Table) find(id uint64) *partition {
+	for _, p := range t.led {
+		if p.desc.Id == id {
+			return p
+		}
+	}
+	return nil
+}
+
+func (t *Table) remove(p *partition) {
+	t.led = slices.DeleteFunc(t.led, func(q *partition) bool { return q == p })
+	t.partitions = keyspace.Map[*partition]{}
+	for _, q := range t.led {
+		t.partitions.Set(q.desc.Range(), q)
+	}
+}
+
+// Resign stops admitting for a partition. Its waiting tickets resolve as NotLed.
+func (t *Table) Resign(now time.Duration, partition uint64) {
+	if p := t.find(partition); p != nil {
+		t.remove(p)
+		t.restate()
+		t.retry(now)
+	}
+}
+
+// Forfeit gives up whatever the partition has yet to mint for the time until now.
+func (t *Table) Forfeit(now time.Duration, partition uint64) {
+	if p := t.find(partition); p != nil {
+		p.mintedTo, p.since = max(p.mintedTo, now), now
+	}
+}
+
+// Reshape replaces a partition that is led here with the pieces of its split, which are
+// all led here too. Given one descriptor, it notes a change of split credit.
+//
+// Heat and tokens belong to the table, so there is nothing to divide. Each piece
+// has a ceiling of its own, which starts as full as its parent's was.
+func (t *Table) Reshape(now time.Duration, pieces ...*wire.Descriptor) {
+	parent := t.find(pieces[0].Id)
+	if parent == nil {
+		return
+	}
+	whole := parent.desc.Range()
+	if pieces[0].Range() == whole {
+		parent.status.WantsCredit = parent.status.WantsCredit && pieces[0].SplitCredit <= parent.desc.SplitCredit
+		parent.desc = pieces[0]
+		return
+	}
+	t.remove(parent)
+	for _, d := range pieces {
+		p := &partition{desc: d, since: parent.since, mintedTo: parent.mintedTo, ceiling: parent.ceiling, contendedUntil: parent.contendedUntil}
+		for kind, l := range parent.load {
+			p.load[kind].allowance, p.load[kind].calmUntil = max(l.served, l.allowance), l.calmUntil
+		}
+		p.ceiling.Backlog, p.status.SplitReason = budget.Backlog{}, parent.status.SplitReason
+		t.add(p)
+	}
+	t.restate()
+	t.retry(now)
+	if t.live != nil {
+		for k := range t.live.keys.Keys() {
+			if whole.Contains(k.Hash) {
+				k.Unshed()
+			}
+		}
+	}
+}
+
+// wake makes sure that the table is live, and its tokens minted up to now.
+func (t *Table) wake(now time.Duration) {
+	if t.live == nil {
+		t.live = &live{woke: now, reviewed: now, minted: now - mintGap}
+		for kind := range heat.Kinds {
+			t.live.accounts[kind].Terms = &t.live.terms[kind]
+		}
+		t.restate()
+		t.schedule(t.live.nextReview())
+	}
+	t.live.touched = now
+	if now-t.live.minted >= mintGap {
+		t.mint(now)
+	}
+}
+
+// restate passes on a change in settings, directory or leadership.
+func (t *Table) restate() {
+	if t.live == nil {
+		return
+	}
+	hosts, homes := t.directory.GetHosts(), t.directory.GetPoolHomes()
+	if len(hosts) == 0 {
+		hosts = []string{t.gate.cfg.Address}
+	}
+	if _, lowest := t.partitions.Get(0); lowest {
+		homes = []string{t.gate.cfg.Address}
+	} else {
+		t.live.pools = [heat.Kinds]*budget.Pool{}
+	}
+	for kind, rate := range [heat.Kinds]uint64{t.settings.ReadBudget, t.settings.WriteBudget} {
+		t.live.terms[kind] = budget.Terms{
+			Write: heat.Kind(kind) == heat.Write, Budget: float64(rate), Alone: t.leadsAll(),
+			Boot: t.gate.cfg.Boot, Hosts: hosts, Homes: homes, Send: t.send,
+		}
+	}
+	t.live.keys.SetCeiling(float64(t.settings.Ceiling))
+}
+
+func (t *Table) leadsAll() bool {
+	var next uint64
+	for r := range t.partitions.Overlapping(keyspace.All) {
+		if r.First != next {
+			return false
+		}
+		next = r.Last + 1
+	}
+	return next == 0 && len(t.led) > 0
+}
+
+// mint credits each partition's slice for the time that it has held its lease.
+// Time without one is forfeited, since a successor may have minted for it. But a quiet leader's lease
+// lapses between renewals. If it comes back that soon there has been no successor, and the time is made up.
+func (t *Table) mint(now time.Duration) {
+	if t.live == nil {
+		return
+	}
+	mint := func(from, to time.Duration, share float64) {
+		for i := range t.live.accounts {
+			t.live.accounts[i].Mint(now, from, to, share)
+		}
+	}
+	var together, minting, unsaved float64 // shares; together is of those that minted without a break
+	for _, p := range t.led {
+		if p.mintedTo > now {
+			continue
+		}
+		until := t.gate.host.MintUntil(t.id, p.desc.Id)
+		from := p.mintedTo
+		if until > now-budget.Life {
+			p.mintedTo = max(from, min(now, until))
+			minting += p.share
+			unsaved += p.share * budget.Unsaved(now-p.since)
+		} else {
+			p.mintedTo, p.since = now, now // what it had saved is expiring, so it will have to start afresh
+		}
+		if ledger, from, to := t.gate.cfg.Minted, max(from, now-budget.Life), min(now, until); ledger != nil && from < to {
+			ledger(t.id, p.desc.Range(), from, to)
+		}
+		if until >= now && from == t.live.minted {
+			together += p.share
+		} else {
+			mint(from, min(now, until), p.share)
+		}
+	}
+	mint(t.live.minted, now, together)
+	t.live.minted = now
+	for i := range t.live.accounts {
+		t.live.accounts[i].Slice = minting * t.live.terms[i].Budget
+		t.live.accounts[i].Unsaved = unsaved * t.live.terms[i].Budget
+	}
+}
+
+func (t *Table) tick(now time.Duration) {
+	l := t.live
+	if l == nil {
+		return
+	}
+	t.mint(now)
+	if len(l.queue.tickets) > 0 && now >= l.queue.retryAt {
+		t.serve(now)
+	}
+	if len(l.queue.tickets) > 0 {
+		t.schedule(l.queue.retryAt)
+	}
+	if now >= l.nextReview() {
+		if t.review(now); t.idle(now) {
+			t.live = nil
+			return
+		}
+	}
+	t.schedule(l.nextReview())
+	t.exchange(now)
+}
+
+// exchange lets accounts and pools send whatever they have to.
+func (t *Table) exchange(now time.Duration) {
+	for kind := range heat.Kinds {
+		if len(t.led) > 0 {
+			t.schedule(t.live.accounts[kind].Tick(now))
+		}
+		if pool := t.live.pools[kind]; pool != nil {
+			t.schedule(pool.Tick(now))
+		}
+	}
+	t.deliver(now)
+}
+
+func (t *Table) send(address string, m *wire.AdmissionMessage) {
+	if address == t.gate.cfg.Address {
+		t.live.inbox = append(t.live.inbox, m)
+	} else {
+		t.gate.host.Send(address, t.id, m)
+	}
+}
+
+// deliver receives what this node has sent to itself.
+func (t *Table) deliver(now time.Duration) {
+	if inbox := t.live.inbox; len(inbox) > 0 {
+		t.live.inbox = nil
+		for _, m := range inbox {
+			t.receive(now, t.gate.cfg.Address, m)
+		}
+		t.exchange(now)
+	}
+}
+
+func (t *Table) receive(now time.Duration, from string, m *wire.AdmissionMessage) {
+	kind := heat.Read
+	if m.Write {
+		kind = heat.Write
+	}
+	switch m.Kind {
+	case wire.AdmissionMessage_LOAN, wire.AdmissionMessage_CALL:
+		t.gate.counters.Borrowed += t.live.accounts[kind].Receive(now, from, m)
+		if len(m.Tokens) > 0 {
+			t.retry(now)
+		}
+	case wire.AdmissionMessage_ASK, wire.AdmissionMessage_SPILL:
+		if lowest, ok := t.partitions.Get(0); ok {
+			if t.live.pools[kind] == nil {
+				t.live.pools[kind] = budget.NewPool(&t.live.terms[kind], lowest.since)
+			}
+			t.live.pools[kind].Receive(now, from, m)
+		}
+	}
+}

@@ -1,0 +1,48 @@
+package budget
+
+import (
+	"testing"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+)
+
+func borrowing() *Account {
+	return &Account{Terms: &Terms{Budget: 1000, Boot: 1, Hosts: []string{"a", "b"}, Send: func(string, *wire.AdmissionMessage) {}}}
+}
+
+func loanOf(now time.Duration, tokens float64, credit bool) *wire.AdmissionMessage {
+	return &wire.AdmissionMessage{
+		Kind: wire.AdmissionMessage_LOAN, Boot: 1, StampNs: int64(now), Level: 1,
+		Tokens: []float64{tokens}, LifeNs: int64(Life / 2), Credit: credit,
+	}
+}
+
+func TestACallRightBehindALoanDoesNotTakeItBack(t *testing.T) {
+	const now = time.Minute
+	for _, c := range []struct {
+		units, lent float64
+		credit      bool
+	}{{250, 260, false}, {400, 310, true}} {
+		a, claim := borrowing(), Claim{Units: c.units}
+		a.Await(claim)
+		a.Receive(now, "b", loanOf(now, c.lent, c.credit))
+		a.Receive(now, "b", &wire.AdmissionMessage{Kind: wire.AdmissionMessage_CALL, Want: 1000, Need: 1000, Level: 1})
+		if _, paid := a.Pay(now, claim); !paid {
+			t.Errorf("%+v: not paid", c)
+		}
+	}
+}
+
+func TestSmallClaimsLeaveTokensForALargeOneAheadOfThem(t *testing.T) {
+	const now = time.Minute
+	a := borrowing()
+	a.Await(Claim{Units: 20, Grade: 0.01})
+	a.Receive(now, "b", loanOf(now, 15, false))
+	if _, paid := a.Pay(now, Claim{Units: 1, Grade: 0.02}); paid {
+		t.Error("one that is behind it was paid")
+	}
+	if _, paid := a.Pay(now, Claim{Units: 1}); !paid {
+		t.Error("one that is ahead of it was not")
+	}
+}

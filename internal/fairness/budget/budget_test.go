@@ -1,0 +1,107 @@
+package budget
+
+import (
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"heatsink/internal/rpc/wire"
+)
+
+// Whole tables of accounts and pools are tested through package admission.
+
+func duration(t *rapid.T, name string, most time.Duration) time.Duration {
+	return time.Duration(rapid.Int64Range(0, int64(most)).Draw(t, name))
+}
+
+func TestNoJourneyLengthensATokensLife(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		// True time is now. Each holder's clock is ahead of it by some amount.
+		minted := duration(t, "minted", time.Second)
+		now, ahead := minted+time.Millisecond, time.Duration(0)
+		holder := new(purse)
+		holder.expire(now)
+		holder.mint(minted, now, 1000)
+		for range rapid.IntRange(0, 3).Draw(t, "hops") {
+			nextAhead := duration(t, "clock", time.Hour)
+			answer := &wire.AdmissionMessage{StampNs: int64(now + nextAhead)}
+			now += duration(t, "the question's delay", 200*time.Millisecond)
+			asked := now
+			now += duration(t, "held for", 200*time.Millisecond)
+			holder.expire(now + ahead)
+			holder.give(answer, asked+ahead, now+ahead, 1)
+			if holder.total > epsilon {
+				t.Fatalf("the giver kept %v", holder.total)
+			}
+			now += duration(t, "the answer's delay", time.Second)
+			holder, ahead = new(purse), nextAhead
+			holder.expire(now + ahead)
+			holder.accept(answer)
+		}
+		if holder.total > 1+epsilon {
+			t.Fatalf("one token became %v", holder.total)
+		}
+		if holder.expire(max(now, minted+time.Millisecond+Life) + ahead); holder.total > 0 {
+			t.Fatalf("%v tokens outlived their life", holder.total)
+		}
+	})
+}
+
+func TestALoanToAnEarlierRunIsIgnored(t *testing.T) {
+	a := Account{Terms: &Terms{Budget: 100, Boot: 2, Hosts: []string{"a", "b"}}}
+	for boot, want := range map[uint64]float64{1: 0, 2: 5} {
+		loan := &wire.AdmissionMessage{Kind: wire.AdmissionMessage_LOAN, Boot: boot, LifeNs: int64(Life / 2), Tokens: []float64{5}}
+		if got := a.Receive(0, "b", loan); got != want {
+			t.Errorf("a loan to run %d brought run 2 %v tokens", boot, got)
+		}
+	}
+}
+
+func TestACeilingOvershootsByOneItemAtMost(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const rate = 500
+		type taking struct {
+			at    time.Duration
+			units float64
+		}
+		var taken []taking
+		c, now := NewCeiling(0, rate), time.Duration(0)
+		largest := rapid.SampledFrom([]int{1, 100, 400}).Draw(t, "largest")
+		for range 100 {
+			now += duration(t, "gap", 600*time.Millisecond)
+			claim := Claim{Units: float64(rapid.IntRange(1, largest).Draw(t, "units"))}
+			if claim.Hot = rapid.Bool().Draw(t, "hot"); claim.Hot {
+				claim.Grade = 0.5
+			}
+			for c.Allows(now, claim) && len(taken) < 2000 {
+				c.Take(claim)
+				taken = append(taken, taking{now, claim.Units})
+			}
+		}
+		allowance := rate * ceilingDepth.Seconds()
+		if largest > rate/4 {
+			allowance += float64(largest)
+		}
+		var excess float64 // over the rate, in the worst window that ends here
+		for i, x := range taken {
+			if i > 0 {
+				excess = max(0, excess-rate*(x.at-taken[i-1].at).Seconds())
+			}
+			if excess += x.units; excess > allowance+0.001 {
+				t.Fatalf("%v units over the rate at %v", excess, x.at)
+			}
+		}
+	})
+}
+
+func TestAHotKeysDebtLeavesColdKeysTheirReserve(t *testing.T) {
+	c, large := NewCeiling(0, 500), Claim{Units: 400, Grade: 0.5, Hot: true}
+	if !c.Allows(time.Minute, large) {
+		t.Fatal("a full ceiling must admit an item of any size")
+	}
+	c.Take(large)
+	if !c.Allows(time.Minute, Claim{Units: 50}) || c.Allows(time.Minute+400*time.Millisecond, Claim{Units: 1, Grade: 0.3, Hot: true}) {
+		t.Error("until the debt is repaid, cold keys must be served and hot keys must not")
+	}
+}

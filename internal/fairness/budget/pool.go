@@ -1,0 +1,299 @@
+package budget
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	// Tokens are passed on only if they have the life left to be of use.
+	lendLife  = 200 * time.Millisecond // from a lender to the pool
+	freshLife = 600 * time.Millisecond // the same, if tokens are plentiful
+	loanLife  = 80 * time.Millisecond  // from the pool to a borrower
+
+	// The pool aims to hold this many seconds of its lending: a few rounds' worth.
+	// The table's other spare tokens stay where they were minted, at no cost.
+	poolSeconds = 0.1
+
+	// A round calls on as many hosts as should have what is wanted, were they idle: each is counted on
+	// for idleYield of its slice. That is at least firstFan, and fanGrowth times as many after each
+	// round that falls short. So a small loan troubles few nodes, however large the table.
+	idleYield = (Life - lendLife) * 2 / 3
+	firstFan  = 4
+	fanGrowth = 4
+	// Rounds are widenGap apart while they widen, and roundGap once they reach every host.
+	widenGap = 10 * time.Millisecond
+	roundGap = 40 * time.Millisecond
+	// A round that most hosts have yet to answer is slow, not short, and more calls would only slow it
+	// further. It lasts until no answer has come for roundPatience, which allows for new connections.
+	roundPatience = 100 * time.Millisecond
+	// Hosts are taken at this stride, a prime, so that no round falls wholly on one dead rack.
+	stride = 1_000_003
+
+	// askLife is how long the pool remembers an ask that it couldn't meet.
+	askLife = 150 * time.Millisecond
+	// A new pool allows no debt for debtMemory, since it has yet to hear of one that its predecessor allowed.
+	debtMemory = time.Second
+	// window is the span over which a budget is promised. Debts further apart than this can't add up.
+	window = 10 * time.Second
+)
+
+// A Pool passes one budget's spare tokens to the nodes that need them. It lives in the
+// memory of the leader of the table's lowest range, and holds nothing that can't be lost.
+// While nobody borrows, it does nothing.
+type Pool struct {
+	terms *Terms
+	purse purse
+	lent  meter
+	asks  []*ask // unmet, oldest first, one for each borrower at most
+
+	spare map[string]float64 // what each host last had to lend
+	fan   int
+	next  int // the host at which the next round starts
+	round round
+	sweep sweep
+
+	level      float64
+	levelUntil time.Duration
+	noCredit   time.Duration // until then
+}
+
+type ask struct {
+	from       string
+	m          *wire.AdmissionMessage
+	at         time.Duration
+	want, need float64 // still
+	least      float64
+	answered   bool
+}
+
+// A round is one call on some hosts. If it calls on all, it is also a census: their
+// answers and what the pool held when it began add up to all the table's tokens.
+type round struct {
+	at           time.Duration
+	census       bool
+	heard        time.Duration // its latest answer, or at
+	called       int
+	awaited      int
+	stock, slice float64
+}
+
+// A sweep is the rounds of one Life. By its end the first hosts have filled up again, and the
+// next sweep returns to them, since a call to a stranger must wait for two new connections.
+type sweep struct {
+	at    time.Duration
+	first int
+}
+
+// NewPool returns an empty pool, for a leader that has led since the given time.
+func NewPool(terms *Terms, since time.Duration) *Pool {
+	return &Pool{terms: terms, spare: map[string]float64{}, fan: firstFan, noCredit: since + debtMemory, round: round{at: -Life, heard: -Life}}
+}
+
+// Receive takes an ASK or a SPILL. Call Tick after it.
+func (p *Pool) Receive(now time.Duration, from string, m *wire.AdmissionMessage) {
+	p.purse.expire(now)
+	if m.InDebt {
+		p.noCredit = max(p.noCredit, now+levelLife+p.soonestRepaid(m.Owed))
+	}
+	if m.Kind == wire.AdmissionMessage_ASK {
+		p.enqueue(&ask{from: from, m: m, at: now, want: m.Want, need: m.Need, least: m.Least})
+	} else if m.Boot == p.terms.Boot {
+		p.collect(now, from, m)
+	}
+	p.serve(now)
+}
+
+// soonestRepaid is how long a debt must last, even if it gets all the table's savings and all its budget.
+// The pool believes in it for that long, so a debtor that falls silent doesn't make room for a second.
+func (p *Pool) soonestRepaid(owed float64) time.Duration {
+	seconds := min(owed/p.terms.Budget-Life.Seconds(), window.Seconds())
+	return time.Duration(max(0, seconds) * float64(time.Second))
+}
+
+// enqueue lets a repeated ask keep its place in line.
+func (p *Pool) enqueue(a *ask) {
+	if i := slices.IndexFunc(p.asks, func(old *ask) bool { return old.from == a.from }); i >= 0 {
+		p.asks[i] = a
+	} else {
+		p.asks = append(p.asks, a)
+	}
+}
+
+func (p *Pool) collect(now time.Duration, from string, spill *wire.AdmissionMessage) {
+	p.spare[from] = max(0, spill.Spare-p.purse.accept(spill)) + spill.Slice*roundGap.Seconds()
+	p.round.heard = now
+	p.round.stock += spill.Stock
+	p.round.slice += spill.Slice
+	if p.round.awaited--; p.round.awaited == 0 {
+		p.tally(now)
+	}
+}
+
+// tally measures the level against the slices of those who answered, so a dead node doesn't lower it.
+func (p *Pool) tally(now time.Duration) {
+	if r := &p.round; r.census && r.slice > 0 {
+		p.level = max(0, min(1, r.stock/(fullShared*r.slice)))
+		p.levelUntil = now + levelLife
+		r.census = false
+	}
+}
+
+func (p *Pool) levelAt(now time.Duration) float64 {
+	if now < p.levelUntil {
+		return p.level
+	}
+	return 1
+}
+
+// serve meets ordinary keys' needs before anything else, each in order of asking.
+// Whoever is given something goes to the back of the line.
+func (p *Pool) serve(now time.Duration) {
+	p.asks = slices.DeleteFunc(p.asks, func(a *ask) bool { return now-a.at > askLife })
+	if len(p.asks) == 0 {
+		return
+	}
+	grants, left := make([]float64, len(p.asks)), p.purse.lasting(now+loanLife)
+	allot := func(amount func(*ask) float64) {
+		for i, a := range p.asks {
+			n := min(left, amount(a)-grants[i])
+			if n <= 0 {
+				continue
+			}
+			if grants[i]+n+epsilon < a.least {
+				left = 0 // saved up for this one
+				return
+			}
+			grants[i] += n
+			left -= n
+		}
+	}
+	allot(func(a *ask) float64 { return min(a.want, a.needed()) })
+	allot(func(a *ask) float64 { return a.want })
+
+	var passed, served []*ask
+	for i, a := range p.asks {
+		if grants[i] > 0 || !a.answered {
+			p.answer(now, a, grants[i])
+		}
+		if grants[i] == 0 {
+			passed = append(passed, a)
+		} else if a.want > epsilon {
+			served = append(served, a)
+		}
+	}
+	p.asks = append(passed, served...)
+}
+
+func (a *ask) needed() float64 {
+	if a.need <= 0 {
+		return 0
+	}
+	return max(a.need, a.least)
+}
+
+func (p *Pool) answer(now time.Duration, a *ask, n float64) {
+	loan := &wire.AdmissionMessage{
+		Kind: wire.AdmissionMessage_LOAN, Write: a.m.Write, Boot: a.m.Boot, StampNs: a.m.StampNs,
+		Level: float32(p.levelAt(now)),
+	}
+	if n > 0 {
+		n = p.purse.give(loan, a.at, now+loanLife, n)
+		p.lent.add(n)
+		a.want, a.need, a.least = a.want-n, a.need-n, 0
+		if a.m.Credit && now >= p.noCredit {
+			loan.Credit, p.noCredit = true, now+levelLife
+		}
+	}
+	a.answered = true
+	p.terms.Send(a.from, loan)
+}
+
+// Tick calls on lenders if the pool is short or the table is contended, and says when to call again.
+func (p *Pool) Tick(now time.Duration) time.Duration {
+	p.purse.expire(now)
+	p.lent.fade(now)
+	p.asks = slices.DeleteFunc(p.asks, func(a *ask) bool { return now-a.at > askLife })
+	target, unmet, needed := poolSeconds*p.lent.rate, 0.0, 0.0
+	for _, a := range p.asks {
+		unmet, needed = unmet+a.want, needed+a.needed()
+	}
+	have, contended := p.purse.lasting(now+loanLife+slot), p.levelAt(now) < 1
+	if !contended && have >= unmet+target/2-epsilon || unmet == 0 && target < 1 && !contended {
+		return Never
+	}
+	end := p.round.end(contended)
+	if now < end {
+		return end
+	}
+	p.tally(now)
+	p.refan(now-end, contended, unmet > 0)
+	p.rewind(now)
+	p.call(now, max(0, unmet+target-have), max(0, needed-have))
+	return now + widenGap
+}
+
+// end is when the next round may begin.
+func (r *round) end(contended bool) time.Duration {
+	switch {
+	case contended || r.census && r.awaited > 0:
+		return r.at + roundGap
+	case r.awaited > r.called/2:
+		return r.heard + roundPatience
+	default:
+		return r.heard + widenGap
+	}
+}
+
+// refan sets the least width of the next round, which begins so long after it could have.
+func (p *Pool) refan(since time.Duration, contended, short bool) {
+	switch {
+	case contended:
+		p.fan = len(p.terms.Hosts)
+	case since > levelLife:
+		p.fan = firstFan
+	case since > roundGap:
+		p.fan = max(firstFan, p.fan/2)
+	case short:
+		p.fan = min(p.fan*fanGrowth, len(p.terms.Hosts))
+	}
+}
+
+// rewind begins a new sweep if it is time. It leaves behind hosts that didn't answer.
+func (p *Pool) rewind(now time.Duration) {
+	if p.round.awaited > 0 {
+		p.sweep = sweep{now, p.next}
+	} else if now-p.sweep.at >= Life && p.fan == firstFan {
+		p.sweep.at, p.next = now, p.sweep.first
+	}
+}
+
+func (p *Pool) host(i int) string { return p.terms.Hosts[i*stride%len(p.terms.Hosts)] }
+
+// call asks each lender for a part of the shortfall in proportion to what it has to
+// spare. That keeps tokens equally old everywhere, so that few expire.
+func (p *Pool) call(now time.Duration, shortfall, needed float64) {
+	hosts := p.terms.Hosts
+	enough := float64(len(hosts)) * min(1, shortfall/max(epsilon, p.terms.Budget*idleYield.Seconds()))
+	n := min(max(p.fan, int(math.Ceil(enough))), len(hosts))
+	p.round = round{at: now, heard: now, census: n == len(hosts), called: n, awaited: n, stock: p.purse.total}
+	var known float64
+	for i := range n {
+		known += p.spare[p.host(p.next+i)]
+	}
+	for range n {
+		host := p.host(p.next)
+		p.next = (p.next + 1) % len(hosts)
+		part := 1 / float64(n)
+		if spare, ok := p.spare[host]; ok && known > 0 {
+			part = 0.1*part + spare/known
+		}
+		p.terms.Send(host, &wire.AdmissionMessage{
+			Kind: wire.AdmissionMessage_CALL, Write: p.terms.Write, Boot: p.terms.Boot, StampNs: int64(now),
+			Want: shortfall * min(1, 1.5*part), Need: needed * min(1, 2/float64(n)), Level: float32(p.levelAt(now)),
+		})
+	}
+}

@@ -1,0 +1,135 @@
+// Package budget keeps a table within its budget, and a partition under its ceiling.
+//
+// One invariant bounds what a table can spend: a token is minted once, by the leader
+// of the partition whose slice it belongs to, and expires Life later wherever it is.
+// Any 10 seconds can therefore spend only what was minted in 10 seconds plus Life.
+// Nothing else here needs to be right for that to hold. Messages can be lost or late,
+// and two nodes can each believe that they keep the pool: that only wastes tokens.
+//
+// Each node has an Account for each budget of a table, into which all the partitions
+// that it leads mint. An account that runs low asks the table's Pool for a loan, and
+// the pool calls on accounts for what they can spare. What the pool learns in passing
+// is the table's level, which tells every node how hot a key may be and still be served.
+//
+// A token pays for one unit, and a slice is the budget times a partition's share of the hashes.
+// A grade is how full a limit must be for a key to take from it: the hotter, the higher.
+//
+// The one exception is an item dearer than the tokens that can be gathered. It pays what it
+// can and leaves a debt, and a table may have only one debt at a time.
+//
+// The package decides and does no I/O: time is an argument, and messages go to a function.
+package budget
+
+import (
+	"time"
+
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	// Life is how long a token lasts. It makes the bound 108% of the budget in
+	// 10 seconds, which leaves 2% for work that was admitted and is still in flight.
+	Life = 800 * time.Millisecond
+
+	// Expiry is rounded down to a multiple of slot.
+	slot  = 20 * time.Millisecond
+	slots = int64(Life/slot) + 1
+
+	// epsilon absorbs rounding when tokens are compared.
+	epsilon = 1e-9
+)
+
+// A purse holds tokens by when they expire, and parts with the oldest first.
+type purse struct {
+	tokens [slots]float64 // those of slot s are at s % slots, and expire at s × slot
+	first  int64          // the earliest slot that hasn't expired
+	total  float64
+}
+
+// expire must precede every other use at a later time.
+func (p *purse) expire(now time.Duration) {
+	first := int64(now/slot) + 1
+	if first <= p.first {
+		return
+	}
+	for s := p.first; s < min(first, p.first+slots); s++ {
+		p.tokens[s%slots] = 0
+	}
+	p.first, p.total = first, 0
+	for _, n := range p.tokens {
+		p.total += n
+	}
+}
+
+func (p *purse) add(expiry time.Duration, n float64) {
+	if s := min(int64(expiry/slot), p.first+slots-1); s >= p.first && n > 0 {
+		p.tokens[s%slots] += n
+		p.total += n
+	}
+}
+
+// mint adds the tokens that accrue at this rate between two times.
+func (p *purse) mint(from, to time.Duration, rate float64) {
+	for from < to {
+		end := min(to, from-from%slot+slot)
+		p.add(from+Life, rate*(end-from).Seconds())
+		from = end
+	}
+}
+
+// take removes up to n tokens, and says when the first of them would have expired.
+func (p *purse) take(n float64) (expiry time.Duration) {
+	for s := p.first; s < p.first+slots && n > 0; s++ {
+		if taken := p.takeFrom(s, n); taken > 0 {
+			n -= taken
+			if expiry == 0 {
+				expiry = time.Duration(s) * slot
+			}
+		}
+	}
+	return expiry
+}
+
+func (p *purse) takeFrom(s int64, n float64) float64 {
+	n = min(n, p.tokens[s%slots])
+	p.tokens[s%slots] -= n
+	p.total = max(0, p.total-n)
+	return n
+}
+
+// lasting counts the tokens that will outlive this time.
+func (p *purse) lasting(until time.Duration) (n float64) {
+	for s := max(p.first, int64(until/slot)+1); s < p.first+slots; s++ {
+		n += p.tokens[s%slots]
+	}
+	return n
+}
+
+// give moves up to n tokens that will outlive until into an answer, and returns how many.
+//
+// Their life is stated from when the question arrived, and the receiver counts it from
+// when the question left, which was earlier. So no delay or pause can freshen a token,
+// and the two clocks need agree only in rate.
+func (p *purse) give(m *wire.AdmissionMessage, asked, until time.Duration, n float64) (given float64) {
+	for s := max(p.first, int64(until/slot)+1); s < p.first+slots && given < n; s++ {
+		taken := p.takeFrom(s, n-given)
+		if len(m.Tokens) == 0 {
+			if taken == 0 {
+				continue
+			}
+			m.LifeNs = int64(time.Duration(s)*slot - asked)
+		}
+		m.Tokens = append(m.Tokens, taken)
+		given += taken
+	}
+	return given
+}
+
+// accept takes the tokens of an answer to a question that this run of the process asked.
+func (p *purse) accept(m *wire.AdmissionMessage) (accepted float64) {
+	before := p.total
+	for i, n := range m.Tokens {
+		p.add(time.Duration(m.StampNs+m.LifeNs)+time.Duration(i)*slot, n)
+	}
+	return p.total - before
+}

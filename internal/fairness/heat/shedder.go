@@ -1,0 +1,111 @@
+package heat
+
+import (
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	// hintRepeat is how often a leader repeats a hint that still holds.
+	hintRepeat = time.Second
+	// A hint sheds for shedFor, which outlasts one lost repeat. Its heat is
+	// remembered for longer, so as to outlast the failover after a pause.
+	shedFor     = 2500 * time.Millisecond
+	rememberFor = 6 * time.Second
+
+	// A router remembers at most stripes × stripeSize keys. Those beyond go to their leaders unshed.
+	stripes    = 1024
+	stripeSize = 64
+
+	// RetryAfter is what a hot key's client is told to wait.
+	RetryAfter = 250 * time.Millisecond
+)
+
+// A Shedder refuses, at a router, the share of a hot key's requests that its leader
+// would refuse anyway. It never grants: what it lets through is still up to the leader.
+// It is safe for concurrent use. Most cold keys cost it one atomic load.
+type Shedder struct {
+	random  func() float64
+	stripes [stripes]stripe
+}
+
+type stripe struct {
+	until atomic.Int64 // when its last hint is forgotten
+	mu    sync.RWMutex
+	hints map[tableKey]posted
+}
+
+type tableKey struct{ table, hash uint64 }
+
+// NewShedder returns a Shedder that draws from random, such as rand.Float64.
+func NewShedder(random func() float64) *Shedder { return &Shedder{random: random} }
+
+// Hear takes the hints that came with a batch of replies.
+func (s *Shedder) Hear(now time.Duration, hints []*wire.HeatHint) {
+	for _, h := range hints {
+		s.stripes[h.Hash%stripes].put(now, h)
+	}
+}
+
+// Shed reports whether to refuse a request as HOT_KEY. Ask once, as it arrives.
+func (s *Shedder) Shed(now time.Duration, table, hash uint64, write bool) bool {
+	p, ok := s.stripes[hash%stripes].get(now, tableKey{table, hash})
+	return ok && s.random() < float64(p.share(now, write))
+}
+
+// Stamp writes into a request that wasn't shed what is known of its key. After it,
+// req.Heat is above zero if the key is hot. The stamp also says how many others
+// were shed for this one, so the leader knows the whole demand with no report.
+func (s *Shedder) Stamp(now time.Duration, req *wire.Request) {
+	p, ok := s.stripes[req.Hash%stripes].get(now, tableKey{req.Table, req.Hash})
+	if !ok || req.Kind == wire.Request_SCAN {
+		return
+	}
+	share := p.share(now, req.Kind == wire.Request_WRITE)
+	req.Heat, req.Usual, req.Shed = p.hint.Heat, p.hint.Usual, share/(1-share)
+}
+
+// maxShare lets a trickle through, from which the leader sees that the demand lasts.
+const maxShare = 0.9995
+
+func (p posted) share(now time.Duration, write bool) float32 {
+	switch {
+	case now-p.at > shedFor:
+		return 0
+	case write:
+		return min(p.hint.ShedWrites, maxShare)
+	default:
+		return min(p.hint.ShedReads, maxShare)
+	}
+}
+
+func (s *stripe) get(now time.Duration, key tableKey) (posted, bool) {
+	if int64(now) >= s.until.Load() {
+		return posted{}, false
+	}
+	s.mu.RLock()
+	p, ok := s.hints[key]
+	s.mu.RUnlock()
+	return p, ok && now-p.at < rememberFor
+}
+
+func (s *stripe) put(now time.Duration, h *wire.HeatHint) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	key := tableKey{h.Table, h.Hash}
+	if _, known := s.hints[key]; !known {
+		maps.DeleteFunc(s.hints, func(_ tableKey, p posted) bool { return now-p.at >= rememberFor })
+		if len(s.hints) >= stripeSize {
+			return
+		}
+	}
+	if s.hints == nil {
+		s.hints = map[tableKey]posted{}
+	}
+	s.hints[key] = posted{now, h}
+	s.until.Store(int64(now + rememberFor))
+}

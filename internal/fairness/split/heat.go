@@ -1,0 +1,174 @@
+package split
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	// A partition is hot when its demand is above nearCeiling of the ceiling, and
+	// splits when it has been hot for sustained. Anything shorter is a passing spike.
+	nearCeiling = 0.95
+	sustained   = 1500 * time.Millisecond
+
+	// A key that wants aloneShare of the ceiling gets a range to itself.
+	aloneShare = 0.4
+	// Other pieces are sized for pieceShare of the ceiling. The slack is for a surge
+	// that is still growing when it is measured: a second split would come too late.
+	pieceShare = 0.4
+)
+
+// A Watch notices when a partition has stayed hot. The zero Watch is ready.
+type Watch struct{ hotFor time.Duration }
+
+// Observe takes the demand of a period that has just ended, in units a second, and
+// reports whether it is time to consult ForHeat. If so, it starts over.
+func (w *Watch) Observe(period time.Duration, demand, ceiling float64) bool {
+	if demand < nearCeiling*ceiling {
+		w.hotFor = max(0, w.hotFor-2*period)
+		return false
+	}
+	if w.hotFor += period; w.hotFor < sustained {
+		return false
+	}
+	w.hotFor = 0
+	return true
+}
+
+// Demand is what is asked of a partition, in units a second. It includes refused
+// and shed requests, as far as the table's budget could have paid for them.
+type Demand struct {
+	Total float64
+	Keys  []Key // the busy ones, in any order; the rest of Total is taken to be spread evenly
+	// BudgetSpent says that the table's budget has nothing left for more.
+	BudgetSpent bool
+}
+
+// A Key is the demand for one hash.
+type Key struct {
+	Hash uint64
+	Rate float64
+}
+
+// ForHeat plans the split of a partition that has stayed hot, or says why there is none.
+func ForHeat(d *wire.Descriptor, s *wire.Settings, demand Demand) Plan {
+	r, ceiling := d.Range(), float64(s.Ceiling)
+	switch {
+	case r.First == r.Last:
+		return Plan{Reason: "not split: it holds a single key, which can be served at the ceiling and no faster"}
+	case s.ReshapeOff:
+		return Plan{Reason: "not split: the table's tag heatsink:reshape is off"}
+	case demand.BudgetSpent || demand.Total < nearCeiling*ceiling:
+		return Plan{Reason: "not split: the table's budget is the limit, so more partitions would serve no more"}
+	case d.SplitCredit == 0:
+		return Plan{Reason: "not split: it has used its share of the table's limit on splits for heat", WantsCredit: true}
+	}
+	p := newProfile(r, demand)
+	starts, alone := p.boundaries(ceiling)
+	short := len(starts) > int(d.SplitCredit)
+	for roomier := ceiling; len(starts) > min(maxPieces-1, int(d.SplitCredit)); {
+		roomier *= 1.1
+		starts, alone = p.boundaries(roomier)
+	}
+	if len(starts) == 0 {
+		return Plan{Reason: "not split: no boundary that its credit allows would divide the demand", WantsCredit: short}
+	}
+	return Plan{
+		Pieces:      share(r.Cut(starts), d.SplitCredit-uint32(len(starts))),
+		WantsCredit: short,
+		Reason: fmt.Sprintf("demand stayed at %.0f units a second against a ceiling of %d: cut into %d pieces, %d of them for a single key",
+			demand.Total, s.Ceiling, len(starts)+1, alone),
+	}
+}
+
+// A profile is demand along a range.
+type profile struct {
+	keyspace.Range
+	keys    []Key   // in hash order
+	density float64 // of the demand that no key accounts for, for each hash
+}
+
+func newProfile(r keyspace.Range, demand Demand) profile {
+	p, rest := profile{Range: r}, demand.Total
+	for _, k := range demand.Keys {
+		if r.Contains(k.Hash) {
+			p.keys = append(p.keys, k)
+			rest -= k.Rate
+		}
+	}
+	slices.SortFunc(p.keys, func(a, b Key) int { return cmp.Compare(a.Hash, b.Hash) })
+	p.density = max(0, rest) / (float64(r.Last-r.First) + 1)
+	return p
+}
+
+// boundaries cuts out each dominant key on both sides, and balances what lies between them.
+func (p profile) boundaries(ceiling float64) (starts []uint64, alone int) {
+	first, from := p.First, 0
+	between := func(last uint64, to int) {
+		part := profile{keyspace.Range{First: first, Last: last}, p.keys[from:to], p.density}
+		starts = append(starts, part.balance(pieceShare*ceiling)...)
+	}
+	for i, k := range p.keys {
+		if k.Rate < aloneShare*ceiling {
+			continue
+		}
+		alone++
+		if k.Hash > first {
+			between(k.Hash-1, i)
+			starts = append(starts, k.Hash)
+		}
+		if k.Hash == p.Last {
+			return starts, alone
+		}
+		first, from = k.Hash+1, i+1
+		starts = append(starts, first)
+	}
+	between(p.Last, len(p.keys))
+	return starts, alone
+}
+
+// balance cuts the range into as few pieces of about equal demand as keeps them near target.
+func (p profile) balance(target float64) (starts []uint64) {
+	total := p.density * (float64(p.Last-p.First) + 1)
+	for _, k := range p.keys {
+		total += k.Rate
+	}
+	pieces := math.Ceil(min(total/target, 4*maxPieces))
+	for i := 1.0; i < pieces; i++ {
+		start := p.quantile(total * i / pieces)
+		if start > p.First && (len(starts) == 0 || start > starts[len(starts)-1]) {
+			starts = append(starts, start)
+		}
+	}
+	return starts
+}
+
+// quantile returns the hash that has as near as can be to this much demand below it.
+func (p profile) quantile(demand float64) uint64 {
+	at := p.First
+	for _, k := range p.keys {
+		gap := p.density * float64(k.Hash-at)
+		if demand < gap {
+			return min(k.Hash, at+uint64(demand/p.density))
+		}
+		demand -= gap
+		switch {
+		case demand < k.Rate/2 || k.Hash == p.Last:
+			return k.Hash
+		case demand <= k.Rate:
+			return k.Hash + 1
+		}
+		demand -= k.Rate
+		at = k.Hash + 1
+	}
+	if rest := float64(p.Last - at); demand < p.density*rest {
+		return at + min(p.Last-at, uint64(demand/p.density))
+	}
+	return p.Last
+}

@@ -1,0 +1,118 @@
+// Package clustertest starts clusters of real processes for tests.
+package clustertest
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"heatsink/internal/cli/cluster"
+)
+
+// startTimeout is far above the usual two seconds, for small machines that run many tests at once.
+const startTimeout = 2 * time.Minute
+
+const program = "heatsink/cmd/heatsink"
+
+// binDir is set by Main.
+var binDir string
+
+// Main runs a package's tests and then removes the binary that they shared:
+//
+//	func TestMain(m *testing.M) { clustertest.Main(m) }
+func Main(m *testing.M) {
+	var err error
+	if binDir, err = os.MkdirTemp("", "heatsink-bin-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(binDir)
+	m.Run()
+}
+
+// Binary returns the heatsink program, built once for the package's tests,
+// and with the race detector if they have it.
+func Binary(t testing.TB) string {
+	t.Helper()
+	if binDir == "" {
+		t.Fatal("this package's TestMain must call clustertest.Main")
+	}
+	path, err := build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+var build = sync.OnceValues(func() (string, error) {
+	path := filepath.Join(binDir, "heatsink")
+	args := []string{"build", "-buildvcs=false", "-o", path}
+	if Raced() {
+		args = append(args, "-race")
+		os.Setenv("GORACE", "halt_on_error=1") // so that a member's race fails the test, as a crash
+	}
+	if out, err := exec.Command("go", append(args, program)...).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building heatsink: %w\n%s", err, out)
+	}
+	return path, declareSources()
+})
+
+// declareSources keeps "go test" from reusing an earlier result once the program has changed.
+// It knows what a test imports and which files it looks at, but not what a child process compiles.
+func declareSources() error {
+	const format = `{{if and .Module .Module.Main}}{{println .Module.GoMod}}
+		{{- range .GoFiles}}{{$.Dir}}/{{println .}}{{end}}
+		{{- range .EmbedFiles}}{{$.Dir}}/{{println .}}{{end}}
+		{{- println .Dir}}{{end}}`
+	out, err := exec.Command("go", "list", "-buildvcs=false", "-deps", "-f", format, program).Output()
+	if err != nil {
+		return fmt.Errorf("listing heatsink's sources: %w", err)
+	}
+	for path := range strings.Lines(string(out)) {
+		if _, err := os.Stat(strings.TrimSuffix(path, "\n")); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Start starts a cluster that ends with the test, filling in the Config's Binary and Dir.
+// The test fails if a member has exited by itself, and a failed test shows the end of every log.
+func Start(t testing.TB, cfg cluster.Config) *cluster.Cluster {
+	t.Helper()
+	cfg.Binary = Binary(t)
+	if cfg.Dir == "" {
+		cfg.Dir = t.TempDir()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
+	defer cancel()
+	c, err := cluster.Start(ctx, cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		c.Kill()
+		if err := c.Crashed(); err != nil {
+			t.Error(err)
+		}
+		if t.Failed() {
+			for _, m := range c.Members() {
+				t.Logf("the log of %s (%s) ends:\n%s", m.Name, m.Address, m.LogTail(30))
+			}
+		}
+	})
+	return c
+}
+
+// Raced reports whether the tests, and so their clusters, run under the race detector.
+func Raced() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}

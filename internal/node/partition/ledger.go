@@ -1,0 +1,162 @@
+package partition
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/google/uuid"
+
+	"heatsink/internal/data/item"
+	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/wire"
+)
+
+// The ledger holds a record of each recent write under its request ID, made in
+// the same batch as the write, so that a retry gets the first result and has no effect.
+//
+// Records are never deleted one by one. They go into one of two volumes, each a
+// span on disk, and a volume is dropped whole once its newest record is old enough.
+// A write pays for that by looking in both. See journal/request-ids.md.
+const (
+	volumes = 2
+
+	// promisedMs is how long clients are told that an ID is remembered.
+	promisedMs = 10 * 60_000
+	// maxProposalAgeMs is the age, by the partition's clock, at which a proposal can
+	// no longer apply. Records are kept that much longer than promised, so a retry
+	// that was proposed in time either finds its record or has no effect.
+	maxProposalAgeMs = 60_000
+	keepMs           = promisedMs + maxProposalAgeMs
+
+	// maxUUIDLeadMs is how far ahead a UUIDv7 may be dated. It is less than keepMs,
+	// so by the time one is forgotten, and earlier dates are barred, they are in the past.
+	maxUUIDLeadMs = 5 * 60_000
+)
+
+const (
+	errForgotten item.Invalid = "The request ID is a UUIDv7 dated so long ago that its result may have been forgotten. This attempt had no effect; an earlier one may have"
+	errFuture    item.Invalid = "The request ID is a UUIDv7 dated more than 5 minutes ahead. This attempt had no effect"
+)
+
+// Recall returns the recorded result of a write, if it has one, without proposing it.
+// What it finds is final. If it finds nothing, the write may yet turn out to be a replay.
+func Recall(r store.Reader, st *wire.PartitionState, req *wire.Request) (Outcome, bool) {
+	return identify(req.Hash, req.Key, req.RequestId, req.Body).recall(r, st)
+}
+
+// A request is a write as the ledger knows it.
+type request struct {
+	id     []byte
+	hash   uint64
+	name   [16]byte // stands for the item's key and the ID, which together can run to 3 KiB
+	digest uint64   // of the body; a collision would only replay a result in place of a mismatch
+}
+
+func identify(hash uint64, key, id, body []byte) request {
+	var room [128]byte
+	named := append(append(binary.AppendUvarint(room[:0], uint64(len(key))), key...), id...)
+	sum := sha256.Sum256(named)
+	return request{id: id, hash: hash, name: [16]byte(sum[:]), digest: xxhash.Sum64(body)}
+}
+
+func (q request) keyIn(table uint64, volume uint32) []byte {
+	return append(binary.BigEndian.AppendUint64(volumePrefix(table, volume), q.hash), q.name[:]...)
+}
+
+func volumePrefix(table uint64, volume uint32) []byte {
+	return append(store.Requests.Key(table), byte(volume))
+}
+
+func volumeSpan(desc *wire.Descriptor, volume uint32) store.Span {
+	return store.Hashes(volumePrefix(desc.Table, volume), desc.Range())
+}
+
+func (q request) recall(r store.Reader, st *wire.PartitionState) (Outcome, bool) {
+	for i, volume := range st.Ledger.GetVolumes() {
+		if volume.KeepUntilMs == 0 {
+			continue
+		}
+		record, ok := r.Get(q.keyIn(st.Desc.Table, uint32(i)))
+		if !ok {
+			continue
+		}
+		if binary.BigEndian.Uint64(record) != q.digest {
+			return Outcome{Body: marshal(&wire.WriteResult{Status: wire.WriteResult_MISMATCH}), Replayed: true}, true
+		}
+		units, n := binary.Uvarint(record[8:])
+		return Outcome{Body: record[8+n:], Units: uint32(units), Replayed: true}, true
+	}
+	return Outcome{}, false
+}
+
+// record stores a result. That holds an item only if the client asked for one,
+// and the write was then priced by its size, so budgets bound the ledger too.
+func (q request) record(w store.Writer, st *wire.PartitionState, outcome Outcome) {
+	if len(q.id) == 0 {
+		return
+	}
+	open := openVolume(st)
+	record := make([]byte, 0, 8+binary.MaxVarintLen32+len(outcome.Body))
+	record = binary.AppendUvarint(binary.BigEndian.AppendUint64(record, q.digest), uint64(outcome.Units))
+	w.Set(q.keyIn(st.Desc.Table, open), append(record, outcome.Body...))
+
+	volume := st.Ledger.Volumes[open]
+	volume.KeepUntilMs = st.ClockMs + keepMs
+	if date, ok := q.date(); ok {
+		volume.NewestUuidMs = max(volume.NewestUuidMs, date)
+	}
+}
+
+// openVolume returns the volume for a new record. It moves on to the other one
+// when that is empty and this one has been open for keepMs, so under steady
+// writes a record lives between one and two times keepMs.
+func openVolume(st *wire.PartitionState) uint32 {
+	if st.Ledger == nil {
+		st.Ledger = &wire.Ledger{Volumes: []*wire.Ledger_Volume{{}, {}}, OpenedMs: st.ClockMs}
+	}
+	ledger := st.Ledger
+	next := (ledger.Open + 1) % volumes
+	if st.ClockMs >= ledger.OpenedMs+keepMs && ledger.Volumes[next].KeepUntilMs == 0 {
+		ledger.Open, ledger.OpenedMs = next, st.ClockMs
+	}
+	return ledger.Open
+}
+
+func forgetOldRecords(w store.Writer, st *wire.PartitionState) {
+	for i, volume := range st.Ledger.GetVolumes() {
+		if volume.KeepUntilMs != 0 && st.ClockMs >= volume.KeepUntilMs {
+			w.DeleteSpan(volumeSpan(st.Desc, uint32(i)))
+			st.Ledger.ForgottenUuidMs = max(st.Ledger.ForgottenUuidMs, volume.NewestUuidMs)
+			volume.KeepUntilMs, volume.NewestUuidMs = 0, 0
+		}
+	}
+}
+
+// date returns the Unix milliseconds of an ID that is a UUIDv7. It is never zero, which the ledger keeps for none.
+func (q request) date() (ms uint64, ok bool) {
+	const hyphenated = 36 // in bare hex, one random ID in 64 would pass for a UUIDv7
+	if len(q.id) != hyphenated {
+		return 0, false
+	}
+	id, err := uuid.ParseBytes(q.id)
+	if err != nil || id.Version() != 7 || id.Variant() != uuid.RFC4122 {
+		return 0, false
+	}
+	return max(1, binary.BigEndian.Uint64(id[:])>>16), true
+}
+
+// checkDate bars a UUIDv7 without a record if it might once have had one. That
+// compares only dates that clients wrote, so no clock of ours can let one apply twice.
+// The wall clock merely keeps a date far ahead from barring everybody's IDs later on.
+func (q request) checkDate(st *wire.PartitionState, wallMs int64) error {
+	switch date, ok := q.date(); {
+	case !ok:
+		return nil
+	case date <= st.Ledger.GetForgottenUuidMs():
+		return errForgotten
+	case int64(date)-maxUUIDLeadMs > wallMs:
+		return errFuture
+	}
+	return nil
+}

@@ -1,0 +1,149 @@
+// Package partition is the state machine that a partition's replicas run: what
+// its log's commands do to its items, and how those are read.
+//
+// Apply depends only on its arguments, so replicas that apply the same log hold
+// the same bytes. Time reaches it through the log, in two kinds. The partition's
+// clock counts what its leaders' monotonic clocks have measured, so it may lag
+// real time but never leads it; request IDs are forgotten by it alone. Wall time
+// serves only for dates that clients wrote: a UUIDv7's, and a time to live.
+//
+// On disk, everything is filed under a hash, so a split moves nothing:
+//
+//	Items     table hash key           → size, item
+//	Expiries  table hash key           → date                    (expiry.go)
+//	Requests  table volume hash name   → digest, units, result   (ledger.go)
+//
+// The ledger is the records of recent request IDs. A sweep is a command that does one short
+// step of upkeep. The steps make up a census, which counts the items after a split has left
+// only an estimate, or a pass, which deletes those whose time to live is over.
+package partition
+
+import (
+	"encoding/binary"
+
+	"heatsink/internal/data/item"
+	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/wire"
+)
+
+// An Outcome is the answer to a read or a write, and its price.
+type Outcome struct {
+	Body      []byte // a WriteResult or a ReadResult, rejections included
+	Units     uint32
+	Replayed  bool // the request ID was known, so nothing happened; Units is what it cost the first time
+	Underpaid bool // no effect and no Body; Units is the true price
+	Stale     bool // no effect and no Body: the proposal is too old for the records to vouch for it
+}
+
+// Apply runs a command, and changes the state in place. Every command must pass
+// through it to advance the clock, but it acts only on writes and sweeps.
+// The caller has checked that a write's hash lies in the partition.
+func Apply(rw store.ReadWriter, st *wire.PartitionState, cmd *wire.Command) Outcome {
+	st.ClockMs = max(st.ClockMs, cmd.ClockMs)
+	switch kind := cmd.Kind.(type) {
+	case *wire.Command_Write:
+		catchUp(rw, st)
+		return applyWrite(rw, st, kind.Write, cmd.ClockMs)
+	case *wire.Command_Sweep:
+		catchUp(rw, st)
+		sweep(rw, st, kind.Sweep)
+	}
+	return Outcome{}
+}
+
+// catchUp does what the clock and the settings have come to require.
+func catchUp(w store.Writer, st *wire.PartitionState) {
+	forgetOldRecords(w, st)
+	followTTLSetting(w, st)
+}
+
+// Spans returns, in order, where all the data of the partition lies.
+// They depend only on its table and range.
+func Spans(st *wire.PartitionState) []store.Span {
+	spans := []store.Span{familySpan(store.Items, st.Desc), familySpan(store.Expiries, st.Desc)}
+	for volume := range uint32(volumes) {
+		spans = append(spans, volumeSpan(st.Desc, volume))
+	}
+	return spans
+}
+
+// Divide returns the states of the pieces of a split. Each has a copy of the
+// parent's, with its own descriptor, and an estimate of its share of the items.
+func Divide(st *wire.PartitionState, pieces []*wire.Descriptor) []*wire.PartitionState {
+	states := make([]*wire.PartitionState, len(pieces))
+	widest := 0
+	for i, desc := range pieces {
+		piece := st.CloneVT()
+		piece.Desc, piece.Debt = desc, 0
+		estimateCounts(piece, st.Desc.Range())
+		if states[i] = piece; desc.Last-desc.First > pieces[widest].Last-pieces[widest].First {
+			widest = i
+		}
+	}
+	states[widest].Debt = st.Debt // it has the largest slice to repay from
+	return states
+}
+
+func familySpan(family store.Family, desc *wire.Descriptor) store.Span {
+	return store.Hashes(family.Key(desc.Table), desc.Range())
+}
+
+// A place is an item's key on disk.
+type place []byte
+
+const placePrefix = 1 + 8 + 8 // the family, table and hash
+
+func placeOf(table, hash uint64, key []byte) place {
+	return append(store.Items.Key(table, hash), key...)
+}
+
+func (p place) hash() uint64  { return binary.BigEndian.Uint64(p[placePrefix-8:]) }
+func (p place) key() item.Key { return item.Key(p[placePrefix:]) }
+
+// refiled returns the key that has the same table, hash and item key in another family.
+func refiled(key []byte, family store.Family) []byte {
+	return append([]byte{byte(family)}, key[1:]...)
+}
+
+// A row is an item and its size, which is stored so that a read can be priced
+// without a look inside. The zero row is no item.
+type row struct {
+	item item.Item
+	size int
+}
+
+func rowOf(it item.Item) row { return row{it, it.Size()} }
+
+func (r row) exists() bool { return len(r.item) > 0 }
+
+func (r row) encode() []byte {
+	value := make([]byte, 0, binary.MaxVarintLen32+len(r.item))
+	return append(binary.AppendUvarint(value, uint64(r.size)), r.item...)
+}
+
+func decodeRow(value []byte) row {
+	size, n := binary.Uvarint(value)
+	return row{value[n:], int(size)}
+}
+
+func load(r store.Reader, at place) row {
+	value, _ := r.Get(at)
+	return decodeRow(value)
+}
+
+// replace is the only way in which an item changes. It keeps the counts and the expiry entries true.
+func replace(w store.Writer, st *wire.PartitionState, at place, old, next row) {
+	if next.exists() {
+		w.Set(at, next.encode())
+	} else if old.exists() {
+		w.Delete(at)
+	}
+	adjustCounts(st, at, old, next)
+	refileExpiry(w, st, at, old.item, next.item)
+}
+
+// marshal can't fail: these messages have no required fields, and their strings aren't checked.
+func marshal(m interface{ MarshalVT() ([]byte, error) }) []byte {
+	body, _ := m.MarshalVT()
+	return body
+}

@@ -1,0 +1,108 @@
+package partition
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"heatsink/internal/data/item"
+	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/wire"
+)
+
+func expiring(d time.Duration) item.Attribute { return number("ttl", epoch.Add(d).Unix()) }
+
+func TestItemsExpireOnlyWhenDue(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	tb := newTable()
+	tb.do(put(keyOf(0, 0), expiring(time.Minute))) // before the setting
+	tb.setTTL("ttl")
+	for i, ttl := range []item.Attribute{
+		expiring(time.Minute), expiring(time.Hour), expiring(-4 * year),
+		expiring(-6 * year), number("ttl", 0), number("ttl", math.MaxInt64), {Name: "ttl", Value: item.String("1")}, // these stay
+	} {
+		tb.do(put(keyOf(1, i), ttl))
+	}
+	tb.wait(time.Minute)
+	expect(t, len(tb.all()), 7)
+	tb.wait(2 * time.Second)
+	expect(t, len(tb.all()), 5)
+	sweeps := tb.sweeps
+	expect(t, tb.wait(2*time.Hour), true)
+	expect(t, tb.sweeps-sweeps, 1)
+	expect(t, len(tb.all()), 4)
+	expect(t, tb.stored(store.Expiries), 0)
+	expect(t, tb.miscount(), nil)
+}
+
+func TestASweepSparesWhatChangedAfterItWasProposed(t *testing.T) {
+	for name, change := range map[string]func(*table){
+		"renewed":           func(tb *table) { tb.do(put(key, expiring(time.Hour))) },
+		"made permanent":    func(tb *table) { tb.do(put(key)) },
+		"turned off":        func(tb *table) { tb.setTTL("") },
+		"another attribute": func(tb *table) { tb.setTTL("other") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tb := newTable()
+			tb.setTTL("ttl")
+			tb.do(put(key, expiring(-time.Minute)))
+			p := tb.parts[0]
+			cmd, _ := p.sweeper.Next(p.state, 0, epoch.UnixMilli())
+			expect(t, cmd != nil, true)
+			change(tb)
+			p.apply(&wire.Command{Kind: &wire.Command_Sweep{Sweep: cmd}})
+			expect(t, len(tb.all()), 1)
+			expect(t, tb.wait(2*time.Hour), true)
+			expect(t, tb.stored(store.Expiries), 0)
+		})
+	}
+}
+
+func TestAPassTakesBoundedStepsAndMissesNothing(t *testing.T) {
+	t.Run("whole", func(t *testing.T) { interruptPass(t) })
+	t.Run("split", func(t *testing.T) { interruptPass(t, 1<<58, 1<<63) })
+}
+
+// interruptPass files an entry behind a pass that is under way, and then splits at these hashes.
+func interruptPass(t *testing.T, splits ...uint64) {
+	tb := newTable()
+	tb.setTTL("ttl")
+	for i := range 1000 {
+		tb.do(put(keyOf(i, 0), expiring(0), padding(i%10*1000)))
+	}
+	tb.wait(time.Second + 10*stepGapMs*time.Millisecond)
+	if left := tb.stored(store.Items); left < 500 || left == 1000 {
+		t.Fatalf("%d items are left after ten steps", left)
+	}
+	behind := 0
+	for len(tb.get(keyOf(behind, 0))) > 0 {
+		behind++
+	}
+	tb.do(put(keyOf(behind, 0), expiring(time.Minute)))
+	for _, hash := range splits {
+		tb.split(hash)
+	}
+	expect(t, tb.wait(2*time.Minute), true)
+	expect(t, tb.stored(store.Items)+tb.stored(store.Expiries), 0)
+}
+
+func TestCountsBecomeExactAfterASplitWhileWritesGoOn(t *testing.T) {
+	tb := newTable()
+	for s := range 2000 {
+		tb.do(put(keyOf(1, s), padding(1000)))
+	}
+	tb.split(hashOf(key))
+	tb.split(hashOf(key) + 1)
+	crowded := tb.at(hashOf(key))
+	expect(t, crowded.state.Items, 0) // an estimate by width couldn't be more wrong
+	for i := 0; crowded.state.Census != nil; i++ {
+		tb.do(remove(keyOf(1, i*37%2000)))
+		tb.do(put(keyOf(1, i*53%3000), padding(i)))
+		if next := place(crowded.state.Census.Next); next != nil {
+			tb.do(put(next.key(), padding(900))) // the very item that the census will count next
+		}
+		tb.wait(10 * time.Millisecond)
+	}
+	expect(t, tb.wait(time.Minute), true)
+	expect(t, tb.miscount(), nil)
+}

@@ -1,0 +1,254 @@
+package partition
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"heatsink/internal/data/expr"
+	"heatsink/internal/data/item"
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/node/store"
+	"heatsink/internal/node/store/memory"
+	"heatsink/internal/rpc/wire"
+)
+
+var (
+	schema = item.Schema{Partition: item.KeyAttribute{Name: "p", Type: item.N}, Sort: item.KeyAttribute{Name: "s", Type: item.N}}
+	epoch  = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func keyOf(p, s int) item.Key { return item.NewKey(item.Int(int64(p)), item.Int(int64(s))) }
+
+func hashOf(key item.Key) uint64 { return keyspace.Seed{}.Hash(key.Partition()) }
+
+// A write is a client's request.
+type write struct {
+	key item.Key
+	id  string
+	*wire.Write
+}
+
+func put(key item.Key, attributes ...item.Attribute) write {
+	return write{key: key, Write: &wire.Write{Item: schema.Attributes(key).With(attributes...)}}
+}
+
+func remove(key item.Key) write { return write{key: key, Write: &wire.Write{Kind: wire.Write_DELETE}} }
+
+func update(key item.Key, actions ...expr.Expr) write {
+	w := put(key)
+	w.Kind, w.Update = wire.Write_UPDATE, expr.New(expr.Actions, actions...).Compile()
+	return w
+}
+
+func increment(key item.Key) write {
+	return update(key, expr.New(expr.Add, expr.Attr("n"), expr.Const(item.Int(1)))).returning(wire.Write_UPDATED_NEW)
+}
+
+func (w write) as(id string) write {
+	w.id = id
+	return w
+}
+
+func (w write) returning(returns wire.Write_Returns) write {
+	w.Write = w.CloneVT()
+	w.Returns = returns
+	return w
+}
+
+func (w write) when(op expr.Op, name string) write {
+	w.Write = w.CloneVT()
+	w.Condition = expr.New(op, expr.Attr(name)).Compile()
+	return w
+}
+
+func number(name string, n int64) item.Attribute {
+	return item.Attribute{Name: name, Value: item.Int(n)}
+}
+
+func padding(size int) item.Attribute {
+	return item.Attribute{Name: "z", Value: item.Binary(make([]byte, size))}
+}
+
+// A table stands in for the rest of the system: it routes, keeps time, splits and sweeps.
+// Each piece of a split gets a disk of its own with only its Spans, as if it had been moved.
+type table struct {
+	parts   []*part
+	elapsed time.Duration
+	sweeps  int
+}
+
+type part struct {
+	disk    *memory.Engine
+	state   *wire.PartitionState
+	sweeper Sweeper
+}
+
+func newTable() *table {
+	state := &wire.PartitionState{Desc: &wire.Descriptor{Table: 7, Id: 1, Last: math.MaxUint64}, Settings: &wire.Settings{}}
+	return &table{parts: []*part{{disk: memory.New(), state: state}}}
+}
+
+func (t *table) clockMs() uint64 { return uint64(t.elapsed.Milliseconds()) }
+func (t *table) now() time.Time  { return epoch.Add(t.elapsed) }
+
+func (t *table) at(hash uint64) *part {
+	return t.parts[slices.IndexFunc(t.parts, func(p *part) bool { return p.state.Desc.Range().Contains(hash) })]
+}
+
+// apply restarts the replica after each command: only what is stored may matter.
+func (p *part) apply(cmd *wire.Command) Outcome {
+	batch := p.disk.NewBatch()
+	outcome := Apply(batch, p.state, cmd)
+	batch.Commit()
+	p.disk.Sync()
+	stored := marshal(p.state)
+	p.state = &wire.PartitionState{}
+	return must(outcome, p.state.UnmarshalVT(stored))
+}
+
+func (t *table) propose(w write) *wire.Command {
+	return &wire.Command{ClockMs: t.clockMs(), Kind: &wire.Command_Write{Write: &wire.WriteCommand{
+		Hash: hashOf(w.key), Key: w.key, RequestId: []byte(w.id), Body: marshal(w.Write), Paid: math.MaxUint32, WallMs: t.now().UnixMilli(),
+	}}}
+}
+
+func (t *table) commit(cmd *wire.Command) Outcome { return t.at(cmd.GetWrite().Hash).apply(cmd) }
+
+// do makes a write, and describes its outcome.
+func (t *table) do(w write) string { return describe(t.commit(t.propose(w))) }
+
+func describe(o Outcome) string {
+	var r wire.WriteResult
+	switch must(0, r.UnmarshalVT(o.Body)); {
+	case o.Stale:
+		return "stale"
+	case o.Underpaid:
+		return fmt.Sprintf("underpaid: costs %d", o.Units)
+	case r.Message != "":
+		return r.Message
+	case o.Replayed:
+		return fmt.Sprintf("%s %s for %d again", r.Status, item.Item(r.Item), o.Units)
+	}
+	return fmt.Sprintf("%s %s for %d", r.Status, item.Item(r.Item), o.Units)
+}
+
+func (t *table) read(req *wire.Request, maxUnits uint32) (*wire.ReadResult, uint32) {
+	p, result := t.at(req.Hash), &wire.ReadResult{}
+	outcome := Read(p.disk, p.state, req, maxUnits)
+	return must(result, result.UnmarshalVT(outcome.Body)), outcome.Units
+}
+
+func (t *table) get(key item.Key) item.Item {
+	result, _ := t.read(&wire.Request{Hash: hashOf(key), Key: key}, 1)
+	return slices.Concat(result.Items...)
+}
+
+// scan reads a segment to its end, calling between after each page.
+func (t *table) scan(segment keyspace.Range, limit uint32, between func()) (items []item.Item) {
+	for hash, start := segment.First, item.Key(nil); ; between() {
+		body := marshal(&wire.RangeRead{Start: start, LastHash: segment.Last, Limit: limit})
+		page, _ := t.read(&wire.Request{Kind: wire.Request_SCAN, Hash: hash, Body: body}, math.MaxUint16)
+		for _, it := range page.Items {
+			items = append(items, it)
+		}
+		if hash, start = page.NextHash, nil; page.Stop == wire.ReadResult_FULL {
+			start = item.Key(page.LastKey).Next()
+		} else if page.Stop == wire.ReadResult_END {
+			return items
+		}
+	}
+}
+
+func (t *table) all() []item.Item { return t.scan(keyspace.All, 0, func() {}) }
+
+func (t *table) query(keys item.KeyRange, read *wire.RangeRead, maxUnits uint32) (*wire.ReadResult, uint32) {
+	read.Start, read.End = keys.Start, keys.End
+	return t.read(&wire.Request{Kind: wire.Request_QUERY, Hash: hashOf(keys.Start), Body: marshal(read)}, maxUnits)
+}
+
+func (t *table) split(hash uint64) {
+	parent := t.at(hash)
+	if parent.state.Desc.First == hash {
+		return
+	}
+	var descs []*wire.Descriptor
+	for _, r := range parent.state.Desc.Range().Cut([]uint64{hash}) {
+		descs = append(descs, &wire.Descriptor{Table: 7, Id: r.First + 1, First: r.First, Last: r.Last})
+	}
+	parent.apply(&wire.Command{ClockMs: t.clockMs(), Kind: &wire.Command_Split{}})
+	var pieces []*part
+	for _, state := range Divide(parent.state, descs) {
+		piece := &part{disk: memory.New(), state: state}
+		batch := piece.disk.NewBatch()
+		parent.disk.View(Spans(state)).Each(func(key, value []byte) bool {
+			batch.Set(key, value)
+			return true
+		})
+		batch.Commit()
+		pieces = append(pieces, piece)
+	}
+	i := slices.Index(t.parts, parent)
+	t.parts = slices.Replace(t.parts, i, i+1, pieces...)
+}
+
+func (t *table) setTTL(attribute string) {
+	for _, p := range t.parts {
+		p.state.Settings = &wire.Settings{TtlAttribute: attribute}
+	}
+}
+
+// wait lets time pass, with sweeps when the sweepers ask for them. It reports whether all have gone to sleep.
+func (t *table) wait(d time.Duration) (asleep bool) {
+	for end := t.elapsed + d; ; {
+		soonest := time.Duration(math.MaxInt64)
+		for _, p := range t.parts {
+			cmd, again := p.sweeper.Next(p.state, t.clockMs(), t.now().UnixMilli())
+			if cmd != nil {
+				p.apply(&wire.Command{ClockMs: t.clockMs(), Kind: &wire.Command_Sweep{Sweep: cmd}})
+				t.sweeps++
+			}
+			if again != 0 {
+				soonest = min(soonest, again)
+			}
+		}
+		if soonest > end-t.elapsed {
+			t.elapsed = end
+			return soonest == math.MaxInt64
+		}
+		t.elapsed += soonest
+	}
+}
+
+// stored counts the keys on disk in a family.
+func (t *table) stored(family store.Family) (n int) {
+	for _, p := range t.parts {
+		p.disk.Scan(store.Under(family.Key()), false, func(_, _ []byte) bool {
+			n++
+			return true
+		})
+	}
+	return n
+}
+
+// miscount describes the first partition whose counts claim to be exact and are not.
+func (t *table) miscount() error {
+	for _, p := range t.parts {
+		var items, size int64
+		for _, it := range t.scan(p.state.Desc.Range(), 0, func() {}) {
+			items, size = items+1, size+int64(it.Size())
+		}
+		if st := p.state; st.Census == nil && (st.Items != items || st.Bytes != size) {
+			return fmt.Errorf("%s counts %d items of %d bytes, but holds %d of %d", st.Desc.Range(), st.Items, st.Bytes, items, size)
+		}
+	}
+	return nil
+}

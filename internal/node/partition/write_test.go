@@ -1,0 +1,197 @@
+package partition
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"heatsink/internal/data/expr"
+	"heatsink/internal/data/item"
+	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/wire"
+)
+
+func expect[T comparable](t *testing.T, got, want T) {
+	t.Helper()
+	if got != want {
+		t.Errorf("\n got %v\nwant %v", got, want)
+	}
+}
+
+var key = keyOf(1, 1)
+
+// counted is how an increment that left n is described.
+func counted(n int) string { return fmt.Sprintf(`OK {"n":{"N":"%d"}} for 1`, n) }
+
+func TestWritesReturnWhatWasAskedFor(t *testing.T) {
+	tb := newTable()
+	holding := func(n int) string { return fmt.Sprintf(`{"n":{"N":"%d"},"p":{"N":"1"},"s":{"N":"1"}}`, n) }
+	expect(t, tb.do(increment(key).returning(wire.Write_ALL_NEW)), "OK "+holding(1)+" for 1")
+	expect(t, tb.do(increment(key).returning(wire.Write_UPDATED_OLD)), counted(1))
+	expect(t, tb.do(put(key, number("n", 5)).returning(wire.Write_ALL_OLD)), "OK "+holding(2)+" for 1")
+
+	refused := remove(key).when(expr.NotExists, "p")
+	expect(t, tb.do(refused), "CONDITION_FAILED {} for 1")
+	refused.ReturnOldOnFailure = true
+	expect(t, tb.do(refused), "CONDITION_FAILED "+holding(5)+" for 1")
+
+	expect(t, tb.do(remove(key).returning(wire.Write_ALL_OLD)), "OK "+holding(5)+" for 1")
+	// The key attributes that an update carries aren't there for its condition to see.
+	expect(t, tb.do(increment(key).when(expr.Exists, "p")), "CONDITION_FAILED {} for 1")
+	expect(t, tb.stored(store.Items), 0)
+}
+
+func TestAnUnderpaidWriteLeavesNoTrace(t *testing.T) {
+	tb := newTable()
+	expect(t, tb.do(put(key, padding(3000))), "OK {} for 3")
+	for _, w := range []write{increment(key).when(expr.Exists, "gone"), increment(key), remove(key)} {
+		before := tb.get(key).String()
+		cmd := tb.propose(w.as(w.String()))
+		cmd.GetWrite().Paid = 2
+		expect(t, describe(tb.commit(cmd)), "underpaid: costs 3")
+		expect(t, tb.get(key).String(), before)
+		cmd.GetWrite().Paid = 3
+		outcome := tb.commit(cmd)
+		expect(t, outcome.Units == 3 && !outcome.Underpaid && !outcome.Replayed, true)
+	}
+}
+
+func TestAnUpdateCannotOutgrowTheLimit(t *testing.T) {
+	tb := newTable()
+	expect(t, tb.do(put(key, padding(item.MaxSize-7))), "OK {} for 400")
+	expect(t, tb.do(increment(key)), string(expr.ErrTooLarge))
+	expect(t, tb.get(key).Size(), item.MaxSize)
+}
+
+func TestAWriteThatWouldStallItsNeighboursIsRejected(t *testing.T) {
+	tb := newTable()
+	probe := put(key)
+	probe.Condition = expr.New(expr.Or, slices.Repeat([]expr.Expr{expr.New(expr.Exists, expr.Attr("gone"))}, 200)...).Compile()
+	for values, want := range map[int]string{19_000: "CONDITION_FAILED", 21_000: "too many document paths"} {
+		tb.do(put(key, item.Attribute{Name: "l", Value: item.List(slices.Repeat([]item.Value{item.Int(1)}, values)...)}))
+		expect(t, strings.Contains(tb.do(probe), want), true)
+	}
+}
+
+func TestDebtOutlivesTheLeaderAndASplit(t *testing.T) {
+	tb := newTable()
+	cmd := tb.propose(put(key))
+	cmd.GetWrite().Debt = 300
+	tb.commit(cmd)
+	tb.split(1000)
+	expect(t, [2]uint32{tb.parts[0].state.Debt, tb.parts[1].state.Debt}, [2]uint32{0, 300})
+}
+
+func TestARetryGetsTheFirstResult(t *testing.T) {
+	tb := newTable()
+	first := increment(key).as("a")
+	expect(t, tb.do(first), counted(1))
+	expect(t, tb.do(increment(key).as("b")), counted(2))
+	expect(t, tb.do(first), counted(1)+" again")
+	expect(t, tb.do(remove(key).as("a")), "MISMATCH {} for 0 again")
+	expect(t, tb.do(increment(keyOf(1, 2)).as("a")), counted(1)) // another item, so another write
+
+	cmd, p := tb.propose(first).GetWrite(), tb.parts[0]
+	outcome, _ := Recall(p.disk, p.state, &wire.Request{Hash: cmd.Hash, Key: cmd.Key, RequestId: cmd.RequestId, Body: cmd.Body})
+	expect(t, describe(outcome), counted(1)+" again")
+	expect(t, tb.get(key).Get("n").Text(), "2")
+}
+
+func TestARejectedWriteStaysRejected(t *testing.T) {
+	tb := newTable()
+	conditional := put(key).when(expr.Exists, "n").as("a")
+	copying := update(key, expr.New(expr.Set, expr.Attr("m"), expr.Attr("n"))).as("b")
+	tb.do(conditional)
+	rejection := tb.do(copying)
+	tb.do(increment(key)) // now both would succeed
+	expect(t, tb.do(conditional), "CONDITION_FAILED {} for 1 again")
+	expect(t, tb.do(copying), rejection)
+	expect(t, tb.get(key).Len(), 3)
+}
+
+func TestUnderSteadyWritesRecordsLastLongEnoughAndNoLonger(t *testing.T) {
+	const gap, promised = 10 * time.Second, int(10 * time.Minute / (10 * time.Second))
+	tb := newTable()
+	for i := range 500 {
+		expect(t, tb.do(increment(key).as(fmt.Sprint(i))), counted(i+1))
+		if old := i - promised; old >= 0 {
+			expect(t, tb.do(increment(key).as(fmt.Sprint(old))), counted(old+1)+" again")
+		}
+		if n := tb.stored(store.Requests); time.Duration(n-2)*gap > 2*keepMs*time.Millisecond {
+			t.Fatalf("%d records after %v", n, tb.elapsed)
+		}
+		if tb.wait(gap); i%100 == 99 {
+			tb.split(hashOf(key) - uint64(1000-i)) // both volumes must travel
+		}
+	}
+}
+
+func TestAnIdlePartitionSweepsOnceAndSleeps(t *testing.T) {
+	tb := newTable()
+	expect(t, tb.wait(time.Hour), true)
+	tb.do(increment(key).as("a"))
+	expect(t, tb.wait(time.Hour), true)
+	expect(t, tb.sweeps, 1)
+	expect(t, tb.stored(store.Requests), 0)
+}
+
+func TestAProposalThatOutlivedItsRecordCannotApply(t *testing.T) {
+	tb := newTable()
+	tb.do(increment(key).as("a"))
+	tb.wait(10 * time.Minute)
+	retry := tb.propose(increment(key).as("a"))
+	for tb.stored(store.Requests) > 0 {
+		expect(t, describe(tb.commit(retry)), counted(1)+" again")
+		tb.wait(time.Second)
+	}
+	expect(t, describe(tb.commit(retry)), "stale")
+}
+
+func uuid7(at time.Time) string {
+	return fmt.Sprintf("%08x-%04x-7abc-9def-0123456789ab", at.UnixMilli()>>16, at.UnixMilli()&0xffff)
+}
+
+func TestAUUIDv7IsSafeForEver(t *testing.T) {
+	tb := newTable()
+	tooEarly := increment(key).as(uuid7(epoch.Add(5*time.Minute + time.Millisecond)))
+	ahead := increment(key).as(uuid7(epoch.Add(5 * time.Minute)))
+	ancient := increment(key).as(uuid7(time.UnixMilli(0)))
+	expect(t, tb.do(tooEarly), string(errFuture))
+	expect(t, tb.do(ahead), counted(1))
+	expect(t, tb.do(ancient), counted(2)) // nothing has been forgotten yet
+
+	tb.wait(time.Hour)
+	tb.split(hashOf(key))
+	expect(t, tb.do(ancient), string(errForgotten))
+	cmd := tb.propose(ahead)
+	cmd.GetWrite().WallMs = epoch.UnixMilli() // a wall clock that went back
+	expect(t, describe(tb.commit(cmd)), string(errForgotten))
+	expect(t, tb.do(tooEarly), counted(3))
+}
+
+func TestOtherIDsHaveNoDate(t *testing.T) {
+	tb := newTable()
+	for i, id := range []string{"ffffffff-ffff-4abc-9def-0123456789ab", "ffffffffffff7abc9def0123456789ab"} {
+		expect(t, tb.do(increment(key).as(id)), counted(i+1))
+	}
+}
+
+func FuzzAnyBodyApplies(f *testing.F) {
+	f.Add(marshal(increment(key).when(expr.Exists, "n").Write))
+	f.Add(marshal(put(key, padding(10)).Write))
+	f.Add(marshal(&wire.RangeRead{Start: key, End: key.Next(), Limit: 1}))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		tb := newTable()
+		tb.setTTL("n")
+		tb.do(increment(key))
+		cmd := tb.propose(put(key).as("a"))
+		cmd.GetWrite().Body = body
+		first := tb.commit(cmd)
+		expect(t, string(tb.commit(cmd).Body), string(first.Body))
+		tb.read(&wire.Request{Kind: wire.Request_QUERY, Hash: hashOf(key), Body: body}, 1)
+		tb.read(&wire.Request{Kind: wire.Request_SCAN, Body: body}, 1)
+		expect(t, tb.miscount(), nil)
+	})
+}

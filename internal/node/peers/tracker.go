@@ -1,0 +1,376 @@
+// Package peers decides which other nodes are alive, so that idle replica groups
+// need no heartbeats of their own. It has no sockets and no clock.
+//
+// Nodes that share a group send each other one ping every Interval, and each ping
+// echoes the last that came the other way. Only an echo counts as a sign of life: it
+// proves both directions, and that the run which sent it was alive after the stamp.
+// The second fact also orders the runs of a node, whose boot IDs are random.
+//
+// A peer's epoch changes whenever a message between the two may have been lost, which is
+// the groups' cue to check on each other. Its support is its promise not to give this node
+// up before a stated time. A node has one Tracker, and each of its shards has a View of it.
+//
+// While neither has traffic that depends on the other, the pair rests: it makes one
+// round trip a second, and waits that much longer before it gives up. Promises stay
+// as short as ever, so a leader's support lapses between round trips, until it is needed.
+package peers
+
+import (
+	"slices"
+	"time"
+
+	"heatsink/internal/node/replica"
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	// Interval is the time between pings.
+	Interval = 200 * time.Millisecond
+	// deadAfter is how long round trips may cease before a peer is given up.
+	deadAfter = time.Second
+	// restAfter is the time from a resting pair's last round trip to its next, which starts with a tick.
+	restAfter = 900 * time.Millisecond
+	// restGrace is added to deadAfter while it rests.
+	restGrace = time.Second
+	// rousedDeadAfter is the most that is left of that once the rest ends. It must exceed supportTerm. A router
+	// may wait as long again before it asks a follower, and the two together bound a lone request's wait.
+	rousedDeadAfter = 700 * time.Millisecond
+	// supportTerm is the furthest ahead that a ping promises not to give its receiver up.
+	supportTerm = 600 * time.Millisecond
+	// A promise is trusted for nine tenths of its length, since clocks differ in rate.
+	rateMargin = 10
+	// lateTick is the delay that shows this node itself to have been paused or starved.
+	lateTick = Interval / 2
+	// redialEvery is how often the connections to a silent peer are replaced.
+	// After a long cut, TCP would wait up to two minutes before it tried the old ones again.
+	redialEvery = 3 * time.Second
+	// linger is how long pings go on once neither side watches the other.
+	linger = 5 * time.Second
+	// maxExtraPings bounds the pings sent out of turn in an Interval; a handshake takes three.
+	maxExtraPings = 4
+)
+
+// An Env carries out a Tracker's decisions. No method may block, or call the Tracker.
+type Env interface {
+	// Ping sends a ping, which may be lost. The Env fills in its wall clock.
+	Ping(address string, p *wire.Ping)
+	// Changed tells every View. A Peer with only an Address has been forgotten.
+	Changed(replica.Peer)
+	// HangUp drops the connections to the address, and what was queued on them.
+	HangUp(address string)
+}
+
+// A Tracker holds what one node knows of its peers.
+type Tracker struct {
+	boot     uint64
+	env      Env
+	byName   map[string]*peer
+	peers    []*peer // in a fixed order, so that a simulation repeats
+	serial   uint64  // the source of epochs and breaks, so that no value ever returns
+	nextPing time.Duration
+	due      time.Duration // what Tick last returned
+}
+
+type peer struct {
+	replica.Peer
+	watchers int
+	wantedAt time.Duration // when either side last watched the other
+
+	since    time.Duration // an echo of anything earlier may come from a run that has ended
+	echoed   time.Duration // our latest stamp that came back
+	deadline time.Duration // when to give it up or, if that is done, to redial
+	support  time.Duration // until when it has promised not to give us up
+	wallMs   int64
+
+	neededUntil time.Duration // by this side
+	needless    bool          // the other side's last word
+	resting     bool
+	pacedAt     time.Duration // when that last changed; they know of it once they have echoed this
+	heardAt     time.Duration // when the latest new echo came
+
+	ourBreaks, theirBreaks uint64
+	lost                   bool // a message to it, since the last ping
+	extraPings             int
+
+	toEcho struct {
+		boot    uint64
+		stamp   int64
+		arrived time.Duration
+	}
+}
+
+// NewTracker returns the Tracker of one run of a node.
+func NewTracker(boot uint64, env Env) *Tracker {
+	return &Tracker{boot: boot, env: env, byName: map[string]*peer{}}
+}
+
+func (t *Tracker) next() uint64 {
+	t.serial++
+	return t.serial
+}
+
+func (t *Tracker) peer(now time.Duration, address string) *peer {
+	p := t.byName[address]
+	if p == nil {
+		p = &peer{Peer: replica.Peer{Address: address}, wantedAt: now, since: now, deadline: now + redialEvery, ourBreaks: t.next()}
+		t.byName[address] = p
+		t.peers = append(t.peers, p)
+	}
+	return p
+}
+
+// Watch counts one more shard that needs news of the address, or one fewer.
+func (t *Tracker) Watch(now time.Duration, address string, on bool) {
+	p := t.peer(now, address)
+	p.wantedAt = now
+	if !on {
+		p.watchers--
+		return
+	}
+	if p.watchers++; p.watchers == 1 && !p.Alive {
+		t.pingOutOfTurn(now, p, true)
+	}
+}
+
+// Need says that there is traffic which depends on the peer. It renews support that is
+// running out, and keeps the pair from resting for the given time, which may be none.
+func (t *Tracker) Need(now time.Duration, address string, hold time.Duration) {
+	p := t.byName[address]
+	if p == nil {
+		return
+	}
+	p.neededUntil = max(p.neededUntil, now+hold)
+	if p.resting && (hold > 0 || p.support < now+Interval) {
+		p.pace(now)
+		t.pingOutOfTurn(now, p, true)
+	}
+}
+
+// pace starts or ends the rest.
+func (p *peer) pace(now time.Duration) {
+	was := p.resting
+	switch p.resting = p.Alive && p.needless && now >= p.neededUntil; {
+	case p.resting && !was:
+		p.pacedAt, p.deadline = now, p.deadline+restGrace
+	case was && !p.resting:
+		p.pacedAt, p.deadline = now, min(p.deadline, now+rousedDeadAfter)
+	}
+}
+
+// patience is how long round trips may cease.
+func (p *peer) patience() time.Duration {
+	if p.resting {
+		return deadAfter + restGrace
+	}
+	return deadAfter
+}
+
+// fresh reports whether an echo came back soon enough to count. In a rest it waits for the next ping.
+func (p *peer) fresh(now, echo time.Duration) bool {
+	if p.Alive && echo < p.pacedAt {
+		return now-echo < deadAfter+restGrace
+	}
+	return now-echo < p.patience()
+}
+
+// Receive takes a ping.
+func (t *Tracker) Receive(now time.Duration, from *wire.Identity, ping *wire.Ping) {
+	if !ping.Watching && t.byName[from.Address] == nil {
+		return
+	}
+	p := t.peer(now, from.Address)
+	if from.Boot == p.toEcho.boot && ping.Stamp < p.toEcho.stamp {
+		return // overtaken, on a connection that was replaced
+	}
+	p.toEcho.boot, p.toEcho.stamp, p.toEcho.arrived = from.Boot, ping.Stamp, now
+	if ping.Watching {
+		p.wantedAt = now
+	}
+	before, rested := p.Peer, p.resting
+	if echo := time.Duration(ping.Echo); ping.EchoBoot == t.boot && echo >= p.since && echo >= p.echoed && p.fresh(now, echo) {
+		t.roundTrip(now, p, from, ping)
+	}
+	if from.Boot == p.Boot {
+		p.needless = ping.Needless
+		p.pace(now)
+	}
+	if p.Peer != before {
+		t.env.Changed(p.Peer)
+	}
+	if ping.Urgent || rested && !p.resting || p.Alive != before.Alive || p.Boot != before.Boot {
+		// In a rest, a ping out of turn may bring no new echo, and the next would be a long time coming.
+		t.pingOutOfTurn(now, p, rested && p.heardAt < now)
+	}
+}
+
+func (t *Tracker) roundTrip(now time.Duration, p *peer, from *wire.Identity, ping *wire.Ping) {
+	echo := time.Duration(ping.Echo)
+	if from.Boot != p.Boot {
+		p.Store, p.Boot, p.Alive, p.since, p.support = from.Store, from.Boot, false, now, 0
+		p.resting = false
+	}
+	if !p.Alive || echo > p.echoed {
+		p.echoed, p.heardAt, p.deadline = echo, now, now+p.patience()
+	} else if !p.resting && echo >= p.pacedAt {
+		// It runs, but has heard nothing new. So its last echo was old news too, and the
+		// wait counts from the stamp, as far as that breaks no promise.
+		p.deadline = min(p.deadline, max(echo+deadAfter, now+supportTerm))
+	}
+	if !p.Alive {
+		p.Alive = true
+		t.breakOff(p) // whatever passed between us meanwhile was dropped
+	}
+	if ping.Breaks != p.theirBreaks {
+		p.theirBreaks, p.Epoch = ping.Breaks, t.next()
+	}
+	promise := time.Duration(ping.Support)
+	p.support, p.wallMs = echo+promise-promise/rateMargin, ping.WallMs
+}
+
+// breakOff changes the epoch here, and with the next ping there.
+func (t *Tracker) breakOff(p *peer) {
+	p.Epoch = t.next()
+	p.ourBreaks, p.lost = p.Epoch, false
+}
+
+// Refused says that nothing listens at the address: the process is gone, and there is no need to wait.
+func (t *Tracker) Refused(now time.Duration, address string) {
+	if p := t.byName[address]; p != nil && p.Alive {
+		p.since = now
+		t.giveUp(now, p)
+	}
+}
+
+// Lost says that a message to the address may not have arrived. The epoch changes
+// with the next ping: the repairs that follow could overflow the same queue again.
+func (t *Tracker) Lost(address string) {
+	if p := t.byName[address]; p != nil {
+		p.lost = true
+	}
+}
+
+func (t *Tracker) giveUp(now time.Duration, p *peer) {
+	p.deadline = now + redialEvery
+	t.env.HangUp(p.Address)
+	if p.Alive {
+		p.Alive, p.resting, p.support = false, false, 0
+		t.breakOff(p)
+		t.env.Changed(p.Peer)
+	}
+}
+
+// Tick does what is due, and returns when it must be called again.
+func (t *Tracker) Tick(now time.Duration) time.Duration {
+	if late := now - t.due; late > lateTick {
+		// The silence was ours. Everyone gets the time back, and enough for a new round trip.
+		// But one whose pings were read ahead of this tick has had its deadline renewed already.
+		for _, p := range t.peers {
+			p.deadline = max(p.deadline+late, now+2*Interval)
+			if p.Alive {
+				p.deadline = min(p.deadline, now+p.patience())
+			}
+		}
+	}
+	pinging := now >= t.nextPing
+	if pinging {
+		t.nextPing = now + Interval
+		t.peers = slices.DeleteFunc(t.peers, func(p *peer) bool { return t.forget(now, p) })
+	}
+	t.due = t.nextPing
+	for _, p := range t.peers {
+		if now >= p.deadline {
+			t.giveUp(now, p)
+		}
+		if pinging {
+			t.pingInTurn(now, p)
+		}
+		t.due = min(t.due, p.deadline)
+	}
+	return t.due
+}
+
+func (t *Tracker) forget(now time.Duration, p *peer) bool {
+	if p.watchers > 0 || now-p.wantedAt < linger {
+		return false
+	}
+	delete(t.byName, p.Address)
+	t.env.Changed(replica.Peer{Address: p.Address})
+	return true
+}
+
+func (t *Tracker) pingInTurn(now time.Duration, p *peer) {
+	p.extraPings = 0
+	p.pace(now)
+	if p.lost && p.Alive {
+		t.breakOff(p)
+		t.env.Changed(p.Peer)
+	} else if t.maySkip(now, p) {
+		return
+	}
+	t.ping(now, p, p.resting)
+}
+
+// maySkip reports whether a resting pair needs no ping yet. The run with the lower boot
+// begins their round trips, so that two don't cross. The other steps in if it is late.
+func (t *Tracker) maySkip(now time.Duration, p *peer) bool {
+	wait := restAfter
+	if t.boot > p.Boot {
+		wait += 2 * Interval
+	}
+	return p.resting && p.echoed >= p.pacedAt && now-p.heardAt < wait
+}
+
+func (t *Tracker) pingOutOfTurn(now time.Duration, p *peer, urgent bool) {
+	if p.extraPings++; p.extraPings <= maxExtraPings {
+		t.ping(now, p, urgent)
+	}
+}
+
+func (t *Tracker) ping(now time.Duration, p *peer, urgent bool) {
+	acquainted := p.Alive && p.toEcho.boot == p.Boot
+	ping := &wire.Ping{
+		Stamp:    int64(now),
+		EchoBoot: p.toEcho.boot,
+		Echo:     p.toEcho.stamp,
+		Breaks:   p.ourBreaks,
+		Watching: p.watchers > 0,
+		Urgent:   urgent || !acquainted,
+		Needless: now >= p.neededUntil,
+	}
+	if acquainted {
+		// The peer counts from when it sent its ping, which was earlier, so its support ends first.
+		ping.Support = int64(min(p.deadline, now+supportTerm) - p.toEcho.arrived)
+	}
+	t.env.Ping(p.Address, ping)
+}
+
+// Support returns until when the peer is sure not to give this node up, and the epoch for which that holds.
+func (t *Tracker) Support(address string) (epoch uint64, until time.Duration) {
+	if p := t.byName[address]; p != nil {
+		return p.Epoch, p.support
+	}
+	return 0, 0
+}
+
+// WallClock returns the Unix milliseconds that the peer last reported, or zero.
+func (t *Tracker) WallClock(address string) int64 {
+	if p := t.byName[address]; p != nil {
+		return p.wallMs
+	}
+	return 0
+}
+
+// Count returns how many watched peers are alive, and how many are not.
+func (t *Tracker) Count() (alive, dead int) {
+	for _, p := range t.peers {
+		if p.watchers > 0 && p.Alive {
+			alive++
+		} else if p.watchers > 0 {
+			dead++
+		}
+	}
+	return alive, dead
+}
+
+// Knows reports whether the address is being pinged.
+func (t *Tracker) Knows(address string) bool { return t.byName[address] != nil }

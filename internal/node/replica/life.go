@@ -1,0 +1,190 @@
+package replica
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"heatsink/internal/node/partition"
+	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/wire"
+)
+
+// Every group's history starts here, and not at zero, so that a replica with no
+// state is seen to need a snapshot.
+const (
+	firstIndex = 10
+	firstTerm  = 1
+	// The founder leads this term without an election. All others start in it, so
+	// nobody else can ever campaign for it.
+	founderTerm = 2
+)
+
+// The records that a replica keeps, in the order of their keys.
+const (
+	kindRecord    = 'r'
+	kindState     = 's'
+	kindTombstone = 'x'
+)
+
+func recordKey(table, partition uint64, kind byte) []byte {
+	return append(store.Replicas.Key(table, partition), kind)
+}
+
+// numberAt returns the nth of the numbers that follow a key's family.
+func numberAt(key []byte, n int) uint64 { return binary.BigEndian.Uint64(key[1+8*n:]) }
+
+func marshal(m interface{ MarshalVT() ([]byte, error) }) []byte {
+	data, err := m.MarshalVT()
+	must(err)
+	return data
+}
+
+// Stored is a replica as it was found on the disk.
+type Stored struct {
+	Name   Name
+	record *wire.ReplicaRecord
+	state  *wire.PartitionState
+}
+
+// Find returns the replicas on the disk that belong to the chosen tables.
+func Find(disk store.Reader, chosen func(table uint64) bool) []Stored {
+	var found []Stored
+	disk.Scan(store.Under(store.Replicas.Key()), false, func(key, value []byte) bool {
+		table := numberAt(key, 0)
+		switch kind := key[len(key)-1]; {
+		case !chosen(table):
+		case kind == kindRecord:
+			record := new(wire.ReplicaRecord)
+			must(record.UnmarshalVT(value))
+			found = append(found, Stored{Name: Name{table, numberAt(key, 1), record.Replica}, record: record})
+		case kind == kindState: // always written with a record, and sorted just after it
+			state := new(wire.PartitionState)
+			must(state.UnmarshalVT(value))
+			found[len(found)-1].state = state
+		}
+		return true
+	})
+	return found
+}
+
+// Load resumes a stored replica. Unless the disk is trusted, it takes no part until it has been vetted.
+func Load(now time.Duration, host Host, owner Owner, s Stored, trusted bool) *Replica {
+	r := start(host, owner, s.Name, s.record, s.state)
+	if !trusted {
+		r.beginVetting()
+	}
+	r.restartSearch(now, r.stagger())
+	return r
+}
+
+// Hollow starts a replica of which this store knows only that somebody is writing to it.
+func Hollow(now time.Duration, host Host, owner Owner, name Name) *Replica {
+	r := start(host, owner, name, &wire.ReplicaRecord{Replica: name.Replica}, nil)
+	r.beginVetting()
+	r.restartSearch(now, 0)
+	return r
+}
+
+// Create starts this store's replica of a new partition, from a new table or from a split.
+// It takes the place of hollow, if there is one, and keeps that one's promises.
+//
+// The first member founds the group: it leads at once. If that is the leader of
+// parent, it mints on from the split once a follower has answered, so a split costs no tokens.
+func Create(now time.Duration, host Host, owner Owner, state *wire.PartitionState, hollow, parent *Replica) *Replica {
+	me := state.Desc.MemberOn(host.Self().Store)
+	state.Applied, state.AppliedTerm = firstIndex, firstTerm
+	record := &wire.ReplicaRecord{Replica: me.Replica, Term: founderTerm, Truncated: firstIndex, TruncatedTerm: firstTerm}
+	// Only in the run that conceived it: an earlier one may have led already, and forgotten.
+	founder := me == state.Desc.Members[0] && me.Boot == host.Self().Boot
+	if hollow != nil && hollow.log.record.Term > founderTerm {
+		record.Term, record.Vote, founder = hollow.log.record.Term, hollow.log.record.Vote, false
+	}
+	host.Batch().Set(recordKey(state.Desc.Table, state.Desc.Id, kindRecord), marshal(record))
+	if founder {
+		record.Term = firstTerm
+	}
+	r := start(host, owner, Name{state.Desc.Table, state.Desc.Id, me.Replica}, record, state)
+	r.saveState(host.Batch())
+	r.beginVetting()
+	r.restartSearch(now, founderGrace)
+	if founder {
+		r.found(now, parent)
+	} else if !r.alive(state.Desc.Members[0]) && parent != nil {
+		r.restartSearch(now, r.stagger())
+	}
+	return r
+}
+
+// found wins the founder's term, with votes that the others cast by starting in it.
+func (r *Replica) found(now time.Duration, parent *Replica) {
+	must(r.raft.Campaign())
+	for _, answer := range []raftpb.MessageType{raftpb.MsgPreVoteResp, raftpb.MsgVoteResp} {
+		for _, m := range r.state.Desc.Members {
+			r.step(&raftpb.Message{Type: &answer, From: new(m.Replica), To: new(r.id), Term: new(uint64(founderTerm))})
+		}
+	}
+	r.term, r.leader = founderTerm, r.id
+	r.takeOffice(now)
+	if parent != nil && parent.office != nil {
+		r.office.inherited = min(parent.SupportedUntil(), parent.office.wholeAt)
+	}
+}
+
+func (r *Replica) saveState(w store.Writer) {
+	w.Set(recordKey(r.table, r.partition, kindState), marshal(r.state))
+}
+
+// Prove tells the replica of a descriptor, and reports whether that shows it to have been removed.
+func (r *Replica) Prove(desc *wire.Descriptor) (removed bool) {
+	removed = desc.GetId() == r.partition && removes(desc, r.id)
+	if removed && !r.mustSplitFirst(desc) {
+		r.removal = &wire.Tombstone{NextReplica: r.id + 1, Proof: desc}
+	}
+	return removed
+}
+
+// removes reports whether the descriptor comes from after the replica's time. IDs only rise.
+func removes(desc *wire.Descriptor, replica uint64) bool {
+	return replica < desc.GetNextReplica() && desc.Member(replica) == nil
+}
+
+// Destroy deletes the replica and its data, and leaves the tombstone. It passes the proof on
+// first: whoever still takes it for the leader asks nobody else, and may have been removed too.
+func (r *Replica) Destroy(tombstone *wire.Tombstone) {
+	for m := range r.Contacts {
+		r.sendTestimony(m.Replica, &wire.Testimony{Desc: tombstone.Proof})
+	}
+	batch := r.host.Batch()
+	if r.state != nil {
+		Discard(batch, r.state)
+	}
+	batch.DeleteSpan(r.log.span(0, math.MaxUint64))
+	batch.Delete(recordKey(r.table, r.partition, kindRecord))
+	batch.Delete(recordKey(r.table, r.partition, kindState))
+	batch.Set(recordKey(r.table, r.partition, kindTombstone), marshal(tombstone))
+	r.removal, r.office = tombstone, nil
+}
+
+// Discard deletes the data in a partition's range.
+func Discard(w store.Writer, state *wire.PartitionState) {
+	for _, span := range partition.Spans(state) {
+		w.DeleteSpan(span)
+	}
+}
+
+// Buried returns the tombstone that forbids a replica on this store, or nil.
+func Buried(disk store.Reader, name Name) *wire.Tombstone {
+	value, ok := disk.Get(recordKey(name.Table, name.Partition, kindTombstone))
+	if !ok {
+		return nil
+	}
+	tombstone := new(wire.Tombstone)
+	must(tombstone.UnmarshalVT(value))
+	if name.Replica >= tombstone.NextReplica {
+		return nil
+	}
+	return tombstone
+}

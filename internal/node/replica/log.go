@@ -1,0 +1,231 @@
+package replica
+
+import (
+	"fmt"
+	"math"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/wire"
+)
+
+// LogLimits say when a log is cut. Only a simulation has reason to differ from DefaultLogLimits.
+type LogLimits struct {
+	// A log is cut once this many entries, or cutBytes, are no longer needed. Each cut is a
+	// range deletion, which reads must step over until it is compacted, so cuts are few.
+	Cut uint64
+	// This many applied entries stay, so that a new leader can bring a slower follower up to date.
+	Spare uint64
+	// A leader keeps this much for a follower that is away, since a snapshot costs far more.
+	Bytes uint64
+}
+
+// DefaultLogLimits are those of a real node.
+var DefaultLogLimits = LogLimits{Cut: 1024, Spare: 128, Bytes: 32 << 20}
+
+const (
+	cutBytes = 4 << 20
+	// A leader keeps this much for a follower that is receiving a snapshot, which would otherwise need another.
+	maxLogBytesInSnapshot = 512 << 20
+)
+
+// A position names an entry. Of two logs, the one that ends at the later position is the better.
+type position struct{ term, index uint64 }
+
+func (p position) before(o position) bool {
+	return p.term < o.term || p.term == o.term && p.index < o.index
+}
+
+// raftLog is a replica's log on the disk, as the Raft library sees it. Only entries
+// that have yet to be applied are kept in memory, so an idle replica holds none.
+type raftLog struct {
+	r      *Replica
+	record *wire.ReplicaRecord
+	last   position
+	// Every entry from runStart to the last has the last one's term, which answers nearly every call of Term.
+	runStart uint64
+	tail     []*raftpb.Entry
+	bytes    uint64 // an estimate, which leaves out what was written before this run
+	// The index of the latest change of membership appended in this run.
+	lastMembership uint64
+}
+
+func openLog(r *Replica, record *wire.ReplicaRecord) *raftLog {
+	l := &raftLog{r: r, record: record, last: position{record.TruncatedTerm, record.Truncated}}
+	l.scan(record.Truncated+1, math.MaxUint64, true, func(e *raftpb.Entry) bool {
+		l.last = position{e.GetTerm(), e.GetIndex()}
+		return false
+	})
+	l.runStart = l.last.index
+	return l
+}
+
+func (l *raftLog) key(index uint64) []byte { return store.Log.Key(l.r.table, l.r.partition, index) }
+
+func (l *raftLog) span(from, to uint64) store.Span {
+	return store.Span{Start: l.key(from), End: l.key(to)}
+}
+
+func (l *raftLog) scan(from, to uint64, reverse bool, visit func(*raftpb.Entry) bool) {
+	l.r.host.Reader().Scan(l.span(from, to), reverse, func(key, value []byte) bool {
+		var e wire.LogEntry
+		must(e.UnmarshalVT(value))
+		return visit(entryFromWire(&e, numberAt(key, 2)))
+	})
+}
+
+// append writes the entries, in place of any that the log holds from the first one's index on.
+func (l *raftLog) append(entries []*raftpb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	batch := l.r.host.Batch()
+	if first := entries[0].GetIndex(); first <= l.last.index {
+		batch.DeleteSpan(l.span(first, l.last.index+1))
+		for len(l.tail) > 0 && l.tail[len(l.tail)-1].GetIndex() >= first {
+			l.tail = l.tail[: len(l.tail)-1 : len(l.tail)-1] // the library may still hold the old slice
+		}
+		l.runStart = first
+	}
+	for _, e := range entries {
+		value := marshal(entryToWire(e))
+		batch.Set(l.key(e.GetIndex()), value)
+		l.bytes += uint64(len(value))
+		if e.GetTerm() != l.last.term {
+			l.runStart = e.GetIndex()
+		}
+		if e.GetType() != raftpb.EntryNormal {
+			l.lastMembership = e.GetIndex()
+		}
+		l.last = position{e.GetTerm(), e.GetIndex()}
+	}
+	l.tail = append(l.tail, entries...)
+}
+
+// release drops applied entries from memory.
+func (l *raftLog) release(applied uint64) {
+	for len(l.tail) > 0 && l.tail[0].GetIndex() <= applied {
+		l.tail = l.tail[1:]
+	}
+	if len(l.tail) == 0 {
+		l.tail = nil
+	}
+}
+
+// trim cuts the log if that is worthwhile. It keeps the entries after wanted while the log is under limit.
+// The cut goes into the batch after what was applied, so no crash can keep the one without the other.
+func (l *raftLog) trim(applied, wanted, limit uint64) {
+	limits := l.r.host.LogLimits()
+	length := l.last.index - l.record.Truncated
+	if length < limits.Cut && l.bytes < cutBytes {
+		return
+	}
+	perEntry := l.bytes/length + 1
+	to := applied - min(applied, limits.Spare, cutBytes/perEntry)
+	if l.bytes < limit {
+		to = min(to, wanted)
+	}
+	if to <= l.record.Truncated {
+		return
+	}
+	cut := to - l.record.Truncated
+	if cut < limits.Cut && cut*perEntry < cutBytes {
+		return
+	}
+	term, err := l.Term(to)
+	must(err)
+	batch := l.r.host.Batch()
+	batch.DeleteSpan(l.span(l.record.Truncated+1, to+1))
+	l.bytes -= min(l.bytes, cut*perEntry)
+	l.record.Truncated, l.record.TruncatedTerm = to, term
+	l.saveRecord(batch)
+}
+
+// restart empties the log, which now follows on from a snapshot.
+func (l *raftLog) restart(w store.Writer, at position) {
+	w.DeleteSpan(l.span(0, math.MaxUint64))
+	l.record.Truncated, l.record.TruncatedTerm, l.record.Heard = at.index, at.term, nil
+	*l = raftLog{r: l.r, record: l.record, last: at, runStart: at.index}
+	l.saveRecord(w)
+}
+
+func (l *raftLog) saveRecord(w store.Writer) {
+	record := l.record
+	if record.Commit > l.last.index { // between a snapshot and the entries that follow it
+		record = record.CloneVT()
+		record.Commit = l.last.index
+	}
+	w.Set(recordKey(l.r.table, l.r.partition, kindRecord), marshal(record))
+}
+
+// The methods below are raft.Storage.
+
+func (l *raftLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	hard := &raftpb.HardState{Term: new(l.record.Term), Vote: new(l.record.Vote), Commit: new(l.record.Commit)}
+	return hard, confState(l.r.state.GetDesc()), nil
+}
+
+func (l *raftLog) FirstIndex() (uint64, error) { return l.record.Truncated + 1, nil }
+func (l *raftLog) LastIndex() (uint64, error)  { return l.last.index, nil }
+
+func (l *raftLog) Term(index uint64) (uint64, error) {
+	switch {
+	case index < l.record.Truncated:
+		return 0, raft.ErrCompacted
+	case index == l.record.Truncated:
+		return l.record.TruncatedTerm, nil
+	case index > l.last.index:
+		return 0, raft.ErrUnavailable
+	case index >= l.runStart:
+		return l.last.term, nil
+	}
+	entries, err := l.Entries(index, index+1, 0)
+	if err != nil {
+		return 0, err
+	}
+	return entries[0].GetTerm(), nil
+}
+
+func (l *raftLog) Entries(from, to, maxBytes uint64) ([]*raftpb.Entry, error) {
+	if from <= l.record.Truncated {
+		return nil, raft.ErrCompacted
+	}
+	var entries []*raftpb.Entry
+	var bytes uint64
+	next := from
+	take := func(e *raftpb.Entry) bool {
+		// An upper bound on the entry's coded size: the library expects its own measure to be kept.
+		const framing = 32
+		bytes += uint64(len(e.Data)) + framing
+		if e.GetIndex() != next || len(entries) > 0 && bytes > maxBytes {
+			return false
+		}
+		entries = append(entries, e)
+		next++
+		return next < to
+	}
+	if len(l.tail) > 0 && from >= l.tail[0].GetIndex() {
+		for _, e := range l.tail[from-l.tail[0].GetIndex():] {
+			if !take(e) {
+				break
+			}
+		}
+	} else {
+		l.scan(from, to, false, take)
+	}
+	if len(entries) == 0 {
+		return nil, fmt.Errorf("partition %016x: entry %d is missing from the log", l.r.partition, from)
+	}
+	return entries, nil
+}
+
+// Snapshot only names the state. The data is read when there is room to send it, and may be newer by then.
+func (l *raftLog) Snapshot() (*raftpb.Snapshot, error) { return snapshotOf(l.r.state), nil }
+
+func snapshotOf(st *wire.PartitionState) *raftpb.Snapshot {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
+		ConfState: confState(st.Desc), Index: new(st.Applied), Term: new(st.AppliedTerm),
+	}}
+}

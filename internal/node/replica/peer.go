@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+)
+
+// A Peer is what a node knows of the node at another address.
+// The zero Peer stands for one of which there has been no news yet, good or bad.
+type Peer struct {
+	Address     string
+	Store, Boot uint64 // from its latest handshake
+	// Alive holds from a handshake until round trips stop.
+	Alive bool
+	// Epoch changes whenever either side may have given the other up for dead, or a
+	// message between them may have been lost. While it stays the same, a follower
+	// there that has accepted a leader here won't help to elect another.
+	Epoch uint64
+}
+
+func (p Peer) known() bool { return p.Address != "" }
+
+// A Neighbourhood answers a replica's questions about other nodes.
+type Neighbourhood interface {
+	Peer(address string) Peer
+	// Support returns until when the peer is sure not to give this node up for dead,
+	// and the Epoch for which that holds.
+	Support(address string) (epoch uint64, until time.Duration)
+	// Lost reports whether an operator has declared the store lost for good.
+	Lost(store uint64) bool
+}
+
+// alive reports whether the member's node can be talked to.
+func (r *Replica) alive(m *wire.Member) bool {
+	if m.Replica == r.id {
+		return true
+	}
+	p := r.host.Peer(m.Address)
+	return p.Alive && p.Store == m.Store
+}
+
+// gone reports whether the member's store will never speak again.
+func (r *Replica) gone(m *wire.Member) bool {
+	if m.Replica == r.id {
+		return false
+	}
+	self := r.host.Self()
+	p := r.host.Peer(m.Address)
+	return p.Store != 0 && p.Store != m.Store || m.Address == self.Address || r.host.Lost(m.Store)
+}
+
+// Majority returns the highest value that a majority of the voters has reached.
+// During a change of membership that must hold among both the old and the new voters.
+func Majority[T ~int64](desc *wire.Descriptor, value func(*wire.Member) T) T {
+	var oldRoom, newRoom [3]T
+	before, after := oldRoom[:0], newRoom[:0]
+	for _, m := range desc.Members {
+		if !m.Votes() {
+			continue
+		}
+		v := value(m)
+		if m.Role != wire.Member_INCOMING {
+			before = append(before, v)
+		}
+		if m.Role != wire.Member_OUTGOING {
+			after = append(after, v)
+		}
+	}
+	slices.Sort(before)
+	slices.Sort(after)
+	return min(before[(len(before)-1)/2], after[(len(after)-1)/2])
+}
+
+// quorum reports whether the test holds for a majority of the voters.
+func quorum(desc *wire.Descriptor, test func(*wire.Member) bool) bool {
+	return Majority(desc, func(m *wire.Member) int64 {
+		if test(m) {
+			return 1
+		}
+		return 0
+	}) == 1
+}

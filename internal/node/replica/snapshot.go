@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/wire"
+)
+
+// incoming is a snapshot that Raft is deciding on.
+type incoming struct {
+	state *wire.PartitionState
+	data  store.Staged
+}
+
+// snapshotRetry spaces out the offers to a follower that refuses them. Raft would make one for every strong read.
+const snapshotRetry = 200 * time.Millisecond
+
+// failures says when the snapshots for one follower have failed, since the last that didn't.
+type failures struct{ first, last time.Duration }
+
+func (r *Replica) requestSnapshot(now time.Duration, to uint64) {
+	switch f := r.office.follower(to); {
+	case f == nil || f.snapshotting:
+	case f.failures.last != 0 && now < f.failures.last+snapshotRetry:
+		r.raft.ReportSnapshot(to, raft.SnapshotFailure)
+	default:
+		f.snapshotting = true
+		r.owner.Lagging(to)
+	}
+}
+
+// SnapshotFor returns the header of a snapshot of the present state, and where to send it,
+// or nil if the follower no longer wants one.
+func (r *Replica) SnapshotFor(follower uint64) (h *wire.SnapshotHeader, address string) {
+	if f := r.office.follower(follower); f == nil || !f.snapshotting {
+		return nil, ""
+	}
+	to := r.state.Desc.Member(follower)
+	return &wire.SnapshotHeader{
+		Sender: r.host.Self(), ToStore: to.Store, From: r.id, To: follower, Term: r.term, State: r.state.CloneVT(),
+	}, to.Address
+}
+
+// SnapshotSent ends what Owner.Lagging began.
+func (r *Replica) SnapshotSent(now time.Duration, h *wire.SnapshotHeader, ok bool) {
+	f := r.office.follower(h.To)
+	if f == nil || h.Term != r.term {
+		return
+	}
+	f.snapshotting = false
+	if ok {
+		f.failures = failures{}
+		r.raft.ReportSnapshot(f.id, raft.SnapshotFinish)
+	} else {
+		f.failures = failures{first: cmp.Or(f.failures.first, now), last: now}
+		r.raft.ReportSnapshot(f.id, raft.SnapshotFailure)
+	}
+}
+
+// WantsSnapshot returns why the snapshot can't be taken, or nil. The caller must Flush in either case.
+func (r *Replica) WantsSnapshot(h *wire.SnapshotHeader) error {
+	switch {
+	case !r.vetted():
+		return errors.New("the replica has yet to rule out that its disk is an old copy")
+	case h.Term < r.term:
+		return errors.New("the sender no longer leads")
+	case r.mustSplitFirst(h.State.Desc):
+		return errors.New("the replica must first apply a split that it has logged")
+	}
+	return nil
+}
+
+// ReceiveSnapshot offers Raft a snapshot. Nothing may be pending, neither in the replica nor in the
+// host's batch. The caller must Flush next, and then call EndSnapshot.
+func (r *Replica) ReceiveSnapshot(h *wire.SnapshotHeader, data store.Staged) {
+	r.incoming = &incoming{h.State, data}
+	r.meet(h.From, h.Sender)
+	r.step(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: &h.From, To: &r.id, Term: &h.Term, Snapshot: snapshotOf(h.State)})
+}
+
+// EndSnapshot reports whether the snapshot was installed. It isn't if the log had caught up meanwhile.
+func (r *Replica) EndSnapshot() (installed bool) {
+	if r.incoming == nil {
+		return true
+	}
+	r.incoming.data.Discard()
+	r.incoming = nil
+	return false
+}
+
+// install replaces data, state and log in one step.
+func (r *Replica) install() {
+	old, in := r.state, r.incoming
+	r.state, r.incoming = in.state, nil
+	in.data.Install(func(w store.Writer) {
+		if last := r.state.Desc.Last; old != nil && last < old.Desc.Last {
+			// The snapshot skips splits. Their pieces will come in snapshots of their own.
+			Discard(w, &wire.PartitionState{Desc: &wire.Descriptor{Table: r.table, First: last + 1, Last: old.Desc.Last}})
+		}
+		r.log.restart(w, position{r.state.AppliedTerm, r.state.Applied})
+		r.saveState(w)
+	})
+}

@@ -1,0 +1,148 @@
+package replica
+
+import (
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"heatsink/internal/rpc/wire"
+)
+
+// A leader mints tokens only while no other can have been elected, for any of its hashes. Its followers'
+// nodes promise not to give its own up (package peers). Three rules make that a promise of the group's:
+//
+//   - Each time that a leader doubts a follower it begins a round, which its messages name and answers
+//     repeat. Only an answer from that round or a later one confirms: a cut may have held up older ones.
+//   - A follower helps nobody into a later term while its leader's node is alive. It has the leader step
+//     down first. The exception is an heir whose offer is no older than the follower's last round.
+//   - The pieces of a split are new groups, to which nothing has been promised. Followers may start
+//     them as soon as the split is committed, so that is when the leader's support ends, until it has too.
+//
+// journal/minting.md has the argument, and the cases that it doesn't cover.
+
+// An office numbers its rounds from firstRound. The numbers below that mean something else.
+const (
+	// roundless is all that builds from before rounds send. In a rolling upgrade their word is taken as it was then.
+	roundless = iota
+	// unpledged is the answer of a follower that has heard no round of this term.
+	unpledged
+	firstRound
+)
+
+// A pledge is what a follower has accepted from its latest leader.
+type pledge struct {
+	term, round uint64
+	// The last message that would have ended the pledge. It is heard once the leader has stepped down.
+	petitioner uint64
+	petition   *wire.RaftMessage
+}
+
+// SupportedUntil returns until when no other replica can be elected, going by clocks.
+// Budgets rely on it. Reads and writes never do.
+func (r *Replica) SupportedUntil() time.Duration {
+	o := r.office
+	if o == nil {
+		return 0
+	}
+	supported := max(o.inherited, Majority(r.state.Desc, func(m *wire.Member) time.Duration {
+		f := o.follower(m.Replica)
+		if f == nil {
+			return math.MaxInt64
+		}
+		if epoch, until := r.host.Support(m.Address); f.confirmed && epoch == f.epoch {
+			return until
+		}
+		return 0
+	}))
+	if o.heir != 0 { // followers vote for an heir whatever their nodes have promised
+		supported = min(supported, o.heirSince)
+	}
+	if r.dividing() {
+		supported = min(supported, o.wholeAt)
+	}
+	return supported
+}
+
+// dividing reports whether the leader's split is committed, and waits to be applied: for its own disk, say.
+func (r *Replica) dividing() bool {
+	return r.state.Applied < r.office.split && r.office.split <= r.commit
+}
+
+// unconfirm stops counting on a follower until it has answered a message that has yet to be sent.
+func (o *office) unconfirm(f *follower) {
+	o.round++
+	f.confirmed, f.round = false, o.round
+}
+
+// confirms reports whether the follower's answer shows that it has accepted the leader since it was last doubted.
+func (f *follower) confirms(answer *wire.RaftMessage) bool {
+	return answer.Round >= f.round || answer.Round == roundless
+}
+
+// roundOf returns the round that an outgoing message names, or zero.
+func (r *Replica) roundOf(m *raftpb.Message) uint64 {
+	switch t := m.GetType(); {
+	case fromLeader(t) && r.office != nil && m.GetTerm() == r.term:
+		return r.office.round
+	case isAnswer(t) && m.GetTerm() == r.pledge.term,
+		t == raftpb.MsgVote && len(m.Context) > 0 && m.GetTerm() == r.pledge.term+1: // only an heir's has a context
+		return r.pledge.round
+	case isAnswer(t):
+		return unpledged
+	}
+	return 0
+}
+
+func fromLeader(t raftpb.MessageType) bool {
+	return t == raftpb.MsgApp || t == raftpb.MsgHeartbeat || t == raftpb.MsgTimeoutNow
+}
+
+func isAnswer(t raftpb.MessageType) bool {
+	return t == raftpb.MsgAppResp || t == raftpb.MsgHeartbeatResp
+}
+
+// renewPledge notes the round of a leader's message that Raft is about to accept.
+// A hollow replica pledges nothing, since a split may put another in its place.
+func (r *Replica) renewPledge(m *wire.RaftMessage) {
+	if p := &r.pledge; r.state != nil && (m.Term != p.term || m.Round != p.round) && m.Term >= r.raft.BasicStatus().GetTerm() {
+		p.term, p.round = m.Term, m.Round
+	}
+}
+
+// deferToLeader holds back a message that would make this replica desert a leader who may be
+// counting on it, and reports whether it did. The leader is told of the later term, and steps down.
+func (r *Replica) deferToLeader(from uint64, m *wire.RaftMessage) bool {
+	term := sendersTerm(m)
+	if term <= r.term || fromLeader(raftpb.MessageType(m.Type)) {
+		return false
+	}
+	status := r.raft.BasicStatus() // it may have found a leader since the last Flush
+	leader := r.contact(status.Lead)
+	if term <= status.GetTerm() || r.pledge.term != status.GetTerm() || leader == nil || leader.Replica == from || !r.alive(leader) {
+		return false
+	}
+	if raftpb.MessageType(m.Type) == raftpb.MsgVote && m.Round >= r.pledge.round { // an heir's: other votes name no round
+		return false
+	}
+	r.pledge.petitioner, r.pledge.petition = from, m
+	r.send(leader.Replica, &wire.PeerMessage{Kind: &wire.PeerMessage_Inquiry{Inquiry: &wire.Inquiry{LaterTerm: term}}})
+	return true
+}
+
+// release forgets a leader that has said that it no longer leads.
+func (r *Replica) release(now time.Duration) {
+	r.forgetLeader()
+	if m := r.pledge.petition; m != nil {
+		r.pledge.petition = nil
+		r.receiveRaft(now, r.pledge.petitioner, m)
+	}
+}
+
+// sendersTerm returns a term that the sender is in, or has been. A poll, and a yes to one, name the term that would follow.
+func sendersTerm(m *wire.RaftMessage) uint64 {
+	if t := raftpb.MessageType(m.Type); t == raftpb.MsgPreVote || t == raftpb.MsgPreVoteResp && !m.Reject {
+		return m.Term - 1
+	}
+	return m.Term
+}

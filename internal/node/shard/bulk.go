@@ -1,0 +1,74 @@
+package shard
+
+import (
+	"time"
+
+	"heatsink/internal/data/item"
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	// A write is bulky from this many units. Smaller ones cost about the same, so the bounds on their number do.
+	bulkyUnits = 16
+	// maxBulk is a few tens of milliseconds of applying.
+	maxBulk = 8 << 10
+	// bulkPatience leaves a write that has waited time enough to be answered.
+	bulkPatience = time.Second
+)
+
+// bulk bounds the large writes that a shard has in its logs. What is logged must be applied by every replica, however long
+// ago its client gave up, and an entry of a hundred bytes can rewrite an item of 400 KB. Budgets don't bound that work,
+// since together they may be many times what the node can do. So the rest waits here, where it can still be refused.
+type bulk struct {
+	units, limit uint32
+	cold, hot    []bulkWaiter
+}
+
+type bulkWaiter struct {
+	call  *call
+	units uint32
+	since time.Duration
+}
+
+// LimitWriting lowers the bound to so many bytes, and counts smaller writes as bulky in proportion.
+// What is logged can't be called back, so it must also fit on the disks.
+func (s *Shard) LimitWriting(bytes int64) {
+	s.bulk.limit = uint32(min(max(bytes/item.WriteUnitBytes, 1), maxBulk))
+}
+
+// admits reports whether the write may be proposed. If not, it is kept for releaseBulk.
+func (b *bulk) admits(now time.Duration, c *call, st *wire.PartitionState) bool {
+	// An update may have paid for one unit, and read a large item only to find that it owes more.
+	units := max(c.ticket.Units, item.WriteUnits(int(st.Bytes/max(st.Items, 1))))
+	switch {
+	case units < bulkyUnits*b.limit/maxBulk:
+	case c.bulk > 0 || b.units < b.limit && len(b.cold)+len(b.hot) == 0:
+		b.count(c, units)
+	case c.ticket.Hot:
+		b.hot = append(b.hot, bulkWaiter{c, units, now})
+		return false
+	default:
+		b.cold = append(b.cold, bulkWaiter{c, units, now})
+		return false
+	}
+	return true
+}
+
+func (b *bulk) count(c *call, units uint32) { b.units, c.bulk = b.units-c.bulk+units, units }
+
+// releaseBulk sends on the writes for which there is room, cold keys first, and refuses those that have waited too long.
+func (s *Shard) releaseBulk() {
+	b := &s.bulk
+	for _, lane := range [...]*[]bulkWaiter{&b.cold, &b.hot} {
+		for len(*lane) > 0 && (b.units < b.limit || s.now-(*lane)[0].since > bulkPatience) {
+			w := (*lane)[0]
+			(*lane)[0], *lane = bulkWaiter{}, (*lane)[1:]
+			if b.units < b.limit {
+				b.count(w.call, w.units)
+				s.route(w.call)
+			} else {
+				s.refuse(w.call, wire.Refusal_BUSY, busyRetry)
+			}
+		}
+	}
+}

@@ -1,0 +1,97 @@
+package shard
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"heatsink/internal/data/item"
+	"heatsink/internal/rpc/wire"
+)
+
+// stall sends twice as many large writes as may be logged, and then a small one, while nothing can commit.
+func stall(t *testing.T) (st *stage, large []*ticket, small *ticket) {
+	const units = 256
+	st = newStage(t, "a", "b", "c")
+	st.actors["b"].stuck, st.actors["c"].stuck = true, true
+	for hash := range uint64(2 * maxBulk / units) {
+		req := st.increment(hash)
+		req.Units = units
+		large = append(large, st.send("a", req))
+	}
+	small = st.send("a", st.increment(1000))
+	st.run(100 * time.Millisecond)
+	if logged := len(st.holder("a", 0).lead.proposed); logged != len(large)/2+1 {
+		t.Fatalf("%d writes were logged; want half of the %d large ones, and the small one", logged, len(large))
+	}
+	return st, large, small
+}
+
+func TestLargeWritesWaitForRoomInTheLog(t *testing.T) {
+	st, large, small := stall(t)
+	st.actors["b"].unstick()
+	st.run(time.Millisecond)
+	for i, write := range append(large, small) {
+		if write.reply.GetStatus() != wire.Reply_DONE {
+			t.Fatalf("write %d: %v", i, write.reply)
+		}
+	}
+	if left := st.actors["a"].shard.bulk.units; left != 0 {
+		t.Errorf("%d units are still counted", left)
+	}
+}
+
+func TestALargeWriteThatWaitsTooLongIsRefusedAndHasNoEffect(t *testing.T) {
+	st, large, _ := stall(t)
+	st.run(2 * bulkPatience)
+	last := len(large) - 1
+	if large[0].reply != nil || large[last].reply.GetRefusal() != wire.Refusal_BUSY {
+		t.Fatalf("the first got %v, and the last %v", large[0].reply, large[last].reply)
+	}
+	st.actors["b"].unstick()
+	st.wantCount(0, 1)
+	st.wantCount(uint64(last), 0)
+}
+
+func TestLargeWritesThatWaitAreSentOnWhenTheLeaderFalls(t *testing.T) {
+	st, large, _ := stall(t)
+	st.sever("a", "b", "c")
+	st.run(time.Millisecond)
+	if first, last := large[0].reply, large[len(large)-1].reply; first.GetStatus() != wire.Reply_UNKNOWN || last.GetStatus() != wire.Reply_MISADDRESSED {
+		t.Fatalf("the first got %v, and the last %v", first, last)
+	}
+}
+
+// An update of a large item is logged once to learn its price, and then waits for that much of its ceiling.
+func TestLargeWritesThatWaitForTokensHoldUpNoOtherPartition(t *testing.T) {
+	const units, elsewhere = 256, 1000
+	st := newStage(t, "a", "b", "c")
+	st.admin(elsewhere, splitOp())
+	put := func(hash uint64) *wire.Request {
+		req := st.increment(hash)
+		body, err := (&wire.Write{Kind: wire.Write_PUT, Item: item.Item(nil).With(
+			item.Attribute{Name: "pk", Value: item.String("k")}, item.Attribute{Name: "film", Value: item.String(strings.Repeat("x", (units-1)<<10))},
+		)}).MarshalVT()
+		must(err)
+		req.Body, req.Units = body, units
+		return req
+	}
+	const items = 2 * maxBulk / units
+	for hash := range uint64(items) {
+		st.do(put(hash))
+	}
+	settings := st.holder("a", 1).replica.State().Settings.CloneVT()
+	settings.Version, settings.Ceiling = 2, 2*units
+	for _, hash := range []uint64{0, elsewhere} {
+		st.admin(hash, &wire.AdminOp{Kind: &wire.AdminOp_Configure{Configure: settings}})
+	}
+	st.run(time.Minute)
+	for hash := range uint64(items) {
+		st.send("a", st.increment(hash))
+	}
+	st.run(10 * time.Millisecond)
+	write := st.send("a", put(elsewhere))
+	if st.run(10 * time.Millisecond); write.reply.GetStatus() != wire.Reply_DONE {
+		t.Errorf("a write to an idle partition got %v", write.reply)
+	}
+}

@@ -1,0 +1,216 @@
+package shard
+
+import (
+	"slices"
+
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/node/partition"
+	"heatsink/internal/node/replica"
+	"heatsink/internal/rpc/wire"
+)
+
+// A group ties one replica into the shard: its range, its peers, its turns, and its requests while it leads.
+type group struct {
+	s       *Shard
+	table   *table
+	name    replica.Name
+	replica *replica.Replica
+	lead    *leadership // nil unless it leads
+
+	held     *keyspace.Range // under which the table finds it; nil while it is hollow
+	watching []string
+	ticket   uint64 // the latest sync that it is listed as waiting for
+	waiting  bool   // it is counted in Stats.Waiting
+	retired  bool
+	agenda   agendaEntry
+	report   reportEntry
+}
+
+func (s *Shard) add(name replica.Name, start func(*group) *replica.Replica) *group {
+	g := &group{s: s, table: s.table(name.Table), name: name}
+	g.replica = start(g)
+	g.table.groups[name.Partition] = g
+	s.stats.Replicas++
+	g.track()
+	s.agenda.add(g)
+	return g
+}
+
+// flush is the group's turn.
+func (g *group) flush() {
+	if g.retired {
+		return
+	}
+	if g.lead != nil {
+		g.lead.propose()
+	}
+	more := g.replica.Flush(g.s.now)
+	if tombstone := g.replica.Removal(); tombstone != nil {
+		g.destroy(tombstone)
+		return
+	}
+	if more {
+		g.s.agenda.add(g)
+	}
+	if ticket := g.replica.Unsynced(); ticket > g.ticket {
+		g.ticket = ticket
+		g.s.host.waiters = append(g.s.host.waiters, syncWaiter{ticket: ticket, group: g})
+	}
+	g.track()
+	due := g.replica.Due()
+	if g.lead != nil {
+		g.lead.review()
+		due = earliest(due, g.lead.choresDue)
+	}
+	g.s.agenda.schedule(g, due)
+	g.s.reports.note(g)
+}
+
+// track brings the shard's indexes into line with the replica.
+func (g *group) track() {
+	if st := g.replica.State(); st != nil && (g.held == nil || *g.held != st.Desc.Range()) {
+		g.hold(new(st.Desc.Range()))
+	}
+	g.watchContacts()
+	g.countWaiting(g.replica.Waiting())
+	_, term := g.replica.Leader()
+	if g.lead != nil && (!g.replica.Leading() || g.lead.term != term) {
+		g.resign()
+	}
+	if g.lead == nil && g.replica.Leading() {
+		g.lead = &leadership{g: g, s: g.s, term: term}
+		g.s.stats.Leaders++
+		g.s.stats.Elections++
+	}
+}
+
+func (g *group) hold(r *keyspace.Range) {
+	if g.held != nil {
+		g.table.ranges.Delete(*g.held)
+	}
+	if g.held = r; r != nil {
+		g.table.ranges.Set(*r, g)
+	}
+}
+
+func (g *group) watchContacts() {
+	var room [4]string
+	addresses := room[:0]
+	for m := range g.replica.Contacts {
+		if m.Address != g.s.cfg.Self.Address {
+			addresses = append(addresses, m.Address)
+		}
+	}
+	if !slices.Equal(addresses, g.watching) {
+		g.watch(slices.Clone(addresses))
+	}
+}
+
+func (g *group) watch(addresses []string) {
+	for _, address := range addresses {
+		g.s.host.watch(address, g)
+	}
+	for _, address := range g.watching {
+		if !slices.Contains(addresses, address) {
+			g.s.host.unwatch(address, g)
+		}
+	}
+	g.watching = addresses
+}
+
+func (g *group) countWaiting(waiting bool) {
+	switch {
+	case waiting && !g.waiting:
+		g.s.stats.Waiting++
+	case !waiting && g.waiting:
+		g.s.stats.Waiting--
+	}
+	g.waiting = waiting
+}
+
+func (g *group) resign() {
+	lead := g.lead
+	g.lead = nil
+	g.s.stats.Leaders--
+	lead.end()
+}
+
+// destroy deletes a replica that is no longer a member.
+func (g *group) destroy(tombstone *wire.Tombstone) {
+	g.s.cfg.Log.Debug("replica removed", g.logAttrs()...)
+	g.replica.Destroy(tombstone)
+	if st := g.replica.State(); st != nil && st.Bytes >= reclaimBytes {
+		g.s.host.reclaim = append(g.s.host.reclaim, partition.Spans(st)...)
+	}
+	g.retire()
+}
+
+// reclaimBytes is the least that is worth a compaction of its own.
+const reclaimBytes = 16 << 20
+
+// retire takes the group out of the shard, and leaves the disk alone.
+func (g *group) retire() {
+	g.retired = true
+	g.hold(nil)
+	if g.lead != nil {
+		g.resign()
+	}
+	g.watch(nil)
+	g.countWaiting(false)
+	g.s.agenda.schedule(g, 0)
+	g.s.reports.forget(g)
+	g.s.stats.Replicas--
+	if g.table.groups[g.name.Partition] == g {
+		delete(g.table.groups, g.name.Partition)
+	}
+}
+
+// route says where the partition is, as far as this replica knows. It returns nil if it knows nothing.
+func (g *group) route() *wire.Route {
+	desc := g.replica.Descriptor()
+	if desc == nil {
+		return nil
+	}
+	leader, term := g.replica.Leader()
+	if leader == g.name.Replica && !g.leads() {
+		leader = 0
+	}
+	return &wire.Route{Desc: desc, Leader: leader, Term: term}
+}
+
+// leads reports whether requests belong here.
+func (g *group) leads() bool { return g != nil && g.lead != nil && !g.lead.stranded }
+
+func (g *group) logAttrs() []any {
+	return []any{"table", keyspace.Format(g.name.Table), "partition", keyspace.Format(g.name.Partition)}
+}
+
+// The methods below make a group its replica's Owner.
+
+func (g *group) Applied(cmd *wire.Command, took bool, outcome partition.Outcome) {
+	if g.lead != nil {
+		g.lead.applied(cmd, took, outcome)
+	}
+}
+
+func (g *group) Confirmed(round uint64) {
+	if g.lead != nil {
+		g.lead.confirmed(round)
+	}
+}
+
+func (g *group) Lagging(follower uint64) { g.s.snapshots.want(g, follower) }
+
+func (g *group) Divided(cmd *wire.SplitCommand, pieces []*wire.PartitionState) {
+	g.hold(new(g.replica.State().Desc.Range()))
+	g.s.logSplit(cmd)
+	children := make([]*group, len(pieces))
+	for i, state := range pieces {
+		if children[i] = g.s.create(state, g.replica); children[i] == nil {
+			replica.Discard(g.s.host.Batch(), state)
+		}
+	}
+	if g.lead != nil {
+		g.lead.divided(cmd, children)
+	}
+}

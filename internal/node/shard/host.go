@@ -1,0 +1,141 @@
+package shard
+
+import (
+	"cmp"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"heatsink/internal/node/replica"
+	"heatsink/internal/node/store"
+	"heatsink/internal/node/store/cached"
+	"heatsink/internal/rpc/wire"
+)
+
+// host is what a shard's replicas share: one batch and one sync for each Flush, and one view of each peer.
+type host struct {
+	cfg        *Config
+	conditions Conditions
+	peers      map[string]*watched
+
+	disk       *cached.Disk
+	reclaim    []store.Span
+	ticket     uint64 // of the latest sync asked for
+	syncWanted bool
+	waiters    []syncWaiter // in ticket order
+}
+
+type watched struct {
+	peer   replica.Peer
+	groups map[*group]struct{}
+	heldAt time.Duration // when the Env was last told to keep a close watch
+}
+
+// A syncWaiter is a group, or else a function.
+type syncWaiter struct {
+	ticket uint64
+	group  *group
+	then   func()
+}
+
+func newHost(cfg *Config) *host {
+	return &host{cfg: cfg, peers: map[string]*watched{}, disk: cached.New(cfg.Engine, cfg.ItemCache)}
+}
+
+func (h *host) Self() *wire.Identity                     { return h.cfg.Self }
+func (h *host) Rand() *rand.Rand                         { return h.cfg.Rand }
+func (h *host) MayLead() bool                            { return !h.conditions.Stopping && !h.conditions.DiskFull() }
+func (h *host) Fullness() wire.Fullness                  { return h.conditions.Disk }
+func (h *host) Lost(store uint64) bool                   { return slices.Contains(h.conditions.LostStores, store) }
+func (h *host) Send(address string, m *wire.PeerMessage) { h.cfg.Env.Send(address, m) }
+
+func (h *host) LogLimits() replica.LogLimits {
+	return cmp.Or(h.cfg.LogLimits, replica.DefaultLogLimits)
+}
+
+func (h *host) Support(address string) (epoch uint64, until time.Duration) {
+	return h.cfg.Env.Support(address)
+}
+
+func (h *host) Peer(address string) replica.Peer {
+	if w := h.peers[address]; w != nil {
+		return w.peer
+	}
+	return replica.Peer{}
+}
+
+func (h *host) watch(address string, g *group) {
+	w := h.peers[address]
+	if w == nil {
+		w = &watched{groups: map[*group]struct{}{}}
+		h.peers[address] = w
+		h.cfg.Env.Watch(address, true)
+	}
+	w.groups[g] = struct{}{}
+}
+
+func (h *host) unwatch(address string, g *group) {
+	if w := h.peers[address]; w != nil {
+		if delete(w.groups, g); len(w.groups) == 0 {
+			delete(h.peers, address)
+			h.cfg.Env.Watch(address, false)
+		}
+	}
+}
+
+// update records news of a peer. It returns what was known before, and whom the news concerns.
+func (h *host) update(is replica.Peer) (was replica.Peer, groups []*group) {
+	w := h.peers[is.Address]
+	if w == nil {
+		return is, nil
+	}
+	was, w.peer = w.peer, is
+	return was, slices.SortedFunc(maps.Keys(w.groups), compareGroups)
+}
+
+func (h *host) Reader() store.Reader { return h.Batch() }
+
+func (h *host) Batch() store.ReadWriter {
+	h.cfg.Env.Progress()
+	return h.disk
+}
+
+func (h *host) Sync() uint64 {
+	h.syncWanted = true
+	return h.ticket + 1
+}
+
+// afterSync calls the function once all that has been written so far is durable.
+func (h *host) afterSync(then func()) {
+	h.waiters = append(h.waiters, syncWaiter{ticket: h.Sync(), then: then})
+}
+
+func (h *host) commit() {
+	h.disk.Commit()
+	if h.syncWanted {
+		h.syncWanted = false
+		h.ticket++
+		h.cfg.Env.Sync(h.ticket)
+	}
+	if h.reclaim != nil {
+		h.cfg.Engine.Reclaim(h.reclaim)
+		h.reclaim = nil
+	}
+}
+
+// synced removes and returns those who waited for this ticket or an earlier one.
+func (h *host) synced(ticket uint64) []syncWaiter {
+	n := 0
+	for n < len(h.waiters) && h.waiters[n].ticket <= ticket {
+		n++
+	}
+	done := h.waiters[:n]
+	h.waiters = h.waiters[n:]
+	return done
+}
+
+// wallClock returns the wall clock that a majority of the group has reached, which one wrong clock can't move far.
+func (h *host) wallClock(desc *wire.Descriptor) int64 {
+	return replica.Majority(desc, func(m *wire.Member) int64 { return h.cfg.Env.WallClock(m.Address) })
+}

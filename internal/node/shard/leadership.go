@@ -1,0 +1,306 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"heatsink/internal/fairness/split"
+	"heatsink/internal/node/partition"
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	// Requests wait here only for the round trip that starts a leadership or hands it over.
+	// Hot keys may fill a quarter of the room, so they can't crowd out their neighbours.
+	maxHeld    = 4096
+	maxHeldHot = maxHeld / 4
+	// Chores follow a write by this long, so that a busy partition does them rarely and an idle one never.
+	choreDelay = time.Second
+	choreRetry = 50 * time.Millisecond
+)
+
+// A leadership holds the requests that wait on a group for one term as its leader.
+// Admission bounds all its queues but held.
+type leadership struct {
+	s    *Shard
+	g    *group
+	term uint64
+
+	admitting  bool   // the table's admission knows of it
+	generation uint64 // of the descriptor that admission knows
+	stranded   bool
+
+	held              []*call
+	writes, hotWrites []*call    // admitted, to be proposed in this Flush
+	proposed          []proposal // in log order
+	unapplied         requestIDs // of its writes, including those that nobody waits for any more
+	reads             []pendingRead
+
+	sweeper     partition.Sweeper
+	choresDue   time.Duration
+	splitReason string // of the split that last shaped the partition under this leader
+}
+
+// A proposal is a call's, or else it ends in done.
+type proposal struct {
+	id   uint64
+	call *call
+	done func(took bool) // false also if it is unknown
+}
+
+type pendingRead struct {
+	round uint64
+	call  *call
+}
+
+func (l *leadership) open() bool { return l.admitting && l.g.replica.Serving() }
+
+func (l *leadership) hold(c *call) {
+	if len(l.held) >= maxHeld || c.req.Heat > 0 && len(l.held) >= maxHeldHot {
+		l.s.refuse(c, wire.Refusal_BUSY, busyRetry)
+		return
+	}
+	l.held = append(l.held, c)
+}
+
+func (l *leadership) write(c *call) {
+	if c.ticket.Hot {
+		l.hotWrites = append(l.hotWrites, c)
+	} else {
+		l.writes = append(l.writes, c)
+	}
+	l.s.agenda.add(l.g)
+}
+
+func (l *leadership) confirm(c *call) {
+	l.reads = append(l.reads, pendingRead{l.g.replica.ReadRound(), c})
+	l.s.agenda.add(l.g)
+}
+
+// propose logs the writes admitted since the last Flush, together, and the cold ones first.
+func (l *leadership) propose() {
+	calls := append(l.writes, l.hotWrites...)
+	l.writes, l.hotWrites = nil, nil
+	if calls = slices.DeleteFunc(calls, func(c *call) bool { return l.s.replay(l.g, c) }); len(calls) == 0 {
+		return
+	}
+	wall := l.s.host.wallClock(l.g.replica.State().Desc)
+	commands := make([]*wire.Command, len(calls))
+	for i, c := range calls {
+		write := &wire.WriteCommand{
+			Hash: c.req.Hash, Key: c.req.Key, RequestId: c.req.RequestId, Body: c.req.Body,
+			Paid: c.ticket.Units, Debt: c.ticket.Debt, WallMs: wall,
+		}
+		write.First = l.unapplied.add(write)
+		l.s.lastProposal++
+		commands[i] = &wire.Command{Proposal: l.s.lastProposal, Kind: &wire.Command_Write{Write: write}}
+	}
+	proposed := l.g.replica.Propose(l.s.now, commands...)
+	for i, c := range calls {
+		if proposed {
+			l.proposed = append(l.proposed, proposal{id: commands[i].Proposal, call: c})
+		} else {
+			l.unapplied.remove(commands[i].GetWrite())
+			l.held = append(l.held, c)
+		}
+	}
+}
+
+// command logs anything but a write. Done may be nil.
+func (l *leadership) command(cmd *wire.Command, done func(took bool)) bool {
+	l.s.lastProposal++
+	cmd.Proposal = l.s.lastProposal
+	if !l.g.replica.Propose(l.s.now, cmd) {
+		return false
+	}
+	l.await(cmd.Proposal, done)
+	return true
+}
+
+func (l *leadership) split(plan split.Plan, done func(took bool)) error {
+	l.s.lastProposal++
+	if err := l.g.replica.Split(l.s.now, l.s.lastProposal, plan); err != nil {
+		return err
+	}
+	l.await(l.s.lastProposal, done)
+	return nil
+}
+
+func (l *leadership) await(id uint64, done func(took bool)) {
+	if done != nil {
+		l.proposed = append(l.proposed, proposal{id: id, done: done})
+	}
+	l.s.agenda.add(l.g)
+}
+
+func (l *leadership) applied(cmd *wire.Command, took bool, outcome partition.Outcome) {
+	if cmd.GetSettings() != nil {
+		l.g.table.admission.Configure(l.s.now, l.g.replica.State().Settings)
+		l.choresAt(l.s.now)
+	} else if write := cmd.GetWrite(); write != nil {
+		l.unapplied.remove(write)
+		l.choresAt(l.s.now + choreDelay)
+	}
+	if len(l.proposed) == 0 || l.proposed[0].id != cmd.Proposal {
+		return // nobody waits for it
+	}
+	p := l.proposed[0]
+	l.proposed[0] = proposal{}
+	if l.proposed = l.proposed[1:]; p.call == nil {
+		p.done(took)
+	} else {
+		l.s.written(p.call, took, result{l.g.name.Partition, outcome})
+	}
+}
+
+func (l *leadership) confirmed(round uint64) {
+	for len(l.reads) > 0 && l.reads[0].round <= round {
+		c := l.reads[0].call
+		l.reads[0] = pendingRead{}
+		l.reads = l.reads[1:]
+		if l.g.held.Contains(c.req.Hash) {
+			l.s.readSoon(c)
+		} else { // it went to another piece of a split, which may have a leader of its own by now
+			l.s.route(c)
+		}
+	}
+}
+
+// divided passes heat and tokens on to the pieces of a split.
+func (l *leadership) divided(cmd *wire.SplitCommand, children []*group) {
+	if !l.admitting {
+		return
+	}
+	l.s.stats.Splits++
+	l.s.cfg.Log.Info("split", append(l.g.logAttrs(), "pieces", len(cmd.Pieces), "reason", cmd.Reason)...)
+	admission := l.g.table.admission
+	admission.Reshape(l.s.now, cmd.Pieces...)
+	l.generation, l.splitReason = cmd.Pieces[0].Generation, cmd.Reason
+	l.choresAt(l.s.now + choreDelay)
+	for i, child := range children {
+		if desc := cmd.Pieces[i+1]; child != nil && child.lead != nil {
+			child.lead.admitting, child.lead.generation, child.lead.splitReason = true, desc.Generation, cmd.Reason
+			child.lead.choresAt(l.s.now + choreDelay)
+		} else {
+			admission.Resign(l.s.now, desc.Id)
+		}
+	}
+}
+
+// review follows each turn of the group, and acts on what has changed.
+func (l *leadership) review() {
+	r, admission := l.g.replica, l.g.table.admission
+	was := l.stranded
+	if l.stranded = r.Stranded(); l.stranded {
+		l.abandon()
+		l.choresDue = 0
+		return
+	} else if was {
+		// A table with traffic has forfeited this time already. An idle one hasn't looked.
+		admission.Forfeit(l.s.now, l.g.name.Partition)
+		l.choresAt(l.s.now)
+	}
+	switch st := r.State(); {
+	case !l.admitting && r.Established():
+		l.admitting, l.generation = true, st.Desc.Generation
+		admission.Configure(l.s.now, st.Settings)
+		// Its predecessor has stopped minting: it needed the support of a voter who has since elected this one.
+		admission.Lead(l.s.now, st.Desc, l.s.now, st.Debt)
+		l.choresAt(l.s.now)
+	case l.admitting && l.generation != st.Desc.Generation:
+		l.generation = st.Desc.Generation
+		admission.Reshape(l.s.now, st.Desc)
+	}
+	if l.choresDue != 0 && l.choresDue <= l.s.now {
+		l.doChores()
+	}
+	if len(l.held) > 0 && l.open() {
+		held := l.held
+		l.held = nil
+		l.reroute(held)
+	}
+}
+
+// reroute sends calls back to the start, the cold ones first.
+func (l *leadership) reroute(calls []*call) {
+	var hot []*call
+	for _, c := range calls {
+		if c.req.Heat > 0 {
+			hot = append(hot, c)
+		} else {
+			l.s.route(c)
+		}
+	}
+	for _, c := range hot {
+		l.s.route(c)
+	}
+}
+
+// abandon answers everyone who waits, so that they can try elsewhere. The group must no longer lead.
+func (l *leadership) abandon() {
+	for _, p := range l.proposed {
+		if p.call == nil {
+			p.done(false)
+			continue
+		}
+		l.s.stats.Unknown++
+		l.s.reply(p.call, &wire.Reply{Status: wire.Reply_UNKNOWN}, p.call.ticket.Units)
+	}
+	calls := append(append(l.held, l.writes...), l.hotWrites...)
+	for _, r := range l.reads {
+		calls = append(calls, r.call)
+	}
+	l.proposed, l.held, l.writes, l.hotWrites, l.reads = nil, nil, nil, nil, nil
+	l.reroute(calls)
+}
+
+func (l *leadership) end() {
+	l.abandon()
+	if l.admitting {
+		l.g.table.admission.Resign(l.s.now, l.g.name.Partition)
+	}
+}
+
+func (l *leadership) choresAt(at time.Duration) { l.choresDue = earliest(l.choresDue, max(at, 1)) }
+
+// abdicate reports whether a handover has begun. Either way it is looked at again.
+func (l *leadership) abdicate(again time.Duration) bool {
+	l.s.agenda.add(l.g)
+	l.choresAt(l.s.now + again)
+	return l.g.replica.Abdicate(l.s.now)
+}
+
+// doChores does what no request asks for.
+func (l *leadership) doChores() {
+	r, now := l.g.replica, l.s.now
+	l.choresDue = 0
+	st := r.State()
+	switch {
+	case !r.Serving():
+		l.choresAt(now + choreRetry)
+		return
+	case l.s.host.conditions.Stopping:
+		l.abdicate(choreRetry)
+		return
+	case !l.s.host.MayLead():
+		// If every disk is full it goes on, since sweeps make room.
+		if l.abdicate(choreDelay) || !r.HasRoom(wire.Fullness_SPENT) {
+			return
+		}
+	}
+	if st.Settings.Deleted {
+		return
+	}
+	if plan := split.ForCapacity(st.Desc, st.Settings, st.Bytes); len(plan.Pieces) > 0 {
+		_ = l.split(plan, nil) // the next chores will see whether it is still needed
+		l.choresAt(now + choreDelay)
+	}
+	wall := min(l.s.host.wallClock(st.Desc), l.s.cfg.Env.WallClock(l.s.cfg.Self.Address))
+	sweep, again := l.sweeper.Next(st, r.Clock(now), wall)
+	if sweep != nil {
+		l.command(&wire.Command{Kind: &wire.Command_Sweep{Sweep: sweep}}, nil)
+	}
+	if again != 0 {
+		l.choresAt(now + again)
+	}
+}

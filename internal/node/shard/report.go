@@ -1,0 +1,140 @@
+package shard
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	// An election takes far less than this, so a replica that has had no leader for longer needs attention.
+	leaderlessPatience = 3 * time.Second
+	// Control hears of this many such replicas in one report from one shard.
+	maxLeaderlessReported = 256
+	// Below this load a partition counts as idle, and is not reported for its load alone.
+	idleLoad = 0.5
+	// A partition's load and size change all the time. They are reported every figuresEvery, and sooner
+	// if they move by a quarter. A load must also move by loadNoise, which is too little to sway placement.
+	figuresEvery = 10 * time.Second
+	loadNoise    = 12
+)
+
+// reports remembers what control has yet to hear, so that a report costs what has changed and not what is held.
+type reports struct {
+	changed    []*group
+	leaderless map[*group]time.Duration // since when
+}
+
+// A reportEntry is a group's place in the reports.
+type reportEntry struct {
+	changed, leaderless bool
+	last                *wire.PartitionStatus // as last reported, while it leads
+	at                  time.Duration         // and when
+}
+
+// pressing reports whether a status that differs from the last can't wait.
+func (e *reportEntry) pressing(now time.Duration, status *wire.PartitionStatus) bool {
+	if e.last == nil || now-e.at >= figuresEvery {
+		return true
+	}
+	moved := func(was, is, noise float64) bool { return math.Abs(is-was) > noise+min(was, is)/4 }
+	rest := status.CloneVT()
+	rest.Load, rest.Bytes, rest.Items = e.last.Load, e.last.Bytes, e.last.Items
+	return !rest.EqualVT(e.last) ||
+		moved(float64(e.last.Load), float64(status.Load), loadNoise) || moved(float64(e.last.Bytes), float64(status.Bytes), 0)
+}
+
+// note is called after each turn of a group.
+func (r *reports) note(g *group) {
+	if g.lead != nil && !g.report.changed {
+		g.report.changed = true
+		r.changed = append(r.changed, g)
+	}
+	leader, _ := g.replica.Leader()
+	switch leaderless := leader == 0 || g.lead != nil && g.lead.stranded; {
+	case leaderless && !g.report.leaderless:
+		if r.leaderless == nil {
+			r.leaderless = map[*group]time.Duration{}
+		}
+		r.leaderless[g], g.report.leaderless = g.s.now, true
+	case !leaderless && g.report.leaderless:
+		r.forget(g)
+	}
+}
+
+func (r *reports) forget(g *group) {
+	delete(r.leaderless, g)
+	g.report.leaderless = false
+}
+
+// Report adds the shard's part to a node's report: everything if report.Full, or else what has changed.
+func (s *Shard) Report(now time.Duration, report *wire.NodeReport) {
+	s.now = now
+	s.endRecordings()
+	if report.Full {
+		s.reportAllAgain(report)
+	}
+	s.reports.changed = slices.DeleteFunc(s.reports.changed, func(g *group) bool {
+		if !g.leads() {
+			g.report.changed, g.report.last = false, nil
+			return true
+		}
+		status := g.status()
+		if status.Load < idleLoad {
+			status.Load = 0
+		}
+		untold := !status.EqualVT(g.report.last)
+		if untold && g.report.pressing(now, status) {
+			report.Led = append(report.Led, status)
+			g.report.last, g.report.at, untold = status, now, false
+		}
+		g.report.changed = untold || status.Load > 0 // its load fades without a turn
+		return !g.report.changed
+	})
+	s.reportLeaderless(report)
+}
+
+func (s *Shard) reportAllAgain(report *wire.NodeReport) {
+	if report.Directories == nil {
+		report.Directories = map[uint64]uint64{}
+	}
+	for id, t := range s.tables {
+		report.Directories[id] = t.directory.GetVersion()
+	}
+	for g := range s.groups {
+		g.report.last = nil
+		s.reports.note(g)
+	}
+}
+
+func (s *Shard) reportLeaderless(report *wire.NodeReport) {
+	groups := slices.DeleteFunc(slices.SortedFunc(maps.Keys(s.reports.leaderless), compareGroups), func(g *group) bool {
+		return s.now-s.reports.leaderless[g] < leaderlessPatience && !g.replica.NeedsControl() || g.replica.Descriptor() == nil
+	})
+	if len(groups) > maxLeaderlessReported { // each gets its turn in time
+		s.cfg.Rand.Shuffle(len(groups), func(i, j int) { groups[i], groups[j] = groups[j], groups[i] })
+		groups = groups[:maxLeaderlessReported]
+	}
+	for _, g := range groups {
+		report.Leaderless = append(report.Leaderless, g.status())
+	}
+}
+
+func (g *group) status() *wire.PartitionStatus {
+	st := g.replica.State()
+	status := &wire.PartitionStatus{
+		Route: g.route(), Leading: g.leads(), WaitingFor: g.replica.WaitingFor(), NeedsControl: g.replica.NeedsControl(),
+		SettingsVersion: st.GetSettings().GetVersion(), Bytes: st.GetBytes(), Items: st.GetItems(),
+	}
+	if status.Leading {
+		admission := g.table.admission.Status(g.name.Partition)
+		status.Healthy, status.Load, status.WantsCredit = g.replica.Healthy(), float32(admission.Load), admission.WantsCredit
+		if status.SplitReason = admission.SplitReason; status.SplitReason == "" {
+			status.SplitReason = g.lead.splitReason
+		}
+	}
+	return status
+}

@@ -1,0 +1,247 @@
+package shard
+
+import (
+	"time"
+
+	"heatsink/internal/fairness/admission"
+	"heatsink/internal/fairness/split"
+	"heatsink/internal/node/partition"
+	"heatsink/internal/node/replica"
+	"heatsink/internal/rpc/wire"
+)
+
+// How long a client is asked to wait when a queue is full, and when the disks are.
+const (
+	busyRetry   = 100 * time.Millisecond
+	fullRetryMs = 1000
+)
+
+// A call is one request on its way through the shard:
+//
+//	route → admit → propose → applied    (a write)
+//	route → admit → confirmed → read     (a strong read; an eventual one skips the round)
+//
+// Whenever a step comes to nothing, as after a split, it goes back to route with what it has paid.
+type call struct {
+	req      *wire.Request
+	client   Client
+	deadline time.Duration
+	// The table that admitted it, while it holds a ticket that must be finished.
+	admitter *admission.Table
+	ticket   admission.Ticket
+	result   *result // of a read that is waiting to pay its true price
+	bulk     uint32  // the units that it has of the shard's
+}
+
+type result struct {
+	partition uint64
+	outcome   partition.Outcome
+}
+
+// Request takes a router's request. Exactly one reply will follow.
+func (s *Shard) Request(now time.Duration, from Client, req *wire.Request) {
+	s.now = now
+	s.stats.InFlight++
+	c := &call{req: req, client: from, deadline: now + time.Duration(req.TimeoutMs)*time.Millisecond}
+	c.ticket.Handle = c
+	s.noteRequest(req)
+	s.route(c)
+}
+
+func (s *Shard) route(c *call) {
+	g := s.holder(c.req.Table, c.req.Hash)
+	switch {
+	case g == nil && s.dropped(c.req.Table), g != nil && g.replica.State().Settings.Deleted:
+		s.reply(c, &wire.Reply{Status: wire.Reply_NO_TABLE}, 0)
+	case !g.leads():
+		if g != nil && c.req.LeaderUnreachable {
+			g.replica.Plead(s.now)
+			s.agenda.add(g)
+		}
+		s.reply(c, &wire.Reply{Status: wire.Reply_MISADDRESSED}, 0)
+	case c.req.Kind == wire.Request_PROBE:
+		s.reply(c, &wire.Reply{Status: wire.Reply_DONE}, 0)
+	case c.req.TimeoutMs != 0 && s.now > c.deadline: // nobody waits for it any more
+		s.refuse(c, wire.Refusal_BUSY, busyRetry)
+	case !g.lead.open():
+		g.lead.hold(c)
+	case c.admitter == nil:
+		s.admit(g, c)
+	case c.req.Kind == wire.Request_WRITE:
+		s.write(g, c)
+	case c.req.Strong:
+		g.lead.confirm(c)
+	default:
+		s.readSoon(c)
+	}
+}
+
+func (s *Shard) admit(g *group, c *call) {
+	// A write in doubt must learn its result even if its key is being refused.
+	if c.req.Kind == wire.Request_WRITE && c.req.Retry && s.replay(g, c) {
+		return
+	}
+	if c.req.Kind == wire.Request_WRITE && !hasRoom(g.replica, c.req) {
+		s.refuseForRoom(c)
+		return
+	}
+	c.admitter = g.table.admission
+	s.decided(c, c.admitter.Admit(s.now, &c.ticket, c.req, s.pressure))
+}
+
+func (s *Shard) write(g *group, c *call) {
+	if !hasRoom(g.replica, c.req) { // the disks have filled while it waited
+		s.refuseForRoom(c)
+	} else if s.bulk.admits(s.now, c, g.replica.State()) {
+		g.lead.write(c)
+	}
+}
+
+func (s *Shard) refuseForRoom(c *call) {
+	s.stats.Refused[wire.Refusal_BUSY]++
+	s.reply(c, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY, RetryAfterMs: fullRetryMs, DiskFull: true}, 0)
+}
+
+// hasRoom lets a delete use the disks' reserves, since that is how room is made.
+func hasRoom(r *replica.Replica, req *wire.Request) bool {
+	if r.HasRoom(wire.Fullness_FULL) {
+		return true
+	}
+	var write wire.Write
+	return r.HasRoom(wire.Fullness_SPENT) && write.UnmarshalVT(req.Body) == nil && write.Kind == wire.Write_DELETE
+}
+
+// replay answers a write whose result is on record, and so is committed, and reports whether it did.
+func (s *Shard) replay(g *group, c *call) bool {
+	outcome, ok := partition.Recall(s.host.Reader(), g.replica.State(), c.req)
+	if ok {
+		s.answer(c, result{g.name.Partition, outcome})
+	}
+	return ok
+}
+
+// decided carries a call on from a decision on its price.
+func (s *Shard) decided(c *call, d admission.Decision) {
+	switch d.Verdict {
+	case admission.Admitted:
+		if c.result != nil {
+			s.answer(c, *c.result)
+		} else {
+			s.route(c)
+		}
+	case admission.Refused:
+		c.admitter = nil
+		s.refuse(c, d.Cause, d.RetryAfter)
+	case admission.NotLed:
+		c.admitter = nil
+		s.reply(c, &wire.Reply{Status: wire.Reply_MISADDRESSED}, 0)
+	case admission.Waiting:
+		s.bulk.count(c, 0) // its wait for tokens must not hold up the large writes of others
+	}
+}
+
+// readSoon reads now, or for a hot key once this Flush has done everything else.
+func (s *Shard) readSoon(c *call) {
+	if c.ticket.Hot {
+		s.hotReads = append(s.hotReads, c)
+	} else {
+		s.read(c)
+	}
+}
+
+func (s *Shard) answerHotReads() {
+	for i, c := range s.hotReads {
+		s.hotReads[i] = nil
+		s.read(c)
+	}
+	s.hotReads = s.hotReads[:0]
+}
+
+// read needs no second look at leadership: whatever has been applied here since the
+// call was cleared to read is committed, and no older than what it was owed.
+func (s *Shard) read(c *call) {
+	g := s.holder(c.req.Table, c.req.Hash)
+	if g == nil {
+		s.route(c)
+		return
+	}
+	r := result{g.name.Partition, partition.Read(s.host.Reader(), g.replica.State(), c.req, c.admitter.PageUnits())}
+	if r.outcome.Units <= c.ticket.Units {
+		s.answer(c, r)
+		return
+	}
+	c.result = new(r)
+	s.decided(c, c.admitter.Reprice(s.now, &c.ticket, r.outcome.Units))
+}
+
+// written carries on a write whose entry has been applied.
+func (s *Shard) written(c *call, took bool, r result) {
+	switch {
+	case !took || r.outcome.Stale:
+		s.route(c)
+	case r.outcome.Underpaid:
+		s.decided(c, c.admitter.Reprice(s.now, &c.ticket, r.outcome.Units))
+	default:
+		s.answer(c, r)
+	}
+}
+
+func (s *Shard) answer(c *call, r result) {
+	used := r.outcome.Units
+	if r.outcome.Replayed {
+		used = 0
+	}
+	s.stats.Served++
+	s.reply(c, &wire.Reply{Status: wire.Reply_DONE, Body: r.outcome.Body, Partition: r.partition, Units: r.outcome.Units}, used)
+}
+
+func (s *Shard) refuse(c *call, cause wire.Refusal, retryAfter time.Duration) {
+	s.stats.Refused[cause]++
+	s.reply(c, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: cause, RetryAfterMs: uint32(retryAfter.Milliseconds())}, 0)
+}
+
+// reply ends a call, which has cost the budget this many units.
+func (s *Shard) reply(c *call, r *wire.Reply, used uint32) {
+	if c.admitter != nil {
+		c.admitter.Finish(s.now, &c.ticket, used)
+	}
+	s.bulk.count(c, 0)
+	lost := r.Status == wire.Reply_MISADDRESSED || r.Status == wire.Reply_UNKNOWN
+	if r.Status == wire.Reply_MISADDRESSED {
+		s.stats.Misaddressed++
+	}
+	g := s.holder(c.req.Table, c.req.Hash)
+	if g != nil && (lost || g.replica.State().Desc.Generation != c.req.Generation) {
+		r.Routes = []*wire.Route{g.route()}
+	}
+	if g != nil && g.table.recorder != nil {
+		g.record(c, r, used)
+	}
+	r.Id = c.req.Id
+	s.stats.InFlight--
+	c.client.Reply(r, c.ticket.Hot)
+}
+
+// gatekeeper is the shard as its admission.Gate sees it.
+type gatekeeper struct{ s *Shard }
+
+func (k gatekeeper) MintUntil(table, partition uint64) time.Duration {
+	if g := k.s.group(table, partition); g.leads() {
+		return g.replica.SupportedUntil()
+	}
+	return 0
+}
+
+func (k gatekeeper) Send(address string, table uint64, m *wire.AdmissionMessage) {
+	k.s.host.Send(address, &wire.PeerMessage{Table: table, Kind: &wire.PeerMessage_Admission{Admission: m}})
+}
+
+func (k gatekeeper) Resolve(t *admission.Ticket, d admission.Decision) {
+	k.s.decided(t.Handle.(*call), d)
+}
+
+func (k gatekeeper) Split(table, partition uint64, plan split.Plan) {
+	if g := k.s.group(table, partition); g.leads() {
+		_ = g.lead.split(plan, nil) // the gate asks again
+	}
+}

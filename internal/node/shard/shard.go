@@ -1,0 +1,202 @@
+package shard
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"heatsink/internal/fairness/admission"
+	"heatsink/internal/fairness/heat"
+	"heatsink/internal/node/replica"
+	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/wire"
+)
+
+// An Env carries out a Shard's decisions. No method may block, or call the Shard.
+type Env interface {
+	// Send queues a message for a node, which may be this one. It may be lost, but not
+	// reordered or repeated. The address need not be watched.
+	Send(address string, m *wire.PeerMessage)
+	// Watch says whether this shard needs PeerChanged for the address, starting with what is known now.
+	Watch(address string, on bool)
+	// Need says that traffic depends on a watched node: its support should be renewed, and
+	// for the given time, which may be none, its silence should be noticed as soon as can be.
+	Need(address string, hold time.Duration)
+	// Support is that of replica.Neighbourhood.
+	Support(address string) (epoch uint64, until time.Duration)
+	// WallClock returns the Unix milliseconds that a node last reported, or zero.
+	// For this node's own address it returns the present time.
+	WallClock(address string) int64
+	// Sync asks for a call of Synced with this ticket, or a later one, once
+	// everything committed so far is durable.
+	Sync(ticket uint64)
+	// SendSnapshot streams the snapshot, closes its View, and calls SnapshotSent.
+	SendSnapshot(*Snapshot)
+	// Progress comes between uses of the disk. It tells a call that has much to do from one that is stuck.
+	Progress()
+}
+
+// A Client is one router's stream. Reply may not block.
+type Client interface {
+	Reply(r *wire.Reply, hot bool)
+}
+
+// Config is what a Shard is made from.
+type Config struct {
+	Self         *wire.Identity
+	Index, Count int // it owns the tables for which Of returns Index
+	Engine       store.Engine
+	Env          Env
+	Hints        *heat.Bulletin // shared by the node's shards
+	Rand         *rand.Rand
+	Log          *slog.Logger
+	TrustDisk    bool              // the operator vouches that the disk is not an old copy
+	ItemCache    int               // bytes for the items read and written most lately
+	LogLimits    replica.LogLimits // zero for the default
+	Minted       admission.Ledger  // may be nil
+}
+
+// Of returns the shard that owns a table.
+func Of(table uint64, count int) int { return int(table % uint64(count)) }
+
+// A Snapshot is a partition's data on its way to another replica.
+type Snapshot struct {
+	Address string
+	Header  *wire.SnapshotHeader
+	View    store.View
+}
+
+// Conditions are the node's circumstances.
+type Conditions struct {
+	Disk       wire.Fullness
+	Stopping   bool     // hand leadership over, and take none
+	LostStores []uint64 // from control
+}
+
+// DiskFull reports whether to refuse snapshots and writes that add data, and to hand leadership over.
+func (c Conditions) DiskFull() bool { return c.Disk >= wire.Fullness_FULL }
+
+// Stats are a Shard's gauges and counters.
+type Stats struct {
+	Replicas, Leaders int
+	Waiting           int // replicas that can't take part yet; ready means none
+	Leaderless        int
+	InFlight          int // requests admitted or waiting
+
+	Served, Misaddressed, Unknown uint64
+	Refused                       [wire.Refusal_BUSY + 1]uint64
+	Elections, Splits, Snapshots  uint64 // won, led and installed here
+	Admission                     admission.Counters
+}
+
+// A Shard owns some tables' replicas on one node.
+type Shard struct {
+	cfg  Config
+	now  time.Duration // of the call in progress
+	host *host
+	gate *admission.Gate
+
+	tables    map[uint64]*table
+	agenda    agenda
+	bulk      bulk
+	early     earlyMail
+	snapshots snapshotQueue
+	reports   reports
+	recorded  []*table // those that have a recorder
+
+	hotReads     []*call // confirmed, and left until the cold ones have been answered
+	lastProposal uint64
+	pressure     float64
+	stats        Stats
+}
+
+// Open loads the shard's replicas from the disk.
+func Open(now time.Duration, cfg Config) *Shard {
+	s := &Shard{cfg: cfg, now: now, tables: map[uint64]*table{}, bulk: bulk{limit: maxBulk}}
+	s.host = newHost(&s.cfg)
+	s.gate = admission.New(admission.Config{Address: cfg.Self.Address, Boot: cfg.Self.Boot, Hints: cfg.Hints, Minted: cfg.Minted}, gatekeeper{s})
+	mine := func(table uint64) bool { return Of(table, cfg.Count) == cfg.Index }
+	s.loadDirectories(mine)
+	for _, stored := range replica.Find(cfg.Engine, mine) {
+		s.add(stored.Name, func(g *group) *replica.Replica { return replica.Load(now, s.host, g, stored, cfg.TrustDisk) })
+	}
+	return s
+}
+
+// SetPressure says how near the node is to its capacity, from 0 to 1: how full this shard's inbox is, say.
+func (s *Shard) SetPressure(pressure float64) { s.pressure = pressure }
+
+// PeerChanged takes news of a watched node.
+func (s *Shard) PeerChanged(now time.Duration, is replica.Peer) {
+	s.now = now
+	was, groups := s.host.update(is)
+	if was == is {
+		return
+	}
+	for _, g := range groups {
+		g.replica.PeerChanged(now, was, is)
+		s.agenda.add(g)
+	}
+}
+
+// Synced answers Env.Sync.
+func (s *Shard) Synced(now time.Duration, ticket uint64) {
+	s.now = now
+	for _, w := range s.host.synced(ticket) {
+		if w.group == nil {
+			w.then()
+			continue
+		}
+		w.group.replica.Synced(ticket)
+		s.agenda.add(w.group)
+	}
+}
+
+// SetConditions takes the node's circumstances, whenever they change.
+func (s *Shard) SetConditions(now time.Duration, c Conditions) {
+	s.now = now
+	s.host.conditions = c
+	for g := range s.groups {
+		g.replica.Reconsider(now)
+		if g.lead != nil {
+			g.lead.choresAt(now)
+		}
+		s.agenda.add(g)
+	}
+}
+
+// Flush does the work that the calls since the last Flush have left, and whatever is
+// due. It returns when it must be called again at the latest, or zero for never.
+// That is now if one turn for each partition was not enough.
+func (s *Shard) Flush(now time.Duration) (next time.Duration) {
+	s.now = now
+	s.gate.Tick(now)
+	s.openEarlyMail()
+	s.agenda.takeTurns(now, (*group).flush)
+	s.host.commit()
+	s.releaseBulk()
+	s.answerHotReads()
+	s.startSnapshots()
+
+	next = earliest(s.agenda.next(now), s.early.next())
+	if at, ok := s.gate.NextTick(); ok {
+		next = earliest(next, max(at, 1))
+	}
+	return next
+}
+
+// earliest treats zero as never.
+func earliest(a, b time.Duration) time.Duration {
+	if a == 0 || b != 0 && b < a {
+		return b
+	}
+	return a
+}
+
+// Stats returns the shard's figures. It costs the same however many replicas there are.
+func (s *Shard) Stats() Stats {
+	stats := s.stats
+	stats.Leaderless = len(s.reports.leaderless)
+	stats.Admission = s.gate.Counters()
+	return stats
+}

@@ -1,0 +1,101 @@
+package shard
+
+import (
+	"errors"
+	"time"
+
+	"heatsink/internal/node/partition"
+	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/wire"
+)
+
+// maxSnapshotsOut bounds the frozen views that one shard keeps open: each pins files and memory.
+const maxSnapshotsOut = 2
+
+// snapshotQueue holds followers that need a snapshot, in the order that they came to. Each is in it at most once a term.
+type snapshotQueue struct {
+	wanted []wantedSnapshot
+	out    int
+}
+
+type wantedSnapshot struct {
+	group    *group
+	follower uint64
+}
+
+func (q *snapshotQueue) want(g *group, follower uint64) {
+	q.wanted = append(q.wanted, wantedSnapshot{g, follower})
+}
+
+// startSnapshots runs after the batch is committed, when the disk holds just what the states say.
+func (s *Shard) startSnapshots() {
+	q := &s.snapshots
+	for q.out < maxSnapshotsOut && len(q.wanted) > 0 {
+		w := q.wanted[0]
+		q.wanted = q.wanted[1:]
+		header, address := w.group.replica.SnapshotFor(w.follower)
+		if header == nil || w.group.retired {
+			continue
+		}
+		header.Directory = w.group.table.directory
+		q.out++
+		s.cfg.Env.SendSnapshot(&Snapshot{address, header, s.cfg.Engine.View(partition.Spans(header.State))})
+	}
+}
+
+// SnapshotSent answers Env.SendSnapshot.
+func (s *Shard) SnapshotSent(now time.Duration, snap *Snapshot, err error) {
+	s.now = now
+	s.snapshots.out--
+	desc := snap.Header.State.Desc
+	if g := s.group(desc.Table, desc.Id); g != nil {
+		if err != nil {
+			s.cfg.Log.Debug("snapshot not taken", append(g.logAttrs(), "to", snap.Address, "error", err)...)
+		}
+		g.replica.SnapshotSent(now, snap.Header, err == nil)
+		s.agenda.add(g)
+	}
+}
+
+// OfferSnapshot decides whether a snapshot is worth receiving, and returns the spans to stage it in.
+func (s *Shard) OfferSnapshot(now time.Duration, h *wire.SnapshotHeader) ([]store.Span, error) {
+	s.now = now
+	if _, err := s.receiver(h); err != nil {
+		return nil, err
+	}
+	return partition.Spans(h.State), nil
+}
+
+// InstallSnapshot installs finished data, or discards it and says why.
+// Staged data is out of sight, so nothing was reserved for it, and every check is made again.
+func (s *Shard) InstallSnapshot(now time.Duration, h *wire.SnapshotHeader, data store.Staged) error {
+	s.Flush(now) // nothing written earlier may land on top of it
+	g, err := s.receiver(h)
+	if err != nil {
+		data.Discard()
+		return err
+	}
+	s.host.disk.Forget()
+	g.replica.ReceiveSnapshot(h, data)
+	g.flush()
+	if g.replica.EndSnapshot() {
+		s.stats.Snapshots++
+	}
+	s.setDirectory(g.name.Table, h.Directory)
+	return nil
+}
+
+func (s *Shard) receiver(h *wire.SnapshotHeader) (*group, error) {
+	desc := h.State.Desc
+	switch g := s.group(desc.Table, desc.Id); {
+	case h.ToStore != s.cfg.Self.Store || g == nil || g.name.Replica != h.To:
+		return nil, errors.New("no such replica here")
+	case s.host.conditions.DiskFull():
+		return nil, errors.New("the disk is full")
+	case g.table.overlaps(desc):
+		return nil, errors.New("the range is still held by a replica that has yet to split, or to be removed")
+	default:
+		s.agenda.add(g)
+		return g, g.replica.WantsSnapshot(h)
+	}
+}

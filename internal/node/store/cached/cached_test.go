@@ -1,0 +1,43 @@
+package cached
+
+import (
+	"bytes"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"heatsink/internal/node/store"
+	"heatsink/internal/node/store/memory"
+)
+
+func TestReadsAgreeWithTheEngineWithinTheBound(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		size := rapid.SampledFrom([]int{0, 4 << 10, 16 << 10}).Draw(t, "size")
+		d := New(memory.New(), size)
+		key := func(t *rapid.T) []byte { return store.Items.Key(rapid.Uint64Range(0, 40).Draw(t, "key")) }
+		t.Repeat(map[string]func(*rapid.T){
+			"set": func(t *rapid.T) {
+				length := rapid.SampledFrom([]int{1, 10, 300, 1000}).Draw(t, "length")
+				value := bytes.Repeat([]byte{rapid.Byte().Draw(t, "byte")}, length)
+				d.Set(key(t), value)
+				clear(value) // a Writer copies what it is given
+			},
+			"delete":      func(t *rapid.T) { d.Delete(key(t)) },
+			"delete span": func(t *rapid.T) { d.DeleteSpan(store.Under(key(t))) },
+			"commit":      func(*rapid.T) { d.Commit() },
+			"get some": func(t *rapid.T) {
+				for i := range rapid.Uint64Range(1, 41).Draw(t, "keys") {
+					got, found := d.Get(store.Items.Key(i))
+					if want, exists := d.reader().Get(store.Items.Key(i)); found != exists || !bytes.Equal(got, want) {
+						t.Fatalf("key %d: got %x, %v; want %x, %v", i, got, found, want, exists)
+					}
+				}
+			},
+			"": func(t *rapid.T) {
+				if entries := len(d.young) + len(d.old); entries*entryOverhead > size {
+					t.Fatalf("%d entries are kept in %d bytes", entries, size)
+				}
+			},
+		})
+	})
+}

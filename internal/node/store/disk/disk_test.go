@@ -1,0 +1,339 @@
+package disk
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"heatsink/internal/node/store"
+	"heatsink/internal/node/store/storetest"
+)
+
+func TestMain(m *testing.M) {
+	slog.SetDefault(slog.New(slog.DiscardHandler))
+	m.Run()
+}
+
+func options(fs vfs.FS) Options {
+	return Options{Dir: "/node", Address: "here:1", Cache: 8 << 20, fs: fs, exit: func() { panic("the engine ended the process") }}
+}
+
+func open(t testing.TB, o Options) *Engine {
+	t.Helper()
+	e, err := Open(o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return e
+}
+
+// openMortal returns an engine whose end is reported on the channel. It can't be closed.
+func openMortal(t *testing.T, o Options) (*Engine, <-chan struct{}) {
+	ended := make(chan struct{})
+	o.exit = func() {
+		ended <- struct{}{}
+		select {}
+	}
+	return open(t, o), ended
+}
+
+func fill(e *Engine, f store.Family, n uint64, value []byte) {
+	b := e.NewBatch()
+	for i := range n {
+		b.Set(f.Key(2*i), value)
+	}
+	b.Commit()
+}
+
+func subject(t *testing.T, fs *vfs.MemFS) storetest.Subject {
+	e := open(t, options(fs))
+	crashed := false
+	t.Cleanup(func() {
+		if !crashed {
+			e.Close()
+		}
+	})
+	return storetest.Subject{Engine: e, Crash: func(rng *rand.Rand) storetest.Subject {
+		crashed = true
+		left := fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * rng.IntN(3), RNG: rand.New(rand.NewPCG(rng.Uint64(), 0))})
+		e.Close()
+		next := subject(t, left)
+		if id := next.Engine.(*Engine).ID(); id != e.ID() {
+			t.Fatalf("a power cut changed the store's ID from %x to %x", e.ID(), id)
+		}
+		return next
+	}}
+}
+
+func TestConformance(t *testing.T) {
+	storetest.Run(t, func(t *testing.T) storetest.Subject { return subject(t, vfs.NewCrashableMem()) })
+}
+
+func TestSomebodyElsesFolderIsRefusedAndLeftAlone(t *testing.T) {
+	ours := options(vfs.NewMem())
+	first := open(t, ours)
+	if _, err := Open(ours); err == nil || !strings.Contains(err.Error(), "another node") {
+		t.Errorf("a second process got %v", err)
+	}
+	first.Close()
+	theirs := ours
+	theirs.Address = "there:1"
+	if _, err := Open(theirs); err == nil || !strings.Contains(err.Error(), "belongs to the node at here:1") {
+		t.Errorf("another address got %v", err)
+	}
+	again := open(t, ours)
+	if !first.Fresh() || again.Fresh() || again.ID() != first.ID() {
+		t.Errorf("store %x (fresh: %v) came back as %x (fresh: %v)", first.ID(), first.Fresh(), again.ID(), again.Fresh())
+	}
+	again.check(again.db.Set(labelKey, []byte(`{"format":99}`), pebble.Sync))
+	again.Close()
+	if _, err := Open(ours); err == nil || !strings.Contains(err.Error(), "format 99") {
+		t.Errorf("a later format got %v", err)
+	}
+}
+
+// failing returns a disk on which the operation fails on the log while the switch is on.
+func failing(fs vfs.FS, on *atomic.Bool, kind errorfs.OpKind, err error) vfs.FS {
+	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if on.Load() && op.Kind == kind && strings.HasSuffix(op.Path, ".log") {
+			return err
+		}
+		return nil
+	}))
+}
+
+func wantNewStore(t *testing.T, o Options, old uint64) {
+	t.Helper()
+	e := open(t, o)
+	defer e.Close()
+	names, _ := e.fs.List(o.Dir)
+	if _, ok := e.Get(store.Items.Key(0)); ok || e.ID() == old || !e.Fresh() || !strings.Contains(strings.Join(names, " "), "damaged-") {
+		t.Errorf("the damaged store %x was not set aside: opened %x among %v", old, e.ID(), names)
+	}
+}
+
+func TestAFailedSyncEndsTheProcessAndTheStore(t *testing.T) {
+	var broken atomic.Bool
+	fs := vfs.NewCrashableMem()
+	e, ended := openMortal(t, options(failing(fs, &broken, errorfs.OpFileSyncData, errors.New("lost"))))
+	fill(e, store.Items, 1, nil)
+	broken.Store(true)
+	returned := make(chan struct{})
+	go func() { e.Sync(); close(returned) }()
+	select {
+	case <-returned:
+		t.Fatal("a failed sync returned")
+	case <-ended:
+	}
+	wantNewStore(t, options(fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})), e.ID())
+}
+
+// spoil flips a byte a quarter of the way into each file that matches.
+func spoil(t *testing.T, pattern string) {
+	names, _ := filepath.Glob(pattern)
+	for _, name := range names {
+		raw, err := os.ReadFile(name)
+		if err == nil && len(raw) > 0 {
+			raw[len(raw)/4] ^= 1
+			err = os.WriteFile(name, raw, 0o600)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestACorruptTableIsNeverAnAnswer(t *testing.T) {
+	o := options(nil)
+	o.Dir = t.TempDir()
+	e, ended := openMortal(t, o)
+	fill(e, store.Items, 5000, []byte("a value"))
+	e.check(e.db.Flush())
+	spoil(t, e.path("data", "*.sst"))
+	returned := make(chan struct{})
+	go func() {
+		e.Scan(store.Under(store.Items.Key()), false, func(_, _ []byte) bool { return true })
+		close(returned)
+	}()
+	select {
+	case <-returned:
+		t.Fatal("the scan returned")
+	case <-ended:
+	}
+	o.Dir = t.TempDir() // the dead engine still holds its locks
+	if err := os.CopyFS(o.Dir, os.DirFS(e.path())); err != nil {
+		t.Fatal(err)
+	}
+	wantNewStore(t, o, e.ID())
+}
+
+func TestDamageFoundAtStart(t *testing.T) {
+	for name, damage := range map[string]func(data string){
+		"in the middle of the log": func(data string) { spoil(t, filepath.Join(data, "*.log")) },
+		"a table is missing": func(data string) {
+			tables, _ := filepath.Glob(filepath.Join(data, "*.sst"))
+			os.Remove(tables[0])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := options(nil)
+			o.Dir = t.TempDir()
+			e := open(t, o)
+			e.check(e.db.Flush())
+			for range 100 {
+				fill(e, store.Items, 1, make([]byte, 1000))
+				e.Sync()
+			}
+			e.Close()
+			damage(e.path("data"))
+			wantNewStore(t, o, e.ID())
+		})
+	}
+}
+
+func TestAWriteWaitsForRoom(t *testing.T) {
+	var full atomic.Bool
+	e := open(t, options(failing(vfs.NewMem(), &full, errorfs.OpFileWrite, syscall.ENOSPC)))
+	defer e.Close()
+	full.Store(true)
+	fill(e, store.Items, 1, nil)
+	synced := make(chan struct{})
+	go func() { e.Sync(); close(synced) }()
+	for _, spent := e.Fullness(); !spent; _, spent = e.Fullness() {
+		select {
+		case <-synced:
+			t.Fatal("synced with no room")
+		case <-time.After(time.Millisecond):
+		}
+	}
+	full.Store(false)
+	<-synced
+	if full, _ := e.Fullness(); full {
+		t.Error("still full")
+	}
+}
+
+func TestAHungSyncFreezesTheEngineOnlyOnceACommitWaitsForIt(t *testing.T) {
+	const limit = 50 * time.Millisecond
+	var hanging sync.Mutex
+	e := open(t, options(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData {
+			hanging.Lock()
+			defer hanging.Unlock()
+		}
+		return nil
+	}))))
+	defer e.Close()
+	var stuck sync.WaitGroup
+	hanging.Lock()
+	stuck.Go(e.Sync)
+	time.Sleep(2 * limit)
+	if fill(e, store.Items, 1, nil); e.Frozen(limit) {
+		t.Error("frozen, though commits get through")
+	}
+	stuck.Go(func() { fill(e, store.Items, 2000, make([]byte, 1000)) }) // more than a memtable
+	for !e.Frozen(limit) {
+		time.Sleep(time.Millisecond)
+	}
+	hanging.Unlock()
+	if stuck.Wait(); e.Frozen(limit) {
+		t.Error("still frozen")
+	}
+}
+
+type sizedFS struct {
+	vfs.FS
+	free *uint64
+}
+
+func (s sizedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: *s.free}, nil
+}
+
+func TestTheReserve(t *testing.T) {
+	var free uint64
+	o := options(sizedFS{vfs.NewMem(), &free})
+	o.Reserve = 100
+	e := open(t, o)
+	defer e.Close()
+	for _, step := range []struct {
+		free uint64
+		full bool
+	}{{110, false}, {99, true}, {110, true}, {125, false}} {
+		free = step.free
+		full, _ := e.Fullness()
+		err := e.Stage([]store.Span{store.Under(store.Items.Key())}).Add(store.Items.Key(1), nil)
+		if full != step.full || errors.Is(err, errFull) != step.full {
+			t.Errorf("with %d free: full is %v, staging gave %v", free, full, err)
+		}
+	}
+}
+
+func TestALargeViewIsWhole(t *testing.T) {
+	e := open(t, options(vfs.NewMem()))
+	defer e.Close()
+	const n = 3*viewStride/(64<<10) + 5
+	fill(e, store.Items, n, make([]byte, 64<<10))
+	view := e.View([]store.Span{store.Under(store.Items.Key())})
+	defer view.Close()
+	var seen uint64
+	view.Each(func(key, _ []byte) bool {
+		seen++
+		return bytes.Equal(key, store.Items.Key(2*seen-2))
+	})
+	if seen != n {
+		t.Errorf("saw %d keys in order, want %d", seen, n)
+	}
+}
+
+func compacted(t testing.TB, o Options, n uint64) *Engine {
+	e := open(t, o)
+	for range 2 { // two overlapping flushes, so that the compaction rewrites them
+		fill(e, store.Items, n, make([]byte, 100))
+		fill(e, store.Requests, n, make([]byte, 100))
+		e.check(e.db.Flush())
+	}
+	e.check(e.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+	return e
+}
+
+func TestFiltersAnswerForNewRequestIDs(t *testing.T) {
+	const n = 10_000
+	e := compacted(t, options(vfs.NewMem()), n)
+	defer e.Close()
+	for i := range uint64(n) {
+		e.Get(store.Requests.Key(2*i + 1))
+	}
+	if hits := e.Metrics().Filter.Hits; hits < n*9/10 {
+		t.Errorf("filters spared %d of %d lookups a read", hits, n)
+	}
+}
+
+// BenchmarkAbsent compares Pebble's own Get (items) with the filtered one (requests), on data larger than the cache.
+func BenchmarkAbsent(b *testing.B) {
+	const n = 1_000_000
+	o := options(nil)
+	o.Dir, o.Cache = b.TempDir(), 32<<20
+	e := compacted(b, o, n)
+	defer e.Close()
+	for name, f := range map[string]store.Family{"items": store.Items, "requests": store.Requests} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				e.Get(f.Key(2*rand.Uint64N(n) + 1))
+			}
+		})
+	}
+}

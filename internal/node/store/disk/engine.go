@@ -1,0 +1,213 @@
+package disk
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heatsink/internal/node/store"
+)
+
+// An Engine is an open store.
+type Engine struct {
+	options Options
+	fs      vfs.FS
+	lock    io.Closer
+	pebble  *pebble.Options
+	db      *pebble.DB
+	id      uint64
+	fresh   bool
+	pacer   pacer
+
+	room      *room
+	scheduler *scheduler
+
+	committing atomic.Int32 // batches
+	logCall    atomic.Int64 // when the write or sync of the log that is in progress began, or zero
+	plodded    atomic.Bool
+
+	// Items are many, and must not crowd a whole table out of the queue for compaction.
+	deletedSpans, deletedItems reclaims
+	deleted                    atomic.Bool // something was queued since restLoop last flushed
+
+	stop       context.CancelFunc
+	background sync.WaitGroup
+}
+
+// ID returns the number that was drawn when the store was formatted.
+func (e *Engine) ID() uint64 { return e.id }
+
+// Fresh reports whether this run formatted the store.
+func (e *Engine) Fresh() bool { return e.fresh }
+
+// Metrics returns Pebble's account of itself.
+func (e *Engine) Metrics() *pebble.Metrics { return e.db.Metrics() }
+
+// Close makes everything durable. Every batch, view and staging must have ended.
+func (e *Engine) Close() error {
+	e.pacer.watch(nil)
+	e.stop()
+	e.background.Wait()
+	return errors.Join(e.db.Close(), e.lock.Close())
+}
+
+// Get implements store.Reader.
+func (e *Engine) Get(key []byte) ([]byte, bool) { return reader{e, e.db}.Get(key) }
+
+// Scan implements store.Reader.
+func (e *Engine) Scan(span store.Span, reverse bool, visit func(key, value []byte) bool) {
+	reader{e, e.db}.Scan(span, reverse, visit)
+}
+
+// Sync implements store.Engine. The log is one sequence, so syncing an empty record syncs all before it.
+func (e *Engine) Sync() { e.check(e.db.LogData(nil, pebble.Sync)) }
+
+// A reader reads the database, a batch on top of it, or a snapshot of it.
+type reader struct {
+	engine *Engine
+	from   pebble.Reader
+}
+
+func (r reader) Get(key []byte) ([]byte, bool) {
+	if store.Family(key[0]) == store.Requests {
+		return r.getUnlikely(key)
+	}
+	value, closer, err := r.from.Get(key)
+	if err == pebble.ErrNotFound {
+		return nil, false
+	}
+	r.engine.check(err)
+	defer closer.Close()
+	return bytes.Clone(value), true
+}
+
+// getUnlikely is for keys that are nearly always absent. Pebble's Get ignores the filters of the
+// lowest level, where most data is, so it would read a block from the disk for every new request ID.
+func (r reader) getUnlikely(key []byte) (value []byte, ok bool) {
+	it, err := r.from.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	r.engine.check(err)
+	if ok = it.SeekPrefixGE(key); ok {
+		value = bytes.Clone(r.value(it))
+	}
+	r.engine.check(it.Close())
+	return value, ok
+}
+
+func (r reader) Scan(span store.Span, reverse bool, visit func(key, value []byte) bool) {
+	if span.End != nil && bytes.Compare(span.Start, span.End) >= 0 {
+		return
+	}
+	it, err := r.from.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+	r.engine.check(err)
+	first, next := it.First, it.Next
+	if reverse {
+		first, next = it.Last, it.Prev
+	}
+	for ok := first(); ok && visit(it.Key(), r.value(it)); {
+		ok = next()
+	}
+	r.engine.check(it.Close())
+}
+
+func (r reader) value(it *pebble.Iterator) []byte {
+	value, err := it.ValueAndErr()
+	r.engine.check(err)
+	return value
+}
+
+// NewBatch implements store.Engine.
+func (e *Engine) NewBatch() store.Batch { return e.newBatch() }
+
+func (e *Engine) newBatch() *batch {
+	b := e.db.NewIndexedBatch()
+	return &batch{reader: reader{e, b}, writes: b}
+}
+
+type batch struct {
+	reader
+	writes *pebble.Batch
+	freed  []store.Span // the items that it deletes from a full disk
+}
+
+func (b *batch) Set(key, value []byte) { b.engine.check(b.writes.Set(key, value, nil)) }
+
+// Delete frees an item's room at once if the disk is full. Compactions would never
+// come to it by themselves, since it is writes that set them off.
+func (b *batch) Delete(key []byte) {
+	b.engine.check(b.writes.Delete(key, nil))
+	if b.engine.room.full.Load() && store.Family(key[0]) == store.Items {
+		end := append(bytes.Clone(key), 0)
+		b.freed = append(b.freed, store.Span{Start: end[:len(key)], End: end})
+	}
+}
+
+// maxPointDeletes is the size up to which a span is deleted key by key. Each range tombstone
+// makes the next read sort all those in the memtable again, so small ones must not pile up.
+const maxPointDeletes = 64
+
+func (b *batch) DeleteSpan(span store.Span) {
+	var keys [][]byte
+	b.Scan(span, false, func(key, _ []byte) bool {
+		keys = append(keys, bytes.Clone(key))
+		return len(keys) <= maxPointDeletes
+	})
+	if len(keys) > maxPointDeletes {
+		b.engine.check(b.writes.DeleteRange(span.Start, span.End, nil))
+		return
+	}
+	for _, key := range keys {
+		b.Delete(key)
+	}
+}
+
+func (b *batch) Commit() {
+	if !b.writes.Empty() {
+		b.engine.committing.Add(1)
+		b.engine.check(b.writes.Commit(pebble.NoSync))
+		b.engine.committing.Add(-1)
+	}
+	if b.freed != nil {
+		b.engine.reclaim(&b.engine.deletedItems, b.freed)
+	}
+	b.engine.check(b.writes.Close())
+	*b = batch{} // Pebble reuses the batch, so a late call must not reach it
+}
+
+// View implements store.Engine. A Pebble snapshot is enough because nothing here excises:
+// Install clears its spans with range tombstones, which snapshots are safe from.
+func (e *Engine) View(spans []store.Span) store.View {
+	return view{reader{e, e.db.NewSnapshot()}, spans}
+}
+
+type view struct {
+	reader
+	spans []store.Span
+}
+
+// viewStride is how many bytes one iterator reads. An open iterator pins memtables and
+// files, and a view is read slowly.
+const viewStride = 4 << 20
+
+func (v view) Each(visit func(key, value []byte) bool) {
+	wanted := true
+	for _, span := range v.spans {
+		for read := viewStride; wanted && read >= viewStride; {
+			read = 0
+			v.Scan(span, false, func(key, value []byte) bool {
+				wanted = visit(key, value)
+				if read += len(key) + len(value); read >= viewStride {
+					span.Start = append(bytes.Clone(key), 0)
+				}
+				return wanted && read < viewStride
+			})
+		}
+	}
+}
+
+func (v view) Close() { v.engine.check(v.from.Close()) }

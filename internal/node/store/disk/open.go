@@ -1,0 +1,219 @@
+// Package disk is the store.Engine of a real node: one Pebble database, whose one
+// write-ahead log orders the batches of every replica.
+//
+// A node's folder holds:
+//
+//	HEATSINK      names the cluster; package secrets checks it
+//	LOCK          keeps a second process out
+//	data/         Pebble's files
+//	staging/      snapshots on their way in, and dead files on their way out; emptied at start
+//	BALLAST       holds some room, once the disk is nearly full; see room
+//	DAMAGED       left by a run that found data/ untrustworthy
+//	damaged-*/    an earlier data/, set aside; the operator may delete it
+package disk
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/node/store"
+)
+
+// format numbers the layout of keys and values. A store of another format is refused.
+const format = 1
+
+// Options say which store to open.
+type Options struct {
+	Dir     string
+	Address string // the folder is refused if it was formatted for another
+	Cache   int64  // bytes for blocks and memtables together
+	Reserve int64  // the disk counts as full with fewer bytes free than this
+
+	fs   vfs.FS // tests replace the disk
+	exit func() // and the end of the process; it must not return
+}
+
+// A label is the first thing written to a store. It lives among the data, so that
+// neither can be lost or restored without the other.
+type label struct {
+	Format  int    `json:"format"`
+	Store   uint64 `json:"store"`
+	Address string `json:"address"`
+}
+
+var labelKey = append(store.Node.Key(), "label"...)
+
+var errDamaged = errors.New("the store is damaged")
+
+// Open opens the store in the folder. If there is none, or only a damaged one, it makes
+// a new store with a new ID, which the cluster then refills.
+func Open(o Options) (*Engine, error) {
+	if o.fs == nil {
+		o.fs = vfs.Default
+	}
+	if o.exit == nil {
+		o.exit = func() { os.Exit(1) }
+	}
+	e := &Engine{options: o, room: newRoom(o)}
+	e.deletedSpans.queue, e.deletedItems.queue = make(chan []store.Span, maxReclaims), make(chan []store.Span, maxReclaims)
+	e.fs, e.pacer.room = guardedFS{o.fs, e}, e.room
+	if err := e.claimFolder(); err != nil {
+		return nil, err
+	}
+	err := e.openData()
+	if errors.Is(err, errDamaged) {
+		if err = e.setAside(err); err == nil {
+			err = e.openData()
+		}
+	}
+	if err != nil {
+		e.lock.Close()
+		return nil, fmt.Errorf("%s: %w", o.Dir, err)
+	}
+	e.settleInstalls()
+	e.pacer.watch(e.db)
+	ctx, stop := context.WithCancel(context.Background())
+	e.stop = stop
+	e.background.Go(func() { e.reclaimLoop(ctx, &e.deletedSpans) })
+	e.background.Go(func() { e.reclaimLoop(ctx, &e.deletedItems) })
+	e.background.Go(func() { e.restLoop(ctx) })
+	return e, nil
+}
+
+func (e *Engine) path(name ...string) string {
+	return filepath.Join(append([]string{e.options.Dir}, name...)...)
+}
+
+func (e *Engine) claimFolder() (err error) {
+	if err := e.fs.MkdirAll(e.path(), 0o700); err != nil {
+		return err
+	}
+	if e.lock, err = e.fs.Lock(e.path("LOCK")); err != nil {
+		return fmt.Errorf("%s can't be locked; is another node using it? %w", e.path(), err)
+	}
+	err = errors.Join(e.fs.RemoveAll(e.path("staging")), e.fs.MkdirAll(e.path("staging"), 0o700), e.syncDir(filepath.Dir(e.path())))
+	if err != nil {
+		e.lock.Close()
+	}
+	return err
+}
+
+func (e *Engine) syncDir(path string) error {
+	dir, err := e.fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+func (e *Engine) openData() (err error) {
+	if note, err := e.fs.Open(e.path("DAMAGED")); err == nil {
+		defer note.Close()
+		why, _ := io.ReadAll(note)
+		return fmt.Errorf("%w: %s", errDamaged, why)
+	}
+	e.scheduler = newScheduler()
+	e.pebble = e.pebbleOptions()
+	e.db, err = pebble.Open(e.path("data"), e.pebble)
+	if isDamage(err) || errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", errDamaged, err)
+	} else if err != nil {
+		return err
+	}
+	if err = e.readLabel(); err != nil {
+		e.db.Close()
+	}
+	return err
+}
+
+func (e *Engine) readLabel() error {
+	want := label{format, rand.Uint64N(math.MaxUint64) + 1, e.options.Address}
+	raw, ok := e.Get(labelKey)
+	if !ok {
+		return e.writeLabel(want)
+	}
+	var got label
+	switch err := json.Unmarshal(raw, &got); {
+	case err != nil:
+		return fmt.Errorf("its label can't be read: %w", err)
+	case got.Format != want.Format:
+		return fmt.Errorf("it is in format %d, and this version of heatsink reads format %d", got.Format, want.Format)
+	case got.Address != want.Address:
+		return fmt.Errorf("it belongs to the node at %s, not %s; a node at a new address needs an empty folder", got.Address, want.Address)
+	}
+	e.id = got.Store
+	return nil
+}
+
+func (e *Engine) writeLabel(l label) error {
+	empty := true
+	e.Scan(store.Span{}, false, func(_, _ []byte) bool {
+		empty = false
+		return false
+	})
+	if !empty {
+		return fmt.Errorf("%w: it has data but no label", errDamaged)
+	}
+	raw, err := json.Marshal(l)
+	if err != nil {
+		return err
+	}
+	e.id, e.fresh = l.Store, true
+	slog.Info("formatting a new store", "dir", e.path(), "store", keyspace.Format(l.Store))
+	return e.db.Set(labelKey, raw, pebble.Sync)
+}
+
+// setAside keeps the files: if every replica were damaged at once, they would be all that is left.
+func (e *Engine) setAside(why error) error {
+	aside := e.path("damaged-" + time.Now().UTC().Format("20060102T150405.000"))
+	slog.Error("setting the store aside, to rejoin as a new one", "why", why, "moved_to", aside)
+	if err := e.fs.Rename(e.path("data"), aside); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := e.syncDir(e.path()); err != nil {
+		return err
+	}
+	return e.fs.RemoveAll(e.path("DAMAGED"))
+}
+
+func (e *Engine) pebbleOptions() *pebble.Options {
+	const minMemTable, maxMemTable = 1 << 20, 64 << 20
+	memTableSize := uint64(min(max(e.options.Cache/8, minMemTable), maxMemTable))
+	o := &pebble.Options{
+		FS:     pacedFS{e.fs, &e.pacer, memTableSize, e.path("staging")},
+		Logger: logger{e},
+		// From FormatWALSyncChunks on, damage inside the log can't pass for a torn tail.
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		CacheSize:          e.options.Cache,
+		// Memtables are charged to the cache, and start small: an idle node holds almost nothing.
+		MemTableSize:                memTableSize,
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       maxTopLayers,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		MaxOpenFiles:                10_000,
+		EventListener: &pebble.EventListener{
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { e.fail(fmt.Errorf("%w: %s", errDamaged, info)) },
+			BackgroundError: e.backgroundError,
+			WriteStallBegin: func(info pebble.WriteStallBeginInfo) { slog.Warn("writes wait for the disk", "why", info.Reason) },
+		},
+	}
+	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the lower levels inherit it
+	o.Experimental.CompactionScheduler = e.scheduler
+	o.EnsureDefaults()
+	return o
+}

@@ -1,0 +1,181 @@
+package disk
+
+import (
+	"errors"
+	"log/slog"
+	"math"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heatsink/internal/sys/wait"
+)
+
+const (
+	// maxLastRoom is enough to flush the largest memtables, and then for the compactions that a deletion sets off.
+	maxLastRoom = 512 << 20
+	// lookEveryBytes is the most that is written to a full disk between two looks at it.
+	lookEveryBytes = 256 << 10
+	// ballastBelow is how many reserves may be free before ballast is worth its room.
+	ballastBelow = 8
+)
+
+// room shares out the end of the disk, so that there is always enough left to delete with:
+// a store must write in order to free anything. With less free than
+//
+//	the reserve     the disk is full, and the node takes no writes but deletes;
+//	the last room   it is spent, and the node takes no deletes but of whole tables and replicas;
+//	the margin      compactions are abandoned, so what remains is for the log and for flushes.
+//
+// Others may take the room too. So part of the last room is held by a file, the
+// ballast, until it is needed. It counts as free.
+type room struct {
+	fs                    vfs.FS
+	dir                   string
+	reserve, last, margin int64
+
+	free    atomic.Int64 // at the last look
+	credit  atomic.Int64 // bytes that may be written before the next look
+	full    atomic.Bool
+	cramped atomic.Bool  // down to the margin
+	starved atomic.Int32 // writes that are waiting for room
+	changed chan struct{}
+
+	mu      sync.Mutex // for a look, and the ballast
+	ballast int64
+}
+
+func newRoom(o Options) *room {
+	last := min(o.Reserve/2, maxLastRoom)
+	r := &room{fs: o.fs, dir: o.Dir, reserve: o.Reserve, last: last, margin: last / 8, changed: make(chan struct{}, 1)}
+	r.free.Store(math.MaxInt64)
+	r.credit.Store(lookEveryBytes)
+	if info, err := r.fs.Stat(r.ballastPath()); err == nil {
+		r.ballast = info.Size()
+	}
+	return r
+}
+
+// Fullness looks at the disk. The store does so itself as it writes, but only regular calls notice what others write.
+func (e *Engine) Fullness() (full, spent bool) {
+	free := e.room.look()
+	spent = free < e.room.last || e.WaitingForRoom()
+	if full = e.room.full.Load() || spent; !full && free < ballastBelow*e.room.reserve {
+		e.room.takeBallast()
+	}
+	return full, spent
+}
+
+// FullnessChanged tells its one reader when to call Fullness at once. A busy node can write its whole reserve within a second.
+func (e *Engine) FullnessChanged() <-chan struct{} { return e.room.changed }
+
+// Free returns how many bytes were free at the last look.
+func (e *Engine) Free() int64 { return e.room.free.Load() }
+
+// WaitingForRoom reports whether some write is blocked until space is freed.
+func (e *Engine) WaitingForRoom() bool { return e.room.starved.Load() > 0 }
+
+// look returns how many bytes are free. A full disk stays so until a quarter more
+// than the reserve is free, so that the answer doesn't flutter.
+func (r *room) look() int64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	usage, err := r.fs.GetDiskUsage(r.dir)
+	if err != nil {
+		r.credit.Store(lookEveryBytes)
+		return r.free.Load()
+	}
+	free, need := int64(usage.AvailBytes)+r.ballast, r.reserve
+	if r.full.Load() {
+		need += need / 4
+	}
+	full, was := free < need, r.free.Swap(free)
+	if r.full.Swap(full) != full || (free < r.last) != (was < r.last) {
+		wait.Wake(r.changed)
+	}
+	r.cramped.Store(int64(usage.AvailBytes) < r.margin)
+	r.credit.Store(max((free-r.reserve)/2, lookEveryBytes))
+	return free
+}
+
+// wrote looks at the disk if what has been written since the last look could matter.
+func (r *room) wrote(bytes int) {
+	if r.credit.Add(-int64(bytes)) < 0 {
+		r.look()
+	}
+}
+
+// scarce reports whether the disk is near enough to full that room should be given back at once.
+func (r *room) scarce() bool { return r.look() < ballastBelow*r.reserve+deadBehind }
+
+// mayCompact reports whether more than the margin is left.
+func (r *room) mayCompact() bool {
+	if r.cramped.Load() {
+		r.look()
+	}
+	return !r.cramped.Load()
+}
+
+// patiently repeats a write for as long as it fails for lack of room. Unlike a sync, a write
+// that failed has lost nothing, and to Pebble it is then merely slow instead of fatal.
+func (r *room) patiently(write func() error) error {
+	const retryEvery = 100 * time.Millisecond
+	// Whoever is filling the disk must run out of room first, or it would take the ballast's too.
+	const keepBallastFor = 2 * time.Second
+	err := write()
+	if !isNoRoom(err) {
+		return err
+	}
+	slog.Error("the disk has no room at all; waiting for some", "dir", r.dir)
+	r.starved.Add(1)
+	defer r.starved.Add(-1)
+	for began := time.Now(); isNoRoom(err); err = write() {
+		if time.Sleep(retryEvery); time.Since(began) > keepBallastFor {
+			r.dropBallast()
+		}
+	}
+	return err
+}
+
+func isNoRoom(err error) bool {
+	return err != nil && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT))
+}
+
+func (r *room) ballastPath() string { return filepath.Join(r.dir, "BALLAST") }
+
+// takeBallast does its best: some file systems can't set room aside.
+func (r *room) takeBallast() {
+	const least = 1 << 20
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	size := r.last/2 - r.margin
+	if r.ballast > 0 || size < least {
+		return
+	}
+	file, err := r.fs.Create(r.ballastPath(), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return
+	}
+	if err = file.Preallocate(0, size); err == nil {
+		_, err = file.WriteAt([]byte{0}, size-1) // so that its length tells the next run what it holds
+	}
+	if errors.Join(err, file.Close()) != nil {
+		_ = r.fs.Remove(r.ballastPath()) // it may hold part of the room
+		return
+	}
+	r.ballast = size
+}
+
+func (r *room) dropBallast() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.ballast > 0 {
+		err := r.fs.Remove(r.ballastPath())
+		slog.Warn("the disk has run out of room; giving up the ballast", "mib", r.ballast>>20, "err", err)
+		r.ballast = 0
+	}
+}

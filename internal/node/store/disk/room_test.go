@@ -1,0 +1,208 @@
+package disk
+
+import (
+	"crypto/rand"
+	"math/bits"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heatsink/internal/node/store"
+)
+
+// A smallFS holds only so many bytes.
+type smallFS struct {
+	vfs.FS
+	mu   sync.Mutex
+	size int64
+}
+
+func (s *smallFS) used(path string) (sum int64) {
+	info, err := s.Stat(path)
+	if err != nil {
+		return 0 // it has just been removed
+	}
+	names, _ := s.List(path)
+	for _, name := range names {
+		sum += s.used(s.PathJoin(path, name))
+	}
+	return sum + info.Size()
+}
+
+func (s *smallFS) free() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.size - s.used("/")
+}
+
+// shrink lets somebody else take all but so many bytes.
+func (s *smallFS) shrink(leave int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.size = s.used("/") + leave
+}
+
+func (s *smallFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: uint64(s.free())}, nil
+}
+
+func (s *smallFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := s.FS.Create(name, category)
+	return smallFile{file, s}, err
+}
+
+// ReuseForWrite starts afresh, so that every write makes its file longer.
+func (s *smallFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := s.Remove(old); err != nil {
+		return nil, err
+	}
+	return s.Create(name, category)
+}
+
+type smallFile struct {
+	vfs.File
+	fs *smallFS
+}
+
+func (f smallFile) Write(p []byte) (int, error) {
+	f.fs.mu.Lock()
+	defer f.fs.mu.Unlock()
+	if int64(len(p)) > f.fs.size-f.fs.used("/") {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.Write(p)
+}
+
+const itemsPerMiB = 16
+
+// openSmall returns an engine that is closed only if the test passes, since one that has no room can't be.
+func openSmall(t *testing.T, sizeMiB, reserveMiB int64) (*Engine, *smallFS) {
+	fs := &smallFS{FS: vfs.NewMem(), size: sizeMiB << 20}
+	o := options(fs)
+	o.Reserve = reserveMiB << 20
+	e := open(t, o)
+	t.Cleanup(func() {
+		if !t.Failed() {
+			e.Close()
+		}
+	})
+	return e, fs
+}
+
+// scattered is a key as hashing makes them: every flush overlaps every file, so a compaction rewrites them all.
+func scattered(i int) []byte { return store.Items.Key(1, bits.Reverse64(uint64(i))) }
+
+func put(e *Engine, i int) {
+	value := make([]byte, 1<<20/itemsPerMiB)
+	rand.Read(value)
+	b := e.NewBatch()
+	b.Set(scattered(i), value)
+	b.Commit()
+	e.Sync()
+}
+
+// hoard writes the items, and returns once nothing else takes room.
+func hoard(t *testing.T, e *Engine, items int) {
+	for i := range items {
+		put(e, i)
+	}
+	all := store.Under(store.Items.Key())
+	e.check(e.db.Compact(t.Context(), all.Start, all.End, false))
+	until(func() bool {
+		m := e.Metrics()
+		return m.Compact.NumInProgress+m.Table.ZombieCount+m.Table.ObsoleteCount == 0
+	})
+	e.db.TestOnlyWaitForCleaning()
+}
+
+func deleteTable(e *Engine) {
+	span, b := store.Under(store.Items.Key(1)), e.NewBatch()
+	b.DeleteSpan(span)
+	b.Commit()
+	e.Sync()
+	e.Reclaim([]store.Span{span})
+}
+
+// finish fails the test if the work hangs.
+func finish(t *testing.T, fs *smallFS, what string, work func()) {
+	t.Helper()
+	done := make(chan struct{})
+	go func() { work(); close(done) }()
+	select {
+	case <-done:
+	case <-time.After(time.Minute):
+		t.Fatalf("%s never ended, with %d bytes free", what, fs.free())
+	}
+}
+
+func until(done func() bool) {
+	for !done() {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func isFull(e *Engine) bool {
+	full, _ := e.Fullness()
+	return full
+}
+
+func TestACompactionThatDoesNotFitLeavesRoomToDelete(t *testing.T) {
+	const items = 28 * itemsPerMiB
+	for name, remove := range map[string]func(e *Engine){
+		"the table": deleteTable,
+		"its items": func(e *Engine) {
+			for i := range items {
+				b := e.NewBatch()
+				b.Delete(scattered(i))
+				b.Commit()
+				e.Sync()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			e, fs := openSmall(t, 1000, 24)
+			hoard(t, e, items)
+			if fs.shrink(20 << 20); !isFull(e) {
+				t.Fatal("not full")
+			}
+			finish(t, fs, "writing", func() {
+				for i := range 5 * itemsPerMiB { // enough flushes to call for a compaction
+					put(e, i)
+				}
+				until(func() bool { return e.Metrics().Compact.FailedCount > 0 || e.WaitingForRoom() })
+			})
+			finish(t, fs, "deleting", func() {
+				remove(e)
+				until(func() bool { return !isFull(e) })
+			})
+		})
+	}
+}
+
+func TestATableCanBeDeletedAfterSomebodyElseTookTheLastByte(t *testing.T) {
+	e, fs := openSmall(t, 100, 16)
+	hoard(t, e, 28*itemsPerMiB)
+	if isFull(e) {
+		t.Fatal("full too soon")
+	}
+	fs.shrink(0)
+	finish(t, fs, "deleting", func() {
+		deleteTable(e)
+		until(func() bool { return !isFull(e) })
+	})
+}
+
+func TestTheStoreNoticesAtOnceThatItHasFilledTheDisk(t *testing.T) {
+	e, fs := openSmall(t, 24, 16)
+	finish(t, fs, "filling", func() {
+		for i := 0; len(e.FullnessChanged()) == 0; i++ {
+			put(e, i)
+		}
+	})
+	if m := e.Metrics(); m.WAL.BytesIn > 9<<20 {
+		t.Errorf("it took %d bytes to notice that 8 MiB were gone", m.WAL.BytesIn)
+	}
+}

@@ -1,0 +1,94 @@
+// Package console is the operator's web page, which every router serves at /console/.
+//
+// The page is the files in web/, as they are: no build step, and nothing from elsewhere.
+// It only looks. Behind a login it makes the calls of package inspect, through the front
+// door's own checks, so an access key sees here exactly what it could ask for with a signature.
+package console
+
+import (
+	"embed"
+	"encoding/json"
+	"io"
+	"io/fs"
+	"net/http"
+	"slices"
+	"time"
+
+	"heatsink/internal/router/inspect"
+	"heatsink/internal/rpc/wire"
+)
+
+// Path is where the page is.
+const Path = "/console/"
+
+// policy lets the page load only its own files, and makes the browser refuse to parse
+// any string as markup. The names of keys are written by whoever plays the game.
+const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
+
+//go:embed web
+var web embed.FS
+
+var calls = []string{inspect.DescribeCluster, inspect.FindTables, inspect.DescribeHeat}
+
+// A Door answers calls that change nothing, as dynamo.Server does.
+type Door interface {
+	View(caller *wire.AccessKey, target string, body []byte) (status int, answer []byte)
+}
+
+// Keys finds valid access keys, as dynamo.Backend does.
+type Keys interface {
+	AccessKey(id string) (*wire.AccessKey, error)
+}
+
+type console struct {
+	door Door
+	keys Keys
+	now  func() time.Time
+}
+
+// New returns the handler of all of a router's pages. Sessions are dated by now.
+func New(door Door, keys Keys, now func() time.Time) http.Handler {
+	c := console{door, keys, now}
+	files, _ := fs.Sub(web, "web") // fails only for a malformed name
+	mux := http.NewServeMux()
+	mux.Handle("GET /{$}", http.RedirectHandler(Path, http.StatusFound))
+	mux.Handle("GET "+Path, http.StripPrefix(Path, http.FileServerFS(files)))
+	mux.HandleFunc("POST "+Path+"session", c.logIn)
+	mux.HandleFunc("DELETE "+Path+"session", c.logOut)
+	mux.HandleFunc("GET "+Path+"session", c.loggedIn(describeSession))
+	mux.HandleFunc("POST "+Path+"calls/{target}", c.loggedIn(c.call))
+
+	// SameSite cookies alone would trust every other port and subdomain of the site.
+	sameOrigin := http.NewCrossOriginProtection().Handler(mux)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		h := w.Header()
+		h.Set("Content-Security-Policy", policy)
+		h.Set("X-Content-Type-Options", "nosniff")
+		h.Set("Cross-Origin-Resource-Policy", "same-origin")
+		h.Set("Referrer-Policy", "same-origin")
+		h.Set("Cache-Control", "no-store")
+		sameOrigin.ServeHTTP(w, r)
+	})
+}
+
+func (c console) call(w http.ResponseWriter, r *http.Request, caller *wire.AccessKey) {
+	target := r.PathValue("target")
+	body, err := io.ReadAll(r.Body) // the front door has bounded it
+	if err != nil || !slices.Contains(calls, target) {
+		fail(w, http.StatusNotFound, "The console makes no such call")
+		return
+	}
+	status, answer := c.door.View(caller, target, body)
+	respond(w, status, json.RawMessage(answer))
+}
+
+func respond(w http.ResponseWriter, status int, body any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(body) // the browser has gone
+}
+
+func fail(w http.ResponseWriter, status int, message string) {
+	respond(w, status, map[string]string{"message": message})
+}

@@ -1,0 +1,121 @@
+package console
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"heatsink/internal/router/inspect"
+	"heatsink/internal/rpc/wire"
+)
+
+// A fakeRouter answers every call with the name of its caller.
+type fakeRouter struct {
+	keys map[string]*wire.AccessKey // nil until control has been heard
+	now  time.Time
+}
+
+func newRouter() *fakeRouter {
+	return &fakeRouter{now: time.Unix(1e9, 0), keys: map[string]*wire.AccessKey{
+		"ada": {Id: "ada", Secret: "ada's secret"}, "root": {Id: "root", Secret: "root's secret"},
+	}}
+}
+
+func (f *fakeRouter) View(caller *wire.AccessKey, _ string, _ []byte) (int, []byte) {
+	return http.StatusOK, fmt.Appendf(nil, "%q", caller.Id)
+}
+
+func (f *fakeRouter) AccessKey(id string) (*wire.AccessKey, error) {
+	if f.keys == nil {
+		return nil, errors.New("not known yet")
+	}
+	return f.keys[id], nil
+}
+
+// send takes headers as name, value, name, value.
+func (f *fakeRouter) send(method, url, body string, headers ...string) *httptest.ResponseRecorder {
+	r, w := httptest.NewRequest(method, url, strings.NewReader(body)), httptest.NewRecorder()
+	for i := 0; i < len(headers); i += 2 {
+		r.Header.Set(headers[i], headers[i+1])
+	}
+	New(f, f, func() time.Time { return f.now }).ServeHTTP(w, r)
+	return w
+}
+
+const adaLogsIn = `{"ID": "ada", "Secret": "ada's secret"}`
+
+func (f *fakeRouter) logIn() string {
+	return f.send("POST", Path+"session", adaLogsIn).Result().Cookies()[0].Value
+}
+
+func (f *fakeRouter) ask(target, session string, headers ...string) *httptest.ResponseRecorder {
+	return f.send("POST", Path+"calls/"+target, "{}", append(headers, "Cookie", cookieName+"="+session)...)
+}
+
+func TestOnlyTheRightSecretLogsIn(t *testing.T) {
+	for _, body := range []string{`{"ID": "ada", "Secret": "root's secret"}`, `{"ID": "ada"}`, `{"ID": "eve", "Secret": ""}`, `{}`, `ID=ada`} {
+		if w := newRouter().send("POST", Path+"session", body); w.Code < 400 || len(w.Result().Cookies()) > 0 {
+			t.Errorf("%s: %d, %v", body, w.Code, w.Header())
+		}
+	}
+	for origin, secure := range map[string]bool{"http://router": false, "https://router": true} {
+		w := newRouter().send("POST", origin+Path+"session", adaLogsIn)
+		c := w.Result().Cookies()[0]
+		if !c.HttpOnly || c.SameSite != http.SameSiteStrictMode || c.Secure != secure || strings.Contains(c.Value+w.Body.String(), "secret") {
+			t.Errorf("at %s: %v, and %s", origin, c, w.Body)
+		}
+	}
+}
+
+func TestASessionHoldsAtAnyRouterUntilItEnds(t *testing.T) {
+	session := newRouter().logIn()
+	if w := newRouter().ask(inspect.FindTables, session); w.Code != http.StatusOK || !strings.Contains(w.Body.String(), "ada") {
+		t.Fatalf("%d %s", w.Code, w.Body)
+	}
+	for name, spoil := range map[string]func(*fakeRouter) string{
+		"missing":     func(*fakeRouter) string { return "" },
+		"another's":   func(*fakeRouter) string { return strings.Replace(session, "ada", "root", 1) },
+		"made longer": func(*fakeRouter) string { return strings.Replace(session, ":1", ":2", 1) },
+		"unsigned":    func(*fakeRouter) string { return session[:strings.LastIndex(session, ":")+1] },
+		"expired":     func(f *fakeRouter) string { f.now = f.now.Add(sessionLife); return session },
+		"revoked":     func(f *fakeRouter) string { delete(f.keys, "ada"); return session },
+	} {
+		f := newRouter()
+		if w := f.ask(inspect.FindTables, spoil(f)); w.Code != http.StatusUnauthorized {
+			t.Errorf("%s: %d %s", name, w.Code, w.Body)
+		}
+	}
+	if w := (&fakeRouter{}).ask(inspect.FindTables, session); w.Code != http.StatusServiceUnavailable {
+		t.Errorf("a router that has just started must neither answer nor end the session: %d", w.Code)
+	}
+}
+
+func TestASessionMakesOnlyTheConsolesCallsAndOnlyFromItsOwnPage(t *testing.T) {
+	f := newRouter()
+	session := f.logIn()
+	for name, w := range map[string]*httptest.ResponseRecorder{
+		"another call":          f.ask("Heatsink.ListAccessKeys", session),
+		"another port":          f.ask(inspect.FindTables, session, "Sec-Fetch-Site", "same-site"),
+		"another site":          f.ask(inspect.FindTables, session, "Origin", "http://evil.example"),
+		"another site's log-in": f.send("POST", Path+"session", adaLogsIn, "Origin", "http://evil.example"),
+	} {
+		if w.Code < 400 {
+			t.Errorf("%s: %d %s", name, w.Code, w.Body)
+		}
+	}
+}
+
+func TestEveryFileIsServedUnderThePolicy(t *testing.T) {
+	files, _ := fs.Glob(web, "web/*")
+	for _, file := range files {
+		w := newRouter().send("GET", Path+strings.TrimSuffix(strings.TrimPrefix(file, "web/"), "index.html"), "")
+		if w.Code != http.StatusOK || w.Header().Get("Content-Security-Policy") != policy {
+			t.Errorf("%s: %d, %v", file, w.Code, w.Header())
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package console
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	cookieName = "heatsink_session"
+	// sessionLife is a long shift.
+	sessionLife = 12 * time.Hour
+)
+
+// token is a session: ID:EXPIRY:MAC, keyed with the access key's own secret. Any router
+// can check one and none has to keep it, and once the key is revoked none can.
+func token(key *wire.AccessKey, expiry int64) string {
+	claim := key.Id + ":" + strconv.FormatInt(expiry, 10)
+	mac := hmac.New(sha256.New, []byte(key.Secret))
+	mac.Write([]byte("heatsink console session " + claim))
+	return claim + ":" + hex.EncodeToString(mac.Sum(nil))
+}
+
+// caller returns the key of the request's session, or nil if it has no valid one.
+func (c console) caller(r *http.Request) (*wire.AccessKey, error) {
+	// Cookies don't tell ports apart, so this may be another cluster's.
+	cookie, err := r.Cookie(cookieName)
+	if err != nil {
+		return nil, nil
+	}
+	id, rest, _ := strings.Cut(cookie.Value, ":")
+	date, _, _ := strings.Cut(rest, ":")
+	expiry, err := strconv.ParseInt(date, 10, 64)
+	if err != nil || c.now().Unix() >= expiry {
+		return nil, nil
+	}
+	key, err := c.keys.AccessKey(id)
+	if key == nil || !hmac.Equal([]byte(cookie.Value), []byte(token(key, expiry))) {
+		return nil, err
+	}
+	return key, nil
+}
+
+const keysUnknown = "This router has not yet heard from control"
+
+func (c console) loggedIn(handle func(http.ResponseWriter, *http.Request, *wire.AccessKey)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		switch key, err := c.caller(r); {
+		case err != nil:
+			fail(w, http.StatusServiceUnavailable, keysUnknown)
+		case key == nil:
+			fail(w, http.StatusUnauthorized, "The session has ended, or its access key was revoked")
+		default:
+			handle(w, r, key)
+		}
+	}
+}
+
+func (c console) logIn(w http.ResponseWriter, r *http.Request) {
+	var in struct{ ID, Secret string }
+	if json.NewDecoder(r.Body).Decode(&in) != nil {
+		fail(w, http.StatusBadRequest, "Send an ID and a Secret, as JSON")
+		return
+	}
+	key, err := c.keys.AccessKey(in.ID)
+	if err != nil {
+		fail(w, http.StatusServiceUnavailable, keysUnknown)
+		return
+	}
+	// Comparing tokens rather than secrets takes the same time whatever their lengths.
+	expiry := c.now().Add(sessionLife).Unix()
+	offered := token(&wire.AccessKey{Id: in.ID, Secret: in.Secret}, expiry)
+	if key == nil || !hmac.Equal([]byte(offered), []byte(token(key, expiry))) {
+		fail(w, http.StatusUnauthorized, "There is no such access key, or that is not its secret")
+		return
+	}
+	slog.Info("logged in to the console", "id", key.Id, "from", r.RemoteAddr)
+	setCookie(w, r, offered, int(sessionLife.Seconds()))
+	describeSession(w, r, key)
+}
+
+func (console) logOut(w http.ResponseWriter, r *http.Request) {
+	setCookie(w, r, "", -1)
+	respond(w, http.StatusOK, struct{}{})
+}
+
+func setCookie(w http.ResponseWriter, r *http.Request, value string, maxAge int) {
+	http.SetCookie(w, &http.Cookie{
+		Name: cookieName, Value: value, Path: Path, MaxAge: maxAge, HttpOnly: true, SameSite: http.SameSiteStrictMode,
+		Secure: r.TLS != nil || strings.HasPrefix(r.Header.Get("Origin"), "https:"), // a proxy may have ended TLS
+	})
+}
+
+// describeSession tells the page what to offer. What it may have is decided at each call.
+func describeSession(w http.ResponseWriter, _ *http.Request, key *wire.AccessKey) {
+	respond(w, http.StatusOK, map[string]any{"Id": key.Id, "Read": key.Read, "RulesCluster": key.RulesCluster()})
+}

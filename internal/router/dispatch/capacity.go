@@ -1,0 +1,44 @@
+package dispatch
+
+import (
+	"sync/atomic"
+
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	// placeBytes is the size of request that takes one place. A larger one takes more.
+	placeBytes = 16 << 10
+	// places bounds a router's unanswered requests, and so its memory: with a goroutine
+	// and a client's connection for each, about a gigabyte.
+	places = 32 << 10
+	// hotPlaces is how full the router may be for the hottest key; the mildest may use twice
+	// that. A router at full speed has a few hundred places taken, so this is reached only
+	// when it or some node is far behind.
+	hotPlaces = places / 8
+	// halvingHeat is the heat at which a key is halfway between the two.
+	halvingHeat = 500
+)
+
+// capacity guards the router itself by the rule of every shared limit:
+// the hotter the key, the more it must leave for others.
+type capacity struct{ taken atomic.Int64 }
+
+func (c *capacity) enter(weight int64, heat float32) bool {
+	limit := int64(places)
+	if heat > 0 {
+		limit = hotPlaces + int64(hotPlaces*halvingHeat/(halvingHeat+heat))
+	}
+	if c.taken.Add(weight)-weight > limit {
+		c.leave(weight)
+		return false
+	}
+	return true
+}
+
+func (c *capacity) leave(weight int64) { c.taken.Add(-weight) }
+
+func weigh(req *wire.Request) int64 { return 1 + int64(size(req)/placeBytes) }
+
+// size is about what a request takes on the wire.
+func size(req *wire.Request) int { return 48 + len(req.Key) + len(req.Body) + len(req.RequestId) }

@@ -1,0 +1,78 @@
+package dispatch
+
+import (
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/rpc/wire"
+)
+
+// A target is where a range's requests go.
+type target struct {
+	route *wire.Route
+	// leader is nil while it has to be looked for: the route names none,
+	// or the one that it names has since failed a request.
+	leader *node
+}
+
+// nowhere stands for the ranges that nobody has described. Any real route supersedes it.
+var nowhere = &wire.Route{Desc: &wire.Descriptor{Last: keyspace.All.Last}}
+
+// routes is a router's belief about one table. It covers every hash. Where only some
+// pieces of a split have been heard of, the parent stands in for the rest: its
+// members are the best guess at who knows more.
+type routes struct {
+	keyspace.Map[*target]
+	nodeAt func(address string) *node
+}
+
+func newRoutes(nodeAt func(address string) *node) routes {
+	r := routes{nodeAt: nodeAt}
+	r.Set(keyspace.All, &target{route: nowhere})
+	return r
+}
+
+func (r *routes) at(hash uint64) *target {
+	t, _ := r.Get(hash)
+	return t
+}
+
+// isNews reports whether the route supersedes everything that it overlaps.
+func (r *routes) isNews(route *wire.Route) bool {
+	if route.GetDesc() == nil {
+		return false
+	}
+	for _, old := range r.Overlapping(route.Desc.Range()) {
+		if old.route != nowhere && !route.Supersedes(old.route) {
+			return false
+		}
+	}
+	return true
+}
+
+// learn takes anybody's word for a route, if it is news.
+func (r *routes) learn(route *wire.Route) bool {
+	if !r.isNews(route) {
+		return false
+	}
+	t := &target{route: route}
+	if leader := route.Desc.Member(route.Leader); leader != nil {
+		t.leader = r.nodeAt(leader.Address)
+	}
+	r.Set(route.Desc.Range(), t)
+	return true
+}
+
+// disown stops sending to a leader that failed a request, unless the route has changed since.
+// Hearsay that only repeats the route can't bring it back; its own word can.
+func (r *routes) disown(hash uint64, tried target) {
+	if t := r.at(hash); *t == tried {
+		t.leader = nil
+	}
+}
+
+// confirm takes a node's own word that it leads the hash, if no leader is known.
+// That may be in a lower term than the route's: a term can rise and elect nobody.
+func (r *routes) confirm(hash uint64, leader *node) {
+	if t := r.at(hash); t.leader == nil && t.route != nowhere {
+		t.leader = leader
+	}
+}

@@ -1,0 +1,185 @@
+package dispatch
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/rpc/wire"
+)
+
+// lastTry is the least time that a try is begun with. With less, a write that
+// could still be refused would most likely end as unknown.
+const lastTry = 100 * time.Millisecond
+
+// A Catalog returns control's copy of a table's routes, or ErrNoTable.
+type Catalog func(ctx context.Context) ([]*wire.Route, error)
+
+// A Table takes requests to the leaders of one table's partitions.
+// While none arrives it has no goroutine, timer or connection.
+type Table struct {
+	*Dispatcher
+	id      uint64
+	catalog Catalog
+	doubts  doubts
+
+	mu          sync.RWMutex
+	routes      routes
+	holds       map[keyspace.Range]*hold
+	dropped     bool
+	refreshing  bool
+	nextRefresh time.Time
+}
+
+// NewTable starts from the given routes, which may be stale, and falls back
+// on the catalog when they lead nowhere.
+func (d *Dispatcher) NewTable(id uint64, known []*wire.Route, catalog Catalog) *Table {
+	t := &Table{Dispatcher: d, id: id, catalog: catalog, routes: newRoutes(d.nodeAt), holds: map[keyspace.Range]*hold{}}
+	t.learn(known)
+	return t
+}
+
+// Drop takes the news that the table was deleted.
+func (t *Table) Drop() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.dropped = true
+	t.wakeHolds()
+}
+
+// Dropped reports whether the table is known to have been deleted.
+func (t *Table) Dropped() bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.dropped
+}
+
+// A call is one request on its way. Its caller's goroutine drives it, and for each try
+// lends it to a connection or a hold, which ends the loan by sending on done, once.
+type call struct {
+	table    *Table // nil for a probe
+	req      *wire.Request
+	began    time.Time
+	deadline time.Time
+	done     chan *wire.Reply // from a hold, nil means "go now"
+	sent     bool             // on loan to a connection: the bytes may have left
+	joined   []*call          // on loan to a hold: the copies that share this try
+}
+
+// Shed returns a refusal if the key's leader has said that it would refuse this
+// request anyway, and otherwise nil. Ask once, before any work is spent on the request.
+func (t *Table) Shed(hash uint64, write bool) *wire.Reply {
+	if !t.shedder.Shed(t.now(), t.id, hash, write) && !(write && t.doubts.about(hash)) {
+		return nil
+	}
+	t.metrics.shed.Inc()
+	return hotKey
+}
+
+// Do returns the answer to a request by the deadline: DONE, REFUSED, NO_TABLE or,
+// for a write, UNKNOWN. The caller gives the request away, bytes and all, and
+// must not change the reply. A write must have a request ID.
+func (t *Table) Do(req *wire.Request, deadline time.Time) *wire.Reply {
+	deadline = deadline.Add(-beat) // which is how late it may be noticed
+	req.Table = t.id
+	t.shedder.Stamp(t.now(), req)
+	weight := weigh(req)
+	if !t.capacity.enter(weight, req.Heat) {
+		t.metrics.overCapacity.Inc()
+		return busy
+	}
+	defer t.capacity.leave(weight)
+	c := t.calls.Get().(*call)
+	defer t.calls.Put(c)
+	c.table, c.req, c.began, c.deadline = t, req, time.Now(), deadline
+	answer := t.pursue(c)
+	c.table, c.req = nil, nil // or the pool would keep them
+	return answer
+}
+
+// pursue makes tries until one settles the call, or its time is up.
+func (t *Table) pursue(c *call) *wire.Reply {
+	o := outcome{write: c.req.Kind == wire.Request_WRITE}
+	outbid := false
+	for time.Until(c.deadline) > lastTry {
+		reply := t.try(c)
+		answer, pause := o.after(reply)
+		if answer != nil {
+			return answer
+		}
+		if reply.Refusal == wire.Refusal_HOT_KEY && !outbid {
+			outbid = true
+			t.doubts.add(c.req.Hash, 1)
+			defer t.doubts.add(c.req.Hash, -1)
+		}
+		t.metrics.retries.Inc()
+		time.Sleep(min(pause, time.Until(c.deadline)-lastTry))
+		c.req = c.req.CloneVT() // a connection may still be marshalling the last
+		if o.doubt {
+			c.req.Retry, c.req.Shed = true, 0 // those shed for it are demand only once
+		}
+	}
+	return o.outOfTime()
+}
+
+func (t *Table) try(c *call) *wire.Reply {
+	if reply, tried := t.tryLeader(c); tried {
+		return reply
+	}
+	return t.tryAfterHold(c)
+}
+
+// tryLeader sends the call to its partition's leader, if one is known.
+func (t *Table) tryLeader(c *call) (reply *wire.Reply, tried bool) {
+	to, dropped := t.locate(c.req.Hash)
+	if dropped {
+		return noTable, true
+	}
+	if to.leader == nil {
+		return unsent, false
+	}
+	c.req.Generation = to.route.Desc.Generation
+	reply = to.leader.exchange(c)
+	t.heed(reply)
+	if astray(reply) {
+		t.mu.Lock()
+		t.routes.disown(c.req.Hash, to)
+		t.mu.Unlock()
+	}
+	return reply, true
+}
+
+func (t *Table) locate(hash uint64) (to target, dropped bool) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return *t.routes.at(hash), t.dropped
+}
+
+// heed takes what a reply says about the table.
+func (t *Table) heed(reply *wire.Reply) {
+	if reply.Status == wire.Reply_NO_TABLE {
+		t.Drop()
+	} else if len(reply.Routes) > 0 {
+		t.learn(reply.Routes)
+	}
+}
+
+// learn reports whether any of the routes was news.
+func (t *Table) learn(routes []*wire.Route) (news bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, route := range routes {
+		news = t.routes.learn(route) || news
+	}
+	if news {
+		t.wakeHolds()
+	}
+	return news
+}
+
+func (t *Table) wakeHolds() {
+	for _, h := range t.holds {
+		h.wake()
+	}
+}

@@ -1,0 +1,57 @@
+package dynamo
+
+import (
+	"context"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/clock"
+)
+
+// A Backend is the cluster, as the front door needs it. Its methods, and those of
+// its tables, are called from many goroutines. Errors are gRPC statuses, with the
+// meanings that control.proto gives them; any other error counts as UNAVAILABLE.
+type Backend interface {
+	// AccessKey returns the valid key with this ID, or nil if there is none.
+	// It fails only while the keys are not yet known.
+	AccessKey(id string) (*wire.AccessKey, error)
+
+	// Table returns a table that can take requests, without waiting if it is known.
+	// One that doesn't exist, or is being deleted, is NOT_FOUND.
+	Table(name string, deadline time.Time) (Table, error)
+
+	// Forget drops what is known of a table, because it has been deleted.
+	Forget(name string)
+
+	// Clock tells the date, against which signatures are checked.
+	Clock() *clock.Clock
+
+	// Control takes the calls about tables and access keys.
+	Control() wire.ControlClient
+}
+
+// A Table leads to one table's partitions.
+type Table interface {
+	// Meta returns the table's description. Only what never changes is relied on:
+	// its name, ID, seed and key schema.
+	Meta() *wire.Table
+
+	// Shed returns a refusal if this request for the hash should go no further, and
+	// otherwise nil. It is asked once before each Do but a Scan's, before the request is decoded.
+	Shed(hash uint64, write bool) *wire.Reply
+
+	// Do takes over a request that has its hash, kind, key, body, request ID, strong
+	// and units, and returns by the deadline, having retried as needed. The reply is
+	// never MISADDRESSED, and is UNKNOWN only for a write.
+	Do(request *wire.Request, deadline time.Time) *wire.Reply
+
+	// Partitions describes the table's partitions as freshly as it can: in hash
+	// order, without gaps or overlaps.
+	Partitions(ctx context.Context) ([]*wire.PartitionStatus, error)
+
+	// Split returns once a partition starts at the hash.
+	Split(ctx context.Context, hash uint64) error
+
+	// Heat asks the nodes that are known to hold the table, and names those that didn't answer.
+	Heat(ctx context.Context, q *wire.HeatQuestion) (reports []*wire.HeatReport, silent []string)
+}

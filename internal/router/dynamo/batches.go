@@ -1,0 +1,226 @@
+package dynamo
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"heatsink/internal/router/dynamo/request"
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	// maxBatchBytes is how much a BatchGetItem returns, as in DynamoDB. The rest goes unprocessed.
+	maxBatchBytes = 16 << 20
+	// So does what follows this much JSON, which can be 45 times the size that DynamoDB counts.
+	maxBatchJSON = 2 * maxBatchBytes
+	// A repeated BatchWriteItem sends a refused item this many times more, this far apart: see batchWrite.
+	insistence, insistencePause = 10, 100 * time.Millisecond
+)
+
+// A part is what a batch asks of one table, and what came of it.
+type part struct {
+	request.Part
+	table   table
+	entries []*entry
+	units   uint32
+}
+
+// An entry is one item of a batch.
+type entry struct {
+	text     []byte // as the client sent it
+	compiled *wire.Request
+	reply    *wire.Reply
+	err      error // why it wasn't processed
+}
+
+// prepare finds everything that is wrong with a batch before any of it is sent.
+func (c *call) prepare(batch request.Batch, right Right, id []byte) ([]*part, error) {
+	var parts []*part
+	for _, asked := range batch.Parts {
+		t, err := c.open(asked.Table, right)
+		if err != nil {
+			return nil, err
+		}
+		requests, err := asked.Compile(t.schema)
+		if err != nil {
+			return nil, err
+		}
+		p := &part{Part: asked, table: t}
+		for i, compiled := range requests {
+			compiled.Hash, compiled.RequestId = t.hash(compiled.Key), id
+			p.entries = append(p.entries, &entry{text: asked.Entries[i], compiled: compiled})
+		}
+		parts = append(parts, p)
+	}
+	return parts, nil
+}
+
+// sendAll sends the entries side by side, so that none waits for another. Those
+// that are refused are sent again, at most this many times.
+func sendAll(parts []*part, retries int, deadline time.Time) {
+	var sending sync.WaitGroup
+	for _, p := range parts {
+		for _, e := range p.entries {
+			sending.Go(func() {
+				for left := retries; left > 0; left-- {
+					e.reply = p.table.send(e.compiled.CloneVT(), deadline) // Do keeps what it is given
+					if e.reply.Status != wire.Reply_REFUSED || time.Until(deadline) < 2*insistencePause {
+						return
+					}
+					time.Sleep(insistencePause)
+				}
+				e.reply = p.table.send(e.compiled, deadline)
+			})
+		}
+	}
+	sending.Wait()
+}
+
+func (c *call) batchGet() error {
+	batch, err := c.params.BatchGet()
+	if err != nil {
+		return err
+	}
+	parts, err := c.prepare(batch, Read, nil)
+	if err != nil {
+		return err
+	}
+	sendAll(parts, 0, c.deadline())
+
+	var returned uint32
+	c.put(`{"Responses":{`)
+	for _, p := range parts {
+		c.putQuoted(string(p.Label))
+		c.put(":[")
+		for _, e := range p.entries {
+			var result wire.ReadResult
+			if e.err = c.read(&p.table, e.reply, &result); e.err != nil {
+				continue
+			}
+			p.units += e.reply.Units
+			if returned += result.Bytes; returned > maxBatchBytes || len(c.out) > maxBatchJSON {
+				e.err = errTooLarge
+			} else if len(result.Items) > 0 {
+				c.putItem("", p.Projection.Apply(result.Items[0]))
+			}
+		}
+		c.putEnd("],")
+	}
+	c.putEnd("},")
+	if processed, firstError := tally(parts); !processed {
+		return firstError
+	}
+	c.putUnprocessed("UnprocessedKeys", parts, func(p *part) { c.put("{", string(p.Options), `"Keys":[`) }, "]},")
+	c.finishBatch(batch.Capacity, parts)
+	return nil
+}
+
+// batchWrite gives every item the call's request ID, so a repeated call applies each at most once.
+//
+// A client sends unprocessed items in a new call, under a new ID, so an item is
+// called unprocessed only if it is sure never to have been written under this one.
+// If any item's outcome is unknown, so is the call's. And when an SDK says that this
+// is a retry, a refusal isn't enough: the earlier attempt may have written the item.
+func (c *call) batchWrite() error {
+	batch, err := c.params.BatchWrite()
+	if err != nil {
+		return err
+	}
+	id, err := c.requestID()
+	if err != nil {
+		return err
+	}
+	parts, err := c.prepare(batch, Write, id)
+	if err != nil {
+		return err
+	}
+	repeated, retries := c.isRetry(), 0
+	if repeated {
+		retries = insistence
+	}
+	sendAll(parts, retries, c.deadline())
+
+	var rejected error
+	unsure := false
+	for _, p := range parts {
+		for _, e := range p.entries {
+			e.err = c.written(&p.table, e.reply, new(wire.WriteResult))
+			if e.err == nil {
+				p.units += e.reply.Units
+			} else if e.err == error(errWriteUnknown) {
+				unsure = true
+			} else if e.reply.Status == wire.Reply_DONE {
+				rejected = cmp.Or(rejected, e.err)
+			}
+		}
+	}
+	switch processed, firstError := tally(parts); {
+	case unsure:
+		return errWriteUnknown
+	case !processed:
+		return cmp.Or(rejected, firstError)
+	case rejected != nil:
+		partial := *rejected.(*failure)
+		partial.message += ". Other items of the batch were written"
+		return &partial
+	case repeated && firstError != nil:
+		return errWriteUnknown
+	}
+	c.put("{")
+	c.putUnprocessed("UnprocessedItems", parts, func(*part) { c.put("[") }, "],")
+	c.finishBatch(batch.Capacity, parts)
+	return nil
+}
+
+// isRetry reads a header such as "amz-sdk-request: attempt=2; max=3".
+func (c *call) isRetry() bool {
+	for field := range bytes.SplitSeq(c.http.Request.Header.Peek("Amz-Sdk-Request"), []byte(";")) {
+		if number, ok := bytes.CutPrefix(bytes.TrimSpace(field), []byte("attempt=")); ok {
+			return string(number) != "1"
+		}
+	}
+	return false
+}
+
+// tally reports whether any entry was processed, and why the first one that wasn't, wasn't.
+func tally(parts []*part) (processed bool, firstError error) {
+	for _, p := range parts {
+		for _, e := range p.entries {
+			processed, firstError = processed || e.err == nil, cmp.Or(firstError, e.err)
+		}
+	}
+	return processed, firstError
+}
+
+// putUnprocessed hands entries back in the form in which they can be sent again.
+func (c *call) putUnprocessed(name string, parts []*part, open func(*part), closer string) {
+	c.put(`"`, name, `":{`)
+	for _, p := range parts {
+		left := slices.DeleteFunc(slices.Clone(p.entries), func(e *entry) bool { return e.err == nil })
+		if len(left) == 0 {
+			continue
+		}
+		c.putQuoted(string(p.Label))
+		c.put(":")
+		open(p)
+		for _, e := range left {
+			c.out = append(append(c.out, e.text...), ',')
+		}
+		c.putEnd(closer)
+	}
+	c.putEnd("},")
+}
+
+func (c *call) finishBatch(detail request.Capacity, parts []*part) {
+	if detail != request.NoCapacity {
+		c.put(`"ConsumedCapacity":[`)
+		for _, p := range parts {
+			c.putCapacity(detail, p.Table, p.units)
+		}
+		c.putEnd("],")
+	}
+	c.putEnd("}")
+}

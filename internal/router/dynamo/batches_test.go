@@ -1,0 +1,88 @@
+package dynamo
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	putAnnEntry = `{'PutRequest':{'Item':{'pk':{'S':'ann'},'gold':{'N':'1'}}}}`
+	putBobEntry = `{'PutRequest':{'Item':{'pk':{'S':'bob'},'gold':{'N':'1'}}}}`
+	putBoth     = `{'RequestItems':{'players':[` + putAnnEntry + `,` + putBobEntry + `]}}`
+	getBob      = `{'TableName':'players','Key':{'pk':{'S':'bob'}}}`
+)
+
+func TestAHotKeyInABatchGoesUnprocessed(t *testing.T) {
+	d := openDoor(t)
+	d.with(func() { d.hot[hashOf("ann")] = true })
+	d.call("BatchWriteItem", putBoth).is(`{'UnprocessedItems':{'players':[` + putAnnEntry + `]}}`)
+	d.call("BatchGetItem", `{'ReturnConsumedCapacity':'TOTAL','RequestItems':{
+		'players':{'Keys':[{'pk':{'S':'ann'}},{'pk':{'S':'bob'}},{'pk':{'S':'cy'}}],'ProjectionExpression':'gold','ConsistentRead':true},
+		'bags':{'Keys':[{'pk':{'S':'bob'},'sk':{'N':'1'}}]}}}`).
+		is(`{'Responses':{'players':[{'gold':{'N':'1'}}],'bags':[]},
+			'UnprocessedKeys':{'players':{'Keys':[{'pk':{'S':'ann'}}],'ProjectionExpression':'gold','ConsistentRead':true}},
+			'ConsumedCapacity':[{'TableName':'bags','CapacityUnits':1},{'TableName':'players','CapacityUnits':2}]}`)
+
+	// With nothing processed, the call itself is refused, so that SDKs back off.
+	d.call("BatchWriteItem", `{'RequestItems':{'players':[`+putAnnEntry+`]}}`).has("X-Heatsink-Refusal", "hot-key")
+	d.call("BatchGetItem", `{'RequestItems':{'players':{'Keys':[{'pk':{'S':'ann'}}]}}}`).has("X-Heatsink-Refusal", "hot-key")
+}
+
+func TestAnUnknownItemIsNeverCalledUnprocessed(t *testing.T) {
+	d := openDoor(t)
+	attempt := func(n string) answer {
+		return d.call("BatchWriteItem", putBoth, "amz-sdk-invocation-id", "one", "amz-sdk-request", "ttl=x; attempt="+n+"; max=4")
+	}
+	d.with(func() {
+		d.intercept = func(r *wire.Request) *wire.Reply {
+			if r.Hash != hashOf("ann") {
+				return nil
+			}
+			d.tables["players"].serve(r)
+			return &wire.Reply{Status: wire.Reply_UNKNOWN}
+		}
+	})
+	attempt("1").fails(500, "InternalServerError", "")
+
+	// Both were written, and others build on that. Then ann's key grows hot.
+	d.with(func() { d.intercept = func(*wire.Request) *wire.Reply { return nil } })
+	d.call("UpdateItem", payAnn).is(`{'Attributes':{'gold':{'N':'2'}}}`)
+	d.call("DeleteItem", getBob).is(`{}`)
+	d.with(func() { d.hot[hashOf("ann")] = true })
+	attempt("2").fails(500, "InternalServerError", "")
+
+	d.with(func() { clear(d.hot) })
+	attempt("3").is(`{'UnprocessedItems':{}}`)
+	d.call("GetItem", getAnn).is(`{'Item':{'pk':{'S':'ann'},'gold':{'N':'2'}}}`)
+	d.call("GetItem", getBob).is(`{}`)
+}
+
+func TestABadBatchWritesNothing(t *testing.T) {
+	d := openDoor(t)
+	for rest, kind := range map[string]string{
+		`,{'DeleteRequest':{'Key':{'pk':{'S':'ann'}}}}]`: "ValidationException",
+		`,{'PutRequest':{'Item':{'pk':{'N':'1'}}}}]`:     "ValidationException",
+		`,{}]`:                           "ValidationException",
+		`,null]`:                         "SerializationException",
+		`],'void':[` + putBobEntry + `]`: "ResourceNotFoundException",
+	} {
+		d.call("BatchWriteItem", `{'RequestItems':{'players':[`+putAnnEntry+rest+`}}`).fails(400, kind, "")
+	}
+	d.call("GetItem", getAnn).is(`{}`)
+}
+
+// A number such as 1e125 counts as two bytes, and is written out in full.
+func TestABatchIsCutShortByTheSizeOfItsJSON(t *testing.T) {
+	d := openDoor(t)
+	const items = 3
+	for i := range items {
+		d.call("PutItem", fmt.Sprintf(`{'TableName':'players','Item':{'pk':{'S':'%d'},'l':{'L':[%s{'N':'1'}]}}}`, i, strings.Repeat(`{'N':'1e125'},`, 130_000))).is(`{}`)
+	}
+	got := d.call("BatchGetItem", `{'RequestItems':{'players':{'Keys':[`+numbered(`{'pk':{'S':'%d'}}`, items)+`]}}}`)
+	if _, rest, _ := strings.Cut(got.body, `"UnprocessedKeys"`); rest != `:{"players":{"Keys":[{"pk":{"S":"2"}}]}}}` {
+		t.Errorf("%d bytes, which end %.200s", len(got.body), rest)
+	}
+}

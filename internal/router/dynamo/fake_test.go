@@ -1,0 +1,301 @@
+package dynamo
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"reflect"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/data/item"
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/node/partition"
+	"heatsink/internal/node/store/memory"
+	"heatsink/internal/rpc/sigv4"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/clock"
+)
+
+// A fakeCluster is a Backend with the real state machine, and no replication or admission.
+// It has two tables: "players", keyed by pk, and "bags", keyed by pk and the number sk.
+type fakeCluster struct {
+	mu     sync.Mutex
+	date   clock.Clock
+	disk   *memory.Engine
+	keys   map[string]*wire.AccessKey
+	tables map[string]*fakeTable
+
+	hot       map[uint64]bool                 // hashes to shed
+	intercept func(*wire.Request) *wire.Reply // answers in place of the partition, unless it returns nil
+	pageUnits uint32
+	forgotten func(name string)
+	deadline  time.Time // of the latest request
+}
+
+type fakeTable struct {
+	*fakeCluster
+	meta       *wire.Table
+	partitions keyspace.Map[*wire.PartitionState]
+}
+
+func newFakeCluster() *fakeCluster {
+	f := &fakeCluster{
+		disk: memory.New(), hot: map[uint64]bool{}, tables: map[string]*fakeTable{}, pageUnits: 64,
+		keys:      map[string]*wire.AccessKey{},
+		intercept: func(*wire.Request) *wire.Reply { return nil },
+		forgotten: func(string) {},
+	}
+	f.keys["root"] = &wire.AccessKey{Id: "root", Secret: "root-secret", Tables: []string{"*"}, Read: true, Write: true, Admin: true}
+	f.date.Hear(clock.Now(), clock.Now(), time.Now().UnixMilli())
+	f.addTable(1, "players", nil)
+	f.addTable(2, "bags", &wire.KeyAttribute{Name: "sk", Type: "N"})
+	return f
+}
+
+func (f *fakeCluster) addTable(id uint64, name string, sort *wire.KeyAttribute) {
+	t := &fakeTable{fakeCluster: f, meta: &wire.Table{
+		Id: id, Name: name, Seed: make([]byte, 16), PartitionKey: &wire.KeyAttribute{Name: "pk", Type: "S"}, SortKey: sort,
+	}}
+	t.divide(1)
+	f.tables[name] = t
+}
+
+// divide gives the table n partitions, numbered from 1. As in a real split, no data moves.
+func (t *fakeTable) divide(n int) {
+	for i, r := range keyspace.All.Divide(n) {
+		desc := &wire.Descriptor{Table: t.meta.Id, Id: uint64(i + 1), First: r.First, Last: r.Last}
+		t.partitions.Set(r, &wire.PartitionState{Desc: desc, Settings: &wire.Settings{}})
+	}
+}
+
+// with changes the cluster between requests.
+func (f *fakeCluster) with(change func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	change()
+}
+
+func hashOf(pk string) uint64 {
+	return keyspace.Seed{}.Hash(item.NewKey(item.String(pk), item.Value{}))
+}
+
+func (f *fakeCluster) Clock() *clock.Clock { return &f.date }
+
+func (f *fakeCluster) AccessKey(id string) (key *wire.AccessKey, _ error) {
+	f.with(func() { key = f.keys[id] })
+	return key, nil
+}
+
+func (f *fakeCluster) Table(name string, _ time.Time) (Table, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if t := f.tables[name]; t != nil {
+		return t, nil
+	}
+	return nil, status.Error(codes.NotFound, "no such table")
+}
+
+func (f *fakeCluster) Forget(name string) { f.with(func() { f.forgotten(name) }) }
+
+func (f *fakeCluster) Control() wire.ControlClient { return wire.NewControlClient(controlDown{}) }
+
+type controlDown struct{ grpc.ClientConnInterface }
+
+func (controlDown) Invoke(context.Context, string, any, any, ...grpc.CallOption) error {
+	return status.Error(codes.Unavailable, "control is unavailable")
+}
+
+func (t *fakeTable) Meta() *wire.Table { return t.meta }
+
+var hotKeyReply = &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_HOT_KEY, RetryAfterMs: 40}
+
+func (t *fakeTable) Shed(hash uint64, _ bool) (reply *wire.Reply) {
+	t.with(func() {
+		if t.hot[hash] {
+			reply = hotKeyReply
+		}
+	})
+	return reply
+}
+
+func (t *fakeTable) Do(r *wire.Request, deadline time.Time) *wire.Reply {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.deadline = deadline
+	if reply := t.intercept(r); reply != nil {
+		return reply
+	}
+	return t.serve(r)
+}
+
+func (t *fakeTable) serve(r *wire.Request) *wire.Reply {
+	state, _ := t.partitions.Get(r.Hash)
+	var result partition.Outcome
+	if r.Kind == wire.Request_WRITE {
+		batch := t.disk.NewBatch()
+		result = partition.Apply(batch, state, &wire.Command{Kind: &wire.Command_Write{Write: &wire.WriteCommand{
+			Hash: r.Hash, Key: r.Key, RequestId: r.RequestId, Body: r.Body, Paid: 1000,
+		}}})
+		batch.Commit()
+	} else {
+		result = partition.Read(t.disk, state, r, t.pageUnits)
+	}
+	return &wire.Reply{Status: wire.Reply_DONE, Body: result.Body, Units: result.Units, Partition: state.Desc.Id}
+}
+
+func (t *fakeTable) Partitions(context.Context) (list []*wire.PartitionStatus, _ error) {
+	t.with(func() {
+		for _, state := range t.partitions.Overlapping(keyspace.All) {
+			list = append(list, &wire.PartitionStatus{Route: &wire.Route{Desc: state.Desc}})
+		}
+	})
+	return list, nil
+}
+
+func (t *fakeTable) Split(context.Context, uint64) error { return nil }
+
+func (t *fakeTable) Heat(context.Context, *wire.HeatQuestion) ([]*wire.HeatReport, []string) {
+	return nil, nil
+}
+
+// A door is a Server on a socket, and a client of it.
+type door struct {
+	*fakeCluster
+	t       *testing.T
+	server  *Server
+	address string
+	scheme  string
+	client  *http.Client
+	signer  *sigv4.Signer
+	skew    time.Duration
+	alter   func(*http.Request) // after signing
+}
+
+func openDoor(t *testing.T) *door { return openDoorWith(t, Config{}, func(*Server) {}) }
+
+func openDoorWith(t *testing.T, config Config, prepare func(*Server)) *door {
+	t.Parallel()
+	d := &door{fakeCluster: newFakeCluster(), t: t, scheme: "http", signer: sigv4.NewSigner("root", "root-secret")}
+	var err error
+	if d.server, err = NewServer(config, d.fakeCluster, prometheus.NewRegistry()); err != nil {
+		t.Fatal(err)
+	}
+	prepare(d.server)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	d.address, d.client = listener.Addr().String(), &http.Client{Transport: &http.Transport{}}
+	stopped := make(chan error)
+	go func() { stopped <- d.server.Serve(t.Context(), listener) }()
+	t.Cleanup(func() {
+		d.client.CloseIdleConnections()
+		if err := <-stopped; err != nil {
+			t.Error(err)
+		}
+	})
+	return d
+}
+
+// as returns a client that holds a new key.
+func (d door) as(key *wire.AccessKey) *door {
+	key.Id, key.Secret = fmt.Sprint("key", len(d.keys)), "a secret"
+	d.with(func() { d.keys[key.Id] = key })
+	d.signer = sigv4.NewSigner(key.Id, key.Secret)
+	return &d
+}
+
+type answer struct {
+	t      *testing.T
+	status int
+	header http.Header
+	body   string
+}
+
+// call takes a body in which ' stands for ", and headers as name, value, name, value.
+func (d *door) call(name, body string, headers ...string) answer {
+	d.t.Helper()
+	body = strings.ReplaceAll(body, "'", `"`)
+	if !strings.Contains(name, ".") {
+		name = dynamoDB + name
+	}
+	request, err := http.NewRequest(http.MethodPost, d.scheme+"://"+d.address, strings.NewReader(body))
+	if err != nil {
+		d.t.Fatal(err)
+	}
+	for i := 0; i < len(headers); i += 2 {
+		request.Header.Set(headers[i], headers[i+1])
+	}
+	d.signer.Sign(request.Header, d.address, name, []byte(body), time.Now().Add(d.skew))
+	if d.alter != nil {
+		d.alter(request)
+	}
+	response, err := d.client.Do(request)
+	if err != nil {
+		d.t.Fatal(err)
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	if err != nil {
+		d.t.Fatal(err)
+	}
+	return answer{d.t, response.StatusCode, response.Header, string(text)}
+}
+
+func (a answer) decode(into any) {
+	a.t.Helper()
+	if err := json.Unmarshal([]byte(a.body), into); err != nil {
+		a.t.Fatalf("%v in %.300s", err, a.body)
+	}
+}
+
+// is checks for success with this JSON, in which ' stands for ".
+func (a answer) is(want string) answer {
+	a.t.Helper()
+	var got, wanted any
+	a.decode(&got)
+	answer{t: a.t, body: strings.ReplaceAll(want, "'", `"`)}.decode(&wanted)
+	if a.status != http.StatusOK || !reflect.DeepEqual(got, wanted) {
+		a.t.Errorf("got %d %.500s\nwant 200 %s", a.status, a.body, want)
+	}
+	return a
+}
+
+// fails checks the status and the type of error, and that the response mentions something.
+func (a answer) fails(status int, kind, mention string) answer {
+	a.t.Helper()
+	var got struct {
+		Kind string `json:"__type"`
+	}
+	a.decode(&got)
+	if a.status != status || !strings.HasSuffix(got.Kind, "#"+kind) || !strings.Contains(a.body, mention) {
+		a.t.Errorf("got %d %.500s\nwant %d %s that mentions %q", a.status, a.body, status, kind, mention)
+	}
+	return a
+}
+
+func (a answer) has(header, want string) answer {
+	a.t.Helper()
+	if got := a.header.Get(header); got != want {
+		a.t.Errorf("%s is %q, want %q", header, got, want)
+	}
+	return a
+}
+
+const (
+	ann    = `'TableName':'players','Key':{'pk':{'S':'ann'}}`
+	getAnn = `{` + ann + `}`
+	putAnn = `{'TableName':'players','Item':{'pk':{'S':'ann'},'gold':{'N':'1'}}}`
+	payAnn = `{` + ann + `,'UpdateExpression':'ADD gold :n','ExpressionAttributeValues':{':n':{'N':'1'}},'ReturnValues':'UPDATED_NEW'}`
+)

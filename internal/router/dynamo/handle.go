@@ -1,0 +1,84 @@
+package dynamo
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"heatsink/internal/router/dynamo/request"
+	"heatsink/internal/rpc/wire"
+)
+
+// controlTimeout is how long a call other than for items may take. It covers an
+// election among the control processes, and stays under the SDKs' own timeouts.
+const controlTimeout = 15 * time.Second
+
+// An Operation is a call that isn't for items.
+type Operation struct {
+	Target  string // X-Amz-Target, such as "Heatsink.DescribePartitions"
+	Needs   Right
+	Changes bool // if so, a call that gets no answer from the cluster is unknown, not refused
+}
+
+// A Scope is who makes a call, and on which table, if its input names one.
+type Scope struct {
+	Caller *wire.AccessKey
+	Table  string
+}
+
+// Object is a JSON object in a response.
+type Object = map[string]any
+
+// Handle adds a call whose input and output are what encoding/json makes of them.
+// The input names its table, if it has one, by embedding request.OnTable. By the
+// time that answer runs, the caller has the right that the operation needs.
+// It may fail with an item.Invalid, or with a gRPC status as control does.
+func Handle[In any](s *Server, op Operation, answer func(context.Context, Scope, *In) (any, error)) {
+	run := func(c *call) (err error) {
+		in, scope := new(In), Scope{Caller: c.caller}
+		if err := request.Decode(c.body, in); err != nil {
+			return err
+		}
+		c.leaveLane()
+		needs := op.Needs
+		if named, ok := any(in).(interface{ Table() (string, error) }); ok {
+			if scope.Table, err = named.Table(); err != nil {
+				return err
+			}
+		} else if needs != Anyone {
+			needs = Cluster
+		}
+		if err := authorize(c.caller, needs, scope.Table); err != nil {
+			return err
+		}
+
+		ctx, cancel := context.WithTimeout(context.Background(), controlTimeout)
+		defer cancel()
+		out, err := answer(ctx, scope, in)
+		if unanswered, ok := explain(err).(refusal); ok && op.Changes {
+			return errUnknown(unanswered.Error() + ". The change may or may not have been made")
+		}
+		if err == nil {
+			c.out, err = json.Marshal(out)
+		}
+		return err
+	}
+	s.route(op.Target, run)
+	if !op.Changes {
+		s.views[op.Target] = run
+	}
+}
+
+// View makes a call that changes nothing, for a caller who was authenticated in some other
+// way than by a signature. Rights are checked, and the answer is, as for a signed call.
+func (s *Server) View(caller *wire.AccessKey, target string, body []byte) (status int, answer []byte) {
+	c := &call{server: s, http: new(fasthttp.RequestCtx), caller: caller, body: body}
+	if view := s.views[target]; view != nil {
+		c.respond(c.guarded(view))
+	} else {
+		c.respond(unknownCall(c))
+	}
+	return c.http.Response.StatusCode(), c.http.Response.Body()
+}

@@ -1,0 +1,198 @@
+package dynamo
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/rpc/wire"
+)
+
+func TestAnItemsLife(t *testing.T) {
+	d := openDoor(t)
+	d.call("GetItem", getAnn).is(`{}`).has("X-Heatsink-Partition", "0000000000000001")
+	d.call("PutItem", putAnn).is(`{}`).has("X-Heatsink-Partition", "0000000000000001")
+	d.call("UpdateItem", payAnn).is(`{'Attributes':{'gold':{'N':'2'}}}`)
+	d.call("GetItem", `{`+ann+`,'ProjectionExpression':'gold','ReturnConsumedCapacity':'TOTAL'}`).
+		is(`{'Item':{'gold':{'N':'2'}},'ConsumedCapacity':{'TableName':'players','CapacityUnits':1}}`)
+	d.call("GetItem", ` { 'Key' : { 'pk' : { 'S' : 'ann' } } , 'ConsistentRead' : null , 'AttributesToGet' : [ 'silver' ] ,
+		'TableName' : 'arn:aws:dynamodb:eu-west-1:1:table/players' } `).is(`{'Item':{}}`)
+	d.call("DeleteItem", `{`+ann+`,'ConditionExpression':'attribute_not_exists(gold)','ReturnValuesOnConditionCheckFailure':'ALL_OLD'}`).
+		fails(400, "ConditionalCheckFailedException", `"Item":{"gold":{"N":"2"}`).has("X-Heatsink-Partition", "0000000000000001")
+	d.call("DeleteItem", `{`+ann+`,'ReturnValues':'ALL_OLD'}`).is(`{'Attributes':{'pk':{'S':'ann'},'gold':{'N':'2'}}}`)
+	d.call("GetItem", getAnn).is(`{}`)
+}
+
+func TestRequestIDs(t *testing.T) {
+	const own, sdks = "X-Heatsink-Request-Id", "amz-sdk-invocation-id"
+	d := openDoor(t)
+	gold := func(n int) string { return fmt.Sprintf(`{'Attributes':{'gold':{'N':'%d'}}}`, n) }
+	d.call("UpdateItem", payAnn, sdks, "a").is(gold(1))
+	d.call("UpdateItem", payAnn, sdks, "a").is(gold(1))
+	d.call("UpdateItem", payAnn, sdks, "a", own, "b").is(gold(2))
+	d.call("UpdateItem", payAnn, sdks, "c", own, "b").is(gold(2))
+	d.call("UpdateItem", payAnn).is(gold(3))
+	d.call("UpdateItem", payAnn).is(gold(4))
+	d.call("UpdateItem", strings.Replace(payAnn, "ann", "bob", 1), own, "b").is(gold(1))
+	d.call("PutItem", putAnn, own, "b").fails(400, "IdempotentParameterMismatchException", "").has("X-Heatsink-Partition", "")
+	d.call("PutItem", putAnn, own, strings.Repeat("x", maxRequestID+1)).fails(400, "ValidationException", "request ID")
+
+	// A client that builds the request afresh may order its maps differently.
+	a, b := `'a':{'Action':'ADD','Value':{'N':'1'}}`, `'b':{'Value':{'N':'1'}}`
+	d.call("UpdateItem", `{`+ann+`,'AttributeUpdates':{`+a+`,`+b+`}}`, own, "d").is(`{}`)
+	d.call("UpdateItem", `{'AttributeUpdates':{`+b+`,`+a+`},`+ann+`}`, own, "d").is(`{}`)
+}
+
+func TestOutcomes(t *testing.T) {
+	d := openDoor(t)
+	reply := func(r *wire.Reply) { d.with(func() { d.intercept = func(*wire.Request) *wire.Reply { return r } }) }
+	for _, c := range []struct {
+		refusal             wire.Refusal
+		status              int
+		kind, header, names string
+	}{
+		{wire.Refusal_HOT_KEY, 400, "ProvisionedThroughputExceededException", "hot-key", `"ThrottlingReasons":[{"reason":"TableWriteKeyRangeThroughputExceeded"`},
+		{wire.Refusal_PARTITION_CEILING, 400, "ProvisionedThroughputExceededException", "partition-ceiling", `:table/players"}]`},
+		{wire.Refusal_TABLE_BUDGET, 400, "ProvisionedThroughputExceededException", "table-budget", "TableWriteProvisionedThroughputExceeded"},
+		{wire.Refusal_UNREACHABLE, 503, "ServiceUnavailable", "unreachable", ""},
+		{wire.Refusal_BUSY, 503, "ServiceUnavailable", "busy", ""},
+	} {
+		reply(&wire.Reply{Status: wire.Reply_REFUSED, Refusal: c.refusal, RetryAfterMs: 70, Partition: 1})
+		d.call("PutItem", putAnn).fails(c.status, c.kind, c.names).
+			has("X-Heatsink-Refusal", c.header).has("X-Amz-Retry-After", "70").has("X-Heatsink-Partition", "")
+		d.call("GetItem", getAnn).fails(c.status, c.kind, strings.Replace(c.names, "Write", "Read", 1))
+	}
+
+	// Whatever we can't make sense of, a write is not called refused, nor a read unknown.
+	for _, r := range []*wire.Reply{{Status: wire.Reply_UNKNOWN}, {Status: wire.Reply_DONE, Body: []byte{0xff}}} {
+		reply(r)
+		d.call("PutItem", putAnn).fails(500, "InternalServerError", "").has("X-Heatsink-Outcome", "unknown").has("X-Heatsink-Refusal", "")
+		d.call("GetItem", getAnn).fails(503, "ServiceUnavailable", "").has("X-Heatsink-Refusal", "unreachable")
+	}
+}
+
+func TestAPanicFailsOneRequest(t *testing.T) {
+	d := openDoor(t)
+	d.with(func() {
+		d.intercept = func(r *wire.Request) *wire.Reply {
+			if r.Kind == wire.Request_WRITE {
+				panic("a bug")
+			}
+			return nil
+		}
+	})
+	d.call("PutItem", putAnn).fails(500, "InternalServerError", "").has("X-Heatsink-Outcome", "unknown")
+	d.call("GetItem", getAnn).is(`{}`)
+}
+
+func TestAPanicInAPageFailsOneRequest(t *testing.T) {
+	d := openDoorWith(t, Config{}, func(s *Server) {
+		s.Mount(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic("a bug") }))
+	})
+	d.alter = func(r *http.Request) { r.URL.Path = "/console/" }
+	d.call("GetItem", getAnn).fails(500, "InternalServerError", "")
+}
+
+func TestAHotKeyIsShedBeforeItsRequestIsDecoded(t *testing.T) {
+	d := openDoor(t)
+	d.with(func() { d.hot[hashOf("ann")] = true })
+	for call, body := range map[string]string{
+		"PutItem":    `{'TableName':'bags','Item':{'bad':{'N':'x'},'pk':{'S':'ann'},'sk':{'N':'1'}}}`,
+		"UpdateItem": `{` + ann + `,'UpdateExpression':'not an expression'}`,
+		"GetItem":    `{` + ann + `,'ProjectionExpression':'!'}`,
+	} {
+		d.call(call, body).fails(400, "ProvisionedThroughputExceededException", "").has("X-Heatsink-Refusal", "hot-key")
+		d.call(call, strings.Replace(body, "ann", "bob", 1)).fails(400, "ValidationException", "")
+	}
+	d.call("Query", `{'TableName':'bags','KeyConditionExpression':'pk = :p','ExpressionAttributeValues':{':p':{'S':'ann'}}}`).
+		has("X-Heatsink-Refusal", "hot-key")
+}
+
+func TestANameThatPassedToAnotherTable(t *testing.T) {
+	d := openDoor(t)
+	d.with(func() {
+		d.intercept = func(*wire.Request) *wire.Reply { return &wire.Reply{Status: wire.Reply_NO_TABLE} }
+	})
+	d.call("PutItem", putAnn).fails(400, "ResourceNotFoundException", "")
+	d.with(func() {
+		d.forgotten = func(name string) {
+			d.addTable(3, name, nil)
+			d.intercept = func(*wire.Request) *wire.Reply { return nil }
+		}
+	})
+	d.call("PutItem", putAnn).is(`{}`)
+}
+
+func TestOlderParameters(t *testing.T) {
+	d := openDoor(t)
+	for expected, holds := range map[string]bool{
+		`{'gold':{'Value':{'N':'1.0'}}}`: true,
+		`{'gold':{'Exists':false}}`:      false,
+		`{'silver':{'Exists':false}}`:    true,
+		`{'gold':{'ComparisonOperator':'BETWEEN','AttributeValueList':[{'N':'0'},{'N':'2'}]}}`: true,
+		`{'gold':{'ComparisonOperator':'IN','AttributeValueList':[{'N':'0'},{'N':'2'}]}}`:      false,
+		`{'pk':{'ComparisonOperator':'NOT_CONTAINS','Value':{'S':'n'}}}`:                       false,
+		`{'gold':{'Exists':false},'pk':{'ComparisonOperator':'NOT_NULL'}}`:                     false,
+		`{'gold':{'Exists':false},'pk':{'Value':{'S':'ann'}}},'ConditionalOperator':'OR'`:      true,
+	} {
+		d.call("PutItem", putAnn).is(`{}`)
+		if answer := d.call("DeleteItem", `{`+ann+`,'Expected':`+expected+`}`); holds {
+			answer.is(`{}`)
+		} else {
+			answer.fails(400, "ConditionalCheckFailedException", "")
+		}
+	}
+	d.call("PutItem", putAnn).is(`{}`)
+	d.call("UpdateItem", `{`+ann+`,'ReturnValues':'ALL_NEW','AttributeUpdates':{'gold':{'Action':'DELETE'},'a.b':{'Value':{'S':'c'}},'n':{'Action':'ADD','Value':{'N':'2'}}}}`).
+		is(`{'Attributes':{'pk':{'S':'ann'},'a.b':{'S':'c'},'n':{'N':'2'}}}`)
+}
+
+func TestWhatIsUnsupportedIsRejectedByName(t *testing.T) {
+	d := openDoor(t)
+	const table = `'TableName':'new','BillingMode':'PAY_PER_REQUEST','KeySchema':[{'AttributeName':'pk','KeyType':'HASH'}],` +
+		`'AttributeDefinitions':[{'AttributeName':'pk','AttributeType':'S'}]`
+	d.call("TransactWriteItems", `{}`).fails(400, "UnknownOperationException", "TransactWriteItems")
+	d.call("Scan", `{'TableName':'players','IndexName':'by-gold'}`).fails(400, "ValidationException", "IndexName")
+	d.call("GetItem", `{`+ann+`,'ConditionExpression':'a = b'}`).fails(400, "ValidationException", "ConditionExpression")
+	d.call("BatchWriteItem", `{'RequestItems':{'players':[{'DeleteRequest':{'Key':{'pk':{'S':'a'}},'Expected':{}}}]}}`).fails(400, "ValidationException", "Expected")
+	d.call("UpdateTable", `{'TableName':'players','ReplicaUpdates':[{}]}`).fails(400, "ValidationException", "ReplicaUpdates")
+	for name, value := range map[string]string{
+		"GlobalSecondaryIndexes": `[{}]`, "LocalSecondaryIndexes": `[{}]`, "StreamSpecification": `{'StreamEnabled':true}`,
+		"SSESpecification": `{'Enabled':true}`, "TableClass": `'STANDARD_INFREQUENT_ACCESS'`, "ResourcePolicy": `'{}'`,
+	} {
+		d.call("CreateTable", `{`+table+`,'`+name+`':`+value+`}`).fails(400, "ValidationException", name)
+	}
+}
+
+func TestWithControlDownAChangeIsUnknown(t *testing.T) {
+	d := openDoor(t)
+	d.call("DescribeTable", `{'TableName':'players'}`).fails(503, "ServiceUnavailable", "").has("X-Heatsink-Refusal", "unreachable")
+	d.call("DeleteTable", `{'TableName':'players'}`).fails(500, "InternalServerError", "").has("X-Heatsink-Outcome", "unknown")
+}
+
+func TestLocateKeysAgreesWithRequests(t *testing.T) {
+	d := openDoor(t)
+	d.with(func() { d.tables["bags"].divide(16) })
+	for _, pk := range []string{"ann", "bob", "cy"} {
+		key := `{'pk':{'S':'` + pk + `'},'sk':{'N':'1'}}`
+		served := d.call("GetItem", `{'TableName':'bags','Key':`+key+`}`).header.Get("X-Heatsink-Partition")
+		location := `{'Hash':'` + keyspace.Format(hashOf(pk)) + `','PartitionId':'` + served + `'}`
+		d.call("Heatsink.LocateKeys", `{'TableName':'bags','Keys':[`+key+`,{'pk':{'S':'`+pk+`'}}]}`).is(`{'Locations':[` + location + `,` + location + `]}`)
+	}
+}
+
+func TestAnUpdateMakesOnlyNamesThatAPutCould(t *testing.T) {
+	d := openDoor(t)
+	for _, update := range []string{
+		`'AttributeUpdates':{'%s':{'Value':{'N':'1'}}}`,
+		`'UpdateExpression':'SET #a = :v','ExpressionAttributeNames':{'#a':'%s'},'ExpressionAttributeValues':{':v':{'N':'1'}}`,
+	} {
+		set := func(name string) answer {
+			return d.call("UpdateItem", `{`+ann+`,'ReturnValues':'UPDATED_NEW',`+fmt.Sprintf(update, name)+`}`)
+		}
+		set("\xff").mentions("\ufffd") // as it was, no JSON parser need read the item again
+		set(strings.Repeat("x", 1<<16)).fails(400, "ValidationException", "name is too large")
+	}
+}

@@ -1,0 +1,218 @@
+package dynamo
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+
+	"heatsink/internal/data/item"
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/router/dynamo/request"
+	"heatsink/internal/rpc/wire"
+)
+
+// maxLocated is how many keys one LocateKeys takes.
+const maxLocated = 1000
+
+// operatorCalls are Heatsink's own calls, about partitions, nodes and access keys.
+type operatorCalls struct{ Backend }
+
+func (o operatorCalls) addTo(s *Server) {
+	// Only an admin may see hashes: with them one could aim keys at a partition.
+	Handle(s, Operation{heatsink + "DescribePartitions", Admin, false}, o.describePartitions)
+	Handle(s, Operation{heatsink + "LocateKeys", Admin, false}, o.locateKeys)
+	Handle(s, Operation{heatsink + "SplitPartition", Admin, true}, o.splitPartition)
+	Handle(s, Operation{heatsink + "MovePartition", Cluster, true}, o.movePartition)
+	for name, action := range map[string]wire.NodeChange_Action{
+		"DrainNode": wire.NodeChange_DRAIN, "UndrainNode": wire.NodeChange_UNDRAIN,
+		"RemoveNode": wire.NodeChange_REMOVE, "DeclareNodeLost": wire.NodeChange_DECLARE_LOST,
+	} {
+		Handle(s, Operation{heatsink + name, Cluster, true}, func(ctx context.Context, scope Scope, in *struct{ Node string }) (any, error) {
+			return o.changeNode(ctx, scope, &wire.NodeChange{Address: in.Node, Action: action})
+		})
+	}
+	Handle(s, Operation{heatsink + "CreateAccessKey", Cluster, true}, o.createAccessKey)
+	Handle(s, Operation{heatsink + "ListAccessKeys", Cluster, false}, o.listAccessKeys)
+	Handle(s, Operation{heatsink + "RevokeAccessKey", Cluster, true}, o.revokeAccessKey)
+}
+
+func (o operatorCalls) open(ctx context.Context, name string) (Table, error) {
+	deadline, _ := ctx.Deadline()
+	return o.Table(name, deadline)
+}
+
+func (o operatorCalls) describePartitions(ctx context.Context, scope Scope, _ *request.OnTable) (any, error) {
+	table, err := o.open(ctx, scope.Table)
+	if err != nil {
+		return nil, err
+	}
+	statuses, err := table.Partitions(ctx)
+	return Object{"Partitions": ShowPartitions(statuses)}, err
+}
+
+// A Partition is one of a table's, as its leader sees it.
+type Partition struct {
+	ID                  string `json:"Id"`
+	FirstHash, LastHash string
+	Leader              string
+	Replicas            []string
+	Healthy             bool
+	Items, Bytes        int64
+	Load                float32
+	SplitReason         string // the latest decision to split, or not to
+	WaitingFor          string // if it has no leader: what one of its replicas waits for
+}
+
+// ShowPartitions returns partitions as operators see them.
+func ShowPartitions(statuses []*wire.PartitionStatus) []Partition {
+	partitions := make([]Partition, len(statuses))
+	for i, s := range statuses {
+		desc, voters := s.Route.Desc, []string{}
+		for _, member := range desc.Members {
+			if member.Votes() {
+				voters = append(voters, member.Address)
+			}
+		}
+		partitions[i] = Partition{
+			ID: keyspace.Format(desc.Id), FirstHash: keyspace.Format(desc.First), LastHash: keyspace.Format(desc.Last),
+			Leader: desc.Member(s.Route.Leader).GetAddress(), Replicas: voters, Healthy: s.Healthy,
+			Items: s.Items, Bytes: s.Bytes, Load: s.Load, SplitReason: s.SplitReason, WaitingFor: s.WaitingFor,
+		}
+	}
+	return partitions
+}
+
+func (o operatorCalls) locateKeys(ctx context.Context, scope Scope, in *struct {
+	request.OnTable
+	Keys []json.RawMessage
+}) (any, error) {
+	if len(in.Keys) > maxLocated {
+		return nil, item.Invalidf("LocateKeys takes at most %d keys", maxLocated)
+	}
+	table, err := o.open(ctx, scope.Table)
+	if err != nil {
+		return nil, err
+	}
+	statuses, err := table.Partitions(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var partitions keyspace.Map[uint64]
+	for _, p := range statuses {
+		partitions.Set(p.Route.Desc.Range(), p.Route.Desc.Id)
+	}
+	// A sort key may be given, but has no say in where an item lives.
+	schema, seed := item.Schema{Partition: request.Schema(table.Meta()).Partition}, keyspace.Seed(table.Meta().Seed)
+	locations := []Object{}
+	for _, text := range in.Keys {
+		attributes, err := item.ParseItem(text)
+		if err != nil {
+			return nil, err
+		}
+		key, err := schema.KeyOfItem(attributes)
+		if err != nil {
+			return nil, err
+		}
+		hash := seed.Hash(key)
+		id, ok := partitions.Get(hash)
+		if !ok {
+			return nil, errors.New("the table's partitions are not all known yet")
+		}
+		locations = append(locations, Object{"Hash": keyspace.Format(hash), "PartitionId": keyspace.Format(id)})
+	}
+	return Object{"Locations": locations}, nil
+}
+
+func (o operatorCalls) splitPartition(ctx context.Context, scope Scope, in *struct {
+	request.OnTable
+	AtHash string
+}) (any, error) {
+	hash, err := keyspace.Parse(in.AtHash)
+	if err != nil {
+		return nil, item.Invalidf("AtHash: %v", err)
+	}
+	table, err := o.open(ctx, scope.Table)
+	if err != nil {
+		return nil, err
+	}
+	return Object{}, table.Split(ctx, hash)
+}
+
+func (o operatorCalls) movePartition(ctx context.Context, scope Scope, in *struct {
+	request.OnTable
+	PartitionId, From, To string
+}) (any, error) {
+	id, err := keyspace.Parse(in.PartitionId)
+	if err != nil {
+		return nil, item.Invalidf("PartitionId: %v", err)
+	}
+	_, err = o.Control().MovePartition(ctx, &wire.PartitionMove{Table: scope.Table, Partition: id, From: in.From, To: in.To})
+	return Object{}, err
+}
+
+func (o operatorCalls) changeNode(ctx context.Context, scope Scope, change *wire.NodeChange) (any, error) {
+	node, err := o.Control().ChangeNode(ctx, change)
+	if err != nil {
+		return nil, err
+	}
+	slog.Info("changed a node", "node", change.Address, "action", change.Action, "by", scope.Caller.Id)
+	return Object{"Replicas": node.Replicas}, nil
+}
+
+func (o operatorCalls) createAccessKey(ctx context.Context, scope Scope, in *struct {
+	Tables, Rights []string
+	Comment        string
+}) (any, error) {
+	key := &wire.AccessKey{Tables: in.Tables, Comment: in.Comment}
+	for _, right := range in.Rights {
+		flag, ok := rightFlags(key)[right]
+		if !ok {
+			return nil, item.Invalidf("Rights: %q is not read, write or admin", right)
+		}
+		*flag = true
+	}
+	key, err := o.Control().CreateAccessKey(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	slog.Info("created an access key", "id", key.Id, "by", scope.Caller.Id)
+	shown := showKey(key)
+	shown["SecretAccessKey"] = key.Secret
+	return Object{"AccessKey": shown}, nil
+}
+
+func (o operatorCalls) listAccessKeys(ctx context.Context, _ Scope, _ *struct{}) (any, error) {
+	list, err := o.Control().ListAccessKeys(ctx, &wire.Empty{})
+	keys := []Object{}
+	for _, key := range list.GetKeys() {
+		keys = append(keys, showKey(key))
+	}
+	return Object{"AccessKeys": keys}, err
+}
+
+func (o operatorCalls) revokeAccessKey(ctx context.Context, scope Scope, in *struct{ AccessKeyId string }) (any, error) {
+	if _, err := o.Control().RevokeAccessKey(ctx, &wire.AccessKeyId{Id: in.AccessKeyId}); err != nil {
+		return nil, err
+	}
+	slog.Info("revoked an access key", "id", in.AccessKeyId, "by", scope.Caller.Id)
+	return Object{}, nil
+}
+
+func rightFlags(key *wire.AccessKey) map[string]*bool {
+	return map[string]*bool{"read": &key.Read, "write": &key.Write, "admin": &key.Admin}
+}
+
+// showKey leaves out the secret.
+func showKey(key *wire.AccessKey) Object {
+	rights := []string{}
+	for _, right := range []string{"read", "write", "admin"} {
+		if *rightFlags(key)[right] {
+			rights = append(rights, right)
+		}
+	}
+	return Object{
+		"AccessKeyId": key.Id, "Tables": key.Tables, "Rights": rights,
+		"Comment": key.Comment, "CreationDateTime": epochSeconds(key.CreatedMs),
+	}
+}

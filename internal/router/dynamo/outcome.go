@@ -1,0 +1,223 @@
+package dynamo
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/data/item"
+	"heatsink/internal/router/dynamo/request"
+	"heatsink/internal/rpc/sigv4"
+	"heatsink/internal/rpc/wire"
+)
+
+// An outcome is what became of a request. A refusal's is its wire.Refusal.
+type outcome int
+
+const (
+	done     = outcome(wire.Refusal_NOT_REFUSED)
+	unknown  = outcome(wire.Refusal_BUSY) + 1
+	rejected = unknown + 1
+)
+
+// outcomeNames are labels of metrics, and the values of X-Heatsink-Refusal.
+var outcomeNames = [...]string{
+	done:                           "done",
+	wire.Refusal_HOT_KEY:           "hot-key",
+	wire.Refusal_PARTITION_CEILING: "partition-ceiling",
+	wire.Refusal_TABLE_BUDGET:      "table-budget",
+	wire.Refusal_UNREACHABLE:       "unreachable",
+	wire.Refusal_BUSY:              "busy",
+	unknown:                        "unknown",
+	rejected:                       "rejected",
+}
+
+// DynamoDB's error types. Clients look only at what follows the #.
+const (
+	ofDynamoDB = "com.amazonaws.dynamodb.v20120810#"
+	ofService  = "com.amazon.coral.service#"
+
+	kindConditionFailed     = ofDynamoDB + "ConditionalCheckFailedException"
+	kindThroughput          = ofDynamoDB + "ProvisionedThroughputExceededException"
+	kindUnavailable         = ofDynamoDB + "ServiceUnavailable"
+	kindInternal            = ofDynamoDB + "InternalServerError"
+	kindMismatch            = ofDynamoDB + "IdempotentParameterMismatchException"
+	kindNotFound            = ofDynamoDB + "ResourceNotFoundException"
+	kindInUse               = ofDynamoDB + "ResourceInUseException"
+	kindLimitExceeded       = ofDynamoDB + "LimitExceededException"
+	kindValidation          = "com.amazon.coral.validate#ValidationException"
+	kindSerialization       = ofService + "SerializationException"
+	kindUnknownOperation    = ofService + "UnknownOperationException"
+	kindTooLarge            = ofService + "RequestEntityTooLargeException"
+	kindAccessDenied        = ofService + "AccessDeniedException"
+	kindMissingToken        = ofService + "MissingAuthenticationTokenException"
+	kindIncompleteSignature = ofService + "IncompleteSignatureException"
+	kindInvalidSignature    = ofService + "InvalidSignatureException"
+	kindUnrecognizedClient  = ofService + "UnrecognizedClientException"
+)
+
+// A failure is any answer but success or a refusal.
+type failure struct {
+	status        int
+	kind, message string
+	item          item.Item // of a failed condition, if it was asked for
+}
+
+func (f *failure) Error() string { return f.message }
+
+func rejection(kind, message string) *failure {
+	return &failure{status: http.StatusBadRequest, kind: kind, message: message}
+}
+
+func errUnknown(why string) *failure {
+	return &failure{status: http.StatusInternalServerError, kind: kindInternal, message: why}
+}
+
+func errUnreadable(err error) *failure {
+	return rejection(kindSerialization, "The HTTP request could not be read: "+err.Error())
+}
+
+var (
+	errNoTable      = rejection(kindNotFound, "Requested resource not found")
+	errWriteUnknown = errUnknown("The write may or may not have taken effect. Send it again with the same request ID to learn which")
+)
+
+// A refusal promises that the attempt had no effect, and that another may succeed.
+type refusal struct {
+	reason       wire.Refusal
+	retryAfterMs uint32
+	table        string
+	write        bool
+	detail       string
+}
+
+func (r refusal) Error() string { return cmp.Or(r.detail, refusalMessages[r.reason]) }
+
+var refusalMessages = [...]string{
+	wire.Refusal_HOT_KEY:           "This key is getting more requests than it can be served. Other keys are not affected",
+	wire.Refusal_PARTITION_CEILING: "This key's partition is at its ceiling",
+	wire.Refusal_TABLE_BUDGET:      "The level of configured provisioned throughput for the table was exceeded",
+	wire.Refusal_UNREACHABLE:       "This key's partition can't be reached just now",
+	wire.Refusal_BUSY:              "The router or the storage node is too busy just now",
+}
+
+// defaultRetryAfterMs goes with a 500 or 503 that has no better advice. Without any, the
+// SDKs for Go and JavaScript use up their attempts in 175 ms, before a new leader is elected.
+const defaultRetryAfterMs = 250
+
+// maxMessage cuts short the messages that quote the request.
+const maxMessage = 4 << 10
+
+// respond sends what the call has written to out, or else the error.
+func (c *call) respond(err error) outcome {
+	result := done
+	switch e := explain(err).(type) {
+	case refusal:
+		result = c.refuse(e)
+	case *failure:
+		result = c.fail(e)
+	}
+	c.http.Response.Header.SetContentType(sigv4.ContentType)
+	if cap(c.out) > smallBody {
+		c.http.Response.SetBodyRaw(c.out) // a copy would stay with the connection for good
+	} else {
+		c.http.Response.SetBody(c.out)
+	}
+	return result
+}
+
+// explain returns nil, a refusal or a *failure.
+func explain(err error) error {
+	switch err.(type) {
+	case nil, refusal, *failure:
+		return err
+	}
+	if invalid, ok := errors.AsType[item.Invalid](err); ok {
+		return rejection(kindValidation, string(invalid))
+	}
+	if malformed, ok := errors.AsType[item.Malformed](err); ok {
+		return rejection(kindSerialization, string(malformed))
+	}
+	s := status.Convert(err)
+	if kind, ok := statusKinds[s.Code()]; ok {
+		return rejection(kind, sentence(s.Message()))
+	}
+	return refusal{reason: wire.Refusal_UNREACHABLE, detail: sentence(s.Message())}
+}
+
+var statusKinds = map[codes.Code]string{
+	codes.NotFound:           kindNotFound,
+	codes.AlreadyExists:      kindInUse,
+	codes.FailedPrecondition: kindInUse,
+	codes.InvalidArgument:    kindValidation,
+	codes.ResourceExhausted:  kindLimitExceeded,
+}
+
+func sentence(message string) string {
+	first, size := utf8.DecodeRuneInString(message)
+	if size == 0 {
+		return message
+	}
+	return string(unicode.ToUpper(first)) + message[size:]
+}
+
+func (c *call) refuse(r refusal) outcome {
+	header := &c.http.Response.Header
+	header.Add("X-Heatsink-Refusal", outcomeNames[r.reason])
+	if r.reason == wire.Refusal_UNREACHABLE || r.reason == wire.Refusal_BUSY {
+		header.SetStatusCode(http.StatusServiceUnavailable)
+		c.retryAfter(cmp.Or(r.retryAfterMs, defaultRetryAfterMs))
+		c.beginError(kindUnavailable, r.Error())
+		c.put("}")
+		return outcome(r.reason)
+	}
+	header.SetStatusCode(http.StatusBadRequest)
+	c.retryAfter(r.retryAfterMs)
+	operation, limit := "TableRead", "KeyRangeThroughputExceeded"
+	if r.write {
+		operation = "TableWrite"
+	}
+	if r.reason == wire.Refusal_TABLE_BUDGET {
+		limit = "ProvisionedThroughputExceeded"
+	}
+	c.beginError(kindThroughput, r.Error())
+	c.put(`,"ThrottlingReasons":[{"reason":"`, operation, limit, `","resource":"`, request.ARNPrefix, r.table, `"}]}`)
+	return outcome(r.reason)
+}
+
+func (c *call) fail(f *failure) outcome {
+	c.http.SetStatusCode(f.status)
+	c.beginError(f.kind, strings.ToValidUTF8(f.message[:min(len(f.message), maxMessage)], "?"))
+	if len(f.item) > 0 {
+		c.out = f.item.AppendJSON(append(c.out, `,"Item":`...))
+	}
+	c.put("}")
+	switch f.kind {
+	case kindConditionFailed:
+		return done
+	case kindInternal:
+		c.http.Response.Header.Add("X-Heatsink-Outcome", outcomeNames[unknown])
+		c.retryAfter(defaultRetryAfterMs)
+		return unknown
+	}
+	return rejected
+}
+
+// beginError drops whatever had been written.
+func (c *call) beginError(kind, message string) {
+	c.out = c.out[:0]
+	c.put(`{"__type":"`, kind, `","message":`)
+	c.putQuoted(message)
+}
+
+func (c *call) retryAfter(ms uint32) {
+	var digits [10]byte
+	c.http.Response.Header.AddBytesV("X-Amz-Retry-After", strconv.AppendUint(digits[:0], uint64(ms), 10))
+}

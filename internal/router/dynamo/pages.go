@@ -1,0 +1,147 @@
+package dynamo
+
+import (
+	"strconv"
+	"time"
+
+	"heatsink/internal/data/expr"
+	"heatsink/internal/data/item"
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/router/dynamo/request"
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	// pageBytes is how much a Query or Scan reads before it returns, as in DynamoDB.
+	pageBytes = 1 << 20
+	// pageTime is how long it goes on. A shorter page is better than a late one.
+	pageTime = time.Second
+)
+
+// A pager fills one page from as many reads as it takes. Each read is admitted on
+// its own, is kept small by its leader, and stays within one partition.
+type pager struct {
+	*call
+	table  table
+	page   request.Page
+	cursor request.Cursor
+
+	reads, scanned, matched uint32
+	bytes, units            uint32
+	effort                  int // of the filter
+	lastKey                 item.Key
+	ended                   bool // nothing is left for another page
+}
+
+func (c *call) readPage(kind wire.Request_Kind) error {
+	name, err := c.params.TableName()
+	if err != nil {
+		return err
+	}
+	p := pager{call: c}
+	if p.page, err = c.params.Page(kind); err != nil {
+		return err
+	}
+	if p.table, err = c.open(name, Read); err != nil {
+		return err
+	}
+	if p.cursor, err = p.page.Start(p.table.schema, p.table.seed); err != nil {
+		return err
+	}
+
+	c.put("{")
+	if !p.page.CountOnly {
+		c.put(`"Items":[`)
+	}
+	for !p.ended && !p.full() {
+		if err := p.readOn(); err != nil {
+			if p.reads == 0 {
+				return err
+			}
+			break // What was read has been paid for. If the trouble lasts, the next page reports it.
+		}
+	}
+	if !p.page.CountOnly {
+		c.putEnd("],")
+	}
+	p.putSummary()
+	return nil
+}
+
+func (p *pager) atLimit() bool { return p.page.Limit > 0 && p.scanned >= p.page.Limit }
+
+func (p *pager) full() bool {
+	return p.atLimit() || p.bytes >= pageBytes || p.effort > expr.MaxEffort || p.reads > 0 && time.Since(p.start) > pageTime
+}
+
+func (p *pager) readOn() error {
+	var items uint32
+	if p.page.Limit > 0 {
+		items = p.page.Limit - p.scanned
+	}
+	compiled, err := p.cursor.Compile(items, pageBytes-p.bytes)
+	if err != nil {
+		return err
+	}
+	reply := p.table.send(compiled, p.deadline())
+	var result wire.ReadResult
+	if err := p.read(&p.table, reply, &result); err != nil {
+		return err
+	}
+	taken, err := p.take(result.Items)
+	if err != nil {
+		return err
+	}
+	p.reads++
+	p.bytes += result.Bytes
+	p.units += reply.Units
+	// Like DynamoDB, a page that stops at its Limit doesn't say whether more follows.
+	p.ended = result.Stop == wire.ReadResult_END && taken == len(result.Items) && !p.atLimit()
+	p.cursor.Advance(&result)
+	return nil
+}
+
+// take filters items into the page for as long as the filter's effort allows, and returns how many.
+func (p *pager) take(items [][]byte) (taken int, err error) {
+	for _, it := range items {
+		if p.effort += p.page.Filter.Effort(it); p.effort > expr.MaxEffort {
+			break
+		}
+		if taken++; p.page.Filter.Holds(it) {
+			if p.matched++; !p.page.CountOnly {
+				p.putItem("", p.page.Projection.Apply(it))
+			}
+		}
+	}
+	switch p.scanned += uint32(taken); {
+	case taken > 0:
+		p.lastKey, err = p.table.schema.KeyOfItem(items[taken-1])
+	case p.scanned == 0 && len(items) > 0:
+		err = expr.ErrEffort // no page could get past this item
+	}
+	return taken, err
+}
+
+func (p *pager) putSummary() {
+	p.put(`"Count":`, strconv.Itoa(int(p.matched)), `,"ScannedCount":`, strconv.Itoa(int(p.scanned)), ",")
+	switch {
+	case p.ended:
+	case p.lastKey != nil:
+		p.putItem(`"LastEvaluatedKey":`, p.table.schema.Attributes(p.lastKey))
+	default:
+		p.putItem(`"LastEvaluatedKey":`, item.Item{}.With(item.Attribute{
+			Name: request.ResumeAttribute, Value: item.String(keyspace.Format(p.cursor.Hash)),
+		}))
+	}
+	p.finish(p.page.Capacity, p.table.name, p.units)
+}
+
+// send is Shed and Do for a request that has already been decoded.
+func (t *table) send(compiled *wire.Request, deadline time.Time) *wire.Reply {
+	if compiled.Kind != wire.Request_SCAN {
+		if reply := t.Shed(compiled.Hash, compiled.Kind == wire.Request_WRITE); reply != nil {
+			return reply
+		}
+	}
+	return t.Do(compiled, deadline)
+}

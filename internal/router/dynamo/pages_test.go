@@ -1,0 +1,167 @@
+package dynamo
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"heatsink/internal/router/dynamo/request"
+	"heatsink/internal/rpc/wire"
+)
+
+type pageAnswer struct {
+	Items []struct {
+		PK struct{ S string }
+		SK struct{ N string }
+	}
+	LastEvaluatedKey json.RawMessage
+}
+
+// fill puts items numbered from 0 under each key, and returns their names in that order.
+func (d *door) fill(keys, items, bytes int) (names []string) {
+	for pk := range keys {
+		for sk := range items {
+			d.call("PutItem", fmt.Sprintf(`{'TableName':'bags','Item':{'pk':{'S':'p%d'},'sk':{'N':'%d'},'odd':{'BOOL':%t},'pad':{'S':'%s'}}}`,
+				pk, sk, sk%2 == 1, strings.Repeat("x", bytes))).is(`{}`)
+			names = append(names, fmt.Sprintf("p%d/%d", pk, sk))
+		}
+	}
+	return names
+}
+
+// readAll follows LastEvaluatedKey, as an application does.
+func (d *door) readAll(call, params string) (names []string, pages int) {
+	d.t.Helper()
+	for start := json.RawMessage("null"); start != nil; pages++ {
+		answer := d.call(call, fmt.Sprintf(`{'TableName':'bags','ExclusiveStartKey':%s%s}`, start, params))
+		if answer.header.Get("X-Heatsink-Refusal") != "" && pages < 10_000 {
+			continue
+		}
+		if answer.status != 200 {
+			d.t.Fatal(answer.body)
+		}
+		var page pageAnswer
+		answer.decode(&page)
+		for _, it := range page.Items {
+			names = append(names, it.PK.S+"/"+it.SK.N)
+		}
+		start = page.LastEvaluatedKey
+	}
+	return names, pages
+}
+
+// unsettle makes every read find other partitions than the last did, and refuses each third.
+func (d *door) unsettle() {
+	d.with(func() {
+		reads := 0
+		d.pageUnits = 1
+		d.intercept = func(*wire.Request) *wire.Reply {
+			if reads++; reads%3 == 0 {
+				return hotKeyReply
+			}
+			d.tables["bags"].divide(1 + reads*7%40)
+			return nil
+		}
+	})
+}
+
+func TestQuery(t *testing.T) {
+	d := openDoor(t)
+	all := d.fill(3, 12, 1500)
+	d.unsettle()
+	const values = `,'ExpressionAttributeValues':{':p':{'S':'p1'}`
+	reversed := slices.Clone(all[12:24])
+	slices.Reverse(reversed)
+	for params, want := range map[string][]string{
+		`,'KeyConditionExpression':'pk = :p'` + values + `}`:                                                                             all[12:24],
+		`,'KeyConditionExpression':'pk = :p','Limit':5,'ScanIndexForward':false` + values + `}`:                                          reversed,
+		`,'KeyConditionExpression':'pk = :p and sk > :n','Limit':1` + values + `,':n':{'N':'8'}}`:                                        all[21:24],
+		`,'KeyConditionExpression':'pk = :p and sk < :n','FilterExpression':'odd = :t'` + values + `,':n':{'N':'4'},':t':{'BOOL':true}}`: {"p1/1", "p1/3"},
+		`,'KeyConditions':{'pk':{'ComparisonOperator':'EQ','AttributeValueList':[{'S':'p2'}]}}`:                                          all[24:],
+	} {
+		if got, _ := d.readAll("Query", params); !slices.Equal(got, want) {
+			t.Errorf("%s\ngot  %v\nwant %v", params, got, want)
+		}
+	}
+	d.call("Query", `{'TableName':'bags','KeyConditionExpression':'pk = :p'`+values+`},'ExclusiveStartKey':{'pk':{'S':'p2'},'sk':{'N':'1'}}}`).
+		fails(400, "ValidationException", "outside query boundaries")
+}
+
+func TestScanSeesEachItemOnceThroughSplitsAndRefusals(t *testing.T) {
+	d := openDoor(t)
+	want := d.fill(20, 4, 1500)
+	slices.Sort(want)
+	d.unsettle()
+	for _, segments := range []int{1, 3, 50} {
+		var got []string
+		for segment := range segments {
+			names, _ := d.readAll("Scan", fmt.Sprintf(`,'Limit':7,'Segment':%d,'TotalSegments':%d`, segment, segments))
+			got = append(got, names...)
+		}
+		if slices.Sort(got); !slices.Equal(got, want) {
+			t.Errorf("in %d segments: got %v", segments, got)
+		}
+	}
+}
+
+func TestScanGetsThroughEmptyPartitionsOnASmallBudget(t *testing.T) {
+	d := openDoor(t)
+	d.unsettle()
+	d.call("Scan", `{'TableName':'bags'}`).mentions(request.ResumeAttribute)
+	if names, _ := d.readAll("Scan", ""); names != nil {
+		t.Errorf("got %v", names)
+	}
+}
+
+func (a answer) mentions(text string) {
+	a.t.Helper()
+	if !strings.Contains(a.body, text) {
+		a.t.Errorf("%s doesn't mention %s", a.body, text)
+	}
+}
+
+func TestAPageEndsAtOneMegabyte(t *testing.T) {
+	d := openDoor(t)
+	want := d.fill(1, 12, 100_000)
+	if got, pages := d.readAll("Scan", ""); !slices.Equal(got, want) || pages < 2 {
+		t.Errorf("got %v in %d pages", got, pages)
+	}
+}
+
+func TestCount(t *testing.T) {
+	d := openDoor(t)
+	d.fill(1, 5, 0)
+	d.call("Scan", `{'TableName':'bags','Select':'COUNT','ReturnConsumedCapacity':'INDEXES','ScanFilter':{'odd':{'ComparisonOperator':'EQ','AttributeValueList':[{'BOOL':true}]}}}`).
+		is(`{'Count':2,'ScannedCount':5,'ConsumedCapacity':{'TableName':'bags','CapacityUnits':1,'Table':{'CapacityUnits':1}}}`)
+}
+
+// putWide stores an item of so many attributes.
+func (d *door) putWide(sk, attributes int) {
+	d.call("PutItem", fmt.Sprintf(`{'TableName':'bags','Item':{%s,'pk':{'S':'p'},'sk':{'N':'%d'}}}`, numbered(`'%x':{'NULL':true}`, attributes), sk)).is(`{}`)
+}
+
+// numbered lists the format n times, each with its number.
+func numbered(format string, n int) string {
+	parts := make([]string, n)
+	for i := range parts {
+		parts[i] = fmt.Sprintf(format, i)
+	}
+	return strings.Join(parts, ",")
+}
+
+func TestAFiltersWorkIsBounded(t *testing.T) {
+	d := openDoor(t)
+	filter := `,'ScanFilter':{` + numbered(`'z%d':{'ComparisonOperator':'NULL'}`, 1000) + `}`
+	var want []string
+	for sk := range 5 {
+		d.putWide(sk, 1500)
+		want = append(want, fmt.Sprint("p/", sk))
+	}
+	if got, pages := d.readAll("Scan", filter); !slices.Equal(got, want) || pages != 3 {
+		t.Errorf("got %v in %d pages, want two items in each", got, pages)
+	}
+	d.putWide(0, 5000)
+	d.call("Scan", `{'TableName':'bags'`+filter+`}`).fails(400, "ValidationException", "too many document paths")
+}

@@ -1,0 +1,152 @@
+package request
+
+import (
+	"heatsink/internal/data/expr"
+	"heatsink/internal/data/item"
+	"heatsink/internal/rpc/wire"
+)
+
+// Capacity is ReturnConsumedCapacity: what a response says of the request's cost.
+type Capacity int
+
+// The values of ReturnConsumedCapacity.
+const (
+	NoCapacity Capacity = iota
+	TotalCapacity
+	CapacityByIndex
+)
+
+func (p *Params) capacity() Capacity {
+	if i := p.enum("ReturnConsumedCapacity", "INDEXES", "TOTAL", "NONE"); i >= 0 {
+		return [...]Capacity{CapacityByIndex, TotalCapacity, NoCapacity}[i]
+	}
+	return NoCapacity
+}
+
+// collectionMetrics accepts ReturnItemCollectionMetrics. DynamoDB, too, returns
+// none for a table without local indexes.
+func (p *Params) collectionMetrics() { p.enum("ReturnItemCollectionMetrics", "SIZE", "NONE") }
+
+// A Reading is what every kind of read says about how to read.
+type Reading struct {
+	Strong     bool
+	Projection expr.Projection
+}
+
+func (e expressions) reading() Reading {
+	return Reading{Strong: e.boolean("ConsistentRead"), Projection: e.projection()}
+}
+
+// A Get is a GetItem.
+type Get struct {
+	Reading
+	Capacity Capacity
+	Key      item.Item
+}
+
+// Get decodes a GetItem, but for its TableName.
+func (p *Params) Get() (Get, error) {
+	p.require("Key")
+	get := Get{Capacity: p.capacity(), Key: p.attributes("Key")}
+	e := p.expressions(getStyle)
+	get.Reading = e.reading()
+	e.end()
+	return get, p.finish()
+}
+
+// Compile returns the request, without its hash, that reads an item.
+func (r Reading) Compile(schema item.Schema, attributes item.Item) (*wire.Request, error) {
+	key, err := schema.Key(attributes)
+	return &wire.Request{Kind: wire.Request_GET, Key: key, Strong: r.Strong, Units: 1}, err
+}
+
+// A Write is a PutItem, an UpdateItem or a DeleteItem.
+type Write struct {
+	Kind       wire.Write_Kind
+	Attributes item.Item // the item to put, or else the key
+	Capacity   Capacity
+
+	condition, update  expr.Expr
+	returns            wire.Write_Returns
+	returnOldOnFailure bool
+}
+
+// KeyParam names the parameter in which a write has its key.
+func KeyParam(kind wire.Write_Kind) string {
+	if kind == wire.Write_PUT {
+		return "Item"
+	}
+	return "Key"
+}
+
+// Write decodes a write, but for its TableName.
+func (p *Params) Write(kind wire.Write_Kind) (Write, error) {
+	w := p.bareWrite(kind)
+	w.Capacity = p.capacity()
+	p.collectionMetrics()
+	w.returnOldOnFailure = p.enum("ReturnValuesOnConditionCheckFailure", "ALL_OLD", "NONE") == 0
+	if i := p.enum("ReturnValues", "ALL_NEW", "UPDATED_OLD", "ALL_OLD", "NONE", "UPDATED_NEW"); i >= 0 {
+		w.returns = [...]wire.Write_Returns{
+			wire.Write_ALL_NEW, wire.Write_UPDATED_OLD, wire.Write_ALL_OLD, wire.Write_NONE, wire.Write_UPDATED_NEW,
+		}[i]
+	}
+
+	var e expressions
+	if kind == wire.Write_UPDATE {
+		e = p.expressions(updateStyle)
+		w.update = e.update()
+	} else {
+		if w.returns != wire.Write_NONE && w.returns != wire.Write_ALL_OLD {
+			p.fail(item.Invalid("ReturnValues can only be ALL_OLD or NONE"))
+		}
+		e = p.expressions(putStyle)
+	}
+	w.condition = e.condition("ConditionExpression", "Expected")
+	e.end()
+	return w, p.finish()
+}
+
+// bareWrite decodes as much of a write as a batch can hold.
+func (p *Params) bareWrite(kind wire.Write_Kind) Write {
+	p.require(KeyParam(kind))
+	w := Write{Kind: kind, Attributes: p.attributes(KeyParam(kind))}
+	if kind == wire.Write_PUT {
+		p.fail(w.Attributes.Validate())
+	}
+	return w
+}
+
+// Reveals reports whether the write asks for stored attributes in return.
+func (w *Write) Reveals() bool { return w.returns != wire.Write_NONE || w.returnOldOnFailure }
+
+// maxWriteBytes bounds a compiled write, which becomes a log entry. It has room
+// for an item and the largest expressions, but the older parameters have no other limit.
+const maxWriteBytes = 4 << 20
+
+// Compile returns the request, without its hash and ID.
+func (w *Write) Compile(schema item.Schema) (*wire.Request, error) {
+	request := &wire.Request{Kind: wire.Request_WRITE, Units: 1}
+	body := wire.Write{Kind: w.Kind, Item: w.Attributes, Returns: w.returns, ReturnOldOnFailure: w.returnOldOnFailure}
+	var err error
+	switch w.Kind {
+	case wire.Write_PUT:
+		request.Key, err = schema.KeyOfItem(w.Attributes)
+		request.Units = item.WriteUnits(w.Attributes.Size())
+	case wire.Write_UPDATE:
+		if request.Key, err = schema.Key(w.Attributes); err == nil {
+			err = expr.CheckUpdate(w.update, schema)
+		}
+	case wire.Write_DELETE:
+		request.Key, err = schema.Key(w.Attributes)
+		body.Item = nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	body.Condition, body.Update = w.condition.Compile(), w.update.Compile()
+	if body.SizeVT() > maxWriteBytes {
+		return nil, item.Invalidf("The write, with its conditions and updates, is larger than %d bytes", maxWriteBytes)
+	}
+	request.Body, err = body.MarshalVT()
+	return request, err
+}

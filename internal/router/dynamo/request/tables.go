@@ -1,0 +1,369 @@
+package request
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+
+	"heatsink/internal/data/item"
+	"heatsink/internal/rpc/wire"
+)
+
+// Decode reads the body of a call that is too rare for its speed to matter.
+// As Params does, it rejects any parameter that has no field to go into.
+func Decode(body []byte, into any) error {
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(into); err != nil {
+		// The library has no type for this error.
+		if name, ok := strings.CutPrefix(err.Error(), "json: unknown field "); ok {
+			return Unsupported("the parameter " + strings.Trim(name, `"`))
+		}
+		return item.Malformed("Malformed JSON in the request: " + err.Error())
+	}
+	if _, err := decoder.Token(); err != io.EOF {
+		return item.Malformed("Unexpected text after the request")
+	}
+	return nil
+}
+
+// OnTable is the part of a call that names an existing table.
+type OnTable struct{ TableName *string }
+
+const errNoTableName item.Invalid = "The parameter 'TableName' is required but was not present in the request"
+
+// Table returns the table's name.
+func (r OnTable) Table() (string, error) {
+	if r.TableName == nil {
+		return "", errNoTableName
+	}
+	return tableName(*r.TableName)
+}
+
+// OnResource is OnTable for the calls about tags, which name a table by its ARN.
+type OnResource struct{ ResourceArn string }
+
+// Table returns the table's name.
+func (r OnResource) Table() (string, error) {
+	name, ok := nameInARN(r.ResourceArn)
+	if !ok {
+		return "", item.Invalidf("Invalid TableArn: Invalid ResourceArn provided as input %s", r.ResourceArn)
+	}
+	return tableName(name)
+}
+
+// These appear in both requests and responses, under DynamoDB's names.
+type (
+	// A KeySchemaElement gives an attribute's part in the primary key.
+	KeySchemaElement struct{ AttributeName, KeyType string }
+	// An AttributeDefinition gives a key attribute's type.
+	AttributeDefinition struct{ AttributeName, AttributeType string }
+	// A Tag is a label on a table.
+	Tag struct{ Key, Value string }
+	// OnDemandThroughput caps a PAY_PER_REQUEST table. In a request, -1 removes a cap.
+	OnDemandThroughput struct {
+		MaxReadRequestUnits  *int64 `json:",omitempty"`
+		MaxWriteRequestUnits *int64 `json:",omitempty"`
+	}
+	// A TimeToLiveSpecification turns expiry on or off.
+	TimeToLiveSpecification struct {
+		AttributeName string
+		Enabled       *bool
+	}
+)
+
+func (e KeySchemaElement) String() string {
+	return fmt.Sprintf("KeySchemaElement(attributeName=%s, keyType=%s)", e.AttributeName, e.KeyType)
+}
+
+// The values of BillingMode.
+const (
+	Provisioned   = "PROVISIONED"
+	PayPerRequest = "PAY_PER_REQUEST"
+)
+
+// settings are the parameters that CreateTable and UpdateTable share.
+type settings struct {
+	BillingMode               string
+	ProvisionedThroughput     *struct{ ReadCapacityUnits, WriteCapacityUnits int64 }
+	OnDemandThroughput        *OnDemandThroughput
+	DeletionProtectionEnabled *bool
+
+	// Tools send these even to say that they want none of it.
+	StreamSpecification struct {
+		StreamEnabled  bool
+		StreamViewType string
+	}
+	SSESpecification struct {
+		Enabled                 bool
+		SSEType, KMSMasterKeyId string
+	}
+	TableClass string
+}
+
+func (s *settings) constrain(broken *violations) {
+	if s.BillingMode != "" {
+		broken.enum("BillingMode", s.BillingMode, []string{Provisioned, PayPerRequest})
+	}
+	if t := s.ProvisionedThroughput; t != nil {
+		broken.between("provisionedThroughput.writeCapacityUnits", t.WriteCapacityUnits, 1, math.MaxInt64)
+		broken.between("provisionedThroughput.readCapacityUnits", t.ReadCapacityUnits, 1, math.MaxInt64)
+	}
+}
+
+func (s *settings) supported() error {
+	switch {
+	case s.StreamSpecification.StreamEnabled:
+		return Unsupported("streams (StreamSpecification)")
+	case s.SSESpecification.Enabled:
+		return Unsupported("encryption at rest (SSESpecification)")
+	case s.TableClass != "" && s.TableClass != "STANDARD":
+		return Unsupported("the TableClass " + s.TableClass)
+	}
+	return nil
+}
+
+// billing applies the settings to what a table had, which is nil for a new one.
+func (s *settings) billing(old *wire.Billing) (*wire.Billing, error) {
+	if s.BillingMode == PayPerRequest || s.BillingMode == "" && old.GetPayPerRequest() {
+		return s.onDemand(old)
+	}
+	switch t := s.ProvisionedThroughput; {
+	case s.OnDemandThroughput != nil:
+		return nil, item.BadParameter("OnDemandThroughput can only be specified when BillingMode is PAY_PER_REQUEST")
+	case t == nil:
+		return nil, item.BadParameter("ReadCapacityUnits and WriteCapacityUnits must both be specified when BillingMode is PROVISIONED")
+	default:
+		return &wire.Billing{ReadUnits: uint64(t.ReadCapacityUnits), WriteUnits: uint64(t.WriteCapacityUnits)}, nil
+	}
+}
+
+func (s *settings) onDemand(old *wire.Billing) (*wire.Billing, error) {
+	if s.ProvisionedThroughput != nil {
+		return nil, item.BadParameter("Neither ReadCapacityUnits nor WriteCapacityUnits can be specified when BillingMode is PAY_PER_REQUEST")
+	}
+	billing := &wire.Billing{PayPerRequest: true}
+	if old.GetPayPerRequest() {
+		billing.ReadUnits, billing.WriteUnits = old.ReadUnits, old.WriteUnits
+	}
+	set := func(units *uint64, limit *int64) error {
+		if limit == nil {
+			return nil
+		}
+		if *limit < 1 && *limit != -1 {
+			return item.BadParameter("OnDemandThroughput must be at least 1, or -1 for the cluster's default")
+		}
+		*units = uint64(max(*limit, 0))
+		return nil
+	}
+	if t := s.OnDemandThroughput; t != nil {
+		return billing, cmp.Or(set(&billing.ReadUnits, t.MaxReadRequestUnits), set(&billing.WriteUnits, t.MaxWriteRequestUnits))
+	}
+	return billing, nil
+}
+
+// CreateTable is the call of that name.
+type CreateTable struct {
+	TableName *string
+	settings
+	KeySchema            []KeySchemaElement
+	AttributeDefinitions []AttributeDefinition
+	Tags                 []Tag
+
+	GlobalSecondaryIndexes, LocalSecondaryIndexes []json.RawMessage
+}
+
+// Table returns the new table's name.
+func (r *CreateTable) Table() (string, error) {
+	if r.TableName == nil {
+		return "", errNoTableName
+	}
+	return *r.TableName, checkTableName(*r.TableName, minNewTableName)
+}
+
+// Build returns the table that is asked for.
+func (r *CreateTable) Build() (*wire.Table, error) {
+	name, err := r.Table()
+	if err := cmp.Or(err, r.constrain(), r.supported()); err != nil {
+		return nil, err
+	}
+	if len(r.GlobalSecondaryIndexes) > 0 {
+		return nil, Unsupported("indexes (GlobalSecondaryIndexes)")
+	}
+	if len(r.LocalSecondaryIndexes) > 0 {
+		return nil, Unsupported("indexes (LocalSecondaryIndexes)")
+	}
+	table := &wire.Table{Name: name, DeletionProtection: r.DeletionProtectionEnabled != nil && *r.DeletionProtectionEnabled}
+	if table.PartitionKey, table.SortKey, err = r.keys(); err != nil {
+		return nil, err
+	}
+	if table.Billing, err = r.billing(nil); err != nil {
+		return nil, err
+	}
+	table.Tags, err = Tags(r.Tags)
+	return table, err
+}
+
+func (r *CreateTable) constrain() error {
+	var broken violations
+	r.settings.constrain(&broken)
+	for i, d := range r.AttributeDefinitions {
+		path := fmt.Sprintf("attributeDefinitions.%d.member.", i+1)
+		broken.length(path+"attributeName", d.AttributeName, len(d.AttributeName), 1, maxName)
+		broken.enum(path+"attributeType", d.AttributeType, []string{"B", "N", "S"})
+	}
+	var shown []string
+	for i, e := range r.KeySchema {
+		broken.enum(fmt.Sprintf("keySchema.%d.member.keyType", i+1), e.KeyType, []string{"HASH", "RANGE"})
+		shown = append(shown, e.String())
+	}
+	broken.length("KeySchema", "["+strings.Join(shown, ", ")+"]", len(r.KeySchema), 1, 2)
+	return broken.err()
+}
+
+func (r *CreateTable) keys() (partition, sort *wire.KeyAttribute, err error) {
+	if len(r.AttributeDefinitions) < len(r.KeySchema) {
+		return nil, nil, item.Invalid("Invalid KeySchema: Some index key attribute have no definition")
+	}
+	var keys [2]*wire.KeyAttribute
+	for i, e := range r.KeySchema {
+		if want := [...]string{"HASH", "RANGE"}[i]; e.KeyType != want {
+			return nil, nil, item.Invalidf("Invalid KeySchema: The %s KeySchemaElement is not a %s key type", [...]string{"first", "second"}[i], want)
+		}
+		at := slices.IndexFunc(r.AttributeDefinitions, func(d AttributeDefinition) bool { return d.AttributeName == e.AttributeName })
+		if at < 0 {
+			return nil, nil, item.BadParameter("Some index key attributes are not defined in AttributeDefinitions. Keys: [%s]", e.AttributeName)
+		}
+		keys[i] = &wire.KeyAttribute{Name: e.AttributeName, Type: r.AttributeDefinitions[at].AttributeType}
+	}
+	if keys[0].Name == keys[1].GetName() {
+		return nil, nil, item.Invalid("Both the Hash Key and the Range Key element in the KeySchema have the same name")
+	}
+	if len(r.AttributeDefinitions) != len(r.KeySchema) {
+		return nil, nil, item.BadParameter("Number of attributes in KeySchema does not exactly match number of attributes defined in AttributeDefinitions")
+	}
+	return keys[0], keys[1], nil
+}
+
+// Schema returns a table's primary key.
+func Schema(table *wire.Table) item.Schema {
+	attribute := func(a *wire.KeyAttribute) item.KeyAttribute {
+		return item.KeyAttribute{Name: a.GetName(), Type: item.TypeNamed(a.GetType())}
+	}
+	return item.Schema{Partition: attribute(table.PartitionKey), Sort: attribute(table.SortKey)}
+}
+
+// UpdateTable is the call of that name.
+type UpdateTable struct {
+	OnTable
+	settings
+	AttributeDefinitions []AttributeDefinition // they matter only to indexes
+
+	GlobalSecondaryIndexUpdates []json.RawMessage
+}
+
+// Check finds what is wrong whatever the table.
+func (r *UpdateTable) Check() error {
+	var broken violations
+	r.constrain(&broken)
+	if err := cmp.Or(broken.err(), r.supported()); err != nil {
+		return err
+	}
+	if len(r.GlobalSecondaryIndexUpdates) > 0 {
+		return Unsupported("indexes (GlobalSecondaryIndexUpdates)")
+	}
+	if !r.changesBilling() && r.DeletionProtectionEnabled == nil {
+		return item.Invalid("At least one of ProvisionedThroughput, BillingMode, OnDemandThroughput or DeletionProtectionEnabled is required")
+	}
+	return nil
+}
+
+func (r *UpdateTable) changesBilling() bool {
+	return r.BillingMode != "" || r.ProvisionedThroughput != nil || r.OnDemandThroughput != nil
+}
+
+// Build returns the change that is asked of the table.
+func (r *UpdateTable) Build(table *wire.Table) (*wire.TableUpdate, error) {
+	update := &wire.TableUpdate{Name: table.Name, DeletionProtection: r.DeletionProtectionEnabled}
+	if !r.changesBilling() {
+		return update, nil
+	}
+	billing, err := r.billing(table.Billing)
+	if err != nil {
+		return nil, err
+	}
+	if old := table.Billing; !billing.PayPerRequest && !old.GetPayPerRequest() && r.DeletionProtectionEnabled == nil &&
+		billing.ReadUnits == old.GetReadUnits() && billing.WriteUnits == old.GetWriteUnits() {
+		return nil, item.Invalidf("The provisioned throughput for the table will not change. The requested value equals the current value. "+
+			"Current ReadCapacityUnits provisioned for the table: %d. Current WriteCapacityUnits provisioned for the table: %d.", billing.ReadUnits, billing.WriteUnits)
+	}
+	update.Billing = billing
+	return update, nil
+}
+
+// Tags returns a list of tags by key. Control checks what they say.
+func Tags(list []Tag) (map[string]string, error) {
+	tags := map[string]string{}
+	for _, tag := range list {
+		tags[tag.Key] = tag.Value
+	}
+	if len(tags) < len(list) {
+		return nil, item.BadParameter("Duplicate tag keys are not allowed")
+	}
+	return tags, nil
+}
+
+// ListTables is the call of that name.
+type ListTables struct {
+	ExclusiveStartTableName string
+	Limit                   *int64
+}
+
+// PageSize returns how many names are asked for.
+func (r *ListTables) PageSize() (int, error) {
+	const most = 100
+	if r.Limit == nil {
+		return most, nil
+	}
+	var broken violations
+	broken.between("Limit", *r.Limit, 1, most)
+	return int(*r.Limit), broken.err()
+}
+
+// UpdateTimeToLive is the call of that name.
+type UpdateTimeToLive struct {
+	OnTable
+	TimeToLiveSpecification TimeToLiveSpecification
+}
+
+// Check finds what is wrong whatever the table.
+func (r *UpdateTimeToLive) Check() error {
+	var broken violations
+	spec := r.TimeToLiveSpecification
+	broken.length("timeToLiveSpecification.attributeName", spec.AttributeName, len(spec.AttributeName), 1, maxName)
+	if spec.Enabled == nil {
+		broken.missing("timeToLiveSpecification.enabled")
+	}
+	return broken.err()
+}
+
+// Build returns the change that is asked of the table.
+func (r *UpdateTimeToLive) Build(table *wire.Table) (*wire.TableUpdate, error) {
+	attribute, enable := r.TimeToLiveSpecification.AttributeName, *r.TimeToLiveSpecification.Enabled
+	switch {
+	case table.TtlAttribute != "" && table.TtlAttribute != attribute:
+		return nil, item.Invalid("TimeToLive is active on a different AttributeName: current AttributeName is " + table.TtlAttribute)
+	case enable && table.TtlAttribute != "":
+		return nil, item.Invalid("TimeToLive is already enabled")
+	case !enable && table.TtlAttribute == "":
+		return nil, item.Invalid("TimeToLive is already disabled")
+	case !enable:
+		attribute = ""
+	}
+	return &wire.TableUpdate{Name: table.Name, TtlAttribute: &attribute}, nil
+}

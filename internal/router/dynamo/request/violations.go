@@ -1,0 +1,102 @@
+package request
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"heatsink/internal/data/item"
+)
+
+// violations collects broken constraints, which DynamoDB reports together.
+type violations []string
+
+func (v violations) err() error {
+	switch len(v) {
+	case 0:
+		return nil
+	case 1:
+		return item.Invalid("1 validation error detected: " + v[0])
+	}
+	return item.Invalidf("%d validation errors detected: %s", len(v), strings.Join(v, "; "))
+}
+
+// note takes the value as it is to be shown, if at all.
+func (v *violations) note(shown, path, constraint string) {
+	*v = append(*v, fmt.Sprintf("Value %sat '%s' failed to satisfy constraint: %s", shown, path, constraint))
+}
+
+// add notes that a parameter's value is not what it must be.
+func (v *violations) add(param string, value any, must string) {
+	v.note(fmt.Sprintf("'%v' ", value), lowerFirst(param), "Member must "+must)
+}
+
+func (v *violations) missing(param string) {
+	v.note("null ", lowerFirst(param), "Member must not be null")
+}
+
+func (v *violations) enum(param, value string, choices []string) int {
+	i := slices.Index(choices, value)
+	if i < 0 {
+		v.add(param, value, "satisfy enum value set: ["+strings.Join(choices, ", ")+"]")
+	}
+	return i
+}
+
+func (v *violations) length(param string, value any, length, least, most int) {
+	if length < least {
+		v.add(param, value, fmt.Sprint("have length greater than or equal to ", least))
+	} else if length > most {
+		v.add(param, value, fmt.Sprint("have length less than or equal to ", most))
+	}
+}
+
+func (v *violations) between(param string, value, least, most int64) {
+	if value < least {
+		v.add(param, value, fmt.Sprint("have value greater than or equal to ", least))
+	} else if value > most {
+		v.add(param, value, fmt.Sprint("have value less than or equal to ", most))
+	}
+}
+
+func lowerFirst(name string) string { return strings.ToLower(name[:1]) + name[1:] }
+
+// DynamoDB's limits on a name.
+const (
+	minNewTableName = 3
+	maxName         = 255 // of a table, or of an attribute that a table's settings name
+)
+
+// ARNPrefix and a table's name make its ARN. Requests may name any region and account.
+const ARNPrefix = "arn:aws:dynamodb:local:000000000000:table/"
+
+// nameInARN returns the table that an ARN names.
+func nameInARN(arn string) (name string, ok bool) {
+	if !strings.HasPrefix(arn, "arn:") {
+		return "", false
+	}
+	_, name, ok = strings.Cut(arn, ":table/")
+	return name, ok
+}
+
+// tableName checks a table's name, or finds it in an ARN. What it returns needs no escaping in JSON.
+func tableName(name string) (string, error) {
+	if inARN, ok := nameInARN(name); ok {
+		name = inARN
+	}
+	return name, checkTableName(name, 1)
+}
+
+func checkTableName(name string, shortest int) error {
+	foreign := func(c rune) bool {
+		return !('a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9' || c == '_' || c == '.' || c == '-')
+	}
+	var broken violations
+	if strings.ContainsFunc(name, foreign) {
+		broken.add("TableName", name, "satisfy regular expression pattern: [a-zA-Z0-9_.-]+")
+	}
+	if len(name) < shortest || len(name) > maxName {
+		broken.length("TableName", name, len(name), shortest, maxName)
+	}
+	return broken.err()
+}

@@ -1,0 +1,56 @@
+package dynamo
+
+// Responses about items are written straight from the items' binary form. Every
+// member and element is followed by a comma, and putEnd takes back the last one.
+
+import (
+	"bytes"
+	"strconv"
+
+	"github.com/go-faster/jx"
+
+	"heatsink/internal/data/item"
+	"heatsink/internal/router/dynamo/request"
+)
+
+// put appends JSON to the response.
+func (c *call) put(pieces ...string) {
+	for _, piece := range pieces {
+		c.out = append(c.out, piece...)
+	}
+}
+
+func (c *call) putQuoted(text string) {
+	w := jx.Writer{Buf: c.out}
+	w.Str(text)
+	c.out = w.Buf
+}
+
+// putEnd closes an object or array in which every element is followed by a comma.
+func (c *call) putEnd(closer string) {
+	c.out = append(bytes.TrimSuffix(c.out, []byte(",")), closer...)
+}
+
+// putCapacity writes a ConsumedCapacity, and a comma.
+func (c *call) putCapacity(detail request.Capacity, table string, units uint32) {
+	count := strconv.FormatUint(uint64(units), 10)
+	c.put(`{"TableName":"`, table, `","CapacityUnits":`, count)
+	if detail == request.CapacityByIndex {
+		c.put(`,"Table":{"CapacityUnits":`, count, "}")
+	}
+	c.put("},")
+}
+
+// finish closes the response of a call on one table.
+func (c *call) finish(detail request.Capacity, table string, units uint32) {
+	if detail != request.NoCapacity {
+		c.put(`"ConsumedCapacity":`)
+		c.putCapacity(detail, table, units)
+	}
+	c.putEnd("}")
+}
+
+// putItem writes an item after a name, if there is one, and then a comma.
+func (c *call) putItem(name string, it item.Item) {
+	c.out = append(it.AppendJSON(append(c.out, name...)), ',')
+}

@@ -1,0 +1,202 @@
+package dynamo
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/router/dynamo/request"
+	"heatsink/internal/rpc/wire"
+)
+
+// tableCalls are DynamoDB's calls about tables. Control decides them all.
+type tableCalls struct{ Backend }
+
+func (t tableCalls) addTo(s *Server) {
+	Handle(s, Operation{dynamoDB + "CreateTable", Admin, true}, t.create)
+	Handle(s, Operation{dynamoDB + "UpdateTable", Admin, true}, t.update)
+	Handle(s, Operation{dynamoDB + "DeleteTable", Admin, true}, t.delete)
+	Handle(s, Operation{dynamoDB + "DescribeTable", Describe, false}, t.describe)
+	Handle(s, Operation{dynamoDB + "ListTables", Anyone, false}, t.list)
+	Handle(s, Operation{dynamoDB + "TagResource", Admin, true}, t.tag)
+	Handle(s, Operation{dynamoDB + "UntagResource", Admin, true}, t.untag)
+	Handle(s, Operation{dynamoDB + "ListTagsOfResource", Describe, false}, t.listTags)
+	Handle(s, Operation{dynamoDB + "UpdateTimeToLive", Admin, true}, t.updateTimeToLive)
+	Handle(s, Operation{dynamoDB + "DescribeTimeToLive", Describe, false}, t.describeTimeToLive)
+	Handle(s, Operation{dynamoDB + "DescribeContinuousBackups", Describe, false}, t.describeBackups)
+}
+
+func (t tableCalls) find(ctx context.Context, name string) (*wire.Table, error) {
+	table, err := t.Control().DescribeTable(ctx, &wire.TableName{Name: name})
+	if status.Code(err) == codes.NotFound {
+		return nil, rejection(kindNotFound, "Requested resource not found: Table: "+name+" not found")
+	}
+	return table, err
+}
+
+func (t tableCalls) create(ctx context.Context, scope Scope, in *request.CreateTable) (any, error) {
+	table, err := in.Build()
+	if err != nil {
+		return nil, err
+	}
+	if table, err = t.Control().CreateTable(ctx, table); err != nil {
+		return nil, err
+	}
+	t.Forget(scope.Table) // an earlier table of this name
+	return Object{"TableDescription": description(table)}, nil
+}
+
+// A change is a call whose effect depends on the table as it is.
+type change interface {
+	Check() error
+	Build(*wire.Table) (*wire.TableUpdate, error)
+}
+
+func (t tableCalls) change(ctx context.Context, name string, in change) (*wire.Table, error) {
+	if err := in.Check(); err != nil {
+		return nil, err
+	}
+	table, err := t.find(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	update, err := in.Build(table)
+	if err != nil {
+		return nil, err
+	}
+	return t.Control().UpdateTable(ctx, update)
+}
+
+func (t tableCalls) update(ctx context.Context, scope Scope, in *request.UpdateTable) (any, error) {
+	table, err := t.change(ctx, scope.Table, in)
+	if err != nil {
+		return nil, err
+	}
+	return Object{"TableDescription": description(table)}, nil
+}
+
+func (t tableCalls) delete(ctx context.Context, scope Scope, _ *request.OnTable) (any, error) {
+	table, err := t.Control().DeleteTable(ctx, &wire.TableName{Name: scope.Table})
+	if err != nil {
+		return nil, err
+	}
+	t.Forget(scope.Table)
+	return Object{"TableDescription": description(table)}, nil
+}
+
+func (t tableCalls) describe(ctx context.Context, scope Scope, _ *request.OnTable) (any, error) {
+	table, err := t.find(ctx, scope.Table)
+	if err != nil {
+		return nil, err
+	}
+	return Object{"Table": description(table)}, nil
+}
+
+// list shows a key only the tables that its patterns match. Every key has one at least.
+func (t tableCalls) list(ctx context.Context, scope Scope, in *request.ListTables) (any, error) {
+	size, err := in.PageSize()
+	if err != nil {
+		return nil, err
+	}
+	page, err := t.Control().ListTables(ctx, &wire.ListTablesRequest{After: in.ExclusiveStartTableName, Limit: uint32(size), Patterns: scope.Caller.Tables})
+	if err != nil {
+		return nil, err
+	}
+	names := make([]string, len(page.Tables))
+	for i, table := range page.Tables {
+		names[i] = table.Name
+	}
+	if page.More {
+		return Object{"TableNames": names, "LastEvaluatedTableName": names[len(names)-1]}, nil
+	}
+	return Object{"TableNames": names}, nil
+}
+
+func (t tableCalls) tag(ctx context.Context, scope Scope, in *struct {
+	request.OnResource
+	Tags []request.Tag
+}) (any, error) {
+	tags, err := request.Tags(in.Tags)
+	if err == nil {
+		_, err = t.Control().UpdateTable(ctx, &wire.TableUpdate{Name: scope.Table, SetTags: tags})
+	}
+	return Object{}, err
+}
+
+func (t tableCalls) untag(ctx context.Context, scope Scope, in *struct {
+	request.OnResource
+	TagKeys []string
+}) (any, error) {
+	_, err := t.Control().UpdateTable(ctx, &wire.TableUpdate{Name: scope.Table, RemoveTags: in.TagKeys})
+	return Object{}, err
+}
+
+func (t tableCalls) listTags(ctx context.Context, scope Scope, _ *request.OnResource) (any, error) {
+	table, err := t.find(ctx, scope.Table)
+	tags := []request.Tag{}
+	for _, key := range slices.Sorted(maps.Keys(table.GetTags())) {
+		tags = append(tags, request.Tag{Key: key, Value: table.Tags[key]})
+	}
+	return Object{"Tags": tags}, err
+}
+
+func (t tableCalls) updateTimeToLive(ctx context.Context, scope Scope, in *request.UpdateTimeToLive) (any, error) {
+	_, err := t.change(ctx, scope.Table, in)
+	return Object{"TimeToLiveSpecification": in.TimeToLiveSpecification}, err
+}
+
+func (t tableCalls) describeTimeToLive(ctx context.Context, scope Scope, _ *request.OnTable) (any, error) {
+	table, err := t.find(ctx, scope.Table)
+	state := Object{"TimeToLiveStatus": "DISABLED"}
+	if attribute := table.GetTtlAttribute(); attribute != "" {
+		state = Object{"TimeToLiveStatus": "ENABLED", "AttributeName": attribute}
+	}
+	return Object{"TimeToLiveDescription": state}, err
+}
+
+// describeBackups says that there are none. Tools that manage tables ask this of every one.
+func (t tableCalls) describeBackups(ctx context.Context, scope Scope, _ *request.OnTable) (any, error) {
+	_, err := t.find(ctx, scope.Table)
+	return Object{"ContinuousBackupsDescription": Object{
+		"ContinuousBackupsStatus":        "DISABLED",
+		"PointInTimeRecoveryDescription": Object{"PointInTimeRecoveryStatus": "DISABLED"},
+	}}, err
+}
+
+// description returns DynamoDB's TableDescription.
+func description(table *wire.Table) Object {
+	var keys []request.KeySchemaElement
+	var definitions []request.AttributeDefinition
+	for i, key := range []*wire.KeyAttribute{table.PartitionKey, table.SortKey} {
+		if key != nil {
+			keys = append(keys, request.KeySchemaElement{AttributeName: key.Name, KeyType: [...]string{"HASH", "RANGE"}[i]})
+			definitions = append(definitions, request.AttributeDefinition{AttributeName: key.Name, AttributeType: key.Type})
+		}
+	}
+	d := Object{
+		"TableName":                 table.Name,
+		"TableArn":                  request.ARNPrefix + table.Name,
+		"TableId":                   keyspace.Format(table.Id),
+		"TableStatus":               table.Status.String(),
+		"CreationDateTime":          epochSeconds(table.CreatedMs),
+		"KeySchema":                 keys,
+		"AttributeDefinitions":      definitions,
+		"ItemCount":                 table.Items,
+		"TableSizeBytes":            table.Bytes,
+		"DeletionProtectionEnabled": table.DeletionProtection,
+	}
+	mode, read, write := request.Provisioned, table.Billing.GetReadUnits(), table.Billing.GetWriteUnits()
+	if table.Billing.GetPayPerRequest() {
+		mode, read, write = request.PayPerRequest, 0, 0
+		d["OnDemandThroughput"] = Object{"MaxReadRequestUnits": table.ReadBudget, "MaxWriteRequestUnits": table.WriteBudget}
+	}
+	d["BillingModeSummary"] = Object{"BillingMode": mode}
+	d["ProvisionedThroughput"] = Object{"ReadCapacityUnits": read, "WriteCapacityUnits": write, "NumberOfDecreasesToday": 0}
+	return d
+}
+
+func epochSeconds(ms int64) float64 { return float64(ms) / 1000 }

@@ -1,0 +1,182 @@
+// Package inspect holds the operator calls that only look: at the cluster, at its list
+// of tables, and at one table's heat. The console and the terminal show what they return.
+package inspect
+
+import (
+	"cmp"
+	"context"
+
+	"heatsink/internal/data/item"
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/fairness/heatmap"
+	"heatsink/internal/router/dynamo"
+	"heatsink/internal/router/dynamo/request"
+	"heatsink/internal/rpc/wire"
+)
+
+// The calls, as X-Amz-Target names them.
+const (
+	DescribeCluster = "Heatsink.DescribeCluster"
+	FindTables      = "Heatsink.FindTables"
+	DescribeHeat    = "Heatsink.DescribeHeat"
+)
+
+// MaxTables is the longest page of FindTables.
+const MaxTables = 1000
+
+const defaultTables, defaultKeys = 100, 20
+
+// AddCalls adds the calls to a front door.
+func AddCalls(door *dynamo.Server, backend dynamo.Backend) {
+	c := calls{backend}
+	dynamo.Handle(door, dynamo.Operation{Target: DescribeCluster, Needs: dynamo.Cluster}, c.describeCluster)
+	dynamo.Handle(door, dynamo.Operation{Target: FindTables, Needs: dynamo.Anyone}, c.findTables)
+	dynamo.Handle(door, dynamo.Operation{Target: DescribeHeat, Needs: dynamo.Admin}, c.describeHeat)
+}
+
+type calls struct{ dynamo.Backend }
+
+// A Cluster is the answer to DescribeCluster: what the elected control process knows.
+type Cluster struct {
+	Elected         string
+	Controls        []string
+	Ceiling         uint64
+	CanCreateTables bool
+
+	Tables, Partitions                        uint32
+	UnhealthyPartitions, LeaderlessPartitions uint32
+	Moves                                     uint32
+
+	Nodes   []Node
+	Waiting []string // some of what replicas are waiting for
+}
+
+// A Node is a storage node.
+type Node struct {
+	Address, Zone, Store string
+	State                string // up, down, lost, disk-full, draining or drained
+	Replicas, Leaders    uint32
+	Bytes                int64
+	Load                 float32 // units a second, admitted by its leaders
+	SilentSeconds        float64
+}
+
+func (c calls) describeCluster(ctx context.Context, _ dynamo.Scope, _ *struct{}) (any, error) {
+	s, err := c.Control().DescribeCluster(ctx, &wire.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	cluster := Cluster{
+		Elected: s.Elected, Controls: s.Controls, Ceiling: s.Ceiling, CanCreateTables: s.CanCreateTables,
+		Tables: s.Tables, Partitions: s.Partitions, UnhealthyPartitions: s.UnhealthyPartitions,
+		LeaderlessPartitions: s.LeaderlessPartitions, Moves: s.Moves, Nodes: []Node{}, Waiting: append([]string{}, s.Waiting...),
+	}
+	for _, n := range s.Nodes {
+		cluster.Nodes = append(cluster.Nodes, Node{
+			Address: n.Node.GetAddress(), Zone: n.Zone, Store: keyspace.Format(n.Node.GetStore()), State: stateOf(n),
+			Replicas: n.Replicas, Leaders: n.Leaders, Bytes: n.Bytes, Load: n.Load, SilentSeconds: float64(n.SilentMs) / 1000,
+		})
+	}
+	return cluster, nil
+}
+
+func stateOf(n *wire.NodeStatus) string {
+	switch {
+	case n.Draining && n.Replicas == 0:
+		return "drained"
+	case n.Lost:
+		return "lost"
+	case !n.Up:
+		return "down"
+	case n.DiskFull:
+		return "disk-full"
+	case n.Draining:
+		return "draining"
+	}
+	return "up"
+}
+
+// A Search is the input of FindTables. Every field may be left out.
+type Search struct {
+	Containing string
+	After      string // the last name of the page before
+	Limit      int
+	Busiest    bool // only tables with traffic, by load; there is no next page
+}
+
+// Tables is the answer to FindTables: a page of those that the caller's patterns match.
+type Tables struct {
+	Tables []Table
+	More   bool
+}
+
+// A Table is a line in the list. Its figures are as last reported to control.
+type Table struct {
+	Name, Status            string
+	ReadBudget, WriteBudget uint64
+	Partitions              uint32
+	Items, Bytes            int64
+	Load                    float32
+}
+
+func (c calls) findTables(ctx context.Context, scope dynamo.Scope, in *Search) (any, error) {
+	if in.Limit < 0 || in.Limit > MaxTables {
+		return nil, item.Invalidf("Limit must be from 1 to %d", MaxTables)
+	}
+	page := Tables{Tables: []Table{}}
+	list, err := c.Control().ListTables(ctx, &wire.ListTablesRequest{
+		After: in.After, Limit: uint32(cmp.Or(in.Limit, defaultTables)), Containing: in.Containing,
+		Patterns: scope.Caller.Tables, Busiest: in.Busiest,
+	})
+	for _, t := range list.GetTables() {
+		page.Tables = append(page.Tables, Table{
+			Name: t.Name, Status: t.Status.String(), ReadBudget: t.ReadBudget, WriteBudget: t.WriteBudget,
+			Partitions: t.Partitions, Items: t.Items, Bytes: t.Bytes, Load: t.Load,
+		})
+	}
+	page.More = list.GetMore()
+	return page, err
+}
+
+// A Look is the input of DescribeHeat.
+type Look struct {
+	request.OnTable
+	Since int64 // the first second wanted
+	Keys  int   // how many of the busiest
+}
+
+// Heat is the answer to DescribeHeat. Nodes record a table only while somebody keeps asking, so
+// the first answer has no seconds and no names. Names are data: they take the right to read, too.
+type Heat struct {
+	TableID string `json:"TableId"`
+	heatmap.Picture
+	Partitions []dynamo.Partition
+	Silent     []string // nodes that didn't answer, and whose traffic is missing
+}
+
+func (c calls) describeHeat(ctx context.Context, scope dynamo.Scope, in *Look) (any, error) {
+	if in.Keys < 0 || in.Keys > heatmap.MaxKeys {
+		return nil, item.Invalidf("Keys must be from 1 to %d", heatmap.MaxKeys)
+	}
+	deadline, _ := ctx.Deadline()
+	table, err := c.Table(scope.Table, deadline)
+	if err != nil {
+		return nil, err
+	}
+	statuses, err := table.Partitions(ctx) // first, so that the table knows its nodes
+	if err != nil {
+		return nil, err
+	}
+	q := &wire.HeatQuestion{WallMs: c.Clock().Now().UnixMilli(), Since: in.Since, Keys: uint32(cmp.Or(in.Keys, defaultKeys))}
+	reports, silent := table.Heat(ctx, q)
+	heat := Heat{
+		TableID: keyspace.Format(table.Meta().Id), Picture: heatmap.Merge(q, reports),
+		Partitions: dynamo.ShowPartitions(statuses), Silent: append([]string{}, silent...),
+	}
+	if !scope.Caller.Read {
+		for i := range heat.Keys {
+			heat.Keys[i].Name = ""
+		}
+	}
+	return heat, nil
+}

@@ -1,0 +1,49 @@
+// Package wire holds every message that crosses a socket or rests on a disk.
+//
+// A message that has been handed to another part of the program is never changed
+// again: whoever needs a different one clones it.
+//
+// Three things name a node. Its address is where it listens. Its store is one formatting of its
+// disk, so an emptied disk is a new store at an old address. Its boot is one run of its process.
+// A partition's Descriptor gives its range and members, and its generation orders descriptors.
+package wire
+
+//go:generate ./generate.sh
+
+import "heatsink/internal/data/keyspace"
+
+// Range returns the hashes that the partition holds.
+func (d *Descriptor) Range() keyspace.Range {
+	return keyspace.Range{First: d.First, Last: d.Last}
+}
+
+// Member returns the member with this replica ID, or nil.
+func (d *Descriptor) Member(replica uint64) *Member {
+	for _, m := range d.GetMembers() {
+		if m.Replica == replica {
+			return m
+		}
+	}
+	return nil
+}
+
+// MemberOn returns the member on this store, or nil.
+func (d *Descriptor) MemberOn(store uint64) *Member {
+	for _, m := range d.GetMembers() {
+		if m.Store == store {
+			return m
+		}
+	}
+	return nil
+}
+
+// Votes reports whether the member counts toward any quorum.
+func (m *Member) Votes() bool { return m != nil && m.Role != Member_LEARNER }
+
+// Supersedes reports whether r is newer than a route that overlaps it.
+func (r *Route) Supersedes(old *Route) bool {
+	if r.Desc.Generation != old.Desc.Generation {
+		return r.Desc.Generation > old.Desc.Generation
+	}
+	return r.Term > old.Term || r.Term == old.Term && r.Leader != 0 && old.Leader == 0
+}
