@@ -92,10 +92,10 @@ func (m *mesh) need(address string, hold time.Duration) {
 	m.track(func(now time.Duration) { m.tracker.Need(now, address, hold) })
 }
 
-func (m *mesh) support(address string) (epoch uint64, until time.Duration) {
+func (m *mesh) lease(address string) (epoch uint64, until time.Duration) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.tracker.Support(address)
+	return m.tracker.Lease(address)
 }
 
 func (m *mesh) wallClock(address string) int64 {

@@ -121,13 +121,13 @@ func (c *trio) leader() *node {
 	return nil
 }
 
-func (c *trio) handTo(heir *node) {
+func (c *trio) handTo(transferee *node) {
 	c.eventually("it leads", func() bool {
 		for _, n := range c.nodes {
-			c.admin(n, &wire.AdminOp{Kind: &wire.AdminOp_TransferToStore{TransferToStore: heir.self.Store}})
+			c.admin(n, &wire.AdminOp{Kind: &wire.AdminOp_TransferToStore{TransferToStore: transferee.self.Store}})
 		}
 		// Its own word is not enough: one that has just woken may not know yet that it was deposed.
-		own := c.status(heir)
+		own := c.status(transferee)
 		for _, n := range c.nodes {
 			if !c.status(n).GetRoute().EqualVT(own.GetRoute()) {
 				return false

@@ -96,7 +96,7 @@ func (s *snapshots) send(w *worker, snap *shard.Snapshot) {
 
 func (s *snapshots) stream(snap *shard.Snapshot) error {
 	// Without this, those queued for a node that has since died would each hold a slot until they timed out.
-	if _, until := s.node.mesh.support(snap.Address); until == 0 {
+	if _, until := s.node.mesh.lease(snap.Address); until == 0 {
 		return fmt.Errorf("%s is down", snap.Address)
 	}
 	ctx, progress, done := impatient(s.node.life)

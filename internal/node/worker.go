@@ -144,8 +144,8 @@ func (w *worker) Watch(address string, on bool) {
 
 func (w *worker) Need(address string, hold time.Duration) { w.node.mesh.need(address, hold) }
 
-func (w *worker) Support(address string) (epoch uint64, until time.Duration) {
-	return w.node.mesh.support(address)
+func (w *worker) Lease(address string) (epoch uint64, until time.Duration) {
+	return w.node.mesh.lease(address)
 }
 
 func (w *worker) WallClock(address string) int64 {

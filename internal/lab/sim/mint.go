@@ -11,7 +11,7 @@ import (
 const (
 	// rounding is what converting between two clocks can add to a stretch.
 	rounding = time.Microsecond
-	// longestPromise is for how long a node may count on a peer's support. It is restated here so that raising it fails.
+	// longestPromise is for how long a node may count on a peer's lease. It is restated here so that raising it fails.
 	longestPromise = 600 * ms
 )
 

@@ -235,7 +235,7 @@ func (k *worker) Progress() {}
 
 func (k *worker) Need(address string, hold time.Duration) { k.tracker.Need(k.now(), address, hold) }
 
-func (k *worker) Support(address string) (uint64, time.Duration) { return k.tracker.Support(address) }
+func (k *worker) Lease(address string) (uint64, time.Duration) { return k.tracker.Lease(address) }
 
 func (k *worker) WallClock(address string) int64 {
 	if address == k.self.Address {

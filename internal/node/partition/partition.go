@@ -11,9 +11,9 @@
 //
 //	Items     table hash key           → size, item
 //	Expiries  table hash key           → date                    (expiry.go)
-//	Requests  table volume hash name   → digest, units, result   (ledger.go)
+//	Requests  table volume hash name   → digest, units, result   (dedup.go)
 //
-// The ledger is the records of recent request IDs. A sweep is a command that does one short
+// Request IDs are recorded for deduplication. A sweep is a command that does one short
 // step of upkeep. The steps make up a census, which counts the items after a split has left
 // only an estimate, or a pass, which deletes those whose time to live is over.
 package partition

@@ -51,7 +51,7 @@ func untilChore(st *wire.PartitionState, clockMs uint64, wallMs int64) (ms int64
 		return 0, true
 	}
 	ms = math.MaxInt64
-	for _, volume := range st.Ledger.GetVolumes() {
+	for _, volume := range st.Dedup.GetVolumes() {
 		if volume.KeepUntilMs != 0 {
 			ms = min(ms, int64(volume.KeepUntilMs-clockMs))
 		}

@@ -7,12 +7,12 @@
 // The second fact also orders the runs of a node, whose boot IDs are random.
 //
 // A peer's epoch changes whenever a message between the two may have been lost, which is
-// the groups' cue to check on each other. Its support is its promise not to give this node
+// the groups' cue to check on each other. Its lease is its promise not to give this node
 // up before a stated time. A node has one Tracker, and each of its shards has a View of it.
 //
 // While neither has traffic that depends on the other, the pair rests: it makes one
 // round trip a second, and waits that much longer before it gives up. Promises stay
-// as short as ever, so a leader's support lapses between round trips, until it is needed.
+// as short as ever, so a leader's lease lapses between round trips, until it is needed.
 package peers
 
 import (
@@ -32,11 +32,11 @@ const (
 	restAfter = 900 * time.Millisecond
 	// restGrace is added to deadAfter while it rests.
 	restGrace = time.Second
-	// rousedDeadAfter is the most that is left of that once the rest ends. It must exceed supportTerm. A router
+	// rousedDeadAfter is the most that is left of that once the rest ends. It must exceed leaseTerm. A router
 	// may wait as long again before it asks a follower, and the two together bound a lone request's wait.
 	rousedDeadAfter = 700 * time.Millisecond
-	// supportTerm is the furthest ahead that a ping promises not to give its receiver up.
-	supportTerm = 600 * time.Millisecond
+	// leaseTerm is the furthest ahead that a ping promises not to give its receiver up.
+	leaseTerm = 600 * time.Millisecond
 	// A promise is trusted for nine tenths of its length, since clocks differ in rate.
 	rateMargin = 10
 	// lateTick is the delay that shows this node itself to have been paused or starved.
@@ -79,7 +79,7 @@ type peer struct {
 	since    time.Duration // an echo of anything earlier may come from a run that has ended
 	echoed   time.Duration // our latest stamp that came back
 	deadline time.Duration // when to give it up or, if that is done, to redial
-	support  time.Duration // until when it has promised not to give us up
+	lease    time.Duration // until when it has promised not to give us up
 	wallMs   int64
 
 	neededUntil time.Duration // by this side
@@ -132,7 +132,7 @@ func (t *Tracker) Watch(now time.Duration, address string, on bool) {
 	}
 }
 
-// Need says that there is traffic which depends on the peer. It renews support that is
+// Need says that there is traffic which depends on the peer. It renews a lease that is
 // running out, and keeps the pair from resting for the given time, which may be none.
 func (t *Tracker) Need(now time.Duration, address string, hold time.Duration) {
 	p := t.byName[address]
@@ -140,7 +140,7 @@ func (t *Tracker) Need(now time.Duration, address string, hold time.Duration) {
 		return
 	}
 	p.neededUntil = max(p.neededUntil, now+hold)
-	if p.resting && (hold > 0 || p.support < now+Interval) {
+	if p.resting && (hold > 0 || p.lease < now+Interval) {
 		p.pace(now)
 		t.pingOutOfTurn(now, p, true)
 	}
@@ -206,7 +206,7 @@ func (t *Tracker) Receive(now time.Duration, from *wire.Identity, ping *wire.Pin
 func (t *Tracker) roundTrip(now time.Duration, p *peer, from *wire.Identity, ping *wire.Ping) {
 	echo := time.Duration(ping.Echo)
 	if from.Boot != p.Boot {
-		p.Store, p.Boot, p.Alive, p.since, p.support = from.Store, from.Boot, false, now, 0
+		p.Store, p.Boot, p.Alive, p.since, p.lease = from.Store, from.Boot, false, now, 0
 		p.resting = false
 	}
 	if !p.Alive || echo > p.echoed {
@@ -214,7 +214,7 @@ func (t *Tracker) roundTrip(now time.Duration, p *peer, from *wire.Identity, pin
 	} else if !p.resting && echo >= p.pacedAt {
 		// It runs, but has heard nothing new. So its last echo was old news too, and the
 		// wait counts from the stamp, as far as that breaks no promise.
-		p.deadline = min(p.deadline, max(echo+deadAfter, now+supportTerm))
+		p.deadline = min(p.deadline, max(echo+deadAfter, now+leaseTerm))
 	}
 	if !p.Alive {
 		p.Alive = true
@@ -223,8 +223,8 @@ func (t *Tracker) roundTrip(now time.Duration, p *peer, from *wire.Identity, pin
 	if ping.Breaks != p.theirBreaks {
 		p.theirBreaks, p.Epoch = ping.Breaks, t.next()
 	}
-	promise := time.Duration(ping.Support)
-	p.support, p.wallMs = echo+promise-promise/rateMargin, ping.WallMs
+	promise := time.Duration(ping.Lease)
+	p.lease, p.wallMs = echo+promise-promise/rateMargin, ping.WallMs
 }
 
 // breakOff changes the epoch here, and with the next ping there.
@@ -253,7 +253,7 @@ func (t *Tracker) giveUp(now time.Duration, p *peer) {
 	p.deadline = now + redialEvery
 	t.env.HangUp(p.Address)
 	if p.Alive {
-		p.Alive, p.resting, p.support = false, false, 0
+		p.Alive, p.resting, p.lease = false, false, 0
 		t.breakOff(p)
 		t.env.Changed(p.Peer)
 	}
@@ -338,16 +338,16 @@ func (t *Tracker) ping(now time.Duration, p *peer, urgent bool) {
 		Needless: now >= p.neededUntil,
 	}
 	if acquainted {
-		// The peer counts from when it sent its ping, which was earlier, so its support ends first.
-		ping.Support = int64(min(p.deadline, now+supportTerm) - p.toEcho.arrived)
+		// The peer counts from when it sent its ping, which was earlier, so its lease ends first.
+		ping.Lease = int64(min(p.deadline, now+leaseTerm) - p.toEcho.arrived)
 	}
 	t.env.Ping(p.Address, ping)
 }
 
-// Support returns until when the peer is sure not to give this node up, and the epoch for which that holds.
-func (t *Tracker) Support(address string) (epoch uint64, until time.Duration) {
+// Lease returns until when the peer is sure not to give this node up, and the epoch for which that holds.
+func (t *Tracker) Lease(address string) (epoch uint64, until time.Duration) {
 	if p := t.byName[address]; p != nil {
-		return p.Epoch, p.support
+		return p.Epoch, p.lease
 	}
 	return 0, 0
 }

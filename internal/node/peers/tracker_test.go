@@ -141,8 +141,8 @@ func TestCalmCostsOnePingEachWayAndChangesNothing(t *testing.T) {
 	sees, sent := p.a.sees, p.a.sent
 	for range 1000 {
 		p.run(10 * ms)
-		if epoch, until := p.a.tracker.Support("b"); epoch != sees.Epoch || until < p.a.clock()+Interval {
-			t.Fatalf("at %v support is until %v, in epoch %d", p.a.clock(), until, epoch)
+		if epoch, until := p.a.tracker.Lease("b"); epoch != sees.Epoch || until < p.a.clock()+Interval {
+			t.Fatalf("at %v a lease is until %v, in epoch %d", p.a.clock(), until, epoch)
 		}
 	}
 	if p.a.sees != sees || p.a.sent-sent != 50 {
@@ -234,8 +234,8 @@ func TestAQuietPairMakesOneRoundTripASecond(t *testing.T) {
 	for range 10_000 {
 		p.run(10 * ms)
 		for _, e := range []*end{p.a, p.b} {
-			if _, until := e.tracker.Support(e.other().id.Address); e.clock()-until > 700*ms {
-				t.Fatalf("at %v support ran out at %v: its tokens would be forfeited", e.clock(), until)
+			if _, until := e.tracker.Lease(e.other().id.Address); e.clock()-until > 700*ms {
+				t.Fatalf("at %v a lease ran out at %v: its tokens would be forfeited", e.clock(), until)
 			}
 		}
 	}
@@ -268,12 +268,12 @@ func atEveryPhase(story func(*pair)) {
 	}
 }
 
-func TestSupportIsOneRoundTripAway(t *testing.T) {
+func TestALeaseIsOneRoundTripAway(t *testing.T) {
 	atEveryPhase(func(p *pair) {
 		p.a.need(0)
 		p.run(3 * ms)
-		if _, until := p.a.tracker.Support("b"); until < p.a.clock()+Interval/2 {
-			t.Fatalf("at %v support is until %v", p.a.clock(), until)
+		if _, until := p.a.tracker.Lease("b"); until < p.a.clock()+Interval/2 {
+			t.Fatalf("at %v a lease is until %v", p.a.clock(), until)
 		}
 	})
 }
@@ -315,7 +315,7 @@ func TestChangesOfPaceAccuseNobody(t *testing.T) {
 	}
 }
 
-// Under any mix of delays, cuts, pauses and restarts: support is never claimed from a run that has given
+// Under any mix of delays, cuts, pauses and restarts: a lease is never claimed from a run that has given
 // the claimant up, a boot once replaced never returns, and the two find each other when the faults end.
 func TestPromisesHoldUnderRandomFaults(t *testing.T) { testPromises(t, newPair, disturb) }
 
@@ -338,7 +338,7 @@ func testPromises(t *testing.T, newPair func() *pair, disturb func(*rand.Rand, *
 				for range rng.IntN(1500) {
 					boot := p.a.sees.Boot
 					p.run(ms)
-					if _, until := p.a.tracker.Support("b"); until > p.a.clock() && p.a.sees.Boot == p.b.id.Boot && !p.b.sees.Alive {
+					if _, until := p.a.tracker.Lease("b"); until > p.a.clock() && p.a.sees.Boot == p.b.id.Boot && !p.b.sees.Alive {
 						t.Fatalf("at %v a counts on b until %v, but b has given it up", p.a.clock(), until)
 					}
 					if p.a.sees.Boot < boot {

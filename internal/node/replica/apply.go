@@ -15,7 +15,7 @@ import (
 func (r *Replica) apply(now time.Duration, entries []*raftpb.Entry) {
 	for _, e := range entries {
 		r.state.Applied, r.state.AppliedTerm = e.GetIndex(), e.GetTerm()
-		own := r.office != nil && e.GetTerm() == r.term
+		own := r.lead != nil && e.GetTerm() == r.term
 		switch {
 		case e.GetType() != raftpb.EntryNormal:
 			r.applyMembership(now, e)
@@ -25,9 +25,9 @@ func (r *Replica) apply(now time.Duration, entries []*raftpb.Entry) {
 			if took, outcome := r.applyCommand(cmd); own {
 				r.owner.Applied(cmd, took, outcome)
 			}
-		case own && !r.office.established:
-			r.office.established = true
-			r.office.clockOrigin = now - time.Duration(r.state.ClockMs)*time.Millisecond
+		case own && !r.lead.established:
+			r.lead.established = true
+			r.lead.clockOrigin = now - time.Duration(r.state.ClockMs)*time.Millisecond
 		}
 		if r.removal != nil {
 			return
@@ -87,7 +87,7 @@ func (r *Replica) mustSplitFirst(later *wire.Descriptor) bool {
 		if term, err := r.log.Term(split.Index); err != nil || term != split.Term || split.Index <= r.state.GetApplied() {
 			continue
 		}
-		if r.office != nil { // its successor committed it
+		if r.lead != nil { // its successor committed it
 			r.adoptTerm(r.term + 1)
 		} else {
 			r.commitTo(split.Index)
@@ -107,8 +107,8 @@ func (r *Replica) commitTo(index uint64) {
 
 func (r *Replica) trimLog() {
 	wanted, limit := uint64(math.MaxUint64), r.host.LogLimits().Bytes
-	if r.office != nil {
-		for _, f := range r.office.followers {
+	if r.lead != nil {
+		for _, f := range r.lead.followers {
 			wanted = min(wanted, f.match)
 			if f.snapshotting {
 				limit = maxLogBytesInSnapshot

@@ -4,7 +4,7 @@
 // of replicas, nearly all idle, so nodes watch each other and replicas stay silent:
 // a follower campaigns only when its leader's node is found dead or restarted
 // (election.go), and a leader sends heartbeats only to a follower that has fallen
-// behind (office.go). A busy node is therefore never mistaken for a dead one.
+// behind (leader.go). A busy node is therefore never mistaken for a dead one.
 //
 // Any disk may be an old copy of itself, so a replica that was not conceived in this
 // run of its node takes no part until the other voters have told it what it may
@@ -12,12 +12,12 @@
 //
 // # Terms
 //
-//   - A replica is hollow while it knows that it is a member, and may vote, but has no data.
+//   - A replica is uninitialized while it knows that it is a member, and may vote, but has no data.
 //   - The founder of a new group leads it without an election (life.go).
-//   - An office is one term of one leader. It is established once it has applied all that
+//   - A leader is established once it has applied all that
 //     earlier leaders committed, and stranded while it is out of touch with its majority.
-//   - A handover passes the office to an heir.
-//   - A follower supports its leader for as long as its node has promised not to give the leader's
+//   - A transfer passes leadership to a transferee.
+//   - A follower grants its leader a lease for as long as its node has promised not to give the leader's
 //     node up for dead. Only the minting of tokens relies on that. A leader that doubts a
 //     follower stops counting on it until it has answered again.
 //   - An inquiry asks a replica what it knows of the group, and a testimony answers. The voters

@@ -22,15 +22,15 @@ const (
 	insistFor = 500 * time.Millisecond
 	// A follower asks to lead, and a leader agrees, at most this often: one router that is
 	// cut off from some nodes must not keep a group changing hands.
-	pleaInterval = 2 * time.Second
+	transferRequestInterval = 2 * time.Second
 )
 
 // A search paces a replica that knows no leader.
 type search struct {
-	due      time.Duration // zero while a leader is known
-	retry    time.Duration
-	nextPlea time.Duration
-	insisted time.Duration // when it first did, on its turn; or zero
+	due                 time.Duration // zero while a leader is known
+	retry               time.Duration
+	nextTransferRequest time.Duration
+	insisted            time.Duration // when it first did, on its turn; or zero
 }
 
 func (r *Replica) restartSearch(now, after time.Duration) {
@@ -65,7 +65,7 @@ func (r *Replica) followUp(now time.Duration) {
 		desc := r.Descriptor()
 		r.strangers = slices.DeleteFunc(r.strangers, func(m *wire.Member) bool { return m.Replica < desc.GetNextReplica() })
 	}
-	if r.office != nil {
+	if r.lead != nil {
 		r.search.due = 0
 		r.finishVetting()
 		r.scheduleInspection(now)
@@ -92,7 +92,7 @@ func (r *Replica) followUp(now time.Duration) {
 
 func (r *Replica) forgetLeader() {
 	must(r.raft.ForgetLeader())
-	if r.office == nil {
+	if r.lead == nil {
 		r.leader = 0
 	}
 }
@@ -127,7 +127,7 @@ func (r *Replica) considerCandidate(now time.Duration, from uint64, m *wire.Raft
 	if theirTerm > r.raft.BasicStatus().GetTerm() {
 		// Somebody has already left our leader's term, and so a majority was ready to. If we are
 		// that leader this may be the only sign: every member that we know of may be gone.
-		if r.forgetLeader(); r.office != nil {
+		if r.forgetLeader(); r.lead != nil {
 			r.adoptTerm(theirTerm)
 		}
 	}
@@ -160,7 +160,7 @@ func (r *Replica) mayInsist(now time.Duration) bool {
 
 // hearSeeker acts on the sign that another replica knows no leader.
 func (r *Replica) hearSeeker(now time.Duration, from uint64) {
-	if f := r.office.follower(from); f != nil {
+	if f := r.lead.follower(from); f != nil {
 		r.doubt(now, f)
 	} else if from == r.leader {
 		r.forgetLeader()
@@ -173,10 +173,10 @@ func (r *Replica) PeerChanged(now time.Duration, was, is Peer) {
 		if m.Address != is.Address {
 			continue
 		}
-		if m.Replica == r.pledge.petitioner { // nothing may be heard from a run that has ended
-			r.pledge.petition = nil
+		if m.Replica == r.grant.deferredFrom { // nothing may be heard from a run that has ended
+			r.grant.deferred = nil
 		}
-		switch f := r.office.follower(m.Replica); {
+		switch f := r.lead.follower(m.Replica); {
 		case f != nil:
 			r.doubt(now, f)
 		case m.Replica == r.leader && was.Boot != 0 && was.Boot != is.Boot:
@@ -186,7 +186,7 @@ func (r *Replica) PeerChanged(now time.Duration, was, is Peer) {
 		}
 	}
 	// A new group's first connections are no reason to stop waiting for its founder.
-	if r.office != nil || !is.Alive || !r.vetted() || r.log.last.index != firstIndex {
+	if r.lead != nil || !is.Alive || !r.vetted() || r.log.last.index != firstIndex {
 		r.Reconsider(now)
 	}
 }
@@ -194,8 +194,8 @@ func (r *Replica) PeerChanged(now time.Duration, was, is Peer) {
 // Reconsider makes the replica look again at whatever it was waiting for.
 func (r *Replica) Reconsider(now time.Duration) {
 	switch {
-	case r.office != nil:
-		r.govern(now)
+	case r.lead != nil:
+		r.advanceMembership(now)
 	case !r.vetted():
 		r.restartSearch(now, 0)
 	case r.leader == 0:
@@ -203,16 +203,16 @@ func (r *Replica) Reconsider(now time.Duration) {
 	}
 }
 
-// Plead asks the leader to hand over, on behalf of a router that can reach this replica and not that one.
-func (r *Replica) Plead(now time.Duration) {
-	if r.office == nil && r.leader != 0 && now >= r.search.nextPlea && r.mayCampaign() && r.host.MayLead() {
-		r.search.nextPlea = now + pleaInterval
+// RequestTransfer asks the leader to hand over, on behalf of a router that can reach this replica and not that one.
+func (r *Replica) RequestTransfer(now time.Duration) {
+	if r.lead == nil && r.leader != 0 && now >= r.search.nextTransferRequest && r.mayCampaign() && r.host.MayLead() {
+		r.search.nextTransferRequest = now + transferRequestInterval
 		r.raft.TransferLeader(r.id)
 	}
 }
 
-func (r *Replica) considerPlea(now time.Duration, from uint64) {
-	if r.office != nil && now >= r.office.since+pleaInterval {
+func (r *Replica) considerTransferRequest(now time.Duration, from uint64) {
+	if r.lead != nil && now >= r.lead.since+transferRequestInterval {
 		r.Transfer(now, from)
 	}
 }

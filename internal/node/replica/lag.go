@@ -20,7 +20,7 @@ func (r *Replica) overtaken() bool { return r.commit > r.state.Applied && len(r.
 // diskHoldsUp reports, at an inspection, whether the partition would be better off under another leader.
 // The followers must have shown themselves much faster: where all disks are slow, nothing moves.
 func (r *Replica) diskHoldsUp(now time.Duration) bool {
-	l := &r.office.lag
+	l := &r.lead.lag
 	if !r.overtaken() {
 		*l = lag{}
 		return false

@@ -80,8 +80,8 @@ func Load(now time.Duration, host Host, owner Owner, s Stored, trusted bool) *Re
 	return r
 }
 
-// Hollow starts a replica of which this store knows only that somebody is writing to it.
-func Hollow(now time.Duration, host Host, owner Owner, name Name) *Replica {
+// Uninitialized starts a replica of which this store knows only that somebody is writing to it.
+func Uninitialized(now time.Duration, host Host, owner Owner, name Name) *Replica {
 	r := start(host, owner, name, &wire.ReplicaRecord{Replica: name.Replica}, nil)
 	r.beginVetting()
 	r.restartSearch(now, 0)
@@ -89,18 +89,18 @@ func Hollow(now time.Duration, host Host, owner Owner, name Name) *Replica {
 }
 
 // Create starts this store's replica of a new partition, from a new table or from a split.
-// It takes the place of hollow, if there is one, and keeps that one's promises.
+// It takes the place of uninitialized, if there is one, and keeps that one's promises.
 //
 // The first member founds the group: it leads at once. If that is the leader of
 // parent, it mints on from the split once a follower has answered, so a split costs no tokens.
-func Create(now time.Duration, host Host, owner Owner, state *wire.PartitionState, hollow, parent *Replica) *Replica {
+func Create(now time.Duration, host Host, owner Owner, state *wire.PartitionState, uninitialized, parent *Replica) *Replica {
 	me := state.Desc.MemberOn(host.Self().Store)
 	state.Applied, state.AppliedTerm = firstIndex, firstTerm
 	record := &wire.ReplicaRecord{Replica: me.Replica, Term: founderTerm, Truncated: firstIndex, TruncatedTerm: firstTerm}
 	// Only in the run that conceived it: an earlier one may have led already, and forgotten.
 	founder := me == state.Desc.Members[0] && me.Boot == host.Self().Boot
-	if hollow != nil && hollow.log.record.Term > founderTerm {
-		record.Term, record.Vote, founder = hollow.log.record.Term, hollow.log.record.Vote, false
+	if uninitialized != nil && uninitialized.log.record.Term > founderTerm {
+		record.Term, record.Vote, founder = uninitialized.log.record.Term, uninitialized.log.record.Vote, false
 	}
 	host.Batch().Set(recordKey(state.Desc.Table, state.Desc.Id, kindRecord), marshal(record))
 	if founder {
@@ -127,9 +127,9 @@ func (r *Replica) found(now time.Duration, parent *Replica) {
 		}
 	}
 	r.term, r.leader = founderTerm, r.id
-	r.takeOffice(now)
-	if parent != nil && parent.office != nil {
-		r.office.inherited = min(parent.SupportedUntil(), parent.office.wholeAt)
+	r.becomeLeader(now)
+	if parent != nil && parent.lead != nil {
+		r.lead.inherited = min(parent.LeaseUntil(), parent.lead.wholeAt)
 	}
 }
 
@@ -165,7 +165,7 @@ func (r *Replica) Destroy(tombstone *wire.Tombstone) {
 	batch.Delete(recordKey(r.table, r.partition, kindRecord))
 	batch.Delete(recordKey(r.table, r.partition, kindState))
 	batch.Set(recordKey(r.table, r.partition, kindTombstone), marshal(tombstone))
-	r.removal, r.office = tombstone, nil
+	r.removal, r.lead = tombstone, nil
 }
 
 // Discard deletes the data in a partition's range.
@@ -175,8 +175,8 @@ func Discard(w store.Writer, state *wire.PartitionState) {
 	}
 }
 
-// Buried returns the tombstone that forbids a replica on this store, or nil.
-func Buried(disk store.Reader, name Name) *wire.Tombstone {
+// FindTombstone returns the tombstone that forbids a replica on this store, or nil.
+func FindTombstone(disk store.Reader, name Name) *wire.Tombstone {
 	value, ok := disk.Get(recordKey(name.Table, name.Partition, kindTombstone))
 	if !ok {
 		return nil

@@ -69,10 +69,10 @@ func (r *Replica) memberAs(role wire.Member_Role) *wire.Member {
 }
 
 // mayChange allows one change to the descriptor at a time.
-func (r *Replica) mayChange() bool { return r.Serving() && r.state.Applied >= r.office.changing }
+func (r *Replica) mayChange() bool { return r.Serving() && r.state.Applied >= r.lead.changing }
 
-// govern takes the next step that the group's membership calls for, if any.
-func (r *Replica) govern(now time.Duration) {
+// advanceMembership takes the next step that the group's membership calls for, if any.
+func (r *Replica) advanceMembership(now time.Duration) {
 	if !r.mayChange() {
 		return
 	}
@@ -100,7 +100,7 @@ func (r *Replica) refillEmptied(now time.Duration) {
 }
 
 func (r *Replica) settleLearner(now time.Duration, learner *wire.Member) {
-	f, peer := r.office.follower(learner.Replica), r.host.Peer(learner.Address)
+	f, peer := r.lead.follower(learner.Replica), r.host.Peer(learner.Address)
 	if r.alive(learner) && !f.full() {
 		f.lastSeen = now
 	}
@@ -124,10 +124,10 @@ func (r *Replica) leaveJoint(now time.Duration, leaver *wire.Member) {
 	if leaver.Replica == r.id {
 		// The newcomer is asked first: whoever moved the leader's replica meant its load to go there.
 		// It ignores the request until it knows that it votes.
-		newcomer := r.office.follower(r.memberAs(wire.Member_INCOMING).Replica)
+		newcomer := r.lead.follower(r.memberAs(wire.Member_INCOMING).Replica)
 		if !r.caughtUp(newcomer) || now < newcomer.nextOffer {
-			r.Abdicate(now)
-		} else if newcomer.commit >= r.office.urgent {
+			r.TransferToAny(now)
+		} else if newcomer.commit >= r.lead.urgent {
 			r.Transfer(now, newcomer.id)
 		}
 		return
@@ -143,15 +143,15 @@ func change(kind raftpb.ConfChangeType, replica uint64) *raftpb.ConfChangeSingle
 	return &raftpb.ConfChangeSingle{Type: &kind, NodeId: &replica}
 }
 
-// proposeMembership may come to nothing. If so the descriptor stays as it was, and govern tries again.
+// proposeMembership may come to nothing. If so the descriptor stays as it was, and advanceMembership tries again.
 func (r *Replica) proposeMembership(next *wire.Descriptor, how raftpb.ConfChangeTransition, changes ...*raftpb.ConfChangeSingle) {
 	cc := &raftpb.ConfChangeV2{Changes: changes, Context: marshal(next)}
 	if how != raftpb.ConfChangeTransitionAuto {
 		cc.Transition = &how
 	}
 	if r.raft.ProposeConfChange(cc) == nil {
-		r.office.proposed++
-		r.office.changing, r.office.urgent = r.office.proposed, r.office.proposed
+		r.lead.proposed++
+		r.lead.changing, r.lead.urgent = r.lead.proposed, r.lead.proposed
 	}
 }
 
@@ -166,19 +166,19 @@ func (r *Replica) applyMembership(now time.Duration, e *raftpb.Entry) {
 		return
 	}
 	for _, m := range r.state.Desc.Members {
-		if r.office != nil && next.Member(m.Replica) == nil { // it will get no more entries, not even this one's commit
+		if r.lead != nil && next.Member(m.Replica) == nil { // it will get no more entries, not even this one's commit
 			r.sendTestimony(m.Replica, &wire.Testimony{Desc: next})
 		}
 	}
 	r.state.Desc = next
 	r.raft.ApplyConfChange(cc)
-	if r.office == nil {
+	if r.lead == nil {
 		return
 	}
 	if next.Member(r.id).Votes() {
 		r.enrolFollowers(now)
 	} else {
-		r.leaveOffice()
+		r.stepDown()
 		r.leader = 0
 	}
 }
@@ -240,7 +240,7 @@ func (r *Replica) Split(now time.Duration, proposal uint64, plan split.Plan) err
 	if !r.Propose(now, &wire.Command{Proposal: proposal, Kind: &wire.Command_Split{Split: cmd}}) {
 		return errBusy
 	}
-	r.office.changing, r.office.split = r.office.proposed, r.office.proposed
+	r.lead.changing, r.lead.split = r.lead.proposed, r.lead.proposed
 	return nil
 }
 

@@ -19,7 +19,7 @@ func (r *Replica) Receive(now time.Duration, from *wire.Identity, m *wire.PeerMe
 			r.Prove(t.Desc)
 			return
 		}
-		r.host.Send(from.Address, Rebuff(from, m, desc))
+		r.host.Send(from.Address, RemovalNotice(from, m, desc))
 		return
 	}
 	r.meet(m.From, from)
@@ -71,8 +71,8 @@ func (r *Replica) contact(replica uint64) *wire.Member {
 	return nil
 }
 
-// Rebuff answers a message from or to a removed replica with the descriptor that removed it.
-func Rebuff(from *wire.Identity, m *wire.PeerMessage, proof *wire.Descriptor) *wire.PeerMessage {
+// RemovalNotice answers a message from or to a removed replica with the descriptor that removed it.
+func RemovalNotice(from *wire.Identity, m *wire.PeerMessage, proof *wire.Descriptor) *wire.PeerMessage {
 	return &wire.PeerMessage{
 		Table: m.Table, Partition: m.Partition, From: m.To, To: m.From, ToStore: from.Store,
 		Kind: &wire.PeerMessage_Testimony{Testimony: &wire.Testimony{Nonce: m.GetInquiry().GetNonce(), Desc: proof}},
@@ -97,7 +97,7 @@ func (r *Replica) receiveRaft(now time.Duration, from uint64, m *wire.RaftMessag
 			r.adoptTerm(m.Term + 1) // see misremembered
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		if r.office != nil && m.Term == r.term {
+		if r.lead != nil && m.Term == r.term {
 			r.hearFollower(from, m)
 		}
 	case raftpb.MsgTimeoutNow:
@@ -106,14 +106,14 @@ func (r *Replica) receiveRaft(now time.Duration, from uint64, m *wire.RaftMessag
 			return
 		}
 	case raftpb.MsgTransferLeader:
-		r.considerPlea(now, from)
+		r.considerTransferRequest(now, from)
 		return
 	case raftpb.MsgApp, raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 	default: // a read from one that has just stopped leading; the router will bring it itself
 		return
 	}
 	if fromLeader(raftpb.MessageType(m.Type)) {
-		r.renewPledge(m)
+		r.renewGrant(m)
 	}
 	in := messageFromWire(from, r.id, m)
 	if m.Fullness < r.host.Fullness() {
@@ -131,7 +131,7 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 	out.Round = r.roundOf(m)
 	if isAnswer(m.GetType()) {
 		out.Commit, out.Fullness = r.commit, r.host.Fullness()
-	} else if f := r.office.follower(m.GetTo()); f != nil {
+	} else if f := r.lead.follower(m.GetTo()); f != nil {
 		out.Fullness = f.fullness
 	}
 	r.send(m.GetTo(), &wire.PeerMessage{Kind: &wire.PeerMessage_Raft{Raft: out}})

@@ -25,9 +25,9 @@ func (p Peer) known() bool { return p.Address != "" }
 // A Neighbourhood answers a replica's questions about other nodes.
 type Neighbourhood interface {
 	Peer(address string) Peer
-	// Support returns until when the peer is sure not to give this node up for dead,
+	// Lease returns until when the peer is sure not to give this node up for dead,
 	// and the Epoch for which that holds.
-	Support(address string) (epoch uint64, until time.Duration)
+	Lease(address string) (epoch uint64, until time.Duration)
 	// Lost reports whether an operator has declared the store lost for good.
 	Lost(store uint64) bool
 }

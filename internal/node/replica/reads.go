@@ -31,21 +31,21 @@ func (q *reads) stuck() bool {
 
 // ReadRound returns the round that a strong read arriving now must wait for. The leader must be Serving.
 func (r *Replica) ReadRound() uint64 {
-	r.office.reads.wanted = true
-	return r.office.reads.started + 1
+	r.lead.reads.wanted = true
+	return r.lead.reads.started + 1
 }
 
 func (r *Replica) startReadRound() {
-	if q := &r.office.reads; q.wanted {
+	if q := &r.lead.reads; q.wanted {
 		q.wanted = false
 		q.started++
-		// The term tells this round from one of an earlier office that Raft still remembers.
+		// The term tells this round from one of an earlier term that Raft still remembers.
 		r.raft.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), r.term), q.started))
 	}
 }
 
 func (r *Replica) confirmReads(states []raft.ReadState) {
-	q := &r.office.reads
+	q := &r.lead.reads
 	for _, s := range states {
 		if binary.BigEndian.Uint64(s.RequestCtx) == r.term {
 			q.confirmed = binary.BigEndian.Uint64(s.RequestCtx[8:])

@@ -66,7 +66,7 @@ type Replica struct {
 	table, partition uint64
 	id               uint64
 
-	// state is nil while the replica is hollow: it knows that it is a member, and
+	// state is nil while the replica is uninitialized: it knows that it is a member, and
 	// may vote, but waits for a snapshot or a split to give it data.
 	state *wire.PartitionState
 	log   *raftLog
@@ -74,10 +74,10 @@ type Replica struct {
 
 	term, leader, commit uint64 // as of the last Flush
 
-	vetting *vetting // nil once nothing that it may have forgotten can matter
-	pledge  pledge   // to the leader that it follows
-	search  search   // for a leader, while none is known
-	office  *office  // nil unless it leads
+	vetting *vetting     // nil once nothing that it may have forgotten can matter
+	grant   grant        // to the leader that it follows
+	search  search       // for a leader, while none is known
+	lead    *leaderState // nil unless it leads
 
 	unsynced  []unsynced
 	inquiries []inquiry      // to answer at the next Flush
@@ -136,7 +136,7 @@ func start(host Host, owner Owner, name Name, record *wire.ReplicaRecord, state 
 // Name returns the replica's name.
 func (r *Replica) Name() Name { return Name{r.table, r.partition, r.id} }
 
-// State returns the applied state, or nil while the replica is hollow. It changes in place.
+// State returns the applied state, or nil while the replica is uninitialized. It changes in place.
 func (r *Replica) State() *wire.PartitionState { return r.state }
 
 // Descriptor returns the newest descriptor that the replica has applied or heard of, or nil.
@@ -164,7 +164,7 @@ func (r *Replica) Flush(now time.Duration) (more bool) {
 	if due := r.Due(); due != 0 && due <= now {
 		r.wake(now)
 	}
-	if r.office != nil {
+	if r.lead != nil {
 		r.startReadRound()
 	}
 	// The first pass takes in what arrived; the others, what was proposed on applying it.
@@ -174,8 +174,8 @@ func (r *Replica) Flush(now time.Duration) (more bool) {
 			break
 		}
 		r.handleReady(now, r.raft.Ready())
-		if r.office != nil {
-			r.govern(now)
+		if r.lead != nil {
+			r.advanceMembership(now)
 		}
 	}
 	if r.removal != nil {
@@ -188,14 +188,14 @@ func (r *Replica) Flush(now time.Duration) (more bool) {
 
 // Due returns when Flush must next be called even if nothing arrives, or zero.
 func (r *Replica) Due() time.Duration {
-	if r.office != nil {
-		return r.office.due
+	if r.lead != nil {
+		return r.lead.due
 	}
 	return r.search.due
 }
 
 func (r *Replica) wake(now time.Duration) {
-	if r.office != nil {
+	if r.lead != nil {
 		r.inspect(now)
 	} else if r.raft.BasicStatus().Lead == raft.None { // one accepted since the last Flush is about to count on this replica
 		r.seekLeader(now)
@@ -204,8 +204,8 @@ func (r *Replica) wake(now time.Duration) {
 
 func (r *Replica) handleReady(now time.Duration, rd raft.Ready) {
 	term := r.term
-	if r.office != nil && !r.dividing() {
-		r.office.wholeAt = now
+	if r.lead != nil && !r.dividing() {
+		r.lead.wholeAt = now
 	}
 	if rd.HardState != nil {
 		r.term, r.commit = rd.GetTerm(), rd.GetCommit()
@@ -216,11 +216,11 @@ func (r *Replica) handleReady(now time.Duration, rd raft.Ready) {
 		// A Ready shows no change if a founder is deposed before its first, or a leader is forgotten and accepted again between two.
 		r.leader = r.raft.BasicStatus().Lead
 	}
-	if r.office != nil && (r.leader != r.id || r.term != term) {
-		r.leaveOffice()
+	if r.lead != nil && (r.leader != r.id || r.term != term) {
+		r.stepDown()
 	}
-	if r.office == nil && r.leader == r.id {
-		r.takeOffice(now)
+	if r.lead == nil && r.leader == r.id {
+		r.becomeLeader(now)
 	}
 	for _, m := range rd.Messages {
 		switch m.GetType() {
@@ -235,7 +235,7 @@ func (r *Replica) handleReady(now time.Duration, rd raft.Ready) {
 			r.sendRaft(m)
 		}
 	}
-	if r.office != nil {
+	if r.lead != nil {
 		r.confirmReads(rd.ReadStates)
 	}
 }

@@ -25,7 +25,7 @@ const snapshotRetry = 200 * time.Millisecond
 type failures struct{ first, last time.Duration }
 
 func (r *Replica) requestSnapshot(now time.Duration, to uint64) {
-	switch f := r.office.follower(to); {
+	switch f := r.lead.follower(to); {
 	case f == nil || f.snapshotting:
 	case f.failures.last != 0 && now < f.failures.last+snapshotRetry:
 		r.raft.ReportSnapshot(to, raft.SnapshotFailure)
@@ -38,7 +38,7 @@ func (r *Replica) requestSnapshot(now time.Duration, to uint64) {
 // SnapshotFor returns the header of a snapshot of the present state, and where to send it,
 // or nil if the follower no longer wants one.
 func (r *Replica) SnapshotFor(follower uint64) (h *wire.SnapshotHeader, address string) {
-	if f := r.office.follower(follower); f == nil || !f.snapshotting {
+	if f := r.lead.follower(follower); f == nil || !f.snapshotting {
 		return nil, ""
 	}
 	to := r.state.Desc.Member(follower)
@@ -49,7 +49,7 @@ func (r *Replica) SnapshotFor(follower uint64) (h *wire.SnapshotHeader, address 
 
 // SnapshotSent ends what Owner.Lagging began.
 func (r *Replica) SnapshotSent(now time.Duration, h *wire.SnapshotHeader, ok bool) {
-	f := r.office.follower(h.To)
+	f := r.lead.follower(h.To)
 	if f == nil || h.Term != r.term {
 		return
 	}

@@ -124,7 +124,7 @@ func (r *Replica) silentWitnesses() []*wire.Member {
 	})
 }
 
-// floor is the position that a candidate's log must reach for this replica to support it.
+// floor is the position that a candidate's log must reach for this replica to vote for it.
 func (r *Replica) floor() (floor position) {
 	if r.vetting == nil {
 		return floor
@@ -157,7 +157,7 @@ func (r *Replica) inquireOfAll() {
 }
 
 func (r *Replica) receiveInquiry(now time.Duration, from uint64, q *wire.Inquiry) {
-	if r.office != nil && q.LaterTerm > r.term {
+	if r.lead != nil && q.LaterTerm > r.term {
 		r.adoptTerm(q.LaterTerm)
 		r.restartSearch(now, candidateGrace) // the asker is about to vote for that term's candidate
 	} else if r.leader == 0 {
@@ -179,13 +179,13 @@ func (r *Replica) testify() {
 		return // the descriptor may be about to change, and with it the witnesses
 	}
 	for _, q := range r.inquiries {
-		t := &wire.Testimony{Nonce: q.nonce, Desc: r.Descriptor(), Term: r.term, Leading: r.office != nil}
+		t := &wire.Testimony{Nonce: q.nonce, Desc: r.Descriptor(), Term: r.term, Leading: r.lead != nil}
 		// A learner can't campaign, so a floor at its log might be one that nobody can reach.
 		// Until it knows itself a voter, the old voters hold whatever it helped to commit.
 		if r.state.GetDesc().Member(r.id).Votes() {
 			t.LastTerm, t.LastIndex = r.log.last.term, r.log.last.index
 		}
-		if f := r.office.follower(q.from); f != nil {
+		if f := r.lead.follower(q.from); f != nil {
 			t.MatchIndex = f.match
 			t.MatchTerm, _ = r.log.Term(f.match) // zero if cut off
 		}
@@ -220,7 +220,7 @@ func (r *Replica) receiveTestimony(now time.Duration, from uint64, t *wire.Testi
 		v.heard = newer(v.heard, t.Desc)
 	}
 	news := r.Descriptor().GetGeneration() > known.GetGeneration()
-	if (first || news) && r.office == nil {
+	if (first || news) && r.lead == nil {
 		v.passed = false // the witnesses that it passed with may not have been the right ones
 	}
 	if news {

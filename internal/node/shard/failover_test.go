@@ -325,7 +325,7 @@ func TestSweepsGoOnWhenEveryDiskIsFull(t *testing.T) {
 	st.do(st.increment(1))
 	st.tell(Conditions{Disk: wire.Fullness_FULL}, st.names...)
 	st.run(12 * time.Minute)
-	if ledger := st.holder("a", 1).replica.State().Ledger; ledger.Volumes[ledger.Open].KeepUntilMs != 0 {
+	if dedup := st.holder("a", 1).replica.State().Dedup; dedup.Volumes[dedup.Open].KeepUntilMs != 0 {
 		t.Error("old request IDs still take room")
 	}
 }
@@ -523,7 +523,7 @@ func (st *stage) minters() (names []string) {
 	return names
 }
 
-// An heir is elected by voters who have promised the old leader their support, and whose nodes go on renewing it.
+// A transferee is elected by voters who have granted the old leader a lease, and whose nodes go on renewing it.
 func TestLeaderThatMissesTheEndOfItsHandoverMintsNoMore(t *testing.T) {
 	isOffer := func(m *wire.PeerMessage) bool { return m.GetRaft().GetType() == int32(raftpb.MsgTimeoutNow) }
 	handOver := func(st *stage) {
@@ -541,7 +541,7 @@ func TestLeaderThatMissesTheEndOfItsHandoverMintsNoMore(t *testing.T) {
 		handOver(st)
 		wantOnlyTheHeir(st)
 	})
-	t.Run("its offer is taken after it was called off, by an heir that it can't hear", func(t *testing.T) {
+	t.Run("its offer is taken after it was called off, by a transferee that it can't hear", func(t *testing.T) {
 		st := newStage(t, "a", "b", "c")
 		var offer *wire.PeerMessage
 		st.drop = func(from, to string, m *wire.PeerMessage) bool {

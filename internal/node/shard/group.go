@@ -17,7 +17,7 @@ type group struct {
 	replica *replica.Replica
 	lead    *leadership // nil unless it leads
 
-	held     *keyspace.Range // under which the table finds it; nil while it is hollow
+	held     *keyspace.Range // under which the table finds it; nil while it is uninitialized
 	watching []string
 	ticket   uint64 // the latest sync that it is listed as waiting for
 	waiting  bool   // it is counted in Stats.Waiting

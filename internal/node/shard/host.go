@@ -54,8 +54,8 @@ func (h *host) LogLimits() replica.LogLimits {
 	return cmp.Or(h.cfg.LogLimits, replica.DefaultLogLimits)
 }
 
-func (h *host) Support(address string) (epoch uint64, until time.Duration) {
-	return h.cfg.Env.Support(address)
+func (h *host) Lease(address string) (epoch uint64, until time.Duration) {
+	return h.cfg.Env.Lease(address)
 }
 
 func (h *host) Peer(address string) replica.Peer {

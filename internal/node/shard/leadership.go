@@ -204,7 +204,7 @@ func (l *leadership) review() {
 	case !l.admitting && r.Established():
 		l.admitting, l.generation = true, st.Desc.Generation
 		admission.Configure(l.s.now, st.Settings)
-		// Its predecessor has stopped minting: it needed the support of a voter who has since elected this one.
+		// Its predecessor has stopped minting: it needed a lease from a voter who has since elected this one.
 		admission.Lead(l.s.now, st.Desc, l.s.now, st.Debt)
 		l.choresAt(l.s.now)
 	case l.admitting && l.generation != st.Desc.Generation:
@@ -263,11 +263,11 @@ func (l *leadership) end() {
 
 func (l *leadership) choresAt(at time.Duration) { l.choresDue = earliest(l.choresDue, max(at, 1)) }
 
-// abdicate reports whether a handover has begun. Either way it is looked at again.
-func (l *leadership) abdicate(again time.Duration) bool {
+// transferToAny reports whether a handover has begun. Either way it is looked at again.
+func (l *leadership) transferToAny(again time.Duration) bool {
 	l.s.agenda.add(l.g)
 	l.choresAt(l.s.now + again)
-	return l.g.replica.Abdicate(l.s.now)
+	return l.g.replica.TransferToAny(l.s.now)
 }
 
 // doChores does what no request asks for.
@@ -280,11 +280,11 @@ func (l *leadership) doChores() {
 		l.choresAt(now + choreRetry)
 		return
 	case l.s.host.conditions.Stopping:
-		l.abdicate(choreRetry)
+		l.transferToAny(choreRetry)
 		return
 	case !l.s.host.MayLead():
 		// If every disk is full it goes on, since sweeps make room.
-		if l.abdicate(choreDelay) || !r.HasRoom(wire.Fullness_SPENT) {
+		if l.transferToAny(choreDelay) || !r.HasRoom(wire.Fullness_SPENT) {
 			return
 		}
 	}

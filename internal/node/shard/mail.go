@@ -52,7 +52,7 @@ func (s *Shard) Deliver(now time.Duration, from *wire.Identity, m *wire.PeerMess
 	}
 	if m.ToStore != s.cfg.Self.Store {
 		if m.GetInquiry() != nil {
-			s.host.Send(from.Address, replica.Rebuff(from, m, s.newestDescriptor(m.Table, m.Partition)))
+			s.host.Send(from.Address, replica.RemovalNotice(from, m, s.newestDescriptor(m.Table, m.Partition)))
 		}
 		return
 	}
@@ -68,7 +68,7 @@ func (s *Shard) newestDescriptor(table, partition uint64) *wire.Descriptor {
 	if g := s.group(table, partition); g != nil && g.replica.Descriptor() != nil {
 		return g.replica.Descriptor()
 	}
-	return replica.Buried(s.host.Reader(), replica.Name{Table: table, Partition: partition}).GetProof()
+	return replica.FindTombstone(s.host.Reader(), replica.Name{Table: table, Partition: partition}).GetProof()
 }
 
 func (g *group) receive(from *wire.Identity, m *wire.PeerMessage) {
@@ -77,7 +77,7 @@ func (g *group) receive(from *wire.Identity, m *wire.PeerMessage) {
 }
 
 func (s *Shard) deliverToAbsent(from *wire.Identity, m *wire.PeerMessage) {
-	tombstone := replica.Buried(s.host.Reader(), addressee(m))
+	tombstone := replica.FindTombstone(s.host.Reader(), addressee(m))
 	switch g := s.group(m.Table, m.Partition); {
 	case m.GetTestimony() != nil:
 	case g != nil && g.name.Replica < m.To:
@@ -85,7 +85,7 @@ func (s *Shard) deliverToAbsent(from *wire.Identity, m *wire.PeerMessage) {
 		s.agenda.add(g)
 	case g != nil && tombstone == nil: // an empty answer would pass for that of one who has promised nothing
 	case tombstone != nil || m.GetInquiry() != nil:
-		s.host.Send(from.Address, replica.Rebuff(from, m, tombstone.GetProof()))
+		s.host.Send(from.Address, replica.RemovalNotice(from, m, tombstone.GetProof()))
 	case len(s.early.letters) < maxEarlyMail && s.early.bytes < maxEarlyMailBytes:
 		s.early.letters = append(s.early.letters, letter{s.now + earlyMailPatience, from, m})
 		s.early.bytes += m.SizeVT()
@@ -113,12 +113,12 @@ func (s *Shard) outdated(l letter) bool {
 	return boot != 0 && boot != l.from.Boot
 }
 
-// openEarlyMail starts a hollow replica for each message that has waited in vain.
+// openEarlyMail starts an uninitialized replica for each message that has waited in vain.
 // An outdated one starts none: that replica would hear nothing, and know nobody to ask.
 func (s *Shard) openEarlyMail() {
 	for len(s.early.letters) > 0 && s.early.next() <= s.now {
 		if first := s.early.letters[0]; !s.outdated(first) {
-			if g := s.hollow(addressee(first.m)); g != nil {
+			if g := s.uninitialized(addressee(first.m)); g != nil {
 				s.deliverEarlyMail(g)
 				continue
 			}
@@ -128,10 +128,10 @@ func (s *Shard) openEarlyMail() {
 	}
 }
 
-// hollow starts a replica with no state, or returns nil if that name's time has passed or has yet to come.
-func (s *Shard) hollow(name replica.Name) *group {
-	if s.dropped(name.Table) || replica.Buried(s.host.Reader(), name) != nil || s.group(name.Table, name.Partition) != nil {
+// uninitialized starts a replica with no state, or returns nil if that name's time has passed or has yet to come.
+func (s *Shard) uninitialized(name replica.Name) *group {
+	if s.dropped(name.Table) || replica.FindTombstone(s.host.Reader(), name) != nil || s.group(name.Table, name.Partition) != nil {
 		return nil
 	}
-	return s.add(name, func(g *group) *replica.Replica { return replica.Hollow(s.now, s.host, g, name) })
+	return s.add(name, func(g *group) *replica.Replica { return replica.Uninitialized(s.now, s.host, g, name) })
 }

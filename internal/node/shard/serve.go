@@ -55,7 +55,7 @@ func (s *Shard) route(c *call) {
 		s.reply(c, &wire.Reply{Status: wire.Reply_NO_TABLE}, 0)
 	case !g.leads():
 		if g != nil && c.req.LeaderUnreachable {
-			g.replica.Plead(s.now)
+			g.replica.RequestTransfer(s.now)
 			s.agenda.add(g)
 		}
 		s.reply(c, &wire.Reply{Status: wire.Reply_MISADDRESSED}, 0)
@@ -227,7 +227,7 @@ type gatekeeper struct{ s *Shard }
 
 func (k gatekeeper) MintUntil(table, partition uint64) time.Duration {
 	if g := k.s.group(table, partition); g.leads() {
-		return g.replica.SupportedUntil()
+		return g.replica.LeaseUntil()
 	}
 	return 0
 }

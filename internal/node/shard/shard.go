@@ -19,11 +19,11 @@ type Env interface {
 	Send(address string, m *wire.PeerMessage)
 	// Watch says whether this shard needs PeerChanged for the address, starting with what is known now.
 	Watch(address string, on bool)
-	// Need says that traffic depends on a watched node: its support should be renewed, and
+	// Need says that traffic depends on a watched node: its lease should be renewed, and
 	// for the given time, which may be none, its silence should be noticed as soon as can be.
 	Need(address string, hold time.Duration)
-	// Support is that of replica.Neighbourhood.
-	Support(address string) (epoch uint64, until time.Duration)
+	// Lease is that of replica.Neighbourhood.
+	Lease(address string) (epoch uint64, until time.Duration)
 	// WallClock returns the Unix milliseconds that a node last reported, or zero.
 	// For this node's own address it returns the present time.
 	WallClock(address string) int64

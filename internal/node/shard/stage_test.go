@@ -184,7 +184,7 @@ func (a *actor) Need(address string, hold time.Duration) {
 	a.needs = append(a.needs, fmt.Sprint(address, " ", hold))
 }
 
-func (a *actor) Support(address string) (uint64, time.Duration) {
+func (a *actor) Lease(address string) (uint64, time.Duration) {
 	p := a.shard.host.Peer(address)
 	if !p.Alive {
 		return p.Epoch, 0

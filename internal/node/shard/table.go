@@ -149,18 +149,18 @@ func (s *Shard) create(state *wire.PartitionState, parent *replica.Replica) *gro
 		return nil
 	}
 	name := replica.Name{Table: state.Desc.Table, Partition: state.Desc.Id, Replica: me.Replica}
-	if replica.Buried(s.host.Reader(), name) != nil {
+	if replica.FindTombstone(s.host.Reader(), name) != nil {
 		return nil
 	}
-	var hollow *replica.Replica
+	var uninitialized *replica.Replica
 	if g := s.group(name.Table, name.Partition); g != nil {
 		if g.name != name || g.replica.State() != nil {
 			return nil
 		}
-		hollow = g.replica
+		uninitialized = g.replica
 		defer g.retire() // after its successor watches the same peers
 	}
-	g := s.add(name, func(g *group) *replica.Replica { return replica.Create(s.now, s.host, g, state, hollow, parent) })
+	g := s.add(name, func(g *group) *replica.Replica { return replica.Create(s.now, s.host, g, state, uninitialized, parent) })
 	s.deliverEarlyMail(g)
 	return g
 }

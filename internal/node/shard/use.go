@@ -32,7 +32,7 @@ func (s *Shard) noteRequest(req *wire.Request) {
 }
 
 // noteUse takes a request or a call for tokens, and reports whether the table is busy.
-// Any of its leaders here may have minted the tokens, so all of them need their support.
+// Any of its leaders here may have minted the tokens, so all of them need their leases.
 func (s *Shard) noteUse(t *table) (busy bool) {
 	busy = t.use.last != 0 && s.now-t.use.last < busyGap
 	if t.use.last = s.now; busy && s.now-t.use.renewed >= renewWatch {

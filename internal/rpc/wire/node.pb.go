@@ -140,8 +140,8 @@ type Ping struct {
 	Stamp         int64                  `protobuf:"varint,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	EchoBoot      uint64                 `protobuf:"fixed64,2,opt,name=echo_boot,json=echoBoot,proto3" json:"echo_boot,omitempty"` // the run whose stamp is echoed
 	Echo          int64                  `protobuf:"varint,3,opt,name=echo,proto3" json:"echo,omitempty"`
-	Support       int64                  `protobuf:"varint,4,opt,name=support,proto3" json:"support,omitempty"` // for so long after the echoed ping arrived, the sender won't give its sender up
-	Breaks        uint64                 `protobuf:"varint,5,opt,name=breaks,proto3" json:"breaks,omitempty"`   // changes when the sender gives the receiver up, takes it back, or loses a message to it
+	Lease         int64                  `protobuf:"varint,4,opt,name=lease,proto3" json:"lease,omitempty"`   // for so long after the echoed ping arrived, the sender won't give its sender up
+	Breaks        uint64                 `protobuf:"varint,5,opt,name=breaks,proto3" json:"breaks,omitempty"` // changes when the sender gives the receiver up, takes it back, or loses a message to it
 	WallMs        int64                  `protobuf:"varint,6,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`
 	Watching      bool                   `protobuf:"varint,7,opt,name=watching,proto3" json:"watching,omitempty"` // the sender shares a group with the receiver
 	Urgent        bool                   `protobuf:"varint,8,opt,name=urgent,proto3" json:"urgent,omitempty"`     // answer at once
@@ -201,9 +201,9 @@ func (x *Ping) GetEcho() int64 {
 	return 0
 }
 
-func (x *Ping) GetSupport() int64 {
+func (x *Ping) GetLease() int64 {
 	if x != nil {
-		return x.Support
+		return x.Lease
 	}
 	return 0
 }
@@ -1718,12 +1718,12 @@ const file_node_proto_rawDesc = "" +
 	"\bIdentity\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x06R\x05store\x12\x12\n" +
-	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xe8\x01\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xe4\x01\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12\x1b\n" +
 	"\techo_boot\x18\x02 \x01(\x06R\bechoBoot\x12\x12\n" +
-	"\x04echo\x18\x03 \x01(\x03R\x04echo\x12\x18\n" +
-	"\asupport\x18\x04 \x01(\x03R\asupport\x12\x16\n" +
+	"\x04echo\x18\x03 \x01(\x03R\x04echo\x12\x14\n" +
+	"\x05lease\x18\x04 \x01(\x03R\x05lease\x12\x16\n" +
 	"\x06breaks\x18\x05 \x01(\x04R\x06breaks\x12\x17\n" +
 	"\awall_ms\x18\x06 \x01(\x03R\x06wallMs\x12\x1a\n" +
 	"\bwatching\x18\a \x01(\bR\bwatching\x12\x16\n" +

@@ -48,7 +48,7 @@ func (m *Ping) CloneVT() *Ping {
 	r.Stamp = m.Stamp
 	r.EchoBoot = m.EchoBoot
 	r.Echo = m.Echo
-	r.Support = m.Support
+	r.Lease = m.Lease
 	r.Breaks = m.Breaks
 	r.WallMs = m.WallMs
 	r.Watching = m.Watching
@@ -657,7 +657,7 @@ func (this *Ping) EqualVT(that *Ping) bool {
 	if this.Echo != that.Echo {
 		return false
 	}
-	if this.Support != that.Support {
+	if this.Lease != that.Lease {
 		return false
 	}
 	if this.Breaks != that.Breaks {
@@ -1812,8 +1812,8 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if m.Support != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Support))
+	if m.Lease != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lease))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -3308,8 +3308,8 @@ func (m *Ping) SizeVT() (n int) {
 	if m.Echo != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Echo))
 	}
-	if m.Support != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Support))
+	if m.Lease != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Lease))
 	}
 	if m.Breaks != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Breaks))
@@ -4132,9 +4132,9 @@ func (m *Ping) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Support", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Lease", wireType)
 			}
-			m.Support = 0
+			m.Lease = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4144,7 +4144,7 @@ func (m *Ping) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Support |= int64(b&0x7F) << shift
+				m.Lease |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

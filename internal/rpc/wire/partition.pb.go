@@ -509,7 +509,7 @@ type PartitionState struct {
 	Bytes         int64                  `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`                    // of items; an estimate while there is a census
 	Items         int64                  `protobuf:"varint,7,opt,name=items,proto3" json:"items,omitempty"`
 	Debt          uint32                 `protobuf:"varint,20,opt,name=debt,proto3" json:"debt,omitempty"` // as of the last write
-	Ledger        *Ledger                `protobuf:"bytes,21,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	Dedup         *Dedup                 `protobuf:"bytes,21,opt,name=dedup,proto3" json:"dedup,omitempty"`
 	Census        *Census                `protobuf:"bytes,22,opt,name=census,proto3" json:"census,omitempty"` // absent when none is under way
 	Expiry        *Expiry                `protobuf:"bytes,23,opt,name=expiry,proto3" json:"expiry,omitempty"` // absent when items never expire
 	unknownFields protoimpl.UnknownFields
@@ -602,9 +602,9 @@ func (x *PartitionState) GetDebt() uint32 {
 	return 0
 }
 
-func (x *PartitionState) GetLedger() *Ledger {
+func (x *PartitionState) GetDedup() *Dedup {
 	if x != nil {
-		return x.Ledger
+		return x.Dedup
 	}
 	return nil
 }
@@ -623,10 +623,10 @@ func (x *PartitionState) GetExpiry() *Expiry {
 	return nil
 }
 
-// A Ledger describes the records of request IDs, which are kept in two volumes.
-type Ledger struct {
+// A Dedup describes the records of request IDs, which are kept in two volumes.
+type Dedup struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
-	Volumes         []*Ledger_Volume       `protobuf:"bytes,1,rep,name=volumes,proto3" json:"volumes,omitempty"`
+	Volumes         []*Dedup_Volume        `protobuf:"bytes,1,rep,name=volumes,proto3" json:"volumes,omitempty"`
 	Open            uint32                 `protobuf:"varint,2,opt,name=open,proto3" json:"open,omitempty"` // the volume that takes new records
 	OpenedMs        uint64                 `protobuf:"varint,3,opt,name=opened_ms,json=openedMs,proto3" json:"opened_ms,omitempty"`
 	ForgottenUuidMs uint64                 `protobuf:"varint,4,opt,name=forgotten_uuid_ms,json=forgottenUuidMs,proto3" json:"forgotten_uuid_ms,omitempty"` // the latest date of a UUIDv7 whose record is gone
@@ -634,20 +634,20 @@ type Ledger struct {
 	sizeCache       protoimpl.SizeCache
 }
 
-func (x *Ledger) Reset() {
-	*x = Ledger{}
+func (x *Dedup) Reset() {
+	*x = Dedup{}
 	mi := &file_partition_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Ledger) String() string {
+func (x *Dedup) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Ledger) ProtoMessage() {}
+func (*Dedup) ProtoMessage() {}
 
-func (x *Ledger) ProtoReflect() protoreflect.Message {
+func (x *Dedup) ProtoReflect() protoreflect.Message {
 	mi := &file_partition_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -659,33 +659,33 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
-func (*Ledger) Descriptor() ([]byte, []int) {
+// Deprecated: Use Dedup.ProtoReflect.Descriptor instead.
+func (*Dedup) Descriptor() ([]byte, []int) {
 	return file_partition_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Ledger) GetVolumes() []*Ledger_Volume {
+func (x *Dedup) GetVolumes() []*Dedup_Volume {
 	if x != nil {
 		return x.Volumes
 	}
 	return nil
 }
 
-func (x *Ledger) GetOpen() uint32 {
+func (x *Dedup) GetOpen() uint32 {
 	if x != nil {
 		return x.Open
 	}
 	return 0
 }
 
-func (x *Ledger) GetOpenedMs() uint64 {
+func (x *Dedup) GetOpenedMs() uint64 {
 	if x != nil {
 		return x.OpenedMs
 	}
 	return 0
 }
 
-func (x *Ledger) GetForgottenUuidMs() uint64 {
+func (x *Dedup) GetForgottenUuidMs() uint64 {
 	if x != nil {
 		return x.ForgottenUuidMs
 	}
@@ -1253,7 +1253,7 @@ func (x *SweepCommand) GetWallMs() int64 {
 	return 0
 }
 
-type Ledger_Volume struct {
+type Dedup_Volume struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	KeepUntilMs   uint64                 `protobuf:"varint,1,opt,name=keep_until_ms,json=keepUntilMs,proto3" json:"keep_until_ms,omitempty"`    // by the partition's clock; zero if it is empty
 	NewestUuidMs  uint64                 `protobuf:"varint,2,opt,name=newest_uuid_ms,json=newestUuidMs,proto3" json:"newest_uuid_ms,omitempty"` // the latest date of a UUIDv7 in it
@@ -1261,20 +1261,20 @@ type Ledger_Volume struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Ledger_Volume) Reset() {
-	*x = Ledger_Volume{}
+func (x *Dedup_Volume) Reset() {
+	*x = Dedup_Volume{}
 	mi := &file_partition_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Ledger_Volume) String() string {
+func (x *Dedup_Volume) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Ledger_Volume) ProtoMessage() {}
+func (*Dedup_Volume) ProtoMessage() {}
 
-func (x *Ledger_Volume) ProtoReflect() protoreflect.Message {
+func (x *Dedup_Volume) ProtoReflect() protoreflect.Message {
 	mi := &file_partition_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1286,19 +1286,19 @@ func (x *Ledger_Volume) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Ledger_Volume.ProtoReflect.Descriptor instead.
-func (*Ledger_Volume) Descriptor() ([]byte, []int) {
+// Deprecated: Use Dedup_Volume.ProtoReflect.Descriptor instead.
+func (*Dedup_Volume) Descriptor() ([]byte, []int) {
 	return file_partition_proto_rawDescGZIP(), []int{6, 0}
 }
 
-func (x *Ledger_Volume) GetKeepUntilMs() uint64 {
+func (x *Dedup_Volume) GetKeepUntilMs() uint64 {
 	if x != nil {
 		return x.KeepUntilMs
 	}
 	return 0
 }
 
-func (x *Ledger_Volume) GetNewestUuidMs() uint64 {
+func (x *Dedup_Volume) GetNewestUuidMs() uint64 {
 	if x != nil {
 		return x.NewestUuidMs
 	}
@@ -1355,7 +1355,7 @@ const file_partition_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05hosts\x18\x03 \x03(\tR\x05hosts\x12\x1d\n" +
 	"\n" +
-	"pool_homes\x18\x04 \x03(\tR\tpoolHomes\"\x95\x03\n" +
+	"pool_homes\x18\x04 \x03(\tR\tpoolHomes\"\x92\x03\n" +
 	"\x0ePartitionState\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x12\x18\n" +
@@ -1364,12 +1364,12 @@ const file_partition_proto_rawDesc = "" +
 	"\bclock_ms\x18\x05 \x01(\x04R\aclockMs\x12\x14\n" +
 	"\x05bytes\x18\x06 \x01(\x03R\x05bytes\x12\x14\n" +
 	"\x05items\x18\a \x01(\x03R\x05items\x12\x12\n" +
-	"\x04debt\x18\x14 \x01(\rR\x04debt\x12+\n" +
-	"\x06ledger\x18\x15 \x01(\v2\x13.heatsink.v1.LedgerR\x06ledger\x12+\n" +
+	"\x04debt\x18\x14 \x01(\rR\x04debt\x12(\n" +
+	"\x05dedup\x18\x15 \x01(\v2\x12.heatsink.v1.DedupR\x05dedup\x12+\n" +
 	"\x06census\x18\x16 \x01(\v2\x13.heatsink.v1.CensusR\x06census\x12+\n" +
-	"\x06expiry\x18\x17 \x01(\v2\x13.heatsink.v1.ExpiryR\x06expiryJ\x04\b\b\x10\t\"\xef\x01\n" +
-	"\x06Ledger\x124\n" +
-	"\avolumes\x18\x01 \x03(\v2\x1a.heatsink.v1.Ledger.VolumeR\avolumes\x12\x12\n" +
+	"\x06expiry\x18\x17 \x01(\v2\x13.heatsink.v1.ExpiryR\x06expiryJ\x04\b\b\x10\t\"\xed\x01\n" +
+	"\x05Dedup\x123\n" +
+	"\avolumes\x18\x01 \x03(\v2\x19.heatsink.v1.Dedup.VolumeR\avolumes\x12\x12\n" +
 	"\x04open\x18\x02 \x01(\rR\x04open\x12\x1b\n" +
 	"\topened_ms\x18\x03 \x01(\x04R\bopenedMs\x12*\n" +
 	"\x11forgotten_uuid_ms\x18\x04 \x01(\x04R\x0fforgottenUuidMs\x1aR\n" +
@@ -1443,7 +1443,7 @@ var file_partition_proto_goTypes = []any{
 	(*Settings)(nil),       // 4: heatsink.v1.Settings
 	(*Directory)(nil),      // 5: heatsink.v1.Directory
 	(*PartitionState)(nil), // 6: heatsink.v1.PartitionState
-	(*Ledger)(nil),         // 7: heatsink.v1.Ledger
+	(*Dedup)(nil),          // 7: heatsink.v1.Dedup
 	(*Census)(nil),         // 8: heatsink.v1.Census
 	(*Expiry)(nil),         // 9: heatsink.v1.Expiry
 	(*Command)(nil),        // 10: heatsink.v1.Command
@@ -1451,7 +1451,7 @@ var file_partition_proto_goTypes = []any{
 	(*SplitCommand)(nil),   // 12: heatsink.v1.SplitCommand
 	(*CreditCommand)(nil),  // 13: heatsink.v1.CreditCommand
 	(*SweepCommand)(nil),   // 14: heatsink.v1.SweepCommand
-	(*Ledger_Volume)(nil),  // 15: heatsink.v1.Ledger.Volume
+	(*Dedup_Volume)(nil),   // 15: heatsink.v1.Dedup.Volume
 }
 var file_partition_proto_depIdxs = []int32{
 	3,  // 0: heatsink.v1.Descriptor.members:type_name -> heatsink.v1.Member
@@ -1459,10 +1459,10 @@ var file_partition_proto_depIdxs = []int32{
 	0,  // 2: heatsink.v1.Member.role:type_name -> heatsink.v1.Member.Role
 	1,  // 3: heatsink.v1.PartitionState.desc:type_name -> heatsink.v1.Descriptor
 	4,  // 4: heatsink.v1.PartitionState.settings:type_name -> heatsink.v1.Settings
-	7,  // 5: heatsink.v1.PartitionState.ledger:type_name -> heatsink.v1.Ledger
+	7,  // 5: heatsink.v1.PartitionState.dedup:type_name -> heatsink.v1.Dedup
 	8,  // 6: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
 	9,  // 7: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
-	15, // 8: heatsink.v1.Ledger.volumes:type_name -> heatsink.v1.Ledger.Volume
+	15, // 8: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
 	11, // 9: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
 	12, // 10: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
 	4,  // 11: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings

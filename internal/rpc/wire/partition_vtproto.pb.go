@@ -162,7 +162,7 @@ func (m *PartitionState) CloneVT() *PartitionState {
 	r.Bytes = m.Bytes
 	r.Items = m.Items
 	r.Debt = m.Debt
-	r.Ledger = m.Ledger.CloneVT()
+	r.Dedup = m.Dedup.CloneVT()
 	r.Census = m.Census.CloneVT()
 	r.Expiry = m.Expiry.CloneVT()
 	if len(m.unknownFields) > 0 {
@@ -176,11 +176,11 @@ func (m *PartitionState) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Ledger_Volume) CloneVT() *Ledger_Volume {
+func (m *Dedup_Volume) CloneVT() *Dedup_Volume {
 	if m == nil {
-		return (*Ledger_Volume)(nil)
+		return (*Dedup_Volume)(nil)
 	}
-	r := new(Ledger_Volume)
+	r := new(Dedup_Volume)
 	r.KeepUntilMs = m.KeepUntilMs
 	r.NewestUuidMs = m.NewestUuidMs
 	if len(m.unknownFields) > 0 {
@@ -190,20 +190,20 @@ func (m *Ledger_Volume) CloneVT() *Ledger_Volume {
 	return r
 }
 
-func (m *Ledger_Volume) CloneMessageVT() proto.Message {
+func (m *Dedup_Volume) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Ledger) CloneVT() *Ledger {
+func (m *Dedup) CloneVT() *Dedup {
 	if m == nil {
-		return (*Ledger)(nil)
+		return (*Dedup)(nil)
 	}
-	r := new(Ledger)
+	r := new(Dedup)
 	r.Open = m.Open
 	r.OpenedMs = m.OpenedMs
 	r.ForgottenUuidMs = m.ForgottenUuidMs
 	if rhs := m.Volumes; rhs != nil {
-		tmpContainer := make([]*Ledger_Volume, len(rhs))
+		tmpContainer := make([]*Dedup_Volume, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -216,7 +216,7 @@ func (m *Ledger) CloneVT() *Ledger {
 	return r
 }
 
-func (m *Ledger) CloneMessageVT() proto.Message {
+func (m *Dedup) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -669,7 +669,7 @@ func (this *PartitionState) EqualVT(that *PartitionState) bool {
 	if this.Debt != that.Debt {
 		return false
 	}
-	if !this.Ledger.EqualVT(that.Ledger) {
+	if !this.Dedup.EqualVT(that.Dedup) {
 		return false
 	}
 	if !this.Census.EqualVT(that.Census) {
@@ -688,7 +688,7 @@ func (this *PartitionState) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Ledger_Volume) EqualVT(that *Ledger_Volume) bool {
+func (this *Dedup_Volume) EqualVT(that *Dedup_Volume) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -703,14 +703,14 @@ func (this *Ledger_Volume) EqualVT(that *Ledger_Volume) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Ledger_Volume) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Ledger_Volume)
+func (this *Dedup_Volume) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Dedup_Volume)
 	if !ok {
 		return false
 	}
 	return this.EqualVT(that)
 }
-func (this *Ledger) EqualVT(that *Ledger) bool {
+func (this *Dedup) EqualVT(that *Dedup) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -723,10 +723,10 @@ func (this *Ledger) EqualVT(that *Ledger) bool {
 		vy := that.Volumes[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &Ledger_Volume{}
+				p = &Dedup_Volume{}
 			}
 			if q == nil {
-				q = &Ledger_Volume{}
+				q = &Dedup_Volume{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -745,8 +745,8 @@ func (this *Ledger) EqualVT(that *Ledger) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Ledger) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Ledger)
+func (this *Dedup) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Dedup)
 	if !ok {
 		return false
 	}
@@ -1498,8 +1498,8 @@ func (m *PartitionState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
-	if m.Ledger != nil {
-		size, err := m.Ledger.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Dedup != nil {
+		size, err := m.Dedup.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1565,7 +1565,7 @@ func (m *PartitionState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Ledger_Volume) MarshalVT() (dAtA []byte, err error) {
+func (m *Dedup_Volume) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1578,12 +1578,12 @@ func (m *Ledger_Volume) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Ledger_Volume) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Dedup_Volume) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Ledger_Volume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Dedup_Volume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1608,7 +1608,7 @@ func (m *Ledger_Volume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Ledger) MarshalVT() (dAtA []byte, err error) {
+func (m *Dedup) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1621,12 +1621,12 @@ func (m *Ledger) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Ledger) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Dedup) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Ledger) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Dedup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2343,8 +2343,8 @@ func (m *PartitionState) SizeVT() (n int) {
 	if m.Debt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Debt))
 	}
-	if m.Ledger != nil {
-		l = m.Ledger.SizeVT()
+	if m.Dedup != nil {
+		l = m.Dedup.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Census != nil {
@@ -2359,7 +2359,7 @@ func (m *PartitionState) SizeVT() (n int) {
 	return n
 }
 
-func (m *Ledger_Volume) SizeVT() (n int) {
+func (m *Dedup_Volume) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2375,7 +2375,7 @@ func (m *Ledger_Volume) SizeVT() (n int) {
 	return n
 }
 
-func (m *Ledger) SizeVT() (n int) {
+func (m *Dedup) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3665,7 +3665,7 @@ func (m *PartitionState) UnmarshalVT(dAtA []byte) error {
 			}
 		case 21:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Ledger", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Dedup", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3692,10 +3692,10 @@ func (m *PartitionState) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Ledger == nil {
-				m.Ledger = &Ledger{}
+			if m.Dedup == nil {
+				m.Dedup = &Dedup{}
 			}
-			if err := m.Ledger.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Dedup.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3793,7 +3793,7 @@ func (m *PartitionState) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Ledger_Volume) UnmarshalVT(dAtA []byte) error {
+func (m *Dedup_Volume) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3816,10 +3816,10 @@ func (m *Ledger_Volume) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Ledger_Volume: wiretype end group for non-group")
+			return fmt.Errorf("proto: Dedup_Volume: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Ledger_Volume: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Dedup_Volume: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3882,7 +3882,7 @@ func (m *Ledger_Volume) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Ledger) UnmarshalVT(dAtA []byte) error {
+func (m *Dedup) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3905,10 +3905,10 @@ func (m *Ledger) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Ledger: wiretype end group for non-group")
+			return fmt.Errorf("proto: Dedup: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Ledger: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Dedup: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3940,7 +3940,7 @@ func (m *Ledger) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Volumes = append(m.Volumes, &Ledger_Volume{})
+			m.Volumes = append(m.Volumes, &Dedup_Volume{})
 			if err := m.Volumes[len(m.Volumes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}

@@ -86,7 +86,7 @@ type RaftMessage struct {
 	Context       []byte                 `protobuf:"bytes,8,opt,name=context,proto3" json:"context,omitempty"`
 	Entries       []*LogEntry            `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`                               // from index + 1
 	Fullness      Fullness               `protobuf:"varint,10,opt,name=fullness,proto3,enum=heatsink.v1.Fullness" json:"fullness,omitempty"` // of the follower's disk: in an answer as it is, and otherwise as the leader believes
-	Round         uint64                 `protobuf:"varint,11,opt,name=round,proto3" json:"round,omitempty"`                                 // the leader's round of doubt; answers, and an heir's call for votes, repeat the last one heard
+	Round         uint64                 `protobuf:"varint,11,opt,name=round,proto3" json:"round,omitempty"`                                 // the leader's round of doubt; answers, and a transferee's call for votes, repeat the last one heard
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

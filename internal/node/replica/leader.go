@@ -17,7 +17,7 @@ const (
 	// A follower whose node is alive but which leaves heartbeats unanswered this long is no
 	// longer counted on. It is waiting to be vetted, or its node is hopelessly behind.
 	silenceLimit = 3 * time.Second
-	// Writes wait while leadership changes hands, so a handover that stalls is called off.
+	// Writes wait while leadership changes hands, so a transfer that stalls is called off.
 	transferLimit = 300 * time.Millisecond
 	// After that, the same follower isn't asked again for this long, or writes would do nothing but wait.
 	offerInterval = 2 * time.Second
@@ -27,11 +27,11 @@ const (
 	maxSpentBacklog = 16 << 10
 )
 
-// An office is what a replica knows only while it leads. It lasts one term.
-type office struct {
+// A leaderState is what a replica knows only while it leads. It lasts one term.
+type leaderState struct {
 	since     time.Duration
 	followers []*follower
-	// An office is established once an entry of its term has applied, and so all earlier ones.
+	// A leader is established once an entry of its term has applied, and so all earlier ones.
 	established bool
 	clockOrigin time.Duration // when the partition's clock would have read zero
 
@@ -43,16 +43,16 @@ type office struct {
 	// The latest change to the descriptor that was proposed is at or before this index.
 	changing uint64
 
-	// These bound its support (support.go).
+	// These bound its lease (lease.go).
 	round     uint64
 	split     uint64        // the index of the latest split proposed
 	wholeAt   time.Duration // when no follower could yet have applied that
 	inherited time.Duration // a founder's, from the partition that split
 
-	heir      uint64 // the replica that leadership is being handed to
-	heirSince time.Duration
-	reads     reads
-	lag       lag
+	transferee    uint64 // the replica that leadership is being handed to
+	transferSince time.Duration
+	reads         reads
+	lag           lag
 }
 
 type follower struct {
@@ -76,35 +76,35 @@ type follower struct {
 
 func (f *follower) full() bool { return f.fullness != wire.Fullness_ROOMY }
 
-func (r *Replica) takeOffice(now time.Duration) {
-	r.office = &office{since: now, round: firstRound, interval: inspectionInterval, proposed: r.log.last.index + 1, urgent: r.log.last.index + 1}
+func (r *Replica) becomeLeader(now time.Duration) {
+	r.lead = &leaderState{since: now, round: firstRound, interval: inspectionInterval, proposed: r.log.last.index + 1, urgent: r.log.last.index + 1}
 	r.enrolFollowers(now)
 }
 
-// leaveOffice tells the followers. One that the successor can't reach would otherwise
+// stepDown tells the followers. One that the successor can't reach would otherwise
 // sleep on in the belief that this replica leads, and never learn even of its own removal.
-func (r *Replica) leaveOffice() {
-	for _, f := range r.office.followers {
+func (r *Replica) stepDown() {
+	for _, f := range r.lead.followers {
 		r.inquiries = append(r.inquiries, inquiry{from: f.id})
 	}
-	r.office = nil
+	r.lead = nil
 }
 
 // enrolFollowers makes the list of followers match the descriptor.
 func (r *Replica) enrolFollowers(now time.Duration) {
 	var followers []*follower
 	for _, m := range r.state.Desc.Members {
-		if f := r.office.follower(m.Replica); f != nil {
+		if f := r.lead.follower(m.Replica); f != nil {
 			followers = append(followers, f)
 		} else if m.Replica != r.id {
-			followers = append(followers, &follower{id: m.Replica, round: r.office.round, catchUpTo: r.log.last.index, progressed: true, lastSeen: now})
+			followers = append(followers, &follower{id: m.Replica, round: r.lead.round, catchUpTo: r.log.last.index, progressed: true, lastSeen: now})
 		}
 	}
-	r.office.followers = followers
+	r.lead.followers = followers
 }
 
-// follower returns nil if there is no such follower, or no office.
-func (o *office) follower(id uint64) *follower {
+// follower returns nil if there is no such follower, or the replica doesn't lead.
+func (o *leaderState) follower(id uint64) *follower {
 	if o != nil {
 		for _, f := range o.followers {
 			if f.id == id {
@@ -117,14 +117,14 @@ func (o *office) follower(id uint64) *follower {
 
 // withhold reports whether a leader's message is better not sent. Raft takes it for lost.
 func (r *Replica) withhold(m *raftpb.Message) bool {
-	f := r.office.follower(m.GetTo())
+	f := r.lead.follower(m.GetTo())
 	switch {
-	case m.GetType() == raftpb.MsgTimeoutNow: // the handover may have been called off since the last Flush
-		return f == nil || f.id != r.office.heir
+	case m.GetType() == raftpb.MsgTimeoutNow: // the transfer may have been called off since the last Flush
+		return f == nil || f.id != r.lead.transferee
 	case f == nil || m.GetType() != raftpb.MsgApp:
 		return false
 	case len(m.Entries) == 0: // it carries only the commit index
-		return !f.stalled && f.commit >= r.office.urgent
+		return !f.stalled && f.commit >= r.lead.urgent
 	default: // a full disk's reserve is for what can't be committed without it
 		return f.full() && r.HasRoom(f.fullness) || f.fullness == wire.Fullness_SPENT && backlog(m) > maxSpentBacklog
 	}
@@ -145,15 +145,15 @@ func (r *Replica) HasRoom(limit wire.Fullness) bool {
 	if r.host.Fullness() >= limit {
 		return false
 	}
-	return !slices.ContainsFunc(r.office.followers, func(f *follower) bool { return f.fullness >= limit }) ||
+	return !slices.ContainsFunc(r.lead.followers, func(f *follower) bool { return f.fullness >= limit }) ||
 		quorum(r.state.Desc, func(m *wire.Member) bool {
-			f := r.office.follower(m.Replica)
+			f := r.lead.follower(m.Replica)
 			return f == nil || f.fullness < limit && r.alive(m)
 		})
 }
 
 func (r *Replica) hearFollower(from uint64, m *wire.RaftMessage) {
-	f := r.office.follower(from)
+	f := r.lead.follower(from)
 	if f == nil {
 		return
 	}
@@ -163,7 +163,7 @@ func (r *Replica) hearFollower(from uint64, m *wire.RaftMessage) {
 	f.unanswered, f.silent, f.fullness = 0, false, m.Fullness
 	if raftpb.MessageType(m.Type) == raftpb.MsgAppResp && !m.Reject && m.Index > f.match {
 		f.match, f.progressed, f.stalled = m.Index, true, false
-		r.office.interval = inspectionInterval
+		r.lead.interval = inspectionInterval
 	}
 	if m.Commit > f.commit {
 		f.commit, f.progressed = m.Commit, true
@@ -172,15 +172,15 @@ func (r *Replica) hearFollower(from uint64, m *wire.RaftMessage) {
 
 // doubt stops counting on a follower until it has answered a heartbeat.
 func (r *Replica) doubt(now time.Duration, f *follower) {
-	r.office.unconfirm(f)
+	r.lead.unconfirm(f)
 	f.stalled, f.catchUpTo, f.lastSeen = true, r.log.last.index, now
 	f.commit = 0 // it is not saved with every change, so a restart may have lowered it
 	r.raft.ReportUnreachable(f.id)
-	if f.id == r.office.heir {
-		r.disinherit(now)
+	if f.id == r.lead.transferee {
+		r.abortTransfer(now)
 	}
-	r.office.interval = inspectionInterval
-	r.office.due = 0
+	r.lead.interval = inspectionInterval
+	r.lead.due = 0
 	if r.alive(r.state.Desc.Member(f.id)) {
 		r.raft.Tick()
 	}
@@ -194,15 +194,15 @@ func (r *Replica) behind(f *follower) bool {
 
 // scheduleInspection keeps the leader awake for as long as anything is outstanding, and no longer.
 func (r *Replica) scheduleInspection(now time.Duration) {
-	o := r.office
-	if o.due == 0 && (o.heir != 0 || o.reads.waiting() || r.overtaken() || r.moving() || slices.ContainsFunc(o.followers, r.behind)) {
+	o := r.lead
+	if o.due == 0 && (o.transferee != 0 || o.reads.waiting() || r.overtaken() || r.moving() || slices.ContainsFunc(o.followers, r.behind)) {
 		o.due = now + o.interval
 	}
 }
 
 // inspect prods whoever has made no progress since the last inspection: a message may have been lost.
 func (r *Replica) inspect(now time.Duration) {
-	o := r.office
+	o := r.lead
 	o.due = 0
 	prod := o.reads.stuck()
 	for _, f := range o.followers {
@@ -223,43 +223,43 @@ func (r *Replica) inspect(now time.Duration) {
 	} else {
 		o.interval = inspectionInterval
 	}
-	if o.heir != 0 && now >= o.heirSince+transferLimit {
-		r.disinherit(now)
+	if o.transferee != 0 && now >= o.transferSince+transferLimit {
+		r.abortTransfer(now)
 	}
 	if r.diskHoldsUp(now) {
-		r.Abdicate(now)
+		r.TransferToAny(now)
 	}
-	r.govern(now)
+	r.advanceMembership(now)
 }
 
-// disinherit calls off a handover. The heir may have been elected unheard, so each follower must accept this leader anew.
-func (r *Replica) disinherit(now time.Duration) {
-	if f := r.office.follower(r.office.heir); f != nil {
+// abortTransfer calls off a transfer. The transferee may have been elected unheard, so each follower must accept this leader anew.
+func (r *Replica) abortTransfer(now time.Duration) {
+	if f := r.lead.follower(r.lead.transferee); f != nil {
 		f.nextOffer = now + offerInterval
 	}
 	r.raft.TransferLeader(r.id)
-	r.office.heir = 0
-	for _, f := range r.office.followers {
-		r.office.unconfirm(f)
+	r.lead.transferee = 0
+	for _, f := range r.lead.followers {
+		r.lead.unconfirm(f)
 	}
 	r.raft.Tick()
 }
 
 // Leading reports whether the replica believes that it leads.
-func (r *Replica) Leading() bool { return r.office != nil }
+func (r *Replica) Leading() bool { return r.lead != nil }
 
 // Established reports whether the leader has applied everything that its predecessors committed.
-func (r *Replica) Established() bool { return r.office != nil && r.office.established }
+func (r *Replica) Established() bool { return r.lead != nil && r.lead.established }
 
 // Serving reports whether the leader can take reads and proposals now. One that can't, soon will, or will step down.
 func (r *Replica) Serving() bool {
-	return r.Established() && r.office.heir == 0
+	return r.Established() && r.lead.transferee == 0
 }
 
 // Stranded reports whether the leader has lost touch with its majority. Another may lead by now.
 func (r *Replica) Stranded() bool {
 	return !quorum(r.state.Desc, func(m *wire.Member) bool {
-		f := r.office.follower(m.Replica)
+		f := r.lead.follower(m.Replica)
 		return f == nil || !f.silent && r.alive(m)
 	})
 }
@@ -268,7 +268,7 @@ func (r *Replica) Stranded() bool {
 func (r *Replica) Healthy() bool {
 	voters := 0
 	for _, m := range r.state.Desc.Members {
-		if f := r.office.follower(m.Replica); m.Votes() && f != nil && !r.caughtUp(f) {
+		if f := r.lead.follower(m.Replica); m.Votes() && f != nil && !r.caughtUp(f) {
 			return false
 		} else if m.Votes() {
 			voters++
@@ -285,7 +285,7 @@ func (r *Replica) caughtUp(f *follower) bool {
 // Clock returns the partition's clock in milliseconds. It runs only under an established
 // leader, from where the log left it, so it may lag real time but never gains on it.
 func (r *Replica) Clock(now time.Duration) uint64 {
-	return uint64((now - r.office.clockOrigin).Milliseconds())
+	return uint64((now - r.lead.clockOrigin).Milliseconds())
 }
 
 // Propose appends commands to the log of a leader that is Serving. If it returns false they will never apply.
@@ -301,31 +301,31 @@ func (r *Replica) Propose(now time.Duration, commands ...*wire.Command) bool {
 	if r.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &r.id, Entries: entries}) != nil {
 		return false
 	}
-	r.office.proposed += uint64(len(commands))
+	r.lead.proposed += uint64(len(commands))
 	if commands[0].GetSplit() != nil || commands[0].GetSettings() != nil {
-		r.office.urgent = r.office.proposed
+		r.lead.urgent = r.lead.proposed
 	}
 	return true
 }
 
 // Transfer begins to hand leadership to another voter, and reports whether it could.
 func (r *Replica) Transfer(now time.Duration, to uint64) bool {
-	f := r.office.follower(to)
+	f := r.lead.follower(to)
 	// One whose disk stalled as it was elected would never be established.
-	free := r.Serving() || f != nil && r.office.heir == 0 && r.overtaken()
+	free := r.Serving() || f != nil && r.lead.transferee == 0 && r.overtaken()
 	if f == nil || !free || !r.state.Desc.Member(to).Votes() || !r.caughtUp(f) || now < f.nextOffer {
 		return false
 	}
-	r.office.heir, r.office.heirSince = to, now
-	r.office.interval, r.office.due = inspectionInterval, 0
+	r.lead.transferee, r.lead.transferSince = to, now
+	r.lead.interval, r.lead.due = inspectionInterval, 0
 	r.raft.TransferLeader(to)
 	return true
 }
 
-// Abdicate hands leadership to any voter that is staying and can take it, each with the same chance.
-func (r *Replica) Abdicate(now time.Duration) bool {
-	for _, i := range r.host.Rand().Perm(len(r.office.followers)) {
-		f := r.office.followers[i]
+// TransferToAny hands leadership to any voter that is staying and can take it, each with the same chance.
+func (r *Replica) TransferToAny(now time.Duration) bool {
+	for _, i := range r.host.Rand().Perm(len(r.lead.followers)) {
+		f := r.lead.followers[i]
 		if r.state.Desc.Member(f.id).Role != wire.Member_OUTGOING && r.Transfer(now, f.id) {
 			return true
 		}

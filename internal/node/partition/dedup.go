@@ -12,7 +12,7 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// The ledger holds a record of each recent write under its request ID, made in
+// Each recent write leaves a record under its request ID, made in
 // the same batch as the write, so that a retry gets the first result and has no effect.
 //
 // Records are never deleted one by one. They go into one of two volumes, each a
@@ -45,7 +45,7 @@ func Recall(r store.Reader, st *wire.PartitionState, req *wire.Request) (Outcome
 	return identify(req.Hash, req.Key, req.RequestId, req.Body).recall(r, st)
 }
 
-// A request is a write as the ledger knows it.
+// A request is a write as its record knows it.
 type request struct {
 	id     []byte
 	hash   uint64
@@ -73,7 +73,7 @@ func volumeSpan(desc *wire.Descriptor, volume uint32) store.Span {
 }
 
 func (q request) recall(r store.Reader, st *wire.PartitionState) (Outcome, bool) {
-	for i, volume := range st.Ledger.GetVolumes() {
+	for i, volume := range st.Dedup.GetVolumes() {
 		if volume.KeepUntilMs == 0 {
 			continue
 		}
@@ -91,7 +91,7 @@ func (q request) recall(r store.Reader, st *wire.PartitionState) (Outcome, bool)
 }
 
 // record stores a result. That holds an item only if the client asked for one,
-// and the write was then priced by its size, so budgets bound the ledger too.
+// and the write was then priced by its size, so budgets bound the records too.
 func (q request) record(w store.Writer, st *wire.PartitionState, outcome Outcome) {
 	if len(q.id) == 0 {
 		return
@@ -101,7 +101,7 @@ func (q request) record(w store.Writer, st *wire.PartitionState, outcome Outcome
 	record = binary.AppendUvarint(binary.BigEndian.AppendUint64(record, q.digest), uint64(outcome.Units))
 	w.Set(q.keyIn(st.Desc.Table, open), append(record, outcome.Body...))
 
-	volume := st.Ledger.Volumes[open]
+	volume := st.Dedup.Volumes[open]
 	volume.KeepUntilMs = st.ClockMs + keepMs
 	if date, ok := q.date(); ok {
 		volume.NewestUuidMs = max(volume.NewestUuidMs, date)
@@ -112,28 +112,28 @@ func (q request) record(w store.Writer, st *wire.PartitionState, outcome Outcome
 // when that is empty and this one has been open for keepMs, so under steady
 // writes a record lives between one and two times keepMs.
 func openVolume(st *wire.PartitionState) uint32 {
-	if st.Ledger == nil {
-		st.Ledger = &wire.Ledger{Volumes: []*wire.Ledger_Volume{{}, {}}, OpenedMs: st.ClockMs}
+	if st.Dedup == nil {
+		st.Dedup = &wire.Dedup{Volumes: []*wire.Dedup_Volume{{}, {}}, OpenedMs: st.ClockMs}
 	}
-	ledger := st.Ledger
-	next := (ledger.Open + 1) % volumes
-	if st.ClockMs >= ledger.OpenedMs+keepMs && ledger.Volumes[next].KeepUntilMs == 0 {
-		ledger.Open, ledger.OpenedMs = next, st.ClockMs
+	dedup := st.Dedup
+	next := (dedup.Open + 1) % volumes
+	if st.ClockMs >= dedup.OpenedMs+keepMs && dedup.Volumes[next].KeepUntilMs == 0 {
+		dedup.Open, dedup.OpenedMs = next, st.ClockMs
 	}
-	return ledger.Open
+	return dedup.Open
 }
 
 func forgetOldRecords(w store.Writer, st *wire.PartitionState) {
-	for i, volume := range st.Ledger.GetVolumes() {
+	for i, volume := range st.Dedup.GetVolumes() {
 		if volume.KeepUntilMs != 0 && st.ClockMs >= volume.KeepUntilMs {
 			w.DeleteSpan(volumeSpan(st.Desc, uint32(i)))
-			st.Ledger.ForgottenUuidMs = max(st.Ledger.ForgottenUuidMs, volume.NewestUuidMs)
+			st.Dedup.ForgottenUuidMs = max(st.Dedup.ForgottenUuidMs, volume.NewestUuidMs)
 			volume.KeepUntilMs, volume.NewestUuidMs = 0, 0
 		}
 	}
 }
 
-// date returns the Unix milliseconds of an ID that is a UUIDv7. It is never zero, which the ledger keeps for none.
+// date returns the Unix milliseconds of an ID that is a UUIDv7. It is never zero, which stands for none.
 func (q request) date() (ms uint64, ok bool) {
 	const hyphenated = 36 // in bare hex, one random ID in 64 would pass for a UUIDv7
 	if len(q.id) != hyphenated {
@@ -153,7 +153,7 @@ func (q request) checkDate(st *wire.PartitionState, wallMs int64) error {
 	switch date, ok := q.date(); {
 	case !ok:
 		return nil
-	case date <= st.Ledger.GetForgottenUuidMs():
+	case date <= st.Dedup.GetForgottenUuidMs():
 		return errForgotten
 	case int64(date)-maxUUIDLeadMs > wallMs:
 		return errFuture

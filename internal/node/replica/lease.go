@@ -15,62 +15,62 @@ import (
 //   - Each time that a leader doubts a follower it begins a round, which its messages name and answers
 //     repeat. Only an answer from that round or a later one confirms: a cut may have held up older ones.
 //   - A follower helps nobody into a later term while its leader's node is alive. It has the leader step
-//     down first. The exception is an heir whose offer is no older than the follower's last round.
+//     down first. The exception is a transferee whose offer is no older than the follower's last round.
 //   - The pieces of a split are new groups, to which nothing has been promised. Followers may start
-//     them as soon as the split is committed, so that is when the leader's support ends, until it has too.
+//     them as soon as the split is committed, so that is when the leader's lease ends, until it has too.
 //
 // journal/minting.md has the argument, and the cases that it doesn't cover.
 
-// An office numbers its rounds from firstRound. The numbers below that mean something else.
+// A leader numbers its rounds from firstRound. The numbers below that mean something else.
 const (
 	// roundless is all that builds from before rounds send. In a rolling upgrade their word is taken as it was then.
 	roundless = iota
-	// unpledged is the answer of a follower that has heard no round of this term.
-	unpledged
+	// ungranted is the answer of a follower that has heard no round of this term.
+	ungranted
 	firstRound
 )
 
-// A pledge is what a follower has accepted from its latest leader.
-type pledge struct {
+// A grant is what a follower has accepted from its latest leader.
+type grant struct {
 	term, round uint64
-	// The last message that would have ended the pledge. It is heard once the leader has stepped down.
-	petitioner uint64
-	petition   *wire.RaftMessage
+	// The last message that would have ended the grant. It is heard once the leader has stepped down.
+	deferredFrom uint64
+	deferred     *wire.RaftMessage
 }
 
-// SupportedUntil returns until when no other replica can be elected, going by clocks.
+// LeaseUntil returns until when no other replica can be elected, going by clocks.
 // Budgets rely on it. Reads and writes never do.
-func (r *Replica) SupportedUntil() time.Duration {
-	o := r.office
+func (r *Replica) LeaseUntil() time.Duration {
+	o := r.lead
 	if o == nil {
 		return 0
 	}
-	supported := max(o.inherited, Majority(r.state.Desc, func(m *wire.Member) time.Duration {
+	until := max(o.inherited, Majority(r.state.Desc, func(m *wire.Member) time.Duration {
 		f := o.follower(m.Replica)
 		if f == nil {
 			return math.MaxInt64
 		}
-		if epoch, until := r.host.Support(m.Address); f.confirmed && epoch == f.epoch {
+		if epoch, until := r.host.Lease(m.Address); f.confirmed && epoch == f.epoch {
 			return until
 		}
 		return 0
 	}))
-	if o.heir != 0 { // followers vote for an heir whatever their nodes have promised
-		supported = min(supported, o.heirSince)
+	if o.transferee != 0 { // followers vote for a transferee whatever their nodes have promised
+		until = min(until, o.transferSince)
 	}
 	if r.dividing() {
-		supported = min(supported, o.wholeAt)
+		until = min(until, o.wholeAt)
 	}
-	return supported
+	return until
 }
 
 // dividing reports whether the leader's split is committed, and waits to be applied: for its own disk, say.
 func (r *Replica) dividing() bool {
-	return r.state.Applied < r.office.split && r.office.split <= r.commit
+	return r.state.Applied < r.lead.split && r.lead.split <= r.commit
 }
 
 // unconfirm stops counting on a follower until it has answered a message that has yet to be sent.
-func (o *office) unconfirm(f *follower) {
+func (o *leaderState) unconfirm(f *follower) {
 	o.round++
 	f.confirmed, f.round = false, o.round
 }
@@ -83,13 +83,13 @@ func (f *follower) confirms(answer *wire.RaftMessage) bool {
 // roundOf returns the round that an outgoing message names, or zero.
 func (r *Replica) roundOf(m *raftpb.Message) uint64 {
 	switch t := m.GetType(); {
-	case fromLeader(t) && r.office != nil && m.GetTerm() == r.term:
-		return r.office.round
-	case isAnswer(t) && m.GetTerm() == r.pledge.term,
-		t == raftpb.MsgVote && len(m.Context) > 0 && m.GetTerm() == r.pledge.term+1: // only an heir's has a context
-		return r.pledge.round
+	case fromLeader(t) && r.lead != nil && m.GetTerm() == r.term:
+		return r.lead.round
+	case isAnswer(t) && m.GetTerm() == r.grant.term,
+		t == raftpb.MsgVote && len(m.Context) > 0 && m.GetTerm() == r.grant.term+1: // only a transferee's has a context
+		return r.grant.round
 	case isAnswer(t):
-		return unpledged
+		return ungranted
 	}
 	return 0
 }
@@ -102,10 +102,10 @@ func isAnswer(t raftpb.MessageType) bool {
 	return t == raftpb.MsgAppResp || t == raftpb.MsgHeartbeatResp
 }
 
-// renewPledge notes the round of a leader's message that Raft is about to accept.
-// A hollow replica pledges nothing, since a split may put another in its place.
-func (r *Replica) renewPledge(m *wire.RaftMessage) {
-	if p := &r.pledge; r.state != nil && (m.Term != p.term || m.Round != p.round) && m.Term >= r.raft.BasicStatus().GetTerm() {
+// renewGrant notes the round of a leader's message that Raft is about to accept.
+// An uninitialized replica grants nothing, since a split may put another in its place.
+func (r *Replica) renewGrant(m *wire.RaftMessage) {
+	if p := &r.grant; r.state != nil && (m.Term != p.term || m.Round != p.round) && m.Term >= r.raft.BasicStatus().GetTerm() {
 		p.term, p.round = m.Term, m.Round
 	}
 }
@@ -119,13 +119,13 @@ func (r *Replica) deferToLeader(from uint64, m *wire.RaftMessage) bool {
 	}
 	status := r.raft.BasicStatus() // it may have found a leader since the last Flush
 	leader := r.contact(status.Lead)
-	if term <= status.GetTerm() || r.pledge.term != status.GetTerm() || leader == nil || leader.Replica == from || !r.alive(leader) {
+	if term <= status.GetTerm() || r.grant.term != status.GetTerm() || leader == nil || leader.Replica == from || !r.alive(leader) {
 		return false
 	}
-	if raftpb.MessageType(m.Type) == raftpb.MsgVote && m.Round >= r.pledge.round { // an heir's: other votes name no round
+	if raftpb.MessageType(m.Type) == raftpb.MsgVote && m.Round >= r.grant.round { // a transferee's: other votes name no round
 		return false
 	}
-	r.pledge.petitioner, r.pledge.petition = from, m
+	r.grant.deferredFrom, r.grant.deferred = from, m
 	r.send(leader.Replica, &wire.PeerMessage{Kind: &wire.PeerMessage_Inquiry{Inquiry: &wire.Inquiry{LaterTerm: term}}})
 	return true
 }
@@ -133,9 +133,9 @@ func (r *Replica) deferToLeader(from uint64, m *wire.RaftMessage) bool {
 // release forgets a leader that has said that it no longer leads.
 func (r *Replica) release(now time.Duration) {
 	r.forgetLeader()
-	if m := r.pledge.petition; m != nil {
-		r.pledge.petition = nil
-		r.receiveRaft(now, r.pledge.petitioner, m)
+	if m := r.grant.deferred; m != nil {
+		r.grant.deferred = nil
+		r.receiveRaft(now, r.grant.deferredFrom, m)
 	}
 }
 
