@@ -16,7 +16,7 @@ import (
 	"heatsink/internal/lab/clustertest"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/lab/trap"
-	"heatsink/internal/lab/witness"
+	"heatsink/internal/lab/workload"
 	"heatsink/internal/rpc/sigv4"
 )
 
@@ -48,7 +48,7 @@ func TestOneMachinesClockJumps(t *testing.T) {
 		}
 		return errors.Join(awaitSkew(ctx, ahead, router, leader), datesAreRight(ctx, rig))
 	}
-	rig.Under(t.Context(), crowd(witness.Keys("player", 200), size(100.0, 1000), witness.Sessions), func(context.Context) (err error) {
+	rig.Under(t.Context(), crowd(workload.Keys("player", 200), size(100.0, 1000), workload.Sessions), func(context.Context) (err error) {
 		// The first two once cost requests: an SDK learned the first error, and was rejected for it after the second.
 		for _, ahead := range []time.Duration{10 * time.Minute, -10 * time.Minute, fiftyYears, -fiftyYears, 0} {
 			err = errors.Join(err, jump(ahead))
@@ -65,7 +65,7 @@ func TestAMachineStartsWithAWrongClock(t *testing.T) {
 	ms, ctx := rig.Machines, patiently(t)
 	router, node := ms.Members(cluster.Router)[0], ms.Members(cluster.Node)[0]
 	machine := []*cluster.Member{ms.Members(cluster.Control)[0], router, node}
-	rig.Under(t.Context(), crowd(witness.Keys("player", 200), size(100.0, 1000), witness.Sessions), func(context.Context) (err error) {
+	rig.Under(t.Context(), crowd(workload.Keys("player", 200), size(100.0, 1000), workload.Sessions), func(context.Context) (err error) {
 		for _, ahead := range []time.Duration{-fiftyYears, time.Hour} {
 			over := rig.Fault("router-out", router.Address)
 			ms.Down(machine...)
@@ -99,7 +99,7 @@ func TestEveryNodesClockJumps(t *testing.T) {
 
 // awaitSkew waits until each member says how wrong its clock is, which also proves that it is.
 func awaitSkew(ctx context.Context, ahead time.Duration, members ...*cluster.Member) error {
-	return witness.Until(ctx, func() error {
+	return workload.Until(ctx, func() error {
 		for _, m := range members {
 			if skew, err := m.Metric(ctx, "heatsink_clock_skew_seconds"); err != nil || math.Abs(skew-ahead.Seconds()) > 60 {
 				return errors.Join(err, fmt.Errorf("%s says that its clock is %.0f s ahead, not %v", m.Name, skew, ahead))
@@ -124,7 +124,7 @@ func datesAreRight(ctx context.Context, rig *torture.Rig) error {
 	if a := expiring("early", now, now.Add(8*time.Minute)); a.Outcome != client.Rejected {
 		err = errors.Join(err, fmt.Errorf("a UUIDv7 from the future was %v", a.Outcome))
 	}
-	err = errors.Join(err, witness.Until(ctx, func() error {
+	err = errors.Join(err, workload.Until(ctx, func() error {
 		if exists("passing") {
 			return errors.New("an item outlives its time")
 		}

@@ -14,7 +14,7 @@ import (
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/history"
-	"heatsink/internal/lab/witness"
+	"heatsink/internal/lab/workload"
 	"heatsink/internal/sys/wait"
 )
 
@@ -22,7 +22,7 @@ import (
 func TestACorruptFileGivesNoWrongAnswer(t *testing.T) {
 	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
 	ms := rig.Machines
-	rig.Under(t.Context(), crowd(witness.Keys("player", 200), 200, witness.Sessions), func(ctx context.Context) error {
+	rig.Under(t.Context(), crowd(workload.Keys("player", 200), 200, workload.Sessions), func(ctx context.Context) error {
 		defer rig.Fault("corrupt-file")()
 		// The first restart turns the write-ahead log into sorted tables.
 		for _, kind := range []string{".log", ".sst"} {
@@ -65,7 +65,7 @@ func TestANodeWithACorruptFileIsRefilledByItself(t *testing.T) {
 		defer rig.Fault("corrupt-file")()
 		defer ms.Pardon(leader)
 		ms.Down(leader)
-		return errors.Join(corrupt(leader.Dir, ".sst"), witness.Until(ctx, func() error {
+		return errors.Join(corrupt(leader.Dir, ".sst"), workload.Until(ctx, func() error {
 			if !leader.Running() {
 				ms.Down(leader)
 				return errors.Join(ms.Up(leader), errors.New("it keeps exiting"))
@@ -83,7 +83,7 @@ func TestARebuildKeepsToItsPace(t *testing.T) {
 	const mib = 4
 	rig := start(t, cluster.Config{Ceiling: roomyCeiling, Flags: map[cluster.Role][]string{cluster.Node: {"--snapshot-rate", "1"}}}, roomy)
 	ms, ctx := rig.Machines, patiently(t)
-	for _, key := range witness.Keys("ballast", 16*mib) {
+	for _, key := range workload.Keys("ballast", 16*mib) {
 		r := rig.NewRequest(history.Put, table, key)
 		r.Padding = 64 << 10
 		rig.Insist(ctx, r, 0)
@@ -96,7 +96,7 @@ func TestARebuildKeepsToItsPace(t *testing.T) {
 		if err := errors.Join(m.Wipe(), ms.Up(m)); err != nil {
 			return err
 		}
-		err := witness.Until(ctx, func() error {
+		err := workload.Until(ctx, func() error {
 			if installed, err := m.Metric(ctx, "heatsink_node_snapshots_total"); installed == 0 {
 				return errors.Join(err, errors.New("it has not been refilled"))
 			}
@@ -166,7 +166,7 @@ func TestANodeThatMustWaitSaysForWhomAndCanBeOverridden(t *testing.T) {
 	dead, restarted := nodes[0], nodes[1]
 	ms.Down(dead)
 	check(t, restarted.Restart())
-	check(t, witness.Until(ctx, func() error {
+	check(t, workload.Until(ctx, func() error {
 		var status struct{ Waiting []string }
 		err := rig.Operator.Call(ctx, client.Operator+"DescribeCluster", fields{}, &status)
 		if said := strings.Join(status.Waiting, "\n"); !strings.Contains(said, restarted.Address) || !strings.Contains(said, dead.Address) {

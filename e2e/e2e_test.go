@@ -21,7 +21,7 @@ import (
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/lab/trap"
-	"heatsink/internal/lab/witness"
+	"heatsink/internal/lab/workload"
 )
 
 // patience bounds the wait for something that must happen, on however slow a machine.
@@ -104,7 +104,7 @@ func leaderOf(t *testing.T, rig *torture.Rig) (leader *cluster.Member, followers
 
 // awaitAtLeast waits until one of a member's metrics has reached the value.
 func awaitAtLeast(ctx context.Context, m *cluster.Member, series string, least float64) error {
-	return witness.Until(ctx, func() error {
+	return workload.Until(ctx, func() error {
 		got, err := m.Metric(ctx, series)
 		if err == nil && got < least {
 			err = fmt.Errorf("%s has %s at %v, not %v", m.Name, series, got, least)
@@ -148,8 +148,8 @@ func verdict(t *testing.T, rig *torture.Rig) *history.Report {
 	return report
 }
 
-func crowd(keys []string, rate float64, mix []history.Kind) []witness.Crowd {
-	return []witness.Crowd{{Table: table, Keys: keys, Rate: rate, Mix: mix}}
+func crowd(keys []string, rate float64, mix []history.Kind) []workload.Crowd {
+	return []workload.Crowd{{Table: table, Keys: keys, Rate: rate, Mix: mix}}
 }
 
 func patiently(t *testing.T) context.Context {

@@ -14,7 +14,7 @@ import (
 	"heatsink/internal/lab/clustertest"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/torture"
-	"heatsink/internal/lab/witness"
+	"heatsink/internal/lab/workload"
 	"heatsink/internal/sys/wait"
 )
 
@@ -51,7 +51,7 @@ func TestACounterEndsExactThroughSDKRetries(t *testing.T) {
 		all.Go(func() {
 			for i := range each {
 				// Every other answer is lost on its way, and the SDK retries through the next router.
-				r := rig.NewRequest(witness.Increments[i%len(witness.Increments)], table, "counter")
+				r := rig.NewRequest(workload.Increments[i%len(workload.Increments)], table, "counter")
 				rig.SendWithSDK(ctx, r, router, i%2 == 0)
 			}
 		})
@@ -88,10 +88,10 @@ func TestServiceFailoverAndSplitsNeedNoControl(t *testing.T) {
 
 	over := rig.Fault("kill-control")
 	ms.Down(ms.Members(cluster.Control)...)
-	crowds := append(crowd(witness.Keys("player", 100), ceiling, witness.Sessions), crowd([]string{"final"}, 3*ceiling, witness.Scores)...)
+	crowds := append(crowd(workload.Keys("player", 100), ceiling, workload.Sessions), crowd([]string{"final"}, 3*ceiling, workload.Scores)...)
 	rig.Under(ctx, crowds, func(ctx context.Context) error {
 		// Left with almost no slice, the hot key can be served only by borrowing.
-		err := witness.Until(ctx, func() error {
+		err := workload.Until(ctx, func() error {
 			if len(servedBy(rig, "final")) < 2 {
 				return errors.New("the hot key's partition has not split")
 			}
@@ -123,9 +123,9 @@ func servedBy(rig *torture.Rig, key string) map[string]bool {
 // everyRouterWrites waits until each router has written to keys all over the table.
 func everyRouterWrites(ctx context.Context, rig *torture.Rig) error {
 	for router := range rig.Machines.Members(cluster.Router) {
-		for _, key := range witness.Keys("probe", 20) {
+		for _, key := range workload.Keys("probe", 20) {
 			r := rig.NewRequest(history.Append, table, key)
-			if err := witness.Until(ctx, func() error {
+			if err := workload.Until(ctx, func() error {
 				if a := rig.Send(r, router); a.Outcome != history.Done {
 					return fmt.Errorf("%v: %s", &a, a.Detail)
 				}
@@ -140,7 +140,7 @@ func everyRouterWrites(ctx context.Context, rig *torture.Rig) error {
 
 func TestARollingRestartRefusesNothing(t *testing.T) {
 	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, client.Table{ReadBudget: 10_000, WriteBudget: 10_000, Partitions: 12})
-	rig.Under(t.Context(), crowd(witness.Keys("player", 500), size(100.0, 2000), witness.Sessions), func(ctx context.Context) error {
+	rig.Under(t.Context(), crowd(workload.Keys("player", 500), size(100.0, 2000), workload.Sessions), func(ctx context.Context) error {
 		wait.For(ctx, time.Second)
 		return rig.Inflict(ctx, "rolling-restart")
 	})
@@ -154,7 +154,7 @@ func TestAnUpgradeRefusesNothing(t *testing.T) {
 		t.Skip("HEATSINK_EARLIER is not set")
 	}
 	rig := start(t, cluster.Config{Binary: earlier, Ceiling: roomyCeiling}, client.Table{ReadBudget: 10_000, WriteBudget: 10_000, Partitions: 12})
-	rig.Under(t.Context(), crowd(witness.Keys("player", 500), size(100.0, 2000), witness.Sessions), func(ctx context.Context) (err error) {
+	rig.Under(t.Context(), crowd(workload.Keys("player", 500), size(100.0, 2000), workload.Sessions), func(ctx context.Context) (err error) {
 		for _, program := range []string{clustertest.Binary(t), earlier} {
 			for _, m := range rig.Machines.Members(cluster.Node) {
 				m.Argv[0] = program

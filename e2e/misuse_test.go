@@ -19,7 +19,7 @@ import (
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/torture"
-	"heatsink/internal/lab/witness"
+	"heatsink/internal/lab/workload"
 	"heatsink/internal/sys/secrets"
 )
 
@@ -29,7 +29,7 @@ func TestMisuse(t *testing.T) {
 	foreign := filepath.Join(t.TempDir(), "secrets")
 	_, err := secrets.Init(foreign, "FOREIGNKEY", "the secret of another cluster")
 	check(t, err)
-	rig.Under(t.Context(), crowd(witness.Keys("player", 50), 50, witness.Sessions), func(context.Context) error {
+	rig.Under(t.Context(), crowd(workload.Keys("player", 50), 50, workload.Sessions), func(context.Context) error {
 		t.Run("bad starts", func(t *testing.T) { badStarts(t, rig, foreign) })
 		t.Run("strangers", func(t *testing.T) { strangers(t, rig, foreign) })
 		t.Run("bad requests", func(t *testing.T) { badRequests(t, rig) })

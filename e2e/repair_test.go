@@ -14,7 +14,7 @@ import (
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/relay"
 	"heatsink/internal/lab/torture"
-	"heatsink/internal/lab/witness"
+	"heatsink/internal/lab/workload"
 	"heatsink/internal/sys/wait"
 )
 
@@ -46,7 +46,7 @@ func cutOff(ctx context.Context, rig *torture.Rig, node, from *cluster.Member) e
 
 // sharedBy waits until the survivors lead every partition, and each at least a quarter.
 func sharedBy(ctx context.Context, rig *torture.Rig, survivors []*cluster.Member) error {
-	return witness.Until(ctx, func() error {
+	return workload.Until(ctx, func() error {
 		partitions, err := rig.Describe(ctx, table)
 		led := map[string]int{}
 		for _, p := range partitions {
@@ -66,11 +66,11 @@ func TestALostNodesLeadersLandOnBothSurvivors(t *testing.T) {
 		control bool // is needed
 		fail    func(ctx context.Context, rig *torture.Rig, leader, follower *cluster.Member) error
 	}{
-		{name: "it crashes", mix: witness.Sessions, fail: func(_ context.Context, rig *torture.Rig, leader, _ *cluster.Member) error {
+		{name: "it crashes", mix: workload.Sessions, fail: func(_ context.Context, rig *torture.Rig, leader, _ *cluster.Member) error {
 			rig.Machines.Down(leader)
 			return nil
 		}},
-		{name: "it is stopped", mix: witness.Sessions, fail: func(_ context.Context, rig *torture.Rig, leader, _ *cluster.Member) error {
+		{name: "it is stopped", mix: workload.Sessions, fail: func(_ context.Context, rig *torture.Rig, leader, _ *cluster.Member) error {
 			return rig.Machines.Retire(leader)
 		}},
 		{name: "it pauses, and one survivor notices first", mix: []history.Kind{history.StrongRead},
@@ -78,7 +78,7 @@ func TestALostNodesLeadersLandOnBothSurvivors(t *testing.T) {
 				defer leader.Pause()
 				return cutOff(ctx, rig, leader, follower)
 			}},
-		{name: "one survivor has missed writes", mix: witness.Sessions, control: true,
+		{name: "one survivor has missed writes", mix: workload.Sessions, control: true,
 			fail: func(ctx context.Context, rig *torture.Rig, leader, follower *cluster.Member) error {
 				err := errors.Join(cutOff(ctx, rig, leader, follower), rig.WriteAgain(ctx))
 				rig.Machines.Down(leader)
@@ -88,7 +88,7 @@ func TestALostNodesLeadersLandOnBothSurvivors(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			rig, leader, followers := startJustSplit(t)
 			ms, ctx := rig.Machines, patiently(t)
-			rig.Under(ctx, crowd(witness.Keys("player", 2000), size(300.0, 2000), c.mix), func(context.Context) error {
+			rig.Under(ctx, crowd(workload.Keys("player", 2000), size(300.0, 2000), c.mix), func(context.Context) error {
 				wait.For(ctx, 300*time.Millisecond)
 				defer rig.Fault("lost-leader")()
 				err := errors.Join(c.fail(ctx, rig, leader, followers[0]), sharedBy(ctx, rig, followers))
@@ -110,7 +110,7 @@ func TestTheMostEndangeredAreRebuiltFirst(t *testing.T) {
 	ms, ctx := rig.Machines, patiently(t)
 	dead, full := ms.Members(cluster.Node)[0], ms.Members(cluster.Node)[1]
 	check(t, full.Restart("--reserve", "1000000000")) // more than any disk has free
-	check(t, witness.Until(ctx, func() error {        // or it would wait for the dead one
+	check(t, workload.Until(ctx, func() error {       // or it would wait for the dead one
 		waiting, err := full.Metric(ctx, "heatsink_node_replicas_waiting")
 		if waiting > 0 {
 			return errors.New("its replicas have not been vetted")
@@ -135,7 +135,7 @@ func TestTheMostEndangeredAreRebuiltFirst(t *testing.T) {
 	rig.Under(ctx, players(), func(context.Context) error {
 		defer rig.Fault("dead-until-replaced")()
 		ms.Down(dead)
-		err := witness.Until(ctx, func() error {
+		err := workload.Until(ctx, func() error {
 			endangered, others, err := left()
 			// A few may go by before control has heard of every election. Those under way can end in any order.
 			if rebuilt := othersAtFirst - others; err == nil && rebuilt > atOnce && endangered > atOnce {

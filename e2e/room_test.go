@@ -21,7 +21,7 @@ import (
 	"heatsink/internal/cli/process"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/torture"
-	"heatsink/internal/lab/witness"
+	"heatsink/internal/lab/workload"
 	"heatsink/internal/sys/wait"
 )
 
@@ -135,7 +135,7 @@ func (h hoard) fill(ctx context.Context, atLeast int) (items int, err error) {
 
 func (h hoard) remove(ctx context.Context, items int) error {
 	for i := range items {
-		if err := witness.Until(ctx, func() error {
+		if err := workload.Until(ctx, func() error {
 			return h.rig.Operator.Call(ctx, client.Dynamo+"DeleteItem", fields{"TableName": h.table, "Key": fields{"pk": fields{"S": fmt.Sprint(i)}}}, nil)
 		}); err != nil {
 			return fmt.Errorf("deleting item %d of %d: %w", i, items, err)

@@ -14,13 +14,13 @@ import (
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/torture"
-	"heatsink/internal/lab/witness"
+	"heatsink/internal/lab/workload"
 	"heatsink/internal/sys/wait"
 )
 
 // neighbours returns n keys that lie side by side in the middle of the table, in order, and their hashes.
 func neighbours(t *testing.T, rig *torture.Rig, n int) (keys []string, hashes []client.Hash) {
-	all := witness.Keys("match", 20*n)
+	all := workload.Keys("match", 20*n)
 	places, err := rig.Operator.Hashes(t.Context(), table, all)
 	check(t, err)
 	hashOf := map[string]client.Hash{}
@@ -50,10 +50,10 @@ func closingIn(hashes []client.Hash, n int) (points []client.Hash) {
 func split(ctx context.Context, rig *torture.Rig, at client.Hash) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if err := witness.Until(ctx, func() error { return rig.Operator.Split(ctx, table, at) }); err != nil {
+	if err := workload.Until(ctx, func() error { return rig.Operator.Split(ctx, table, at) }); err != nil {
 		return err
 	}
-	return witness.Until(ctx, func() error {
+	return workload.Until(ctx, func() error {
 		p, err := rig.Locate(ctx, table, at)
 		if err == nil && p.FirstHash != at {
 			err = fmt.Errorf("the split at %016x was acknowledged, but the partition there is %+v", at, p)
@@ -71,7 +71,7 @@ func TestSplitsUnderHeavyWrites(t *testing.T) {
 		points = append(points, hashes[i])
 	}
 	began := time.Now()
-	rig.Under(t.Context(), append(crowd(keys, rate, witness.Increments), crowd(keys, rate/5, []history.Kind{history.StrongRead})...),
+	rig.Under(t.Context(), append(crowd(keys, rate, workload.Increments), crowd(keys, rate/5, []history.Kind{history.StrongRead})...),
 		func(ctx context.Context) (err error) {
 			for _, at := range points {
 				wait.For(ctx, 400*time.Millisecond)
@@ -96,7 +96,7 @@ func TestTheLeaderFailsDuringSplitsAndMoves(t *testing.T) {
 	blows := size(8, 60)
 	rig := start(t, cluster.Config{Nodes: 6, Ceiling: roomyCeiling}, roomy)
 	keys, hashes := neighbours(t, rig, 50)
-	rig.Under(t.Context(), crowd(keys, size(150.0, 2000), witness.Scores), func(ctx context.Context) error {
+	rig.Under(t.Context(), crowd(keys, size(150.0, 2000), workload.Scores), func(ctx context.Context) error {
 		for i, at := range closingIn(hashes, blows) {
 			delay := 6 * time.Millisecond * time.Duration(i) / time.Duration(blows)
 			if err := splitAndStrike(ctx, rig, at, delay, i/2%2 == 0); err != nil {
@@ -105,7 +105,7 @@ func TestTheLeaderFailsDuringSplitsAndMoves(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		return witness.Until(ctx, func() error {
+		return workload.Until(ctx, func() error {
 			if _, moves := rig.Reshaped(); moves == 0 {
 				return errors.New("no replica has moved")
 			}
@@ -145,7 +145,7 @@ func TestAFollowerMissesSeveralSplits(t *testing.T) {
 	partition, err := rig.Locate(t.Context(), table, 0)
 	check(t, err)
 	leader, followers := ms.Group(partition)
-	rig.Under(t.Context(), crowd(keys, size(200.0, 3000), witness.Scores), func(ctx context.Context) (err error) {
+	rig.Under(t.Context(), crowd(keys, size(200.0, 3000), workload.Scores), func(ctx context.Context) (err error) {
 		defer rig.Fault("kill-each-replica")()
 		ms.Down(followers[0])
 		for _, at := range append(closingIn(hashes, 4), hashes[10], hashes[30], hashes[20]) {
@@ -170,11 +170,11 @@ func TestOneKeyAtTenTimesTheCeilingSettles(t *testing.T) {
 	rig := start(t, cluster.Config{Ceiling: ceiling}, client.Table{ReadBudget: 3 * ceiling, WriteBudget: 3 * ceiling})
 	hash, err := rig.Hash(t.Context(), table, "final")
 	check(t, err)
-	crowds := append(crowd([]string{"final"}, float64(10*ceiling), witness.Scores),
-		witness.Crowd{Table: table, Keys: witness.Keys("player", 10*ceiling), Rate: float64(ceiling), Mix: witness.Sessions, Bystander: true})
+	crowds := append(crowd([]string{"final"}, float64(10*ceiling), workload.Scores),
+		workload.Crowd{Table: table, Keys: workload.Keys("player", 10*ceiling), Rate: float64(ceiling), Mix: workload.Sessions, Bystander: true})
 	var splitsWhenAlone int
 	rig.Under(t.Context(), crowds, func(ctx context.Context) error {
-		err := witness.Until(patiently(t), func() error {
+		err := workload.Until(patiently(t), func() error {
 			p, err := rig.Locate(ctx, table, hash)
 			if err == nil && p.FirstHash != p.LastHash {
 				err = fmt.Errorf("the key still shares the partition %+v", p)

@@ -15,7 +15,7 @@ import (
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/torture"
-	"heatsink/internal/lab/witness"
+	"heatsink/internal/lab/workload"
 	"heatsink/internal/router/inspect"
 	"heatsink/internal/sys/wait"
 )
@@ -77,7 +77,7 @@ func TestOverloadCausesNoElectionAndEndsWithTheStorm(t *testing.T) {
 
 	before := elections(t, rig)
 	var outcomes []client.Outcome
-	rig.Under(t.Context(), crowd(witness.Keys("player", 200), 50, witness.Sessions), func(context.Context) error {
+	rig.Under(t.Context(), crowd(workload.Keys("player", 200), 50, workload.Sessions), func(context.Context) error {
 		defer rig.Fault("overload")()
 		outcomes = openLoop(rig, cost/overload, size(6*time.Second, 20*time.Second), search)
 		return nil
@@ -113,12 +113,12 @@ func TestARouterHoldsAStormColdKeysFirstAndJoinsCopies(t *testing.T) {
 	ms.Down(leader)
 
 	var sending sync.WaitGroup
-	send := func(r witness.Request) { sending.Go(func() { rig.Send(r, 0) }) }
+	send := func(r workload.Request) { sending.Go(func() { rig.Send(r, 0) }) }
 	for range storm {
 		send(rig.NewRequest(history.EventualRead, table, "final"))
 	}
 	check(t, awaitAtLeast(ctx, router, "heatsink_router_held_total", storm))
-	for _, key := range witness.Keys("player", bystanders) {
+	for _, key := range workload.Keys("player", bystanders) {
 		r := rig.NewRequest(history.EventualRead, table, key)
 		r.Bystander = true
 		send(r)
@@ -174,7 +174,7 @@ func TestANewLeaderKnowsAHotKeyFromItsFirstRequest(t *testing.T) {
 	}
 	rig.Under(ctx, crowd([]string{"final"}, 10*ceiling, []history.Kind{history.StrongRead}), func(context.Context) error {
 		wait.For(ctx, time.Second)
-		return witness.Until(ctx, isHot)
+		return workload.Until(ctx, isHot)
 	})
 	over := rig.Fault("kill-leader")
 	ms.Down(leader)

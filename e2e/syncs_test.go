@@ -14,13 +14,14 @@ import (
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/history"
+	"heatsink/internal/lab/testbed"
 	"heatsink/internal/lab/torture"
-	"heatsink/internal/lab/witness"
+	"heatsink/internal/lab/workload"
 	"heatsink/internal/sys/wait"
 )
 
-func players() []witness.Crowd {
-	return crowd(witness.Keys("player", 200), size(200.0, 2000), witness.Sessions)
+func players() []workload.Crowd {
+	return crowd(workload.Keys("player", 200), size(200.0, 2000), workload.Sessions)
 }
 
 func TestANodeWhoseSyncFailsLeavesAndIsRefilled(t *testing.T) {
@@ -89,7 +90,7 @@ func TestANodeThatIsStuckInItsDiskIsGivenUp(t *testing.T) {
 	small := map[cluster.Role][]string{cluster.Node: {"--cache", "8"}}
 	rig, traps := startTrapped(t, cluster.Config{Ceiling: roomyCeiling, Flags: small}, client.Table{ReadBudget: 20_000, WriteBudget: 20_000, Partitions: 6})
 	leader, _ := leaderOf(t, rig)
-	heavy := crowd(witness.Keys("player", 200), size(200.0, 400), witness.Sessions)
+	heavy := crowd(workload.Keys("player", 200), size(200.0, 400), workload.Sessions)
 	heavy[0].Padding = 20_000
 	rig.Under(t.Context(), heavy, func(ctx context.Context) error {
 		defer rig.Fault("stalled-disk")()
@@ -107,12 +108,12 @@ func TestSlowDisksCauseNoElection(t *testing.T) { slowDisks(t, players()) }
 
 // The first memtables are small, so these writes fill one while every sync takes a second.
 func TestSlowDisksCauseNoElectionThoughAMemtableFills(t *testing.T) {
-	heavy := crowd(witness.Keys("player", 200), 100, witness.Sessions)
+	heavy := crowd(workload.Keys("player", 200), 100, workload.Sessions)
 	heavy[0].Padding, heavy[0].After = 10_000, 4*time.Second
 	slowDisks(t, heavy)
 }
 
-func slowDisks(t *testing.T, crowds []witness.Crowd) {
+func slowDisks(t *testing.T, crowds []workload.Crowd) {
 	rig, traps := startTrapped(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
 	nodes, ctx := rig.Machines.Members(cluster.Node), patiently(t)
 	leader, _ := leaderOf(t, rig)
@@ -199,7 +200,7 @@ func elected(ctx context.Context, rig *torture.Rig) (*cluster.Member, error) {
 }
 
 // awaitExit waits until the member has exited by itself, saying why.
-func awaitExit(ctx context.Context, ms *torture.Machines, m *cluster.Member) error {
+func awaitExit(ctx context.Context, ms *testbed.Machines, m *cluster.Member) error {
 	defer ms.Down(m)
 	select {
 	case <-m.Done():
@@ -214,7 +215,7 @@ func awaitExit(ctx context.Context, ms *torture.Machines, m *cluster.Member) err
 
 // awaitComplaint waits until the member's /readyz says something.
 func awaitComplaint(ctx context.Context, m *cluster.Member, says string) error {
-	return witness.Until(ctx, func() error {
+	return workload.Until(ctx, func() error {
 		if _, err := m.Get(ctx, "/readyz"); err == nil || !strings.Contains(err.Error(), says) {
 			return fmt.Errorf("%s doesn't say %q, but: %v", m.Name, says, err)
 		}

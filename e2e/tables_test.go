@@ -14,7 +14,7 @@ import (
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/torture"
-	"heatsink/internal/lab/witness"
+	"heatsink/internal/lab/workload"
 	"heatsink/internal/sys/wait"
 )
 
@@ -22,7 +22,7 @@ type fields = map[string]any
 
 func TestAScanSeesEachItemOnceThroughSplitsAndCrashes(t *testing.T) {
 	rig := start(t, cluster.Config{Nodes: 6, Ceiling: roomyCeiling}, roomy)
-	keys := witness.Keys("player", 300)
+	keys := workload.Keys("player", 300)
 	for i, key := range keys {
 		rig.Insist(patiently(t), rig.NewRequest(history.Put, table, key), i)
 	}
@@ -38,7 +38,7 @@ func TestAScanSeesEachItemOnceThroughSplitsAndCrashes(t *testing.T) {
 			}
 		}
 	}
-	rig.Under(t.Context(), crowd(keys, 100, witness.Scores), func(ctx context.Context) (err error) {
+	rig.Under(t.Context(), crowd(keys, 100, workload.Scores), func(ctx context.Context) (err error) {
 		for range size(1, 5) {
 			err = errors.Join(err, rig.Inflict(ctx, "kill-leader"), rig.Inflict(ctx, "pause-leader"))
 		}
@@ -58,7 +58,7 @@ func scan(ctx context.Context, rig *torture.Rig, segments int) (map[string]int, 
 				Items            []struct{ PK struct{ S string } }
 				LastEvaluatedKey json.RawMessage
 			}
-			if err := witness.Until(ctx, func() error { return rig.Operator.Call(ctx, client.Dynamo+"Scan", in, &page) }); err != nil {
+			if err := workload.Until(ctx, func() error { return rig.Operator.Call(ctx, client.Dynamo+"Scan", in, &page) }); err != nil {
 				return nil, err
 			}
 			for _, item := range page.Items {
@@ -75,10 +75,10 @@ func TestALoweredBudgetBindsOnceTheTableIsActive(t *testing.T) {
 	const before, after = 400, 40
 	rig := start(t, cluster.Config{}, client.Table{ReadBudget: before, WriteBudget: before, Partitions: 6})
 	var earlier int
-	rig.Under(t.Context(), crowd(witness.Keys("match", 20), 5*after, witness.Scores), func(ctx context.Context) error {
+	rig.Under(t.Context(), crowd(workload.Keys("match", 20), 5*after, workload.Scores), func(ctx context.Context) error {
 		wait.For(ctx, time.Second)
 		update := fields{"TableName": table, "ProvisionedThroughput": fields{"ReadCapacityUnits": after, "WriteCapacityUnits": after}}
-		err := errors.Join(rig.Operator.Call(ctx, client.Dynamo+"UpdateTable", update, nil), witness.Until(patiently(t), func() error {
+		err := errors.Join(rig.Operator.Call(ctx, client.Dynamo+"UpdateTable", update, nil), workload.Until(patiently(t), func() error {
 			if status, err := rig.Operator.TableStatus(ctx, table); status != "ACTIVE" {
 				return errors.Join(err, fmt.Errorf("the table is %s", status))
 			}

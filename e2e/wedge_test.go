@@ -16,7 +16,7 @@ import (
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/clustertest"
 	"heatsink/internal/lab/torture"
-	"heatsink/internal/lab/witness"
+	"heatsink/internal/lab/workload"
 	"heatsink/internal/sys/wait"
 )
 
@@ -111,7 +111,7 @@ func TestDeletingATableMakesRoomAfterOthersTookTheLastByte(t *testing.T) {
 	rig := startWithReserve(t, "24")
 	ctx := patiently(t)
 	for range 300 {
-		check(t, witness.Until(ctx, hoarder(rig, 100)))
+		check(t, workload.Until(ctx, hoarder(rig, 100)))
 	}
 	rig.Under(t.Context(), players(), func(context.Context) error {
 		defer rig.Fault("no-room")()
@@ -132,7 +132,7 @@ func TestNodesWaitForRoomOnceTheBallastIsGone(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		err = errors.Join(nodes[0].Restart(), witness.Until(ctx, func() error {
+		err = errors.Join(nodes[0].Restart(), workload.Until(ctx, func() error {
 			if last := nodes[0].LogTail(5); !strings.Contains(last, "no room at all") {
 				return fmt.Errorf("%s isn't waiting for room:\n%s", nodes[0].Name, last)
 			}

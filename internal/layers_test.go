@@ -5,12 +5,27 @@ import (
 	"go/parser"
 	"go/token"
 	"io/fs"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
 )
+
+// mayImport says what each group of packages may import, besides its own. A new package needs no entry here.
+// The three roles meet only on the wire, and nothing imports the lab.
+var mayImport = map[string][]string{
+	"sys":      {},
+	"data":     {},
+	"rpc":      {"sys", "data"},
+	"fairness": {"data", "rpc/wire"},
+	"control":  {"sys", "data", "rpc", "fairness"},
+	"node":     {"sys", "data", "rpc", "fairness", "control/client"},
+	"router":   {"sys", "data", "rpc", "fairness", "control/client"},
+	"cli":      {"sys", "data", "rpc", "fairness", "router"},
+	"lab":      {"sys", "data", "rpc", "fairness", "control", "node", "router", "cli"},
+}
 
 // pure lists the packages that only decide, in layers. Each may import its own layer and those before it.
 // The simulation replays exactly only for as long as they start no goroutine and read no clock.
@@ -81,16 +96,32 @@ func TestPurePackagesStayPure(t *testing.T) {
 	})
 }
 
-func TestTheStoreDoesNotDependOnItsLab(t *testing.T) {
-	tools := []string{"lab"}
+func TestEachGroupImportsOnlyWhatItMay(t *testing.T) {
 	eachFile(t, func(pkg, path string, file *ast.File) {
-		if top, _, _ := strings.Cut(pkg, "/"); slices.Contains(tools, top) {
-			return
+		group, _, _ := strings.Cut(pkg, "/")
+		allowed, known := mayImport[group]
+		if !known {
+			t.Errorf("%s is in none of the groups of mayImport", path)
 		}
 		for _, imported := range imports(file) {
-			if strings.HasPrefix(imported, "heatsink/internal/lab/") {
+			ours, inside := strings.CutPrefix(imported, "heatsink/internal/")
+			within := func(folder string) bool { return strings.HasPrefix(ours+"/", folder+"/") }
+			if inside && !within(group) && !slices.ContainsFunc(allowed, within) {
 				t.Errorf("%s imports %s", path, imported)
 			}
 		}
 	})
+}
+
+// Of the lab, only the benchmark ships. Nothing that traps system calls may reach a production machine.
+func TestTheProductionBinaryLinksOnlyTheBenchmark(t *testing.T) {
+	out, err := exec.Command("go", "list", "-buildvcs=false", "-deps", "../cmd/heatsink").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, pkg := range []string{"lab/torture", "lab/trap", "lab/sim"} {
+		if slices.Contains(strings.Fields(string(out)), "heatsink/internal/"+pkg) {
+			t.Errorf("cmd/heatsink links %s", pkg)
+		}
+	}
 }

@@ -1,4 +1,4 @@
-// Command heatsink runs every part of a Heatsink cluster, and the tools that test one.
+// Command heatsink runs every part of a Heatsink cluster, and the tools that operate and measure one.
 package main
 
 import (
@@ -26,7 +26,6 @@ type cli struct {
 
 	Dev     devCmd         `cmd:"" help:"Run a whole cluster on this machine."`
 	Bench   bench.Commands `cmd:"" help:"Measure a cluster: one of its own, or one that is running."`
-	Torture tortureCmd     `cmd:"" help:"Break a cluster under load, and check what its clients saw against every promise."`
 	Init    initCmd        `cmd:"" help:"Make the certificates and the first access key of a new cluster."`
 	Control controlCmd     `cmd:"" help:"Run a control process: the catalog of tables, keys and nodes, and placement."`
 	Node    nodeCmd        `cmd:"" help:"Run a storage node."`

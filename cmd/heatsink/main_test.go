@@ -146,11 +146,9 @@ func TestMistakesGetAClearError(t *testing.T) {
 
 // An operator's shell names the cluster that they look after. That must not aim a flood at it.
 func TestOnlyAFlagAimsLoadAtARunningCluster(t *testing.T) {
-	for _, command := range []string{"bench peak", "torture"} {
-		help := start(t, nil, append(strings.Fields(command), "--help")...).mustSucceed(t)
-		if strings.Contains(help, "$HEATSINK_ENDPOINTS") || strings.Contains(help, "$HEATSINK_CLUSTER") {
-			t.Errorf("%s takes its target from the environment", command)
-		}
+	help := start(t, nil, "bench", "peak", "--help").mustSucceed(t)
+	if strings.Contains(help, "$HEATSINK_ENDPOINTS") || strings.Contains(help, "$HEATSINK_CLUSTER") {
+		t.Error("the benchmark takes its target from the environment")
 	}
 }
 

@@ -24,8 +24,9 @@ simulation() { go test ./internal/lab/sim -run Seeds -timeout 1h; }
 
 torture() {
   rm -rf "$work/torture"
+  go build -o "$work/bin/" ./cmd/...
   # shellcheck disable=SC2046 # the header holds several flags
-  go run ./cmd/heatsink torture --dir "$work/torture" --seed 1 $(header Torture)
+  "$work/bin/heatsink-lab" torture --dir "$work/torture" --seed 1 $(header Torture)
 }
 
 # catches prints the seed of each run that broke the bug's promise, and how often it did.

@@ -11,7 +11,7 @@ import (
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/load"
 	"heatsink/internal/lab/relay"
-	"heatsink/internal/lab/torture"
+	"heatsink/internal/lab/testbed"
 )
 
 // A Subject is a kind of store that the benchmarks can measure.
@@ -125,7 +125,7 @@ func startCluster(ctx context.Context, site Site) (*System, error) {
 		if !relay.Supported {
 			return nil, errors.New("links can be cut only on Linux")
 		}
-		machines, err := torture.StartMachines(ctx, cfg)
+		machines, err := testbed.Start(ctx, cfg)
 		if err != nil {
 			return nil, err
 		}

@@ -10,12 +10,13 @@ import (
 	"time"
 
 	"heatsink/internal/cli/cluster"
+	"heatsink/internal/lab/testbed"
 	"heatsink/internal/sys/wait"
 )
 
 // An episode is one fault, from its start until it has been undone.
 type episode struct {
-	*Machines
+	*testbed.Machines
 	rig *Rig
 	ctx context.Context
 	rng *rand.Rand
@@ -36,7 +37,7 @@ func (r *Rig) Inflict(ctx context.Context, name string) error {
 	if err := e.prepare(faults[i]); err != nil {
 		return fmt.Errorf("before %s: %w", name, err)
 	}
-	slog.Info("fault", "kind", name, "leader", e.leader.Name, "followers", names(e.followers))
+	slog.Info("fault", "kind", name, "leader", e.leader.Name, "followers", testbed.Names(e.followers))
 	defer r.Fault(name)()
 	if err := faults[i].inflict(e); err != nil {
 		return fmt.Errorf("%s: %w", name, errors.Join(err, r.Machines.Crashed()))

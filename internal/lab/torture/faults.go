@@ -33,7 +33,7 @@ var faults = []fault{
 	{name: "cut-leader-off", inflict: func(e *episode) error { return isolate(e, e.leader) }},
 	{name: "cut-leader-and-router-off", inflict: func(e *episode) error { return isolate(e, e.leader, e.any(cluster.Router)) }},
 	{name: "cut-leader-from-nodes", inflict: cutFromNodes},
-	{name: "cut-one-link", inflict: func(e *episode) error { e.separate([]member{e.leader}, e.followers[:1]); return e.heal() }},
+	{name: "cut-one-link", inflict: func(e *episode) error { e.Separate([]member{e.leader}, e.followers[:1]); return e.heal() }},
 	{name: "cut-one-way", inflict: cutOneWay},
 	{name: "cut-control-off", inflict: func(e *episode) error { return isolate(e, e.Members(cluster.Control)...) }},
 	{name: "storm", inflict: storm},
@@ -73,7 +73,7 @@ func rollingRestart(e *episode) error {
 func pauseLeaderAndRouter(e *episode) error {
 	sleepers := []member{e.leader, e.Members(cluster.Router)[0]}
 	e.freeze(func() {
-		e.separate(sleepers, e.others(sleepers))
+		e.Separate(sleepers, e.Others(sleepers))
 		e.wait(2500, 4000)
 	}, sleepers...)
 	e.wait(200, 1000)
@@ -82,23 +82,23 @@ func pauseLeaderAndRouter(e *episode) error {
 }
 
 func isolate(e *episode, members ...member) error {
-	e.separate(members, e.others(members))
+	e.Separate(members, e.Others(members))
 	return e.heal()
 }
 
 // cutFromNodes leaves a leader that routers can reach, but that can commit nothing.
 func cutFromNodes(e *episode) error {
 	leader := []member{e.leader}
-	e.separate(leader, e.others(leader, cluster.Node))
+	e.Separate(leader, e.Others(leader, cluster.Node))
 	return e.heal()
 }
 
 func cutOneWay(e *episode) error {
 	leader := []member{e.leader}
 	if e.rng.IntN(2) == 0 {
-		e.Silence(leader, e.others(leader))
+		e.Silence(leader, e.Others(leader))
 	} else {
-		e.Silence(e.others(leader), leader)
+		e.Silence(e.Others(leader), leader)
 	}
 	return e.heal()
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"heatsink/internal/cli/client"
-	"heatsink/internal/lab/witness"
+	"heatsink/internal/lab/workload"
 	"heatsink/internal/sys/wait"
 )
 
@@ -51,7 +51,7 @@ func (r *Rig) drain(ctx context.Context, node string, period time.Duration) {
 	wait.For(ctx, period)
 	undoing, cancel := context.WithTimeout(context.WithoutCancel(ctx), recoveryLimit)
 	defer cancel()
-	_ = witness.Until(undoing, func() error { return r.Operator.Call(undoing, client.Operator+"UndrainNode", which, nil) })
+	_ = workload.Until(undoing, func() error { return r.Operator.Call(undoing, client.Operator+"UndrainNode", which, nil) })
 }
 
 // shapes follows the partitions of every table, to show that splits and moves really happened.

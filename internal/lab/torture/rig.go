@@ -11,12 +11,12 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"time"
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/history"
-	"heatsink/internal/lab/witness"
+	"heatsink/internal/lab/testbed"
+	"heatsink/internal/lab/workload"
 )
 
 // Promises that package history doesn't check.
@@ -27,20 +27,21 @@ const (
 	Serves history.Promise = "every table takes writes, to the end"
 )
 
-// recoveryLimit is how long the cluster may take to be whole again once a fault is undone.
-const recoveryLimit = 90 * time.Second
+const recoveryLimit = testbed.RecoveryLimit
+
+type member = *cluster.Member
 
 // A Rig is a cluster, clients that record what it tells them, and the means to break it.
 type Rig struct {
-	*witness.Witness
-	Operator *client.Client // for calls that stay out of the history
-	Machines *Machines      // nil if the cluster is somebody else's
+	*workload.Recorder
+	Operator *client.Client    // for calls that stay out of the history
+	Machines *testbed.Machines // nil if the cluster is somebody else's
 
 	dir     string
 	seed    uint64
 	ceiling int
-	rng     *rand.Rand      // for faults, which run one at a time
-	busy    []witness.Crowd // faults and splits are aimed at these
+	rng     *rand.Rand       // for faults, which run one at a time
+	busy    []workload.Crowd // faults and splits are aimed at these
 	shapes  shapes
 	tables  []client.Table
 	stalled error // why the script ended early
@@ -48,7 +49,7 @@ type Rig struct {
 
 // Start starts a cluster in cfg.Dir, where the history will go too.
 func Start(ctx context.Context, cfg cluster.Config, seed uint64) (*Rig, error) {
-	machines, err := StartMachines(ctx, cfg)
+	machines, err := testbed.Start(ctx, cfg)
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +61,7 @@ func Start(ctx context.Context, cfg cluster.Config, seed uint64) (*Rig, error) {
 // Attach returns a rig that can load and check a running cluster, but not break it.
 func Attach(m cluster.Manifest, dir string, seed uint64) *Rig {
 	return &Rig{
-		Witness:  witness.New(m.Endpoints(), m.AccessKey, m.SecretKey),
+		Recorder: workload.New(m.Endpoints(), m.AccessKey, m.SecretKey),
 		Operator: client.New(m.Endpoints(), m.AccessKey, m.SecretKey),
 		dir:      dir, seed: seed, ceiling: m.Ceiling, rng: rand.New(rand.NewPCG(seed, 1<<32)),
 	}
@@ -68,7 +69,7 @@ func Attach(m cluster.Manifest, dir string, seed uint64) *Rig {
 
 // Close kills the cluster, if it is the rig's own.
 func (r *Rig) Close() {
-	r.Witness.Close()
+	r.Recorder.Close()
 	r.Operator.Close()
 	if r.Machines != nil {
 		r.Machines.Close()
@@ -79,7 +80,7 @@ func (r *Rig) Close() {
 func (r *Rig) AddTable(ctx context.Context, table client.Table) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
 	defer cancel()
-	if err := witness.Until(ctx, func() error { return r.Operator.CreateTable(ctx, table) }); err != nil {
+	if err := workload.Until(ctx, func() error { return r.Operator.CreateTable(ctx, table) }); err != nil {
 		return err
 	}
 	r.tables = append(r.tables, table)
@@ -88,8 +89,8 @@ func (r *Rig) AddTable(ctx context.Context, table client.Table) error {
 
 // Under runs the script while the crowds play and, beside it, each of the others, whose
 // context ends with the script. If the script fails, the cluster is held not to have recovered.
-func (r *Rig) Under(ctx context.Context, crowds []witness.Crowd, script func(context.Context) error, others ...func(context.Context)) {
-	r.busy = slices.DeleteFunc(slices.Clone(crowds), func(c witness.Crowd) bool { return c.Bystander })
+func (r *Rig) Under(ctx context.Context, crowds []workload.Crowd, script func(context.Context) error, others ...func(context.Context)) {
+	r.busy = slices.DeleteFunc(slices.Clone(crowds), func(c workload.Crowd) bool { return c.Bystander })
 	playing, stop := context.WithCancel(ctx)
 	var all sync.WaitGroup
 	all.Go(func() { r.Play(playing, r.seed, crowds...) })
@@ -105,7 +106,7 @@ func (r *Rig) Under(ctx context.Context, crowds []witness.Crowd, script func(con
 func (r *Rig) AwaitHealth(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
 	defer cancel()
-	return witness.Until(ctx, func() error {
+	return workload.Until(ctx, func() error {
 		for _, table := range r.tables {
 			partitions, err := r.Describe(ctx, table.Name)
 			if err != nil {
@@ -130,7 +131,7 @@ func (r *Rig) Describe(ctx context.Context, table string) ([]client.Partition, e
 func (r *Rig) Locate(ctx context.Context, table string, hash client.Hash) (found client.Partition, err error) {
 	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
 	defer cancel()
-	err = witness.Until(ctx, func() error {
+	err = workload.Until(ctx, func() error {
 		partitions, err := r.Describe(ctx, table)
 		for _, p := range partitions {
 			if p.FirstHash <= hash && hash <= p.LastHash {
@@ -149,7 +150,7 @@ func (r *Rig) Locate(ctx context.Context, table string, hash client.Hash) (found
 func (r *Rig) Hash(ctx context.Context, table, key string) (hash client.Hash, err error) {
 	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
 	defer cancel()
-	err = witness.Until(ctx, func() error {
+	err = workload.Until(ctx, func() error {
 		hashes, err := r.Operator.Hashes(ctx, table, []string{key})
 		if err == nil {
 			hash = hashes[0]

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"time"
@@ -20,7 +21,7 @@ import (
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/relay"
-	"heatsink/internal/lab/witness"
+	"heatsink/internal/lab/workload"
 	"heatsink/internal/sys/wait"
 )
 
@@ -39,7 +40,7 @@ const (
 	drainPeriod   = 8 * time.Second
 )
 
-// Config is the command line of heatsink torture.
+// Config is the command line of heatsink-lab torture.
 type Config struct {
 	Seed     uint64        `help:"Repeats an earlier run's requests and faults, though not their exact timing. Random if 0."`
 	Duration time.Duration `default:"3m" help:"How long to go on. Every fault is inflicted at least once, however long that takes."`
@@ -48,12 +49,12 @@ type Config struct {
 	Nodes    int           `default:"6" help:"Storage nodes."`
 	Ceiling  int           `default:"500" help:"A partition's ceiling. The load is about five times this many requests a second."`
 
-	Cluster     string        `type:"existingfile" placeholder:"cluster.json" env:"-" help:"Load and check this running cluster, and leave the faults to you. It drains its nodes in turn, to keep replicas moving."`
+	Cluster     string        `type:"existingfile" placeholder:"cluster.json" help:"Load and check this running cluster, and leave the faults to you. It drains its nodes in turn, to keep replicas moving."`
 	RoutersFail bool          `help:"With --cluster: your faults hit routers too, so they need not answer."`
 	Calm        time.Duration `help:"With --cluster: you inflict no fault for this long at first, so no bystander may be refused."`
 	Check       string        `type:"existingfile" placeholder:"history.jsonl" help:"Only check a saved history."`
 
-	Binary string `kong:"-"` // the program to test; by default this one
+	Binary string `placeholder:"PATH" help:"The heatsink program to test. By default the one beside this program, or else the one in PATH."`
 }
 
 // Run tortures a cluster and prints the figures. It returns an error if a promise was broken.
@@ -101,8 +102,8 @@ func (cfg *Config) complete() (err error) {
 	if len(cfg.Faults) == 0 {
 		cfg.Faults = Faults()
 	}
-	if cfg.Binary == "" {
-		if cfg.Binary, err = os.Executable(); err != nil {
+	if cfg.Binary == "" && cfg.Cluster == "" {
+		if cfg.Binary, err = findBinary(); err != nil {
 			return err
 		}
 	}
@@ -114,6 +115,19 @@ func (cfg *Config) complete() (err error) {
 		return fmt.Errorf("%s is not empty", cfg.Dir)
 	}
 	return os.MkdirAll(cfg.Dir, 0o700)
+}
+
+func findBinary() (string, error) {
+	if self, err := os.Executable(); err == nil {
+		if path, err := exec.LookPath(filepath.Join(filepath.Dir(self), "heatsink")); err == nil {
+			return path, nil
+		}
+	}
+	path, err := exec.LookPath("heatsink")
+	if err != nil {
+		return "", errors.New(`there is no heatsink program to test: run "go build ./cmd/heatsink", and name it with --binary`)
+	}
+	return path, nil
 }
 
 // rig returns the cluster to test, and what to do while it is under load.
@@ -166,7 +180,7 @@ func (r *Rig) deal(ctx context.Context, deck []string, duration time.Duration) e
 
 // tournament makes two tables and the crowds that use them. On one the ceilings are
 // the limit, so it splits. The other is asked for twice its budget, so it borrows.
-func (r *Rig) tournament(ctx context.Context) ([]witness.Crowd, error) {
+func (r *Rig) tournament(ctx context.Context) ([]workload.Crowd, error) {
 	c := r.ceiling
 	matches, lobby := fmt.Sprint("matches-", r.seed), fmt.Sprint("lobby-", r.seed)
 	err := errors.Join(
@@ -174,12 +188,12 @@ func (r *Rig) tournament(ctx context.Context) ([]witness.Crowd, error) {
 		r.AddTable(ctx, client.Table{Name: lobby, ReadBudget: c * 2 / 5, WriteBudget: c * 2 / 5, Partitions: 6}),
 	)
 	rate := func(ceilings float64) float64 { return ceilings * float64(c) }
-	return []witness.Crowd{
-		{Table: matches, Keys: witness.Keys("player", 4*c), Rate: rate(1), Mix: witness.Sessions, Bystander: true},
-		{Table: matches, Keys: witness.Keys("inventory", 20), Rate: rate(0.1), Mix: witness.Scores, Padding: 2500},
-		{Table: matches, Keys: witness.Keys("match", 200), Rate: rate(1.2), Mix: witness.Scores, After: opening},
-		{Table: matches, Keys: witness.Keys("final", 1), Rate: rate(1.2), Mix: witness.Scores, After: opening},
-		{Table: lobby, Keys: witness.Keys("player", c), Rate: rate(0.15), Mix: witness.Sessions, Bystander: true},
-		{Table: lobby, Keys: witness.Keys("queue", 10), Rate: rate(1.45), Mix: witness.Scores, After: opening},
+	return []workload.Crowd{
+		{Table: matches, Keys: workload.Keys("player", 4*c), Rate: rate(1), Mix: workload.Sessions, Bystander: true},
+		{Table: matches, Keys: workload.Keys("inventory", 20), Rate: rate(0.1), Mix: workload.Scores, Padding: 2500},
+		{Table: matches, Keys: workload.Keys("match", 200), Rate: rate(1.2), Mix: workload.Scores, After: opening},
+		{Table: matches, Keys: workload.Keys("final", 1), Rate: rate(1.2), Mix: workload.Scores, After: opening},
+		{Table: lobby, Keys: workload.Keys("player", c), Rate: rate(0.15), Mix: workload.Sessions, Bystander: true},
+		{Table: lobby, Keys: workload.Keys("queue", 10), Rate: rate(1.45), Mix: workload.Scores, After: opening},
 	}, err
 }

@@ -1,4 +1,4 @@
-package witness
+package workload
 
 import (
 	"context"
@@ -15,10 +15,10 @@ import (
 	"heatsink/internal/lab/history"
 )
 
-func newSDK(w *Witness, accessKey, secretKey string) *dynamodb.Client {
+func newSDK(rec *Recorder, accessKey, secretKey string) *dynamodb.Client {
 	return dynamodb.New(dynamodb.Options{
 		Region:       "us-east-1",
-		BaseEndpoint: new("http://" + w.routers[0]),
+		BaseEndpoint: new("http://" + rec.routers[0]),
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
 			return aws.Credentials{AccessKeyID: accessKey, SecretAccessKey: secretKey}, nil
 		}),
@@ -28,7 +28,7 @@ func newSDK(w *Witness, accessKey, secretKey string) *dynamodb.Client {
 // A balancer stands between the SDK and the routers for one call, as a load
 // balancer would: each retry goes to the next router.
 type balancer struct {
-	witness    *Witness
+	recorder   *Recorder
 	request    Request
 	router     int
 	loseAnswer bool
@@ -39,10 +39,10 @@ var errConnectionLost = &net.OpError{Op: "read", Net: "tcp", Err: syscall.ECONNR
 
 func (b *balancer) Do(req *http.Request) (*http.Response, error) {
 	req = req.Clone(context.Background())
-	req.Host, req.URL.Host = req.URL.Host, b.witness.routers[b.router%len(b.witness.routers)]
+	req.Host, req.URL.Host = req.URL.Host, b.recorder.routers[b.router%len(b.recorder.routers)]
 	b.router++
 	var response *http.Response
-	b.last, response = b.witness.exchange("sdk", b.request, req)
+	b.last, response = b.recorder.exchange("sdk", b.request, req)
 	if response == nil || b.loseAnswer {
 		b.loseAnswer = false
 		return nil, errConnectionLost
@@ -53,13 +53,13 @@ func (b *balancer) Do(req *http.Request) (*http.Response, error) {
 // SendWithSDK makes the request through the AWS SDK, with its default retries and its own
 // request ID, and returns the last attempt. With loseAnswer, the first answer is
 // recorded but kept from the SDK. The SDK stops retrying when ctx ends.
-func (w *Witness) SendWithSDK(ctx context.Context, r Request, router int, loseAnswer bool) history.Attempt {
-	b := &balancer{witness: w, request: r, router: router, loseAnswer: loseAnswer}
-	err := w.invoke(ctx, r, func(o *dynamodb.Options) { o.HTTPClient = b })
+func (rec *Recorder) SendWithSDK(ctx context.Context, r Request, router int, loseAnswer bool) history.Attempt {
+	b := &balancer{recorder: rec, request: r, router: router, loseAnswer: loseAnswer}
+	err := rec.invoke(ctx, r, func(o *dynamodb.Options) { o.HTTPClient = b })
 	if b.last.Outcome == history.Done && err != nil && !errors.Is(err, errConnectionLost) && !gaveUp(ctx, err) {
 		complaint := b.last
 		complaint.Outcome, complaint.Detail = history.Malformed, "the SDK could not use the answer: "+err.Error()
-		w.add(complaint)
+		rec.add(complaint)
 	}
 	return b.last
 }
@@ -70,28 +70,28 @@ func gaveUp(ctx context.Context, err error) bool {
 	return ctx.Err() != nil || errors.As(err, &spent)
 }
 
-func (w *Witness) invoke(ctx context.Context, r Request, via func(*dynamodb.Options)) (err error) {
+func (rec *Recorder) invoke(ctx context.Context, r Request, via func(*dynamodb.Options)) (err error) {
 	name, in := r.call()
 	values := in.ExpressionAttributeValues.forSDK()
 	returns := types.ReturnValue(in.ReturnValues)
 	onFailure := types.ReturnValuesOnConditionCheckFailure(in.ReturnValuesOnConditionCheckFailure)
 	switch name {
 	case "GetItem":
-		_, err = w.sdk.GetItem(ctx, &dynamodb.GetItemInput{
+		_, err = rec.sdk.GetItem(ctx, &dynamodb.GetItemInput{
 			TableName: &in.TableName, Key: in.Key.forSDK(), ConsistentRead: &in.ConsistentRead,
 		}, via)
 	case "PutItem":
-		_, err = w.sdk.PutItem(ctx, &dynamodb.PutItemInput{
+		_, err = rec.sdk.PutItem(ctx, &dynamodb.PutItemInput{
 			TableName: &in.TableName, Item: in.Item.forSDK(), ConditionExpression: in.ConditionExpression,
 			ExpressionAttributeValues: values, ReturnValues: returns, ReturnValuesOnConditionCheckFailure: onFailure,
 		}, via)
 	case "DeleteItem":
-		_, err = w.sdk.DeleteItem(ctx, &dynamodb.DeleteItemInput{
+		_, err = rec.sdk.DeleteItem(ctx, &dynamodb.DeleteItemInput{
 			TableName: &in.TableName, Key: in.Key.forSDK(), ConditionExpression: in.ConditionExpression,
 			ExpressionAttributeValues: values, ReturnValues: returns, ReturnValuesOnConditionCheckFailure: onFailure,
 		}, via)
 	default:
-		_, err = w.sdk.UpdateItem(ctx, &dynamodb.UpdateItemInput{
+		_, err = rec.sdk.UpdateItem(ctx, &dynamodb.UpdateItemInput{
 			TableName: &in.TableName, Key: in.Key.forSDK(), ConditionExpression: in.ConditionExpression,
 			UpdateExpression:          in.UpdateExpression,
 			ExpressionAttributeValues: values, ReturnValues: returns, ReturnValuesOnConditionCheckFailure: onFailure,

@@ -1,4 +1,4 @@
-package witness
+package workload
 
 import (
 	"context"
@@ -63,15 +63,15 @@ const (
 )
 
 // Play runs the crowds until ctx ends and their last requests have come back.
-func (w *Witness) Play(ctx context.Context, seed uint64, crowds ...Crowd) {
+func (rec *Recorder) Play(ctx context.Context, seed uint64, crowds ...Crowd) {
 	var players sync.WaitGroup
 	for i, c := range crowds {
-		players.Go(func() { w.play(ctx, rand.New(rand.NewPCG(seed, uint64(i))), c) })
+		players.Go(func() { rec.play(ctx, rand.New(rand.NewPCG(seed, uint64(i))), c) })
 	}
 	players.Wait()
 }
 
-func (w *Witness) play(ctx context.Context, rng *rand.Rand, c Crowd) {
+func (rec *Recorder) play(ctx context.Context, rng *rand.Rand, c Crowd) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	var inFlight atomic.Int64
@@ -83,7 +83,7 @@ func (w *Witness) play(ctx context.Context, rng *rand.Rand, c Crowd) {
 			continue
 		}
 		key := own.IntN(len(c.Keys))
-		r := w.NewRequest(c.Mix[own.IntN(len(c.Mix))], c.Table, c.Keys[key])
+		r := rec.NewRequest(c.Mix[own.IntN(len(c.Mix))], c.Table, c.Keys[key])
 		r.Padding, r.Bystander = c.Padding, c.Bystander
 		if r.Kind.Writes() && own.IntN(conditional) == 0 {
 			r.IfLast = lastSeen[key].Load()
@@ -91,49 +91,49 @@ func (w *Witness) play(ctx context.Context, rng *rand.Rand, c Crowd) {
 		inFlight.Add(1)
 		requests.Go(func() {
 			defer inFlight.Add(-1)
-			w.pursue(ctx, own, r, &lastSeen[key])
+			rec.pursue(ctx, own, r, &lastSeen[key])
 		})
 	}
 }
 
 // pursue sends one request as one of several kinds of client would.
-func (w *Witness) pursue(ctx context.Context, rng *rand.Rand, r Request, lastSeen *atomic.Uint64) {
-	router := rng.IntN(max(1, len(w.routers)-1))
+func (rec *Recorder) pursue(ctx context.Context, rng *rand.Rand, r Request, lastSeen *atomic.Uint64) {
+	router := rng.IntN(max(1, len(rec.routers)-1))
 	if rng.IntN(viaQuietRouter) == 0 {
-		router = len(w.routers) - 1
+		router = len(rec.routers) - 1
 	}
 	if rng.IntN(viaSDK) == 0 {
-		w.SendWithSDK(ctx, r, router, rng.IntN(replayed) == 0)
+		rec.SendWithSDK(ctx, r, router, rng.IntN(replayed) == 0)
 		return
 	}
 	if r.Kind.Writes() && rng.IntN(doubled) == 0 {
 		var twin sync.WaitGroup
 		defer twin.Wait()
-		twin.Go(func() { w.Send(r, router+1) })
+		twin.Go(func() { rec.Send(r, router+1) })
 	}
-	a := w.Send(r, router)
+	a := rec.Send(r, router)
 	for try := 1; try < rawAttempts && !a.Outcome.Decided() && rng.IntN(abandoned) != 0 && wait.For(ctx, retryPause); try++ {
-		a = w.Send(r, router+try)
+		a = rec.Send(r, router+try)
 	}
 	if a.Outcome == history.Done && r.Kind.Writes() && r.Kind != history.Delete {
 		lastSeen.Store(r.Op)
 	}
 	if r.Kind.Writes() && !a.Outcome.Harmless() && rng.IntN(replayed) == 0 && wait.For(ctx, time.Duration(rng.Int64N(int64(replayDelay)))) {
-		w.Send(r, len(w.routers)-1)
+		rec.Send(r, len(rec.routers)-1)
 	}
 }
 
 // ReadBack reads strongly every key that has been written to, until each has
 // answered or ctx ends. It ends a history, so that lost writes show.
-func (w *Witness) ReadBack(ctx context.Context) error { return w.revisit(ctx, history.StrongRead) }
+func (rec *Recorder) ReadBack(ctx context.Context) error { return rec.revisit(ctx, history.StrongRead) }
 
 // WriteAgain does the same with one more write to each, to show that they all still take one.
-func (w *Witness) WriteAgain(ctx context.Context) error { return w.revisit(ctx, history.Append) }
+func (rec *Recorder) WriteAgain(ctx context.Context) error { return rec.revisit(ctx, history.Append) }
 
-func (w *Witness) revisit(ctx context.Context, kind history.Kind) error {
+func (rec *Recorder) revisit(ctx context.Context, kind history.Kind) error {
 	const clients = 32
 	written := map[[2]string]bool{}
-	for _, a := range w.History().Attempts {
+	for _, a := range rec.History().Attempts {
 		if a.Kind.Writes() {
 			written[[2]string{a.Table, a.Key}] = true
 		}
@@ -148,7 +148,7 @@ func (w *Witness) revisit(ctx context.Context, kind history.Kind) error {
 	for router := range clients {
 		sending.Go(func() {
 			for key := range keys {
-				if a := w.Insist(ctx, w.NewRequest(kind, key[0], key[1]), router); !a.Outcome.Decided() {
+				if a := rec.Insist(ctx, rec.NewRequest(kind, key[0], key[1]), router); !a.Outcome.Decided() {
 					failures <- fmt.Errorf("%v: %s", &a, a.Detail)
 					return
 				}
@@ -161,9 +161,9 @@ func (w *Witness) revisit(ctx context.Context, kind history.Kind) error {
 }
 
 // Insist sends the request through one router after another until it is decided or ctx ends.
-func (w *Witness) Insist(ctx context.Context, r Request, router int) history.Attempt {
+func (rec *Recorder) Insist(ctx context.Context, r Request, router int) history.Attempt {
 	for ; ; router++ {
-		if a := w.Send(r, router); a.Outcome.Decided() || !wait.For(ctx, 4*retryPause) {
+		if a := rec.Send(r, router); a.Outcome.Decided() || !wait.For(ctx, 4*retryPause) {
 			return a
 		}
 	}

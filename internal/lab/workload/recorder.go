@@ -1,9 +1,9 @@
-// Package witness is the clients of a test: they send requests to routers, raw and
+// Package workload is the clients of a test: they send requests to routers, raw and
 // through the unmodified AWS SDK, and write every attempt into a history.
 //
 // Both kinds of client send through one recording HTTP client, so the SDK's own
 // retries are recorded one by one, and answers are judged as they were on the wire.
-package witness
+package workload
 
 import (
 	"bytes"
@@ -34,8 +34,8 @@ const (
 	idleLimit = 4 * time.Second
 )
 
-// A Witness sends requests and keeps their history. It is safe for concurrent use.
-type Witness struct {
+// A Recorder sends requests and keeps their history. It is safe for concurrent use.
+type Recorder struct {
 	routers []string
 	signer  *sigv4.Signer
 	sdk     *dynamodb.Client
@@ -48,9 +48,9 @@ type Witness struct {
 	record history.History
 }
 
-// New returns a witness for the routers, given as HOST:PORT.
-func New(routers []string, accessKey, secretKey string) *Witness {
-	w := &Witness{
+// New returns a recorder for the routers, given as HOST:PORT.
+func New(routers []string, accessKey, secretKey string) *Recorder {
+	rec := &Recorder{
 		routers: routers,
 		signer:  sigv4.NewSigner(accessKey, secretKey),
 		http: &http.Client{
@@ -60,40 +60,40 @@ func New(routers []string, accessKey, secretKey string) *Witness {
 		began: time.Now(),
 		run:   rand.Text()[:8],
 	}
-	w.sdk = newSDK(w, accessKey, secretKey)
-	return w
+	rec.sdk = newSDK(rec, accessKey, secretKey)
+	return rec
 }
 
-func (w *Witness) now() time.Duration { return time.Since(w.began) }
+func (rec *Recorder) now() time.Duration { return time.Since(rec.began) }
 
 // Fault records that a fault begins. Call the result once it has been undone.
-func (w *Witness) Fault(kind string, targets ...string) (over func()) {
-	from := w.now()
+func (rec *Recorder) Fault(kind string, targets ...string) (over func()) {
+	from := rec.now()
 	return func() {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		w.record.Faults = append(w.record.Faults, history.Fault{Kind: kind, Targets: targets, From: from, To: w.now()})
+		rec.mu.Lock()
+		defer rec.mu.Unlock()
+		rec.record.Faults = append(rec.record.Faults, history.Fault{Kind: kind, Targets: targets, From: from, To: rec.now()})
 	}
 }
 
 // History returns what has been recorded so far.
-func (w *Witness) History() *history.History {
-	w.mu.Lock()
-	defer w.mu.Unlock()
+func (rec *Recorder) History() *history.History {
+	rec.mu.Lock()
+	defer rec.mu.Unlock()
 	return &history.History{
-		Faults:   slices.Clone(w.record.Faults),
-		Attempts: slices.Clone(w.record.Attempts),
+		Faults:   slices.Clone(rec.record.Faults),
+		Attempts: slices.Clone(rec.record.Attempts),
 	}
 }
 
 // Close drops the idle connections.
-func (w *Witness) Close() { w.http.CloseIdleConnections() }
+func (rec *Recorder) Close() { rec.http.CloseIdleConnections() }
 
 // exchange makes one attempt and records it. The response is nil if there was none.
-func (w *Witness) exchange(via string, r Request, req *http.Request) (history.Attempt, *http.Response) {
-	a := history.Attempt{Request: r.Request, Client: via, Router: req.URL.Host, Sent: w.now()}
-	response, body, err := w.roundTrip(req)
-	a.Ended = w.now()
+func (rec *Recorder) exchange(via string, r Request, req *http.Request) (history.Attempt, *http.Response) {
+	a := history.Attempt{Request: r.Request, Client: via, Router: req.URL.Host, Sent: rec.now()}
+	response, body, err := rec.roundTrip(req)
+	a.Ended = rec.now()
 	var failure *net.OpError
 	switch {
 	case errors.As(err, &failure) && failure.Op == "dial":
@@ -106,20 +106,20 @@ func (w *Witness) exchange(via string, r Request, req *http.Request) (history.At
 	if a.Outcome == history.Done && a.Kind.Writes() && a.Kind != history.Delete {
 		a.Units = r.writeUnits()
 	}
-	w.add(a)
+	rec.add(a)
 	return a, response
 }
 
-func (w *Witness) add(a history.Attempt) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.record.Attempts = append(w.record.Attempts, a)
+func (rec *Recorder) add(a history.Attempt) {
+	rec.mu.Lock()
+	defer rec.mu.Unlock()
+	rec.record.Attempts = append(rec.record.Attempts, a)
 }
 
-func (w *Witness) roundTrip(req *http.Request) (*http.Response, []byte, error) {
+func (rec *Recorder) roundTrip(req *http.Request) (*http.Response, []byte, error) {
 	// Without GetBody, net/http can't send a request again behind the record's back.
 	req.GetBody = nil
-	response, err := w.http.Do(req)
+	response, err := rec.http.Do(req)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -134,14 +134,14 @@ func (w *Witness) roundTrip(req *http.Request) (*http.Response, []byte, error) {
 
 // signed returns a request to a router. It has no context: giving up on an attempt
 // would leave a gap in the record, and patience ends it soon enough.
-func (w *Witness) signed(router int, target string, body []byte) *http.Request {
-	host := w.routers[router%len(w.routers)]
+func (rec *Recorder) signed(router int, target string, body []byte) *http.Request {
+	host := rec.routers[router%len(rec.routers)]
 	req, err := http.NewRequest(http.MethodPost, "http://"+host+"/", bytes.NewReader(body))
 	if err != nil {
 		panic(err) // only a router's address that isn't HOST:PORT
 	}
 	req.Header.Set("Content-Type", "application/x-amz-json-1.0")
 	req.Header.Set("X-Amz-Target", target)
-	w.signer.Sign(req.Header, host, target, body, time.Now())
+	rec.signer.Sign(req.Header, host, target, body, time.Now())
 	return req
 }

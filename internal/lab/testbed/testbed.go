@@ -1,4 +1,5 @@
-package torture
+// Package testbed is a local cluster that can be broken: members can be killed and brought back, and links cut.
+package testbed
 
 import (
 	"context"
@@ -7,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
@@ -15,6 +17,9 @@ import (
 
 // controlPorts is how many ports a control process may use, from its own upward.
 const controlPorts = 3
+
+// RecoveryLimit is how long the cluster may take to be whole again once a fault is undone.
+const RecoveryLimit = 90 * time.Second
 
 type member = *cluster.Member
 
@@ -26,8 +31,8 @@ type Machines struct {
 	crashes map[member]error // of members that have been started again since
 }
 
-// StartMachines starts the cluster and its relays.
-func StartMachines(ctx context.Context, cfg cluster.Config) (_ *Machines, err error) {
+// Start starts the cluster and its relays.
+func Start(ctx context.Context, cfg cluster.Config) (_ *Machines, err error) {
 	ms := &Machines{relayed: map[member]*cluster.Ports{}, crashes: map[member]error{}}
 	started := make(chan struct{})
 	defer close(started)
@@ -126,7 +131,7 @@ func (ms *Machines) Up(members ...member) error {
 
 // AwaitReady waits until each of the members says that it is ready.
 func (ms *Machines) AwaitReady(ctx context.Context, members ...member) error {
-	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
+	ctx, cancel := context.WithTimeout(ctx, RecoveryLimit)
 	defer cancel()
 	for _, m := range members {
 		if err := m.WaitReady(ctx); err != nil {
@@ -147,26 +152,27 @@ func (ms *Machines) Group(p client.Partition) (leader member, followers []member
 }
 
 // Silence holds back what the first members send to the second.
-func (ms *Machines) Silence(from, to []*cluster.Member) { ms.network.Cut(names(from), names(to)) }
+func (ms *Machines) Silence(from, to []*cluster.Member) { ms.network.Cut(Names(from), Names(to)) }
 
 // Heal ends every cut.
 func (ms *Machines) Heal() { ms.network.Heal() }
 
-// separate cuts both ways.
-func (ms *Machines) separate(these, those []member) {
+// Separate cuts both ways.
+func (ms *Machines) Separate(these, those []member) {
 	ms.Silence(these, those)
 	ms.Silence(those, these)
 }
 
 // Isolate cuts a member off from all the others, both ways.
-func (ms *Machines) Isolate(m *cluster.Member) { ms.separate([]member{m}, ms.others([]member{m})) }
+func (ms *Machines) Isolate(m *cluster.Member) { ms.Separate([]member{m}, ms.Others([]member{m})) }
 
-// others returns the members with any of the roles, or with any at all, that aren't among these.
-func (ms *Machines) others(these []member, roles ...cluster.Role) []member {
+// Others returns the members with any of the roles, or with any at all, that aren't among these.
+func (ms *Machines) Others(these []member, roles ...cluster.Role) []member {
 	return slices.DeleteFunc(ms.Members(roles...), func(m member) bool { return slices.Contains(these, m) })
 }
 
-func names(members []member) []string {
+// Names returns the members' names.
+func Names(members []member) []string {
 	var all []string
 	for _, m := range members {
 		all = append(all, m.Name)

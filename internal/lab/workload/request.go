@@ -1,4 +1,4 @@
-package witness
+package workload
 
 import (
 	"encoding/json"
@@ -19,8 +19,8 @@ type Request struct {
 }
 
 // NewRequest numbers a request.
-func (w *Witness) NewRequest(kind history.Kind, table, key string) Request {
-	return Request{Request: history.Request{Op: w.lastOp.Add(1), Kind: kind, Table: table, Key: key}}
+func (rec *Recorder) NewRequest(kind history.Kind, table, key string) Request {
+	return Request{Request: history.Request{Op: rec.lastOp.Add(1), Kind: kind, Table: table, Key: key}}
 }
 
 // writeUnits is the least that the write can cost, worked out here and not taken from the answer.
@@ -81,14 +81,14 @@ func (r Request) call() (string, input) {
 }
 
 // Send makes one raw attempt through a router, which is counted round from the first.
-func (w *Witness) Send(r Request, router int) history.Attempt {
+func (rec *Recorder) Send(r Request, router int) history.Attempt {
 	name, in := r.call()
 	body, _ := json.Marshal(in) // it has only strings in it
-	req := w.signed(router, client.Dynamo+name, body)
+	req := rec.signed(router, client.Dynamo+name, body)
 	if r.Kind.Writes() {
-		req.Header.Set("X-Heatsink-Request-Id", fmt.Sprintf("%s-%d", w.run, r.Op))
+		req.Header.Set("X-Heatsink-Request-Id", fmt.Sprintf("%s-%d", rec.run, r.Op))
 	}
-	a, _ := w.exchange("raw", r, req)
+	a, _ := rec.exchange("raw", r, req)
 	return a
 }
 

@@ -1,0 +1,45 @@
+// Command heatsink-lab holds the tools that break a Heatsink cluster on purpose. A production machine needs none of them.
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"heatsink/internal/lab/torture"
+	"heatsink/internal/sys/observe"
+)
+
+// cli takes nothing from the environment: an operator's shell names the cluster
+// that they look after, and that must not aim faults or a flood at it.
+type cli struct {
+	observe.Logging `embed:""`
+
+	Torture tortureCmd `cmd:"" help:"Break a cluster under load, and check what its clients saw against every promise."`
+}
+
+type tortureCmd struct {
+	torture.Config `embed:""`
+}
+
+func (c *tortureCmd) Run(ctx context.Context) error { return torture.Run(ctx, c.Config, os.Stdout) }
+
+func main() {
+	var commands cli
+	command := kong.Parse(&commands,
+		kong.Name("heatsink-lab"),
+		kong.Description("Tools that break a Heatsink cluster on purpose."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, FlagsLast: true}),
+		kong.ShortUsageOnError(),
+	)
+	slog.SetDefault(commands.Logger(os.Stderr))
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+	command.BindTo(ctx, (*context.Context)(nil))
+	command.FatalIfErrorf(command.Run())
+}
