@@ -100,6 +100,9 @@ func (w *worker) play(t *turn) (next time.Duration) {
 		if i == 0 && t.cold > 0 {
 			from = &timedClient{from, w.node, timing{q.arrived, now, t.cold}}
 		}
+		if q.request.Timed {
+			from = &stampingClient{from, w.node, q.arrived, now}
+		}
 		w.shard.Request(now, from, q.request)
 	}
 	now := w.node.now()

@@ -73,6 +73,7 @@ func (l *leadership) write(c *call) {
 }
 
 func (l *leadership) confirm(c *call) {
+	c.watch.enter(l.s.now, phaseLog)
 	l.reads = append(l.reads, pendingRead{l.g.replica.ReadRound(), c})
 	l.s.agenda.add(l.g)
 }

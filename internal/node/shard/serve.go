@@ -29,8 +29,9 @@ type call struct {
 	// The table that admitted it, while it holds a ticket that must be finished.
 	admitter *admission.Table
 	ticket   admission.Ticket
-	result   *result // of a read that is waiting to pay its true price
-	bulk     uint32  // the units that it has of the shard's
+	result   *result    // of a read that is waiting to pay its true price
+	bulk     uint32     // the units that it has of the shard's
+	watch    *stopwatch // nil unless the request is timed
 }
 
 type result struct {
@@ -44,11 +45,13 @@ func (s *Shard) Request(now time.Duration, from Client, req *wire.Request) {
 	s.stats.InFlight++
 	c := &call{req: req, client: from, deadline: now + time.Duration(req.TimeoutMs)*time.Millisecond}
 	c.ticket.Handle = c
+	c.watch = startStopwatch(now, req)
 	s.noteRequest(req)
 	s.route(c)
 }
 
 func (s *Shard) route(c *call) {
+	c.watch.enter(s.now, phaseQueue)
 	g := s.holder(c.req.Table, c.req.Hash)
 	switch {
 	case g == nil && s.dropped(c.req.Table), g != nil && g.replica.State().Settings.Deleted:
@@ -93,6 +96,7 @@ func (s *Shard) write(g *group, c *call) {
 	if !hasRoom(g.replica, c.req) { // the disks have filled while it waited
 		s.refuseForRoom(c)
 	} else if s.bulk.admits(s.now, c, g.replica.State()) {
+		c.watch.enterWrite(s)
 		g.lead.write(c)
 	}
 }
@@ -136,6 +140,7 @@ func (s *Shard) decided(c *call, d admission.Decision) {
 		c.admitter = nil
 		s.reply(c, &wire.Reply{Status: wire.Reply_MISADDRESSED}, 0)
 	case admission.Waiting:
+		c.watch.enter(s.now, phaseTokens)
 		s.bulk.count(c, 0) // its wait for tokens must not hold up the large writes of others
 	}
 }
@@ -217,7 +222,7 @@ func (s *Shard) reply(c *call, r *wire.Reply, used uint32) {
 	if g != nil && g.table.recorder != nil {
 		g.record(c, r, used)
 	}
-	r.Id = c.req.Id
+	r.Id, r.Timing = c.req.Id, c.watch.stop(s.now)
 	s.stats.InFlight--
 	c.client.Reply(r, c.ticket.Hot)
 }

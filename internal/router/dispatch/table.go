@@ -140,7 +140,7 @@ func (t *Table) tryLeader(c *call) (reply *wire.Reply, tried bool) {
 		return unsent, false
 	}
 	c.req.Generation = to.route.Desc.Generation
-	reply = to.leader.exchange(c)
+	reply = to.leader.timedExchange(c)
 	t.heed(reply)
 	if astray(reply) {
 		t.mu.Lock()

@@ -81,7 +81,10 @@ func (c *call) screen(t *table, keyParam string, write bool) error {
 func (c *call) do(t *table, compiled *wire.Request) *wire.Reply {
 	c.leaveLane()
 	compiled.Hash = t.hash(compiled.Key)
-	return t.Do(compiled, c.deadline())
+	compiled.Timed = c.wantsTiming()
+	reply := t.Do(compiled, c.deadline())
+	c.tellTiming(reply.Timing)
+	return reply
 }
 
 // undone returns the error for a reply that isn't DONE, and otherwise nil.

@@ -277,6 +277,7 @@ type Request struct {
 	Usual             float32                `protobuf:"fixed32,20,opt,name=usual,proto3" json:"usual,omitempty"`                                                 // likewise
 	Shed              float32                `protobuf:"fixed32,21,opt,name=shed,proto3" json:"shed,omitempty"`                                                   // how many requests like this the router refuses for each that it sends
 	LeaderUnreachable bool                   `protobuf:"varint,14,opt,name=leader_unreachable,json=leaderUnreachable,proto3" json:"leader_unreachable,omitempty"` // sent to a follower because the leader doesn't answer this router
+	Timed             bool                   `protobuf:"varint,40,opt,name=timed,proto3" json:"timed,omitempty"`                                                  // the reply is to say where the time went
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -430,6 +431,13 @@ func (x *Request) GetLeaderUnreachable() bool {
 	return false
 }
 
+func (x *Request) GetTimed() bool {
+	if x != nil {
+		return x.Timed
+	}
+	return false
+}
+
 type Reply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -441,6 +449,7 @@ type Reply struct {
 	RetryAfterMs  uint32                 `protobuf:"varint,7,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	Routes        []*Route               `protobuf:"bytes,8,rep,name=routes,proto3" json:"routes,omitempty"`                       // may come with any status
 	DiskFull      bool                   `protobuf:"varint,15,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"` // is why it was refused as BUSY
+	Timing        *Timing                `protobuf:"bytes,40,opt,name=timing,proto3" json:"timing,omitempty"`                      // if the request was timed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -538,6 +547,98 @@ func (x *Reply) GetDiskFull() bool {
 	return false
 }
 
+func (x *Reply) GetTiming() *Timing {
+	if x != nil {
+		return x.Timing
+	}
+	return nil
+}
+
+// A Timing says where one try of a request spent its time, in nanoseconds. No moment is counted twice.
+type Timing struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Network       int64                  `protobuf:"varint,1,opt,name=network,proto3" json:"network,omitempty"` // between router and node, both ways, with the wait for each stream's writer
+	Queue         int64                  `protobuf:"varint,2,opt,name=queue,proto3" json:"queue,omitempty"`     // waiting for the shard to take it, or for room to start it
+	Tokens        int64                  `protobuf:"varint,3,opt,name=tokens,proto3" json:"tokens,omitempty"`   // waiting for admission
+	Disk          int64                  `protobuf:"varint,4,opt,name=disk,proto3" json:"disk,omitempty"`       // a write's wait for the leader's own sync
+	Log           int64                  `protobuf:"varint,5,opt,name=log,proto3" json:"log,omitempty"`         // the rest of the wait for a majority, which for a strong read confirms the leader
+	Execute       int64                  `protobuf:"varint,6,opt,name=execute,proto3" json:"execute,omitempty"` // the shard's turn in which it was answered: reading, evaluating and applying
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timing) Reset() {
+	*x = Timing{}
+	mi := &file_request_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timing) ProtoMessage() {}
+
+func (x *Timing) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timing.ProtoReflect.Descriptor instead.
+func (*Timing) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Timing) GetNetwork() int64 {
+	if x != nil {
+		return x.Network
+	}
+	return 0
+}
+
+func (x *Timing) GetQueue() int64 {
+	if x != nil {
+		return x.Queue
+	}
+	return 0
+}
+
+func (x *Timing) GetTokens() int64 {
+	if x != nil {
+		return x.Tokens
+	}
+	return 0
+}
+
+func (x *Timing) GetDisk() int64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
+}
+
+func (x *Timing) GetLog() int64 {
+	if x != nil {
+		return x.Log
+	}
+	return 0
+}
+
+func (x *Timing) GetExecute() int64 {
+	if x != nil {
+		return x.Execute
+	}
+	return 0
+}
+
 // A Route is a descriptor and its leader, as somebody last knew them.
 type Route struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -550,7 +651,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_request_proto_msgTypes[4]
+	mi := &file_request_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +663,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[4]
+	mi := &file_request_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +676,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{4}
+	return file_request_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Route) GetDesc() *Descriptor {
@@ -612,7 +713,7 @@ const file_request_proto_rawDesc = "" +
 	"\areplies\x18\x01 \x03(\v2\x12.heatsink.v1.ReplyR\areplies\x12+\n" +
 	"\x05hints\x18\x02 \x03(\v2\x15.heatsink.v1.HeatHintR\x05hints\x12\x12\n" +
 	"\x04pong\x18\x03 \x01(\x04R\x04pong\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\x80\x04\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\x96\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -635,13 +736,14 @@ const file_request_proto_rawDesc = "" +
 	"\x04heat\x18\r \x01(\x02R\x04heat\x12\x14\n" +
 	"\x05usual\x18\x14 \x01(\x02R\x05usual\x12\x12\n" +
 	"\x04shed\x18\x15 \x01(\x02R\x04shed\x12-\n" +
-	"\x12leader_unreachable\x18\x0e \x01(\bR\x11leaderUnreachable\":\n" +
+	"\x12leader_unreachable\x18\x0e \x01(\bR\x11leaderUnreachable\x12\x14\n" +
+	"\x05timed\x18( \x01(\bR\x05timed\":\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03GET\x10\x00\x12\t\n" +
 	"\x05WRITE\x10\x01\x12\t\n" +
 	"\x05QUERY\x10\x02\x12\b\n" +
 	"\x04SCAN\x10\x03\x12\t\n" +
-	"\x05PROBE\x10\x04\"\xff\x02\n" +
+	"\x05PROBE\x10\x04\"\xac\x03\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x19.heatsink.v1.Reply.StatusR\x06status\x12\x12\n" +
@@ -651,13 +753,21 @@ const file_request_proto_rawDesc = "" +
 	"\arefusal\x18\x06 \x01(\x0e2\x14.heatsink.v1.RefusalR\arefusal\x12$\n" +
 	"\x0eretry_after_ms\x18\a \x01(\rR\fretryAfterMs\x12*\n" +
 	"\x06routes\x18\b \x03(\v2\x12.heatsink.v1.RouteR\x06routes\x12\x1b\n" +
-	"\tdisk_full\x18\x0f \x01(\bR\bdiskFull\"L\n" +
+	"\tdisk_full\x18\x0f \x01(\bR\bdiskFull\x12+\n" +
+	"\x06timing\x18( \x01(\v2\x13.heatsink.v1.TimingR\x06timing\"L\n" +
 	"\x06Status\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\b\n" +
 	"\x04DONE\x10\x01\x12\v\n" +
 	"\aREFUSED\x10\x02\x12\x10\n" +
 	"\fMISADDRESSED\x10\x03\x12\f\n" +
-	"\bNO_TABLE\x10\x04\"`\n" +
+	"\bNO_TABLE\x10\x04\"\x90\x01\n" +
+	"\x06Timing\x12\x18\n" +
+	"\anetwork\x18\x01 \x01(\x03R\anetwork\x12\x14\n" +
+	"\x05queue\x18\x02 \x01(\x03R\x05queue\x12\x16\n" +
+	"\x06tokens\x18\x03 \x01(\x03R\x06tokens\x12\x12\n" +
+	"\x04disk\x18\x04 \x01(\x03R\x04disk\x12\x10\n" +
+	"\x03log\x18\x05 \x01(\x03R\x03log\x12\x18\n" +
+	"\aexecute\x18\x06 \x01(\x03R\aexecute\"`\n" +
 	"\x05Route\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
@@ -676,7 +786,7 @@ func file_request_proto_rawDescGZIP() []byte {
 }
 
 var file_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_request_proto_goTypes = []any{
 	(Request_Kind)(0),    // 0: heatsink.v1.Request.Kind
 	(Reply_Status)(0),    // 1: heatsink.v1.Reply.Status
@@ -684,25 +794,27 @@ var file_request_proto_goTypes = []any{
 	(*ReplyBatch)(nil),   // 3: heatsink.v1.ReplyBatch
 	(*Request)(nil),      // 4: heatsink.v1.Request
 	(*Reply)(nil),        // 5: heatsink.v1.Reply
-	(*Route)(nil),        // 6: heatsink.v1.Route
-	(*HeatHint)(nil),     // 7: heatsink.v1.HeatHint
-	(Refusal)(0),         // 8: heatsink.v1.Refusal
-	(*Descriptor)(nil),   // 9: heatsink.v1.Descriptor
+	(*Timing)(nil),       // 6: heatsink.v1.Timing
+	(*Route)(nil),        // 7: heatsink.v1.Route
+	(*HeatHint)(nil),     // 8: heatsink.v1.HeatHint
+	(Refusal)(0),         // 9: heatsink.v1.Refusal
+	(*Descriptor)(nil),   // 10: heatsink.v1.Descriptor
 }
 var file_request_proto_depIdxs = []int32{
-	4, // 0: heatsink.v1.RequestBatch.requests:type_name -> heatsink.v1.Request
-	5, // 1: heatsink.v1.ReplyBatch.replies:type_name -> heatsink.v1.Reply
-	7, // 2: heatsink.v1.ReplyBatch.hints:type_name -> heatsink.v1.HeatHint
-	0, // 3: heatsink.v1.Request.kind:type_name -> heatsink.v1.Request.Kind
-	1, // 4: heatsink.v1.Reply.status:type_name -> heatsink.v1.Reply.Status
-	8, // 5: heatsink.v1.Reply.refusal:type_name -> heatsink.v1.Refusal
-	6, // 6: heatsink.v1.Reply.routes:type_name -> heatsink.v1.Route
-	9, // 7: heatsink.v1.Route.desc:type_name -> heatsink.v1.Descriptor
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	4,  // 0: heatsink.v1.RequestBatch.requests:type_name -> heatsink.v1.Request
+	5,  // 1: heatsink.v1.ReplyBatch.replies:type_name -> heatsink.v1.Reply
+	8,  // 2: heatsink.v1.ReplyBatch.hints:type_name -> heatsink.v1.HeatHint
+	0,  // 3: heatsink.v1.Request.kind:type_name -> heatsink.v1.Request.Kind
+	1,  // 4: heatsink.v1.Reply.status:type_name -> heatsink.v1.Reply.Status
+	9,  // 5: heatsink.v1.Reply.refusal:type_name -> heatsink.v1.Refusal
+	7,  // 6: heatsink.v1.Reply.routes:type_name -> heatsink.v1.Route
+	6,  // 7: heatsink.v1.Reply.timing:type_name -> heatsink.v1.Timing
+	10, // 8: heatsink.v1.Route.desc:type_name -> heatsink.v1.Descriptor
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -718,7 +830,7 @@ func file_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_request_proto_rawDesc), len(file_request_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,31 @@
+package dynamo
+
+import (
+	"strconv"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+)
+
+// wantsTiming reports whether the client has asked where its request's time goes.
+func (c *call) wantsTiming() bool { return len(c.http.Request.Header.Peek("X-Heatsink-Timing")) > 0 }
+
+// tellTiming answers that in a Server-Timing header, in milliseconds. The timing is of the request's last
+// try, and nil if none was asked for. The router has all the rest, such as a wait for a leader.
+func (c *call) tellTiming(t *wire.Timing) {
+	if t == nil {
+		return
+	}
+	text := make([]byte, 0, 160)
+	add := func(name string, nanoseconds int64) {
+		text = strconv.AppendFloat(append(text, name...), float64(max(nanoseconds, 0))/1e6, 'f', 3, 64)
+	}
+	add("router;dur=", int64(time.Since(c.start)-t.Total()))
+	add(", network;dur=", t.Network)
+	add(", queue;dur=", t.Queue)
+	add(", tokens;dur=", t.Tokens)
+	add(", disk;dur=", t.Disk)
+	add(", log;dur=", t.Log)
+	add(", execute;dur=", t.Execute)
+	c.http.Response.Header.SetBytesV("Server-Timing", text)
+}
