@@ -314,7 +314,7 @@ func TestKeyRangesSelectWhatTheirConditionsHoldFor(t *testing.T) {
 func exercise(e Expr, it item.Item) (item.Item, error) {
 	schema := item.Schema{Partition: item.KeyAttribute{Name: "n", Type: item.N}, Sort: item.KeyAttribute{Name: "s", Type: item.S}}
 	_, _ = KeyRange(e, schema)
-	_, _, _, _ = e.Holds(it), CheckUpdate(e, schema), e.Touched().Apply(it), e.Written().Apply(it)
+	_, _, _ = e.Holds(it), CheckUpdate(e, schema), e.Touched().Apply(it)
 	return e.Apply(it)
 }
 

@@ -237,7 +237,7 @@ func (p *Parser) sections() Expr {
 		}
 	}
 	if len(update.args) > 1 {
-		p.fail(checkApart(update.targets(true)))
+		p.fail(checkApart(update.targets()))
 	}
 	return update
 }

@@ -32,23 +32,24 @@ func CheckUpdate(update Expr, schema item.Schema) error {
 			return item.ErrNameTooLong
 		}
 	}
-	return checkApart(update.targets(true))
+	return checkApart(update.targets())
 }
 
-// Touched returns the paths of an update's actions: what UPDATED_OLD returns.
-func (e Expr) Touched() Projection { return projectionOf(e.targets(true)) }
+// Touched returns the paths of an update's actions: what UPDATED_OLD and UPDATED_NEW return.
+// Once a list's element has been removed, its path leads to the one that took its place.
+func (e Expr) Touched() Projection { return projectionOf(e.targets()) }
 
-// Written is Touched without the paths that are removed: what UPDATED_NEW returns.
-func (e Expr) Written() Projection { return projectionOf(e.targets(false)) }
-
-func (e Expr) targets(removedToo bool) []Path {
-	paths := make([]Path, 0, len(e.args))
-	for _, action := range e.args {
-		if removedToo || action.op != Remove {
-			paths = append(paths, action.arg(0).path)
-		}
+func (e Expr) targets() []Path {
+	paths := make([]Path, len(e.args))
+	for i, action := range e.args {
+		paths[i] = action.arg(0).path
 	}
 	return paths
+}
+
+// OnlyRemoves reports whether an update has actions, and all are REMOVE or DELETE. Such an update creates no item.
+func (e Expr) OnlyRemoves() bool {
+	return len(e.args) > 0 && !slices.ContainsFunc(e.args, func(action Expr) bool { return action.op != Remove && action.op != Delete })
 }
 
 // Apply evaluates an update. Every operand and list index refers to the item as

@@ -99,6 +99,9 @@ func successor(w *wire.Write, update expr.Expr, old row) (row, error) {
 			base = w.Item
 		}
 		updated, err := update.Apply(base)
+		if !old.exists() && update.OnlyRemoves() {
+			return row{}, err
+		}
 		return rowOf(updated), err
 	case wire.Write_DELETE:
 		return row{}, nil
@@ -115,7 +118,7 @@ func returned(returns wire.Write_Returns, update expr.Expr, old, next item.Item)
 	case wire.Write_ALL_NEW:
 		return next
 	case wire.Write_UPDATED_NEW:
-		return update.Written().Apply(next)
+		return update.Touched().Apply(next)
 	}
 	return nil
 }

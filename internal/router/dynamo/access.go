@@ -21,6 +21,7 @@ func (c *call) authenticate() error {
 	if err != nil {
 		return c.discardBody(signatureFailure(err))
 	}
+	c.auth = auth
 	key, err := c.server.backend.AccessKey(string(auth.KeyID))
 	if err != nil {
 		return c.discardBody(err)

@@ -12,6 +12,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"heatsink/internal/router/dynamo/request"
+	"heatsink/internal/rpc/sigv4"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -31,6 +32,7 @@ type call struct {
 	server *Server
 	http   *fasthttp.RequestCtx
 	start  time.Time
+	auth   sigv4.Authorization
 	caller *wire.AccessKey // once the signature has been checked
 
 	body    []byte

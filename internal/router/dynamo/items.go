@@ -30,7 +30,11 @@ func (c *call) forItems(answer func(*call) error) error {
 		if err := c.params.Read(c.body); err != nil {
 			return err
 		}
-		if err := answer(c); err != errTableGone {
+		err := answer(c)
+		if _, invalid := err.(item.Invalid); invalid {
+			return cmp.Or(request.CheckShapes(c.body), err)
+		}
+		if err != errTableGone {
 			return err
 		}
 		c.out = c.out[:0]
@@ -216,10 +220,13 @@ func (c *call) writeItem(kind wire.Write_Kind) error {
 }
 
 // requestID returns the client's ID for a write, or else a new one, which covers only the router's own retries.
+//
+// An unsigned header never overrides a signed one, or whoever saw a request could apply it again under a new ID.
 func (c *call) requestID() ([]byte, error) {
-	id := c.http.Request.Header.Peek("X-Heatsink-Request-Id")
-	if len(id) == 0 {
-		id = c.http.Request.Header.Peek("Amz-Sdk-Invocation-Id")
+	const own, sdks = "x-heatsink-request-id", "amz-sdk-invocation-id"
+	id := c.http.Request.Header.Peek(own)
+	if other := c.http.Request.Header.Peek(sdks); len(id) == 0 || len(other) > 0 && c.auth.Covers(sdks) && !c.auth.Covers(own) {
+		id = other
 	}
 	switch {
 	case len(id) == 0:

@@ -1,10 +1,16 @@
 package dynamo
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/rpc/wire"
@@ -43,6 +49,78 @@ func TestRequestIDs(t *testing.T) {
 	a, b := `'a':{'Action':'ADD','Value':{'N':'1'}}`, `'b':{'Value':{'N':'1'}}`
 	d.call("UpdateItem", `{`+ann+`,'AttributeUpdates':{`+a+`,`+b+`}}`, own, "d").is(`{}`)
 	d.call("UpdateItem", `{'AttributeUpdates':{`+b+`,`+a+`},`+ann+`}`, own, "d").is(`{}`)
+}
+
+func TestAnUnsignedIDNeverOverridesASignedOne(t *testing.T) {
+	const own, sdks = "X-Heatsink-Request-Id", "amz-sdk-invocation-id"
+	d := openDoor(t)
+	gold := func(n int) string { return fmt.Sprintf(`{'Attributes':{'gold':{'N':'%d'}}}`, n) }
+	added := ""
+	d.alter = func(r *http.Request) { // signs every header, as the SDK does, and then meets an eavesdropper
+		r.Header.Del("Authorization")
+		digest := sha256.Sum256([]byte(strings.ReplaceAll(payAnn, "'", `"`)))
+		key := aws.Credentials{AccessKeyID: "root", SecretAccessKey: "root-secret"}
+		if err := v4.NewSigner().SignHTTP(t.Context(), key, r, hex.EncodeToString(digest[:]), "dynamodb", "local", time.Now()); err != nil {
+			t.Fatal(err)
+		}
+		if added != "" {
+			r.Header.Set(own, added)
+		}
+	}
+	d.call("UpdateItem", payAnn, sdks, "a").is(gold(1))
+	d.call("UpdateItem", payAnn, sdks, "a", own, "b").is(gold(2))
+	added = "c"
+	d.call("UpdateItem", payAnn, sdks, "a").is(gold(1))
+}
+
+func TestAnUpdateThatOnlyRemovesCreatesNothing(t *testing.T) {
+	d := openDoor(t)
+	for _, update := range []string{
+		`'UpdateExpression':'REMOVE a'`,
+		`'UpdateExpression':'REMOVE a DELETE b :b','ExpressionAttributeValues':{':b':{'SS':['x']}}`,
+		`'AttributeUpdates':{'a':{'Action':'DELETE'}}`,
+	} {
+		d.call("UpdateItem", `{`+ann+`,'ReturnValues':'ALL_NEW',`+update+`}`).is(`{}`)
+		d.call("GetItem", getAnn).is(`{}`)
+	}
+	d.call("UpdateItem", getAnn).is(`{}`) // one with no actions does create the item
+	d.call("UpdateItem", `{`+ann+`,'UpdateExpression':'REMOVE a'}`).is(`{}`)
+	d.call("GetItem", getAnn).is(`{'Item':{'pk':{'S':'ann'}}}`)
+}
+
+func TestARemovedElementsSuccessorIsReturnedAsUpdated(t *testing.T) {
+	d := openDoor(t)
+	d.call("PutItem", putWith(`{'L':[{'N':'1'},{'N':'2'},{'N':'3'}]}`)).is(`{}`)
+	remove := `{` + ann + `,'UpdateExpression':'REMOVE a[1]','ReturnValues':'UPDATED_NEW'}`
+	d.call("UpdateItem", remove).is(`{'Attributes':{'a':{'L':[{'N':'3'}]}}}`)
+	d.call("UpdateItem", remove).is(`{}`)
+}
+
+func TestKeyConditionsMayStandBesideExpressions(t *testing.T) {
+	d := openDoor(t)
+	d.call("PutItem", putAnn).is(`{}`)
+	const query = `{'TableName':'players','KeyConditions':{'pk':{'ComparisonOperator':'EQ','AttributeValueList':[{'S':'ann'}]}},`
+	d.call("Query", query+`'ProjectionExpression':'gold','FilterExpression':'gold = :n','ExpressionAttributeValues':{':n':{'N':'1'}}}`).
+		is(`{'Items':[{'gold':{'N':'1'}}],'Count':1,'ScannedCount':1}`)
+	d.call("Query", query+`'KeyConditionExpression':'pk = :p','ExpressionAttributeValues':{':p':{'S':'ann'}}}`).fails(400, "ValidationException", "both")
+	d.call("Query", query+`'ProjectionExpression':'gold','AttributesToGet':['gold']}`).fails(400, "ValidationException", "both")
+}
+
+func TestAWrongJSONTypeComesBeforeAnyOtherFault(t *testing.T) {
+	d := openDoor(t)
+	for body, call := range map[string]string{
+		`{'Key':5}`: "GetItem",
+		`{'TableName':'players','ScanIndexForward':'no'}`:               "Query",
+		`{` + ann + `,'ExpressionAttributeNames':{'#a':1}}`:             "UpdateItem",
+		`{'TableName':'players','Item':{'a':{},'b':{'L':[{'N':1}]}}}`:   "PutItem",
+		`{'Expected':{'a':{'Exists':'yes'}}}`:                           "DeleteItem",
+		`{'RequestItems':{'!':[{'PutRequest':{'Item':{'a':'text'}}}]}}`: "BatchWriteItem",
+		`{'RequestItems':{'!':{'Keys':{}}}}`:                            "BatchGetItem",
+		`{'RequestItems':{'!':7}}`:                                      "BatchGetItem",
+	} {
+		d.call(call, body).fails(400, "SerializationException", "")
+	}
+	d.call("GetItem", `{'Key':{'a':{'S':null}},'ConsistentRead':null}`).fails(400, "ValidationException", "tableName")
 }
 
 func TestOutcomes(t *testing.T) {
@@ -134,6 +212,8 @@ func TestOlderParameters(t *testing.T) {
 		`{'gold':{'ComparisonOperator':'BETWEEN','AttributeValueList':[{'N':'0'},{'N':'2'}]}}`: true,
 		`{'gold':{'ComparisonOperator':'IN','AttributeValueList':[{'N':'0'},{'N':'2'}]}}`:      false,
 		`{'pk':{'ComparisonOperator':'NOT_CONTAINS','Value':{'S':'n'}}}`:                       false,
+		`{'pk':{'ComparisonOperator':'NOT_CONTAINS','Value':{'S':'x'}}}`:                       true,
+		`{'silver':{'ComparisonOperator':'NOT_CONTAINS','Value':{'S':'x'}}}`:                   false,
 		`{'gold':{'Exists':false},'pk':{'ComparisonOperator':'NOT_NULL'}}`:                     false,
 		`{'gold':{'Exists':false},'pk':{'Value':{'S':'ann'}}},'ConditionalOperator':'OR'`:      true,
 	} {

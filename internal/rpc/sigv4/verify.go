@@ -72,6 +72,16 @@ func Parse(header []byte) (Authorization, error) {
 	return a, nil
 }
 
+// Covers reports whether the signature claims to cover a header, named in lower case.
+func (a *Authorization) Covers(header string) bool {
+	for name := range bytes.SplitSeq(a.signedHeaders, []byte(";")) {
+		if string(name) == header {
+			return true
+		}
+	}
+	return false
+}
+
 // Headers gives a request's header values by name, whatever their case.
 type Headers interface{ PeekBytes(name []byte) []byte }
 

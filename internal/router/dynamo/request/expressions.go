@@ -25,6 +25,9 @@ var (
 		[]string{"ProjectionExpression", "FilterExpression", "KeyConditionExpression"},
 		[]string{"AttributesToGet", "QueryFilter", "ConditionalOperator", "KeyConditions"},
 	}
+	// KeyConditions alone may stand beside expressions, if none of them is a key condition.
+	olderQueryStyle = style{queryStyle.modern, []string{"AttributesToGet", "QueryFilter", "ConditionalOperator"}}
+
 	scanStyle = style{
 		[]string{"ProjectionExpression", "FilterExpression"},
 		[]string{"AttributesToGet", "ScanFilter", "ConditionalOperator"},

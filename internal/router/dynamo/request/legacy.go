@@ -71,8 +71,8 @@ func (c comparison) of(attribute string, values []item.Value) expr.Expr {
 	for _, v := range values {
 		operands = append(operands, expr.Const(v))
 	}
-	if c.negated {
-		return expr.New(expr.Not, expr.New(c.op, operands...))
+	if c.negated { // unlike NOT, it is false of a missing attribute
+		return expr.New(expr.And, expr.New(expr.Exists, operands[0]), expr.New(expr.Not, expr.New(c.op, operands...)))
 	}
 	return expr.New(c.op, operands...)
 }

@@ -56,7 +56,11 @@ func (p *Params) query(page *Page) {
 		p.fail(item.Invalid("Either the KeyConditions or KeyConditionExpression parameter must be specified in the request."))
 	}
 	page.reverse = p.has("ScanIndexForward") && !p.boolean("ScanIndexForward")
-	e := p.expressions(queryStyle)
+	s := olderQueryStyle
+	if p.has("KeyConditionExpression") {
+		s = queryStyle
+	}
+	e := p.expressions(s)
 	page.keyCondition = e.condition("KeyConditionExpression", "KeyConditions")
 	page.Filter, page.Reading = e.condition("FilterExpression", "QueryFilter"), e.reading()
 	e.end()
