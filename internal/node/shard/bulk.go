@@ -33,7 +33,7 @@ type bulkWaiter struct {
 // LimitWriting lowers the bound to so many bytes, and counts smaller writes as bulky in proportion.
 // What is logged can't be called back, so it must also fit on the disks.
 func (s *Shard) LimitWriting(bytes int64) {
-	s.bulk.limit = uint32(min(max(bytes/item.WriteUnitBytes, 1), maxBulk))
+	s.server.bulk.limit = uint32(min(max(bytes/item.WriteUnitBytes, 1), maxBulk))
 }
 
 // admits reports whether the write may be proposed. If not, it is kept for releaseBulk.
@@ -57,7 +57,7 @@ func (b *bulk) admits(now time.Duration, c *call, st *wire.PartitionState) bool 
 func (b *bulk) count(c *call, units uint32) { b.units, c.bulk = b.units-c.bulk+units, units }
 
 // releaseBulk sends on the writes for which there is room, cold keys first, and refuses those that have waited too long.
-func (s *Shard) releaseBulk() {
+func (s *server) releaseBulk() {
 	b := &s.bulk
 	for _, lane := range [...]*[]bulkWaiter{&b.cold, &b.hot} {
 		for len(*lane) > 0 && (b.units < b.limit || s.now-(*lane)[0].since > bulkPatience) {

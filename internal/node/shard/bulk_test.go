@@ -36,7 +36,7 @@ func TestLargeWritesWaitForRoomInTheLog(t *testing.T) {
 			t.Fatalf("write %d: %v", i, write.reply)
 		}
 	}
-	if left := st.actors["a"].shard.bulk.units; left != 0 {
+	if left := st.actors["a"].shard.server.bulk.units; left != 0 {
 		t.Errorf("%d units are still counted", left)
 	}
 }

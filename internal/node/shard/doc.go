@@ -10,13 +10,21 @@
 // # Terms
 //
 //   - A group is this node's place in one partition's Raft group: a replica, and what ties it into the shard.
-//   - A turn is one group's share of a Flush. The agenda says which groups need one.
-//   - A leadership holds the requests that wait on a group while it leads, and does its chores:
+//   - A turn is one group's share of a Flush. The run queue says which groups need one.
+//   - A leadership holds the requests that wait on a group while it leads, and does its maintenance:
 //     whatever no request asks for, such as sweeps and splits for size.
 //   - A call is one request on its way through the shard. Its ticket is what admission gave it.
 //     (The tickets of syncs are only numbers, by which a wait is matched to its end.)
-//   - Early mail is messages for a replica that doesn't exist here yet.
 //   - The host is the shard as its replicas see it, and the Env is the node as the shard sees it.
+//
+// # Parts
+//
+//	server         calls, from arrival to reply      serve.go
+//	tableSet       tables, and their groups by hash  table.go
+//	runQueue       which groups have work, and when  runqueue.go
+//	peerSet        the nodes that groups depend on   peers.go
+//	earlyMessages  those for replicas yet to exist   early.go
+//	reports        what control has yet to hear      report.go
 //
 // Begin with serve.go, which is the path of a request.
 package shard

@@ -351,7 +351,7 @@ func TestALeaderElectedOnAStalledDiskHandsBack(t *testing.T) {
 	st.run(3 * time.Second)
 	st.actors["b"].stuck = true
 	a, b := st.holder("a", 1), st.holder("b", 1)
-	st.actors["a"].do(func() { a.replica.Transfer(st.now, b.name.Replica); a.s.agenda.add(a) })
+	st.actors["a"].do(func() { a.replica.Transfer(st.now, b.name.Replica); a.s.runQueue.add(a) })
 	if !st.runUntil(time.Second, b.replica.Leading) {
 		t.Fatal("the votes of the other two did not elect it")
 	}
@@ -516,7 +516,7 @@ func (st *stage) minters() (names []string) {
 		if s == nil {
 			continue
 		}
-		if g := s.holder(testTable, keyspace.All.Last); g != nil && (gatekeeper{s}).MintUntil(testTable, g.name.Partition) > st.now {
+		if g := s.tables.holder(testTable, keyspace.All.Last); g != nil && (gatekeeper{s.server}).MintUntil(testTable, g.name.Partition) > st.now {
 			names = append(names, name)
 		}
 	}

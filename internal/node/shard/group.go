@@ -22,17 +22,41 @@ type group struct {
 	ticket   uint64 // the latest sync that it is listed as waiting for
 	waiting  bool   // it is counted in Stats.Waiting
 	retired  bool
-	agenda   agendaEntry
+	run      runEntry
 	report   reportEntry
 }
 
 func (s *Shard) add(name replica.Name, start func(*group) *replica.Replica) *group {
-	g := &group{s: s, table: s.table(name.Table), name: name}
+	g := &group{s: s, table: s.tables.open(name.Table), name: name}
 	g.replica = start(g)
 	g.table.groups[name.Partition] = g
 	s.stats.Replicas++
 	g.track()
-	s.agenda.add(g)
+	s.runQueue.add(g)
+	return g
+}
+
+// create starts this store's replica of a new partition, unless that replica's time here has
+// already come, or gone. Parent is the group that split, if one did.
+func (s *Shard) create(state *wire.PartitionState, parent *replica.Replica) *group {
+	me := state.Desc.MemberOn(s.cfg.Self.Store)
+	if me == nil {
+		return nil
+	}
+	name := replica.Name{Table: state.Desc.Table, Partition: state.Desc.Id, Replica: me.Replica}
+	if replica.FindTombstone(s.host.Reader(), name) != nil {
+		return nil
+	}
+	var uninitialized *replica.Replica
+	if g := s.tables.group(name.Table, name.Partition); g != nil {
+		if g.name != name || g.replica.State() != nil {
+			return nil
+		}
+		uninitialized = g.replica
+		defer g.retire() // after its successor watches the same peers
+	}
+	g := s.add(name, func(g *group) *replica.Replica { return replica.Create(s.now, s.host, g, state, uninitialized, parent) })
+	s.deliverEarly(g)
 	return g
 }
 
@@ -50,7 +74,7 @@ func (g *group) flush() {
 		return
 	}
 	if more {
-		g.s.agenda.add(g)
+		g.s.runQueue.add(g)
 	}
 	if ticket := g.replica.Unsynced(); ticket > g.ticket {
 		g.ticket = ticket
@@ -60,10 +84,10 @@ func (g *group) flush() {
 	due := g.replica.Due()
 	if g.lead != nil {
 		g.lead.review()
-		due = earliest(due, g.lead.choresDue)
+		due = earliest(due, g.lead.maintenanceDue)
 	}
-	g.s.agenda.schedule(g, due)
-	g.s.reports.note(g)
+	g.s.runQueue.schedule(g, due)
+	g.s.reports.note(g.s.now, g)
 }
 
 // track brings the shard's indexes into line with the replica.
@@ -78,7 +102,7 @@ func (g *group) track() {
 		g.resign()
 	}
 	if g.lead == nil && g.replica.Leading() {
-		g.lead = &leadership{g: g, s: g.s, term: term}
+		g.lead = &leadership{g: g, s: g.s.server, term: term}
 		g.s.stats.Leaders++
 		g.s.stats.Elections++
 	}
@@ -108,11 +132,11 @@ func (g *group) watchContacts() {
 
 func (g *group) watch(addresses []string) {
 	for _, address := range addresses {
-		g.s.host.watch(address, g)
+		g.s.host.peers.watch(address, g)
 	}
 	for _, address := range g.watching {
 		if !slices.Contains(addresses, address) {
-			g.s.host.unwatch(address, g)
+			g.s.host.peers.unwatch(address, g)
 		}
 	}
 	g.watching = addresses
@@ -157,7 +181,7 @@ func (g *group) retire() {
 	}
 	g.watch(nil)
 	g.countWaiting(false)
-	g.s.agenda.schedule(g, 0)
+	g.s.runQueue.schedule(g, 0)
 	g.s.reports.forget(g)
 	g.s.stats.Replicas--
 	if g.table.groups[g.name.Partition] == g {
@@ -203,14 +227,16 @@ func (g *group) Lagging(follower uint64) { g.s.snapshots.want(g, follower) }
 
 func (g *group) Divided(cmd *wire.SplitCommand, pieces []*wire.PartitionState) {
 	g.hold(new(g.replica.State().Desc.Range()))
-	g.s.logSplit(cmd)
+	logSplit(g.s.host, cmd)
 	children := make([]*group, len(pieces))
 	for i, state := range pieces {
 		if children[i] = g.s.create(state, g.replica); children[i] == nil {
 			replica.Discard(g.s.host.Batch(), state)
 		}
 	}
-	if g.lead != nil {
+	if g.lead != nil && g.lead.admitting {
+		g.s.stats.Splits++
+		g.s.cfg.Log.Info("split", append(g.logAttrs(), "pieces", len(cmd.Pieces), "reason", cmd.Reason)...)
 		g.lead.divided(cmd, children)
 	}
 }

@@ -18,19 +18,38 @@ const (
 	busyDemand = 1
 )
 
+// recordings are the tables whose requests are being recorded for an operator, oldest first.
+type recordings struct{ tables []*table }
+
+// start gives the table a recorder if it has none, at the cost of the oldest if there are too many.
+func (r *recordings) start(now time.Duration, t *table, q *wire.HeatQuestion) {
+	if t.recorder != nil {
+		return
+	}
+	if len(r.tables) == maxRecorded {
+		r.tables[0].recorder, r.tables = nil, r.tables[1:]
+	}
+	t.recorder, r.tables = heatmap.NewRecorder(now, q), append(r.tables, t)
+}
+
+// expire ends the recordings that nobody looks at any more.
+func (r *recordings) expire(now time.Duration) {
+	r.tables = slices.DeleteFunc(r.tables, func(t *table) bool {
+		if t.recorder.Abandoned(now) {
+			t.recorder = nil
+		}
+		return t.recorder == nil
+	})
+}
+
 // describeHeat answers an operator's look, and keeps the table recorded for the next.
 // It returns nil if the table isn't held here.
 func (s *Shard) describeHeat(id uint64, q *wire.HeatQuestion) *wire.HeatReport {
-	t := s.tables[id]
+	t := s.tables.byID[id]
 	if t == nil {
 		return nil
 	}
-	if t.recorder == nil {
-		if len(s.recorded) == maxRecorded {
-			s.recorded[0].recorder, s.recorded = nil, s.recorded[1:]
-		}
-		t.recorder, s.recorded = heatmap.NewRecorder(s.now, q), append(s.recorded, t)
-	}
+	s.recordings.start(s.now, t, q)
 	var keys []*wire.BusyKey
 	for _, k := range t.admission.TopKeys(heatmap.MaxKeys) {
 		if k.Demand >= busyDemand {
@@ -38,7 +57,7 @@ func (s *Shard) describeHeat(id uint64, q *wire.HeatQuestion) *wire.HeatReport {
 		}
 	}
 	report := t.recorder.Report(s.now, q, t.budgets(), keys)
-	report.Splits = s.splitLog(id)
+	report.Splits = splitLog(s.host, id)
 	return report
 }
 
@@ -50,15 +69,6 @@ func (t *table) budgets() *wire.Budgets {
 		}
 	}
 	return &wire.Budgets{Read: newest.GetReadBudget(), Write: newest.GetWriteBudget(), Ceiling: newest.GetCeiling()}
-}
-
-func (s *Shard) endRecordings() {
-	s.recorded = slices.DeleteFunc(s.recorded, func(t *table) bool {
-		if t.recorder.Abandoned(s.now) {
-			t.recorder = nil
-		}
-		return t.recorder == nil
-	})
 }
 
 // record shows the recorder a call that has ended, at a cost of this many units.
@@ -78,21 +88,21 @@ func (g *group) record(c *call, r *wire.Reply, used uint32) {
 }
 
 // logSplit notes a split whether or not anybody looks: they are rare, and it is afterwards that one asks why.
-func (s *Shard) logSplit(cmd *wire.SplitCommand) {
+func logSplit(h *host, cmd *wire.SplitCommand) {
 	first, last := cmd.Pieces[0], cmd.Pieces[len(cmd.Pieces)-1]
-	log := s.splitLog(first.Table)
+	log := splitLog(h, first.Table)
 	log.Records = append(log.Records[max(0, len(log.Records)+1-maxSplitsKept):], &wire.SplitRecord{
-		WallMs: s.cfg.Env.WallClock(s.cfg.Self.Address), Partition: first.Id, Generation: cmd.Generation,
+		WallMs: h.localWallClock(), Partition: first.Id, Generation: cmd.Generation,
 		First: first.First, Last: last.Last, Pieces: uint32(len(cmd.Pieces)), Reason: cmd.Reason,
 	})
 	value, err := log.MarshalVT()
 	must(err)
-	s.host.Batch().Set(tableKey(first.Table, kindSplits), value)
+	h.Batch().Set(tableKey(first.Table, kindSplits), value)
 }
 
-func (s *Shard) splitLog(table uint64) *wire.SplitLog {
+func splitLog(h *host, table uint64) *wire.SplitLog {
 	log := new(wire.SplitLog)
-	if value, ok := s.host.Reader().Get(tableKey(table, kindSplits)); ok {
+	if value, ok := h.Reader().Get(tableKey(table, kindSplits)); ok {
 		must(log.UnmarshalVT(value))
 	}
 	return log

@@ -42,7 +42,7 @@ func TestATableIsRecordedOnlyWhileSomebodyLooks(t *testing.T) {
 
 	st.run(time.Minute)
 	s := st.actors["a"].shard
-	if s.Report(st.now, &wire.NodeReport{}); s.tables[testTable].recorder != nil {
+	if s.Report(st.now, &wire.NodeReport{}); s.tables.byID[testTable].recorder != nil {
 		t.Error("still recording, a minute after the last look")
 	}
 }

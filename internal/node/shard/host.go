@@ -2,7 +2,6 @@ package shard
 
 import (
 	"cmp"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -17,19 +16,13 @@ import (
 type host struct {
 	cfg        *Config
 	conditions Conditions
-	peers      map[string]*watched
+	peers      peerSet
 
 	disk       *cached.Disk
 	reclaim    []store.Span
 	ticket     uint64 // of the latest sync asked for
 	syncWanted bool
 	waiters    []syncWaiter // in ticket order
-}
-
-type watched struct {
-	peer   replica.Peer
-	groups map[*group]struct{}
-	heldAt time.Duration // when the Env was last told to keep a close watch
 }
 
 // A syncWaiter is a group, or else a function.
@@ -40,7 +33,7 @@ type syncWaiter struct {
 }
 
 func newHost(cfg *Config) *host {
-	return &host{cfg: cfg, peers: map[string]*watched{}, disk: cached.New(cfg.Engine, cfg.ItemCache)}
+	return &host{cfg: cfg, peers: peerSet{env: cfg.Env, byAddress: map[string]*watched{}}, disk: cached.New(cfg.Engine, cfg.ItemCache)}
 }
 
 func (h *host) Self() *wire.Identity                     { return h.cfg.Self }
@@ -58,41 +51,7 @@ func (h *host) Lease(address string) (epoch uint64, until time.Duration) {
 	return h.cfg.Env.Lease(address)
 }
 
-func (h *host) Peer(address string) replica.Peer {
-	if w := h.peers[address]; w != nil {
-		return w.peer
-	}
-	return replica.Peer{}
-}
-
-func (h *host) watch(address string, g *group) {
-	w := h.peers[address]
-	if w == nil {
-		w = &watched{groups: map[*group]struct{}{}}
-		h.peers[address] = w
-		h.cfg.Env.Watch(address, true)
-	}
-	w.groups[g] = struct{}{}
-}
-
-func (h *host) unwatch(address string, g *group) {
-	if w := h.peers[address]; w != nil {
-		if delete(w.groups, g); len(w.groups) == 0 {
-			delete(h.peers, address)
-			h.cfg.Env.Watch(address, false)
-		}
-	}
-}
-
-// update records news of a peer. It returns what was known before, and whom the news concerns.
-func (h *host) update(is replica.Peer) (was replica.Peer, groups []*group) {
-	w := h.peers[is.Address]
-	if w == nil {
-		return is, nil
-	}
-	was, w.peer = w.peer, is
-	return was, slices.SortedFunc(maps.Keys(w.groups), compareGroups)
-}
+func (h *host) Peer(address string) replica.Peer { return h.peers.get(address) }
 
 func (h *host) Reader() store.Reader { return h.Batch() }
 
@@ -134,6 +93,8 @@ func (h *host) synced(ticket uint64) []syncWaiter {
 	h.waiters = h.waiters[n:]
 	return done
 }
+
+func (h *host) localWallClock() int64 { return h.cfg.Env.WallClock(h.cfg.Self.Address) }
 
 // wallClock returns the wall clock that a majority of the group has reached, which one wrong clock can't move far.
 func (h *host) wallClock(desc *wire.Descriptor) int64 {

@@ -14,15 +14,15 @@ const (
 	// Hot keys may fill a quarter of the room, so they can't crowd out their neighbours.
 	maxHeld    = 4096
 	maxHeldHot = maxHeld / 4
-	// Chores follow a write by this long, so that a busy partition does them rarely and an idle one never.
-	choreDelay = time.Second
-	choreRetry = 50 * time.Millisecond
+	// Maintenance follows a write by this long, so that a busy partition does it rarely and an idle one never.
+	maintenanceDelay = time.Second
+	maintenanceRetry = 50 * time.Millisecond
 )
 
 // A leadership holds the requests that wait on a group for one term as its leader.
 // Admission bounds all its queues but held.
 type leadership struct {
-	s    *Shard
+	s    *server
 	g    *group
 	term uint64
 
@@ -36,9 +36,9 @@ type leadership struct {
 	unapplied         requestIDs // of its writes, including those that nobody waits for any more
 	reads             []pendingRead
 
-	sweeper     partition.Sweeper
-	choresDue   time.Duration
-	splitReason string // of the split that last shaped the partition under this leader
+	sweeper        partition.Sweeper
+	maintenanceDue time.Duration
+	splitReason    string // of the split that last shaped the partition under this leader
 }
 
 // A proposal is a call's, or else it ends in done.
@@ -69,13 +69,13 @@ func (l *leadership) write(c *call) {
 	} else {
 		l.writes = append(l.writes, c)
 	}
-	l.s.agenda.add(l.g)
+	l.s.runQueue.add(l.g)
 }
 
 func (l *leadership) confirm(c *call) {
 	c.watch.enter(l.s.now, phaseLog)
 	l.reads = append(l.reads, pendingRead{l.g.replica.ReadRound(), c})
-	l.s.agenda.add(l.g)
+	l.s.runQueue.add(l.g)
 }
 
 // propose logs the writes admitted since the last Flush, together, and the cold ones first.
@@ -131,16 +131,16 @@ func (l *leadership) await(id uint64, done func(took bool)) {
 	if done != nil {
 		l.proposed = append(l.proposed, proposal{id: id, done: done})
 	}
-	l.s.agenda.add(l.g)
+	l.s.runQueue.add(l.g)
 }
 
 func (l *leadership) applied(cmd *wire.Command, took bool, outcome partition.Outcome) {
 	if cmd.GetSettings() != nil {
 		l.g.table.admission.Configure(l.s.now, l.g.replica.State().Settings)
-		l.choresAt(l.s.now)
+		l.maintainAt(l.s.now)
 	} else if write := cmd.GetWrite(); write != nil {
 		l.unapplied.remove(write)
-		l.choresAt(l.s.now + choreDelay)
+		l.maintainAt(l.s.now + maintenanceDelay)
 	}
 	if len(l.proposed) == 0 || l.proposed[0].id != cmd.Proposal {
 		return // nobody waits for it
@@ -169,19 +169,14 @@ func (l *leadership) confirmed(round uint64) {
 
 // divided passes heat and tokens on to the pieces of a split.
 func (l *leadership) divided(cmd *wire.SplitCommand, children []*group) {
-	if !l.admitting {
-		return
-	}
-	l.s.stats.Splits++
-	l.s.cfg.Log.Info("split", append(l.g.logAttrs(), "pieces", len(cmd.Pieces), "reason", cmd.Reason)...)
 	admission := l.g.table.admission
 	admission.Reshape(l.s.now, cmd.Pieces...)
 	l.generation, l.splitReason = cmd.Pieces[0].Generation, cmd.Reason
-	l.choresAt(l.s.now + choreDelay)
+	l.maintainAt(l.s.now + maintenanceDelay)
 	for i, child := range children {
 		if desc := cmd.Pieces[i+1]; child != nil && child.lead != nil {
 			child.lead.admitting, child.lead.generation, child.lead.splitReason = true, desc.Generation, cmd.Reason
-			child.lead.choresAt(l.s.now + choreDelay)
+			child.lead.maintainAt(l.s.now + maintenanceDelay)
 		} else {
 			admission.Resign(l.s.now, desc.Id)
 		}
@@ -194,12 +189,12 @@ func (l *leadership) review() {
 	was := l.stranded
 	if l.stranded = r.Stranded(); l.stranded {
 		l.abandon()
-		l.choresDue = 0
+		l.maintenanceDue = 0
 		return
 	} else if was {
 		// A table with traffic has forfeited this time already. An idle one hasn't looked.
 		admission.Forfeit(l.s.now, l.g.name.Partition)
-		l.choresAt(l.s.now)
+		l.maintainAt(l.s.now)
 	}
 	switch st := r.State(); {
 	case !l.admitting && r.Established():
@@ -207,13 +202,13 @@ func (l *leadership) review() {
 		admission.Configure(l.s.now, st.Settings)
 		// Its predecessor has stopped minting: it needed a lease from a voter who has since elected this one.
 		admission.Lead(l.s.now, st.Desc, l.s.now, st.Debt)
-		l.choresAt(l.s.now)
+		l.maintainAt(l.s.now)
 	case l.admitting && l.generation != st.Desc.Generation:
 		l.generation = st.Desc.Generation
 		admission.Reshape(l.s.now, st.Desc)
 	}
-	if l.choresDue != 0 && l.choresDue <= l.s.now {
-		l.doChores()
+	if l.maintenanceDue != 0 && l.maintenanceDue <= l.s.now {
+		l.maintain()
 	}
 	if len(l.held) > 0 && l.open() {
 		held := l.held
@@ -262,30 +257,32 @@ func (l *leadership) end() {
 	}
 }
 
-func (l *leadership) choresAt(at time.Duration) { l.choresDue = earliest(l.choresDue, max(at, 1)) }
+func (l *leadership) maintainAt(at time.Duration) {
+	l.maintenanceDue = earliest(l.maintenanceDue, max(at, 1))
+}
 
 // transferToAny reports whether a handover has begun. Either way it is looked at again.
 func (l *leadership) transferToAny(again time.Duration) bool {
-	l.s.agenda.add(l.g)
-	l.choresAt(l.s.now + again)
+	l.s.runQueue.add(l.g)
+	l.maintainAt(l.s.now + again)
 	return l.g.replica.TransferToAny(l.s.now)
 }
 
-// doChores does what no request asks for.
-func (l *leadership) doChores() {
+// maintain does what no request asks for.
+func (l *leadership) maintain() {
 	r, now := l.g.replica, l.s.now
-	l.choresDue = 0
+	l.maintenanceDue = 0
 	st := r.State()
 	switch {
 	case !r.Serving():
-		l.choresAt(now + choreRetry)
+		l.maintainAt(now + maintenanceRetry)
 		return
 	case l.s.host.conditions.Stopping:
-		l.transferToAny(choreRetry)
+		l.transferToAny(maintenanceRetry)
 		return
 	case !l.s.host.MayLead():
 		// If every disk is full it goes on, since sweeps make room.
-		if l.transferToAny(choreDelay) || !r.HasRoom(wire.Fullness_SPENT) {
+		if l.transferToAny(maintenanceDelay) || !r.HasRoom(wire.Fullness_SPENT) {
 			return
 		}
 	}
@@ -293,15 +290,15 @@ func (l *leadership) doChores() {
 		return
 	}
 	if plan := split.ForCapacity(st.Desc, st.Settings, st.Bytes); len(plan.Pieces) > 0 {
-		_ = l.split(plan, nil) // the next chores will see whether it is still needed
-		l.choresAt(now + choreDelay)
+		_ = l.split(plan, nil) // the next maintenance will see whether it is still needed
+		l.maintainAt(now + maintenanceDelay)
 	}
-	wall := min(l.s.host.wallClock(st.Desc), l.s.cfg.Env.WallClock(l.s.cfg.Self.Address))
+	wall := min(l.s.host.wallClock(st.Desc), l.s.host.localWallClock())
 	sweep, again := l.sweeper.Next(st, r.Clock(now), wall)
 	if sweep != nil {
 		l.command(&wire.Command{Kind: &wire.Command_Sweep{Sweep: sweep}}, nil)
 	}
 	if again != 0 {
-		l.choresAt(now + again)
+		l.maintainAt(now + again)
 	}
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -48,7 +49,7 @@ func (e *reportEntry) pressing(now time.Duration, status *wire.PartitionStatus) 
 }
 
 // note is called after each turn of a group.
-func (r *reports) note(g *group) {
+func (r *reports) note(now time.Duration, g *group) {
 	if g.lead != nil && !g.report.changed {
 		g.report.changed = true
 		r.changed = append(r.changed, g)
@@ -59,7 +60,7 @@ func (r *reports) note(g *group) {
 		if r.leaderless == nil {
 			r.leaderless = map[*group]time.Duration{}
 		}
-		r.leaderless[g], g.report.leaderless = g.s.now, true
+		r.leaderless[g], g.report.leaderless = now, true
 	case !leaderless && g.report.leaderless:
 		r.forget(g)
 	}
@@ -73,11 +74,17 @@ func (r *reports) forget(g *group) {
 // Report adds the shard's part to a node's report: everything if report.Full, or else what has changed.
 func (s *Shard) Report(now time.Duration, report *wire.NodeReport) {
 	s.now = now
-	s.endRecordings()
+	s.recordings.expire(now)
 	if report.Full {
-		s.reportAllAgain(report)
+		s.reports.startOver(now, s.tables, report)
 	}
-	s.reports.changed = slices.DeleteFunc(s.reports.changed, func(g *group) bool {
+	report.Led = append(report.Led, s.reports.takeChanges(now)...)
+	report.Leaderless = append(report.Leaderless, s.reports.stuck(now, s.cfg.Rand)...)
+}
+
+// takeChanges returns the leaders' news that control should hear now.
+func (r *reports) takeChanges(now time.Duration) (led []*wire.PartitionStatus) {
+	r.changed = slices.DeleteFunc(r.changed, func(g *group) bool {
 		if !g.leads() {
 			g.report.changed, g.report.last = false, nil
 			return true
@@ -88,39 +95,42 @@ func (s *Shard) Report(now time.Duration, report *wire.NodeReport) {
 		}
 		untold := !status.EqualVT(g.report.last)
 		if untold && g.report.pressing(now, status) {
-			report.Led = append(report.Led, status)
+			led = append(led, status)
 			g.report.last, g.report.at, untold = status, now, false
 		}
 		g.report.changed = untold || status.Load > 0 // its load fades without a turn
 		return !g.report.changed
 	})
-	s.reportLeaderless(report)
+	return led
 }
 
-func (s *Shard) reportAllAgain(report *wire.NodeReport) {
+// startOver forgets what has been reported, and lists the directories.
+func (r *reports) startOver(now time.Duration, tables *tableSet, report *wire.NodeReport) {
 	if report.Directories == nil {
 		report.Directories = map[uint64]uint64{}
 	}
-	for id, t := range s.tables {
+	for id, t := range tables.byID {
 		report.Directories[id] = t.directory.GetVersion()
 	}
-	for g := range s.groups {
+	for g := range tables.groups {
 		g.report.last = nil
-		s.reports.note(g)
+		r.note(now, g)
 	}
 }
 
-func (s *Shard) reportLeaderless(report *wire.NodeReport) {
-	groups := slices.DeleteFunc(slices.SortedFunc(maps.Keys(s.reports.leaderless), compareGroups), func(g *group) bool {
-		return s.now-s.reports.leaderless[g] < leaderlessPatience && !g.replica.NeedsControl() || g.replica.Descriptor() == nil
+// stuck returns the replicas that have been without a leader for too long.
+func (r *reports) stuck(now time.Duration, rng *rand.Rand) (stuck []*wire.PartitionStatus) {
+	groups := slices.DeleteFunc(slices.SortedFunc(maps.Keys(r.leaderless), compareGroups), func(g *group) bool {
+		return now-r.leaderless[g] < leaderlessPatience && !g.replica.NeedsControl() || g.replica.Descriptor() == nil
 	})
 	if len(groups) > maxLeaderlessReported { // each gets its turn in time
-		s.cfg.Rand.Shuffle(len(groups), func(i, j int) { groups[i], groups[j] = groups[j], groups[i] })
+		rng.Shuffle(len(groups), func(i, j int) { groups[i], groups[j] = groups[j], groups[i] })
 		groups = groups[:maxLeaderlessReported]
 	}
 	for _, g := range groups {
-		report.Leaderless = append(report.Leaderless, g.status())
+		stuck = append(stuck, g.status())
 	}
+	return stuck
 }
 
 func (g *group) status() *wire.PartitionStatus {

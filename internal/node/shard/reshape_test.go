@@ -272,7 +272,7 @@ func TestAMessageFromARunThatHasEndedStartsNoReplica(t *testing.T) {
 	a, b := st.actors["a"], st.actors["b"]
 	heartbeat := &wire.PeerMessage_Raft{Raft: &wire.RaftMessage{Type: int32(raftpb.MsgHeartbeat), Term: 2}}
 	a.Send("b", &wire.PeerMessage{Table: testTable, Partition: 99, From: 1, To: 5, ToStore: b.self.Store, Kind: heartbeat})
-	st.run(earlyMailPatience / 2)
+	st.run(earlyPatience / 2)
 	st.restart("a", nil)
 	st.run(5 * time.Second)
 	if stats := b.shard.Stats(); stats.Replicas != 1 || stats.Waiting != 0 {
@@ -290,7 +290,7 @@ func TestAFounderDeposedBeforeItsFirstTurnKnowsIt(t *testing.T) {
 	create := &wire.AdminOp_Create{Create: &wire.CreateReplica{Desc: state.Desc, Settings: state.Settings}}
 	a.shard.Admin(st.now, &wire.AdminOp{Table: table, Kind: create}, func(*wire.AdminResult) {})
 	a.flush()
-	if a.shard.holder(table, 1).replica.Leading() {
+	if a.shard.tables.holder(table, 1).replica.Leading() {
 		t.Error("it believes that it leads a term that it never won, and so will never campaign")
 	}
 }

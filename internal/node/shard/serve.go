@@ -39,27 +39,50 @@ type result struct {
 	outcome   partition.Outcome
 }
 
-// Request takes a router's request. Exactly one reply will follow.
-func (s *Shard) Request(now time.Duration, from Client, req *wire.Request) {
-	s.now = now
+// A server carries calls from their arrival to their reply. It owns admission, and
+// every queue of calls that isn't one leadership's.
+type server struct {
+	*clock
+	host     *host
+	tables   *tableSet
+	runQueue *runQueue
+
+	gate         *admission.Gate
+	bulk         bulk
+	hotReads     []*call // confirmed, and left until the cold ones have been answered
+	lastProposal uint64
+	pressure     float64
+	stats        RequestStats
+}
+
+// RequestStats count a shard's requests.
+type RequestStats struct {
+	InFlight                      int // admitted or waiting
+	Served, Misaddressed, Unknown uint64
+	Refused                       [wire.Refusal_BUSY + 1]uint64
+}
+
+func (s *server) request(from Client, req *wire.Request) {
 	s.stats.InFlight++
-	c := &call{req: req, client: from, deadline: now + time.Duration(req.TimeoutMs)*time.Millisecond}
+	c := &call{req: req, client: from, deadline: s.now + time.Duration(req.TimeoutMs)*time.Millisecond}
 	c.ticket.Handle = c
-	c.watch = startStopwatch(now, req)
-	s.noteRequest(req)
+	c.watch = startStopwatch(s.now, req)
+	if g := s.tables.holder(req.Table, req.Hash); g != nil {
+		s.host.peers.noteRequest(s.now, g)
+	}
 	s.route(c)
 }
 
-func (s *Shard) route(c *call) {
+func (s *server) route(c *call) {
 	c.watch.enter(s.now, phaseQueue)
-	g := s.holder(c.req.Table, c.req.Hash)
+	g := s.tables.holder(c.req.Table, c.req.Hash)
 	switch {
-	case g == nil && s.dropped(c.req.Table), g != nil && g.replica.State().Settings.Deleted:
+	case g == nil && s.tables.dropped(c.req.Table), g != nil && g.replica.State().Settings.Deleted:
 		s.reply(c, &wire.Reply{Status: wire.Reply_NO_TABLE}, 0)
 	case !g.leads():
 		if g != nil && c.req.LeaderUnreachable {
 			g.replica.RequestTransfer(s.now)
-			s.agenda.add(g)
+			s.runQueue.add(g)
 		}
 		s.reply(c, &wire.Reply{Status: wire.Reply_MISADDRESSED}, 0)
 	case c.req.Kind == wire.Request_PROBE:
@@ -79,7 +102,7 @@ func (s *Shard) route(c *call) {
 	}
 }
 
-func (s *Shard) admit(g *group, c *call) {
+func (s *server) admit(g *group, c *call) {
 	// A write in doubt must learn its result even if its key is being refused.
 	if c.req.Kind == wire.Request_WRITE && c.req.Retry && s.replay(g, c) {
 		return
@@ -92,7 +115,7 @@ func (s *Shard) admit(g *group, c *call) {
 	s.decided(c, c.admitter.Admit(s.now, &c.ticket, c.req, s.pressure))
 }
 
-func (s *Shard) write(g *group, c *call) {
+func (s *server) write(g *group, c *call) {
 	if !hasRoom(g.replica, c.req) { // the disks have filled while it waited
 		s.refuseForRoom(c)
 	} else if s.bulk.admits(s.now, c, g.replica.State()) {
@@ -101,7 +124,7 @@ func (s *Shard) write(g *group, c *call) {
 	}
 }
 
-func (s *Shard) refuseForRoom(c *call) {
+func (s *server) refuseForRoom(c *call) {
 	s.stats.Refused[wire.Refusal_BUSY]++
 	s.reply(c, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY, RetryAfterMs: fullRetryMs, DiskFull: true}, 0)
 }
@@ -116,7 +139,7 @@ func hasRoom(r *replica.Replica, req *wire.Request) bool {
 }
 
 // replay answers a write whose result is on record, and so is committed, and reports whether it did.
-func (s *Shard) replay(g *group, c *call) bool {
+func (s *server) replay(g *group, c *call) bool {
 	outcome, ok := partition.Recall(s.host.Reader(), g.replica.State(), c.req)
 	if ok {
 		s.answer(c, result{g.name.Partition, outcome})
@@ -125,7 +148,7 @@ func (s *Shard) replay(g *group, c *call) bool {
 }
 
 // decided carries a call on from a decision on its price.
-func (s *Shard) decided(c *call, d admission.Decision) {
+func (s *server) decided(c *call, d admission.Decision) {
 	switch d.Verdict {
 	case admission.Admitted:
 		if c.result != nil {
@@ -146,7 +169,7 @@ func (s *Shard) decided(c *call, d admission.Decision) {
 }
 
 // readSoon reads now, or for a hot key once this Flush has done everything else.
-func (s *Shard) readSoon(c *call) {
+func (s *server) readSoon(c *call) {
 	if c.ticket.Hot {
 		s.hotReads = append(s.hotReads, c)
 	} else {
@@ -154,7 +177,7 @@ func (s *Shard) readSoon(c *call) {
 	}
 }
 
-func (s *Shard) answerHotReads() {
+func (s *server) answerHotReads() {
 	for i, c := range s.hotReads {
 		s.hotReads[i] = nil
 		s.read(c)
@@ -164,8 +187,8 @@ func (s *Shard) answerHotReads() {
 
 // read needs no second look at leadership: whatever has been applied here since the
 // call was cleared to read is committed, and no older than what it was owed.
-func (s *Shard) read(c *call) {
-	g := s.holder(c.req.Table, c.req.Hash)
+func (s *server) read(c *call) {
+	g := s.tables.holder(c.req.Table, c.req.Hash)
 	if g == nil {
 		s.route(c)
 		return
@@ -180,7 +203,7 @@ func (s *Shard) read(c *call) {
 }
 
 // written carries on a write whose entry has been applied.
-func (s *Shard) written(c *call, took bool, r result) {
+func (s *server) written(c *call, took bool, r result) {
 	switch {
 	case !took || r.outcome.Stale:
 		s.route(c)
@@ -191,7 +214,7 @@ func (s *Shard) written(c *call, took bool, r result) {
 	}
 }
 
-func (s *Shard) answer(c *call, r result) {
+func (s *server) answer(c *call, r result) {
 	used := r.outcome.Units
 	if r.outcome.Replayed {
 		used = 0
@@ -200,13 +223,13 @@ func (s *Shard) answer(c *call, r result) {
 	s.reply(c, &wire.Reply{Status: wire.Reply_DONE, Body: r.outcome.Body, Partition: r.partition, Units: r.outcome.Units}, used)
 }
 
-func (s *Shard) refuse(c *call, cause wire.Refusal, retryAfter time.Duration) {
+func (s *server) refuse(c *call, cause wire.Refusal, retryAfter time.Duration) {
 	s.stats.Refused[cause]++
 	s.reply(c, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: cause, RetryAfterMs: uint32(retryAfter.Milliseconds())}, 0)
 }
 
 // reply ends a call, which has cost the budget this many units.
-func (s *Shard) reply(c *call, r *wire.Reply, used uint32) {
+func (s *server) reply(c *call, r *wire.Reply, used uint32) {
 	if c.admitter != nil {
 		c.admitter.Finish(s.now, &c.ticket, used)
 	}
@@ -215,7 +238,7 @@ func (s *Shard) reply(c *call, r *wire.Reply, used uint32) {
 	if r.Status == wire.Reply_MISADDRESSED {
 		s.stats.Misaddressed++
 	}
-	g := s.holder(c.req.Table, c.req.Hash)
+	g := s.tables.holder(c.req.Table, c.req.Hash)
 	if g != nil && (lost || g.replica.State().Desc.Generation != c.req.Generation) {
 		r.Routes = []*wire.Route{g.route()}
 	}
@@ -227,11 +250,11 @@ func (s *Shard) reply(c *call, r *wire.Reply, used uint32) {
 	c.client.Reply(r, c.ticket.Hot)
 }
 
-// gatekeeper is the shard as its admission.Gate sees it.
-type gatekeeper struct{ s *Shard }
+// gatekeeper is the server as its admission.Gate sees it.
+type gatekeeper struct{ s *server }
 
 func (k gatekeeper) MintUntil(table, partition uint64) time.Duration {
-	if g := k.s.group(table, partition); g.leads() {
+	if g := k.s.tables.group(table, partition); g.leads() {
 		return g.replica.LeaseUntil()
 	}
 	return 0
@@ -246,7 +269,7 @@ func (k gatekeeper) Resolve(t *admission.Ticket, d admission.Decision) {
 }
 
 func (k gatekeeper) Split(table, partition uint64, plan split.Plan) {
-	if g := k.s.group(table, partition); g.leads() {
+	if g := k.s.tables.group(table, partition); g.leads() {
 		_ = g.lead.split(plan, nil) // the gate asks again
 	}
 }

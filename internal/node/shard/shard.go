@@ -81,61 +81,68 @@ type Stats struct {
 	Replicas, Leaders int
 	Waiting           int // replicas that can't take part yet; ready means none
 	Leaderless        int
-	InFlight          int // requests admitted or waiting
 
-	Served, Misaddressed, Unknown uint64
-	Refused                       [wire.Refusal_BUSY + 1]uint64
-	Elections, Splits, Snapshots  uint64 // won, led and installed here
-	Admission                     admission.Counters
+	RequestStats
+	Elections, Splits, Snapshots uint64 // won, led and installed here
+	Admission                    admission.Counters
 }
 
-// A Shard owns some tables' replicas on one node.
+// A clock holds the time of the call in progress. All parts of a shard share one.
+type clock struct{ now time.Duration }
+
+// A Shard owns some tables' replicas on one node. It starts and ends them,
+// and passes each event to the part that it concerns.
 type Shard struct {
-	cfg  Config
-	now  time.Duration // of the call in progress
-	host *host
-	gate *admission.Gate
+	*clock
+	cfg    Config
+	host   *host
+	tables *tableSet
+	server *server
 
-	tables    map[uint64]*table
-	agenda    agenda
-	bulk      bulk
-	early     earlyMail
-	snapshots snapshotQueue
-	reports   reports
-	recorded  []*table // those that have a recorder
-
-	hotReads     []*call // confirmed, and left until the cold ones have been answered
-	lastProposal uint64
-	pressure     float64
-	stats        Stats
+	runQueue   runQueue
+	early      earlyMessages
+	snapshots  snapshotQueue
+	reports    reports
+	recordings recordings
+	stats      Stats // but for those that the parts keep
 }
 
 // Open loads the shard's replicas from the disk.
 func Open(now time.Duration, cfg Config) *Shard {
-	s := &Shard{cfg: cfg, now: now, tables: map[uint64]*table{}, bulk: bulk{limit: maxBulk}}
+	s := &Shard{clock: &clock{now}, cfg: cfg}
 	s.host = newHost(&s.cfg)
-	s.gate = admission.New(admission.Config{Address: cfg.Self.Address, Boot: cfg.Self.Boot, Hints: cfg.Hints, Minted: cfg.Minted}, gatekeeper{s})
+	s.early.peer = s.host.Peer
+	s.server = &server{clock: s.clock, host: s.host, runQueue: &s.runQueue, bulk: bulk{limit: maxBulk}}
+	s.server.gate = admission.New(admission.Config{Address: cfg.Self.Address, Boot: cfg.Self.Boot, Hints: cfg.Hints, Minted: cfg.Minted}, gatekeeper{s.server})
+	s.tables = &tableSet{host: s.host, gate: s.server.gate, byID: map[uint64]*table{}}
+	s.server.tables = s.tables
 	mine := func(table uint64) bool { return Of(table, cfg.Count) == cfg.Index }
-	s.loadDirectories(mine)
+	s.tables.loadDirectories(mine)
 	for _, stored := range replica.Find(cfg.Engine, mine) {
 		s.add(stored.Name, func(g *group) *replica.Replica { return replica.Load(now, s.host, g, stored, cfg.TrustDisk) })
 	}
 	return s
 }
 
+// Request takes a router's request. Exactly one reply will follow.
+func (s *Shard) Request(now time.Duration, from Client, req *wire.Request) {
+	s.now = now
+	s.server.request(from, req)
+}
+
 // SetPressure says how near the node is to its capacity, from 0 to 1: how full this shard's inbox is, say.
-func (s *Shard) SetPressure(pressure float64) { s.pressure = pressure }
+func (s *Shard) SetPressure(pressure float64) { s.server.pressure = pressure }
 
 // PeerChanged takes news of a watched node.
 func (s *Shard) PeerChanged(now time.Duration, is replica.Peer) {
 	s.now = now
-	was, groups := s.host.update(is)
+	was, groups := s.host.peers.update(is)
 	if was == is {
 		return
 	}
 	for _, g := range groups {
 		g.replica.PeerChanged(now, was, is)
-		s.agenda.add(g)
+		s.runQueue.add(g)
 	}
 }
 
@@ -148,7 +155,7 @@ func (s *Shard) Synced(now time.Duration, ticket uint64) {
 			continue
 		}
 		w.group.replica.Synced(ticket)
-		s.agenda.add(w.group)
+		s.runQueue.add(w.group)
 	}
 }
 
@@ -156,12 +163,12 @@ func (s *Shard) Synced(now time.Duration, ticket uint64) {
 func (s *Shard) SetConditions(now time.Duration, c Conditions) {
 	s.now = now
 	s.host.conditions = c
-	for g := range s.groups {
+	for g := range s.tables.groups {
 		g.replica.Reconsider(now)
 		if g.lead != nil {
-			g.lead.choresAt(now)
+			g.lead.maintainAt(now)
 		}
-		s.agenda.add(g)
+		s.runQueue.add(g)
 	}
 }
 
@@ -170,16 +177,16 @@ func (s *Shard) SetConditions(now time.Duration, c Conditions) {
 // That is now if one turn for each partition was not enough.
 func (s *Shard) Flush(now time.Duration) (next time.Duration) {
 	s.now = now
-	s.gate.Tick(now)
-	s.openEarlyMail()
-	s.agenda.takeTurns(now, (*group).flush)
+	s.server.gate.Tick(now)
+	s.early.expire(now, s.startUninitialized)
+	s.runQueue.takeTurns(now, (*group).flush)
 	s.host.commit()
-	s.releaseBulk()
-	s.answerHotReads()
+	s.server.releaseBulk()
+	s.server.answerHotReads()
 	s.startSnapshots()
 
-	next = earliest(s.agenda.next(now), s.early.next())
-	if at, ok := s.gate.NextTick(); ok {
+	next = earliest(s.runQueue.next(now), s.early.next())
+	if at, ok := s.server.gate.NextTick(); ok {
 		next = earliest(next, max(at, 1))
 	}
 	return next
@@ -196,7 +203,8 @@ func earliest(a, b time.Duration) time.Duration {
 // Stats returns the shard's figures. It costs the same however many replicas there are.
 func (s *Shard) Stats() Stats {
 	stats := s.stats
+	stats.RequestStats = s.server.stats
 	stats.Leaderless = len(s.reports.leaderless)
-	stats.Admission = s.gate.Counters()
+	stats.Admission = s.server.gate.Counters()
 	return stats
 }

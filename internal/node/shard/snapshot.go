@@ -48,12 +48,12 @@ func (s *Shard) SnapshotSent(now time.Duration, snap *Snapshot, err error) {
 	s.now = now
 	s.snapshots.out--
 	desc := snap.Header.State.Desc
-	if g := s.group(desc.Table, desc.Id); g != nil {
+	if g := s.tables.group(desc.Table, desc.Id); g != nil {
 		if err != nil {
 			s.cfg.Log.Debug("snapshot not taken", append(g.logAttrs(), "to", snap.Address, "error", err)...)
 		}
 		g.replica.SnapshotSent(now, snap.Header, err == nil)
-		s.agenda.add(g)
+		s.runQueue.add(g)
 	}
 }
 
@@ -81,13 +81,13 @@ func (s *Shard) InstallSnapshot(now time.Duration, h *wire.SnapshotHeader, data 
 	if g.replica.EndSnapshot() {
 		s.stats.Snapshots++
 	}
-	s.setDirectory(g.name.Table, h.Directory)
+	s.tables.setDirectory(g.name.Table, h.Directory)
 	return nil
 }
 
 func (s *Shard) receiver(h *wire.SnapshotHeader) (*group, error) {
 	desc := h.State.Desc
-	switch g := s.group(desc.Table, desc.Id); {
+	switch g := s.tables.group(desc.Table, desc.Id); {
 	case h.ToStore != s.cfg.Self.Store || g == nil || g.name.Replica != h.To:
 		return nil, errors.New("no such replica here")
 	case s.host.conditions.DiskFull():
@@ -95,7 +95,7 @@ func (s *Shard) receiver(h *wire.SnapshotHeader) (*group, error) {
 	case g.table.overlaps(desc):
 		return nil, errors.New("the range is still held by a replica that has yet to split, or to be removed")
 	default:
-		s.agenda.add(g)
+		s.runQueue.add(g)
 		return g, g.replica.WantsSnapshot(h)
 	}
 }

@@ -330,7 +330,7 @@ func (st *stage) wantCount(hash uint64, want int64, except ...string) {
 // leader returns the node that leads the hash, or "".
 func (st *stage) leader(hash uint64) string {
 	for _, name := range st.names {
-		if s := st.actors[name].shard; s != nil && s.holder(testTable, hash).leads() {
+		if s := st.actors[name].shard; s != nil && s.tables.holder(testTable, hash).leads() {
 			return name
 		}
 	}
@@ -338,7 +338,7 @@ func (st *stage) leader(hash uint64) string {
 }
 
 func (st *stage) holder(name string, hash uint64) *group {
-	return st.actors[name].shard.holder(testTable, hash)
+	return st.actors[name].shard.tables.holder(testTable, hash)
 }
 
 // order gives an operation to the hash's leader, without waiting for the result.

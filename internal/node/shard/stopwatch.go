@@ -39,7 +39,7 @@ func (w *stopwatch) enter(now time.Duration, next phase) {
 }
 
 // enterWrite is for a write that is about to be logged: it waits for this node's disk, and then for a follower.
-func (w *stopwatch) enterWrite(s *Shard) {
+func (w *stopwatch) enterWrite(s *server) {
 	if w == nil {
 		return
 	}

@@ -5,11 +5,11 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"time"
 
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/fairness/admission"
 	"heatsink/internal/fairness/heatmap"
-	"heatsink/internal/node/replica"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 )
@@ -33,30 +33,37 @@ type table struct {
 	directory *wire.Directory
 	admission *admission.Table
 	recorder  *heatmap.Recorder // nil unless an operator is looking
-	use       use
+	traffic   traffic
 }
 
-// table returns the table, and starts a record of it if there is none.
-func (s *Shard) table(id uint64) *table {
-	t := s.tables[id]
+// A tableSet finds a shard's tables and their groups, and keeps what is stored of a table as a whole.
+type tableSet struct {
+	host *host
+	gate *admission.Gate
+	byID map[uint64]*table
+}
+
+// open returns the table, and starts a record of it if there is none.
+func (ts *tableSet) open(id uint64) *table {
+	t := ts.byID[id]
 	if t == nil {
-		t = &table{id: id, groups: map[uint64]*group{}, admission: s.gate.Table(id)}
-		s.tables[id] = t
+		t = &table{id: id, groups: map[uint64]*group{}, admission: ts.gate.Table(id)}
+		ts.byID[id] = t
 	}
 	return t
 }
 
 // group returns the table's group for a partition, or nil.
-func (s *Shard) group(table, partition uint64) *group {
-	if t := s.tables[table]; t != nil {
+func (ts *tableSet) group(table, partition uint64) *group {
+	if t := ts.byID[table]; t != nil {
 		return t.groups[partition]
 	}
 	return nil
 }
 
 // holder returns the group that has the hash's data, or nil.
-func (s *Shard) holder(table, hash uint64) *group {
-	if t := s.tables[table]; t != nil {
+func (ts *tableSet) holder(table, hash uint64) *group {
+	if t := ts.byID[table]; t != nil {
 		g, _ := t.ranges.Get(hash)
 		return g
 	}
@@ -64,9 +71,9 @@ func (s *Shard) holder(table, hash uint64) *group {
 }
 
 // groups yields every group, always in the same order, so that a simulation replays exactly.
-func (s *Shard) groups(yield func(*group) bool) {
-	for _, id := range slices.Sorted(maps.Keys(s.tables)) {
-		for _, g := range s.tables[id].sorted() {
+func (ts *tableSet) groups(yield func(*group) bool) {
+	for _, id := range slices.Sorted(maps.Keys(ts.byID)) {
+		for _, g := range ts.byID[id].sorted() {
 			if !yield(g) {
 				return
 			}
@@ -88,18 +95,18 @@ func (t *table) overlaps(desc *wire.Descriptor) bool {
 	return false
 }
 
-func (s *Shard) dropped(table uint64) bool {
-	if s.tables[table] != nil {
+func (ts *tableSet) dropped(table uint64) bool {
+	if ts.byID[table] != nil {
 		return false
 	}
-	_, dropped := s.host.Reader().Get(tableKey(table, kindDropped))
+	_, dropped := ts.host.Reader().Get(tableKey(table, kindDropped))
 	return dropped
 }
 
-func (s *Shard) loadDirectories(mine func(table uint64) bool) {
-	s.cfg.Engine.Scan(store.Under(store.Tables.Key()), false, func(key, value []byte) bool {
+func (ts *tableSet) loadDirectories(mine func(table uint64) bool) {
+	ts.host.Reader().Scan(store.Under(store.Tables.Key()), false, func(key, value []byte) bool {
 		if id := binary.BigEndian.Uint64(key[1:]); key[len(key)-1] == kindDirectory && mine(id) {
-			t := s.table(id)
+			t := ts.open(id)
 			t.directory = new(wire.Directory)
 			must(t.directory.UnmarshalVT(value))
 			t.admission.SetDirectory(t.directory)
@@ -108,61 +115,37 @@ func (s *Shard) loadDirectories(mine func(table uint64) bool) {
 	})
 }
 
-func (s *Shard) setDirectory(table uint64, d *wire.Directory) {
-	if d == nil || s.dropped(table) {
+func (ts *tableSet) setDirectory(table uint64, d *wire.Directory) {
+	if d == nil || ts.dropped(table) {
 		return
 	}
-	if t := s.table(table); t.directory == nil || d.Version > t.directory.Version {
+	if t := ts.open(table); t.directory == nil || d.Version > t.directory.Version {
 		value, err := d.MarshalVT()
 		must(err)
-		s.host.Batch().Set(tableKey(table, kindDirectory), value)
+		ts.host.Batch().Set(tableKey(table, kindDirectory), value)
 		t.directory = d
 		t.admission.SetDirectory(d)
 	}
 }
 
-func (s *Shard) dropTable(id uint64) {
-	batch := s.host.Batch()
+func (ts *tableSet) drop(now time.Duration, id uint64) {
+	batch := ts.host.Batch()
 	batch.Set(tableKey(id, kindDropped), nil)
-	t := s.tables[id]
+	t := ts.byID[id]
 	if t == nil {
 		return
 	}
-	delete(s.tables, id)
+	delete(ts.byID, id)
 	for _, g := range t.sorted() {
 		g.retire()
 	}
-	s.gate.Drop(s.now, id)
+	ts.gate.Drop(now, id)
 	batch.Delete(tableKey(id, kindDirectory))
 	batch.Delete(tableKey(id, kindSplits))
 	for _, span := range store.TableSpans(id) {
 		batch.DeleteSpan(span)
-		s.host.reclaim = append(s.host.reclaim, span)
+		ts.host.reclaim = append(ts.host.reclaim, span)
 	}
-}
-
-// create starts this store's replica of a new partition, unless that replica's time here has
-// already come, or gone. Parent is the group that split, if one did.
-func (s *Shard) create(state *wire.PartitionState, parent *replica.Replica) *group {
-	me := state.Desc.MemberOn(s.cfg.Self.Store)
-	if me == nil {
-		return nil
-	}
-	name := replica.Name{Table: state.Desc.Table, Partition: state.Desc.Id, Replica: me.Replica}
-	if replica.FindTombstone(s.host.Reader(), name) != nil {
-		return nil
-	}
-	var uninitialized *replica.Replica
-	if g := s.group(name.Table, name.Partition); g != nil {
-		if g.name != name || g.replica.State() != nil {
-			return nil
-		}
-		uninitialized = g.replica
-		defer g.retire() // after its successor watches the same peers
-	}
-	g := s.add(name, func(g *group) *replica.Replica { return replica.Create(s.now, s.host, g, state, uninitialized, parent) })
-	s.deliverEarlyMail(g)
-	return g
 }
 
 // must is for failures that only a bug or a damaged disk can cause.

@@ -1,0 +1,80 @@
+package shard
+
+import (
+	"time"
+
+	"heatsink/internal/node/replica"
+	"heatsink/internal/rpc/wire"
+)
+
+func addressee(m *wire.PeerMessage) replica.Name {
+	return replica.Name{Table: m.Table, Partition: m.Partition, Replica: m.To}
+}
+
+// Deliver takes a message from another node. If the address is watched, PeerChanged
+// must already have told of this boot of it, and of no later one.
+func (s *Shard) Deliver(now time.Duration, from *wire.Identity, m *wire.PeerMessage) {
+	s.now = now
+	if am := m.GetAdmission(); am != nil {
+		if t := s.tables.byID[m.Table]; t != nil && am.Kind == wire.AdmissionMessage_CALL {
+			s.host.peers.noteUse(now, t)
+		}
+		s.server.gate.Receive(now, from.Address, m.Table, am)
+		return
+	}
+	if m.ToStore != s.cfg.Self.Store {
+		if m.GetInquiry() != nil {
+			s.host.Send(from.Address, replica.RemovalNotice(from, m, s.newestDescriptor(m.Table, m.Partition)))
+		}
+		return
+	}
+	if g := s.tables.group(m.Table, m.Partition); g != nil && g.name.Replica == m.To {
+		g.receive(from, m)
+	} else if !s.tables.dropped(m.Table) {
+		s.deliverToAbsent(from, m)
+	}
+}
+
+// newestDescriptor is what this store can say in place of an earlier one at its address. It may be nil.
+func (s *Shard) newestDescriptor(table, partition uint64) *wire.Descriptor {
+	if g := s.tables.group(table, partition); g != nil && g.replica.Descriptor() != nil {
+		return g.replica.Descriptor()
+	}
+	return replica.FindTombstone(s.host.Reader(), replica.Name{Table: table, Partition: partition}).GetProof()
+}
+
+func (g *group) receive(from *wire.Identity, m *wire.PeerMessage) {
+	g.replica.Receive(g.s.now, from, m)
+	g.s.runQueue.add(g)
+}
+
+func (s *Shard) deliverToAbsent(from *wire.Identity, m *wire.PeerMessage) {
+	tombstone := replica.FindTombstone(s.host.Reader(), addressee(m))
+	switch g := s.tables.group(m.Table, m.Partition); {
+	case m.GetTestimony() != nil:
+	case g != nil && g.name.Replica < m.To:
+		g.replica.Supplanted(from, m)
+		s.runQueue.add(g)
+	case g != nil && tombstone == nil: // an empty answer would pass for that of one who has promised nothing
+	case tombstone != nil || m.GetInquiry() != nil:
+		s.host.Send(from.Address, replica.RemovalNotice(from, m, tombstone.GetProof()))
+	default:
+		s.early.keep(s.now, from, m)
+	}
+}
+
+// deliverEarly gives a new group the messages that came ahead of it.
+func (s *Shard) deliverEarly(g *group) {
+	for _, e := range s.early.take(g.name) {
+		g.receive(e.from, e.m)
+	}
+}
+
+// startUninitialized starts a replica with no state for messages that have waited in vain,
+// unless that name's time has passed or has yet to come.
+func (s *Shard) startUninitialized(name replica.Name) {
+	if s.tables.dropped(name.Table) || replica.FindTombstone(s.host.Reader(), name) != nil || s.tables.group(name.Table, name.Partition) != nil {
+		return
+	}
+	s.deliverEarly(s.add(name, func(g *group) *replica.Replica { return replica.Uninitialized(s.now, s.host, g, name) }))
+}
