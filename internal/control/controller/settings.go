@@ -19,6 +19,7 @@ const (
 	ownTagPrefix  = "heatsink:"
 	partitionsTag = ownTagPrefix + "partitions"
 	reshapeTag    = ownTagPrefix + "reshape"
+	shareReadsTag = ownTagPrefix + "share-reads"
 )
 
 const (
@@ -44,6 +45,7 @@ func (p Policy) settings(t *wire.Table) *wire.Settings {
 		WriteBudget:  cmp.Or(t.Billing.WriteUnits, p.DefaultBudget),
 		Ceiling:      p.Ceiling,
 		ReshapeOff:   t.Tags[reshapeTag] == "off",
+		ShareReads:   t.Tags[shareReadsTag] == "on",
 		SplitBytes:   p.SplitBytes,
 		TtlAttribute: t.TtlAttribute,
 		Deleted:      t.Status == wire.Table_DELETING,
@@ -86,12 +88,12 @@ func checkTag(key, value string) error {
 		if n, err := strconv.Atoi(value); err != nil || n < 1 || n > MaxPartitions {
 			return invalid("the tag %s must be a number from 1 to %d, not %q", key, MaxPartitions, value)
 		}
-	case key == reshapeTag:
+	case key == reshapeTag || key == shareReadsTag:
 		if value != "on" && value != "off" {
 			return invalid("the tag %s must be on or off, not %q", key, value)
 		}
 	case strings.HasPrefix(key, ownTagPrefix):
-		return invalid("unknown tag %s: Heatsink's own are %s and %s", key, partitionsTag, reshapeTag)
+		return invalid("unknown tag %s: Heatsink's own are %s, %s and %s", key, partitionsTag, reshapeTag, shareReadsTag)
 	}
 	return nil
 }

@@ -25,6 +25,10 @@ const (
 	// loneGrade is the most of its ceiling that a key leaves in a range of its own.
 	loneGrade = 0.3
 
+	// A shared read is granted at most grantSeconds of the budget, and the rest of its readers
+	// are left out. It then never needs a debt, or more tokens than one node can soon gather.
+	grantSeconds = 0.05
+
 	// newLeader is for how long a leader takes routers' word for the heat of a key.
 	newLeader = 3 * time.Second
 )
@@ -54,6 +58,9 @@ type Ticket struct {
 	Hot   bool   // queue it behind requests that aren't
 	Units uint32 // paid so far; more than the request asked, if its key is known to be dear
 	Debt  uint32 // to be logged with a write: what the next leader must still repay
+	// Readers is how many clients the request may answer: one, unless it is a shared read.
+	// The budget is paid Units for each of them, and the ceiling only once.
+	Readers uint32
 
 	hash      uint64
 	kind      heat.Kind
@@ -94,13 +101,16 @@ func (t *Table) Admit(now time.Duration, tk *Ticket, req *wire.Request, pressure
 	*tk = Ticket{
 		Handle: tk.Handle, Units: max(1, req.Units), asked: req.Units, weight: 1 + float64(req.Shed),
 		hash: req.Hash, scan: req.Kind == wire.Request_SCAN, partition: p,
-		wait: waitOf(now, req),
+		wait: waitOf(now, req), Readers: max(1, req.Readers),
 	}
 	if req.Kind == wire.Request_WRITE {
 		tk.kind = heat.Write
 	}
 	if !tk.scan {
 		t.observe(now, tk, req)
+	}
+	if tk.Readers > 1 {
+		t.share(now, tk)
 	}
 	p.load[tk.kind].offered += float64(tk.Units) * tk.weight
 	if tk.key == nil {
@@ -131,6 +141,27 @@ func (t *Table) observe(now time.Duration, tk *Ticket, req *wire.Request) {
 	}
 }
 
+// share counts a shared read's other readers as demand for its key, but not for its partition:
+// neither they nor those that were shed would have cost the ceiling anything.
+func (t *Table) share(now time.Duration, tk *Ticket) {
+	if tk.key == nil {
+		tk.key = t.live.keys.Track(now, tk.hash)
+	}
+	tk.key.Want(tk.kind, float64(tk.Readers-1)*float64(tk.Units)*tk.weight)
+	tk.weight = 1
+}
+
+// grant leaves out the readers that are more than one request may pay for.
+func (t *Table) grant(tk *Ticket) {
+	if most := max(1, grantSeconds*t.live.terms[tk.kind].Budget/float64(tk.Units)); float64(tk.Readers) > most {
+		tk.Readers = uint32(most)
+		tk.key.Refuse(tk.kind)
+	}
+}
+
+// cost is what the budget pays when each reader pays this much.
+func (tk *Ticket) cost(units uint32) float64 { return float64(units) * float64(tk.Readers) }
+
 // contended reports whether the ticket's ceiling or budget has lately been a limit, or is about to be.
 func (t *Table) contended(now time.Duration, tk *Ticket) bool {
 	const low = 0.75 // above the grade of any key that could pass for steady
@@ -154,11 +185,12 @@ func (tk *Ticket) rank() heat.Rank {
 func (tk *Ticket) claims() (onCeiling, onBudget budget.Claim) {
 	rank, units := tk.rank(), float64(tk.Units)
 	return budget.Claim{Units: units, Grade: rank.Grade, Hot: rank.Hot},
-		budget.Claim{Units: units, Grade: rank.Budget[tk.kind], Hot: rank.Hot}
+		budget.Claim{Units: tk.cost(tk.Units), Grade: rank.Budget[tk.kind], Hot: rank.Hot}
 }
 
 func (t *Table) decide(now time.Duration, tk *Ticket) Decision {
 	var d Decision
+	t.grant(tk)
 	if in := t.plead(now, tk); in != none {
 		d = t.hold(now, tk, in)
 	}
@@ -210,8 +242,8 @@ func (t *Table) try(now time.Duration, tk *Ticket) obstacle {
 // or a large item's, never counts against light work.
 func (t *Table) crowded(tk *Ticket) bool {
 	load, whole := &tk.partition.load[tk.kind], t.live.terms[tk.kind].Budget
-	limit := max(flightSeconds*max(whole*tk.partition.share, load.served, load.allowance), min(flightUnits, whole/20))
-	if tk.heavy = tk.Hot || float64(tk.Units) > max(1, limit/4); !tk.heavy {
+	limit := max(flightSeconds*max(whole*tk.partition.share, load.spent, load.allowance), min(flightUnits, whole/20))
+	if tk.heavy = tk.Hot || tk.cost(tk.Units) > max(1, limit/4); !tk.heavy {
 		return load.lightInFlight >= limit
 	}
 	return load.lightInFlight+load.heavyInFlight >= limit ||
@@ -223,9 +255,9 @@ func (tk *Ticket) fly(sign float64) {
 	tk.inFlight = sign > 0
 	load, units := &tk.partition.load[tk.kind], sign*float64(tk.Units)
 	if tk.heavy {
-		load.heavyInFlight += units
+		load.heavyInFlight += sign * tk.cost(tk.Units)
 	} else {
-		load.lightInFlight += units
+		load.lightInFlight += sign * tk.cost(tk.Units)
 	}
 	if tk.key != nil {
 		tk.key.InFlight += units
@@ -234,9 +266,10 @@ func (tk *Ticket) fly(sign float64) {
 
 // count records units as admitted, or takes them back if negative.
 func (t *Table) count(tk *Ticket, units float64) {
-	tk.partition.load[tk.kind].admitted += units
+	load, cost := &tk.partition.load[tk.kind], units*float64(tk.Readers)
+	load.admitted, load.paid = load.admitted+units, load.paid+cost
 	if tk.key != nil {
-		tk.key.Admit(tk.kind, units)
+		tk.key.Admit(tk.kind, cost)
 	}
 }
 
@@ -250,7 +283,8 @@ func (t *Table) refuse(now time.Duration, tk *Ticket, in obstacle) Decision {
 	case in == atNode || in == atFlight:
 		d.Cause = wire.Refusal_BUSY
 	}
-	if tk.key != nil {
+	// Shedding some of a shared read's readers spares only the budget.
+	if tk.key != nil && (tk.Readers == 1 || in == atLevel || in == atAccount) {
 		tk.key.Refuse(tk.kind)
 	}
 	t.live.contendedUntil, tk.partition.contendedUntil = now+contention, now+contention
@@ -276,14 +310,14 @@ func (t *Table) Reprice(now time.Duration, tk *Ticket, units uint32) Decision {
 			tk.key = t.live.keys.Track(now, tk.hash)
 			tk.key.Admit(tk.kind, -float64(tk.Units))
 		}
-		tk.key.Want(tk.kind, more)
+		tk.key.Want(tk.kind, more*float64(tk.Readers))
 		tk.key.Price[tk.kind] = units
 	}
 	tk.Units, tk.partition, tk.wait = units, p, wait{giveUp: tk.wait.giveUp, seniority: tk.wait.seniority}
 	return t.decide(now, tk)
 }
 
-// Finish ends an admitted ticket. Used is the request's true price, and the rest of
+// Finish ends an admitted ticket. Used is the request's true price for each reader, and the rest of
 // tk.Units returns to the budget: pass 0 if it was a replay or had no effect,
 // and tk.Units if that is unknown. It may be called after Resign or Drop.
 func (t *Table) Finish(now time.Duration, tk *Ticket, used uint32) {
@@ -291,13 +325,13 @@ func (t *Table) Finish(now time.Duration, tk *Ticket, used uint32) {
 		return
 	}
 	tk.fly(-1)
-	t.gate.counters.Units += uint64(used)
+	t.gate.counters.Units += uint64(tk.cost(used))
 	if t.live == nil {
 		return
 	}
 	switch {
 	case used == 0: // it was work all the same, so ceiling and heat stay charged
-		t.live.accounts[tk.kind].Refund(now, tk.receipt, float64(tk.Units))
+		t.live.accounts[tk.kind].Refund(now, tk.receipt, tk.cost(tk.Units))
 	case used < tk.Units:
 		t.refund(now, tk, float64(tk.Units-used))
 		if tk.key != nil {
@@ -310,7 +344,7 @@ func (t *Table) Finish(now time.Duration, tk *Ticket, used uint32) {
 	// A stall holds every partition's work in flight while the tokens pile up, and then lets both go.
 	// So work that has outlived its tokens is paid for again, from what ordinary keys leave.
 	if now-tk.paidAt > budget.Life {
-		t.live.accounts[tk.kind].Surcharge(float64(used))
+		t.live.accounts[tk.kind].Surcharge(tk.cost(used))
 		t.schedule(now)
 	}
 	if t.live.queue.crowded {
@@ -319,7 +353,7 @@ func (t *Table) Finish(now time.Duration, tk *Ticket, used uint32) {
 }
 
 func (t *Table) refund(now time.Duration, tk *Ticket, units float64) {
-	t.live.accounts[tk.kind].Refund(now, tk.receipt, units)
+	t.live.accounts[tk.kind].Refund(now, tk.receipt, units*float64(tk.Readers))
 	tk.partition.ceiling.Refund(units)
 	t.count(tk, -units)
 }

@@ -32,6 +32,7 @@ type load struct {
 	offered, admitted            float64 // since the last review; offered includes what routers shed
 	offeredCold, demandCold      float64 // the parts that belong to no tracked key
 	demand, served               float64 // a second
+	paid, spent                  float64 // like admitted and served, but to the budget, which counts each reader of a shared read
 	allowance                    float64 // its parent's served, which stands in for its own at first
 	lightInFlight, heavyInFlight float64
 	calmUntil                    time.Duration // the last request that found no limit near
@@ -51,6 +52,15 @@ func (t *Table) Status(partition uint64) Status {
 		return p.status
 	}
 	return Status{}
+}
+
+// Hot reports whether the key is known to be hot, and not merely suspected.
+func (t *Table) Hot(hash uint64) bool {
+	if t.live == nil {
+		return false
+	}
+	k := t.live.keys.Find(hash)
+	return k != nil && k.Rank.Hot && !k.Rank.Suspect
 }
 
 // A KeyStatus describes a busy key. Rates are in units a second.
@@ -119,11 +129,12 @@ func (p *partition) measure(period time.Duration) (demand float64) {
 		demand += l.offered / period.Seconds()
 		l.demand += loadSmoothing * (l.offered/period.Seconds() - l.demand)
 		l.served += loadSmoothing * (max(0, l.admitted)/period.Seconds() - l.served)
+		l.spent += loadSmoothing * (max(0, l.paid)/period.Seconds() - l.spent)
 		l.demandCold += loadSmoothing * (l.offeredCold/period.Seconds() - l.demandCold)
-		l.offered, l.offeredCold, l.admitted = 0, 0, 0
+		l.offered, l.offeredCold, l.admitted, l.paid = 0, 0, 0, 0
 		l.allowance *= 1 - loadSmoothing
 		if l.demand < 0.01 {
-			l.demand, l.demandCold, l.served = 0, 0, 0
+			l.demand, l.demandCold, l.served, l.spent = 0, 0, 0, 0
 		}
 		p.status.Load += l.served
 		p.status.Demand += l.demand

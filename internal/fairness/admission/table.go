@@ -155,7 +155,7 @@ func (t *Table) Reshape(now time.Duration, pieces ...*wire.Descriptor) {
 	for _, d := range pieces {
 		p := &partition{desc: d, since: parent.since, mintedTo: parent.mintedTo, ceiling: parent.ceiling, contendedUntil: parent.contendedUntil}
 		for kind, l := range parent.load {
-			p.load[kind].allowance, p.load[kind].calmUntil = max(l.served, l.allowance), l.calmUntil
+			p.load[kind].allowance, p.load[kind].calmUntil = max(l.spent, l.allowance), l.calmUntil
 		}
 		p.ceiling.Backlog, p.status.SplitReason = budget.Backlog{}, parent.status.SplitReason
 		t.add(p)

@@ -112,6 +112,9 @@ func (k *Key) inherit(o Offer) {
 	}
 }
 
+// Find returns the key with this hash, or nil if it isn't followed.
+func (t *Tracker) Find(hash uint64) *Key { return t.byHash[hash] }
+
 // Track returns the key with this hash, which it starts to follow if need be.
 func (t *Tracker) Track(now time.Duration, hash uint64) *Key {
 	if k := t.byHash[hash]; k != nil {

@@ -338,6 +338,7 @@ type Settings struct {
 	SplitBytes    uint64                 `protobuf:"varint,6,opt,name=split_bytes,json=splitBytes,proto3" json:"split_bytes,omitempty"`      // the size at which a partition splits
 	TtlAttribute  string                 `protobuf:"bytes,7,opt,name=ttl_attribute,json=ttlAttribute,proto3" json:"ttl_attribute,omitempty"` // empty: items never expire
 	Deleted       bool                   `protobuf:"varint,8,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	ShareReads    bool                   `protobuf:"varint,20,opt,name=share_reads,json=shareReads,proto3" json:"share_reads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -424,6 +425,13 @@ func (x *Settings) GetTtlAttribute() string {
 func (x *Settings) GetDeleted() bool {
 	if x != nil {
 		return x.Deleted
+	}
+	return false
+}
+
+func (x *Settings) GetShareReads() bool {
+	if x != nil {
+		return x.ShareReads
 	}
 	return false
 }
@@ -1337,7 +1345,7 @@ const file_partition_proto_rawDesc = "" +
 	"\x05VOTER\x10\x00\x12\v\n" +
 	"\aLEARNER\x10\x01\x12\f\n" +
 	"\bINCOMING\x10\x02\x12\f\n" +
-	"\bOUTGOING\x10\x03\"\x83\x02\n" +
+	"\bOUTGOING\x10\x03\"\xa4\x02\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vread_budget\x18\x02 \x01(\x04R\n" +
@@ -1349,7 +1357,9 @@ const file_partition_proto_rawDesc = "" +
 	"\vsplit_bytes\x18\x06 \x01(\x04R\n" +
 	"splitBytes\x12#\n" +
 	"\rttl_attribute\x18\a \x01(\tR\fttlAttribute\x12\x18\n" +
-	"\adeleted\x18\b \x01(\bR\adeleted\"p\n" +
+	"\adeleted\x18\b \x01(\bR\adeleted\x12\x1f\n" +
+	"\vshare_reads\x18\x14 \x01(\bR\n" +
+	"shareReads\"p\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +

@@ -110,6 +110,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.SplitBytes = m.SplitBytes
 	r.TtlAttribute = m.TtlAttribute
 	r.Deleted = m.Deleted
+	r.ShareReads = m.ShareReads
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -587,6 +588,9 @@ func (this *Settings) EqualVT(that *Settings) bool {
 		return false
 	}
 	if this.Deleted != that.Deleted {
+		return false
+	}
+	if this.ShareReads != that.ShareReads {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1326,6 +1330,18 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ShareReads {
+		i--
+		if m.ShareReads {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Deleted {
 		i--
@@ -2278,6 +2294,9 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.Deleted {
 		n += 2
+	}
+	if m.ShareReads {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3282,6 +3301,26 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Deleted = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShareReads", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ShareReads = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

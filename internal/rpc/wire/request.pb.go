@@ -277,6 +277,7 @@ type Request struct {
 	Usual             float32                `protobuf:"fixed32,20,opt,name=usual,proto3" json:"usual,omitempty"`                                                 // likewise
 	Shed              float32                `protobuf:"fixed32,21,opt,name=shed,proto3" json:"shed,omitempty"`                                                   // how many requests like this the router refuses for each that it sends
 	LeaderUnreachable bool                   `protobuf:"varint,14,opt,name=leader_unreachable,json=leaderUnreachable,proto3" json:"leader_unreachable,omitempty"` // sent to a follower because the leader doesn't answer this router
+	Readers           uint32                 `protobuf:"varint,30,opt,name=readers,proto3" json:"readers,omitempty"`                                              // the clients that a shared GET is made for; zero means one. Units and shed are for each
 	Timed             bool                   `protobuf:"varint,40,opt,name=timed,proto3" json:"timed,omitempty"`                                                  // the reply is to say where the time went
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -431,6 +432,13 @@ func (x *Request) GetLeaderUnreachable() bool {
 	return false
 }
 
+func (x *Request) GetReaders() uint32 {
+	if x != nil {
+		return x.Readers
+	}
+	return 0
+}
+
 func (x *Request) GetTimed() bool {
 	if x != nil {
 		return x.Timed
@@ -449,6 +457,8 @@ type Reply struct {
 	RetryAfterMs  uint32                 `protobuf:"varint,7,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	Routes        []*Route               `protobuf:"bytes,8,rep,name=routes,proto3" json:"routes,omitempty"`                       // may come with any status
 	DiskFull      bool                   `protobuf:"varint,15,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"` // is why it was refused as BUSY
+	Readers       uint32                 `protobuf:"varint,30,opt,name=readers,proto3" json:"readers,omitempty"`                   // how many of the request's readers were paid for and may have the body; zero means one
+	GatherNs      int64                  `protobuf:"varint,31,opt,name=gather_ns,json=gatherNs,proto3" json:"gather_ns,omitempty"` // if not zero, reads of this item are shared: send one for all, at most this often
 	Timing        *Timing                `protobuf:"bytes,40,opt,name=timing,proto3" json:"timing,omitempty"`                      // if the request was timed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -545,6 +555,20 @@ func (x *Reply) GetDiskFull() bool {
 		return x.DiskFull
 	}
 	return false
+}
+
+func (x *Reply) GetReaders() uint32 {
+	if x != nil {
+		return x.Readers
+	}
+	return 0
+}
+
+func (x *Reply) GetGatherNs() int64 {
+	if x != nil {
+		return x.GatherNs
+	}
+	return 0
 }
 
 func (x *Reply) GetTiming() *Timing {
@@ -713,7 +737,7 @@ const file_request_proto_rawDesc = "" +
 	"\areplies\x18\x01 \x03(\v2\x12.heatsink.v1.ReplyR\areplies\x12+\n" +
 	"\x05hints\x18\x02 \x03(\v2\x15.heatsink.v1.HeatHintR\x05hints\x12\x12\n" +
 	"\x04pong\x18\x03 \x01(\x04R\x04pong\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\x96\x04\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xb0\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -736,14 +760,15 @@ const file_request_proto_rawDesc = "" +
 	"\x04heat\x18\r \x01(\x02R\x04heat\x12\x14\n" +
 	"\x05usual\x18\x14 \x01(\x02R\x05usual\x12\x12\n" +
 	"\x04shed\x18\x15 \x01(\x02R\x04shed\x12-\n" +
-	"\x12leader_unreachable\x18\x0e \x01(\bR\x11leaderUnreachable\x12\x14\n" +
+	"\x12leader_unreachable\x18\x0e \x01(\bR\x11leaderUnreachable\x12\x18\n" +
+	"\areaders\x18\x1e \x01(\rR\areaders\x12\x14\n" +
 	"\x05timed\x18( \x01(\bR\x05timed\":\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03GET\x10\x00\x12\t\n" +
 	"\x05WRITE\x10\x01\x12\t\n" +
 	"\x05QUERY\x10\x02\x12\b\n" +
 	"\x04SCAN\x10\x03\x12\t\n" +
-	"\x05PROBE\x10\x04\"\xac\x03\n" +
+	"\x05PROBE\x10\x04\"\xe3\x03\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x19.heatsink.v1.Reply.StatusR\x06status\x12\x12\n" +
@@ -753,7 +778,9 @@ const file_request_proto_rawDesc = "" +
 	"\arefusal\x18\x06 \x01(\x0e2\x14.heatsink.v1.RefusalR\arefusal\x12$\n" +
 	"\x0eretry_after_ms\x18\a \x01(\rR\fretryAfterMs\x12*\n" +
 	"\x06routes\x18\b \x03(\v2\x12.heatsink.v1.RouteR\x06routes\x12\x1b\n" +
-	"\tdisk_full\x18\x0f \x01(\bR\bdiskFull\x12+\n" +
+	"\tdisk_full\x18\x0f \x01(\bR\bdiskFull\x12\x18\n" +
+	"\areaders\x18\x1e \x01(\rR\areaders\x12\x1b\n" +
+	"\tgather_ns\x18\x1f \x01(\x03R\bgatherNs\x12+\n" +
 	"\x06timing\x18( \x01(\v2\x13.heatsink.v1.TimingR\x06timing\"L\n" +
 	"\x06Status\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\b\n" +

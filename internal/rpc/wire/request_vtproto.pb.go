@@ -96,6 +96,7 @@ func (m *Request) CloneVT() *Request {
 	r.Usual = m.Usual
 	r.Shed = m.Shed
 	r.LeaderUnreachable = m.LeaderUnreachable
+	r.Readers = m.Readers
 	r.Timed = m.Timed
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -135,6 +136,8 @@ func (m *Reply) CloneVT() *Reply {
 	r.Refusal = m.Refusal
 	r.RetryAfterMs = m.RetryAfterMs
 	r.DiskFull = m.DiskFull
+	r.Readers = m.Readers
+	r.GatherNs = m.GatherNs
 	r.Timing = m.Timing.CloneVT()
 	if rhs := m.Body; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -349,6 +352,9 @@ func (this *Request) EqualVT(that *Request) bool {
 	if this.Shed != that.Shed {
 		return false
 	}
+	if this.Readers != that.Readers {
+		return false
+	}
 	if this.Timed != that.Timed {
 		return false
 	}
@@ -407,6 +413,12 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		}
 	}
 	if this.DiskFull != that.DiskFull {
+		return false
+	}
+	if this.Readers != that.Readers {
+		return false
+	}
+	if this.GatherNs != that.GatherNs {
 		return false
 	}
 	if !this.Timing.EqualVT(that.Timing) {
@@ -640,6 +652,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.Readers != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Readers))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Shed != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Shed))))
@@ -799,6 +818,20 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.GatherNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GatherNs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.Readers != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Readers))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.DiskFull {
 		i--
@@ -1086,6 +1119,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.Shed != 0 {
 		n += 6
 	}
+	if m.Readers != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Readers))
+	}
 	if m.Timed {
 		n += 3
 	}
@@ -1129,6 +1165,12 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.DiskFull {
 		n += 2
+	}
+	if m.Readers != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Readers))
+	}
+	if m.GatherNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GatherNs))
 	}
 	if m.Timing != nil {
 		l = m.Timing.SizeVT()
@@ -1805,6 +1847,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.Shed = float32(math.Float32frombits(v))
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Readers", wireType)
+			}
+			m.Readers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Readers |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Timed", wireType)
@@ -2069,6 +2130,44 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DiskFull = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Readers", wireType)
+			}
+			m.Readers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Readers |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatherNs", wireType)
+			}
+			m.GatherNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GatherNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Timing", wireType)
