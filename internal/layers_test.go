@@ -4,6 +4,7 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/token"
+	"go/types"
 	"io/fs"
 	"os/exec"
 	"path/filepath"
@@ -94,6 +95,25 @@ func TestPurePackagesStayPure(t *testing.T) {
 			return true
 		})
 	})
+}
+
+// A type with this many methods has more than one job.
+const tooManyMethods = 60
+
+func TestNoTypeCollectsEveryFeature(t *testing.T) {
+	methods := map[string]int{}
+	eachFile(t, func(pkg, _ string, file *ast.File) {
+		for _, decl := range file.Decls {
+			if f, ok := decl.(*ast.FuncDecl); ok && f.Recv != nil {
+				methods[pkg+"."+strings.TrimPrefix(types.ExprString(f.Recv.List[0].Type), "*")]++
+			}
+		}
+	})
+	for name, n := range methods {
+		if n >= tooManyMethods && name != "node/replica.Replica" && name != "node/shard.Shard" {
+			t.Errorf("%s has %d methods: give part of its state a type of its own", name, n)
+		}
+	}
 }
 
 func TestEachGroupImportsOnlyWhatItMay(t *testing.T) {

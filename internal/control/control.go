@@ -2,8 +2,8 @@
 // elected, answers for tables, keys and nodes, and steers the storage nodes.
 //
 // The decisions are in packages controller and placement. Here are their goroutines and sockets:
-// the service takes calls, an office runs the controller for one term and commits what it
-// decides, and couriers carry its errands to the nodes.
+// the service takes calls, a leader runs the controller for one term and commits what it
+// decides, and a sender carries its commands to the nodes.
 package control
 
 import (

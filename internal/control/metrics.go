@@ -12,7 +12,7 @@ import (
 
 // metrics has the same few series however large the cluster is.
 type metrics struct {
-	records, errands, reports, reported, fetched prometheus.Counter
+	records, commands, reports, reported, fetched prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer, s *service) *metrics {
@@ -22,7 +22,7 @@ func newMetrics(registry prometheus.Registerer, s *service) *metrics {
 	registry.MustRegister(clusterGauges{s})
 	return &metrics{
 		records:  counter("catalog_writes_total", "Records written to the catalog."),
-		errands:  counter("errands_total", "Operations sent to storage nodes."),
+		commands: counter("commands_total", "Operations sent to storage nodes."),
 		reports:  counter("reports_total", "Reports received from storage nodes."),
 		reported: counter("partitions_reported_total", "Partitions described in those reports."),
 		fetched:  counter("maps_fetched_total", "Tables' maps given to routers."),
@@ -52,13 +52,13 @@ func (g clusterGauges) Collect(out chan<- prometheus.Metric) {
 	emit := func(desc *prometheus.Desc, value uint32, labels ...string) {
 		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(value), labels...)
 	}
-	o := g.service.office.Load()
-	if o == nil {
+	l := g.service.leader.Load()
+	if l == nil {
 		emit(electedGauge, 0)
 		return
 	}
 	var c *wire.ClusterStatus
-	o.with(func(s *controller.Controller, now time.Duration) { c = s.DescribeCluster(now) })
+	l.with(func(s *controller.Controller, now time.Duration) { c = s.DescribeCluster(now) })
 	emit(electedGauge, 1)
 	emit(tablesGauge, c.Tables)
 	emit(partitionsGauge, c.Partitions)

@@ -41,14 +41,14 @@ const (
 
 var errDeposed = status.Error(codes.Unavailable, "no control process is elected")
 
-// service answers control.proto's calls from the present office, if there is one.
+// service answers control.proto's calls from the present leader, if there is one.
 type service struct {
 	wire.UnimplementedControlServer
 	cfg     Config
 	secrets *secrets.Secrets
 	member  *catalog.Member
 	metrics *metrics
-	office  atomic.Pointer[office]
+	leader  atomic.Pointer[leader]
 	time    timekeeper
 }
 
@@ -62,17 +62,17 @@ func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
 		wait.For(ctx, reopenAfter)
 		return
 	}
-	o := &office{
+	l := &leader{
 		ctx: ctx, term: term, metrics: s.metrics, controller: st, lastTick: time.Now(), lost: st.Lost(),
-		wake: make(chan struct{}, 1), news: make(chan struct{}), settling: map[uint64]chan struct{}{},
+		wake: make(chan struct{}, 1), changed: make(chan struct{}), settling: map[uint64]chan struct{}{},
 	}
-	o.couriers = newCouriers(ctx, s.secrets.TLS(), o.answer)
-	s.office.Store(o)
+	l.sender = newSender(ctx, s.secrets.TLS(), l.answer)
+	s.leader.Store(l)
 	slog.Info("elected", "loaded_in", time.Since(began))
-	err = o.run()
-	s.office.Store(nil)
+	err = l.run()
+	s.leader.Store(nil)
 	end()
-	o.couriers.close()
+	l.sender.close()
 	slog.Info("no longer elected", "because", err)
 }
 
@@ -99,16 +99,16 @@ func (s *service) ready() error {
 	if err := s.member.Ready(); err != nil {
 		return err
 	}
-	if s.member.Elected() == s.cfg.Advertise && s.office.Load() == nil {
+	if s.member.Elected() == s.cfg.Advertise && s.leader.Load() == nil {
 		return errors.New("reading the catalog")
 	}
 	return nil
 }
 
-// elected returns the office, or an error that sends the caller elsewhere.
-func (s *service) elected(ctx context.Context) (*office, error) {
-	if o := s.office.Load(); o != nil {
-		return o, nil
+// elected returns the leader, or an error that sends the caller elsewhere.
+func (s *service) elected(ctx context.Context) (*leader, error) {
+	if l := s.leader.Load(); l != nil {
+		return l, nil
 	}
 	hint(ctx, s.member.Elected())
 	return nil, errDeposed
@@ -120,11 +120,11 @@ func hint(ctx context.Context, elected string) {
 
 // call is decide for a call that may have come to the wrong process.
 func call[T any](ctx context.Context, s *service, f func(*controller.Controller, time.Duration) (T, error)) (none T, _ error) {
-	o, err := s.elected(ctx)
+	l, err := s.elected(ctx)
 	if err != nil {
 		return none, err
 	}
-	return decide(ctx, o, f)
+	return decide(ctx, l, f)
 }
 
 // callID returns the number that every try of this call carries.
@@ -139,16 +139,16 @@ func callID(ctx context.Context) uint64 {
 
 // Report doesn't wait for a commit: if what it brings is lost, the next controller asks again.
 func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.NodeReportAck, error) {
-	o, err := s.elected(ctx)
+	l, err := s.elected(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if report.GetNode().GetAddress() == "" {
 		return nil, status.Error(codes.InvalidArgument, "a report must name its node")
 	}
-	ack, voters := &wire.NodeReportAck{Ops: o.couriers.collect(report.Node.Address)}, 0
-	o.with(func(st *controller.Controller, now time.Duration) {
-		ack.WantFull, ack.LostStores = st.Report(now, report), o.lost
+	ack, voters := &wire.NodeReportAck{Ops: l.sender.collect(report.Node.Address)}, 0
+	l.with(func(st *controller.Controller, now time.Duration) {
+		ack.WantFull, ack.LostStores = st.Report(now, report), l.lost
 		voters = st.NodesInService()
 	})
 	s.time.vote(report.Node.Address, report.WallMs, voters)
@@ -160,23 +160,23 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 
 // changeTable makes a change, and gives the table's partitions a moment to follow.
 func (s *service) changeTable(ctx context.Context, change func(*controller.Controller, time.Duration) (*wire.Table, error)) (*wire.Table, error) {
-	o, err := s.elected(ctx)
+	l, err := s.elected(ctx)
 	if err != nil {
 		return nil, err
 	}
 	var settled chan struct{}
-	table, err := decide(ctx, o, func(st *controller.Controller, now time.Duration) (*wire.Table, error) {
+	table, err := decide(ctx, l, func(st *controller.Controller, now time.Duration) (*wire.Table, error) {
 		table, err := change(st, now)
 		if err == nil && !st.Settled(table.Id) {
-			if o.settling[table.Id] == nil {
-				o.settling[table.Id] = make(chan struct{})
+			if l.settling[table.Id] == nil {
+				l.settling[table.Id] = make(chan struct{})
 			}
-			settled = o.settling[table.Id]
+			settled = l.settling[table.Id]
 		}
 		return table, err
 	})
 	if err == nil && settled != nil {
-		o.await(ctx, settled, settleWait)
+		l.await(ctx, settled, settleWait)
 	} else if status.Code(err) == codes.Unavailable && err != errDeposed {
 		hint(ctx, client.Self)
 	}
@@ -194,8 +194,8 @@ func (s *service) UpdateTable(ctx context.Context, update *wire.TableUpdate) (*w
 }
 
 func (s *service) DeleteTable(ctx context.Context, table *wire.TableName) (*wire.Table, error) {
-	return s.changeTable(ctx, func(st *controller.Controller, _ time.Duration) (*wire.Table, error) {
-		return st.DeleteTable(callID(ctx), table.Name)
+	return s.changeTable(ctx, func(st *controller.Controller, now time.Duration) (*wire.Table, error) {
+		return st.DeleteTable(now, callID(ctx), table.Name)
 	})
 }
 
@@ -224,40 +224,40 @@ func (s *service) GetRoutes(ctx context.Context, request *wire.TableNames) (*wir
 }
 
 func (s *service) DescribePartitions(ctx context.Context, table *wire.TableName) (*wire.PartitionList, error) {
-	o, err := s.elected(ctx)
+	l, err := s.elected(ctx)
 	if err != nil {
 		return nil, err
 	}
-	survey, err := decide(ctx, o, func(st *controller.Controller, now time.Duration) (*controller.Survey, error) {
-		return st.Survey(now, table.Name)
+	survey, err := decide(ctx, l, func(st *controller.Controller, _ time.Duration) (*controller.Survey, error) {
+		return st.Survey(table.Name)
 	})
 	if err != nil {
 		return nil, err
 	}
-	o.await(ctx, survey.Done, surveyWait)
-	return decide(ctx, o, func(*controller.Controller, time.Duration) (*wire.PartitionList, error) { return survey.Result(), nil })
+	l.await(ctx, survey.Done, surveyWait)
+	return decide(ctx, l, func(*controller.Controller, time.Duration) (*wire.PartitionList, error) { return survey.Result(), nil })
 }
 
 func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.Changes, error) {
-	o, err := s.elected(ctx)
+	l, err := s.elected(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if request.Cursor != 0 {
-		o.await(ctx, nil, watchGap)
+		l.await(ctx, nil, watchGap)
 	}
-	var news chan struct{}
-	o.with(func(st *controller.Controller, _ time.Duration) {
+	var changed chan struct{}
+	l.with(func(st *controller.Controller, _ time.Duration) {
 		if st.Cursor() == request.Cursor {
-			news = o.news
+			changed = l.changed
 		}
 	})
-	if news != nil && request.WantsTime {
-		o.await(ctx, news, timeHold)
-	} else if news != nil {
-		o.await(ctx, news, client.WatchHold-watchGap)
+	if changed != nil && request.WantsTime {
+		l.await(ctx, changed, timeHold)
+	} else if changed != nil {
+		l.await(ctx, changed, client.WatchHold-watchGap)
 	}
-	return decide(ctx, o, func(st *controller.Controller, _ time.Duration) (*wire.Changes, error) {
+	return decide(ctx, l, func(st *controller.Controller, _ time.Duration) (*wire.Changes, error) {
 		changes := st.Changes(request.Cursor)
 		changes.ClusterMs = s.time.agreed()
 		return changes, nil
@@ -268,19 +268,19 @@ func (s *service) CreateAccessKey(ctx context.Context, key *wire.AccessKey) (*wi
 	key.Id, key.Secret = secrets.NewAccessKey()
 	key.CreatedMs = s.time.date()
 	return call(ctx, s, func(st *controller.Controller, _ time.Duration) (*wire.AccessKey, error) {
-		return st.CreateAccessKey(callID(ctx), key)
+		return st.Keys.Create(callID(ctx), key)
 	})
 }
 
 func (s *service) ListAccessKeys(ctx context.Context, _ *wire.Empty) (*wire.AccessKeyList, error) {
 	return call(ctx, s, func(st *controller.Controller, _ time.Duration) (*wire.AccessKeyList, error) {
-		return st.ListAccessKeys(), nil
+		return st.Keys.List(), nil
 	})
 }
 
 func (s *service) RevokeAccessKey(ctx context.Context, key *wire.AccessKeyId) (*wire.Empty, error) {
 	return call(ctx, s, func(st *controller.Controller, _ time.Duration) (*wire.Empty, error) {
-		return &wire.Empty{}, st.RevokeAccessKey(callID(ctx), key.Id)
+		return &wire.Empty{}, st.Keys.Revoke(callID(ctx), key.Id)
 	})
 }
 

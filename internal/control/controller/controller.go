@@ -3,6 +3,7 @@ package controller
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"heatsink/internal/control/placement"
@@ -32,105 +33,68 @@ type Config struct {
 	Log      *slog.Logger
 }
 
-// An Errand is an operation for a node. Pass it back to Answer exactly once, unless it sets a directory.
-type Errand struct {
-	Address string
-	Op      *wire.AdminOp
-	then    func(*wire.AdminResult)
-}
-
-// Output is what Flush leaves for the owner to do, in this order.
-type Output struct {
-	Records map[string][]byte // to commit together; nil deletes
-	Errands []Errand
-	Settled []uint64 // tables that have become active, or are gone
-}
-
-// A Controller's time starts at zero when it is opened.
+// A Controller joins the parts that doc.go lists. It holds no state of theirs: it passes
+// each call to its owner, and tells one part what another has learned. Its time starts at zero.
 type Controller struct {
-	cfg Config
-	now time.Duration
+	Keys *Keyring
 
-	tables     map[uint64]*table
-	byName     map[string]*table
-	names      []string // sorted
-	tombstones map[uint64]struct{}
-	deletedBy  map[uint64]*wire.TableTombstone // the latest deletions, by call
-	nodes      map[string]*node
-	replaced   int // of the nodes, as of the last review: dead, with nothing left on them
-	lost       []uint64
-	keyring    *wire.Keyring
-	news       news
-	placement  *placement.Cluster
+	cfg         Config
+	out         *outbox
+	changes     *changelog
+	placement   *placement.Cluster
+	nodes       *nodeSet
+	tables      *tableSet
+	partitions  *partitionMap
+	directories *directories
+	lifecycle   *lifecycle
+	credit      *splitCredit
+	nextReview  time.Duration
+}
 
-	unsettled map[*table]struct{} // not ACTIVE
-	touched   map[*table]struct{} // to be looked at by the next Flush
-	wanting   map[*table]struct{} // with a partition that wants split credit
-
-	nextRetry, nextReview time.Duration
-	dirty                 map[string]message // nil deletes
-	out                   Output
+func newController(cfg Config) *Controller {
+	s := &Controller{cfg: cfg, out: new(outbox), changes: newChangelog(), placement: placement.New(cfg.Rand)}
+	s.Keys = &Keyring{out: s.out, changes: s.changes}
+	s.nodes = &nodeSet{byAddress: map[string]*node{}, grace: cfg.Grace, placement: s.placement, out: s.out, log: cfg.Log}
+	s.tables = newTableSet(s.out, s.changes)
+	s.partitions = &partitionMap{placement: s.placement, out: s.out}
+	s.directories = &directories{stale: map[*table]struct{}{}, tables: s.tables, nodes: s.nodes, placement: s.placement}
+	s.lifecycle = &lifecycle{
+		unsettled: map[*table]struct{}{}, due: map[*table]struct{}{},
+		policy: cfg.Policy, tables: s.tables, partitions: s.partitions, nodes: s.nodes, out: s.out,
+	}
+	s.credit = &splitCredit{wanting: map[*table]struct{}{}, tables: s.tables, ask: s.lifecycle.ask}
+	return s
 }
 
 // Flush does what earlier calls have left, and whatever is due.
 func (s *Controller) Flush(now time.Duration) Output {
-	s.now = now
 	if now >= s.nextReview {
 		s.nextReview = now + reviewEvery
-		s.review()
+		s.review(now)
 	}
-	if now >= s.nextRetry {
-		s.nextRetry = now + RetryEvery
-		for t := range s.unsettled {
-			s.touched[t] = struct{}{}
-		}
-	}
-	for t := range s.touched {
-		s.redirect(t)
-		s.pursue(t)
-	}
-	s.touched = map[*table]struct{}{} // not clear: a map that was once large stays slow to walk
-	out := s.out
-	out.Records, s.out = s.takeRecords(), Output{}
-	return out
+	s.directories.flush(now)
+	s.lifecycle.flush(now)
+	return s.out.take()
 }
 
-func (s *Controller) review() {
-	s.replaced = 0
-	for address, n := range s.nodes {
-		if s.assess(n); n.condition == placement.Dead && s.placement.Usage(address).Replicas == 0 {
-			s.replaced++
-		}
-	}
-	for t := range s.wanting {
-		s.grantCredit(t)
-	}
-	if s.warm() {
-		for _, step := range s.placement.Plan(s.now) {
-			s.takeStep(step)
+func (s *Controller) review(now time.Duration) {
+	s.nodes.review(now)
+	s.credit.review(now)
+	if s.nodes.warm(now) {
+		for _, step := range s.placement.Plan(now) {
+			s.takeStep(now, step)
 		}
 	}
 }
 
-// send queues an errand. then gets what Answer does.
-func (s *Controller) send(address string, op *wire.AdminOp, then func(*wire.AdminResult)) {
-	s.out.Errands = append(s.out.Errands, Errand{address, op, then})
-}
+// Cursor moves whenever Changes has something new to tell.
+func (s *Controller) Cursor() uint64 { return s.changes.cursor }
 
-// Answer takes an errand's result, which is nil if the node couldn't be reached.
-func (s *Controller) Answer(now time.Duration, e Errand, result *wire.AdminResult) {
-	s.now = now
-	if n := s.nodes[e.Address]; n != nil && result == nil {
-		n.unreachable = true
-		s.assess(n)
+// Changes returns what has happened since the cursor.
+func (s *Controller) Changes(cursor uint64) *wire.Changes {
+	changes := s.changes.since(cursor)
+	if keys := s.Keys.record; changes.LostTrack || cursor < keys.Changed {
+		changes.Keys = &wire.AccessKeyList{Keys: slices.Clone(keys.Keys)}
 	}
-	for _, status := range result.GetPartitions() {
-		s.observe(status, false)
-	}
-	e.then(result)
+	return changes
 }
-
-func succeeded(result *wire.AdminResult) bool { return result.GetStatus() == wire.AdminResult_OK }
-
-// newID returns a random ID, which is never zero.
-func (s *Controller) newID() uint64 { return max(s.cfg.Rand.Uint64(), 1) }

@@ -11,7 +11,7 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-func TestCalmAndFailoverCostNoWritesAndNoErrands(t *testing.T) {
+func TestCalmAndFailoverCostNoWritesAndNoCommands(t *testing.T) {
 	w := newWorld(t, 6)
 	for i := range 30 {
 		w.activeTable(fmt.Sprint("table", i), 250)
@@ -22,7 +22,7 @@ func TestCalmAndFailoverCostNoWritesAndNoErrands(t *testing.T) {
 	w.failOver()
 	w.run(time.Minute)
 	if c := w.DescribeCluster(w.clock); w.sent+w.written > 0 || c.Partitions != 60 || c.UnhealthyPartitions > 0 {
-		t.Errorf("%d errands, %d records, and %v", w.sent, w.written, c)
+		t.Errorf("%d commands, %d records, and %v", w.sent, w.written, c)
 	}
 	w.split(w.groups[0])
 	if w.run(time.Second); w.written != 2 {
@@ -85,7 +85,7 @@ func TestAMissedDirectoryIsSentAgain(t *testing.T) {
 	desc := w.groups[0].desc
 	deaf := w.host(desc.Members[1].Address)
 	to := w.hosts[slices.IndexFunc(w.hosts, func(h *host) bool { return desc.MemberOn(h.id.Store) == nil })].id.Address
-	w.deliver = func(e Errand) bool { return e.Address != deaf.id.Address }
+	w.deliver = func(e Command) bool { return e.Address != deaf.id.Address }
 	wantCode(t, "move", w.MovePartition(w.clock, &wire.PartitionMove{Table: "players", Partition: desc.Id, From: desc.Members[2].Address, To: to}), codes.OK)
 	w.run(time.Second)
 	w.deliver = nil
@@ -162,7 +162,7 @@ func TestRoutersKeepTheirPlaceAcrossAFailover(t *testing.T) {
 	if w.Cursor() != first.Cursor {
 		t.Error("a new table woke every router")
 	}
-	w.must(w.DeleteTable(w.call(), "doomed"))
+	w.must(w.DeleteTable(w.clock, w.call(), "doomed"))
 	w.run(time.Second)
 	w.failOver()
 	changes := w.Changes(first.Cursor)
@@ -170,7 +170,7 @@ func TestRoutersKeepTheirPlaceAcrossAFailover(t *testing.T) {
 	if changes.LostTrack || changes.Keys != nil || len(changes.Tables) != 1 || !changes.Tables[0].EqualVT(want) {
 		t.Errorf("after a deletion: %v", changes)
 	}
-	for range maxNotices + 1 {
+	for range maxChanges + 1 {
 		w.must(w.UpdateTable(&wire.TableUpdate{Name: "quiet"}))
 	}
 	if !w.Changes(changes.Cursor).LostTrack || !w.Changes(w.Cursor()+1).LostTrack {
@@ -181,21 +181,21 @@ func TestRoutersKeepTheirPlaceAcrossAFailover(t *testing.T) {
 func TestAccessKeys(t *testing.T) {
 	w := newWorld(t, 3)
 	cursor, call := w.Cursor(), w.call()
-	wantCode(t, "revoking the only admin", w.RevokeAccessKey(w.call(), "first"), codes.FailedPrecondition)
-	_, err := w.CreateAccessKey(w.call(), &wire.AccessKey{Id: "bad", Tables: []string{"[a"}, Read: true})
+	wantCode(t, "revoking the only admin", w.Keys.Revoke(w.call(), "first"), codes.FailedPrecondition)
+	_, err := w.Keys.Create(w.call(), &wire.AccessKey{Id: "bad", Tables: []string{"[a"}, Read: true})
 	wantCode(t, "a bad pattern", err, codes.InvalidArgument)
 	for _, id := range []string{"second", "second try"} {
-		if key, err := w.CreateAccessKey(call, &wire.AccessKey{Id: id, Secret: "x", Tables: []string{"*"}, Admin: true}); key.GetId() != "second" {
+		if key, err := w.Keys.Create(call, &wire.AccessKey{Id: id, Secret: "x", Tables: []string{"*"}, Admin: true}); key.GetId() != "second" {
 			t.Fatal(key, err)
 		}
 	}
-	wantCode(t, "revoking the first key", w.RevokeAccessKey(w.call(), "first"), codes.OK)
+	wantCode(t, "revoking the first key", w.Keys.Revoke(w.call(), "first"), codes.OK)
 	w.commit()
 	w.failOver()
 	if keys := w.Changes(cursor).Keys.GetKeys(); len(keys) != 1 || keys[0].Id != "second" || keys[0].Secret != "x" {
 		t.Errorf("routers get %v", keys)
 	}
-	if listed := w.ListAccessKeys().Keys; listed[0].Secret != "" {
+	if listed := w.Keys.List().Keys; listed[0].Secret != "" {
 		t.Errorf("operators get %v", listed)
 	}
 }
@@ -204,7 +204,7 @@ func TestASurveySeesWhatHasNotBeenReported(t *testing.T) {
 	w := newWorld(t, 3)
 	w.activeTable("players", 100)
 	w.split(w.groups[0]).created = nil
-	survey, _ := w.Survey(w.clock, "players")
+	survey, _ := w.Survey("players")
 	w.round()
 	<-survey.Done
 	list := survey.Result().Partitions

@@ -3,13 +3,11 @@ package controller
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"heatsink/internal/fairness/split"
 	"heatsink/internal/rpc/wire"
 )
-
-// Leaders split for heat without asking anyone, each within its own credit. Control keeps the
-// table's partitions plus their credit within the limit, and steers the rest to where it is wanted.
 
 // maxReclaims is how many partitions are asked at a time to give up credit that others want.
 const maxReclaims = 16
@@ -25,13 +23,34 @@ func firstCredit(settings *wire.Settings, partitions int) uint32 {
 	return uint32(max(0, splitLimit(settings, 0)-partitions) * 3 / 4 / partitions)
 }
 
-// grantCredit serves the table's partitions that have run out.
-func (s *Controller) grantCredit(t *table) {
+// Leaders split for heat without asking anyone, each within its own credit. splitCredit keeps a
+// table's partitions plus their credit within the limit, and steers the rest to where it is wanted.
+type splitCredit struct {
+	wanting map[*table]struct{} // with a partition that has run out
+
+	tables *tableSet
+	ask    func(time.Duration, *partition, *wire.AdminOp)
+}
+
+func (c *splitCredit) want(t *table) { c.wanting[t] = struct{}{} }
+
+func (c *splitCredit) review(now time.Duration) {
+	for t := range c.wanting {
+		if c.tables.deleted(t.Table.Id) {
+			delete(c.wanting, t)
+		} else {
+			c.grant(now, t)
+		}
+	}
+}
+
+// grant serves the table's partitions that have run out.
+func (c *splitCredit) grant(now time.Duration, t *table) {
 	var wanting, holding []*partition
 	var bytes int64
 	used, granting := 0, false
 	for p := range t.all() {
-		if p.standsIn() {
+		if p.isPlaceholder() {
 			return // its pieces can't be counted yet
 		}
 		credit := p.route.Desc.SplitCredit
@@ -39,7 +58,7 @@ func (s *Controller) grantCredit(t *table) {
 		switch {
 		case p.granting > 0: // it counts as spent, so it has to arrive
 			granting = true
-			s.setCredit(p, p.granting)
+			c.set(now, p, p.granting)
 		case p.wantsCredit:
 			wanting = append(wanting, p)
 		case credit > 0 && p.leader() != "":
@@ -50,21 +69,21 @@ func (s *Controller) grantCredit(t *table) {
 	switch {
 	case len(wanting) == 0:
 		if !granting {
-			delete(s.wanting, t)
+			delete(c.wanting, t)
 		}
 	case spare > 0:
 		for _, p := range wanting[:min(len(wanting), spare)] {
 			p.granting = p.route.Desc.SplitCredit + uint32(max(1, spare/2/len(wanting)))
-			s.setCredit(p, p.granting)
+			c.set(now, p, p.granting)
 		}
 	default:
 		slices.SortStableFunc(holding, func(a, b *partition) int { return cmp.Compare(b.route.Desc.SplitCredit, a.route.Desc.SplitCredit) })
 		for _, p := range holding[:min(len(holding), maxReclaims)] {
-			s.setCredit(p, p.route.Desc.SplitCredit/4) // the rest is spare once its descriptor says so
+			c.set(now, p, p.route.Desc.SplitCredit/4) // the rest is spare once its descriptor says so
 		}
 	}
 }
 
-func (s *Controller) setCredit(p *partition, credit uint32) {
-	s.ask(p, &wire.AdminOp{Generation: p.route.Desc.Generation, Kind: &wire.AdminOp_SetSplitCredit{SetSplitCredit: credit}})
+func (c *splitCredit) set(now time.Duration, p *partition, credit uint32) {
+	c.ask(now, p, &wire.AdminOp{Generation: p.route.Desc.Generation, Kind: &wire.AdminOp_SetSplitCredit{SetSplitCredit: credit}})
 }

@@ -2,20 +2,27 @@
 // partitions, nodes, and access keys.
 //
 // A Controller is a state machine with one owner, and no goroutines, sockets or clock. Calls
-// change its memory at once. Flush then returns the records to commit and the errands to
-// send. The owner must commit those records before it sends those errands, or shows anyone
+// change its memory at once. Flush then returns the records to commit and the commands to
+// send. The owner must commit those records before it sends those commands, or shows anyone
 // an answer given before that Flush. So nothing outside ever depends on what a successor,
-// opened from the records, wouldn't know; and every errand can be repeated.
+// opened from the records, wouldn't know; and every command can be repeated.
 //
 // What nodes report (leaders, health, load, size) is never written. A successor asks again.
 //
-// # Terms
+// # Parts
 //
-//   - An errand is an operation for a node, and a record is an entry of the catalog.
-//   - A table is settled when it is ACTIVE or gone. Until then it is pursued (lifecycle.go).
-//   - A stand-in is a partition that has split, kept in place of pieces not yet heard of (partitions.go).
-//   - A directory lists a table's nodes, so that they can lend each other tokens.
-//   - Split credit is how many more pieces a partition may make without asking (credit.go).
-//   - The news is the log of changes that routers watch, and a cursor is a place in it (news.go).
-//   - A controller is warm once the nodes have had time to report to it.
+// Each has state of its own, and uses only those above it.
+//
+//   - outbox: the records and commands for the next Flush.
+//   - changelog: what routers watch. A cursor is a place in it.
+//   - Keyring: the access keys.
+//   - nodeSet: the nodes, and which are alive. It is warm once they have had time to report.
+//   - tableSet: the tables, and the tombstones of deleted ones.
+//   - partitionMap: each table's partitions. One that has split is a placeholder for pieces not yet heard of.
+//   - directories: the list of each table's nodes, by which they lend each other tokens.
+//   - lifecycle: creating, updating and deleting. A table is settled when it is ACTIVE or gone.
+//   - splitCredit: how many more pieces each partition may make without asking.
+//
+// The Controller's own methods are the calls that it answers (table_calls.go, cluster_calls.go)
+// and what it hears from nodes (reports.go).
 package controller

@@ -2,51 +2,73 @@ package controller
 
 import (
 	"cmp"
+	"maps"
 	"math/bits"
 	"slices"
 	"time"
 
 	"heatsink/internal/control/placement"
-	"heatsink/internal/data/keyspace"
 	"heatsink/internal/fairness/budget"
 	"heatsink/internal/rpc/wire"
 )
 
-// A table that isn't ACTIVE is pursued: each partition that hasn't got there is sent what
-// it lacks, until all have. This needs nothing but the records, so any successor carries on.
+// A command is repeated at once the first time, since the first answer often names
+// the node to ask. After that the pause doubles up to this.
+const longestPause = time.Second
 
-const (
-	firstGeneration = 1
-	// An errand is repeated at once the first time, since the first answer often names
-	// the node to ask. After that the pause doubles up to this.
-	longestPause = time.Second
-)
-
-// A pursuit is one partition's progress toward its table's state.
-type pursuit struct {
+// progress is how far one partition has got toward its table's state.
+type progress struct {
 	created, creating uint8 // a bit for each of the first members
 	asking            bool
 	tries             int
 	notBefore         time.Duration
 }
 
-func (p *pursuit) tried(now time.Duration) {
+func (p *progress) tried(now time.Duration) {
 	if p.tries++; p.tries > 2 {
 		p.notBefore = now + min(RetryEvery<<min(p.tries-3, 8), longestPause)
 	}
 }
 
-// inForce reports whether the table's settings are those that meta and the flags call for.
-func (s *Controller) inForce(t *table, meta *wire.Table) bool {
-	wanted := s.cfg.settings(meta)
-	wanted.Version = t.Settings.Version
-	return wanted.EqualVT(t.Settings)
+// The lifecycle brings each table that isn't ACTIVE to the state that its record calls for: every partition that
+// hasn't got there is sent what it lacks, until all have. This needs nothing but the records, so any successor carries on.
+type lifecycle struct {
+	unsettled map[*table]struct{} // not ACTIVE
+	due       map[*table]struct{} // to be looked at by the next flush
+	nextRetry time.Duration
+
+	policy     Policy
+	tables     *tableSet
+	partitions *partitionMap
+	nodes      *nodeSet
+	out        *outbox
+}
+
+// adopt takes charge of a table that is new, or has been read from the records.
+func (l *lifecycle) adopt(t *table) {
+	if l.wake(t); t.Table.Status != wire.Table_ACTIVE {
+		l.unsettled[t] = struct{}{}
+	}
+}
+
+func (l *lifecycle) wake(t *table) { l.due[t] = struct{}{} }
+
+// flush takes the next step with every table that has news, or has waited long enough.
+func (l *lifecycle) flush(now time.Duration) {
+	if now >= l.nextRetry {
+		l.nextRetry = now + RetryEvery
+		maps.Copy(l.due, l.unsettled)
+	}
+	for t := range l.due {
+		l.advance(now, t)
+	}
+	l.due = map[*table]struct{}{} // not clear: a map that was once large stays slow to walk
 }
 
 // revise replaces the table's description, and sends its partitions any new settings.
-func (s *Controller) revise(t *table, meta *wire.Table) {
-	if !s.inForce(t, meta) {
-		settings := s.cfg.settings(meta)
+func (l *lifecycle) revise(t *table, meta *wire.Table) {
+	if !l.policy.inForce(t, meta) {
+		settings := l.policy.settings(meta)
 		settings.Version = t.Settings.Version + 1
 		for p := range t.all() {
 			settings.Version = max(settings.Version, p.settings+1) // in case the catalog was ever rolled back
@@ -57,69 +79,70 @@ func (s *Controller) revise(t *table, meta *wire.Table) {
 		if t.Settings = settings; meta.Status == wire.Table_ACTIVE {
 			meta.Status = wire.Table_UPDATING
 		}
-		s.unsettled[t], s.touched[t] = struct{}{}, struct{}{}
+		l.unsettled[t] = struct{}{}
+		l.wake(t)
 	}
 	t.Table = meta
-	s.announce(t)
+	l.tables.announce(t)
 }
 
-func (s *Controller) pursue(t *table) {
-	if s.tables[t.Table.Id] != t {
+func (l *lifecycle) advance(now time.Duration, t *table) {
+	if l.tables.byID[t.Table.Id] != t {
 		return
 	}
 	if t.Table.Status != wire.Table_ACTIVE {
-		step, arrived := s.configure, true
+		step, arrived := l.configure, true
 		if t.Table.Status == wire.Table_CREATING {
-			step = s.create
+			step = l.create
 		}
 		for p := range t.all() {
-			arrived = step(p) && arrived
+			arrived = step(now, p) && arrived
 		}
 		if !arrived {
 			return
 		}
 		if t.Table.Status == wire.Table_DELETING {
-			s.bury(t)
+			l.finishDeleting(now, t)
 			return
 		}
-		if !s.oldTokensExpired(t) {
+		if !t.oldTokensExpired(now) {
 			return
 		}
 		t.Table, t.Lowered = t.Table.CloneVT(), false
 		t.Table.Status = wire.Table_ACTIVE
-		s.settle(t)
-		s.save(t)
+		l.settle(t)
+		l.tables.save(t)
 	}
-	if !s.inForce(t, t.Table) { // control's flags have changed
-		s.revise(t, t.Table.CloneVT())
+	if !l.policy.inForce(t, t.Table) { // control's flags have changed
+		l.revise(t, t.Table.CloneVT())
 	}
 }
 
 // oldTokensExpired reports whether a table whose partitions have all logged its settings is bound by them.
 // Tokens minted under a larger budget can still be spent, and lent, until their life is over.
-func (s *Controller) oldTokensExpired(t *table) bool {
-	t.loggedAt = cmp.Or(t.loggedAt, max(s.now, 1))
-	return !t.Lowered || s.now-t.loggedAt > budget.Life
+func (t *table) oldTokensExpired(now time.Duration) bool {
+	t.loggedAt = cmp.Or(t.loggedAt, max(now, 1))
+	return !t.Lowered || now-t.loggedAt > budget.Life
 }
 
-func (s *Controller) settle(t *table) {
-	delete(s.unsettled, t)
-	s.out.Settled = append(s.out.Settled, t.Table.Id)
+func (l *lifecycle) settle(t *table) {
+	delete(l.unsettled, t)
+	l.out.settle(t.Table.Id)
 }
 
 // create reports whether the partition is at work, and otherwise asks for what it lacks.
 // A leader alone proves nothing, since the first member leads from the moment it exists.
-func (s *Controller) create(p *partition) bool {
+func (l *lifecycle) create(now time.Duration, p *partition) bool {
 	desc := p.route.Desc
 	quorate := bits.OnesCount8(p.created) > placement.Replicas/2
 	if desc.Generation > firstGeneration || p.healthy || quorate && p.route.Leader != 0 {
 		return true
 	}
-	if s.now < p.notBefore {
+	if now < p.notBefore {
 		return false
 	}
 	if quorate {
-		s.ask(p, &wire.AdminOp{Kind: &wire.AdminOp_Describe{Describe: &wire.Empty{}}})
+		l.ask(now, p, &wire.AdminOp{Kind: &wire.AdminOp_Describe{Describe: &wire.Empty{}}})
 		return false
 	}
 	op := &wire.AdminOp{Table: desc.Table, Hash: desc.First, Kind: &wire.AdminOp_Create{
@@ -132,97 +155,64 @@ func (s *Controller) create(p *partition) bool {
 			continue
 		}
 		p.creating |= bit
-		s.send(m.Address, op, func(result *wire.AdminResult) {
+		l.out.send(m.Address, op, func(now time.Duration, result *wire.AdminResult) {
 			if p.creating &^= bit; succeeded(result) {
 				p.created |= bit
 			} else {
-				p.tried(s.now)
+				p.tried(now)
 			}
-			s.touched[p.table] = struct{}{}
+			l.wake(p.table)
 		})
 	}
 	return false
 }
 
 // configure reports whether the partition has logged its table's settings, and otherwise asks it to.
-func (s *Controller) configure(p *partition) bool {
+func (l *lifecycle) configure(now time.Duration, p *partition) bool {
 	settings := p.table.Settings
-	if p.settings >= settings.Version || settings.Deleted && s.beyondRepair(p) {
+	if p.settings >= settings.Version || settings.Deleted && l.nodes.beyondRepair(p.route.Desc) {
 		return true
 	}
-	if s.now >= p.notBefore {
-		s.ask(p, &wire.AdminOp{Kind: &wire.AdminOp_Configure{Configure: settings}})
+	if now >= p.notBefore {
+		l.ask(now, p, &wire.AdminOp{Kind: &wire.AdminOp_Configure{Configure: settings}})
 	}
 	return false
 }
 
-// beyondRepair reports whether a majority of the partition's disks are gone for good.
-// It can then take no write, and must not keep its table from being deleted.
-func (s *Controller) beyondRepair(p *partition) bool {
-	voters, gone := 0, 0
-	for _, m := range p.route.Desc.Members {
-		if m.Votes() {
-			voters++
-			if slices.Contains(s.lost, m.Store) || s.nodes[m.Address].identity().GetStore() != m.Store {
-				gone++
-			}
-		}
-	}
-	return gone > voters/2
-}
-
 // ask sends an operation to the partition's leader, or if that isn't known to each member in turn.
 // Whatever the answer says about the partition is observed.
-func (s *Controller) ask(p *partition, op *wire.AdminOp) {
+func (l *lifecycle) ask(now time.Duration, p *partition, op *wire.AdminOp) {
 	if p.asking {
 		return
 	}
 	members := p.route.Desc.Members
 	to := p.route.Desc.Member(p.route.Leader)
-	if to == nil || !s.nodes[to.Address].answers(s.now) || p.tries%4 == 3 {
+	if to == nil || !l.nodes.byAddress[to.Address].answers(now) || p.tries%4 == 3 {
 		for i := range members {
-			if to = members[(p.tries+i)%len(members)]; s.nodes[to.Address].answers(s.now) {
+			if to = members[(p.tries+i)%len(members)]; l.nodes.byAddress[to.Address].answers(now) {
 				break
 			}
 		}
 	}
 	op.Table, op.Hash, p.asking = p.table.Table.Id, p.span.First, true
-	s.send(to.Address, op, func(*wire.AdminResult) {
+	l.out.send(to.Address, op, func(now time.Duration, _ *wire.AdminResult) {
 		p.asking = false
-		p.tried(s.now)
-		s.touched[p.table] = struct{}{}
+		p.tried(now)
+		l.wake(p.table)
 	})
 }
 
-// bury replaces the table with a tombstone, and frees its space. A node that
+// finishDeleting replaces the table with a tombstone, and frees its space. A node that
 // misses this is told when it next lists its tables.
-func (s *Controller) bury(t *table) {
-	id, name := t.Table.Id, t.Table.Name
-	for p := range t.all() {
-		s.placement.Remove(p.id())
-		s.dirty[partitionKey(p.id())] = nil
-	}
-	i, _ := slices.BinarySearch(s.names, name)
-	s.names = slices.Delete(s.names, i, i+1)
-	delete(s.tables, id)
-	delete(s.byName, name)
-	delete(s.wanting, t)
-	s.settle(t)
-
-	tombstone := &wire.TableTombstone{Id: id, Name: name, Changed: s.news.next(), DeletedBy: t.DeletedBy}
-	s.dirty[tableKey(id)], s.dirty[tombstonePrefix+keyspace.Format(id)] = nil, tombstone
-	s.remember(tombstone)
-	s.trimNews()
+func (l *lifecycle) finishDeleting(now time.Duration, t *table) {
+	l.partitions.remove(t)
+	l.tables.remove(t)
+	l.settle(t)
 	for _, address := range t.Directory.Hosts {
-		s.drop(address, id)
+		l.nodes.tell(now, address, dropTable(t.Table.Id))
 	}
 }
 
-func (s *Controller) remember(t *wire.TableTombstone) {
-	s.tombstones[t.Id], s.deletedBy[t.DeletedBy] = struct{}{}, t
-	s.news.add(notice{t.Changed, &wire.TableChange{Name: t.Name, Id: t.Id, Deleted: true}, t.DeletedBy})
-}
-
-func (s *Controller) drop(address string, table uint64) {
-	s.tell(address, &wire.AdminOp{Table: table, Kind: &wire.AdminOp_DropTable{DropTable: &wire.Empty{}}})
+func dropTable(id uint64) *wire.AdminOp {
+	return &wire.AdminOp{Table: id, Kind: &wire.AdminOp_DropTable{DropTable: &wire.Empty{}}}
 }

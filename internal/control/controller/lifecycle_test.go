@@ -78,12 +78,12 @@ func TestCreationNeedsTwoOfThreeNodes(t *testing.T) {
 	w.wantStatus("two-down", wire.Table_ACTIVE)
 }
 
-// The controller fails over, errands are lost and partitions split, all at random. A table must reach
+// The controller fails over, commands are lost and partitions split, all at random. A table must reach
 // each state, and never before all its partitions have.
 func TestLifecycleSurvivesFailoverAtAnyStep(t *testing.T) {
 	for seed := range uint64(300) {
 		w, dice := newWorld(t, 4), rand.New(rand.NewPCG(seed, 0))
-		w.deliver = func(Errand) bool { return dice.IntN(4) > 0 }
+		w.deliver = func(Command) bool { return dice.IntN(4) > 0 }
 		stumbleUntil := func(what string, arrived func() bool, holds func(*group) bool) {
 			w.commit() // from here on the caller may have been answered
 			w.failOver()
@@ -118,8 +118,8 @@ func TestLifecycleSurvivesFailoverAtAnyStep(t *testing.T) {
 		stumbleUntil("active", active, func(g *group) bool { return w.leader(g) != nil })
 		w.must(w.UpdateTable(&wire.TableUpdate{Name: "players", Billing: &wire.Billing{ReadUnits: 7, WriteUnits: 7}}))
 		stumbleUntil("updated", active, func(g *group) bool { return g.settings.ReadBudget == 7 })
-		w.must(w.DeleteTable(w.call(), "players"))
-		stumbleUntil("deleted", func() bool { return w.byName["players"] == nil }, func(g *group) bool { return g.settings.Deleted })
+		w.must(w.DeleteTable(w.clock, w.call(), "players"))
+		stumbleUntil("deleted", func() bool { return w.tables.byName["players"] == nil }, func(g *group) bool { return g.settings.Deleted })
 	}
 }
 
@@ -167,7 +167,7 @@ func TestOnlyATombstoneDropsData(t *testing.T) {
 	table, absent := w.activeTable("players", 100), w.hosts[2]
 	const stranger = 0xbad
 	absent.directories[stranger], absent.down = &wire.Directory{Version: 1}, true
-	w.must(w.DeleteTable(w.call(), "players"))
+	w.must(w.DeleteTable(w.clock, w.call(), "players"))
 	w.run(5 * time.Second)
 	w.failOver()
 	_, err := w.DescribeTable("players")
@@ -189,7 +189,7 @@ func TestATableWithoutAQuorumIsDeletedOnlyOnceItsNodesAreLost(t *testing.T) {
 	w := newWorld(t, 3)
 	w.activeTable("players", 100)
 	w.hosts[0].down, w.hosts[1].down = true, true
-	w.must(w.DeleteTable(w.call(), "players"))
+	w.must(w.DeleteTable(w.clock, w.call(), "players"))
 	w.run(time.Minute)
 	w.wantStatus("players", wire.Table_DELETING)
 	for _, h := range w.hosts[:2] {
@@ -210,11 +210,11 @@ func TestASecondTryIsNotASecondCall(t *testing.T) {
 	if again := w.must(w.CreateTable(w.clock, create, 0, spec("players", 1))); again.Id != first.Id {
 		t.Errorf("created %v, and then %v", first, again)
 	}
-	w.must(w.DeleteTable(remove, "players"))
+	w.must(w.DeleteTable(w.clock, remove, "players"))
 	w.run(time.Second)
 	w.activeTable("players", 1)
 	w.failOver()
-	w.must(w.DeleteTable(remove, "players"))
+	w.must(w.DeleteTable(w.clock, remove, "players"))
 	w.wantStatus("players", wire.Table_ACTIVE)
 }
 

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -31,31 +30,9 @@ func partitionKey(id placement.ID) string {
 	return partitionPrefix + keyspace.Format(id.Table) + "/" + keyspace.Format(id.First)
 }
 
-type message interface{ MarshalVT() ([]byte, error) }
-
-func (s *Controller) takeRecords() map[string][]byte {
-	if len(s.dirty) == 0 {
-		return nil
-	}
-	records := make(map[string][]byte, len(s.dirty))
-	for key, m := range s.dirty {
-		if records[key] = nil; m != nil {
-			records[key], _ = m.MarshalVT() // generated code, which can't fail
-		}
-	}
-	s.dirty = map[string]message{}
-	return records
-}
-
 // Open returns the controller that these records describe.
 func Open(cfg Config, records map[string][]byte) (*Controller, error) {
-	s := &Controller{
-		cfg:    cfg,
-		tables: map[uint64]*table{}, byName: map[string]*table{}, nodes: map[string]*node{},
-		tombstones: map[uint64]struct{}{}, deletedBy: map[uint64]*wire.TableTombstone{},
-		unsettled: map[*table]struct{}{}, touched: map[*table]struct{}{}, wanting: map[*table]struct{}{},
-		dirty: map[string]message{}, placement: placement.New(cfg.Rand),
-	}
+	s := newController(cfg)
 	// Partitions come after their tables, and in hash order.
 	keys := slices.Sorted(maps.Keys(records))
 	for _, partitions := range []bool{false, true} {
@@ -68,19 +45,18 @@ func Open(cfg Config, records map[string][]byte) (*Controller, error) {
 			}
 		}
 	}
-	if s.keyring == nil {
-		s.keyring = &wire.Keyring{Keys: []*wire.AccessKey{cfg.FirstKey}, Changed: 1}
-		s.dirty[keyringKey] = s.keyring
+	if s.Keys.record == nil {
+		s.Keys.record = &wire.Keyring{Keys: []*wire.AccessKey{cfg.FirstKey}, Changed: 1}
+		s.out.put(keyringKey, s.Keys.record)
 	}
-	s.names = slices.Sorted(maps.Keys(s.byName))
-	slices.SortFunc(s.news.log, func(a, b notice) int { return cmp.Compare(a.cursor, b.cursor) })
-	s.news.cursor = max(s.news.cursor, s.keyring.Changed)
-	s.trimNews()
-	for _, t := range s.tables {
+	s.tables.loaded()
+	s.changes.loaded(s.Keys.record.Changed)
+	for _, t := range s.tables.byID {
 		for p := range t.all() {
-			s.tellPlacement(p)
+			s.partitions.tellPlacement(p)
 		}
-		t.membersChanged, s.touched[t] = true, struct{}{}
+		s.directories.invalidate(t)
+		s.lifecycle.adopt(t)
 	}
 	return s, nil
 }
@@ -88,27 +64,26 @@ func Open(cfg Config, records map[string][]byte) (*Controller, error) {
 func (s *Controller) load(key string, value []byte) (err error) {
 	switch prefix, rest, _ := strings.Cut(key, "/"); {
 	case key == keyringKey:
-		s.keyring = new(wire.Keyring)
-		return s.keyring.UnmarshalVT(value)
+		s.Keys.record = new(wire.Keyring)
+		return s.Keys.record.UnmarshalVT(value)
 	case key == lostKey:
 		var lost wire.LostStores
-		err, s.lost = lost.UnmarshalVT(value), lost.Stores
+		err, s.nodes.lost = lost.UnmarshalVT(value), lost.Stores
 	case prefix+"/" == nodePrefix:
 		n := &node{record: new(wire.NodeRecord)}
 		if err = n.record.UnmarshalVT(value); err == nil {
-			s.nodes[rest] = n
-			s.assess(n)
+			s.nodes.byAddress[rest] = n
+			s.nodes.assess(0, n)
 		}
 	case prefix+"/" == tablePrefix:
 		t := &table{TableRecord: new(wire.TableRecord)}
 		if err = t.UnmarshalVT(value); err == nil {
-			s.enter(t)
-			s.news.add(t.notice())
+			s.tables.load(t)
 		}
 	case prefix+"/" == tombstonePrefix:
 		tombstone := new(wire.TableTombstone)
 		if err = tombstone.UnmarshalVT(value); err == nil {
-			s.remember(tombstone)
+			s.tables.addTombstone(tombstone)
 		}
 	case prefix+"/" == partitionPrefix:
 		return s.loadPartition(rest, value)
@@ -126,7 +101,7 @@ func (s *Controller) loadPartition(name string, value []byte) error {
 	if err := errors.Join(err, desc.UnmarshalVT(value)); err != nil {
 		return err
 	}
-	t := s.tables[desc.Table]
+	t := s.tables.byID[desc.Table]
 	if t == nil {
 		return errors.New("its table is missing")
 	}

@@ -15,7 +15,7 @@ func TestTablesAreFoundByPatternAndByLoad(t *testing.T) {
 		w.activeTable(name, 10)
 	}
 	for name, load := range loads {
-		for p := range w.byName[name].all() {
+		for p := range w.tables.byName[name].all() {
 			p.load = load
 		}
 	}
@@ -46,7 +46,7 @@ func BenchmarkSearch(b *testing.B) {
 		w.must(w.CreateTable(w.clock, w.call(), 0, spec(fmt.Sprint("table", i), 350)))
 		w.commit()
 	}
-	for _, t := range w.tables {
+	for _, t := range w.tables.byID {
 		for p := range t.all() {
 			p.load = float32(t.Table.Id % 1000)
 		}

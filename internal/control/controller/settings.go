@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"maps"
 	"regexp"
 	"strconv"
 	"strings"
@@ -50,6 +51,13 @@ func (p Policy) settings(t *wire.Table) *wire.Settings {
 		TtlAttribute: t.TtlAttribute,
 		Deleted:      t.Status == wire.Table_DELETING,
 	}
+}
+
+// inForce reports whether the table's settings are those that meta and the flags call for.
+func (p Policy) inForce(t *table, meta *wire.Table) bool {
+	wanted := p.settings(meta)
+	wanted.Version = t.Settings.Version
+	return wanted.EqualVT(t.Settings)
 }
 
 // check returns what is wrong with a table as its owner has described it.
@@ -104,4 +112,21 @@ func initialPartitions(t *wire.Table, settings *wire.Settings) int {
 		return n
 	}
 	return split.InitialPartitions(settings, 1)
+}
+
+func apply(update *wire.TableUpdate, meta *wire.Table) {
+	meta.Billing = cmp.Or(update.Billing, meta.Billing)
+	if update.TtlAttribute != nil {
+		meta.TtlAttribute = *update.TtlAttribute
+	}
+	if update.DeletionProtection != nil {
+		meta.DeletionProtection = *update.DeletionProtection
+	}
+	if meta.Tags == nil {
+		meta.Tags = map[string]string{}
+	}
+	maps.Copy(meta.Tags, update.SetTags)
+	for _, key := range update.RemoveTags {
+		delete(meta.Tags, key)
+	}
 }

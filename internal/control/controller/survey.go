@@ -17,9 +17,8 @@ type Survey struct {
 }
 
 // Survey starts a survey.
-func (s *Controller) Survey(now time.Duration, name string) (*Survey, error) {
-	s.now = now
-	t, err := s.named(name)
+func (s *Controller) Survey(name string) (*Survey, error) {
+	t, err := s.tables.named(name)
 	if err != nil {
 		return nil, err
 	}
@@ -27,7 +26,7 @@ func (s *Controller) Survey(now time.Duration, name string) (*Survey, error) {
 	survey := &Survey{Done: done, table: t}
 	op := &wire.AdminOp{Table: t.Table.Id, Kind: &wire.AdminOp_DescribeTable{DescribeTable: &wire.Empty{}}}
 	for _, address := range t.Directory.Hosts {
-		s.send(address, op, func(result *wire.AdminResult) {
+		s.out.send(address, op, func(_ time.Duration, result *wire.AdminResult) {
 			survey.hear(result.GetPartitions())
 			if pending--; pending == 0 || pending > 0 && survey.complete() {
 				pending = 0
@@ -49,7 +48,7 @@ func (v *Survey) hear(statuses []*wire.PartitionStatus) {
 
 // status returns what the partition's leader has said, unless something newer is known.
 func (v *Survey) status(p *partition) *wire.PartitionStatus {
-	if status, ok := v.heard.Get(p.span.First); ok && !p.route.Supersedes(status.Route) && !p.standsIn() {
+	if status, ok := v.heard.Get(p.span.First); ok && !p.route.Supersedes(status.Route) && !p.isPlaceholder() {
 		return status
 	}
 	return nil

@@ -23,10 +23,10 @@ type world struct {
 
 	hosts  []*host
 	groups []*group
-	// sent counts errands and written counts records.
+	// sent counts commands and written counts records.
 	sent, written int
-	// deliver, if set, says whether an errand gets through.
-	deliver func(Errand) bool
+	// deliver, if set, says whether a command gets through.
+	deliver func(Command) bool
 }
 
 type host struct {
@@ -74,18 +74,18 @@ func (w *world) call() uint64 {
 	return w.calls
 }
 
-func (w *world) commit() []Errand {
+func (w *world) commit() []Command {
 	out := w.Flush(w.clock)
 	for key, value := range out.Records {
 		if w.catalog[key] = value; value == nil {
 			delete(w.catalog, key)
 		}
 	}
-	w.sent, w.written = w.sent+len(out.Errands), w.written+len(out.Records)
-	return out.Errands
+	w.sent, w.written = w.sent+len(out.Commands), w.written+len(out.Records)
+	return out.Commands
 }
 
-// round lets errands go out and come back, in no time.
+// round lets commands go out and come back, in no time.
 func (w *world) round() {
 	for _, e := range w.commit() {
 		var result *wire.AdminResult

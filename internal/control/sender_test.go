@@ -8,10 +8,10 @@ import (
 )
 
 func TestANodeCollectsOnlyTheNewestDirectoryAndOnlyOnce(t *testing.T) {
-	c := newCouriers(t.Context(), nil, nil)
+	c := newSender(t.Context(), nil, nil)
 	for version := range uint64(3) {
 		op := &wire.AdminOp{Table: 7, Kind: &wire.AdminOp_SetDirectory{SetDirectory: &wire.Directory{Version: version}}}
-		c.dispatch([]controller.Errand{{Address: "a", Op: op}})
+		c.dispatch([]controller.Command{{Address: "a", Op: op}})
 	}
 	if ops := c.collect("a"); len(ops) != 1 || ops[0].GetSetDirectory().Version != 2 {
 		t.Errorf("collected %v", ops)

@@ -21,11 +21,18 @@ const (
 
 var validPattern = regexp.MustCompile(`^[\w.*-]{1,255}$`)
 
-// CreateAccessKey adds a key whose ID, secret and creation time the caller has drawn.
-func (s *Controller) CreateAccessKey(call uint64, key *wire.AccessKey) (*wire.AccessKey, error) {
-	if id, repeated := s.keyCall(call); repeated {
-		if i := s.keyIndex(id); i >= 0 {
-			return s.keyring.Keys[i], nil
+// A Keyring holds the cluster's access keys.
+type Keyring struct {
+	record  *wire.Keyring
+	out     *outbox
+	changes *changelog
+}
+
+// Create adds a key whose ID, secret and creation time the caller has drawn.
+func (k *Keyring) Create(call uint64, key *wire.AccessKey) (*wire.AccessKey, error) {
+	if id, repeated := k.call(call); repeated {
+		if i := k.index(id); i >= 0 {
+			return k.record.Keys[i], nil
 		}
 		return nil, status.Error(codes.NotFound, "the key was created, and has already been revoked")
 	}
@@ -38,36 +45,36 @@ func (s *Controller) CreateAccessKey(call uint64, key *wire.AccessKey) (*wire.Ac
 		return nil, invalid("a key needs at least one of the rights read, write and admin")
 	case len(key.Comment) > maxCommentLength:
 		return nil, invalid("a key's comment may be at most %d bytes", maxCommentLength)
-	case len(s.keyring.Keys) >= maxKeys:
+	case len(k.record.Keys) >= maxKeys:
 		return nil, status.Errorf(codes.ResourceExhausted, "the cluster has %d access keys; revoke one first", maxKeys)
 	}
-	s.keyring.Keys = append(s.keyring.Keys, key)
-	s.saveKeys(call, key.Id)
+	k.record.Keys = append(k.record.Keys, key)
+	k.save(call, key.Id)
 	return key, nil
 }
 
-// RevokeAccessKey removes a key, unless that would lock every operator out.
-func (s *Controller) RevokeAccessKey(call uint64, id string) error {
-	if _, repeated := s.keyCall(call); repeated {
+// Revoke removes a key, unless that would lock every operator out.
+func (k *Keyring) Revoke(call uint64, id string) error {
+	if _, repeated := k.call(call); repeated {
 		return nil
 	}
-	i := s.keyIndex(id)
+	i := k.index(id)
 	if i < 0 {
 		return status.Errorf(codes.NotFound, "there is no access key %q", id)
 	}
-	rest := slices.Delete(slices.Clone(s.keyring.Keys), i, i+1)
+	rest := slices.Delete(slices.Clone(k.record.Keys), i, i+1)
 	if !slices.ContainsFunc(rest, (*wire.AccessKey).RulesCluster) {
 		return status.Error(codes.FailedPrecondition, "this is the last key with admin rights on *; create another first")
 	}
-	s.keyring.Keys = rest
-	s.saveKeys(call, id)
+	k.record.Keys = rest
+	k.save(call, id)
 	return nil
 }
 
-// ListAccessKeys returns the keys without their secrets.
-func (s *Controller) ListAccessKeys() *wire.AccessKeyList {
+// List returns the keys without their secrets.
+func (k *Keyring) List() *wire.AccessKeyList {
 	list := &wire.AccessKeyList{}
-	for _, key := range s.keyring.Keys {
+	for _, key := range k.record.Keys {
 		key = key.CloneVT()
 		key.Secret = ""
 		list.Keys = append(list.Keys, key)
@@ -75,12 +82,13 @@ func (s *Controller) ListAccessKeys() *wire.AccessKeyList {
 	return list
 }
 
-func (s *Controller) keyIndex(id string) int {
-	return slices.IndexFunc(s.keyring.Keys, func(k *wire.AccessKey) bool { return k.Id == id })
+func (k *Keyring) index(id string) int {
+	return slices.IndexFunc(k.record.Keys, func(key *wire.AccessKey) bool { return key.Id == id })
 }
 
-func (s *Controller) keyCall(call uint64) (id string, found bool) {
-	for _, c := range s.keyring.Calls {
+// call returns the key that a recent call created or revoked.
+func (k *Keyring) call(call uint64) (id string, found bool) {
+	for _, c := range k.record.Calls {
 		if c.Call == call {
 			return c.Key, true
 		}
@@ -88,9 +96,9 @@ func (s *Controller) keyCall(call uint64) (id string, found bool) {
 	return "", false
 }
 
-func (s *Controller) saveKeys(call uint64, id string) {
-	k := s.keyring
-	k.Calls = append(k.Calls[max(0, len(k.Calls)-maxKeyCalls+1):], &wire.KeyCall{Call: call, Key: id})
-	k.Changed = s.news.next()
-	s.dirty[keyringKey] = k
+func (k *Keyring) save(call uint64, id string) {
+	r := k.record
+	r.Calls = append(r.Calls[max(0, len(r.Calls)-maxKeyCalls+1):], &wire.KeyCall{Call: call, Key: id})
+	r.Changed = k.changes.next()
+	k.out.put(keyringKey, r)
 }

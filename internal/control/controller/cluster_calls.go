@@ -1,0 +1,102 @@
+package controller
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/control/placement"
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/rpc/wire"
+)
+
+// maxWaiting bounds what ClusterStatus quotes.
+const maxWaiting = 20
+
+// NodesInService counts the nodes, up or down, but for those that are dead and have been replaced.
+func (s *Controller) NodesInService() int { return len(s.nodes.byAddress) - s.nodes.replaced }
+
+// Lost returns the stores that an operator has declared lost.
+func (s *Controller) Lost() []uint64 { return s.nodes.lost }
+
+// ChangeNode carries out an operator's decision about a node.
+func (s *Controller) ChangeNode(now time.Duration, change *wire.NodeChange) (*wire.NodeStatus, error) {
+	return s.nodes.change(now, change)
+}
+
+// MovePartition starts a move that an operator asked for.
+func (s *Controller) MovePartition(now time.Duration, move *wire.PartitionMove) error {
+	t, err := s.tables.named(move.Table)
+	if err != nil {
+		return err
+	}
+	for p := range t.all() {
+		if p.route.Desc.Id != move.Partition || p.isPlaceholder() {
+			continue
+		}
+		if move.To != "" && s.placement.Destination(p.id()) == move.To {
+			return nil
+		}
+		step, err := s.placement.Force(p.id(), move.From, move.To, now)
+		if err != nil {
+			return status.Error(codes.FailedPrecondition, err.Error())
+		}
+		s.takeStep(now, step)
+		return nil
+	}
+	return status.Errorf(codes.NotFound, "table %s has no partition %s", move.Table, keyspace.Format(move.Partition))
+}
+
+// takeStep asks a leader to begin a step that placement has planned.
+func (s *Controller) takeStep(now time.Duration, step placement.Step) {
+	t := s.tables.byID[step.Partition.Table]
+	p, _ := t.partitions.Get(step.Partition.First)
+	desc, to := p.route.Desc, s.nodes.byAddress[step.To].identity()
+	from := slices.IndexFunc(desc.Members, func(m *wire.Member) bool { return m.Address == step.From })
+	then := func(now time.Duration, result *wire.AdminResult) {
+		if !succeeded(result) {
+			s.placement.Abandon(step.Partition, now)
+		}
+	}
+	if from < 0 || p.leader() == "" || t.Table.Status == wire.Table_CREATING {
+		then(now, nil)
+		return
+	}
+	op, what := &wire.AdminOp{Table: desc.Table, Hash: desc.First, Generation: desc.Generation}, "moving a leader"
+	if op.Kind = (&wire.AdminOp_TransferToStore{TransferToStore: to.Store}); step.Kind == placement.Move {
+		op.Kind, what = &wire.AdminOp_Move{Move: &wire.MoveReplica{FromStore: desc.Members[from].Store, To: to}}, "moving a replica"
+		s.directories.refresh(now, t)
+	}
+	s.cfg.Log.Info(what, "table", t.Table.Name, "partition", keyspace.Format(desc.Id), "from", step.From, "to", step.To, "because", step.Reason)
+	s.out.send(p.leader(), op, then)
+}
+
+// DescribeCluster returns the cluster's status. It looks at every partition.
+func (s *Controller) DescribeCluster(now time.Duration) *wire.ClusterStatus {
+	c := &wire.ClusterStatus{
+		Ceiling: s.cfg.Ceiling, CanCreateTables: s.nodes.warm(now) && s.placement.CanPlace(),
+		Tables: uint32(len(s.tables.byID)), Moves: uint32(s.placement.Moves()),
+	}
+	for _, address := range slices.Sorted(maps.Keys(s.nodes.byAddress)) {
+		n := s.nodes.byAddress[address]
+		c.Nodes = append(c.Nodes, s.nodes.describe(now, n))
+		if n.waiting != "" && n.up(now) && len(c.Waiting) < maxWaiting {
+			c.Waiting = append(c.Waiting, n.waiting)
+		}
+	}
+	for _, t := range s.tables.byID {
+		for p := range t.all() {
+			led := s.nodes.byAddress[p.leader()].up(now)
+			if c.Partitions++; !led {
+				c.LeaderlessPartitions++
+			}
+			if !led || !p.healthy || slices.ContainsFunc(p.route.Desc.Members, s.nodes.emptied) {
+				c.UnhealthyPartitions++
+			}
+		}
+	}
+	return c
+}

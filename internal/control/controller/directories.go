@@ -1,0 +1,76 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"heatsink/internal/control/placement"
+	"heatsink/internal/rpc/wire"
+)
+
+// directories keeps each table's directory true, and in the hands of the nodes that it lists.
+type directories struct {
+	stale map[*table]struct{} // their members may have changed since their directories were made
+
+	tables    *tableSet
+	nodes     *nodeSet
+	placement *placement.Cluster
+}
+
+func (ds *directories) invalidate(t *table) { ds.stale[t] = struct{}{} }
+
+// flush refreshes every directory that is stale.
+func (ds *directories) flush(now time.Duration) {
+	for t := range ds.stale {
+		ds.refresh(now, t)
+	}
+	ds.stale = map[*table]struct{}{} // not clear: a map that was once large stays slow to walk
+}
+
+// refresh sends the table's hosts a new directory, if its members call for one.
+func (ds *directories) refresh(now time.Duration, t *table) {
+	if ds.tables.byID[t.Table.Id] == t && !ds.build(t, t.Directory.Version).EqualVT(t.Directory) {
+		ds.publish(now, t, t.Directory.Version+1)
+	}
+}
+
+// check compares the version that a node holds with the table's, and mends whichever is behind.
+func (ds *directories) check(now time.Duration, address string, t *table, held uint64) {
+	switch {
+	case held < t.Directory.Version:
+		ds.send(now, address, t)
+	case held > t.Directory.Version: // the catalog was rolled back
+		ds.publish(now, t, held+1)
+	}
+}
+
+// build lists the nodes that hold the table, or are about to.
+func (ds *directories) build(t *table, version uint64) *wire.Directory {
+	d := &wire.Directory{Table: t.Table.Id, Version: version}
+	for p := range t.all() {
+		for _, m := range p.route.Desc.Members {
+			d.Hosts = append(d.Hosts, m.Address)
+		}
+		if address := ds.placement.Destination(p.id()); address != "" {
+			d.Hosts = append(d.Hosts, address)
+		}
+		if p.span.First == 0 {
+			d.PoolHomes = slices.Compact(slices.Sorted(slices.Values(d.Hosts)))
+		}
+	}
+	slices.Sort(d.Hosts)
+	d.Hosts = slices.Clone(slices.Compact(d.Hosts))
+	return d
+}
+
+func (ds *directories) publish(now time.Duration, t *table, version uint64) {
+	t.Directory = ds.build(t, version)
+	ds.tables.save(t)
+	for _, address := range t.Directory.Hosts {
+		ds.send(now, address, t)
+	}
+}
+
+func (ds *directories) send(now time.Duration, address string, t *table) {
+	ds.nodes.tell(now, address, &wire.AdminOp{Table: t.Table.Id, Kind: &wire.AdminOp_SetDirectory{SetDirectory: t.Directory}})
+}

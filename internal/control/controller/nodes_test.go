@@ -1,0 +1,57 @@
+package controller
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"heatsink/internal/control/placement"
+	"heatsink/internal/rpc/wire"
+)
+
+func testNodes(addresses ...string) *nodeSet {
+	ns := &nodeSet{
+		byAddress: map[string]*node{}, grace: 20 * time.Second,
+		placement: placement.New(rand.New(rand.NewPCG(1, 2))), out: new(outbox), log: slog.New(slog.DiscardHandler),
+	}
+	for _, address := range addresses {
+		ns.heard(0, reportFrom(address, true))
+	}
+	return ns
+}
+
+func reportFrom(address string, full bool) *wire.NodeReport {
+	return &wire.NodeReport{Node: &wire.Identity{Address: address, Store: uint64(address[0])}, Full: full}
+}
+
+func TestANodeFallsSilentDiesAndReturns(t *testing.T) {
+	ns := testNodes("a")
+	for _, step := range []struct {
+		at     time.Duration
+		report *wire.NodeReport
+		want   placement.Condition
+	}{
+		{silence - 1, nil, placement.Up},
+		{silence, nil, placement.Silent},
+		{ns.grace, nil, placement.Dead},
+		{time.Minute, reportFrom("a", false), placement.Closed}, // it may have missed anything
+		{time.Minute, reportFrom("a", true), placement.Up},
+	} {
+		if step.report != nil {
+			ns.heard(step.at, step.report)
+		}
+		if ns.review(step.at); ns.byAddress["a"].condition != step.want {
+			t.Errorf("at %v it is %v, want %v", step.at, ns.byAddress["a"].condition, step.want)
+		}
+	}
+}
+
+func TestANodeThatMissedACommandOwesAFullReport(t *testing.T) {
+	ns := testNodes("a", "b")
+	ns.tell(0, "a", dropTable(1))
+	ns.out.take().Commands[0].then(0, nil)
+	if a, b := ns.byAddress["a"], ns.byAddress["b"]; a.wantsFull(resyncEvery-1) || !a.wantsFull(resyncEvery) || b.wantsFull(resyncEvery) {
+		t.Error("want a full report from that node alone, and not at once")
+	}
+}

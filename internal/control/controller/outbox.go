@@ -1,0 +1,62 @@
+package controller
+
+import (
+	"time"
+
+	"heatsink/internal/rpc/wire"
+)
+
+// An Command is an operation for a node. Pass it back to Answer exactly once, unless it sets a directory.
+type Command struct {
+	Address string
+	Op      *wire.AdminOp
+	then    callback
+}
+
+// A callback gets a command's result, which is nil if the node couldn't be reached.
+type callback func(now time.Duration, result *wire.AdminResult)
+
+func succeeded(result *wire.AdminResult) bool { return result.GetStatus() == wire.AdminResult_OK }
+
+// Output is what Flush leaves for the owner to do, in this order.
+type Output struct {
+	Records  map[string][]byte // to commit together; nil deletes
+	Commands []Command
+	Settled  []uint64 // tables that have become active, or are gone
+}
+
+type message interface{ MarshalVT() ([]byte, error) }
+
+// An outbox gathers what the controller's parts want done, until the next Flush.
+// A record is encoded only then, so one that changes many times is written once.
+type outbox struct {
+	dirty    map[string]message // nil deletes
+	commands []Command
+	settled  []uint64
+}
+
+func (o *outbox) put(key string, m message) {
+	if o.dirty == nil {
+		o.dirty = map[string]message{}
+	}
+	o.dirty[key] = m
+}
+
+func (o *outbox) delete(key string) { o.put(key, nil) }
+
+func (o *outbox) send(address string, op *wire.AdminOp, then callback) {
+	o.commands = append(o.commands, Command{address, op, then})
+}
+
+func (o *outbox) settle(table uint64) { o.settled = append(o.settled, table) }
+
+func (o *outbox) take() Output {
+	out := Output{Records: make(map[string][]byte, len(o.dirty)), Commands: o.commands, Settled: o.settled}
+	for key, m := range o.dirty {
+		if out.Records[key] = nil; m != nil {
+			out.Records[key], _ = m.MarshalVT() // generated code, which can't fail
+		}
+	}
+	*o = outbox{}
+	return out
+}

@@ -1,0 +1,125 @@
+package controller
+
+import (
+	"encoding/binary"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/rpc/wire"
+)
+
+// maxDirty holds creations back while the catalog is slower than they are.
+const maxDirty = 50000
+
+// Settled reports whether the table is active, or gone.
+func (s *Controller) Settled(id uint64) bool {
+	_, unsettled := s.lifecycle.unsettled[s.tables.byID[id]]
+	return !unsettled
+}
+
+// CreateTable places a new table. The call becomes its ID, by which a second try is known.
+func (s *Controller) CreateTable(now time.Duration, call uint64, wallMs int64, request *wire.Table) (*wire.Table, error) {
+	if t := s.tables.byID[call]; t != nil {
+		return t.describe(), nil
+	}
+	meta := request.CloneVT()
+	meta.Id, meta.CreatedMs, meta.Status, meta.Bytes, meta.Items = call, wallMs, wire.Table_CREATING, 0, 0
+	meta.Seed = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.cfg.Rand.Uint64()), s.cfg.Rand.Uint64())
+	if err := s.mayCreate(now, meta); err != nil {
+		return nil, err
+	}
+	t := &table{TableRecord: &wire.TableRecord{Table: meta, Settings: s.cfg.settings(meta)}}
+	t.Settings.Version = 1
+	if err := s.partitions.place(t, s.nodes, s.cfg.Rand); err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	t.Directory = s.directories.build(t, 1)
+	s.tables.add(t)
+	s.lifecycle.adopt(t)
+	return t.describe(), nil
+}
+
+func (s *Controller) mayCreate(now time.Duration, meta *wire.Table) error {
+	if err := s.cfg.check(meta); err != nil {
+		return err
+	}
+	switch {
+	case s.tables.byName[meta.Name] != nil:
+		return status.Errorf(codes.AlreadyExists, "Table already exists: %s", meta.Name)
+	case s.tables.deleted(meta.Id):
+		return status.Errorf(codes.FailedPrecondition, "table %s was created, and has already been deleted", meta.Name)
+	case !s.nodes.warm(now):
+		return status.Error(codes.Unavailable, "it has just been elected, and is waiting to hear from the nodes")
+	case len(s.out.dirty) > maxDirty:
+		return status.Error(codes.Unavailable, "it is busy creating other tables")
+	}
+	return nil
+}
+
+// UpdateTable changes a table. An update may overtake another that is still on its way to the partitions.
+func (s *Controller) UpdateTable(update *wire.TableUpdate) (*wire.Table, error) {
+	t, err := s.tables.named(update.Name)
+	if err != nil {
+		return nil, err
+	}
+	meta := t.Table.CloneVT()
+	if n, set := update.SetTags[partitionsTag]; set && n != meta.Tags[partitionsTag] {
+		return nil, invalid("the tag %s can be set only when a table is created", partitionsTag)
+	}
+	apply(update, meta)
+	if err := s.cfg.check(meta); err != nil {
+		return nil, err
+	}
+	if meta.Status == wire.Table_DELETING || meta.Status == wire.Table_CREATING && !s.cfg.inForce(t, meta) {
+		return nil, status.Errorf(codes.FailedPrecondition, "Attempt to change a resource which is still in use: Table %s is %s", meta.Name, meta.Status)
+	}
+	s.lifecycle.revise(t, meta)
+	return t.describe(), nil
+}
+
+// DeleteTable starts to delete a table.
+func (s *Controller) DeleteTable(now time.Duration, call uint64, name string) (*wire.Table, error) {
+	if id, repeated := s.changes.deletions[call]; repeated { // by now the name may be another table's
+		return &wire.Table{Name: name, Id: id, Status: wire.Table_DELETING, Billing: &wire.Billing{}}, nil
+	}
+	t, err := s.tables.named(name)
+	if err != nil {
+		return nil, err
+	}
+	if t.Table.DeletionProtection {
+		return nil, invalid("Resource cannot be deleted as it is currently protected against deletion. Disable deletion protection first.")
+	}
+	if was := t.Table.Status; was != wire.Table_DELETING {
+		meta := t.Table.CloneVT()
+		meta.Status, t.DeletedBy = wire.Table_DELETING, call
+		s.lifecycle.revise(t, meta)
+		if was == wire.Table_CREATING { // some partition may never have a leader to log it
+			s.lifecycle.finishDeleting(now, t)
+		}
+	}
+	return t.describe(), nil
+}
+
+// DescribeTable returns a table.
+func (s *Controller) DescribeTable(name string) (*wire.Table, error) {
+	t, err := s.tables.named(name)
+	if err != nil {
+		return nil, err
+	}
+	return t.describe(), nil
+}
+
+// ListTables returns a page of tables.
+func (s *Controller) ListTables(request *wire.ListTablesRequest) *wire.TableList {
+	return s.tables.list(request)
+}
+
+// Routes returns a table and where its partitions are.
+func (s *Controller) Routes(name string) *wire.TableRoutes {
+	if t := s.tables.byName[name]; t != nil {
+		return t.routes()
+	}
+	return &wire.TableRoutes{}
+}

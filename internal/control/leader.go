@@ -1,0 +1,169 @@
+package control
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"heatsink/internal/control/catalog"
+	"heatsink/internal/control/client"
+	"heatsink/internal/control/controller"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/wait"
+)
+
+// longestTick is the most that the controller's time advances at once. After a longer gap it
+// was this process that stood still, and the nodes must not all be taken for dead.
+const longestTick = 500 * time.Millisecond
+
+// A commit is a round among the control processes, even if it only proves the term for those who waited.
+// So that a few hundred calls a second don't each have one to themselves, it is followed by
+// a rest: restForEach of its callers, up to longestRest. A lone caller hardly notices.
+const restForEach, longestRest = 5 * time.Millisecond, 20 * time.Millisecond
+
+// Watchers that have nothing to hear are all answered together, this often, so that they share one commit.
+const idleAnswerEvery = client.WatchHold - 2*watchGap
+
+// A leader is the elected process, for one term. Calls take turns on the controller, and then wait
+// for the next commit, which carries all their changes together and proves that the term lasts.
+type leader struct {
+	ctx     context.Context // ends with the term
+	term    *catalog.Term
+	sender  *sender
+	metrics *metrics
+	wake    chan struct{}
+
+	mu             sync.Mutex
+	controller     *controller.Controller
+	now            time.Duration
+	lastTick       time.Time
+	committed      chan struct{} // closed by the next commit; nil if nobody waits
+	callers        int           // who wait for it
+	changed        chan struct{} // closed when the controller's cursor has moved, and every idleAnswerEvery
+	nextIdleAnswer time.Duration
+	settling       map[uint64]chan struct{} // closed when that table settles
+	lost           []uint64                 // as committed
+}
+
+// with gives f sole use of the controller. What it learns there may not be committed yet.
+func (l *leader) with(f func(s *controller.Controller, now time.Duration)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	tick := time.Now()
+	l.now, l.lastTick = l.now+min(tick.Sub(l.lastTick), longestTick), tick
+	f(l.controller, l.now)
+}
+
+func (l *leader) nudge() { wait.Wake(l.wake) }
+
+// decide returns f's answer once everything that it rests on is committed.
+func decide[T any](ctx context.Context, l *leader, f func(*controller.Controller, time.Duration) (T, error)) (answer T, err error) {
+	var committed chan struct{}
+	l.with(func(s *controller.Controller, now time.Duration) {
+		if answer, err = f(s, now); l.committed == nil {
+			l.committed = make(chan struct{})
+		}
+		committed = l.committed
+		l.callers++
+	})
+	l.nudge()
+	select {
+	case <-committed:
+		return answer, err
+	case <-l.ctx.Done():
+	case <-ctx.Done():
+	}
+	var none T
+	return none, errDeposed
+}
+
+// await waits for an event, but not for long, and not beyond the call or the term.
+func (l *leader) await(ctx context.Context, event <-chan struct{}, limit time.Duration) {
+	select {
+	case <-event:
+	case <-time.After(limit):
+	case <-ctx.Done():
+	case <-l.ctx.Done():
+	}
+}
+
+// run commits and sends what the controller has decided, until the term ends.
+func (l *leader) run() error {
+	ticker := time.NewTicker(controller.RetryEvery)
+	defer ticker.Stop()
+	for cursor := uint64(0); ; {
+		var out controller.Output
+		var lost []uint64
+		var waiting []chan struct{}
+		var rest time.Duration
+		l.with(func(s *controller.Controller, now time.Duration) {
+			out, lost = s.Flush(now), s.Lost()
+			rest = l.restAfter(out)
+			waiting = l.takeWaiting(out.Settled, cursor != s.Cursor())
+			cursor = s.Cursor()
+		})
+		if len(out.Records)+len(out.Commands)+len(waiting) > 0 {
+			if err := l.term.Commit(l.ctx, out.Records); err != nil {
+				return err
+			}
+			l.metrics.records.Add(float64(len(out.Records)))
+			l.metrics.commands.Add(float64(len(out.Commands)))
+		}
+		l.with(func(*controller.Controller, time.Duration) { l.lost = lost })
+		l.sender.dispatch(out.Commands)
+		for _, event := range waiting {
+			close(event)
+		}
+		if rest > 0 {
+			l.await(l.ctx, nil, rest)
+		}
+		select {
+		case <-l.wake:
+		case <-ticker.C:
+		case <-l.ctx.Done():
+			return l.ctx.Err()
+		}
+	}
+}
+
+// restAfter returns the rest that is to follow the coming commit.
+func (l *leader) restAfter(out controller.Output) time.Duration {
+	switch {
+	case len(out.Records)+len(out.Commands) == 0:
+		return min(time.Duration(l.callers)*restForEach, longestRest)
+	case len(l.settling) > 0: // somebody waits for the next steps of a table
+		return 0
+	default:
+		return longestRest
+	}
+}
+
+// takeWaiting returns the events that the coming commit will bring about.
+func (l *leader) takeWaiting(settled []uint64, changed bool) (events []chan struct{}) {
+	if l.committed != nil {
+		events, l.committed, l.callers = append(events, l.committed), nil, 0
+	}
+	if changed || l.now >= l.nextIdleAnswer {
+		events, l.changed, l.nextIdleAnswer = append(events, l.changed), make(chan struct{}), l.now+idleAnswerEvery
+	}
+	for _, table := range settled {
+		if event := l.settling[table]; event != nil {
+			events = append(events, event)
+			delete(l.settling, table)
+		}
+	}
+	return events
+}
+
+// answer takes the results of a batch of commands, or nil if there are none.
+func (l *leader) answer(commands []controller.Command, results []*wire.AdminResult) {
+	if len(results) != len(commands) {
+		results = make([]*wire.AdminResult, len(commands))
+	}
+	l.with(func(s *controller.Controller, now time.Duration) {
+		for i, command := range commands {
+			s.Answer(now, command, results[i])
+		}
+	})
+	l.nudge()
+}

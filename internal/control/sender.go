@@ -1,0 +1,158 @@
+package control
+
+import (
+	"context"
+	"crypto/tls"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"heatsink/internal/control/controller"
+	"heatsink/internal/rpc/link"
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	// maxBatch bounds what one call puts ahead of requests in a node's queues.
+	maxBatch = 256
+	// maxQueued holds a node's part of the largest table, twice. Commands beyond it fail, and are repeated.
+	maxQueued = 2 * controller.MaxPartitions
+	// callTimeout is how long a paused node holds up the commands that are waiting for it.
+	callTimeout = 3 * time.Second
+	// callsPerLane lets new commands pass a batch that is stuck.
+	callsPerLane = 2
+)
+
+// A lane is the commands of one kind for one node. A batch is answered as a whole, so those that
+// wait for a quorum, which may be lost, travel apart from those that the node can answer alone.
+type laneID struct {
+	address string
+	logged  bool
+}
+
+type lane struct {
+	queue []controller.Command
+	calls int
+}
+
+// A sender carries commands to nodes, batching whatever has queued. An idle lane has no goroutine.
+//
+// Directories are not carried, but wait for their node's next report. A rebuild changes hundreds a second,
+// each on a dozen nodes. They are never answered: a node that misses the acknowledgement reports in full.
+type sender struct {
+	ctx    context.Context
+	tls    *tls.Config
+	answer func([]controller.Command, []*wire.AdminResult)
+
+	mu        sync.Mutex
+	conns     map[string]*grpc.ClientConn
+	lanes     map[laneID]*lane
+	piggyback map[string]map[uint64]*wire.AdminOp // by address and table: the newest directory
+	running   sync.WaitGroup
+}
+
+func newSender(ctx context.Context, config *tls.Config, answer func([]controller.Command, []*wire.AdminResult)) *sender {
+	return &sender{
+		ctx: ctx, tls: config, answer: answer,
+		conns: map[string]*grpc.ClientConn{}, lanes: map[laneID]*lane{}, piggyback: map[string]map[uint64]*wire.AdminOp{},
+	}
+}
+
+func (s *sender) dispatch(commands []controller.Command) {
+	var overflow []controller.Command
+	s.mu.Lock()
+	for _, command := range commands {
+		if command.Op.GetSetDirectory() != nil {
+			s.post(command)
+			continue
+		}
+		_, credit := command.Op.Kind.(*wire.AdminOp_SetSplitCredit)
+		id := laneID{command.Address, credit || command.Op.GetConfigure() != nil}
+		if s.lanes[id] == nil {
+			s.lanes[id] = &lane{}
+		}
+		l := s.lanes[id]
+		if len(l.queue) == maxQueued {
+			overflow = append(overflow, command)
+		} else if l.queue = append(l.queue, command); len(l.queue) == 1 && l.calls < callsPerLane {
+			l.calls++
+			s.running.Go(func() { s.drain(id, l) })
+		}
+	}
+	s.mu.Unlock()
+	if len(overflow) > 0 {
+		s.answer(overflow, nil)
+	}
+}
+
+func (s *sender) post(command controller.Command) {
+	if s.piggyback[command.Address] == nil {
+		s.piggyback[command.Address] = map[uint64]*wire.AdminOp{}
+	}
+	s.piggyback[command.Address][command.Op.Table] = command.Op
+}
+
+// collect hands over what has waited for the node's report.
+func (s *sender) collect(address string) []*wire.AdminOp {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	ops := slices.Collect(maps.Values(s.piggyback[address]))
+	delete(s.piggyback, address)
+	return ops
+}
+
+func (s *sender) drain(id laneID, l *lane) {
+	for batch := s.take(id, l); len(batch) > 0; batch = s.take(id, l) {
+		s.answer(batch, s.call(id.address, batch))
+	}
+}
+
+// take returns the next batch. If there is none, the caller must leave the lane.
+func (s *sender) take(id laneID, l *lane) (batch []controller.Command) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n := min(len(l.queue), maxBatch)
+	if batch, l.queue = l.queue[:n:n], l.queue[n:]; n == 0 {
+		if l.calls--; l.calls == 0 {
+			delete(s.lanes, id)
+		}
+	}
+	return batch
+}
+
+func (s *sender) call(address string, batch []controller.Command) []*wire.AdminResult {
+	conn, err := s.conn(address)
+	if err != nil {
+		return nil
+	}
+	request := &wire.AdminRequest{}
+	for _, command := range batch {
+		request.Ops = append(request.Ops, command.Op)
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+	defer cancel()
+	response, _ := wire.NewNodeClient(conn).Admin(ctx, request) // every failure means the same: no results
+	return response.GetResults()
+}
+
+func (s *sender) conn(address string) (conn *grpc.ClientConn, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if conn = s.conns[address]; conn == nil {
+		if conn, err = link.Dial(address, s.tls); err == nil {
+			s.conns[address] = conn
+		}
+	}
+	return conn, err
+}
+
+// close must follow the end of the context.
+func (s *sender) close() {
+	s.running.Wait()
+	for _, conn := range s.conns {
+		conn.Close()
+	}
+}
