@@ -2,14 +2,14 @@ package cluster
 
 import (
 	"errors"
+	"io"
 	"math/rand/v2"
 	"net"
 	"strconv"
 )
 
-// Ports come from below the range that kernels give to outgoing connections
-// (from 32768 on Linux, higher elsewhere), so that none is taken while its member is down.
 const (
+	// By default, no kernel gives these to outgoing connections.
 	firstPort = 10000
 	lastPort  = 32767
 
@@ -20,19 +20,27 @@ const (
 // Ports is a claim on four consecutive loopback ports. The claim is a socket
 // that listens just below them. Other clusters, in any process, pass over a
 // block whose guard is taken, and the kernel drops the claim if its holder dies.
+//
+// The ports themselves are reserved, so that no outgoing connection is given
+// one before its member has started, or while it is down.
 type Ports struct {
-	guard net.Listener
-	base  int
+	held []io.Closer
+	base int
 }
 
-// ClaimPorts finds a block that nobody is using or has claimed.
+// ClaimPorts finds a block that nobody is using or has claimed. It prefers one outside the range for
+// outgoing connections, since nothing reserves the ports of a cluster that has stopped and may resume.
 func ClaimPorts() (*Ports, error) {
 	const blocks = (lastPort - firstPort) / blockSize
 	start := rand.IntN(blocks)
-	for i := range blocks {
-		ports, err := claimBlock(firstPort + (start+i)%blocks*blockSize)
-		if err == nil {
-			return ports, nil
+	low, high := ephemeralPorts()
+	for _, anywhere := range []bool{false, true} {
+		for i := range blocks {
+			if base := firstPort + (start+i)%blocks*blockSize; anywhere || base+blockSize <= low || base > high {
+				if ports, err := claimBlock(base); err == nil {
+					return ports, nil
+				}
+			}
 		}
 	}
 	return nil, errors.New("no free ports on the loopback address")
@@ -43,20 +51,27 @@ func claimBlock(base int) (*Ports, error) {
 	if err != nil {
 		return nil, err
 	}
+	p := &Ports{[]io.Closer{guard}, base}
 	for port := base + 1; port < base+blockSize; port++ {
-		if err := checkFree(loopback(port)); err != nil {
-			guard.Close()
+		reservation, err := reserve(port)
+		if err != nil {
+			p.Release()
 			return nil, err
 		}
+		p.held = append(p.held, reservation)
 	}
-	return &Ports{guard, base}, nil
+	return p, nil
 }
 
 // Address returns the i-th address of the block, from 0 to 3.
 func (p *Ports) Address(i int) string { return loopback(p.base + 1 + i) }
 
 // Release gives the block up.
-func (p *Ports) Release() { p.guard.Close() }
+func (p *Ports) Release() {
+	for _, socket := range p.held {
+		socket.Close()
+	}
+}
 
 // checkFree dials rather than listens. A listener opened for a moment can be
 // caught by another goroutine's fork, and stay open until that child execs.
