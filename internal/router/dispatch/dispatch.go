@@ -1,10 +1,9 @@
 // Package dispatch takes a router's requests to the leaders of their partitions,
 // through splits, moves and failovers, and says truthfully what became of each.
 //
-// A request stays on its caller's goroutine from start to finish ([Table.Do]). In calm it
-// makes one try: a lookup in the table's routes, a place in the outbox of the leader's
-// node, a wait on a reused channel. When no leader is known it waits in its partition's
-// hold instead, which finds the leader with probes and then lets the backlog go.
+// In calm a request makes one try ([Table.Send]): a lookup in the table's routes, a place in the
+// outbox of the leader's node, and a call back. One that needs more tries gets a goroutine. When
+// no leader is known it waits in its partition's hold, which finds the leader with probes and then lets the backlog go.
 //
 // The decisions are small types with no I/O: outcome (what the client may be told),
 // routes (whom to believe), backlog (who waits, and in what order) and silence

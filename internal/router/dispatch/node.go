@@ -167,22 +167,35 @@ func (n *node) pack(s *conn, ids []uint64) *wire.RequestBatch {
 }
 
 func (n *node) deliver(s *conn, replies []*wire.Reply) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.conn != s {
-		return
-	}
-	s.heard = true
-	if n.shunned.Load() {
-		n.shunned.Store(false)
-		slog.Info("node answers again", "node", n.address)
-	}
+	n.hear(s)
 	for _, reply := range replies {
-		if c := s.pending[reply.Id]; c != nil {
-			delete(s.pending, reply.Id)
+		switch c := n.claim(s, reply.Id); {
+		case c == nil:
+		case c.unattended:
+			c.table.resume(c, reply)
+		default:
 			c.done <- reply
 		}
 	}
+}
+
+func (n *node) hear(s *conn) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	s.heard = true
+	if n.conn == s && n.shunned.Load() {
+		n.shunned.Store(false)
+		slog.Info("node answers again", "node", n.address)
+	}
+}
+
+// claim ends a call's loan to the stream, unless it has been recalled.
+func (n *node) claim(s *conn, id uint64) *call {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	c := s.pending[id]
+	delete(s.pending, id)
+	return c
 }
 
 // look runs on each beat of a stream in use, and once more when it has been idle for long.
@@ -226,10 +239,14 @@ func (n *node) look(s *conn) {
 // recall ends a try that has had no answer.
 func (s *conn) recall(id uint64, c *call) {
 	delete(s.pending, id)
+	reply := unsent
 	if c.sent {
-		c.done <- unanswered
+		reply = unanswered
+	}
+	if c.unattended {
+		go c.table.resume(c, reply) // which takes the table's lock, and that comes before the node's
 	} else {
-		c.done <- unsent
+		c.done <- reply
 	}
 }
 

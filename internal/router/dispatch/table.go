@@ -55,16 +55,21 @@ func (t *Table) Dropped() bool {
 	return t.dropped
 }
 
-// A call is one request on its way. Its caller's goroutine drives it, and for each try
-// lends it to a connection or a hold, which ends the loan by sending on done, once.
+// A call is one request on its way. For each try it is lent to a connection or a hold, which ends the loan
+// by sending on done, once. But no goroutine waits for the first try: see [Table.Send].
 type call struct {
 	table    *Table // nil for a probe
 	req      *wire.Request
 	began    time.Time
 	deadline time.Time
-	done     chan *wire.Reply // from a hold, nil means "go now"
-	sent     bool             // on loan to a connection: the bytes may have left
-	joined   []*call          // on loan to a hold: the copies that share this try
+	weight   int64
+	answer   func(*wire.Reply)
+
+	done       chan *wire.Reply // from a hold, nil means "go now"
+	to         target           // of the latest try
+	unattended bool             // on loan to a connection, which must end the loan with Table.resume
+	sent       bool             // on loan to a connection: the bytes may have left
+	joined     []*call          // on loan to a hold: the copies that share this try
 }
 
 // Shed returns a refusal if the key's leader has said that it would refuse this
@@ -77,33 +82,67 @@ func (t *Table) Shed(hash uint64, write bool) *wire.Reply {
 	return hotKey
 }
 
-// Do returns the answer to a request by the deadline: DONE, REFUSED, NO_TABLE or,
-// for a write, UNKNOWN. The caller gives the request away, bytes and all, and
-// must not change the reply. A write must have a request ID.
-func (t *Table) Do(req *wire.Request, deadline time.Time) *wire.Reply {
+// Send returns at once, and calls answer once, by the deadline, with DONE, REFUSED, NO_TABLE or, for a
+// write, UNKNOWN. The caller gives the request away, bytes and all, and must not change the reply.
+// A write must have a request ID.
+//
+// As a rule the first try settles a request, which then needs no goroutine: answer runs on the one
+// that reads the node's replies, and must not hold that up.
+func (t *Table) Send(req *wire.Request, deadline time.Time, answer func(*wire.Reply)) {
 	deadline = deadline.Add(-beat) // which is how late it may be noticed
 	req.Table = t.id
 	t.shedder.Stamp(t.now(), req)
 	weight := weigh(req)
 	if !t.capacity.enter(weight, req.Heat) {
 		t.metrics.overCapacity.Inc()
-		return busy
+		answer(busy)
+		return
 	}
-	defer t.capacity.leave(weight)
 	c := t.calls.Get().(*call)
-	defer t.calls.Put(c)
-	c.table, c.req, c.began, c.deadline = t, req, time.Now(), deadline
-	answer := t.pursue(c)
-	c.table, c.req = nil, nil // or the pool would keep them
-	return answer
+	*c = call{table: t, req: req, began: time.Now(), deadline: deadline, weight: weight, answer: answer, done: c.done}
+	if c.unattended = deadline.Sub(c.began) > lastTry && t.aim(c) == nil; !c.unattended {
+		go t.pursue(c, nil)
+	} else if failure := c.to.leader.enqueue(c); failure != nil {
+		t.resume(c, failure)
+	}
 }
 
-// pursue makes tries until one settles the call, or its time is up.
-func (t *Table) pursue(c *call) *wire.Reply {
+// Do is Send for a caller that waits.
+func (t *Table) Do(req *wire.Request, deadline time.Time) *wire.Reply {
+	answer := make(chan *wire.Reply, 1)
+	t.Send(req, deadline, func(reply *wire.Reply) { answer <- reply })
+	return <-answer
+}
+
+// resume takes the end of a call's first try.
+func (t *Table) resume(c *call, reply *wire.Reply) {
+	c.unattended = false
+	if t.tried(c, c.began, reply); astray(reply) {
+		go t.pursue(c, reply)
+	} else {
+		t.finish(c, reply)
+	}
+}
+
+func (t *Table) finish(c *call, reply *wire.Reply) {
+	answer := c.answer
+	t.capacity.leave(c.weight)
+	*c = call{done: c.done} // or the pool would keep the request
+	t.calls.Put(c)
+	answer(reply)
+}
+
+// pursue drives a call that its first try, if it had one, didn't settle.
+func (t *Table) pursue(c *call, first *wire.Reply) { t.finish(c, t.settle(c, first)) }
+
+// settle makes tries until one settles the call, or its time is up.
+func (t *Table) settle(c *call, reply *wire.Reply) *wire.Reply {
 	o := outcome{write: c.req.Kind == wire.Request_WRITE}
 	outbid := false
-	for time.Until(c.deadline) > lastTry {
-		reply := t.try(c)
+	for ; reply != nil || time.Until(c.deadline) > lastTry; reply = nil {
+		if reply == nil {
+			reply = t.try(c)
+		}
 		answer, pause := o.after(reply)
 		if answer != nil {
 			return answer
@@ -132,22 +171,39 @@ func (t *Table) try(c *call) *wire.Reply {
 
 // tryLeader sends the call to its partition's leader, if one is known.
 func (t *Table) tryLeader(c *call) (reply *wire.Reply, tried bool) {
-	to, dropped := t.locate(c.req.Hash)
-	if dropped {
-		return noTable, true
+	if failure := t.aim(c); failure != nil {
+		return failure, failure == noTable
 	}
-	if to.leader == nil {
-		return unsent, false
+	began := time.Now()
+	reply = c.to.leader.exchange(c)
+	t.tried(c, began, reply)
+	return reply, true
+}
+
+// aim addresses a call's next try to its partition's leader, or says why it can't.
+func (t *Table) aim(c *call) (failure *wire.Reply) {
+	var dropped bool
+	switch c.to, dropped = t.locate(c.req.Hash); {
+	case dropped:
+		return noTable
+	case c.to.leader == nil:
+		return unsent
 	}
-	c.req.Generation = to.route.Desc.Generation
-	reply = to.leader.timedExchange(c)
+	c.req.Generation = c.to.route.Desc.Generation
+	return nil
+}
+
+// tried learns from the end of a try.
+func (t *Table) tried(c *call, began time.Time, reply *wire.Reply) {
+	if timing := reply.Timing; timing != nil { // what the node doesn't account for is put down to the network
+		timing.Network = int64(time.Since(began) - timing.Total())
+	}
 	t.heed(reply)
 	if astray(reply) {
 		t.mu.Lock()
-		t.routes.disown(c.req.Hash, to)
+		t.routes.disown(c.req.Hash, c.to)
 		t.mu.Unlock()
 	}
-	return reply, true
 }
 
 func (t *Table) locate(hash uint64) (to target, dropped bool) {
