@@ -24,6 +24,8 @@ const (
 	timeout = 4 * time.Second
 	// shunAfter is how long routers go on sending to a node that is paused.
 	shunAfter = 200 * time.Millisecond
+	// retryWait is how long a client that retries waits after a refusal.
+	retryWait = 2 * time.Millisecond
 	// drain is how long a run goes on after its traffic, so that everything ends.
 	drain = 60 * time.Second
 )
@@ -160,27 +162,37 @@ func (c *cluster) arrive(o *Outcome) {
 	r, now := c.routers[c.random.IntN(len(c.routers))], c.now+time.Hour
 	if r.shedder.Shed(now, table, o.Hash, o.Write) {
 		o.Shed, o.Decided = true, c.now
+		c.refused(o)
 		return
 	}
+	o.Shed = false
 	req := &wire.Request{Table: table, Hash: o.Hash, Units: 1}
 	if o.Write {
 		req.Kind, req.Units = wire.Request_WRITE, o.Units
 	}
 	r.shedder.Stamp(now, req)
-	c.route(&call{outcome: o, request: req, router: r})
+	c.route(&call{outcome: o, request: req, router: r, began: c.now})
+}
+
+// refused has a hot key's client try again, if it has attempts left.
+func (c *cluster) refused(o *Outcome) {
+	if o.Class == Hot && o.Retries < c.Traffic.Retries {
+		o.Retries++
+		c.at(c.now+retryWait, func() { c.arrive(o) })
+	}
 }
 
 // route sends a request to its leader, or holds it while there is none.
 func (c *cluster) route(call *call) {
 	g, _ := c.routes.Get(call.outcome.Hash)
 	switch {
-	case c.now > call.outcome.At+timeout:
+	case c.now > call.began+timeout:
 		call.outcome.Decided = c.now
 	case g.leader.down, g.leader.paused && !c.Trusting && c.now > g.leader.pausedAt+shunAfter:
 		c.at(c.now+20*time.Millisecond, func() { c.route(call) })
 	default:
 		n := g.leader
-		call.request.WaitedMs = uint32((c.now - call.outcome.At).Milliseconds())
+		call.request.WaitedMs = uint32((c.now - call.began).Milliseconds())
 		c.at(c.now+c.Delay, func() { n.do(func() { n.admit(call) }) })
 	}
 }

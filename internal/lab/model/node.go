@@ -40,6 +40,7 @@ type call struct {
 	outcome *Outcome
 	request *wire.Request
 	router  *router
+	began   time.Duration // at its router
 	arrived time.Duration
 	table   *admission.Table
 	ticket  admission.Ticket
@@ -121,13 +122,15 @@ func (n *node) Resolve(tk *admission.Ticket, d admission.Decision) {
 	case d.Verdict == admission.Admitted && tk.Units < o.Units: // a read finds the size of its item
 		n.Resolve(tk, call.table.Reprice(n.clock(), tk, o.Units))
 	default:
-		o.Admitted, o.Decided, o.Waited = d.Verdict == admission.Admitted, c.now, c.now-call.arrived
+		o.Admitted, o.Decided, o.Waited = d.Verdict == admission.Admitted, c.now, max(o.Waited, c.now-call.arrived)
 		c.reply(n, call.router)
 		if g, _ := c.routes.Get(o.Hash); c.LogDebts && o.Admitted && o.Write {
 			g.debt = tk.Debt
 		}
 		if o.Admitted {
 			c.at(c.now+service, func() { n.do(func() { call.table.Finish(n.clock(), tk, o.Units) }) })
+		} else {
+			c.refused(o)
 		}
 	}
 }

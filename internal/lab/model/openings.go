@@ -73,3 +73,47 @@ func Openings() []Opening {
 		vary("bursts of 8, in one step", small, func(s *Scenario) { s.Traffic.BurstShare, s.Traffic.Ramp = 1, 0 }),
 	}
 }
+
+// Presets are the openings of "heatsink bench tournament", with the same rates, sizes and tables.
+func Presets() []Opening {
+	preset := func(name string, changes ...func(*Scenario)) Opening {
+		s := Tournament()
+		s.ReadBudget, s.WriteBudget, s.Reshape = 6160, 3840, true
+		t := &s.Traffic
+		t.Duration, t.Cold, t.Crowd, t.Hot, t.SteadyKeys, t.Beside = 20*time.Second, 1818, 4480, 4480, 18, true
+		t.ColdUnits, t.CheapReads = []uint32{1, 1, 1, 1, 1, 1, 1, 1, 2, 6}, true
+		for _, change := range changes {
+			change(&s)
+		}
+		return Opening{name, s}
+	}
+	pack := func(partitions float64) func(*Scenario) {
+		return func(s *Scenario) { s.Traffic.Packing = partitions / float64(s.Partitions) }
+	}
+	size := func(units uint32) func(*Scenario) { return func(s *Scenario) { s.Traffic.HotUnits = units } }
+	fixed := func(s *Scenario) { s.Reshape = false }
+	twice := func(s *Scenario) { s.Traffic.Cold, s.Traffic.Crowd, s.Traffic.Hot = 5480, 820, 13020 }
+	small := func(s *Scenario) {
+		s.ReadBudget, s.WriteBudget, s.Partitions = 616, 384, 4
+		t := &s.Traffic
+		t.Cold, t.Crowd, t.Hot, t.Skew, t.BurstShare, t.SteadyKeys = 558, 82, 1302, 0, 1, 0
+	}
+	return []Opening{
+		preset("packed", pack(4)),
+		preset("twice", twice),
+		preset("retries", twice, func(s *Scenario) { s.Traffic.Retries = 9 }),
+		preset("warm", pack(4), func(s *Scenario) { s.Traffic.WarmShare = 0.1 }),
+		preset("warm, fixed", pack(2), fixed, func(s *Scenario) { s.Traffic.WarmShare = 0.1 }),
+		preset("fixed", pack(4), fixed),
+		preset("slow, fixed", pack(4), fixed, func(s *Scenario) { s.Traffic.Ramp, s.Traffic.Duration = 12*time.Second, 30*time.Second }),
+		preset("small-table", small),
+		preset("large-items", size(32)),
+		preset("large-items, packed", size(32), pack(4)),
+		preset("300 KB", size(293)),
+		preset("300 KB, packed", size(293), pack(4)),
+		preset("sudden", twice, func(s *Scenario) { s.Routers, s.Traffic.Ramp = 200, 0 }),
+		preset("sudden, packed", pack(4), func(s *Scenario) { s.Routers, s.Traffic.Ramp = 200, 0 }),
+		preset("changing", twice, func(s *Scenario) { s.Traffic.Churn = 3 * time.Second }),
+		preset("one partition", pack(1), fixed),
+	}
+}

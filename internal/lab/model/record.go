@@ -14,7 +14,8 @@ type Outcome struct {
 	Admitted bool
 	Shed     bool          // refused by a router
 	Decided  time.Duration // when
-	Waited   time.Duration // at the leader
+	Waited   time.Duration // at the leader, by the attempt that waited longest
+	Retries  int
 }
 
 // A Record is all that happened in a run.

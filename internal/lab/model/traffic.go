@@ -22,7 +22,7 @@ type Class uint8
 const (
 	Cold   Class = iota // a player who sends one request at a time
 	Burst               // a player who sends several requests in a row
-	Steady              // a key that always sends 2, 5 or 10 a second
+	Steady              // a key that always sends 2, 5 or 10 a second, beside the hot keys if Beside is set
 	Hot
 )
 
@@ -35,17 +35,23 @@ type Traffic struct {
 	BurstShare float64 // of that
 	BurstSize  int     // requests, 10 ms apart
 	Returning  float64 // the share of those players' visits that are by one who has come before
+	Crowd      float64 // more cold players, who leave as the surge builds
 	SteadyKeys int
+	Beside     bool     // the steady keys lie where the hot ones are packed
 	ColdUnits  []uint32 // a bystander's item costs one of these; by default 1
+	CheapReads bool     // a read costs a quarter of its item's units, as on a real table
 
 	SurgeAt, Ramp time.Duration
 	SurgeFor      time.Duration // zero: to the end
 	Hot           float64
 	HotKeys       int
-	Skew          float64 // Zipf's exponent; zero for equal heat
-	Packing       float64 // hot keys lie in this share of the hash space; zero for all of it
-	HotUnits      uint32  // by default 1
-	Warm          float64 // requests a second to each hot key before the surge
+	Skew          float64       // Zipf's exponent; zero for equal heat
+	Packing       float64       // hot keys lie in this share of the hash space; zero for all of it
+	HotUnits      uint32        // by default 1
+	Warm          float64       // requests a second to each hot key before the surge
+	WarmShare     float64       // or this share of what each will get
+	Churn         time.Duration // each hot key gives way to a new one this often; zero for never
+	Retries       int           // further attempts at a hot key's request that is refused
 }
 
 // A Request is one arrival.
@@ -68,8 +74,17 @@ func (t Traffic) Arrivals(seed uint64) []Request {
 			g.add(at+time.Duration(i)*10*time.Millisecond, hash, Burst)
 		}
 	})
+	g.players = nil
+	g.poisson(t.Crowd, 0, t.SurgeAt+t.Ramp, func(at time.Duration) {
+		if !g.surging(at) {
+			g.add(at, g.player(at), Cold)
+		}
+	})
 	for i := range t.SteadyKeys {
 		hash := g.random.Uint64()
+		if t.Beside {
+			hash = t.pack(hash)
+		}
 		g.poisson([]float64{2, 5, 10}[i%3], 0, t.Duration, func(at time.Duration) { g.add(at, hash, Steady) })
 	}
 	g.surge()
@@ -96,23 +111,47 @@ func (g *generator) player(at time.Duration) uint64 {
 func (g *generator) surge() {
 	hashes, weights, sum := make([]uint64, g.HotKeys), make([]float64, g.HotKeys), 0.0
 	for i := range hashes {
-		hashes[i] = g.random.Uint64()
-		if g.Packing > 0 {
-			hashes[i] = 1<<63 + uint64(float64(hashes[i])*min(g.Packing, 0.5))
-		}
+		hashes[i] = g.pack(g.random.Uint64())
 		sum += math.Pow(float64(i+1), -g.Skew)
 		weights[i] = sum
 	}
 	g.poisson(g.Warm*float64(g.HotKeys), 0, g.SurgeAt, func(at time.Duration) { g.add(at, hashes[g.random.IntN(len(hashes))], Hot) })
+	draw := func(at time.Duration) uint64 {
+		rank := sort.SearchFloat64s(weights, g.random.Float64()*sum)
+		if g.Churn == 0 {
+			return hashes[rank]
+		}
+		era := (at + g.Churn*time.Duration(rank)/time.Duration(len(hashes))) / g.Churn
+		return g.pack(rand.NewPCG(hashes[rank], uint64(era)).Uint64())
+	}
+	g.poisson(g.WarmShare*g.Hot, 0, g.Duration, func(at time.Duration) { g.add(at, draw(at), Hot) })
 	end := g.Duration
 	if g.SurgeFor > 0 {
 		end = g.SurgeAt + g.SurgeFor
 	}
-	g.poisson(g.Hot, g.SurgeAt, end, func(at time.Duration) {
-		if g.random.Float64()*float64(g.Ramp) <= float64(at-g.SurgeAt) {
-			g.add(at, hashes[sort.SearchFloat64s(weights, g.random.Float64()*sum)], Hot)
+	g.poisson(g.Hot*(1-g.WarmShare), g.SurgeAt, end, func(at time.Duration) {
+		if g.surging(at) {
+			g.add(at, draw(at), Hot)
 		}
 	})
+}
+
+// surging draws whether a request belongs to the surge, as more and more do along its ramp.
+func (g *generator) surging(at time.Duration) bool {
+	return g.random.Float64()*float64(g.Ramp) <= float64(at-g.SurgeAt)
+}
+
+// pack moves a hash to where the hot keys lie.
+func (t Traffic) pack(hash uint64) uint64 {
+	if t.Packing == 0 {
+		return hash
+	}
+	return 1<<63 + uint64(float64(hash)*min(t.Packing, 0.5))
+}
+
+// Heated reports whether a hash lies among the hot keys.
+func (t Traffic) Heated(hash uint64) bool {
+	return t.Packing == 0 || t.pack(0) <= hash && hash <= t.pack(math.MaxUint64)
 }
 
 func (g *generator) poisson(rate float64, from, to time.Duration, arrive func(time.Duration)) {
@@ -129,6 +168,9 @@ func (g *generator) add(at time.Duration, hash uint64, class Class) {
 		r.Units = max(1, g.HotUnits)
 	} else if len(g.ColdUnits) > 0 {
 		r.Units = g.ColdUnits[hash%uint64(len(g.ColdUnits))]
+	}
+	if g.CheapReads && !r.Write {
+		r.Units = (r.Units + 3) / 4
 	}
 	g.requests = append(g.requests, r)
 }
