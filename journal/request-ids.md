@@ -54,9 +54,22 @@ succeed after the client has been told that nothing happened.
 Records expire by the partition's clock: the time that its leaders have measured, carried in the log. It stops while there
 is no leader, and a new one goes on from the last entry, so it only ever errs toward remembering.
 
-A retry might be proposed in time and applied after its record has gone. So records are kept for 11 minutes, and a
-proposal that the clock has passed by one minute can't apply. We first wrote "by more than one minute". A test that
-retried at exactly ten minutes and applied at exactly eleven then counted twice.
+**That was not enough.** A write is dated when it is proposed. If an outage kept it from committing for 11 minutes, the leader's clock ran on,
+and the next entry dropped its record just after it took effect. On real processes 16 of 48 counters ended at 2. A shorter outage
+shortened the ten minutes by as much. We had guarded only against the reverse, a retry applied long after its date, and that can't
+do harm: dates never go back in a log, so no entry before it is dated later.
+
+| option | verdict |
+|---|---|
+| Date the record when it applies | Replicas apply at different times, and must hold the same bytes. Reasoned |
+| Let a write that commits too late apply as nothing | A replica can't tell when an entry committed, and a new leader commits old entries before any of its own. Reasoned |
+| Drop a volume in two steps, the second proposed 10 minutes after the first has applied | Right, but it leaves the clock meaning two things. Reasoned |
+| The clock is never more than a minute past the last applied entry | One rule, but an idle partition must then log an entry a minute to move it, and idle partitions are promised to be silent. Reasoned |
+| **The clock stops 30 s past the date of the oldest entry that waits, or after 30 s without a majority** | Built ([`clock.go`](../internal/node/replica/clock.go)) |
+
+Since it is the dates in the log that stop, the rule holds for whoever commits them: the same leader, the next one, or a restarted one. Pieces of a split
+copy the clock, and wall clocks play no part. Records are kept for 11 minutes, which leaves 30 s for clocks that differ in rate.
+`TestAnIDLastsFromWhenItsWriteTakesEffect` has five outages, each of 9 minutes and of an hour. Every one of the hour-long ones counted twice before.
 
 ## UUIDv7
 

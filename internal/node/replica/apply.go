@@ -27,7 +27,7 @@ func (r *Replica) apply(now time.Duration, entries []*raftpb.Entry) {
 			}
 		case own && !r.lead.established:
 			r.lead.established = true
-			r.lead.clockOrigin = now - time.Duration(r.state.ClockMs)*time.Millisecond
+			r.lead.clock = partitionClock{reading: r.loggedClock(), at: now}
 		}
 		if r.removal != nil {
 			return

@@ -69,6 +69,7 @@ func (r *Replica) followUp(now time.Duration) {
 		r.search.due = 0
 		r.finishVetting()
 		r.scheduleInspection(now)
+		r.lead.clock.observe(now, r.loggedClock(), r.state.Applied < r.lead.proposed || r.Stranded())
 		return
 	}
 	// Checked after every message, since a dead node's last ones can follow the news of its death.

@@ -33,7 +33,7 @@ type leaderState struct {
 	followers []*follower
 	// A leader is established once an entry of its term has applied, and so all earlier ones.
 	established bool
-	clockOrigin time.Duration // when the partition's clock would have read zero
+	clock       partitionClock
 
 	due, interval time.Duration // of the next inspection
 	proposed      uint64        // the index of the newest entry, which may not have reached the log yet
@@ -285,7 +285,11 @@ func (r *Replica) caughtUp(f *follower) bool {
 // Clock returns the partition's clock in milliseconds. It runs only under an established
 // leader, from where the log left it, so it may lag real time but never gains on it.
 func (r *Replica) Clock(now time.Duration) uint64 {
-	return uint64((now - r.lead.clockOrigin).Milliseconds())
+	return uint64(r.lead.clock.read(now).Milliseconds())
+}
+
+func (r *Replica) loggedClock() time.Duration {
+	return time.Duration(r.state.ClockMs) * time.Millisecond
 }
 
 // Propose appends commands to the log of a leader that is Serving. If it returns false they will never apply.
