@@ -113,7 +113,7 @@ func TestTheMostEndangeredAreRebuiltFirst(t *testing.T) {
 	check(t, workload.Until(ctx, func() error {       // or it would wait for the dead one
 		waiting, err := full.Metric(ctx, "heatsink_node_replicas_waiting")
 		if waiting > 0 {
-			return errors.New("its replicas have not been vetted")
+			return errors.New("its replicas have not recovered")
 		}
 		return err
 	}))

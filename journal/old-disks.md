@@ -20,7 +20,7 @@ We built the second; the first was only reasoned about. It drops the stamps, the
 and the verdict. The rollback path also becomes the path of *every* restart, so it can't rot. And an
 old copy catches up from where it is, where the first plan would have copied 225 GB again.
 
-The argument is above the type, in `internal/node/replica/vetting.go`.
+The argument is above the type, in `internal/node/replica/recovery.go`.
 
 ## What the floor didn't cover
 

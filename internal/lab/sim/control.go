@@ -137,7 +137,7 @@ func (c *control) takeReport(m *machine) {
 	}
 }
 
-// collect shows a replica that has lost its group the newest descriptor: it may have been removed, or need it to be vetted.
+// collect shows a replica that has lost its group the newest descriptor: it may have been removed, or need it to recover.
 func (c *control) collect(m *machine, desc *wire.Descriptor) {
 	if route, ok := c.table(desc.Table).routes.Get(desc.First); ok && route.Desc.Id == desc.Id {
 		c.order(m.address, &wire.AdminOp{Table: desc.Table, Kind: &wire.AdminOp_Collect{Collect: route.Desc}}, ignore)

@@ -191,9 +191,9 @@ func describeMessage(m *wire.PeerMessage) string {
 		return text + fmt.Sprintf("%v term %d at %d/%d +%d commit %d reject %v",
 			raftpb.MessageType(r.Type), r.Term, r.LogTerm, r.Index, len(r.Entries), r.Commit, r.Reject)
 	}
-	if t := m.GetTestimony(); t != nil {
-		return text + fmt.Sprintf("Testimony term %d last %d/%d leading %v match %d/%d %s",
+	if t := m.GetRecoveryResponse(); t != nil {
+		return text + fmt.Sprintf("RecoveryResponse term %d last %d/%d leading %v match %d/%d %s",
 			t.Term, t.LastTerm, t.LastIndex, t.Leading, t.MatchTerm, t.MatchIndex, describe(t.Desc))
 	}
-	return text + "Inquiry"
+	return text + "RecoveryRequest"
 }

@@ -8,7 +8,7 @@
 //
 // Any disk may be an old copy of itself, so a replica that was not conceived in this
 // run of its node takes no part until the other voters have told it what it may
-// have forgotten (vetting.go).
+// have forgotten (recovery.go).
 //
 // # Terms
 //
@@ -20,8 +20,8 @@
 //   - A follower grants its leader a lease for as long as its node has promised not to give the leader's
 //     node up for dead. Only the minting of tokens relies on that. A leader that doubts a
 //     follower stops counting on it until it has answered again.
-//   - An inquiry asks a replica what it knows of the group, and a testimony answers. The voters
-//     that a restarted replica must hear from are its witnesses, and the best of their logs is its floor.
+//   - A recovery request asks a replica what it knows of the group (ask.go). The best log
+//     in the responses is the floor of a replica that is recovering.
 //   - A stranger is a replica that has written to this one, and that its descriptor doesn't name.
 //   - A tombstone is what a removed replica leaves, and its proof is the descriptor that removed it.
 //     A store keeps one for each partition that has left it, until the table is deleted. None can

@@ -67,7 +67,7 @@ func (r *Replica) followUp(now time.Duration) {
 	}
 	if r.lead != nil {
 		r.search.due = 0
-		r.finishVetting()
+		r.endRecovery()
 		r.scheduleInspection(now)
 		r.lead.clock.observe(now, r.loggedClock(), r.state.Applied < r.lead.proposed || r.Stranded())
 		return
@@ -79,13 +79,13 @@ func (r *Replica) followUp(now time.Duration) {
 	if r.leader != 0 && r.contact(r.leader) == nil { // it has been removed
 		r.forgetLeader()
 	}
-	if r.leader != 0 && !r.vetted() { // its vetting was reopened, and only a search asks the witnesses again
+	if r.leader != 0 && r.recovery.blocks() { // its recovery was reopened, and only a search asks the voters again
 		r.forgetLeader()
 	}
 	switch {
 	case r.leader != 0:
 		r.search.due = 0
-		r.finishVetting()
+		r.endRecovery()
 	case r.search.due == 0:
 		r.restartSearch(now, r.stagger())
 	}
@@ -104,18 +104,18 @@ func (r *Replica) seekLeader(now time.Duration) {
 	s := &r.search
 	s.due = now + s.retry + time.Duration(r.host.Rand().Int64N(int64(s.retry)))
 	s.retry = min(2*s.retry, lastRetry)
-	r.concludeVetting(now)
+	r.concludeRecovery(now)
 	switch {
 	case len(r.unsynced) > 0: // its last vote is still on its way to the disk
 	case r.mayCampaign():
 		must(r.raft.Campaign())
 	default:
-		r.inquireOfAll()
+		r.askAll()
 	}
 }
 
 func (r *Replica) mayCampaign() bool {
-	return r.vetted() && r.state.GetDesc().Member(r.id).Votes() && !r.log.last.before(r.floor())
+	return !r.recovery.blocks() && r.state.GetDesc().Member(r.id).Votes() && !r.log.last.before(r.recovery.floor(r.Descriptor()))
 }
 
 // considerCandidate reports whether Raft may see a request for a vote.
@@ -132,7 +132,7 @@ func (r *Replica) considerCandidate(now time.Duration, from uint64, m *wire.Raft
 			r.adoptTerm(theirTerm)
 		}
 	}
-	if r.vetting != nil && (!poll && m.Term <= r.vetting.spentTerm || position{m.LogTerm, m.Index}.before(r.floor())) {
+	if !poll && !r.recovery.mayVoteIn(m.Term) || (position{m.LogTerm, m.Index}).before(r.recovery.floor(r.Descriptor())) {
 		return false
 	}
 	switch theirs := (position{m.LogTerm, m.Index}); {
@@ -183,11 +183,11 @@ func (r *Replica) PeerChanged(now time.Duration, was, is Peer) {
 		case m.Replica == r.leader && was.Boot != 0 && was.Boot != is.Boot:
 			r.forgetLeader()
 		case m.Replica == r.leader && was.Boot != 0 && is.Alive:
-			r.inquire(m.Replica) // it may have stepped down, or removed us, unheard
+			r.ask(m.Replica) // it may have stepped down, or removed us, unheard
 		}
 	}
 	// A new group's first connections are no reason to stop waiting for its founder.
-	if r.lead != nil || !is.Alive || !r.vetted() || r.log.last.index != firstIndex {
+	if r.lead != nil || !is.Alive || r.recovery.blocks() || r.log.last.index != firstIndex {
 		r.Reconsider(now)
 	}
 }
@@ -197,7 +197,7 @@ func (r *Replica) Reconsider(now time.Duration) {
 	switch {
 	case r.lead != nil:
 		r.advanceMembership(now)
-	case !r.vetted():
+	case r.recovery.blocks():
 		r.restartSearch(now, 0)
 	case r.leader == 0:
 		r.restartSearch(now, r.stagger())

@@ -15,7 +15,7 @@ const (
 	inspectionInterval = 100 * time.Millisecond
 	longestInspection  = time.Second
 	// A follower whose node is alive but which leaves heartbeats unanswered this long is no
-	// longer counted on. It is waiting to be vetted, or its node is hopelessly behind.
+	// longer counted on. It is recovering, or its node is hopelessly behind.
 	silenceLimit = 3 * time.Second
 	// Writes wait while leadership changes hands, so a transfer that stalls is called off.
 	transferLimit = 300 * time.Millisecond
@@ -85,7 +85,7 @@ func (r *Replica) becomeLeader(now time.Duration) {
 // sleep on in the belief that this replica leads, and never learn even of its own removal.
 func (r *Replica) stepDown() {
 	for _, f := range r.lead.followers {
-		r.inquiries = append(r.inquiries, inquiry{from: f.id})
+		r.askers = append(r.askers, asker{from: f.id})
 	}
 	r.lead = nil
 }

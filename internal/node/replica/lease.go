@@ -126,7 +126,7 @@ func (r *Replica) deferToLeader(from uint64, m *wire.RaftMessage) bool {
 		return false
 	}
 	r.grant.deferredFrom, r.grant.deferred = from, m
-	r.send(leader.Replica, &wire.PeerMessage{Kind: &wire.PeerMessage_Inquiry{Inquiry: &wire.Inquiry{LaterTerm: term}}})
+	r.send(leader.Replica, &wire.PeerMessage{Kind: &wire.PeerMessage_RecoveryRequest{RecoveryRequest: &wire.RecoveryRequest{LaterTerm: term}}})
 	return true
 }
 

@@ -70,11 +70,11 @@ func Find(disk store.Reader, chosen func(table uint64) bool) []Stored {
 	return found
 }
 
-// Load resumes a stored replica. Unless the disk is trusted, it takes no part until it has been vetted.
+// Load resumes a stored replica. Unless the disk is trusted, it takes no part until it has recovered.
 func Load(now time.Duration, host Host, owner Owner, s Stored, trusted bool) *Replica {
 	r := start(host, owner, s.Name, s.record, s.state)
 	if !trusted {
-		r.beginVetting()
+		r.beginRecovery()
 	}
 	r.restartSearch(now, r.stagger())
 	return r
@@ -83,7 +83,7 @@ func Load(now time.Duration, host Host, owner Owner, s Stored, trusted bool) *Re
 // Uninitialized starts a replica of which this store knows only that somebody is writing to it.
 func Uninitialized(now time.Duration, host Host, owner Owner, name Name) *Replica {
 	r := start(host, owner, name, &wire.ReplicaRecord{Replica: name.Replica}, nil)
-	r.beginVetting()
+	r.beginRecovery()
 	r.restartSearch(now, 0)
 	return r
 }
@@ -108,7 +108,7 @@ func Create(now time.Duration, host Host, owner Owner, state *wire.PartitionStat
 	}
 	r := start(host, owner, Name{state.Desc.Table, state.Desc.Id, me.Replica}, record, state)
 	r.saveState(host.Batch())
-	r.beginVetting()
+	r.beginRecovery()
 	r.restartSearch(now, founderGrace)
 	if founder {
 		r.found(now, parent)
@@ -155,7 +155,7 @@ func removes(desc *wire.Descriptor, replica uint64) bool {
 // first: whoever still takes it for the leader asks nobody else, and may have been removed too.
 func (r *Replica) Destroy(tombstone *wire.Tombstone) {
 	for m := range r.Contacts {
-		r.sendTestimony(m.Replica, &wire.Testimony{Desc: tombstone.Proof})
+		r.sendResponse(m.Replica, &wire.RecoveryResponse{Desc: tombstone.Proof})
 	}
 	batch := r.host.Batch()
 	if r.state != nil {

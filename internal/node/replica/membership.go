@@ -105,7 +105,7 @@ func (r *Replica) settleLearner(now time.Duration, learner *wire.Member) {
 		f.lastSeen = now
 	}
 	stuck := now-f.lastSeen > learnerPatience || f.failures.last-f.failures.first > snapshotPatience
-	// One that has restarted would have to be vetted, by the very voter that it may be replacing for being dead.
+	// One that has restarted would have to hear from the very voter that it may be replacing for being dead.
 	restarted := peer.Alive && peer.Boot != learner.Boot
 	next := successor(r.state.Desc)
 	switch {
@@ -167,7 +167,7 @@ func (r *Replica) applyMembership(now time.Duration, e *raftpb.Entry) {
 	}
 	for _, m := range r.state.Desc.Members {
 		if r.lead != nil && next.Member(m.Replica) == nil { // it will get no more entries, not even this one's commit
-			r.sendTestimony(m.Replica, &wire.Testimony{Desc: next})
+			r.sendResponse(m.Replica, &wire.RecoveryResponse{Desc: next})
 		}
 	}
 	r.state.Desc = next

@@ -15,7 +15,7 @@ const maxStrangers = 8
 func (r *Replica) Receive(now time.Duration, from *wire.Identity, m *wire.PeerMessage) {
 	desc := r.Descriptor()
 	if removes(desc, m.From) {
-		if t := m.GetTestimony(); t != nil {
+		if t := m.GetRecoveryResponse(); t != nil {
 			r.Prove(t.Desc)
 			return
 		}
@@ -26,10 +26,10 @@ func (r *Replica) Receive(now time.Duration, from *wire.Identity, m *wire.PeerMe
 	switch kind := m.Kind.(type) {
 	case *wire.PeerMessage_Raft:
 		r.receiveRaft(now, m.From, kind.Raft)
-	case *wire.PeerMessage_Inquiry:
-		r.receiveInquiry(now, m.From, kind.Inquiry)
-	case *wire.PeerMessage_Testimony:
-		r.receiveTestimony(now, m.From, kind.Testimony)
+	case *wire.PeerMessage_RecoveryRequest:
+		r.receiveRequest(now, m.From, kind.RecoveryRequest)
+	case *wire.PeerMessage_RecoveryResponse:
+		r.receiveResponse(now, m.From, kind.RecoveryResponse)
 	}
 }
 
@@ -37,7 +37,7 @@ func (r *Replica) Receive(now time.Duration, from *wire.Identity, m *wire.PeerMe
 // removed, and asks for the proof: only that can say whether it holds a split that it has to apply first.
 func (r *Replica) Supplanted(from *wire.Identity, m *wire.PeerMessage) {
 	r.meet(m.From, from)
-	r.inquire(m.From)
+	r.ask(m.From)
 }
 
 // meet notes where to answer a replica that the descriptor doesn't name.
@@ -75,16 +75,16 @@ func (r *Replica) contact(replica uint64) *wire.Member {
 func RemovalNotice(from *wire.Identity, m *wire.PeerMessage, proof *wire.Descriptor) *wire.PeerMessage {
 	return &wire.PeerMessage{
 		Table: m.Table, Partition: m.Partition, From: m.To, To: m.From, ToStore: from.Store,
-		Kind: &wire.PeerMessage_Testimony{Testimony: &wire.Testimony{Nonce: m.GetInquiry().GetNonce(), Desc: proof}},
+		Kind: &wire.PeerMessage_RecoveryResponse{RecoveryResponse: &wire.RecoveryResponse{Nonce: m.GetRecoveryRequest().GetNonce(), Desc: proof}},
 	}
 }
 
 func (r *Replica) receiveRaft(now time.Duration, from uint64, m *wire.RaftMessage) {
-	if r.vetting != nil && r.vetting.testimonies[from] == nil {
-		r.inquire(from) // it may be a member that this replica has forgotten, and know of others
+	if !r.recovery.heeds(from) {
+		r.ask(from) // it may be a member that this replica has forgotten, and know of others
 		return
 	}
-	if !r.vetted() || r.deferToLeader(from, m) {
+	if r.recovery.blocks() || r.deferToLeader(from, m) {
 		return
 	}
 	switch raftpb.MessageType(m.Type) {
@@ -102,7 +102,7 @@ func (r *Replica) receiveRaft(now time.Duration, from uint64, m *wire.RaftMessag
 		}
 	case raftpb.MsgTimeoutNow:
 		if !r.mayCampaign() || !r.host.MayLead() {
-			r.inquire(from) // the leader takes this for a no, and serves on at once
+			r.ask(from) // the leader takes this for a no, and serves on at once
 			return
 		}
 	case raftpb.MsgTransferLeader:

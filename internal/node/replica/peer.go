@@ -22,8 +22,9 @@ type Peer struct {
 
 func (p Peer) known() bool { return p.Address != "" }
 
-// A Neighbourhood answers a replica's questions about other nodes.
+// A Neighbourhood answers a replica's questions about nodes.
 type Neighbourhood interface {
+	Self() *wire.Identity
 	Peer(address string) Peer
 	// Lease returns until when the peer is sure not to give this node up for dead,
 	// and the Epoch for which that holds.
@@ -39,16 +40,6 @@ func (r *Replica) alive(m *wire.Member) bool {
 	}
 	p := r.host.Peer(m.Address)
 	return p.Alive && p.Store == m.Store
-}
-
-// gone reports whether the member's store will never speak again.
-func (r *Replica) gone(m *wire.Member) bool {
-	if m.Replica == r.id {
-		return false
-	}
-	self := r.host.Self()
-	p := r.host.Peer(m.Address)
-	return p.Store != 0 && p.Store != m.Store || m.Address == self.Address || r.host.Lost(m.Store)
 }
 
 // Majority returns the highest value that a majority of the voters has reached.

@@ -27,7 +27,6 @@ const (
 // A Host is what the replicas of one shard share.
 type Host interface {
 	Neighbourhood
-	Self() *wire.Identity
 	Rand() *rand.Rand
 	// MayLead is false while the node is stopping, or otherwise unfit.
 	MayLead() bool
@@ -74,13 +73,13 @@ type Replica struct {
 
 	term, leader, commit uint64 // as of the last Flush
 
-	vetting *vetting     // nil once nothing that it may have forgotten can matter
-	grant   grant        // to the leader that it follows
-	search  search       // for a leader, while none is known
-	lead    *leaderState // nil unless it leads
+	recovery *recovery    // nil once nothing that it may have forgotten can matter
+	grant    grant        // to the leader that it follows
+	search   search       // for a leader, while none is known
+	lead     *leaderState // nil unless it leads
 
 	unsynced  []unsynced
-	inquiries []inquiry      // to answer at the next Flush
+	askers    []asker        // to answer at the next Flush
 	strangers []*wire.Member // replicas that wrote to it and that its descriptor doesn't name
 	incoming  *incoming      // the snapshot being installed
 	removal   *wire.Tombstone
@@ -145,8 +144,8 @@ func (r *Replica) Descriptor() *wire.Descriptor {
 	if r.state == nil {
 		desc = r.log.record.Heard
 	}
-	if r.vetting != nil {
-		return newer(desc, r.vetting.heard)
+	if r.recovery != nil {
+		return newer(desc, r.recovery.heard)
 	}
 	return desc
 }
@@ -181,7 +180,7 @@ func (r *Replica) Flush(now time.Duration) (more bool) {
 	if r.removal != nil {
 		return false
 	}
-	r.testify()
+	r.respond()
 	r.followUp(now)
 	return r.raft.HasReady()
 }

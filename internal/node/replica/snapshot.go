@@ -66,7 +66,7 @@ func (r *Replica) SnapshotSent(now time.Duration, h *wire.SnapshotHeader, ok boo
 // WantsSnapshot returns why the snapshot can't be taken, or nil. The caller must Flush in either case.
 func (r *Replica) WantsSnapshot(h *wire.SnapshotHeader) error {
 	switch {
-	case !r.vetted():
+	case r.recovery.blocks():
 		return errors.New("the replica has yet to rule out that its disk is an old copy")
 	case h.Term < r.term:
 		return errors.New("the sender no longer leads")

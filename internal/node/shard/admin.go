@@ -34,7 +34,7 @@ func (s *Shard) Admin(now time.Duration, op *wire.AdminOp, done func(*wire.Admin
 		s.host.afterSync(func() { c.conclude(nil) })
 	case *wire.AdminOp_Collect:
 		if g := s.tables.group(op.Table, kind.Collect.Id); g != nil {
-			g.replica.Vouch(now, kind.Collect)
+			g.replica.HearControl(now, kind.Collect)
 			s.runQueue.add(g)
 		}
 		done(&wire.AdminResult{Status: wire.AdminResult_OK})

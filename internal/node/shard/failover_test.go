@@ -117,7 +117,7 @@ func TestPowerCutEverywhere(t *testing.T) {
 	st.wantSettled(1, "a", "b", "c")
 }
 
-// Without vetting, b and c would elect one of themselves, and the write would be gone.
+// Without recovery, b and c would elect one of themselves, and the write would be gone.
 func TestOldDiskWaitsForTheOnlyWitness(t *testing.T) {
 	st := newStage(t, "a", "b", "c")
 	old := st.actors["b"].disk.Clone()
@@ -147,7 +147,7 @@ func TestOldDiskSupportsNoCandidateBelowItsFloor(t *testing.T) {
 	st.drop = func(from, _ string, m *wire.PeerMessage) bool { return from == "a" && m.GetRaft() != nil }
 	st.restart("b", old)
 	st.run(time.Second)
-	if st.holder("b", 1).replica.Waiting() {
+	if st.holder("b", 1).replica.Wait().Recovering {
 		t.Fatal("b has heard from both witnesses, and still waits")
 	}
 	st.kill("a")
@@ -494,14 +494,14 @@ func TestReplicaAsksControlWhenAWitnessHasLostItsDisk(t *testing.T) {
 	})
 }
 
-// A heartbeat makes each follower that awaits testimony ask again. Were each asking answered
+// A heartbeat makes each follower that awaits a response ask again. Were each asking answered
 // with heartbeats to all, two such followers would double the traffic with every round trip.
-func TestAnInquiryThatIsRepeatedBeforeItsAnswerCostsNothing(t *testing.T) {
+func TestARecoveryRequestThatIsRepeatedBeforeItsAnswerCostsNothing(t *testing.T) {
 	st := newStage(t, "a", "b", "c")
 	a, before := st.actors["a"], st.sent
-	inquiry := &wire.PeerMessage_Inquiry{Inquiry: &wire.Inquiry{Nonce: 1}}
+	request := &wire.PeerMessage_RecoveryRequest{RecoveryRequest: &wire.RecoveryRequest{Nonce: 1}}
 	for range 100 {
-		a.shard.Deliver(st.now, st.actors["b"].self, &wire.PeerMessage{Table: testTable, Partition: 1, From: 2, To: 1, ToStore: a.self.Store, Kind: inquiry})
+		a.shard.Deliver(st.now, st.actors["b"].self, &wire.PeerMessage{Table: testTable, Partition: 1, From: 2, To: 1, ToStore: a.self.Store, Kind: request})
 	}
 	a.flush()
 	if sent := st.sent - before; sent > 3 {
@@ -561,13 +561,13 @@ func TestLeaderThatMissesTheEndOfItsHandoverMintsNoMore(t *testing.T) {
 	})
 }
 
-// It heeds no leader while it is being vetted, so it must not sleep in the belief that it has one.
-func TestAReplicaWhoseVettingIsReopenedGoesOnAsking(t *testing.T) {
+// It heeds no leader while it is recovering, so it must not sleep in the belief that it has one.
+func TestAReplicaWhoseRecoveryIsReopenedGoesOnAsking(t *testing.T) {
 	st := newStage(t, "a", "b", "c")
-	var testimony *wire.PeerMessage
+	var response *wire.PeerMessage
 	st.drop = func(from, to string, m *wire.PeerMessage) bool {
-		if from == "c" && to == "b" && m.GetTestimony().GetNonce() != 0 {
-			testimony = m.CloneVT()
+		if from == "c" && to == "b" && m.GetRecoveryResponse().GetNonce() != 0 {
+			response = m.CloneVT()
 		}
 		return to == "b" && len(m.GetRaft().GetEntries()) > 0
 	}
@@ -576,17 +576,17 @@ func TestAReplicaWhoseVettingIsReopenedGoesOnAsking(t *testing.T) {
 	st.run(time.Second) // it follows a, but is short of its floor
 
 	// One witness once knew nothing, and the other tells of a newer descriptor.
-	blank, news, b := testimony.CloneVT(), testimony.CloneVT(), st.actors["b"]
-	blank.GetTestimony().Desc = nil
-	news.From, news.GetTestimony().Leading = 1, true
-	news.GetTestimony().Desc.Generation++
+	blank, news, b := response.CloneVT(), response.CloneVT(), st.actors["b"]
+	blank.GetRecoveryResponse().Desc = nil
+	news.From, news.GetRecoveryResponse().Leading = 1, true
+	news.GetRecoveryResponse().Desc.Generation++
 	b.do(func() {
 		b.shard.Deliver(st.now, st.actors["c"].self, blank)
 		b.shard.Deliver(st.now, st.actors["a"].self, news)
 	})
 	st.drop = nil
-	if st.run(5 * time.Second); st.holder("b", 1).replica.Waiting() {
-		t.Errorf("b waits for %s", st.holder("b", 1).replica.WaitingFor())
+	if st.run(5 * time.Second); st.holder("b", 1).replica.Wait().Recovering {
+		t.Errorf("b waits for %s", st.holder("b", 1).replica.Wait().For)
 	}
 }
 

@@ -96,7 +96,7 @@ func (g *group) track() {
 		g.hold(new(st.Desc.Range()))
 	}
 	g.watchContacts()
-	g.countWaiting(g.replica.Waiting())
+	g.countWaiting(g.replica.Wait().Recovering)
 	_, term := g.replica.Leader()
 	if g.lead != nil && (!g.replica.Leading() || g.lead.term != term) {
 		g.resign()

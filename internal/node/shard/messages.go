@@ -23,7 +23,7 @@ func (s *Shard) Deliver(now time.Duration, from *wire.Identity, m *wire.PeerMess
 		return
 	}
 	if m.ToStore != s.cfg.Self.Store {
-		if m.GetInquiry() != nil {
+		if m.GetRecoveryRequest() != nil {
 			s.host.Send(from.Address, replica.RemovalNotice(from, m, s.newestDescriptor(m.Table, m.Partition)))
 		}
 		return
@@ -51,12 +51,12 @@ func (g *group) receive(from *wire.Identity, m *wire.PeerMessage) {
 func (s *Shard) deliverToAbsent(from *wire.Identity, m *wire.PeerMessage) {
 	tombstone := replica.FindTombstone(s.host.Reader(), addressee(m))
 	switch g := s.tables.group(m.Table, m.Partition); {
-	case m.GetTestimony() != nil:
+	case m.GetRecoveryResponse() != nil:
 	case g != nil && g.name.Replica < m.To:
 		g.replica.Supplanted(from, m)
 		s.runQueue.add(g)
 	case g != nil && tombstone == nil: // an empty answer would pass for that of one who has promised nothing
-	case tombstone != nil || m.GetInquiry() != nil:
+	case tombstone != nil || m.GetRecoveryRequest() != nil:
 		s.host.Send(from.Address, replica.RemovalNotice(from, m, tombstone.GetProof()))
 	default:
 		s.early.keep(s.now, from, m)

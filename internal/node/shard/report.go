@@ -121,7 +121,7 @@ func (r *reports) startOver(now time.Duration, tables *tableSet, report *wire.No
 // stuck returns the replicas that have been without a leader for too long.
 func (r *reports) stuck(now time.Duration, rng *rand.Rand) (stuck []*wire.PartitionStatus) {
 	groups := slices.DeleteFunc(slices.SortedFunc(maps.Keys(r.leaderless), compareGroups), func(g *group) bool {
-		return now-r.leaderless[g] < leaderlessPatience && !g.replica.NeedsControl() || g.replica.Descriptor() == nil
+		return now-r.leaderless[g] < leaderlessPatience && !g.replica.Wait().NeedsControl || g.replica.Descriptor() == nil
 	})
 	if len(groups) > maxLeaderlessReported { // each gets its turn in time
 		rng.Shuffle(len(groups), func(i, j int) { groups[i], groups[j] = groups[j], groups[i] })
@@ -134,9 +134,9 @@ func (r *reports) stuck(now time.Duration, rng *rand.Rand) (stuck []*wire.Partit
 }
 
 func (g *group) status() *wire.PartitionStatus {
-	st := g.replica.State()
+	st, wait := g.replica.State(), g.replica.Wait()
 	status := &wire.PartitionStatus{
-		Route: g.route(), Leading: g.leads(), WaitingFor: g.replica.WaitingFor(), NeedsControl: g.replica.NeedsControl(),
+		Route: g.route(), Leading: g.leads(), WaitingFor: wait.For, NeedsControl: wait.NeedsControl,
 		SettingsVersion: st.GetSettings().GetVersion(), Bytes: st.GetBytes(), Items: st.GetItems(),
 	}
 	if status.Leading {

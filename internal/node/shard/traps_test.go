@@ -250,7 +250,7 @@ func TestOldDiskNeverVotesAgainInATermThatItMayHaveVotedIn(t *testing.T) {
 	st.drop = func(_, to string, m *wire.PeerMessage) bool {
 		return m.GetRaft() != nil && (to == "c" || m.GetRaft().Type == int32(raftpb.MsgApp))
 	}
-	// a has b's vote, and testifies before its own is on its disk.
+	// a has b's vote, and responds before its own is on its disk.
 	st.actors["a"].stuck = true
 	st.admin(1, &wire.AdminOp{Kind: &wire.AdminOp_TransferToStore{TransferToStore: st.actors["a"].self.Store}})
 	st.run(time.Millisecond)

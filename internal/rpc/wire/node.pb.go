@@ -329,8 +329,8 @@ type PeerMessage struct {
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*PeerMessage_Raft
-	//	*PeerMessage_Inquiry
-	//	*PeerMessage_Testimony
+	//	*PeerMessage_RecoveryRequest
+	//	*PeerMessage_RecoveryResponse
 	//	*PeerMessage_Admission
 	Kind          isPeerMessage_Kind `protobuf_oneof:"kind"`
 	ToStore       uint64             `protobuf:"fixed64,9,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"` // a new store at the same address must not take its predecessor's messages
@@ -412,19 +412,19 @@ func (x *PeerMessage) GetRaft() *RaftMessage {
 	return nil
 }
 
-func (x *PeerMessage) GetInquiry() *Inquiry {
+func (x *PeerMessage) GetRecoveryRequest() *RecoveryRequest {
 	if x != nil {
-		if x, ok := x.Kind.(*PeerMessage_Inquiry); ok {
-			return x.Inquiry
+		if x, ok := x.Kind.(*PeerMessage_RecoveryRequest); ok {
+			return x.RecoveryRequest
 		}
 	}
 	return nil
 }
 
-func (x *PeerMessage) GetTestimony() *Testimony {
+func (x *PeerMessage) GetRecoveryResponse() *RecoveryResponse {
 	if x != nil {
-		if x, ok := x.Kind.(*PeerMessage_Testimony); ok {
-			return x.Testimony
+		if x, ok := x.Kind.(*PeerMessage_RecoveryResponse); ok {
+			return x.RecoveryResponse
 		}
 	}
 	return nil
@@ -454,12 +454,12 @@ type PeerMessage_Raft struct {
 	Raft *RaftMessage `protobuf:"bytes,5,opt,name=raft,proto3,oneof"`
 }
 
-type PeerMessage_Inquiry struct {
-	Inquiry *Inquiry `protobuf:"bytes,6,opt,name=inquiry,proto3,oneof"`
+type PeerMessage_RecoveryRequest struct {
+	RecoveryRequest *RecoveryRequest `protobuf:"bytes,6,opt,name=recovery_request,json=recoveryRequest,proto3,oneof"`
 }
 
-type PeerMessage_Testimony struct {
-	Testimony *Testimony `protobuf:"bytes,7,opt,name=testimony,proto3,oneof"`
+type PeerMessage_RecoveryResponse struct {
+	RecoveryResponse *RecoveryResponse `protobuf:"bytes,7,opt,name=recovery_response,json=recoveryResponse,proto3,oneof"`
 }
 
 type PeerMessage_Admission struct {
@@ -468,14 +468,14 @@ type PeerMessage_Admission struct {
 
 func (*PeerMessage_Raft) isPeerMessage_Kind() {}
 
-func (*PeerMessage_Inquiry) isPeerMessage_Kind() {}
+func (*PeerMessage_RecoveryRequest) isPeerMessage_Kind() {}
 
-func (*PeerMessage_Testimony) isPeerMessage_Kind() {}
+func (*PeerMessage_RecoveryResponse) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Admission) isPeerMessage_Kind() {}
 
-// An Inquiry asks another replica what it knows of the group.
-type Inquiry struct {
+// A RecoveryRequest asks another replica what it knows of the group.
+type RecoveryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	LaterTerm     uint64                 `protobuf:"varint,2,opt,name=later_term,json=laterTerm,proto3" json:"later_term,omitempty"` // to a leader: some replica has reached this term, so step down
@@ -484,20 +484,20 @@ type Inquiry struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Inquiry) Reset() {
-	*x = Inquiry{}
+func (x *RecoveryRequest) Reset() {
+	*x = RecoveryRequest{}
 	mi := &file_node_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Inquiry) String() string {
+func (x *RecoveryRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Inquiry) ProtoMessage() {}
+func (*RecoveryRequest) ProtoMessage() {}
 
-func (x *Inquiry) ProtoReflect() protoreflect.Message {
+func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_node_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -509,34 +509,34 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
-func (*Inquiry) Descriptor() ([]byte, []int) {
+// Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
+func (*RecoveryRequest) Descriptor() ([]byte, []int) {
 	return file_node_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Inquiry) GetNonce() uint64 {
+func (x *RecoveryRequest) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
 	}
 	return 0
 }
 
-func (x *Inquiry) GetLaterTerm() uint64 {
+func (x *RecoveryRequest) GetLaterTerm() uint64 {
 	if x != nil {
 		return x.LaterTerm
 	}
 	return 0
 }
 
-func (x *Inquiry) GetApplied() *LogPosition {
+func (x *RecoveryRequest) GetApplied() *LogPosition {
 	if x != nil {
 		return x.Applied
 	}
 	return nil
 }
 
-// A Testimony answers an Inquiry, or tells a replica unasked that it was removed.
-type Testimony struct {
+// A RecoveryResponse answers a RecoveryRequest, or tells a replica unasked that it was removed.
+type RecoveryResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Nonce     uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Desc      *Descriptor            `protobuf:"bytes,2,opt,name=desc,proto3" json:"desc,omitempty"` // the newest known, if any
@@ -551,20 +551,20 @@ type Testimony struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Testimony) Reset() {
-	*x = Testimony{}
+func (x *RecoveryResponse) Reset() {
+	*x = RecoveryResponse{}
 	mi := &file_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Testimony) String() string {
+func (x *RecoveryResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Testimony) ProtoMessage() {}
+func (*RecoveryResponse) ProtoMessage() {}
 
-func (x *Testimony) ProtoReflect() protoreflect.Message {
+func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -576,61 +576,61 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
-func (*Testimony) Descriptor() ([]byte, []int) {
+// Deprecated: Use RecoveryResponse.ProtoReflect.Descriptor instead.
+func (*RecoveryResponse) Descriptor() ([]byte, []int) {
 	return file_node_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Testimony) GetNonce() uint64 {
+func (x *RecoveryResponse) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
 	}
 	return 0
 }
 
-func (x *Testimony) GetDesc() *Descriptor {
+func (x *RecoveryResponse) GetDesc() *Descriptor {
 	if x != nil {
 		return x.Desc
 	}
 	return nil
 }
 
-func (x *Testimony) GetTerm() uint64 {
+func (x *RecoveryResponse) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *Testimony) GetLastIndex() uint64 {
+func (x *RecoveryResponse) GetLastIndex() uint64 {
 	if x != nil {
 		return x.LastIndex
 	}
 	return 0
 }
 
-func (x *Testimony) GetLastTerm() uint64 {
+func (x *RecoveryResponse) GetLastTerm() uint64 {
 	if x != nil {
 		return x.LastTerm
 	}
 	return 0
 }
 
-func (x *Testimony) GetLeading() bool {
+func (x *RecoveryResponse) GetLeading() bool {
 	if x != nil {
 		return x.Leading
 	}
 	return false
 }
 
-func (x *Testimony) GetMatchIndex() uint64 {
+func (x *RecoveryResponse) GetMatchIndex() uint64 {
 	if x != nil {
 		return x.MatchIndex
 	}
 	return 0
 }
 
-func (x *Testimony) GetMatchTerm() uint64 {
+func (x *RecoveryResponse) GetMatchTerm() uint64 {
 	if x != nil {
 		return x.MatchTerm
 	}
@@ -1151,7 +1151,7 @@ type AdminOp_DropTable struct {
 }
 
 type AdminOp_Collect struct {
-	Collect *Descriptor `protobuf:"bytes,14,opt,name=collect,proto3,oneof"` // any host: control's descriptor, for a replica that was removed or is waiting to be vetted
+	Collect *Descriptor `protobuf:"bytes,14,opt,name=collect,proto3,oneof"` // any host: control's descriptor, for a replica that was removed or is recovering
 }
 
 type AdminOp_DescribeHeat struct {
@@ -1411,7 +1411,7 @@ type PartitionStatus struct {
 	WaitingFor      string                 `protobuf:"bytes,8,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`         // why this replica can't take part yet
 	WantsCredit     bool                   `protobuf:"varint,9,opt,name=wants_credit,json=wantsCredit,proto3" json:"wants_credit,omitempty"`     // it would split for heat, but has no credit left
 	SplitReason     string                 `protobuf:"bytes,10,opt,name=split_reason,json=splitReason,proto3" json:"split_reason,omitempty"`     // the latest decision to split, or not to
-	NeedsControl    bool                   `protobuf:"varint,20,opt,name=needs_control,json=needsControl,proto3" json:"needs_control,omitempty"` // it can't be vetted without control's descriptor
+	NeedsControl    bool                   `protobuf:"varint,20,opt,name=needs_control,json=needsControl,proto3" json:"needs_control,omitempty"` // it can't recover without control's descriptor
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1644,7 +1644,7 @@ func (x *NodeReport) GetQueueingNs() int64 {
 type NodeReportAck struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WantFull      bool                   `protobuf:"varint,1,opt,name=want_full,json=wantFull,proto3" json:"want_full,omitempty"`
-	LostStores    []uint64               `protobuf:"fixed64,2,rep,packed,name=lost_stores,json=lostStores,proto3" json:"lost_stores,omitempty"` // declared lost for good by an operator; nobody waits for their testimony
+	LostStores    []uint64               `protobuf:"fixed64,2,rep,packed,name=lost_stores,json=lostStores,proto3" json:"lost_stores,omitempty"` // declared lost for good by an operator; nobody waits for their responses
 	ClusterMs     int64                  `protobuf:"varint,15,opt,name=cluster_ms,json=clusterMs,proto3" json:"cluster_ms,omitempty"`           // the time that most nodes agree on, or zero
 	Ops           []*AdminOp             `protobuf:"bytes,3,rep,name=ops,proto3" json:"ops,omitempty"`                                          // that could wait for this report, and need no answer
 	unknownFields protoimpl.UnknownFields
@@ -1734,24 +1734,24 @@ const file_node_proto_rawDesc = "" +
 	"\adialled\x18\x03 \x01(\x03R\adialled\x12%\n" +
 	"\x04ping\x18\x04 \x01(\v2\x11.heatsink.v1.PingR\x04ping\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.heatsink.v1.PeerMessageR\bmessages\x12\x15\n" +
-	"\x06gap_ns\x18\x05 \x01(\x03R\x05gapNs\"\xe1\x02\n" +
+	"\x06gap_ns\x18\x05 \x01(\x03R\x05gapNs\"\x90\x03\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x04 \x01(\x04R\x02to\x12.\n" +
-	"\x04raft\x18\x05 \x01(\v2\x18.heatsink.v1.RaftMessageH\x00R\x04raft\x120\n" +
-	"\ainquiry\x18\x06 \x01(\v2\x14.heatsink.v1.InquiryH\x00R\ainquiry\x126\n" +
-	"\ttestimony\x18\a \x01(\v2\x16.heatsink.v1.TestimonyH\x00R\ttestimony\x12=\n" +
+	"\x04raft\x18\x05 \x01(\v2\x18.heatsink.v1.RaftMessageH\x00R\x04raft\x12I\n" +
+	"\x10recovery_request\x18\x06 \x01(\v2\x1c.heatsink.v1.RecoveryRequestH\x00R\x0frecoveryRequest\x12L\n" +
+	"\x11recovery_response\x18\a \x01(\v2\x1d.heatsink.v1.RecoveryResponseH\x00R\x10recoveryResponse\x12=\n" +
 	"\tadmission\x18\b \x01(\v2\x1d.heatsink.v1.AdmissionMessageH\x00R\tadmission\x12\x19\n" +
 	"\bto_store\x18\t \x01(\x06R\atoStoreB\x06\n" +
-	"\x04kind\"r\n" +
-	"\aInquiry\x12\x14\n" +
+	"\x04kind\"z\n" +
+	"\x0fRecoveryRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
 	"later_term\x18\x02 \x01(\x04R\tlaterTerm\x122\n" +
-	"\aapplied\x18\x03 \x01(\v2\x18.heatsink.v1.LogPositionR\aapplied\"\xf8\x01\n" +
-	"\tTestimony\x12\x14\n" +
+	"\aapplied\x18\x03 \x01(\v2\x18.heatsink.v1.LogPositionR\aapplied\"\xff\x01\n" +
+	"\x10RecoveryResponse\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12+\n" +
 	"\x04desc\x18\x02 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1d\n" +
@@ -1884,8 +1884,8 @@ var file_node_proto_goTypes = []any{
 	(*Ping)(nil),             // 2: heatsink.v1.Ping
 	(*PeerBatch)(nil),        // 3: heatsink.v1.PeerBatch
 	(*PeerMessage)(nil),      // 4: heatsink.v1.PeerMessage
-	(*Inquiry)(nil),          // 5: heatsink.v1.Inquiry
-	(*Testimony)(nil),        // 6: heatsink.v1.Testimony
+	(*RecoveryRequest)(nil),  // 5: heatsink.v1.RecoveryRequest
+	(*RecoveryResponse)(nil), // 6: heatsink.v1.RecoveryResponse
 	(*SnapshotHeader)(nil),   // 7: heatsink.v1.SnapshotHeader
 	(*SnapshotChunk)(nil),    // 8: heatsink.v1.SnapshotChunk
 	(*SnapshotAck)(nil),      // 9: heatsink.v1.SnapshotAck
@@ -1916,11 +1916,11 @@ var file_node_proto_depIdxs = []int32{
 	2,  // 1: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
 	4,  // 2: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
 	21, // 3: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
-	5,  // 4: heatsink.v1.PeerMessage.inquiry:type_name -> heatsink.v1.Inquiry
-	6,  // 5: heatsink.v1.PeerMessage.testimony:type_name -> heatsink.v1.Testimony
+	5,  // 4: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
+	6,  // 5: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
 	22, // 6: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	23, // 7: heatsink.v1.Inquiry.applied:type_name -> heatsink.v1.LogPosition
-	24, // 8: heatsink.v1.Testimony.desc:type_name -> heatsink.v1.Descriptor
+	23, // 7: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	24, // 8: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
 	1,  // 9: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
 	25, // 10: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
 	26, // 11: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
@@ -1971,8 +1971,8 @@ func file_node_proto_init() {
 	file_heatmap_proto_init()
 	file_node_proto_msgTypes[3].OneofWrappers = []any{
 		(*PeerMessage_Raft)(nil),
-		(*PeerMessage_Inquiry)(nil),
-		(*PeerMessage_Testimony)(nil),
+		(*PeerMessage_RecoveryRequest)(nil),
+		(*PeerMessage_RecoveryResponse)(nil),
 		(*PeerMessage_Admission)(nil),
 	}
 	file_node_proto_msgTypes[11].OneofWrappers = []any{

@@ -125,21 +125,21 @@ func (m *PeerMessage_Raft) CloneVT() isPeerMessage_Kind {
 	return r
 }
 
-func (m *PeerMessage_Inquiry) CloneVT() isPeerMessage_Kind {
+func (m *PeerMessage_RecoveryRequest) CloneVT() isPeerMessage_Kind {
 	if m == nil {
-		return (*PeerMessage_Inquiry)(nil)
+		return (*PeerMessage_RecoveryRequest)(nil)
 	}
-	r := new(PeerMessage_Inquiry)
-	r.Inquiry = m.Inquiry.CloneVT()
+	r := new(PeerMessage_RecoveryRequest)
+	r.RecoveryRequest = m.RecoveryRequest.CloneVT()
 	return r
 }
 
-func (m *PeerMessage_Testimony) CloneVT() isPeerMessage_Kind {
+func (m *PeerMessage_RecoveryResponse) CloneVT() isPeerMessage_Kind {
 	if m == nil {
-		return (*PeerMessage_Testimony)(nil)
+		return (*PeerMessage_RecoveryResponse)(nil)
 	}
-	r := new(PeerMessage_Testimony)
-	r.Testimony = m.Testimony.CloneVT()
+	r := new(PeerMessage_RecoveryResponse)
+	r.RecoveryResponse = m.RecoveryResponse.CloneVT()
 	return r
 }
 
@@ -152,11 +152,11 @@ func (m *PeerMessage_Admission) CloneVT() isPeerMessage_Kind {
 	return r
 }
 
-func (m *Inquiry) CloneVT() *Inquiry {
+func (m *RecoveryRequest) CloneVT() *RecoveryRequest {
 	if m == nil {
-		return (*Inquiry)(nil)
+		return (*RecoveryRequest)(nil)
 	}
-	r := new(Inquiry)
+	r := new(RecoveryRequest)
 	r.Nonce = m.Nonce
 	r.LaterTerm = m.LaterTerm
 	r.Applied = m.Applied.CloneVT()
@@ -167,15 +167,15 @@ func (m *Inquiry) CloneVT() *Inquiry {
 	return r
 }
 
-func (m *Inquiry) CloneMessageVT() proto.Message {
+func (m *RecoveryRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Testimony) CloneVT() *Testimony {
+func (m *RecoveryResponse) CloneVT() *RecoveryResponse {
 	if m == nil {
-		return (*Testimony)(nil)
+		return (*RecoveryResponse)(nil)
 	}
-	r := new(Testimony)
+	r := new(RecoveryResponse)
 	r.Nonce = m.Nonce
 	r.Desc = m.Desc.CloneVT()
 	r.Term = m.Term
@@ -191,7 +191,7 @@ func (m *Testimony) CloneVT() *Testimony {
 	return r
 }
 
-func (m *Testimony) CloneMessageVT() proto.Message {
+func (m *RecoveryResponse) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -796,8 +796,8 @@ func (this *PeerMessage_Raft) EqualVT(thatIface isPeerMessage_Kind) bool {
 	return true
 }
 
-func (this *PeerMessage_Inquiry) EqualVT(thatIface isPeerMessage_Kind) bool {
-	that, ok := thatIface.(*PeerMessage_Inquiry)
+func (this *PeerMessage_RecoveryRequest) EqualVT(thatIface isPeerMessage_Kind) bool {
+	that, ok := thatIface.(*PeerMessage_RecoveryRequest)
 	if !ok {
 		return false
 	}
@@ -807,12 +807,12 @@ func (this *PeerMessage_Inquiry) EqualVT(thatIface isPeerMessage_Kind) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.Inquiry, that.Inquiry; p != q {
+	if p, q := this.RecoveryRequest, that.RecoveryRequest; p != q {
 		if p == nil {
-			p = &Inquiry{}
+			p = &RecoveryRequest{}
 		}
 		if q == nil {
-			q = &Inquiry{}
+			q = &RecoveryRequest{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -821,8 +821,8 @@ func (this *PeerMessage_Inquiry) EqualVT(thatIface isPeerMessage_Kind) bool {
 	return true
 }
 
-func (this *PeerMessage_Testimony) EqualVT(thatIface isPeerMessage_Kind) bool {
-	that, ok := thatIface.(*PeerMessage_Testimony)
+func (this *PeerMessage_RecoveryResponse) EqualVT(thatIface isPeerMessage_Kind) bool {
+	that, ok := thatIface.(*PeerMessage_RecoveryResponse)
 	if !ok {
 		return false
 	}
@@ -832,12 +832,12 @@ func (this *PeerMessage_Testimony) EqualVT(thatIface isPeerMessage_Kind) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.Testimony, that.Testimony; p != q {
+	if p, q := this.RecoveryResponse, that.RecoveryResponse; p != q {
 		if p == nil {
-			p = &Testimony{}
+			p = &RecoveryResponse{}
 		}
 		if q == nil {
-			q = &Testimony{}
+			q = &RecoveryResponse{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -871,7 +871,7 @@ func (this *PeerMessage_Admission) EqualVT(thatIface isPeerMessage_Kind) bool {
 	return true
 }
 
-func (this *Inquiry) EqualVT(that *Inquiry) bool {
+func (this *RecoveryRequest) EqualVT(that *RecoveryRequest) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -889,14 +889,14 @@ func (this *Inquiry) EqualVT(that *Inquiry) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Inquiry) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Inquiry)
+func (this *RecoveryRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RecoveryRequest)
 	if !ok {
 		return false
 	}
 	return this.EqualVT(that)
 }
-func (this *Testimony) EqualVT(that *Testimony) bool {
+func (this *RecoveryResponse) EqualVT(that *RecoveryResponse) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -929,8 +929,8 @@ func (this *Testimony) EqualVT(that *Testimony) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Testimony) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Testimony)
+func (this *RecoveryResponse) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RecoveryResponse)
 	if !ok {
 		return false
 	}
@@ -2000,15 +2000,15 @@ func (m *PeerMessage_Raft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *PeerMessage_Inquiry) MarshalToVT(dAtA []byte) (int, error) {
+func (m *PeerMessage_RecoveryRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *PeerMessage_Inquiry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *PeerMessage_RecoveryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.Inquiry != nil {
-		size, err := m.Inquiry.MarshalToSizedBufferVT(dAtA[:i])
+	if m.RecoveryRequest != nil {
+		size, err := m.RecoveryRequest.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2019,15 +2019,15 @@ func (m *PeerMessage_Inquiry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *PeerMessage_Testimony) MarshalToVT(dAtA []byte) (int, error) {
+func (m *PeerMessage_RecoveryResponse) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *PeerMessage_Testimony) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *PeerMessage_RecoveryResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.Testimony != nil {
-		size, err := m.Testimony.MarshalToSizedBufferVT(dAtA[:i])
+	if m.RecoveryResponse != nil {
+		size, err := m.RecoveryResponse.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2057,7 +2057,7 @@ func (m *PeerMessage_Admission) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Inquiry) MarshalVT() (dAtA []byte, err error) {
+func (m *RecoveryRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2070,12 +2070,12 @@ func (m *Inquiry) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Inquiry) MarshalToVT(dAtA []byte) (int, error) {
+func (m *RecoveryRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Inquiry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *RecoveryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2111,7 +2111,7 @@ func (m *Inquiry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Testimony) MarshalVT() (dAtA []byte, err error) {
+func (m *RecoveryResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2124,12 +2124,12 @@ func (m *Testimony) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Testimony) MarshalToVT(dAtA []byte) (int, error) {
+func (m *RecoveryResponse) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Testimony) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *RecoveryResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -3400,26 +3400,26 @@ func (m *PeerMessage_Raft) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *PeerMessage_Inquiry) SizeVT() (n int) {
+func (m *PeerMessage_RecoveryRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Inquiry != nil {
-		l = m.Inquiry.SizeVT()
+	if m.RecoveryRequest != nil {
+		l = m.RecoveryRequest.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
 }
-func (m *PeerMessage_Testimony) SizeVT() (n int) {
+func (m *PeerMessage_RecoveryResponse) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Testimony != nil {
-		l = m.Testimony.SizeVT()
+	if m.RecoveryResponse != nil {
+		l = m.RecoveryResponse.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -3436,7 +3436,7 @@ func (m *PeerMessage_Admission) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Inquiry) SizeVT() (n int) {
+func (m *RecoveryRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3456,7 +3456,7 @@ func (m *Inquiry) SizeVT() (n int) {
 	return n
 }
 
-func (m *Testimony) SizeVT() (n int) {
+func (m *RecoveryResponse) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -4594,7 +4594,7 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 6:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Inquiry", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryRequest", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4621,21 +4621,21 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Kind.(*PeerMessage_Inquiry); ok {
-				if err := oneof.Inquiry.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Kind.(*PeerMessage_RecoveryRequest); ok {
+				if err := oneof.RecoveryRequest.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &Inquiry{}
+				v := &RecoveryRequest{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Kind = &PeerMessage_Inquiry{Inquiry: v}
+				m.Kind = &PeerMessage_RecoveryRequest{RecoveryRequest: v}
 			}
 			iNdEx = postIndex
 		case 7:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Testimony", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryResponse", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4662,16 +4662,16 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Kind.(*PeerMessage_Testimony); ok {
-				if err := oneof.Testimony.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Kind.(*PeerMessage_RecoveryResponse); ok {
+				if err := oneof.RecoveryResponse.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &Testimony{}
+				v := &RecoveryResponse{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Kind = &PeerMessage_Testimony{Testimony: v}
+				m.Kind = &PeerMessage_RecoveryResponse{RecoveryResponse: v}
 			}
 			iNdEx = postIndex
 		case 8:
@@ -4747,7 +4747,7 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Inquiry) UnmarshalVT(dAtA []byte) error {
+func (m *RecoveryRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4770,10 +4770,10 @@ func (m *Inquiry) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Inquiry: wiretype end group for non-group")
+			return fmt.Errorf("proto: RecoveryRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Inquiry: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RecoveryRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4863,7 +4863,7 @@ func (m *Inquiry) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Testimony) UnmarshalVT(dAtA []byte) error {
+func (m *RecoveryResponse) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4886,10 +4886,10 @@ func (m *Testimony) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Testimony: wiretype end group for non-group")
+			return fmt.Errorf("proto: RecoveryResponse: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Testimony: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RecoveryResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

@@ -1,0 +1,168 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"heatsink/internal/rpc/wire"
+)
+
+// A recovery request asks a replica what it knows of the group. One that is recovering depends on the
+// responses (recovery.go). Any other asks too when it knows no leader, since it may have been removed.
+
+// An asker is owed a response.
+type asker struct{ from, nonce uint64 }
+
+// maxAskers is a few requests from each member; they ask again.
+const maxAskers = 16
+
+// beginRecovery also holds back a replica that knows no descriptor. Were that one to write
+// anything and then restart, it would know nobody to ask whether it is still a member.
+func (r *Replica) beginRecovery() {
+	if !r.remembersAll() {
+		r.recovery = newRecovery(r.id, r.host, r.host.Rand().Uint64()|1)
+	}
+}
+
+// remembersAll reports whether the replica can have had no life that its disk has forgotten.
+func (r *Replica) remembersAll() bool {
+	self, desc := r.host.Self(), r.Descriptor()
+	return desc != nil && (self.Boot == self.Store || desc.Member(r.id).GetBoot() == self.Boot)
+}
+
+// Wait says what keeps the replica from taking part.
+func (r *Replica) Wait() Wait {
+	w := r.recovery.wait(r.Descriptor())
+	if w.For == "" && r.state == nil {
+		w.For = "a snapshot"
+	}
+	return w
+}
+
+// HearControl takes the newest descriptor that control knows of.
+func (r *Replica) HearControl(now time.Duration, desc *wire.Descriptor) {
+	if !r.Prove(desc) && r.recovery.blocks() {
+		r.recovery.recordControl(desc)
+		r.restartSearch(now, 0)
+	}
+}
+
+func (r *Replica) ask(of uint64) {
+	request := &wire.RecoveryRequest{Applied: &wire.LogPosition{Term: r.state.GetAppliedTerm(), Index: r.state.GetApplied()}}
+	if r.recovery != nil {
+		request.Nonce = r.recovery.nonce
+	}
+	r.send(of, &wire.PeerMessage{Kind: &wire.PeerMessage_RecoveryRequest{RecoveryRequest: request}})
+}
+
+// askAll asks even those who have answered. A later response is as good as an
+// earlier one, and lowers a floor that rested on entries since lost in a power cut.
+func (r *Replica) askAll() {
+	for m := range r.Contacts {
+		if r.alive(m) || r.recovery.blocks() && r.host.Peer(m.Address).Alive {
+			r.ask(m.Replica)
+		}
+	}
+}
+
+func (r *Replica) receiveRequest(now time.Duration, from uint64, q *wire.RecoveryRequest) {
+	if r.lead != nil && q.LaterTerm > r.term {
+		r.adoptTerm(q.LaterTerm)
+		r.restartSearch(now, candidateGrace) // the asker is about to vote for that term's candidate
+	} else if r.leader == 0 {
+		r.learnEndOfMove(q.Applied)
+	}
+	if slices.Contains(r.askers, asker{from, q.Nonce}) {
+		return // the heartbeats that it would set off bring more requests, and so on
+	}
+	if len(r.askers) < maxAskers {
+		r.askers = append(r.askers, asker{from, q.Nonce})
+	}
+	r.hearSeeker(now, from)
+}
+
+// respond runs at the end of a Flush, when the log holds all that Raft does.
+func (r *Replica) respond() {
+	applied := r.state.GetApplied()
+	if r.raft.HasReady() || applied < r.commit && applied < r.log.lastMembership {
+		return // the descriptor may be about to change, and with it the voters
+	}
+	for _, a := range r.askers {
+		response := &wire.RecoveryResponse{Nonce: a.nonce, Desc: r.Descriptor(), Term: r.term, Leading: r.lead != nil}
+		// A learner can't campaign, so a floor at its log might be one that nobody can reach.
+		// Until it knows itself a voter, the old voters hold whatever it helped to commit.
+		if r.state.GetDesc().Member(r.id).Votes() {
+			response.LastTerm, response.LastIndex = r.log.last.term, r.log.last.index
+		}
+		if f := r.lead.follower(a.from); f != nil {
+			response.MatchIndex = f.match
+			response.MatchTerm, _ = r.log.Term(f.match) // zero if cut off
+		}
+		r.sendResponse(a.from, response)
+	}
+	r.askers = nil
+}
+
+func (r *Replica) sendResponse(to uint64, response *wire.RecoveryResponse) {
+	r.send(to, &wire.PeerMessage{Kind: &wire.PeerMessage_RecoveryResponse{RecoveryResponse: response}})
+}
+
+func (r *Replica) receiveResponse(now time.Duration, from uint64, response *wire.RecoveryResponse) {
+	if r.Prove(response.Desc) {
+		r.forgetLeader() // if it must split first, it then asks again
+		return
+	}
+	if from == r.leader && !response.Leading && (response.Term >= r.term || removes(response.Desc, from)) {
+		r.release(now)
+	}
+	known := r.Descriptor()
+	if r.state == nil && response.Desc.Member(r.id) != nil {
+		r.log.record.Heard = newer(r.log.record.Heard, response.Desc)
+	}
+	if r.recovery == nil || response.Nonce != r.recovery.nonce {
+		return
+	}
+	r.recovery.record(known, from, response, r.lead != nil)
+	if desc := r.Descriptor(); desc.GetGeneration() > known.GetGeneration() && r.recovery.blocks() {
+		for _, m := range r.recovery.silent(desc) {
+			r.ask(m.Replica)
+		}
+	}
+	r.concludeRecovery(now)
+}
+
+// concludeRecovery lets the replica take part, if it has heard enough.
+func (r *Replica) concludeRecovery(now time.Duration) {
+	if !r.recovery.blocks() {
+		return
+	}
+	holds := func(entry position) bool {
+		term, err := r.log.Term(entry.index)
+		return entry.index <= r.commit || err == nil && term == entry.term
+	}
+	if r.remembersAll() {
+		r.recovery = nil
+	} else if term, ok := r.recovery.conclude(r.Descriptor(), holds); ok {
+		r.adoptTerm(term)
+	} else {
+		return
+	}
+	r.restartSearch(now, r.stagger())
+}
+
+// endRecovery is for a replica that has a leader, or is one.
+func (r *Replica) endRecovery() {
+	if r.state != nil && r.recovery.endsAt(r.Descriptor(), position{r.state.AppliedTerm, r.state.Applied}) {
+		r.recovery = nil
+	}
+}
+
+// adoptTerm moves the replica to a term, if that is later than its own, as a follower of nobody.
+func (r *Replica) adoptTerm(term uint64) {
+	if term > r.raft.BasicStatus().GetTerm() {
+		r.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(raft.LocalAppendThread), Term: &term})
+	}
+}

@@ -1,0 +1,175 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"heatsink/internal/rpc/wire"
+)
+
+// A recovery makes a replica safe even if its disk is an old copy.
+//
+// It asks what the replica might have promised, and forgotten. No promise counted until a
+// second voter had a part in it, so every other voter must answer before the replica takes part:
+//
+//   - A vote. The candidate still has that term. The replica adopts the highest term
+//     that it hears of, and votes only in later ones.
+//   - An entry. The other half of the majority still holds it. The best log that it
+//     hears of is its floor: it helps to elect nobody whose log is worse, itself included.
+//   - A leader may believe it to hold more than it does. Only a new term makes a leader
+//     forget that, so in this one case the replica starts one.
+//
+// The recovery ends when the replica's own log reaches the floor. Its price is that
+// it waits for a voter that is down, since that one may hold the only evidence.
+//
+// An old disk also has an old list of voters, and the group may have moved on to others:
+//
+//   - Any response may name a newer descriptor. Then that one's voters must answer too.
+//   - A replica that hasn't answered is not heeded, but asked: it may be such a newcomer.
+//   - If a voter's node has lost its disk, the new store at that address answers in its place.
+//     If that knows nothing of the group, the lost disk may have been the only one that knew
+//     of a move, and control's descriptor is needed as well.
+//   - At least one of the other voters must still have its disk.
+//
+// A nil *recovery is one that has ended, or was never needed. The methods take the
+// newest descriptor that the replica knows.
+type recovery struct {
+	replica uint64
+	nodes   Neighbourhood
+	nonce   uint64
+
+	responses    map[uint64]*wire.RecoveryResponse // the latest from each replica
+	heard        *wire.Descriptor                  // the newest in any of them, or from control
+	heardControl bool
+	answered     bool   // by everyone who must
+	spentTerm    uint64 // the last in which the replica may already have voted
+}
+
+func newRecovery(replica uint64, nodes Neighbourhood, nonce uint64) *recovery {
+	return &recovery{replica: replica, nodes: nodes, nonce: nonce, responses: map[uint64]*wire.RecoveryResponse{}}
+}
+
+// blocks reports whether the replica must stay out of Raft.
+func (v *recovery) blocks() bool { return v != nil && !v.answered }
+
+// heeds reports whether Raft's messages from another replica may be looked at.
+func (v *recovery) heeds(from uint64) bool { return v == nil || v.responses[from] != nil }
+
+// record takes a response that bears the nonce. One from a new replica, or with a newer descriptor,
+// shows that those who have answered may not have been the right ones. A leader has no such doubt.
+func (v *recovery) record(desc *wire.Descriptor, from uint64, response *wire.RecoveryResponse, leading bool) {
+	first := v.responses[from] == nil
+	v.responses[from] = response
+	v.hear(response.Desc)
+	if (first || v.heard.GetGeneration() > desc.GetGeneration()) && !leading {
+		v.answered = false
+	}
+}
+
+func (v *recovery) recordControl(desc *wire.Descriptor) {
+	v.heardControl = true
+	v.hear(desc)
+}
+
+func (v *recovery) hear(desc *wire.Descriptor) {
+	if desc.Member(v.replica) != nil {
+		v.heard = newer(v.heard, desc)
+	}
+}
+
+// conclude lets the replica take part, if everyone has answered, and returns the term that it must move to.
+func (v *recovery) conclude(desc *wire.Descriptor, holds func(position) bool) (term uint64, ok bool) {
+	if len(v.silent(desc)) > 0 || len(v.sources(desc)) == 0 || v.needsControl(desc) {
+		return 0, false
+	}
+	for _, response := range v.responses {
+		v.spentTerm = max(v.spentTerm, response.Term)
+		// Such a leader would never send the entry again, and would have the replica apply what it has in its place.
+		if response.Leading && !holds(position{response.MatchTerm, response.MatchIndex}) {
+			term = max(term, response.Term+1)
+		}
+	}
+	v.answered = true
+	return max(term, v.spentTerm), true
+}
+
+// mayVoteIn reports whether the replica is sure not to have voted in the term.
+func (v *recovery) mayVoteIn(term uint64) bool { return v == nil || term > v.spentTerm }
+
+// floor is the position that a candidate's log must reach for the replica to vote for it.
+func (v *recovery) floor(desc *wire.Descriptor) (floor position) {
+	if v == nil {
+		return floor
+	}
+	for _, m := range v.sources(desc) {
+		response := v.responses[m.Replica]
+		if last := (position{response.GetLastTerm(), response.GetLastIndex()}); floor.before(last) {
+			floor = last
+		}
+	}
+	return floor
+}
+
+// endsAt reports whether a replica that has applied this entry needs the recovery no more. Its own
+// log then enforces the floor and, being of the spent term or later, refuses that term's other candidates.
+func (v *recovery) endsAt(desc *wire.Descriptor, applied position) bool {
+	return v != nil && v.answered && applied.term >= v.spentTerm && !applied.before(v.floor(desc))
+}
+
+// sources returns the other voters whose stores still exist, as far as is known.
+func (v *recovery) sources(desc *wire.Descriptor) (sources []*wire.Member) {
+	for _, m := range desc.GetMembers() {
+		if store := v.nodes.Peer(m.Address).Store; v.mustAnswer(m) && (store == 0 || store == m.Store) {
+			sources = append(sources, m)
+		}
+	}
+	return sources
+}
+
+func (v *recovery) mustAnswer(m *wire.Member) bool {
+	return m.Votes() && m.Address != v.nodes.Self().Address && !v.nodes.Lost(m.Store)
+}
+
+// silent returns the voters that have yet to answer.
+func (v *recovery) silent(desc *wire.Descriptor) []*wire.Member {
+	return slices.DeleteFunc(slices.Clone(desc.GetMembers()), func(m *wire.Member) bool {
+		return !v.mustAnswer(m) || v.responses[m.Replica] != nil
+	})
+}
+
+func (v *recovery) needsControl(desc *wire.Descriptor) bool {
+	return !v.heardControl && slices.ContainsFunc(desc.GetMembers(), func(m *wire.Member) bool {
+		response := v.responses[m.Replica]
+		return m.Votes() && response != nil && response.Desc == nil && !v.nodes.Lost(m.Store)
+	})
+}
+
+// A Wait says why a replica can't take part yet. The zero Wait is that of one that can.
+type Wait struct {
+	For string // in an operator's words
+	// Recovering is false if all those whom it would ask are gone: it has most likely been removed.
+	Recovering bool
+	// NeedsControl asks for control's descriptor; see HearControl.
+	NeedsControl bool
+}
+
+func (v *recovery) wait(desc *wire.Descriptor) (w Wait) {
+	if !v.blocks() {
+		return w
+	}
+	w.Recovering, w.NeedsControl = desc == nil || len(v.sources(desc)) > 0, v.needsControl(desc)
+	var addresses []string
+	for _, m := range v.silent(desc) {
+		addresses = append(addresses, m.Address)
+	}
+	switch {
+	case len(addresses) > 0:
+		w.For = fmt.Sprintf("word from %s, to rule out that this disk is an old copy", strings.Join(addresses, " and "))
+	case w.NeedsControl:
+		w.For = "word from control, since another voter has lost all knowledge of the partition"
+	case desc != nil:
+		w.For = "word from the voters that have replaced those it knew, if any have"
+	}
+	return w
+}
