@@ -115,6 +115,8 @@ func (n *node) stats(ctx context.Context) (sum shard.Stats) {
 		sum.Served += s.Served
 		sum.Misaddressed += s.Misaddressed
 		sum.Unknown += s.Unknown
+		sum.Shared.Reads += s.Shared.Reads
+		sum.Shared.Readers += s.Shared.Readers
 		sum.Elections += s.Elections
 		sum.Splits += s.Splits
 		sum.Snapshots += s.Snapshots

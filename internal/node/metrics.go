@@ -67,6 +67,8 @@ func (c collector) shards(e emitter) {
 	e.counter("snapshots", "Snapshots installed.", float64(s.Snapshots))
 	e.counter("admitted_units", "Read and write units admitted.", float64(s.Admission.Units))
 	e.counter("borrowed_units", "Units borrowed from tables' pools.", s.Admission.Borrowed)
+	e.counter("shared_reads", "Reads that each answered more than one client.", float64(s.Shared.Reads))
+	e.counter("shared_readers", "Clients answered by those reads.", float64(s.Shared.Readers))
 	e.counter("requests_waited", "Requests that had to wait for a loan.", float64(s.Admission.Waited))
 
 	const help = "Requests answered, by outcome."

@@ -24,6 +24,7 @@ type Table struct {
 	ReadBudget, WriteBudget int
 	Partitions              int  // to start with; zero follows from the budgets
 	Fixed                   bool // no automatic splits or merges
+	ShareReads              bool
 }
 
 // CreateTable creates the table and waits until it is active. One that already exists counts as created.
@@ -34,6 +35,9 @@ func (c *Client) CreateTable(ctx context.Context, t Table) error {
 	}
 	if t.Fixed {
 		tags = append(tags, object{"Key": "heatsink:reshape", "Value": "off"})
+	}
+	if t.ShareReads {
+		tags = append(tags, object{"Key": "heatsink:share-reads", "Value": "on"})
 	}
 	in := object{
 		"TableName":             t.Name,

@@ -21,6 +21,9 @@ type Picture struct {
 	Seconds []Second // the ones before it, oldest first
 	Keys    []Key    // the most wanted first
 	Splits  []Split  // the latest first
+
+	// Since each node started: reads that each answered more than one client, and those clients.
+	SharedReads, SharedReaders uint64
 }
 
 // A Second is the traffic of one.
@@ -32,8 +35,9 @@ type Second struct {
 }
 
 // A Flow is what became of one budget, in units. Borrowed is the part of
-// Served that was beyond its partition's slice. Refused includes what routers shed.
-type Flow struct{ Served, Borrowed, Refused float32 }
+// Served that was beyond its partition's slice, and Shared the part that needed no read of its own.
+// Refused includes what routers shed.
+type Flow struct{ Served, Borrowed, Shared, Refused float32 }
 
 // An Experience is what became of a crowd's requests.
 type Experience struct {
@@ -73,6 +77,7 @@ func Merge(q *wire.HeatQuestion, reports []*wire.HeatReport) Picture {
 	from, until := int64(math.MaxInt64), int64(math.MaxInt64)
 	for _, r := range reports {
 		from, until = min(from, r.Until-int64(len(r.Seconds))), min(until, r.Until)
+		p.SharedReads, p.SharedReaders = p.SharedReads+r.SharedReads, p.SharedReaders+r.SharedReaders
 		if b := r.Budgets; b != nil {
 			p.ReadBudget, p.WriteBudget, p.Ceiling = max(p.ReadBudget, b.Read), max(p.WriteBudget, b.Write), max(p.Ceiling, b.Ceiling)
 		}
@@ -99,6 +104,7 @@ func mergeSecond(reports []*wire.HeatReport, second int64) Second {
 		for kind, f := range part.Flows[:min(len(part.Flows), len(flows))] {
 			flows[kind].Served += f.Served
 			flows[kind].Borrowed += f.Borrowed
+			flows[kind].Shared += f.Shared
 			flows[kind].Refused += f.Refused
 		}
 		for crowd, e := range part.Crowds[:min(len(part.Crowds), len(crowds))] {

@@ -56,8 +56,17 @@ type Event struct {
 	Partition *wire.Descriptor
 	Hot       bool
 	Refused   bool
-	Units     uint32 // what it cost, or would have
+	Units     uint32 // what it cost each reader, or would have
+	Readers   uint32 // of a shared read, those that were served
 	Took      time.Duration
+}
+
+// clients returns how many the event served, and how many it stands for that were refused, here or by routers.
+func (e Event) clients() (served, refused float32) {
+	if !e.Refused {
+		served = float32(max(1, e.Readers))
+	}
+	return served, float32(max(1, e.Request.Readers))*(1+e.Request.Shed) - served
 }
 
 // A Recorder follows one table on one node.
@@ -104,7 +113,8 @@ func (r *Recorder) crowd(now time.Duration, e Event) Crowd {
 	switch {
 	case e.Hot:
 		u := r.open.usageOf(e.Partition)
-		if u.hot += 1 + e.Request.Shed; u.hot >= surgeRequests && until < now+exposure-time.Second {
+		served, refused := e.clients()
+		if u.hot += served + refused; u.hot >= surgeRequests && until < now+exposure-time.Second {
 			r.exposed.Set(e.Partition.Range(), now+exposure)
 		}
 		return Hot
@@ -167,7 +177,7 @@ func (r *Recorder) Report(now time.Duration, q *wire.HeatQuestion, budgets *wire
 // A tally is a second in the making.
 type tally struct {
 	demand, refused [Bands]float32
-	flows           [heat.Kinds]struct{ served, refused float32 }
+	flows           [heat.Kinds]struct{ served, shared, refused float32 }
 	partitions      map[uint64]*usage
 	crowds          [Crowds]struct {
 		served, refused float32
@@ -189,12 +199,11 @@ func (t *tally) add(e Event, crowd Crowd) {
 	if e.Request.Kind == wire.Request_WRITE {
 		kind = heat.Write
 	}
-	band, units, refusals := e.Request.Hash>>(64-bandBits), float32(e.Units), e.Request.Shed
-	t.demand[band] += units * (1 + e.Request.Shed)
-	if e.Refused {
-		refusals++
-	} else {
-		t.serve(e, crowd, kind)
+	band, units := e.Request.Hash>>(64-bandBits), float32(e.Units)
+	served, refusals := e.clients()
+	t.demand[band] += units * (served + refusals)
+	if !e.Refused {
+		t.serve(e, served, crowd, kind)
 	}
 	t.refused[band] += units * refusals
 	t.flows[kind].refused += units * refusals
@@ -210,10 +219,12 @@ func (t *tally) usageOf(p *wire.Descriptor) *usage {
 	return u
 }
 
-func (t *tally) serve(e Event, crowd Crowd, kind heat.Kind) {
-	t.usageOf(e.Partition).served[kind] += float64(e.Units)
-	t.flows[kind].served += float32(e.Units)
-	t.crowds[crowd].served++
+func (t *tally) serve(e Event, clients float32, crowd Crowd, kind heat.Kind) {
+	units := float32(e.Units)
+	t.usageOf(e.Partition).served[kind] += float64(units * clients)
+	t.flows[kind].served += units * clients
+	t.flows[kind].shared += units * (clients - 1)
+	t.crowds[crowd].served += clients
 	// An eventual read is answered in the instant that it is taken up, and would only flatter the rest.
 	if kind == heat.Write || e.Request.Strong {
 		t.crowds[crowd].latency[kind].add(e.Took)
@@ -226,7 +237,7 @@ func (t *tally) close(budgets *wire.Budgets) *wire.HeatSecond {
 	}
 	s := &wire.HeatSecond{Demand: sparse(t.demand[:]), Refused: sparse(t.refused[:])}
 	for kind, budget := range [heat.Kinds]uint64{budgets.GetRead(), budgets.GetWrite()} {
-		flow := &wire.Flow{Served: t.flows[kind].served, Refused: t.flows[kind].refused}
+		flow := &wire.Flow{Served: t.flows[kind].served, Shared: t.flows[kind].shared, Refused: t.flows[kind].refused}
 		for _, u := range t.partitions {
 			flow.Borrowed += float32(max(0, u.served[kind]-u.share*float64(budget)))
 		}

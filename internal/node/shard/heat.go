@@ -58,6 +58,7 @@ func (s *Shard) describeHeat(id uint64, q *wire.HeatQuestion) *wire.HeatReport {
 	}
 	report := t.recorder.Report(s.now, q, t.budgets(), keys)
 	report.Splits = splitLog(s.host, id)
+	report.SharedReads, report.SharedReaders = t.shared.Reads, t.shared.Readers
 	return report
 }
 
@@ -82,7 +83,7 @@ func (g *group) record(c *call, r *wire.Reply, used uint32) {
 	}
 	arrived := c.deadline - time.Duration(c.req.TimeoutMs)*time.Millisecond
 	g.table.recorder.Record(g.s.now, heatmap.Event{
-		Request: c.req, Partition: g.replica.State().Desc, Refused: refused, Units: used, Took: g.s.now - arrived,
+		Request: c.req, Partition: g.replica.State().Desc, Refused: refused, Units: used, Readers: r.Readers, Took: g.s.now - arrived,
 		Hot: c.ticket.Hot || c.req.Heat > 0 || r.Refusal == wire.Refusal_HOT_KEY,
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"heatsink/internal/fairness/share"
 	"heatsink/internal/fairness/split"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
@@ -35,6 +36,7 @@ type leadership struct {
 	proposed          []proposal // in log order
 	unapplied         requestIDs // of its writes, including those that nobody waits for any more
 	reads             []pendingRead
+	pace              share.Pace // of shared reads
 
 	sweeper        partition.Sweeper
 	maintenanceDue time.Duration

@@ -48,6 +48,7 @@ type server struct {
 	runQueue *runQueue
 
 	gate         *admission.Gate
+	sharing      sharing
 	bulk         bulk
 	hotReads     []*call // confirmed, and left until the cold ones have been answered
 	lastProposal uint64
@@ -60,15 +61,24 @@ type RequestStats struct {
 	InFlight                      int // admitted or waiting
 	Served, Misaddressed, Unknown uint64
 	Refused                       [wire.Refusal_BUSY + 1]uint64
+	Shared                        SharedStats
 }
 
-func (s *server) request(from Client, req *wire.Request) {
+func (s *server) newCall(from Client, req *wire.Request) *call {
 	s.stats.InFlight++
 	c := &call{req: req, client: from, deadline: s.now + time.Duration(req.TimeoutMs)*time.Millisecond}
 	c.ticket.Handle = c
 	c.watch = startStopwatch(s.now, req)
+	return c
+}
+
+func (s *server) request(from Client, req *wire.Request) {
+	c := s.newCall(from, req)
 	if g := s.tables.holder(req.Table, req.Hash); g != nil {
 		s.host.peers.noteRequest(s.now, g)
+		if s.sharing.gathers(g, c) {
+			return
+		}
 	}
 	s.route(c)
 }
@@ -112,7 +122,9 @@ func (s *server) admit(g *group, c *call) {
 		return
 	}
 	c.admitter = g.table.admission
-	s.decided(c, c.admitter.Admit(s.now, &c.ticket, c.req, s.pressure))
+	d := c.admitter.Admit(s.now, &c.ticket, c.req, s.pressure)
+	s.sharing.offered(g, c)
+	s.decided(c, d)
 }
 
 func (s *server) write(g *group, c *call) {
@@ -220,7 +232,11 @@ func (s *server) answer(c *call, r result) {
 		used = 0
 	}
 	s.stats.Served++
-	s.reply(c, &wire.Reply{Status: wire.Reply_DONE, Body: r.outcome.Body, Partition: r.partition, Units: r.outcome.Units}, used)
+	reply := &wire.Reply{Status: wire.Reply_DONE, Body: r.outcome.Body, Partition: r.partition, Units: r.outcome.Units}
+	if c.req.Readers > 1 {
+		reply.Readers = c.ticket.Readers
+	}
+	s.reply(c, reply, used)
 }
 
 func (s *server) refuse(c *call, cause wire.Refusal, retryAfter time.Duration) {

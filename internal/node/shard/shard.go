@@ -115,7 +115,7 @@ func Open(now time.Duration, cfg Config) *Shard {
 	s.server = &server{clock: s.clock, host: s.host, runQueue: &s.runQueue, bulk: bulk{limit: maxBulk}}
 	s.server.gate = admission.New(admission.Config{Address: cfg.Self.Address, Boot: cfg.Self.Boot, Hints: cfg.Hints, Minted: cfg.Minted}, gatekeeper{s.server})
 	s.tables = &tableSet{host: s.host, gate: s.server.gate, byID: map[uint64]*table{}}
-	s.server.tables = s.tables
+	s.server.tables, s.server.sharing.s = s.tables, s.server
 	mine := func(table uint64) bool { return Of(table, cfg.Count) == cfg.Index }
 	s.tables.loadDirectories(mine)
 	for _, stored := range replica.Find(cfg.Engine, mine) {
@@ -178,6 +178,7 @@ func (s *Shard) SetConditions(now time.Duration, c Conditions) {
 func (s *Shard) Flush(now time.Duration) (next time.Duration) {
 	s.now = now
 	s.server.gate.Tick(now)
+	s.server.sharing.begin()
 	s.early.expire(now, s.startUninitialized)
 	s.runQueue.takeTurns(now, (*group).flush)
 	s.host.commit()
@@ -185,7 +186,7 @@ func (s *Shard) Flush(now time.Duration) (next time.Duration) {
 	s.server.answerHotReads()
 	s.startSnapshots()
 
-	next = earliest(s.runQueue.next(now), s.early.next())
+	next = earliest(earliest(s.runQueue.next(now), s.early.next()), s.server.sharing.next())
 	if at, ok := s.server.gate.NextTick(); ok {
 		next = earliest(next, max(at, 1))
 	}

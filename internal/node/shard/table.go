@@ -34,6 +34,7 @@ type table struct {
 	admission *admission.Table
 	recorder  *heatmap.Recorder // nil unless an operator is looking
 	traffic   traffic
+	shared    SharedStats
 }
 
 // A tableSet finds a shard's tables and their groups, and keeps what is stored of a table as a whole.

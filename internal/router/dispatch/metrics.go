@@ -9,7 +9,7 @@ import (
 type metrics struct {
 	retries, probes, refreshes          prometheus.Counter
 	held, joined, evicted, overCapacity prometheus.Counter
-	shed                                prometheus.Counter
+	shed, shared                        prometheus.Counter
 	holds, streams                      prometheus.Gauge
 }
 
@@ -28,6 +28,7 @@ func newMetrics(registry prometheus.Registerer, c *capacity) metrics {
 		func() float64 { return float64(c.taken.Load()) / places })
 	return metrics{
 		shed:         counter("shed_total", "Requests for hot keys refused here, on their leaders' word."),
+		shared:       counter("shared_total", "Reads that went to their leader as part of another's request."),
 		retries:      counter("retries_total", "Tries that ended without an answer for the client."),
 		probes:       counter("probes_total", "Probes sent in search of a leader."),
 		refreshes:    counter("map_refreshes_total", "Times that a table's routes led nowhere and were fetched again."),

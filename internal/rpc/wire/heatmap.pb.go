@@ -87,12 +87,15 @@ func (x *HeatQuestion) GetKeys() uint32 {
 
 // A HeatReport is one node's part of the picture.
 type HeatReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Until         int64                  `protobuf:"varint,1,opt,name=until,proto3" json:"until,omitempty"`    // the first second that isn't over
-	Seconds       []*HeatSecond          `protobuf:"bytes,2,rep,name=seconds,proto3" json:"seconds,omitempty"` // the last few before it, in order and without gaps
-	Keys          []*BusyKey             `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
-	Splits        *SplitLog              `protobuf:"bytes,4,opt,name=splits,proto3" json:"splits,omitempty"`
-	Budgets       *Budgets               `protobuf:"bytes,5,opt,name=budgets,proto3" json:"budgets,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Until   int64                  `protobuf:"varint,1,opt,name=until,proto3" json:"until,omitempty"`    // the first second that isn't over
+	Seconds []*HeatSecond          `protobuf:"bytes,2,rep,name=seconds,proto3" json:"seconds,omitempty"` // the last few before it, in order and without gaps
+	Keys    []*BusyKey             `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	Splits  *SplitLog              `protobuf:"bytes,4,opt,name=splits,proto3" json:"splits,omitempty"`
+	Budgets *Budgets               `protobuf:"bytes,5,opt,name=budgets,proto3" json:"budgets,omitempty"`
+	// Since the node started: reads that each answered more than one client, and those clients.
+	SharedReads   uint64 `protobuf:"varint,30,opt,name=shared_reads,json=sharedReads,proto3" json:"shared_reads,omitempty"`
+	SharedReaders uint64 `protobuf:"varint,31,opt,name=shared_readers,json=sharedReaders,proto3" json:"shared_readers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +163,20 @@ func (x *HeatReport) GetBudgets() *Budgets {
 		return x.Budgets
 	}
 	return nil
+}
+
+func (x *HeatReport) GetSharedReads() uint64 {
+	if x != nil {
+		return x.SharedReads
+	}
+	return 0
+}
+
+func (x *HeatReport) GetSharedReaders() uint64 {
+	if x != nil {
+		return x.SharedReaders
+	}
+	return 0
 }
 
 type Budgets struct {
@@ -297,6 +314,7 @@ type Flow struct {
 	Served        float32                `protobuf:"fixed32,1,opt,name=served,proto3" json:"served,omitempty"`
 	Borrowed      float32                `protobuf:"fixed32,2,opt,name=borrowed,proto3" json:"borrowed,omitempty"` // the part of served that was beyond its partition's slice
 	Refused       float32                `protobuf:"fixed32,3,opt,name=refused,proto3" json:"refused,omitempty"`
+	Shared        float32                `protobuf:"fixed32,30,opt,name=shared,proto3" json:"shared,omitempty"` // the part of served that needed no read of its own
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,6 +366,13 @@ func (x *Flow) GetBorrowed() float32 {
 func (x *Flow) GetRefused() float32 {
 	if x != nil {
 		return x.Refused
+	}
+	return 0
+}
+
+func (x *Flow) GetShared() float32 {
+	if x != nil {
+		return x.Shared
 	}
 	return 0
 }
@@ -643,14 +668,16 @@ const file_heatmap_proto_rawDesc = "" +
 	"\fHeatQuestion\x12\x17\n" +
 	"\awall_ms\x18\x01 \x01(\x03R\x06wallMs\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x12\n" +
-	"\x04keys\x18\x03 \x01(\rR\x04keys\"\xde\x01\n" +
+	"\x04keys\x18\x03 \x01(\rR\x04keys\"\xa8\x02\n" +
 	"\n" +
 	"HeatReport\x12\x14\n" +
 	"\x05until\x18\x01 \x01(\x03R\x05until\x121\n" +
 	"\aseconds\x18\x02 \x03(\v2\x17.heatsink.v1.HeatSecondR\aseconds\x12(\n" +
 	"\x04keys\x18\x03 \x03(\v2\x14.heatsink.v1.BusyKeyR\x04keys\x12-\n" +
 	"\x06splits\x18\x04 \x01(\v2\x15.heatsink.v1.SplitLogR\x06splits\x12.\n" +
-	"\abudgets\x18\x05 \x01(\v2\x14.heatsink.v1.BudgetsR\abudgets\"M\n" +
+	"\abudgets\x18\x05 \x01(\v2\x14.heatsink.v1.BudgetsR\abudgets\x12!\n" +
+	"\fshared_reads\x18\x1e \x01(\x04R\vsharedReads\x12%\n" +
+	"\x0eshared_readers\x18\x1f \x01(\x04R\rsharedReaders\"M\n" +
 	"\aBudgets\x12\x12\n" +
 	"\x04read\x18\x01 \x01(\x04R\x04read\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\x04R\x05write\x12\x18\n" +
@@ -666,11 +693,12 @@ const file_heatmap_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x02R\x05value:\x028\x01\x1a:\n" +
 	"\fRefusedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x02R\x05value:\x028\x01\"T\n" +
+	"\x05value\x18\x02 \x01(\x02R\x05value:\x028\x01\"l\n" +
 	"\x04Flow\x12\x16\n" +
 	"\x06served\x18\x01 \x01(\x02R\x06served\x12\x1a\n" +
 	"\bborrowed\x18\x02 \x01(\x02R\bborrowed\x12\x18\n" +
-	"\arefused\x18\x03 \x01(\x02R\arefused\"\xaa\x02\n" +
+	"\arefused\x18\x03 \x01(\x02R\arefused\x12\x16\n" +
+	"\x06shared\x18\x1e \x01(\x02R\x06shared\"\xaa\x02\n" +
 	"\n" +
 	"Experience\x12\x16\n" +
 	"\x06served\x18\x01 \x01(\x02R\x06served\x12\x18\n" +

@@ -48,6 +48,8 @@ func (m *HeatReport) CloneVT() *HeatReport {
 	r.Until = m.Until
 	r.Splits = m.Splits.CloneVT()
 	r.Budgets = m.Budgets.CloneVT()
+	r.SharedReads = m.SharedReads
+	r.SharedReaders = m.SharedReaders
 	if rhs := m.Seconds; rhs != nil {
 		tmpContainer := make([]*HeatSecond, len(rhs))
 		for k, v := range rhs {
@@ -144,6 +146,7 @@ func (m *Flow) CloneVT() *Flow {
 	r.Served = m.Served
 	r.Borrowed = m.Borrowed
 	r.Refused = m.Refused
+	r.Shared = m.Shared
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -328,6 +331,12 @@ func (this *HeatReport) EqualVT(that *HeatReport) bool {
 	if !this.Budgets.EqualVT(that.Budgets) {
 		return false
 	}
+	if this.SharedReads != that.SharedReads {
+		return false
+	}
+	if this.SharedReaders != that.SharedReaders {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -450,6 +459,9 @@ func (this *Flow) EqualVT(that *Flow) bool {
 		return false
 	}
 	if this.Refused != that.Refused {
+		return false
+	}
+	if this.Shared != that.Shared {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -687,6 +699,20 @@ func (m *HeatReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SharedReaders != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SharedReaders))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.SharedReads != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SharedReads))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Budgets != nil {
 		size, err := m.Budgets.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -905,6 +931,14 @@ func (m *Flow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Shared != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Shared))))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf5
 	}
 	if m.Refused != 0 {
 		i -= 4
@@ -1236,6 +1270,12 @@ func (m *HeatReport) SizeVT() (n int) {
 		l = m.Budgets.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SharedReads != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SharedReads))
+	}
+	if m.SharedReaders != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SharedReaders))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1311,6 +1351,9 @@ func (m *Flow) SizeVT() (n int) {
 	}
 	if m.Refused != 0 {
 		n += 5
+	}
+	if m.Shared != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1718,6 +1761,44 @@ func (m *HeatReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedReads", wireType)
+			}
+			m.SharedReads = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SharedReads |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedReaders", wireType)
+			}
+			m.SharedReaders = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SharedReaders |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2213,6 +2294,17 @@ func (m *Flow) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.Refused = float32(math.Float32frombits(v))
+		case 30:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shared", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Shared = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,95 @@
+package shard
+
+import (
+	"time"
+
+	"heatsink/internal/fairness/heat"
+	"heatsink/internal/fairness/share"
+	"heatsink/internal/rpc/wire"
+)
+
+// Routers send for a shared item this many times between two of the leader's reads.
+// A read waits for both, so the router's part is kept the smaller.
+const sendsPerRead = 4
+
+// SharedStats count the reads that each answered more than one client, and those clients.
+type SharedStats struct{ Reads, Readers uint64 }
+
+func (s *SharedStats) add(readers uint32) {
+	s.Reads++
+	s.Readers += uint64(readers)
+}
+
+// sharing stands in front of the server, and turns calls for a hot item into one call for all of them.
+// That call is routed, admitted and confirmed like any other, so splits and failovers need no care here.
+type sharing struct {
+	s      *server
+	groups share.Leader[*call]
+}
+
+// gathers reports whether it has taken a new call.
+func (h *sharing) gathers(g *group, c *call) bool {
+	if c.req.Kind != wire.Request_GET || !g.leads() || !g.replica.State().Settings.ShareReads {
+		c.req.Readers = 0 // the router will send the others by themselves
+		return false
+	}
+	hot := c.req.Readers > 1 || g.table.admission.Hot(c.req.Hash)
+	return hot && h.groups.Join(h.s.now, c.req, c)
+}
+
+// offered takes each call that admission has been shown.
+func (h *sharing) offered(g *group, c *call) {
+	if settings := g.replica.State().Settings; settings.ShareReads {
+		g.lead.pace.Count(h.s.now, c.ticket.Units, settings.Ceiling)
+	}
+}
+
+// begin starts the reads that are due.
+func (h *sharing) begin() {
+	for members, req := h.groups.Begin(h.s.now); req != nil; members, req = h.groups.Begin(h.s.now) {
+		read := &sharedRead{sharing: h, members: members}
+		read.call = h.s.newCall(read, req)
+		h.s.route(read.call)
+	}
+}
+
+// next returns when begin has work, or zero.
+func (h *sharing) next() time.Duration {
+	if at, ok := h.groups.Next(); ok {
+		return max(at, 1)
+	}
+	return 0
+}
+
+// A sharedRead is the Client of the call that is made for a group.
+type sharedRead struct {
+	*sharing
+	members *share.Group[*call]
+	call    *call
+}
+
+func (r *sharedRead) Reply(reply *wire.Reply, _ bool) {
+	var gap time.Duration
+	if g := r.s.tables.holder(r.call.req.Table, r.call.req.Hash); g.leads() {
+		gap = g.lead.pace.Gap(max(1, reply.Units, r.call.ticket.Units), g.replica.State().Settings.Ceiling)
+		if reply.Readers > 1 {
+			g.table.shared.add(reply.Readers)
+			r.s.stats.Shared.add(reply.Readers)
+		}
+	}
+	r.groups.End(r.members, gap)
+
+	body := reply.Body
+	reply.Body = nil // so that the members' replies share it
+	for c, granted := range r.members.Grants(reply) {
+		own := reply.CloneVT()
+		if granted > 0 {
+			own.Body, own.Readers = body, granted
+		} else if reply.Status == wire.Reply_DONE {
+			own = &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_HOT_KEY, RetryAfterMs: uint32(heat.RetryAfter.Milliseconds())}
+		}
+		own.Id, own.Timing, own.GatherNs = c.req.Id, c.watch.stop(r.s.now), int64(gap/sendsPerRead)
+		r.s.stats.InFlight--
+		c.client.Reply(own, true)
+	}
+}
