@@ -58,9 +58,9 @@ func (c *HotKeys) Run(ctx context.Context) error {
 }
 
 func showSecond(p *page, table heatmap.Picture, s heatmap.Second) {
-	p.line("UNITS/S\tBUDGET\tSERVED\tOF WHICH BORROWED\tREFUSED")
-	p.row("reads", table.ReadBudget, s.Reads.Served, s.Reads.Borrowed, s.Reads.Refused)
-	p.row("writes", table.WriteBudget, s.Writes.Served, s.Writes.Borrowed, s.Writes.Refused)
+	p.line("UNITS/S\tBUDGET\tSERVED\tOF WHICH BORROWED\tREFUSED\tSHARED")
+	p.row("reads", table.ReadBudget, s.Reads.Served, s.Reads.Borrowed, s.Reads.Refused, s.Reads.Shared)
+	p.row("writes", table.WriteBudget, s.Writes.Served, s.Writes.Borrowed, s.Writes.Refused, "")
 	p.line("\nREQUESTS/S\tSERVED\tREFUSED\tREAD P99\tWRITE P99")
 	crowd := func(name string, e heatmap.Experience) { p.row(name, e.Served, e.Refused, p99(e.Reads), p99(e.Writes)) }
 	crowd("hot keys", s.Hot)
@@ -106,11 +106,14 @@ func (c *Splits) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.show(object{"Splits": heat.Splits, "Silent": heat.Silent}, func(p *page) {
+	return c.show(object{"Splits": heat.Splits, "SharedReads": heat.SharedReads, "SharedReaders": heat.SharedReaders, "Silent": heat.Silent}, func(p *page) {
 		warnOfSilence(p, heat)
 		p.line("TIME\tFIRST HASH\tLAST HASH\tPIECES\tREASON")
 		for _, s := range slices.Backward(heat.Splits) {
 			p.row(atSeconds(s.Time), s.FirstHash, s.LastHash, s.Pieces, s.Reason)
+		}
+		if heat.SharedReads > 0 {
+			p.line("\nSince its nodes started, %d shared reads have answered %d clients.", heat.SharedReads, heat.SharedReaders)
 		}
 	})
 }

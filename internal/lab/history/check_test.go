@@ -212,7 +212,7 @@ func TestAStaleReadIsFoundInAnyStretch(t *testing.T) {
 
 func TestSaveAndLoad(t *testing.T) {
 	h := honest(rand.New(rand.NewPCG(1, 1)), 50, 3, []Kind{Append, StrongRead})
-	h.Seed, h.Budgets, h.Faults = 7, map[string]Budget{"t": {1, 2}}, []Fault{{"kill", []string{"r"}, 1, 2}}
+	h.Seed, h.Budgets, h.Faults = 7, map[string]Budget{"t": {Read: 1, Write: 2}}, []Fault{{"kill", []string{"r"}, 1, 2}}
 	path := filepath.Join(t.TempDir(), "history.jsonl")
 	if err := h.Save(path); err != nil {
 		t.Fatal(err)

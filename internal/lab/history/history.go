@@ -24,7 +24,12 @@ type History struct {
 }
 
 // A Budget is a table's units a second.
-type Budget struct{ Read, Write int }
+type Budget struct {
+	Read, Write int
+	// SharedReads says that one read may answer many clients. No client can tell how many were made,
+	// so only the table's writes are held to the ceiling. Every reader is still held to the budget.
+	SharedReads bool `json:",omitempty"`
+}
 
 // A Fault is something done to the cluster, from its start until it was undone.
 type Fault struct {

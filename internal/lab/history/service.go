@@ -112,6 +112,9 @@ func checkCeilings(h *History, items []*item, breach reporter) {
 		return
 	}
 	for partition, ops := range admitted(items, func(o *operation) [2]string { return [2]string{o.Table, o.result.Partition} }) {
+		if h.Budgets[partition[0]].SharedReads {
+			ops = slices.DeleteFunc(ops, func(o *operation) bool { return !o.Kind.Writes() })
+		}
 		for _, window := range []time.Duration{time.Second, budgetWindow} {
 			if units, from := busiest(ops, window); float64(units) > float64(h.Ceiling)*(window+ceilingBurst).Seconds() {
 				breach("partition %v was admitted %d units in the %v from %v, at a ceiling of %d", partition, units, window, from, h.Ceiling)

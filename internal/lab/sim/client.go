@@ -9,6 +9,7 @@ import (
 	"heatsink/internal/data/item"
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/fairness/heat"
+	"heatsink/internal/fairness/share"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/rpc/wire"
 )
@@ -38,6 +39,7 @@ type router struct {
 	routes  map[*table]*routeMap
 	shedder *heat.Shedder
 	cursors map[*process]*uint64
+	groups  share.Router[*try]
 }
 
 // An operation is a request and its tries.
@@ -63,10 +65,13 @@ func newClients(w *world) *clients {
 	writes := []history.Kind{history.Append, history.Append, history.Append, history.Append, history.Reset, history.Put, history.Delete}
 	reads := []history.Kind{history.StrongRead, history.StrongRead, history.StrongRead, history.EventualRead}
 	roomy, tight := w.control.tables[0], w.control.tables[1]
-	c.crowd(roomy, 40, writes)
-	c.crowd(roomy, 50, reads)
-	c.crowd(tight, 90, pick(w, writes, reads))
-	c.crowd(tight, 5, slices.Concat(writes, reads))
+	c.crowd(roomy, keysPerTable, 40, writes)
+	c.crowd(roomy, keysPerTable, 50, reads)
+	c.crowd(tight, keysPerTable, 90, pick(w, writes, reads))
+	c.crowd(tight, keysPerTable, 5, slices.Concat(writes, reads))
+	if w.sharesReads {
+		c.watch(w.control.tables[2], writes, reads)
+	}
 	return c
 }
 
@@ -79,11 +84,11 @@ func (c *clients) abandon() {
 	}
 }
 
-func (c *clients) crowd(t *table, perSecond float64, kinds []history.Kind) {
+func (c *clients) crowd(t *table, keys int, perSecond float64, kinds []history.Kind) {
 	w := c.w
 	w.every(func() time.Duration { return time.Duration(w.rng.ExpFloat64() / perSecond * float64(time.Second)) }, func() bool {
 		if t.uncreated == 0 && !c.stopped {
-			key := w.rng.IntN(1 + w.rng.IntN(keysPerTable)) // the low ones are hot
+			key := w.rng.IntN(1 + w.rng.IntN(keys)) // the low ones are hot
 			c.try(c.newOperation(t, key, pick(w, kinds...)))
 		}
 		return !c.stopped
@@ -93,10 +98,9 @@ func (c *clients) crowd(t *table, perSecond float64, kinds []history.Kind) {
 func (c *clients) newOperation(t *table, key int, kind history.Kind) *operation {
 	c.lastOp++
 	o := &operation{table: t, router: pick(c.w, c.routers...)}
-	o.Request = history.Request{Op: c.lastOp, Table: t.name, Key: fmt.Sprint("key", key), Kind: kind}
-	name := item.NewKey(item.String(o.Key), item.Value{})
+	o.Request = history.Request{Op: c.lastOp, Table: t.name, Key: keyOf(key), Kind: kind}
 	o.wire = &wire.Request{
-		Table: t.id, Key: name, Hash: keyspace.Seed{byte(t.id), byte(t.id >> 8)}.Hash(name),
+		Table: t.id, Key: encoded(o.Key), Hash: hashOf(t, o.Key),
 		Strong: kind == history.StrongRead, Units: 1, TimeoutMs: uint32(tryLimit / ms),
 	}
 	if kind.Writes() {
@@ -105,6 +109,14 @@ func (c *clients) newOperation(t *table, key int, kind history.Kind) *operation 
 		o.wire.Kind, o.wire.Body, o.wire.RequestId = wire.Request_WRITE, body, fmt.Append(nil, "op", o.Op)
 	}
 	return o
+}
+
+func keyOf(i int) string { return fmt.Sprint("key", i) }
+
+func encoded(key string) item.Key { return item.NewKey(item.String(key), item.Value{}) }
+
+func hashOf(t *table, key string) uint64 {
+	return keyspace.Seed{byte(t.id), byte(t.id >> 8)}.Hash(encoded(key))
 }
 
 // writeOf gives an item the list and the counter that package history expects.
@@ -213,11 +225,9 @@ func (c *clients) tryAt(o *operation, generation uint64, m *machine) {
 			w.after(tryLimit-hedgeAfter, func() { t.end(t.silence()) })
 		}
 	})
-	t.at.after(w.network.latency(), func() {
-		k := t.at.workerOf(req.Table)
-		t.at.owed++
-		k.post(func() { k.shard.Request(k.now(), t, req) })
-	})
+	if !t.gather(req) {
+		t.send(req)
+	}
 }
 
 // A try is one sending to one node, and the shard.Client that takes its reply.
@@ -226,8 +236,19 @@ type try struct {
 	operation *operation
 	at        *process
 	attempt   history.Attempt
+	request   *wire.Request      // once it is sent
+	group     *share.Group[*try] // if it is sent for others too
 
 	replied, ended, retried bool
+}
+
+func (t *try) send(req *wire.Request) {
+	t.request = req.CloneVT()
+	t.at.after(t.clients.w.network.latency(), func() {
+		k := t.at.workerOf(req.Table)
+		t.at.owed++
+		k.post(func() { k.shard.Request(k.now(), t, req) })
+	})
 }
 
 func (t *try) Reply(reply *wire.Reply, _ bool) {
@@ -246,7 +267,7 @@ func (t *try) Reply(reply *wire.Reply, _ bool) {
 		for _, route := range reply.Routes {
 			r.routes[t.operation.table].learn(route)
 		}
-		t.hear(reply)
+		t.spread(reply)
 	})
 }
 

@@ -46,6 +46,9 @@ func newControl(w *world) *control {
 	c := &control{w: w}
 	c.addTable("roomy", 150, 0)
 	c.addTable("tight", 50, pick(w, 0, 0, w.between(0, 3*time.Second)))
+	if w.sharesReads {
+		c.addWatchedTable()
+	}
 	for _, m := range w.machines {
 		w.every(w.around(time.Second), func() bool { c.takeReport(m); return true })
 	}

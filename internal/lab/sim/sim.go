@@ -61,6 +61,8 @@ type world struct {
 	digest  uint64
 	trace   io.Writer // may be nil
 
+	sharesReads bool
+
 	machines []*machine
 	network  *network
 	control  *control
@@ -80,7 +82,7 @@ type breach struct {
 
 // Run simulates one seed. If trace isn't nil, it is told of every fault and message.
 func Run(seed uint64, trace io.Writer) Result {
-	w := &world{rng: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: map[string]int{}}
+	w := &world{rng: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: map[string]int{}, sharesReads: seed >= firstSharingSeed}
 	w.history = history.History{Seed: seed, Ceiling: ceiling, Budgets: map[string]history.Budget{}}
 	w.play()
 	w.clients.abandon()

@@ -28,7 +28,14 @@ func defaultSeeds() uint64 {
 	return 200
 }
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { runSeeds(t, *first, *seeds) }
+
+func TestSeedsThatShareReads(t *testing.T) {
+	runSeeds(t, firstSharingSeed+*first, *seeds/4, "readers shared at routers", "readers shared at leaders")
+}
+
+// runSeeds also wants the runs to have met each of the extra things, as often as there are seeds.
+func runSeeds(t *testing.T, first, seeds uint64, extra ...string) {
 	var out io.Writer
 	if *trace {
 		out = os.Stdout
@@ -42,8 +49,8 @@ func TestSeeds(t *testing.T) {
 	)
 	for range runtime.GOMAXPROCS(0) {
 		runners.Go(func() {
-			for n := taken.Add(1); n <= *seeds; n = taken.Add(1) {
-				r := Run(*first+n-1, out)
+			for n := taken.Add(1); n <= seeds; n = taken.Add(1) {
+				r := Run(first+n-1, out)
 				if err := r.Err(); err != nil {
 					t.Error(err)
 				}
@@ -61,9 +68,9 @@ func TestSeeds(t *testing.T) {
 	t.Logf("the most of a budget used in 10 s: %.1f%%", 100*peak)
 
 	// A simulation in which nothing happens would pass too.
-	for _, name := range []string{"elections", "splits", "moves", "snapshots", "batches lost", "units borrowed", "replays", "attempts done", "attempts unknown", "attempts throttled"} {
-		if *seeds >= 20 && totals[name] < int(*seeds) {
-			t.Errorf("%d seeds made only %d %s", *seeds, totals[name], name)
+	for _, name := range append(extra, "elections", "splits", "moves", "snapshots", "batches lost", "units borrowed", "replays", "attempts done", "attempts unknown", "attempts throttled") {
+		if seeds >= 20 && totals[name] < int(seeds) {
+			t.Errorf("%d seeds made only %d %s", seeds, totals[name], name)
 		}
 	}
 }
@@ -83,6 +90,7 @@ func tally(totals map[string]int, r Result) {
 
 func TestASeedReplaysExactly(t *testing.T) {
 	for seed := range defaultSeeds() / 20 {
+		seed += seed % 2 * firstSharingSeed
 		if a, b := Run(seed, nil), Run(seed, nil); a.Digest != b.Digest {
 			t.Errorf("seed %d ran in two ways:\n%v\n%v", seed, a, b)
 		}

@@ -30,6 +30,8 @@ var (
 	Increments = append(slices.Repeat([]history.Kind{history.Append}, 7), history.Reset)
 	// Scores is increments, and as many reads.
 	Scores = slices.Concat(Increments, slices.Repeat([]history.Kind{history.StrongRead}, 6), []history.Kind{history.EventualRead, history.EventualRead})
+	// Spectators is increments, and seven times as many reads.
+	Spectators = slices.Concat(Scores, slices.Repeat([]history.Kind{history.StrongRead}, 48))
 	// Sessions also replaces and deletes items. It is for quiet keys: on a busy one, undecided deletes make the search slow.
 	Sessions = slices.Concat(Scores, []history.Kind{history.Put, history.Put, history.Delete})
 )

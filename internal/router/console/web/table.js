@@ -92,7 +92,9 @@ function tiles(heat, seconds) {
     tile("Hot keys' p99", worst("Hot"), "ms at the leader, read / write", "hot"),
     tile("Hot keys served", percent(total(s => s.Hot.Served), hotAsked), `of ${count(hotAsked / (lately.length || 1))} requests a second`),
     tile("Budget used", `${used("Reads", heat.ReadBudget)} / ${used("Writes", heat.WriteBudget)}`, "read / write"),
-    tile("Borrowed", percent(total(s => s.Reads.Borrowed + s.Writes.Borrowed), total(s => s.Reads.Served + s.Writes.Served)), "of what was served"));
+    tile("Borrowed", percent(total(s => s.Reads.Borrowed + s.Writes.Borrowed), total(s => s.Reads.Served + s.Writes.Served)), "of what was served"),
+    heat.SharedReads > 0 && tile("Reads shared", percent(total(s => s.Reads.Shared), total(s => s.Reads.Served)),
+      `${count(heat.SharedReaders)} answers from ${count(heat.SharedReads)} reads so far`));
 }
 
 function keyList(keys) {

@@ -1,0 +1,137 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+)
+
+func (st *stage) shareReads(on bool, readBudget uint64) {
+	settings := st.holder(st.leader(1), 1).replica.State().Settings.CloneVT()
+	settings.Version++
+	settings.ShareReads, settings.Ceiling = on, 500
+	settings.ReadBudget, settings.WriteBudget = readBudget, 200
+	st.admin(1, &wire.AdminOp{Kind: &wire.AdminOp_Configure{Configure: settings}})
+	st.run(4 * time.Second)
+}
+
+// A flow is the requests of one kind in a story.
+type flow []*ticket
+
+func (f flow) served() (clients int) {
+	for _, k := range f {
+		if k.reply.GetStatus() == wire.Reply_DONE {
+			clients += int(max(1, k.reply.Readers))
+		}
+	}
+	return clients
+}
+
+// watch has hash 1 read by 50 clients in each millisecond, and written in every tenth. Its neighbours are read as often as that.
+func (st *stage) watch(d time.Duration) (reads, writes, bystanders flow) {
+	for i := range d / time.Millisecond {
+		group := get(1)
+		group.Readers = 50
+		reads = append(reads, st.send("a", group))
+		if i%10 == 0 {
+			writes = append(writes, st.send("a", st.increment(1)))
+			bystanders = append(bystanders, st.send("a", get(uint64(st.ids+1))))
+		}
+		st.run(time.Millisecond)
+	}
+	st.run(50 * time.Millisecond)
+	return reads, writes, bystanders
+}
+
+func TestOneKeyIsReadAtAHundredTimesTheCeiling(t *testing.T) {
+	t.Parallel()
+	st := newStage(t, "a", "b", "c")
+	st.shareReads(true, 60_000)
+	reads, writes, bystanders := st.watch(10 * time.Second)
+	if reads.served() != 500_000 || writes.served() != 1000 || bystanders.served() != 1000 {
+		t.Errorf("served %d reads, %d writes and %d bystanders", reads.served(), writes.served(), bystanders.served())
+	}
+	leader := st.holder("a", 1)
+	if demand := leader.table.admission.Status(leader.name.Partition).Demand; demand > 0.9*500 {
+		t.Errorf("a demand of %.0f would soon split the partition", demand)
+	}
+	if shared := st.actors["a"].shard.Stats().Shared; shared.Readers != 500_000 || shared.Reads > 3000 {
+		t.Errorf("counted %+v", shared)
+	}
+	if n := st.actors["a"].shard.Stats().InFlight; n != 0 {
+		t.Errorf("%d requests are still in flight", n)
+	}
+}
+
+func TestSharedReadsKeepToTheBudget(t *testing.T) {
+	t.Parallel()
+	st := newStage(t, "a", "b", "c")
+	st.shareReads(true, 1000)
+	reads, writes, bystanders := st.watch(10 * time.Second)
+	if n := reads.served() + bystanders.served(); n < 9_500 || n > 11_000 || writes.served() != 1000 || bystanders.served() != 1000 {
+		t.Errorf("served %d reads, %d writes and %d bystanders", reads.served(), writes.served(), bystanders.served())
+	}
+}
+
+func TestAKeyThatIsNotHotNeverWaitsForCompany(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.shareReads(true, 60_000)
+	for range 10 { // a player's burst
+		began := st.now
+		if reply := st.ask("a", get(2)); st.now-began > 10*time.Microsecond || reply.GatherNs != 0 {
+			t.Fatalf("%v took %v", reply, st.now-began)
+		}
+	}
+}
+
+func TestWithoutTheTagOnlyOneReaderIsGranted(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.shareReads(false, 60_000)
+	group := get(1)
+	group.Readers = 50
+	if reply := st.ask("a", group); reply.Status != wire.Reply_DONE || reply.Readers > 1 || reply.GatherNs != 0 {
+		t.Errorf("got %v", reply)
+	}
+}
+
+// The old leader confirms a read, and is deposed before it hears so. A reader that came meanwhile must not ride on it.
+func TestALateReaderDoesNotJoinAReadUnderWay(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.shareReads(true, 60_000)
+	group := get(1)
+	group.Readers = 2
+	type letter struct {
+		from string
+		m    *wire.PeerMessage
+	}
+	var delayed []letter
+	st.drop = func(from, to string, m *wire.PeerMessage) bool {
+		if to == "a" {
+			delayed = append(delayed, letter{from, m.CloneVT()})
+		}
+		return to == "a"
+	}
+	early := st.send("a", group)
+	st.run(time.Millisecond)
+	confirmations := delayed
+
+	st.cut[pair("a", "b")], st.cut[pair("a", "c")] = true, true
+	for _, name := range []string{"b", "c"} { // a is not told
+		st.epochs[pair("a", name)]++
+		st.actors[name].learn("a")
+	}
+	st.do(st.increment(1), "a")
+
+	late, a := st.send("a", group), st.actors["a"]
+	for _, l := range confirmations {
+		a.do(func() { a.shard.Deliver(st.now, st.actors[l.from].self, l.m) })
+	}
+	st.run(100 * time.Millisecond)
+	if early.reply.GetStatus() != wire.Reply_DONE {
+		t.Fatalf("the story needs the early read to be confirmed: %v", early.reply)
+	}
+	if late.reply.GetStatus() == wire.Reply_DONE {
+		t.Error("a deposed leader answered a read that came after the new one's write")
+	}
+}
