@@ -26,8 +26,6 @@ type reader struct {
 	reply    chan *wire.Reply
 }
 
-var readers = sync.Pool{New: func() any { return &reader{reply: make(chan *wire.Reply, 1)} }}
-
 // get answers a GET, together with others for the same item if its leader has asked for that.
 func (t *Table) get(req *wire.Request, deadline time.Time) *wire.Reply {
 	if t.sharing.any.Load() && time.Until(deadline) >= leastToShare {
@@ -51,9 +49,7 @@ func (t *Table) getAlone(req *wire.Request, deadline time.Time) *wire.Reply {
 
 // getTogether returns nil if the request wasn't shared after all.
 func (t *Table) getTogether(req *wire.Request, deadline time.Time) *wire.Reply {
-	r := readers.Get().(*reader)
-	defer readers.Put(r)
-	r.deadline = deadline
+	r := &reader{deadline, make(chan *wire.Reply, 1)}
 	t.sharing.mu.Lock()
 	group, first, at := t.sharing.groups.Join(t.now(), req, r)
 	t.sharing.mu.Unlock()
