@@ -28,7 +28,7 @@ type routerLine[W any] struct {
 }
 
 // Join adds a GET to its item's next read, or returns nil if the item isn't shared.
-// The group's first member must call Begin, at the given time or later.
+// The group's first member must see that Begin is called, at the given time or later.
 func (r *Router[W]) Join(now time.Duration, req *wire.Request, who W) (g *Group[W], first bool, at time.Duration) {
 	if now-r.swept >= forgetAfter {
 		r.swept = now
@@ -42,8 +42,11 @@ func (r *Router[W]) Join(now time.Duration, req *wire.Request, who W) (g *Group[
 	return g, len(g.members) == 1, l.due
 }
 
-// Begin returns the read to make for a group.
+// Begin returns the read to make for a group, or nil if that has already begun.
 func (r *Router[W]) Begin(now time.Duration, g *Group[W]) *wire.Request {
+	if g.line.open != g {
+		return nil
+	}
 	if l := r.lines[g.line.item]; l != nil {
 		l.due = now + l.gap
 	}

@@ -17,74 +17,77 @@ const leastToShare = 2 * time.Second
 type sharing struct {
 	any    atomic.Bool // spares the lock while no item is shared
 	mu     sync.Mutex
-	groups share.Router[*reader]
+	groups share.Router[reader]
 }
 
-// A reader is a member of a group. Its goroutine waits for one reply, which is nil if it should send for itself.
+// A reader is a member of a group. It holds its part of the router's capacity until it is answered.
 type reader struct {
+	req      *wire.Request
 	deadline time.Time
-	reply    chan *wire.Reply
+	weight   int64
+	answer   func(*wire.Reply)
 }
 
-// get answers a GET, together with others for the same item if its leader has asked for that.
-func (t *Table) get(req *wire.Request, deadline time.Time) *wire.Reply {
-	if t.sharing.any.Load() && time.Until(deadline) >= leastToShare {
-		if reply := t.getTogether(req, deadline); reply != nil {
-			return reply
-		}
-	}
-	return t.getAlone(req, deadline)
-}
-
-func (t *Table) getAlone(req *wire.Request, deadline time.Time) *wire.Reply {
-	reply := t.send(req, deadline)
-	if s := &t.sharing; reply.GatherNs != 0 || s.any.Load() {
+// hearOfSharing takes the reply that settles a request.
+func (t *Table) hearOfSharing(req *wire.Request, reply *wire.Reply) {
+	if s := &t.sharing; req.Kind == wire.Request_GET && (reply.GatherNs != 0 || s.any.Load()) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.groups.Hear(t.now(), req, reply)
 		s.any.Store(!s.groups.Empty())
 	}
-	return reply
 }
 
-// getTogether returns nil if the request wasn't shared after all.
-func (t *Table) getTogether(req *wire.Request, deadline time.Time) *wire.Reply {
-	r := &reader{deadline, make(chan *wire.Reply, 1)}
+// gather takes a request if it is a GET for an item whose leader has asked for that, and reports whether it did.
+func (t *Table) gather(r reader) bool {
+	if !t.sharing.any.Load() || r.req.Kind != wire.Request_GET || time.Until(r.deadline) < leastToShare {
+		return false
+	}
+	now := t.now()
 	t.sharing.mu.Lock()
-	group, first, at := t.sharing.groups.Join(t.now(), req, r)
+	group, first, at := t.sharing.groups.Join(now, r.req, r)
 	t.sharing.mu.Unlock()
 	switch {
 	case group == nil:
-		return nil
+		return false
+	case now >= at: // a timer can be a millisecond late, so whoever comes first after the time sets off
+		t.readFor(group)
 	case first:
-		time.Sleep(at - t.now())
-		t.getFor(group)
-	default:
-		t.metrics.shared.Inc()
+		time.AfterFunc(at-now, func() { t.readFor(group) })
 	}
-	return <-r.reply
+	return true
 }
 
-// getFor makes a group's read. However often it is tried, it is for those who had joined before the first try.
-func (t *Table) getFor(group *share.Group[*reader]) {
+// readFor starts a group's read. However often that is tried, it is for those who had joined before the first try.
+func (t *Table) readFor(group *share.Group[reader]) {
 	t.sharing.mu.Lock()
 	req := t.sharing.groups.Begin(t.now(), group)
 	t.sharing.mu.Unlock()
+	if req == nil {
+		return
+	}
+	t.metrics.shared.Add(float64(req.Readers - 1))
 	var deadline time.Time
 	for r := range group.Members() {
 		if deadline.IsZero() || r.deadline.Before(deadline) {
 			deadline = r.deadline
 		}
 	}
-	reply := t.getAlone(req, deadline)
-	for r, granted := range group.Grants(reply) {
-		switch {
-		case granted > 0 || reply.Status != wire.Reply_DONE:
-			r.reply <- reply
-		case reply.GatherNs != 0:
-			r.reply <- hotKey
-		default: // the leader no longer shares
-			r.reply <- nil
+	t.start(req, deadline, 0, func(reply *wire.Reply) {
+		for r, granted := range group.Grants(reply) {
+			t.answerReader(r, reply, granted > 0)
 		}
+	})
+}
+
+func (t *Table) answerReader(r reader, reply *wire.Reply, granted bool) {
+	if !granted && reply.Status == wire.Reply_DONE {
+		if reply.GatherNs == 0 { // the leader no longer shares
+			t.start(r.req, r.deadline, r.weight, r.answer)
+			return
+		}
+		reply = hotKey
 	}
+	t.capacity.leave(r.weight)
+	r.answer(reply)
 }

@@ -23,6 +23,7 @@ type Table struct {
 	id      uint64
 	catalog Catalog
 	doubts  doubts
+	sharing sharing
 
 	mu          sync.RWMutex
 	routes      routes
@@ -96,8 +97,13 @@ func (t *Table) Send(req *wire.Request, deadline time.Time, answer func(*wire.Re
 	if !t.capacity.enter(weight, req.Heat) {
 		t.metrics.overCapacity.Inc()
 		answer(busy)
-		return
+	} else if !t.gather(reader{req, deadline, weight, answer}) {
+		t.start(req, deadline, weight, answer)
 	}
+}
+
+// start makes the first try of a request that has taken this much of the router's capacity.
+func (t *Table) start(req *wire.Request, deadline time.Time, weight int64, answer func(*wire.Reply)) {
 	c := t.calls.Get().(*call)
 	*c = call{table: t, req: req, began: time.Now(), deadline: deadline, weight: weight, answer: answer, done: c.done}
 	if c.unattended = deadline.Sub(c.began) > lastTry && t.aim(c) == nil; !c.unattended {
@@ -126,6 +132,7 @@ func (t *Table) resume(c *call, reply *wire.Reply) {
 
 func (t *Table) finish(c *call, reply *wire.Reply) {
 	answer := c.answer
+	t.hearOfSharing(c.req, reply)
 	t.capacity.leave(c.weight)
 	*c = call{done: c.done} // or the pool would keep the request
 	t.calls.Put(c)
