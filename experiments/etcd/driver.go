@@ -46,15 +46,15 @@ func (s *store) Close() {
 }
 
 func (s *store) Caller() load.Caller {
-	return func(r *load.Request) ([]byte, client.Outcome, error) {
+	return func(r *load.Request) (load.Answer, error) {
 		value, err := s.call(r)
 		switch {
 		case err == nil:
-			return value, client.Done, nil
+			return load.Answer{Outcome: client.Done, Value: value}, nil
 		case errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests):
-			return nil, client.Busy, nil
+			return load.Answer{Outcome: client.Busy}, nil
 		}
-		return nil, client.NoAnswer, err
+		return load.Answer{Outcome: client.NoAnswer}, err
 	}
 }
 

@@ -76,6 +76,7 @@ type Request struct {
 	Target string // such as Dynamo + "GetItem"
 	ID     []byte // a write's request ID, if any
 	Body   []byte
+	Timed  bool // ask for a Server-Timing header
 }
 
 // Send makes one attempt.
@@ -92,6 +93,9 @@ func (c *Client) send(r Request, answer *Answer, timeout time.Duration) {
 	}
 	if len(r.ID) > 0 {
 		req.Header.SetBytesV("X-Heatsink-Request-Id", r.ID)
+	}
+	if r.Timed {
+		req.Header.Set("X-Heatsink-Timing", "1")
 	}
 	req.SetBodyRaw(r.Body)
 	c.signer.Sign(&req.Header, router.Addr, r.Target, r.Body, time.Now())

@@ -100,6 +100,9 @@ type Answer struct {
 // Body returns the answer's JSON, which is valid until the Answer is used again.
 func (a *Answer) Body() []byte { return a.resp.Body() }
 
+// Header returns one of the answer's headers, which is valid for as long.
+func (a *Answer) Header(name string) []byte { return a.resp.Header.Peek(name) }
+
 // Err returns nil for a success, and otherwise an *Error.
 func (a *Answer) Err() error {
 	if a.failure != nil {

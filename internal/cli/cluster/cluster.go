@@ -39,7 +39,7 @@ type Config struct {
 	Flags    map[Role][]string // added to each command line
 
 	// Customize, if set, sees each member before any command line is made, and may
-	// change its Listen, Address, Metrics, Zone, Env and Prepare. To be able to cut links,
+	// change its Listen, Address, Metrics, Zone, Env, CPUs and Prepare. To be able to cut links,
 	// start a relay to Listen on ports from ClaimPorts, and put its address in Address.
 	Customize func(*Member) error
 }
@@ -125,7 +125,7 @@ func (c *Cluster) newMember(role Role, i int) (*Member, error) {
 	m := &Member{
 		Name: name, Role: role, Listen: ports.Address(0), Metrics: ports.Address(3),
 		Log: filepath.Join(c.cfg.Dir, "logs", name+".log"), Env: environment(),
-		cpus: c.cfg.CPUs, ports: ports,
+		CPUs: c.cfg.CPUs, ports: ports,
 	}
 	if role == Node {
 		m.Zone = fmt.Sprintf("zone-%c", 'a'+i%zones)

@@ -48,8 +48,8 @@ type Member struct {
 	Argv    []string
 	Env     []string
 	Prepare []func() error // see process.Start
+	CPUs    []int          // that it is pinned to, if any
 
-	cpus  []int
 	ports *Ports
 
 	mu      sync.Mutex
@@ -72,7 +72,7 @@ func (m *Member) Start(flags ...string) error {
 	defer log.Close()
 	cmd := exec.Command(m.Argv[0], slices.Concat(m.Argv[1:], flags)...)
 	cmd.Env, cmd.Stdout, cmd.Stderr = m.Env, log, log
-	started, err := process.Start(cmd, m.cpus, m.Prepare...)
+	started, err := process.Start(cmd, m.CPUs, m.Prepare...)
 	if err != nil {
 		return fmt.Errorf("starting %s: %w", m.Name, err)
 	}

@@ -114,8 +114,12 @@ func (b *Budget) plan(r *rig, name string) *trial {
 		t.addTable(client.Table{Name: r.tableName(strconv.Itoa(i)), ReadBudget: 1, WriteBudget: b.Budget, Partitions: b.Partitions, Fixed: b.Partitions > 0})
 	}
 	rate := b.Overload * float64(b.Tables*b.Budget) / float64(load.Write.Units(b.ItemSize))
+	kind := load.Write
+	if b.Touch > 0 {
+		kind = load.Touch
+	}
 	t.addStream(load.Stream{
-		Name: writers, Tables: b.Tables, Players: budgetPlayers, Keys: sequence(0, b.Touch), Touch: b.Touch > 0, Sizes: []int{b.ItemSize},
+		Name: writers, Tables: b.Tables, Players: budgetPlayers, Keys: sequence(0, b.Touch), Rest: kind, Sizes: []int{b.ItemSize},
 		Rate: load.Ramp{{At: budgetWarmUp, Rate: rate}, {At: budgetWarmUp}, {At: b.loaded().From}, {At: b.loaded().From, Rate: rate}},
 	})
 	return t

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"fmt"
 	"math"
 	"time"
 
@@ -15,13 +14,8 @@ const (
 	budgetLimit   = 110 // percent of the budget, in any 10 s
 	roomTarget    = 95  // percent of the room, for hot keys
 	fairTarget    = 0.9 // Jain's index; shares of 2 and 1 among equal numbers of keys give this
-	waitLimit     = 100 // ms
+	waitLimit     = 50  // ms
 	splitLimit    = 5 * time.Second
-
-	// onset is the start of a disturbance, which is also judged alone: in a longer window it would be diluted.
-	onset = 2 * time.Second
-	// fewSamples is the number below which a p99 rests on under ten requests.
-	fewSamples = 1000
 )
 
 // An outcome is one opening's attempts, sorted by whose they were.
@@ -29,72 +23,23 @@ type outcome struct {
 	*trial
 	// Bystanders: the keys that shared a partition with a hot key when the surge began.
 	reads, writes, bursts, steady samples
+	bystanders                    samples // all four
 	others                        samples // the table's other measured keys
-	quietReads, quietWrites       samples
-	hot                           samples
+	quiet, hot                    samples
 }
 
 func (o *Opening) sort(t *trial) *outcome {
 	m := t.mapAt(o.surgeAt())
 	heated := heatedBy(t, m, t.stream(hot).Keys)
 	beside := func(s *load.Sample) bool { return heated[m.find(t.Hashes[s.Key])] }
-	bystanders, elsewhere := t.of(ordinary).where(beside), t.of(quiet)
+	bystanders := t.of(ordinary, bursts, steady).where(beside)
+	from := func(stream string) samples {
+		return bystanders.where(func(s *load.Sample) bool { return t.Plan.Streams[s.Stream].Name == stream })
+	}
 	return &outcome{
-		trial: t, reads: bystanders.where(isRead), writes: bystanders.where(isWrite),
-		bursts: t.of(bursts).where(beside), steady: t.of(steady).where(beside),
-		others:     t.of(ordinary, bursts, steady).where(func(s *load.Sample) bool { return !beside(s) }),
-		quietReads: elsewhere.where(isRead), quietWrites: elsewhere.where(isWrite), hot: t.of(hot),
-	}
-}
-
-func (o *outcome) bystanders() samples { return pool(o.reads, o.writes, o.bursts, o.steady) }
-func (o *outcome) quiet() samples      { return pool(o.quietReads, o.quietWrites) }
-
-// A comparison sets one group's p99 in a disturbance against its p99 before, run by run.
-type comparison struct {
-	name                 string
-	before, after, ratio spread
-	onsetP99, onsetRatio float64 // of all runs pooled
-	onsetCount           float64
-	measured             samples
-}
-
-// compare takes each run's samples, and its windows before and during the disturbance.
-func compare[T any](name string, runs []T, of func(T) (ss samples, before, after window)) comparison {
-	c := comparison{name: name}
-	var befores, onsets samples
-	for _, run := range runs {
-		ss, before, after := of(run)
-		was, is := ss.during(before).p99(), ss.during(after).p99()
-		c.before, c.after, c.ratio = append(c.before, was), append(c.after, is), append(c.ratio, is/was)
-		befores = append(befores, ss.during(before)...)
-		onsets = append(onsets, ss.during(window{after.From, min(after.To, after.From+onset)})...)
-		c.measured = append(c.measured, ss.during(window{before.From, after.To})...)
-	}
-	c.measured = pool(c.measured)
-	c.onsetP99, c.onsetCount = onsets.p99(), onsets.count(isDone)
-	c.onsetRatio = c.onsetP99 / befores.p99()
-	return c
-}
-
-func comparisonTable(r *report.Report, title, before, after string, comparisons ...comparison) {
-	r.Table(title, "requests", "refused", before+" p99", after+" p99", "ratio", "first 2 s: p99", "ratio")
-	for _, c := range comparisons {
-		if len(c.measured) > 0 {
-			r.Row(c.name, len(c.measured), c.measured.count(isRefused), c.before, c.after, c.ratio, c.onsetP99, c.onsetRatio)
-		}
-	}
-}
-
-// checkSlowdown holds both the median run and the pooled onset to the limit. A group that sent nothing is left out.
-func (c comparison) checkSlowdown(r *report.Report, limit float64) {
-	if len(c.measured) == 0 {
-		return
-	}
-	r.Check(c.ratio.median() <= limit && c.onsetRatio <= limit, fmt.Sprintf("The p99 of %v rises at most %.1f times", c.name, limit),
-		"%v times, from %v to %v ms; %v times in the first 2 s", c.ratio, c.before.median(), c.after.median(), c.onsetRatio)
-	if c.onsetCount < fewSamples {
-		r.Warn("The p99 of %v in the first 2 s is rough: it is of only %v requests. More runs would help.", c.name, c.onsetCount)
+		trial: t, bystanders: bystanders, reads: from(ordinary).where(isRead), writes: from(ordinary).where(isWrite), bursts: from(bursts), steady: from(steady),
+		others: t.of(ordinary, bursts, steady).where(func(s *load.Sample) bool { return !beside(s) }),
+		quiet:  t.of(quiet), hot: t.of(hot),
 	}
 }
 
@@ -119,13 +64,11 @@ func (o *Opening) judgeOpenings(r *report.Report, trials []*trial) {
 	for i, t := range trials {
 		runs[i] = o.sort(t)
 	}
-	o.describe(r, trials)
+	o.describe(r, withSurge(trials))
 	o.judgeBystanders(r, runs)
-	o.judgeHotKeys(r, runs)
+	o.judgeHotKeys(r, withSurge(runs))
 	checkBudget(r, trials)
-
-	marks := []report.Mark{{Second: o.WarmUp.Seconds(), Label: "calm"}, {Second: o.surgeAt().Seconds(), Label: "surge"}}
-	addTimelines(r, runs, marks)
+	addTimelines(r, runs, o.marks())
 }
 
 func (o *Opening) describe(r *report.Report, trials []*trial) {
@@ -144,47 +87,85 @@ func (o *Opening) describe(r *report.Report, trials []*trial) {
 	}
 	r.Describe("Then, for %v, the other %v give way to %v a second on %v hot keys, %v: %v%% reads, %v-byte items, %v retries.",
 		o.Surge, math.Round(rates.crowd), math.Round(rates.hot), o.HotKeys, placed, 100*o.HotReads, o.HotSize, o.Retries)
+	if o.Shift > 0 {
+		r.Describe("Other keys take over every %v.", o.Shift)
+	}
 }
 
 func (o *Opening) judgeBystanders(r *report.Report, runs []*outcome) {
 	group := func(name string, of func(*outcome) samples) comparison {
 		return compare(name, runs, func(run *outcome) (samples, window, window) { return of(run), o.calm(), o.surge() })
 	}
+	allReads, allWrites, all := compareKinds("all bystanders'", func(name string, pick func(samples) samples) comparison {
+		return group(name, func(o *outcome) samples { return pick(o.bystanders) })
+	})
+	quietReads, quietWrites, allQuiet := compareKinds("the quiet table's", func(name string, pick func(samples) samples) comparison {
+		return group(name, func(o *outcome) samples { return pick(o.quiet) })
+	})
 	reads := group("bystanders' reads", func(o *outcome) samples { return o.reads })
 	writes := group("bystanders' writes", func(o *outcome) samples { return o.writes })
 	inBursts := group("bystanders in bursts", func(o *outcome) samples { return o.bursts })
 	steadily := group("steady bystanders", func(o *outcome) samples { return o.steady })
 	others := group("keys in other partitions", func(o *outcome) samples { return o.others })
-	quietReads := group("quiet table's reads", func(o *outcome) samples { return o.quietReads })
-	quietWrites := group("quiet table's writes", func(o *outcome) samples { return o.quietWrites })
-	comparisonTable(r, "Keys that aren't hot (ms; median and range of the runs; the first 2 s are pooled)", "calm", "surge",
-		reads, writes, inBursts, steadily, others, quietReads, quietWrites)
+	comparisonTable(r, "Keys that aren't hot", "calm", "surge", all, reads, writes, inBursts, steadily, others, quietReads, quietWrites)
+	stageTable(r, "calm", "surge", allReads, allWrites, quietReads, quietWrites)
 
-	bystanders := pool(reads.measured, writes.measured, inBursts.measured, steadily.measured)
-	r.Figure("bystanders_refused", checkServed(r, "No bystander is refused", bystanders))
-	rest := pool(others.measured, quietReads.measured, quietWrites.measured)
+	refused := checkServed(r, "No bystander is refused", all.measured())
+	rest := pool(others.measured(), allQuiet.measured())
 	if len(rest) > 0 {
 		checkServed(r, "No other key, in this table or the quiet one, is refused", rest)
 	}
-	r.Figure("others_refused", rest.count(isRefused))
-	for _, c := range []comparison{reads, writes, inBursts, steadily, quietReads, quietWrites} {
+	for _, c := range []comparison{all, reads, writes, inBursts, steadily, quietReads, quietWrites} {
 		c.checkSlowdown(r, slowdownLimit)
 	}
-	for i, c := range []comparison{reads, writes} {
-		kind := []string{"read", "write"}[i]
-		r.Figure(kind+"_calm_p99_ms", c.before.median())
-		r.Figure(kind+"_surge_p99_ms", c.after.median())
-		r.Figure(kind+"_ratio", c.ratio.median())
-		r.Figure(kind+"_ratio_worst", c.ratio.most())
-		r.Figure(kind+"_ratio_first_2s", c.onsetRatio)
-	}
-	r.Figure("burst_ratio", inBursts.ratio.median())
-	r.Figure("steady_ratio", steadily.ratio.median())
-	r.Figure("quiet_ratio", max(quietReads.ratio.median(), quietWrites.ratio.median()))
+	wait, quietWait := checkWait(r, "No bystander waits over 50 ms", allReads, allWrites), checkWait(r, "Nor does the quiet table", quietReads, quietWrites)
 
-	wait := bystanders.during(o.surge()).longestWait()
-	r.Check(wait <= waitLimit, "No bystander waits over 100 ms", "%v ms at most in the surge, and %v ms in the calm", wait, bystanders.during(o.calm()).longestWait())
+	r.Headline("refused", report.MetIf(refused+rest.count(isRefused) == 0), "%v", refused+rest.count(isRefused))
+	r.Headline("calm-p99", report.Met, "%.1f", report.Number(allReads.calm.p99()))
+	all.whole.headlineInterval(r, "ratio", slowdownLimit)
+	all.onset.headline(r, "first-2s", slowdownLimit)
+	allQuiet.whole.headline(r, "quiet", slowdownLimit)
+	r.Headline("wait", report.MetIf(!(wait > waitLimit || quietWait > waitLimit)), "%v", math.Round(wait))
+	r.Headline("where", report.Met, "%v", culprit(allReads, allWrites))
+
+	r.Figure("bystanders_refused", refused)
+	r.Figure("others_refused", rest.count(isRefused))
+	reads.kindFigures(r, "read")
+	writes.kindFigures(r, "write")
+	r.Figure("burst_ratio", inBursts.whole.ratio)
+	r.Figure("steady_ratio", steadily.whole.ratio)
+	r.Figure("quiet_ratio", max(quietReads.whole.ratio, quietWrites.whole.ratio))
+	all.figures(r)
 	r.Figure("longest_wait_ms", wait)
+	r.Figure("quiet_longest_wait_ms", quietWait)
+}
+
+func (c comparison) kindFigures(r *report.Report, kind string) {
+	r.Figure(kind+"_calm_p99_ms", c.calm.p99())
+	r.Figure(kind+"_surge_p99_ms", c.disturbed.p99())
+	r.Figure(kind+"_ratio", c.whole.ratio)
+	r.Figure(kind+"_ratio_worst", c.ratios.most())
+	r.Figure(kind+"_ratio_first_2s", c.onset.ratio)
+}
+
+// checkWait returns the longest wait of a group in any surge. A group that sent nothing is left out.
+func checkWait(r *report.Report, target string, reads, writes comparison) float64 {
+	wait := pool(reads.disturbed, writes.disturbed).longestWait()
+	if !reads.empty() || !writes.empty() {
+		r.Check(wait <= waitLimit, target, "%v ms at most in the surge, and %v ms in the calm", wait, pool(reads.calm, writes.calm).longestWait())
+	}
+	return wait
+}
+
+// checkHotAnswers holds hot keys to the limit on a wait, since each of their attempts has a connection that others need.
+func checkHotAnswers(r *report.Report, target string, attempts samples) {
+	longest, verdict := attempts.longestHold(), report.Met
+	if len(attempts) > 0 {
+		late := attempts.where(func(s *load.Sample) bool { return milliseconds(s.Held()) > waitLimit })
+		verdict = r.Check(len(late) == 0, target, "%v ms at most; %v of %v took longer, and %v of those were served", longest, len(late), len(attempts), late.count(isDone))
+	}
+	r.Headline("hot-wait", verdict, "%v", math.Round(longest))
+	r.Figure("hot_longest_answer_ms", longest)
 }
 
 func (o *Opening) judgeHotKeys(r *report.Report, runs []*outcome) {
@@ -196,29 +177,33 @@ func (o *Opening) judgeHotKeys(r *report.Report, runs []*outcome) {
 	}
 	r.Table(report.Sprintf("Each run (rates are a second; hot keys' units are from %v into the surge)", settled.From-o.surgeAt()),
 		"served: calm", "surge", "hot: attempts", "asked", "room", "served", "% of room", "fairness", "p99 ms", "% of budget", "partitions", "last split s", "cores", "lag p99 ms")
-	var ofRoom, fair, lastSplits, partitions spread
+	var ofRoom, fairness, lastSplits, partitions spread
+	var roomy, fair report.Verdict
 	for _, run := range runs {
-		service, last := serveHot(run.trial, settled), run.Maps[len(run.Maps)-1]
-		ofRoom, fair = append(ofRoom, service.percentOfRoom()), append(fair, service.fairness)
+		service, last := serveHot(run.trial, o.shifts(settled)...), run.Maps[len(run.Maps)-1]
+		ofRoom, fairness, fair = append(ofRoom, service.percentOfRoom()), append(fairness, service.fairness), max(fair, service.fair)
 		lastSplit := run.lastSplit(o.surgeAt())
 		lastSplits, partitions = append(lastSplits, lastSplit), append(partitions, float64(len(last.Partitions)))
-		table := run.of(ordinary, bursts, steady, crowd, hot)
-		served := func(w window) float64 { return math.Round(table.answeredIn(w).count(isDone) / w.seconds()) }
-		r.Row(run.Name, served(o.calm()), served(settled), math.Round(float64(len(run.hot.during(settled)))/settled.seconds()),
+		served := run.Samples.where(func(s *load.Sample) bool { return s.Table == 0 && isDone(s) })
+		rate := func(w window) float64 { return math.Round(float64(len(served.answeredIn(w))) / w.seconds()) }
+		r.Row(run.Name, rate(o.calm()), rate(settled), math.Round(float64(len(run.hot.during(settled)))/settled.seconds()),
 			math.Round(service.asked), math.Round(service.room), math.Round(service.served), service.percentOfRoom(), service.fairness,
 			run.hot.p99(), run.budgetUsed(), report.Sprintf("%v→%v", len(run.Maps[0].Partitions), len(last.Partitions)), lastSplit,
-			run.cores(), run.bystanders().lag(0.99))
+			run.cores(), run.bystanders.lag(0.99))
 	}
+	attempts := pooled(runs, func(run *outcome) samples { return run.hot.during(o.surge()) })
+	checkHotAnswers(r, "A hot key's request is answered within 50 ms", attempts)
 	if o.HotKeys > 0 {
-		r.Check(ofRoom.least() >= roomTarget, "Hot keys get 95% of the room that budget and ceilings leave", "%v%%%v",
-			ofRoom, pooled(runs, func(o *outcome) samples { return o.hot.during(settled) }).causes())
-		r.Check(fair.least() >= fairTarget, "Those that want more get about equal shares", "Jain's index %v", fair)
+		roomy = r.Check(ofRoom.least() >= roomTarget, "Hot keys get 95% of the room that budget and ceilings leave", "%v%%%v", ofRoom, attempts.during(settled).causes())
+		r.Judge(fair, "Those that want more get about equal shares", "Jain's index %v", fairness)
 	}
-	if splits {
+	if splits && o.Shift == 0 {
 		r.Check(lastSplits.most() <= splitLimit.Seconds(), "Splits are over within 5 s", "the last at %v s, leaving %v partitions", lastSplits, partitions)
 	}
+	r.Headline("room", roomy, "%v", math.Floor(ofRoom.least()))
+	r.Headline("jain", fair, "%v", fairness.least())
 	r.Figure("hot_served_pct", ofRoom.least())
-	r.Figure("hot_fairness", fair.least())
+	r.Figure("hot_fairness", fairness.least())
 	r.Figure("partitions", partitions.most())
 	r.Figure("last_split_s", lastSplits.most())
 	r.Figure("cores", spreadOf(runs, func(o *outcome) float64 { return o.cores() }).median())

@@ -27,11 +27,13 @@ import (
 
 // Commands are those of heatsink bench. Their Run methods need a context and a Subject bound in kong.
 type Commands struct {
-	Tournament Tournament `cmd:"" help:"Pile traffic onto a few keys, and see what it costs the keys beside them."`
+	Tournament Tournament `kong:"cmd,help='Pile traffic onto a few keys, and see what it costs the keys beside them.',set='pin=roles'"`
+	Neighbour  Neighbour  `kong:"cmd,help='Let one table misbehave, and see what it costs the others.',set='pin=roles',set='nodes=3',set='warmup=3s',set='calm=4s',set='surge=6s'"`
 	Budget     Budget     `cmd:"" help:"Offer a table more than its budget, and see how much is admitted."`
-	Failover   Failover   `kong:"cmd,help='Take down the leader of a hot partition while clients retry.',set='pack=1',set='retries=9',set='patience=100ms',set='reshape=off',set='calm=1s',set='surge=18s'"`
+	Failover   Failover   `kong:"cmd,help='Take down the leader of a hot partition while clients retry.',set='pin=roles',set='pack=1',set='retries=9',set='patience=100ms',set='reshape=off',set='calm=1s',set='surge=18s'"`
 	Peak       Peak       `kong:"cmd,help='Measure peak throughput, and the CPU that a request and a refusal cost.',set='nodes=3',set='routers=1',set='ceiling=10000000'"`
 	Scale      Scale      `kong:"cmd,help='Hold a tournament among many tables, nodes and routers.',set='nodes=30',set='routers=10'"`
+	Suite      Suite      `cmd:"" help:"Run a list of cases, and end with one line for each."`
 	Merge      Merge      `cmd:"" help:"Report on a run whose load came from several machines."`
 	Generate   Generate   `cmd:"" hidden:""`
 }
@@ -45,7 +47,9 @@ type benchmark interface {
 }
 
 func (c *Commands) byName(name string) benchmark {
-	return map[string]benchmark{"tournament": &c.Tournament, "budget": &c.Budget, "failover": &c.Failover, "peak": &c.Peak, "scale": &c.Scale}[name]
+	return map[string]benchmark{
+		"tournament": &c.Tournament, "neighbour": &c.Neighbour, "budget": &c.Budget, "failover": &c.Failover, "peak": &c.Peak, "scale": &c.Scale,
+	}[name]
 }
 
 // Flags are those that every benchmark has.
@@ -53,9 +57,13 @@ type Flags struct {
 	Preset []string `help:"Start from these sets of flags, which are listed above." placeholder:"NAME"`
 	Seed   uint64   `help:"The same seed sends the same requests at the same times." default:"1"`
 
+	GameServers int `group:"Clients" help:"Send everything from so many clients, each with one pool of connections and an AWS SDK's retries (default: each stream has all the connections that it needs)." placeholder:"N"`
+	PoolSize    int `group:"Clients" help:"Connections in each of those pools." default:"50"`
+
 	ClusterFlags   `embed:""`
-	Cores          int `group:"A cluster of its own (the default)" help:"Pin the cluster to so many cores (default: all that the generators leave)." placeholder:"N"`
-	GeneratorCores int `group:"A cluster of its own (the default)" help:"Keep so many cores for the load generators (default: a third)." placeholder:"N"`
+	Cores          int    `group:"A cluster of its own (the default)" help:"Pin the cluster to so many cores (default: all that the generators leave)." placeholder:"N"`
+	GeneratorCores int    `group:"A cluster of its own (the default)" help:"Keep so many cores for the load generators (default: a third)." placeholder:"N"`
+	Pin            string `group:"A cluster of its own (the default)" help:"Whether its roles each get their own part of its cores, or the cluster shares them." enum:"roles,cluster" default:"${pin=cluster}"`
 
 	Output `embed:""`
 
@@ -87,49 +95,59 @@ func (f *Flags) checkShared() error {
 	return cmp.Or(
 		need(f.Nodes >= 3 && f.Routers >= 1 && f.Controls >= 1 && f.Ceiling >= 1, "a cluster needs 3 nodes, a router, a control process and a ceiling"),
 		need(f.Cores >= 0 && f.GeneratorCores >= 0, "--cores and --generator-cores can't be negative"),
+		need(f.GameServers >= 0 && f.PoolSize > 0, "--game-servers can't be negative, and --pool-size must be positive"),
 		need(0 <= f.Machine && f.Machine < f.Machines, "--machine must be from 0 to one less than --machines"),
 		need(f.Machines == 1 || f.StartAt != 0 && f.Record != "" && !f.own(), "--machines needs --start-at, --record and a running cluster"),
 	)
 }
 
-// run plays a benchmark and reports on it.
+// run is the command of one benchmark.
 func run(ctx context.Context, cli *kong.Context, subject Subject, b benchmark) error {
-	flags := b.flags()
-	if err := cmp.Or(flags.checkShared(), b.check()); err != nil {
+	if err := cmp.Or(b.flags().checkShared(), b.check()); err != nil {
 		return err
 	}
-	r, err := newRig(flags, subject, strings.Fields(cli.Command()))
+	_, err := measure(ctx, cli, subject, cli.Selected().Name, b)
+	return err
+}
+
+// measure plays a benchmark and reports on it. There is no report if it couldn't be played, or this machine has only a part.
+func measure(ctx context.Context, cli *kong.Context, subject Subject, name string, b benchmark) (*report.Report, error) {
+	flags := b.flags()
+	r, err := newRig(flags, subject, strings.Fields(cli.Selected().Parent.Path()))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := b.play(ctx, r); err != nil {
 		if ctx.Err() != nil {
 			err = errors.New("interrupted")
 		}
-		return errors.Join(err, r.stop())
+		return nil, errors.Join(err, r.stop())
 	}
-	rec := recording{Name: cli.Selected().Name, Setup: r.describe(), Machine: flags.Machine, Machines: flags.Machines, Run: r.run, Trials: r.trials}
+	rec := recording{Name: name, Setup: r.describe(), Machine: flags.Machine, Machines: flags.Machines, Run: r.run, Trials: r.trials}
 	crashed := r.stop()
 	if flags.own() && len(r.cpus.store) == 0 {
 		rec.Warnings = append(rec.Warnings, "The generators had no cores of their own, so they competed with the cluster.")
 	}
 	if flags.Machines > 1 {
-		return errors.Join(crashed, rec.save(b))
+		return nil, errors.Join(crashed, rec.save(b))
 	}
+	var unsaved error
 	if flags.Record != "" {
-		err = rec.save(b)
+		unsaved = rec.save(b)
 	}
-	return errors.Join(err, publish(cli.Stdout, flags.Output, b, rec), crashed)
+	result, err := publish(cli.Stdout, flags.Output, b, rec)
+	return result, errors.Join(unsaved, err, crashed)
 }
 
-func newRig(flags *Flags, subject Subject, command []string) (*rig, error) {
+// newRig takes the words of the command line that lead to Commands.
+func newRig(flags *Flags, subject Subject, path []string) (*rig, error) {
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
 	r := &rig{
 		flags: flags, subject: subject, progress: newProgress(os.Stderr),
-		generator: slices.Concat([]string{self}, command[:len(command)-1], []string{"generate"}),
+		generator: slices.Concat([]string{self}, path, []string{"generate"}),
 		run:       strconv.FormatInt(cmp.Or(flags.StartAt, time.Now().UnixMicro()), 36),
 	}
 	if flags.StartAt != 0 {
@@ -138,13 +156,16 @@ func newRig(flags *Flags, subject Subject, command []string) (*rig, error) {
 	if flags.own() {
 		r.cpus, err = planCPUs(process.CPUs(), flags.Cores, flags.GeneratorCores)
 	}
+	if flags.Pin == "roles" {
+		r.cpus.divideStore()
+	}
 	return r, err
 }
 
 func (r *rig) describe() string {
-	text := r.Description + "."
-	if len(r.cpus.store) > 0 {
-		text += fmt.Sprintf(" It had %d cores, and the generators %d others.", len(r.cpus.store), len(r.cpus.protected)+len(r.cpus.others))
+	text := r.Description + "." + r.cpus.describe()
+	if r.flags.GameServers > 0 {
+		text += fmt.Sprintf(" The clients were %d game servers with %d connections each.", r.flags.GameServers, r.flags.PoolSize)
 	}
 	if len(r.flags.Preset) > 0 {
 		text += " Presets: " + strings.Join(r.flags.Preset, ", ") + "."
@@ -153,12 +174,12 @@ func (r *rig) describe() string {
 }
 
 // publish shows the report. A missed target is a result; a wrong answer is an error.
-func publish(terminal io.Writer, output Output, b benchmark, rec recording) error {
+func publish(terminal io.Writer, output Output, b benchmark, rec recording) (*report.Report, error) {
 	r := &report.Report{Name: rec.Name, Setup: []string{rec.Setup}, Warnings: rec.Warnings}
 	b.judge(r, rec.Trials)
 	wrong := judgeTrust(r, rec.Trials)
 	fmt.Fprint(terminal, "\n", r.Text(output.BySecond))
-	return errors.Join(
+	return r, errors.Join(
 		writeFile(output.JSON, r.WriteJSON), writeFile(output.HTML, r.WriteHTML),
 		need(wrong == 0, "the store gave wrong answers"),
 	)
@@ -178,7 +199,7 @@ func judgeTrust(r *report.Report, trials []*trial) (wrong float64) {
 	r.Check(wrong == 0, "Every answer is right", "%v wrong or rejected in %v", wrong, total(isAny))
 
 	loaded := slices.DeleteFunc(slices.Clone(trials), func(t *trial) bool { return len(t.Plan.Streams) == 0 })
-	lag := spreadOf(loaded, func(t *trial) float64 { return t.Samples.where(isFirst).lag(0.99) }).most()
+	lag := spreadOf(loaded, func(t *trial) float64 { return t.Samples.quantile(0.99, isFirst, (*load.Sample).Lag) }).most()
 	if lag > lagLimit {
 		r.Warn("The generators sent late (p99 %v ms in the worst run). That is counted in the latencies. Give them more cores, or less to send.", lag)
 	}
@@ -201,7 +222,8 @@ func judgeTrust(r *report.Report, trials []*trial) (wrong float64) {
 
 	r.Figure("lag_p99_ms", lag)
 	r.Figure("wrong", wrong)
-	r.Figure("missed", float64(r.Missed()))
+	r.Figure("undecided", float64(len(r.With(report.Undecided))))
+	r.Figure("missed", float64(len(r.With(report.Missed))))
 	return wrong
 }
 

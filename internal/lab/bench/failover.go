@@ -50,6 +50,7 @@ var failoverPresets = presets{
 	{"sudden", "--polite=true --patience=20ms", "Clients retry only what goes unanswered, so their storm starts with the fault."},
 	{"rebuild", "--ballast=600 --control-flag=--grace=3s --surge=40s", "It stays down, and its replicas are rebuilt elsewhere."},
 	{"pool", "--strike=pool --overload=2 --pack=4 --reshape=on --surge=24s", "The pool's node fails after the splits, with the budget used up."},
+	{sdkPreset.name, sdkPreset.flags + " --retries=0 --patience=0s", sdkPreset.about},
 }
 
 // Help lists the presets.
@@ -182,6 +183,7 @@ type aftermath struct {
 	spared        samples // it didn't
 	withHeir      samples // those of them whose leader took over a hot partition
 	untouched     samples // and those that the victim had no replica of
+	leaderless    samples // hot keys' attempts at the victim's partitions, from the fault until those served again
 	servedAgain   float64 // ms
 }
 
@@ -216,6 +218,8 @@ func (b *Failover) sortAftermath(t *trial) *aftermath {
 			a.servedAgain = max(a.servedAgain, milliseconds(first-t.FaultAt))
 		}
 	}
+	outage := window{t.FaultAt, t.FaultAt + time.Duration(a.servedAgain*float64(time.Millisecond))}
+	a.leaderless = a.hot.where(func(s *load.Sample) bool { return leader(s) == t.Victim && s.Done > outage.From && s.Sent < outage.To })
 	return a
 }
 
@@ -248,7 +252,10 @@ func (b *Failover) judge(r *report.Report, trials []*trial) {
 	if b.Fault == noFault {
 		what = "nothing happens to"
 	}
-	r.Describe("%v into the surge %v %v. Hot keys' clients also retry after %v without an answer.", b.FaultAt, what, whom, b.Patience)
+	r.Describe("%v into the surge %v %v.", b.FaultAt, what, whom)
+	if b.Patience > 0 {
+		r.Describe("Hot keys' clients also retry after %v without an answer.", b.Patience)
+	}
 
 	b.judgeGroups(r, runs)
 	b.judgeOutage(r, runs)
@@ -268,12 +275,11 @@ func (b *Failover) judgeGroups(r *report.Report, runs []*aftermath) {
 	}
 	struck := group("the victim's partitions", func(a *aftermath) samples { return a.struck })
 	beside := group("its hot partitions", func(a *aftermath) samples { return a.struckBeside })
-	elsewhere := group("quiet table, partly the victim's", (*aftermath).quiet)
-	spared := []comparison{
-		group("other partitions' reads", func(a *aftermath) samples { return a.spared.where(isRead) }),
-		group("other partitions' writes", func(a *aftermath) samples { return a.spared.where(isWrite) }),
-		group("the new leader's node", func(a *aftermath) samples { return a.withHeir }),
-	}
+	elsewhere := group("quiet table, partly the victim's", func(a *aftermath) samples { return a.quiet })
+	reads, writes, both := compareKinds("other partitions'", func(name string, pick func(samples) samples) comparison {
+		return group(name, func(a *aftermath) samples { return pick(a.spared) })
+	})
+	spared := []comparison{reads, writes, group("the new leader's node", func(a *aftermath) samples { return a.withHeir })}
 	// A group that has lost a follower must wait for the other, where it used to wait for the quicker of two. These haven't.
 	untouched := []comparison{
 		group("reads with no replica lost", func(a *aftermath) samples { return a.untouched.where(isRead) }),
@@ -285,19 +291,27 @@ func (b *Failover) judgeGroups(r *report.Report, runs []*aftermath) {
 		}
 		return a.spared, a.before, a.rebuild()
 	})
-	comparisonTable(r, "Keys that aren't hot (ms; median and range of the runs; the first 2 s are pooled)", "before", "after",
+	comparisonTable(r, "Keys that aren't hot", "before", "fault",
 		slices.Concat([]comparison{struck, beside}, spared, untouched, []comparison{rebuilding, elsewhere})...)
+	stageTable(r, "before", "after", reads, writes)
 
-	r.Figure("struck_refused", checkServed(r, "No key that isn't hot is refused in the victim's partitions", struck.measured))
-	r.Figure("others_refused", checkServed(r, "Nor in any other", pool(spared[0].measured, spared[1].measured, elsewhere.measured)))
+	struckRefused := checkServed(r, "No key that isn't hot is refused in the victim's partitions", struck.measured())
+	othersRefused := checkServed(r, "Nor in any other", pool(both.measured(), elsewhere.measured()))
+	r.Figure("struck_refused", struckRefused)
+	r.Figure("others_refused", othersRefused)
 	for i, c := range append(spared, rebuilding) {
 		c.checkSlowdown(r, neighbourLimit)
 		name := []string{"read", "write", "heir", "rebuild"}[i]
-		r.Figure(name+"_ratio", c.ratio.median())
-		r.Figure(name+"_ratio_first_2s", c.onsetRatio)
+		r.Figure(name+"_ratio", c.whole.ratio)
+		r.Figure(name+"_ratio_first_2s", c.onset.ratio)
 	}
-	r.Figure("untouched_read_ratio", untouched[0].ratio.median())
-	r.Figure("untouched_write_ratio", untouched[1].ratio.median())
+	r.Figure("untouched_read_ratio", untouched[0].whole.ratio)
+	r.Figure("untouched_write_ratio", untouched[1].whole.ratio)
+
+	r.Headline("refused", report.MetIf(struckRefused+othersRefused == 0), "%v", struckRefused+othersRefused)
+	both.whole.headlineInterval(r, "ratio", neighbourLimit)
+	both.onset.headline(r, "first-2s", neighbourLimit)
+	r.Headline("where", report.Met, "%v", culprit(reads, writes))
 }
 
 // rebuild returns the window of the rebuild, which is empty if none began.
@@ -319,7 +333,9 @@ func (b *Failover) judgeOutage(r *report.Report, runs []*aftermath) {
 	if b.Fault == crash {
 		limit = crashLimit
 	}
-	r.Check(again.most() <= limit, report.Sprintf("The victim's partitions serve again within %v ms", limit), "%v ms", again)
+	verdict := r.Check(again.most() <= limit, report.Sprintf("The victim's partitions serve again within %v ms", limit), "%v ms", again)
+	r.Headline("served-again", verdict, "%v", math.Round(again.most()))
+	checkHotAnswers(r, "Meanwhile a hot key's request is answered within 50 ms", pooled(runs, func(a *aftermath) samples { return a.leaderless }))
 	r.Figure("served_again_ms", again.median())
 	r.Figure("served_again_worst_ms", again.most())
 

@@ -57,17 +57,18 @@ func imagine(o *Opening, spoil func(stream string, s *load.Sample)) *trial {
 	return t
 }
 
-func missed(b benchmark, t *trial) (targets []string) {
-	r := new(report.Report)
-	b.judge(r, []*trial{t})
-	judgeTrust(r, []*trial{t})
-	for _, c := range r.Checks {
-		if !c.Met {
-			targets = append(targets, c.Target)
-		}
+// targets judges so many runs that all went alike, and returns the targets that got the verdict.
+func targets(verdict report.Verdict, b benchmark, t *trial, runs int) (targets []string) {
+	r, trials := new(report.Report), slices.Repeat([]*trial{t}, runs)
+	b.judge(r, trials)
+	judgeTrust(r, trials)
+	for _, c := range r.With(verdict) {
+		targets = append(targets, c.Target)
 	}
 	return targets
 }
+
+func missed(b benchmark, t *trial) []string { return targets(report.Missed, b, t, 8) }
 
 func expectMissed(t *testing.T, got, want []string) {
 	t.Helper()
@@ -92,17 +93,17 @@ func TestTournamentMissesExactlyWhatWentWrong(t *testing.T) {
 			}
 		}, []string{"No bystander is refused"}},
 		"a stall too short to show in the whole surge": {func(_ string, s *load.Sample) {
-			if s.Key == neighbour && isWrite(s) && within(s, 0, 50*time.Millisecond) {
+			if s.Key == neighbour && isWrite(s) && within(s, 0, 100*time.Millisecond) {
 				s.Done += 20 * time.Millisecond
 			}
-		}, []string{"bystanders' writes"}},
+		}, []string{"levelled rises at most 1.1 times in the first 2 s", "bystanders' writes rises at most 1.1 times in the first 2 s"}},
 		"slow reads among quick refusals": {func(_ string, s *load.Sample) {
 			if s.Key == neighbour && isRead(s) && s.Due >= b.surgeAt() {
-				if s.Done += time.Millisecond; s.Due%time.Second != 0 {
+				if s.Done += time.Millisecond; s.Due%(40*time.Millisecond) != 0 {
 					s.Outcome, s.Done = client.TableBudget, s.Due
 				}
 			}
-		}, []string{"No bystander is refused", "bystanders' reads"}},
+		}, []string{"No bystander is refused", "levelled", "levelled", "bystanders' reads"}},
 		"a key in another partition is slow": {func(stream string, s *load.Sample) {
 			if stream == ordinary && s.Key == stranger && s.Due >= b.surgeAt() {
 				s.Done += time.Millisecond
@@ -117,7 +118,12 @@ func TestTournamentMissesExactlyWhatWentWrong(t *testing.T) {
 			if stream == hot {
 				s.Done += 8 * time.Second
 			}
-		}, []string{"95% of the room"}},
+		}, []string{"answered within 50 ms", "95% of the room"}},
+		"one bystander waits": {func(_ string, s *load.Sample) {
+			if s.Key == neighbour && within(s, 5*time.Second, time.Millisecond) {
+				s.Done += 50 * time.Millisecond
+			}
+		}, []string{"No bystander waits"}},
 		"writes are undercharged": {func(stream string, s *load.Sample) {
 			if stream == ordinary && isWrite(s) && s.Due < 10*time.Second {
 				s.Units = 5
@@ -129,7 +135,10 @@ func TestTournamentMissesExactlyWhatWentWrong(t *testing.T) {
 			}
 		}, []string{"Every answer is right"}},
 	} {
-		t.Run(name, func(t *testing.T) { expectMissed(t, missed(b, imagine(&b.Opening, c.spoil)), c.missed) })
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			expectMissed(t, missed(b, imagine(&b.Opening, c.spoil)), c.missed)
+		})
 	}
 }
 
@@ -178,10 +187,10 @@ func TestRoomIsWhatBothBudgetsAndEveryCeilingLeave(t *testing.T) {
 }
 
 func TestFairnessIsAmongKeysThatWantMore(t *testing.T) {
-	if got := (jain{}).with(100, 20).with(50, 20).with(3, 3).index(); got != 1 {
+	if got := (jain{}).with(100, 20, 20).with(50, 20, 20).with(3, 3, 3).index(); got != 1 {
 		t.Errorf("equal shares, and a key that has all it wants, give %v", got)
 	}
-	if got := (jain{}).with(100, 40).with(50, 0).index(); got != 0.5 {
+	if got := (jain{}).with(100, 40, 40).with(50, 0, 0).index(); got != 0.5 {
 		t.Errorf("all to one of two keys gives %v", got)
 	}
 }
@@ -194,7 +203,7 @@ func TestTheTotalIsConstantUnlessItIsToldToGrow(t *testing.T) {
 }
 
 func TestEveryPresetIsValidAndGivesWayToAFlag(t *testing.T) {
-	for command, list := range map[string]presets{"tournament": tournamentPresets, "budget": budgetPresets, "failover": failoverPresets, "scale": scalePresets} {
+	for command, list := range map[string]presets{"tournament": tournamentPresets, "neighbour": neighbourPresets, "budget": budgetPresets, "failover": failoverPresets, "scale": scalePresets} {
 		for _, p := range list {
 			named, spelled := parse(t, command+" --preset="+p.name), parse(t, command+" --preset="+p.name+" "+p.flags)
 			if !reflect.DeepEqual(named.byName(command), spelled.byName(command)) {

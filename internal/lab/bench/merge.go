@@ -94,5 +94,6 @@ func (m *Merge) Run(cli *kong.Context) error {
 	if sum.Machines > 1 {
 		sum.Setup += fmt.Sprintf(" Load from %d machines.", sum.Machines)
 	}
-	return publish(cli.Stdout, m.Output, b, sum)
+	_, err := publish(cli.Stdout, m.Output, b, sum)
+	return err
 }

@@ -56,14 +56,14 @@ type Opening struct {
 	Pack      int           `group:"The surge" help:"Pick hot keys from so many partitions; 0 scatters them." default:"${pack=0}"`
 	HotReads  float64       `group:"The surge" help:"Their share of strong reads." default:"0.7"`
 	HotSize   int           `group:"The surge" help:"Their items' size in bytes. The default is near the calm mean, and costs one unit." default:"1000"`
-	Retries   int           `group:"The surge" help:"How often a hot key's client tries again. Other clients never do." default:"${retries=0}"`
+	HotList   int           `group:"The surge" help:"Part of each is a list of so many NULLs, and their writes are updates whose conditions walk it 36 times." placeholder:"N"`
+	Shift     time.Duration `group:"The surge" help:"Other keys take over this often; 0 never." default:"0s"`
+	Retries   int           `group:"The surge" help:"How often a hot key's client tries again. Other clients do only as --game-servers." default:"${retries=0}"`
 	RetryWait time.Duration `group:"The surge" help:"Its pause after a refusal." default:"2ms"`
 	Polite    bool          `group:"The surge" help:"It doesn't try again when it is refused for being over a limit."`
 	Patience  time.Duration `group:"The surge" help:"It also tries again if it has no answer in this time; 0 waits." default:"${patience=0s}"`
 
-	WarmUp time.Duration `group:"Timing" help:"Calm traffic that isn't measured." default:"4s"`
-	Calm   time.Duration `group:"Timing" help:"Calm traffic that is." default:"${calm=10s}"`
-	Surge  time.Duration `group:"Timing" help:"Length of the surge, its ramp included." default:"${surge=12s}"`
+	Phases `embed:""`
 	Ramp   time.Duration `group:"Timing" help:"Time in which the surge reaches its height." default:"2s"`
 }
 
@@ -76,12 +76,12 @@ func checkSizes(sizes ...int) error {
 func (o *Opening) checkShape() error {
 	err := cmp.Or(
 		need(o.Budget >= 2 && o.Load > 0 && o.Burst > 0 && o.Players > 0, "--budget, --load, --burst and --players must be positive"),
-		need(min(o.Partitions, o.Steady, o.HotKeys, o.Pack) >= 0 && min(o.Overload, o.QuietRate, o.Skew) >= 0, "counts and rates can't be negative"),
+		need(min(o.Partitions, o.Steady, o.HotKeys, o.Pack, o.HotList) >= 0 && o.Shift >= 0 && min(o.Overload, o.QuietRate, o.Skew) >= 0, "counts and rates can't be negative"),
 		need(o.Players <= load.MaxKey-namedKeys, "--players can be at most 94 million"),
 		need(isShare(o.Reads) && isShare(o.HotReads) && isShare(o.HotShare) && isShare(o.BurstShare) && isShare(o.Warm), "a share must be from 0 to 1"),
 		need(0 <= o.Retries && o.Retries < math.MaxUint8, "--retries must be from 0 to 254"),
 		need(o.WarmUp >= 0 && o.Calm > 0 && 0 <= o.Ramp && o.Ramp < o.Surge, "--calm must be positive, and --surge longer than --ramp"),
-		checkSizes(o.ItemSizes...), checkSizes(o.HotSize),
+		checkSizes(o.ItemSizes...), checkSizes(o.HotSize, o.HotSize-load.ListSize(o.HotList)),
 	)
 	if err != nil {
 		return err
@@ -93,11 +93,17 @@ func (o *Opening) checkShape() error {
 	)
 }
 
-func (o *Opening) surgeAt() time.Duration { return o.WarmUp + o.Calm }
-func (o *Opening) end() time.Duration     { return o.surgeAt() + o.Surge }
-func (o *Opening) calm() window           { return window{o.WarmUp, o.surgeAt()} }
-func (o *Opening) surge() window          { return window{o.surgeAt(), o.end()} }
-func (o *Opening) plateau() window        { return window{o.surgeAt() + o.Ramp, o.end()} }
+func (o *Opening) plateau() window { return window{o.surgeAt() + o.Ramp, o.end()} }
+
+// shifts cuts a part of the surge wherever the hot keys change.
+func (o *Opening) shifts(w window) (parts []window) {
+	for at := o.surgeAt() + o.Shift; o.Shift > 0 && at < w.To; at += o.Shift {
+		if at > w.From {
+			parts, w.From = append(parts, window{w.From, at}), at
+		}
+	}
+	return append(parts, w)
+}
 
 // unitsOf returns the read and write units that a request costs on average.
 func unitsOf(reads float64, sizes ...int) (units sides) {
@@ -152,7 +158,7 @@ func (o *Opening) prepare(ctx context.Context, r *rig, name string) (*trial, err
 func (o *Opening) plan(ctx context.Context, r *rig, t *trial, order []int) error {
 	finder := keyFinder{rig: r, trial: t, next: o.Players}
 	packed := order[:min(o.Pack, len(order))]
-	hotKeys, err := finder.find(ctx, o.HotKeys, func(rank, partition int) bool {
+	hotKeys, err := finder.find(ctx, o.HotKeys*len(o.shifts(o.surge())), func(rank, partition int) bool {
 		return len(packed) == 0 || partition == packed[rank%len(packed)]
 	})
 	if err != nil {
@@ -202,14 +208,24 @@ func (o *Opening) addStreams(t *trial, hotKeys, steadyKeys []uint32) {
 
 	leaving := load.Ramp{{At: o.surgeAt(), Rate: rates.crowd}, {At: o.plateau().From}}
 	arriving := load.Ramp{{At: o.surgeAt(), Rate: o.Warm * rates.hot}, {At: o.plateau().From, Rate: rates.hot}}
-	if len(hotKeys) == 0 {
+	switch {
+	case len(hotKeys) == 0:
 		leaving, arriving = leaving[:1], nil
+	case t.Baseline:
+		leaving, arriving = leaving[:1], arriving[:1]
 	}
 	t.addStream(players(crowd, leaving))
-	t.addStream(load.Stream{
-		Name: hot, Keys: hotKeys, Skew: o.Skew, Sizes: []int{o.HotSize}, Reads: o.HotReads, Rate: arriving,
+	surging := load.Stream{
+		Name: hot, Keys: hotKeys, Skew: o.Skew, Sizes: []int{o.HotSize}, List: o.HotList, Reads: o.HotReads, Rate: arriving,
 		Retries: o.Retries, RetryWait: o.RetryWait, Polite: o.Polite, Patience: o.Patience,
-	})
+	}
+	if o.Shift > 0 {
+		surging.Shift, surging.Window, surging.Start = o.Shift, o.HotKeys, o.surgeAt()
+	}
+	if o.HotList > 0 {
+		surging.Rest = load.CostlyUpdate
+	}
+	t.addStream(surging)
 }
 
 // play sends the opening's traffic, and then finds out where each measured key lives.

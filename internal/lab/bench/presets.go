@@ -14,6 +14,8 @@ type preset struct{ name, flags, about string }
 
 type presets []preset
 
+var sdkPreset = preset{"sdk", "--game-servers=20", "Game servers: each has one pool of 50 connections for everything, and retries as the AWS SDKs do."}
+
 // help lists them, indented so that kong doesn't wrap the lines.
 func (ps presets) help() string {
 	text := "Presets, which can be combined:\n\n"

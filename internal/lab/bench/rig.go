@@ -22,7 +22,7 @@ const (
 	// startTimeout allows for hundreds of processes starting at once.
 	startTimeout = 5 * time.Minute
 	// launchTime is what generators get between being started and their first request.
-	launchTime = 500 * time.Millisecond
+	launchTime = 300 * time.Millisecond
 	// One generator sends at most about so many attempts a second, or runs so many callers. Its pacing is single-threaded.
 	generatorRate, generatorCallers = 40_000, 1024
 	// catalogCalls is how many tables are created or deleted at once.
@@ -44,32 +44,12 @@ type rig struct {
 	trials    []*trial
 }
 
-// A cpuPlan keeps the store, the protected streams and the other streams off each other's cores.
-type cpuPlan struct{ store, protected, others []int }
-
-// planCPUs divides the CPUs. It pins nothing if there are too few.
-func planCPUs(all []int, forStore, forGenerators int) (cpuPlan, error) {
-	if forGenerators == 0 {
-		forGenerators = max(2, len(all)/3)
-	}
-	if forStore == 0 {
-		if forStore = len(all) - forGenerators; forStore < 2 {
-			return cpuPlan{}, nil
-		}
-	}
-	if forStore+forGenerators > len(all) || forGenerators < 2 {
-		return cpuPlan{}, fmt.Errorf("can't pin the store to %d cores and the generators to %d (at least 2): there are %d to pin to", forStore, forGenerators, len(all))
-	}
-	rest, protected := all[len(all)-forGenerators:], (forGenerators+1)/3
-	return cpuPlan{all[:forStore], rest[:protected], rest[protected:]}, nil
-}
-
 // start gives the rig a store. If that is our own, it is a new one each time.
 func (r *rig) start(ctx context.Context, cuttable bool) (err error) {
 	if err := r.stop(); err != nil {
 		return err
 	}
-	site := Site{ClusterFlags: r.flags.ClusterFlags, CPUs: r.cpus.store, cuttable: cuttable}
+	site := Site{ClusterFlags: r.flags.ClusterFlags, CPUs: r.cpus.store, roleCPUs: r.cpus.roles, cuttable: cuttable}
 	if site.own() {
 		r.progress.say("starting a cluster")
 		if r.flags.Dir != "" {
@@ -105,7 +85,7 @@ func (r *rig) stop() error {
 // newTrial starts the plan of a run. Its seed differs from every other run's.
 func (r *rig) newTrial(name string, duration time.Duration) *trial {
 	t := &trial{Name: name, Ceiling: r.Ceiling, Hashes: map[uint32]client.Hash{}, Facts: map[string]float64{}}
-	t.Plan = load.Plan{Duration: duration, Seed: r.flags.Seed<<16 + uint64(len(r.trials))}
+	t.Plan = load.Plan{Duration: duration, Seed: r.flags.Seed<<16 + uint64(len(r.trials)), GameServers: r.flags.GameServers, PoolSize: r.flags.PoolSize}
 	r.trials = append(r.trials, t)
 	return t
 }
@@ -154,6 +134,18 @@ func (r *rig) fill(ctx context.Context, plan *load.Plan, streams ...load.Stream)
 	return nil
 }
 
+// fillTrials fills the trials' keys side by side, if that is still to be done.
+func (r *rig) fillTrials(ctx context.Context, trials ...*trial) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, t := range trials {
+		if !t.filled {
+			t.filled = true
+			group.Go(func() error { return r.fill(ctx, &t.Plan, t.Plan.Streams...) })
+		}
+	}
+	return group.Wait()
+}
+
 // A script does something beside a trial's traffic. Its context ends with the traffic.
 type script func(ctx context.Context, clock clock) error
 
@@ -169,14 +161,20 @@ func (c clock) waitUntil(ctx context.Context, at time.Duration) bool {
 
 // play fills the trial's keys, sends its traffic with the scripts running beside it, and records the result.
 func (r *rig) play(ctx context.Context, t *trial, scripts ...script) error {
-	if err := r.fill(ctx, &t.Plan, t.Plan.Streams...); err != nil {
+	if err := r.fillTrials(ctx, t); err != nil {
 		return err
 	}
+	shared, err := os.CreateTemp("", "heatsink-bench-")
+	if err != nil {
+		return err
+	}
+	shared.Close()
+	defer os.Remove(shared.Name())
 	start, err := r.startTime(t.Plan.Duration)
 	if err != nil {
 		return err
 	}
-	children, err := r.launch(t.Plan, start)
+	children, err := r.launch(t.Plan, start, shared.Name())
 	if err != nil {
 		return err
 	}
@@ -219,7 +217,7 @@ func (r *rig) startTime(duration time.Duration) (time.Time, error) {
 }
 
 // launch starts one generator for the protected streams, and as many as the others need.
-func (r *rig) launch(plan load.Plan, start time.Time) ([]*load.Child, error) {
+func (r *rig) launch(plan load.Plan, start time.Time, shared string) ([]*load.Child, error) {
 	var protected, others []int
 	var need float64
 	for i, s := range plan.Streams {
@@ -243,7 +241,7 @@ func (r *rig) launch(plan load.Plan, start time.Time) ([]*load.Child, error) {
 				cmd.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa((len(cpus)+size-1)/size))
 			}
 			child, err := load.Launch(cmd, cpus, load.Job{
-				Plan: plan, Target: r.Target, Start: start, Streams: streams,
+				Plan: plan, Target: r.Target, Start: start, Streams: streams, Shared: shared,
 				Number: uint32(len(children)*r.flags.Machines + r.flags.Machine + 1), Share: 1 / float64(size*r.flags.Machines),
 			})
 			if err != nil {

@@ -1,22 +1,26 @@
 package bench
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 	"math"
 	"slices"
+
+	"heatsink/internal/lab/report"
 )
 
 // hotService says how well the hot keys did in a window.
 type hotService struct {
 	asked, room, served float64 // units a second
 	fairness            float64 // Jain's index, among keys that wanted more: 1 is equal shares
+	fair                report.Verdict
 }
 
 func (h hotService) percentOfRoom() float64 { return 100 * h.served / h.room }
 
-// A portion is what one hot key wanted and got, in units a second.
-type portion struct{ wanted, got sides }
+// A portion is what one hot key wanted and got, in units a second, and in how many answers.
+type portion struct{ wanted, got, answers sides }
 
 // A claim is what hot keys want from one ceiling, and how much of it is theirs to have.
 type claim struct {
@@ -24,8 +28,20 @@ type claim struct {
 	ceiling float64
 }
 
-// serveHot measures the hot keys against the room that is left for them.
-func serveHot(t *trial, w window) (service hotService) {
+// serveHot measures the hot keys against the room that is left for them, in windows that follow one another.
+func serveHot(t *trial, windows ...window) hotService {
+	whole, service := window{windows[0].From, windows[len(windows)-1].To}, hotService{fairness: 1}
+	for _, w := range windows {
+		part, weight := serveHotIn(t, w), w.seconds()/whole.seconds()
+		service = hotService{
+			asked: service.asked + weight*part.asked, room: service.room + weight*part.room, served: service.served + weight*part.served,
+			fairness: min(service.fairness, part.fairness), fair: max(service.fair, part.fair),
+		}
+	}
+	return service
+}
+
+func serveHotIn(t *trial, w window) (service hotService) {
 	portions := portionsOf(t.of(hot), w)
 	for _, p := range inOrder(portions) {
 		service.asked, service.served = service.asked+p.wanted.total(), service.served+p.got.total()
@@ -43,16 +59,16 @@ func serveHot(t *trial, w window) (service hotService) {
 	for key, p := range inOrder(portions) {
 		switch {
 		case budgetBinds:
-			rivals[0], rivals[1] = rivals[0].with(p.wanted[0], p.got[0]), rivals[1].with(p.wanted[1], p.got[1])
+			rivals[0], rivals[1] = rivals[0].with(p.wanted[0], p.got[0], p.answers[0]), rivals[1].with(p.wanted[1], p.got[1], p.answers[1])
 		case t.Tables[0].Fixed:
-			rivals[under(key)] = rivals[under(key)].with(p.wanted.total(), p.got.total())
+			rivals[under(key)] = rivals[under(key)].with(p.wanted.total(), p.got.total(), p.answers.total())
 		default: // each could have a whole ceiling
-			rivals[0] = rivals[0].with(p.wanted.total(), p.got.total())
+			rivals[0] = rivals[0].with(p.wanted.total(), p.got.total(), p.answers.total())
 		}
 	}
 	service.fairness = 1
 	for _, j := range rivals {
-		service.fairness = min(service.fairness, j.index())
+		service.fairness, service.fair = min(service.fairness, j.index()), max(service.fair, j.verdict())
 	}
 	return service
 }
@@ -67,6 +83,7 @@ func portionsOf(attempts samples, w window) map[uint32]portion {
 	for _, s := range attempts.answeredIn(w) {
 		p := portions[s.Key]
 		p.got[side(&s)] += float64(s.Admitted()) / w.seconds()
+		p.answers[side(&s)] += float64(min(s.Admitted(), 1))
 		portions[s.Key] = p
 	}
 	return portions
@@ -113,14 +130,14 @@ func room(claims map[uint32]claim, budgets sides) (units float64, budgetBinds bo
 }
 
 // A jain sums what Jain's index of fairness needs.
-type jain struct{ n, sum, squares float64 }
+type jain struct{ n, sum, squares, answers float64 }
 
 // with counts a key if it got less than nine tenths of what it wanted.
-func (j jain) with(wanted, got float64) jain {
+func (j jain) with(wanted, got, answers float64) jain {
 	if got >= 0.9*wanted {
 		return j
 	}
-	return jain{j.n + 1, j.sum + got, j.squares + got*got}
+	return jain{j.n + 1, j.sum + got, j.squares + got*got, j.answers + answers}
 }
 
 func (j jain) index() float64 {
@@ -130,9 +147,20 @@ func (j jain) index() float64 {
 	return j.sum * j.sum / (j.n * j.squares)
 }
 
+// verdict allows for chance. Keys that have an equal chance, and so many answers on average, have an index of only mean/(mean+1).
+func (j jain) verdict() report.Verdict {
+	switch mean := j.answers / j.n; {
+	case j.index() >= fairTarget:
+		return report.Met
+	case j.index() >= fairTarget*mean/(mean+1):
+		return report.Undecided
+	}
+	return report.Missed
+}
+
 // inOrder goes through a map by key, so that sums round the same way each time a recording is judged.
-func inOrder[V any](m map[uint32]V) iter.Seq2[uint32, V] {
-	return func(yield func(uint32, V) bool) {
+func inOrder[K cmp.Ordered, V any](m map[K]V) iter.Seq2[K, V] {
+	return func(yield func(K, V) bool) {
 		for _, key := range slices.Sorted(maps.Keys(m)) {
 			if !yield(key, m[key]) {
 				return

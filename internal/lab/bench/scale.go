@@ -126,7 +126,7 @@ func (b *Scale) play(ctx context.Context, r *rig) error {
 			return err
 		}
 	}
-	if err := b.hold(ctx, r, b.Openings, addBackground); err != nil {
+	if err := b.hold(ctx, r, Baselines{}.interleave("opening", b.Openings), addBackground); err != nil {
 		return err
 	}
 	if err := b.upset(ctx, r, addBackground); err != nil || b.Flood == 0 {
@@ -275,8 +275,8 @@ func (b *Scale) judge(r *report.Report, trials []*trial) {
 	b.judgeOpenings(r, openings)
 
 	many := compare("the many tables", openings, func(t *trial) (samples, window, window) { return t.of(background), b.calm(), b.surge() })
-	comparisonTable(r, "The many tables during the openings (ms)", "calm", "surge", many)
-	r.Figure("background_refused", checkServed(r, "None of the many tables is refused", many.measured))
+	comparisonTable(r, "The many tables during the openings", "calm", "surge", many)
+	r.Figure("background_refused", checkServed(r, "None of the many tables is refused", many.measured()))
 
 	facts := stages[allIdle].Facts
 	idle := 100 * stages[allIdle].cores(string(cluster.Node)) / float64(b.Nodes)

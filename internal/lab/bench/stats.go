@@ -68,8 +68,8 @@ func (ss samples) count(match func(*load.Sample) bool) (n float64) {
 	return n
 }
 
-func isRead(s *load.Sample) bool  { return s.Kind == load.Read }
-func isWrite(s *load.Sample) bool { return s.Kind != load.Read }
+func isRead(s *load.Sample) bool  { return !s.Kind.Writes() }
+func isWrite(s *load.Sample) bool { return s.Kind.Writes() }
 func isDone(s *load.Sample) bool  { return s.Outcome == client.Done }
 func isFirst(s *load.Sample) bool { return s.Attempt == 0 }
 func isAny(*load.Sample) bool     { return true }
@@ -92,6 +92,9 @@ func (ss samples) p99() float64 { return ss.latency(0.99) }
 
 // longestWait returns the longest that any attempt took, in milliseconds, whatever its outcome.
 func (ss samples) longestWait() float64 { return ss.quantile(1, isAny, (*load.Sample).Latency) }
+
+// longestHold returns the longest that any attempt tied up a connection, in milliseconds.
+func (ss samples) longestHold() float64 { return ss.quantile(1, isAny, (*load.Sample).Held) }
 
 // lag returns a quantile of how late the generator sent, in milliseconds.
 func (ss samples) lag(q float64) float64 { return ss.quantile(q, isAny, (*load.Sample).Lag) }

@@ -24,7 +24,8 @@ type Subject struct {
 // A Site is where and how a store is to run.
 type Site struct {
 	ClusterFlags
-	CPUs     []int // to pin it to, if any
+	CPUs     []int                  // to pin it to, if any
+	roleCPUs map[cluster.Role][]int // parts of those, if it has Heatsink's roles
 	cuttable bool
 }
 
@@ -120,6 +121,12 @@ func startCluster(ctx context.Context, site Site) (*System, error) {
 		Controls: site.Controls, Nodes: site.Nodes, Routers: site.Routers, Ceiling: site.Ceiling,
 		MaxProcs: map[cluster.Role]int{cluster.Node: site.Procs, cluster.Router: site.Procs},
 		Flags:    map[cluster.Role][]string{cluster.Node: site.NodeFlag, cluster.Router: site.RouterFlag, cluster.Control: site.ControlFlag},
+	}
+	if site.roleCPUs != nil {
+		cfg.Customize = func(m *cluster.Member) error {
+			m.CPUs = site.roleCPUs[m.Role]
+			return nil
+		}
 	}
 	if site.cuttable {
 		if !relay.Supported {

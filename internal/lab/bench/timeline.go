@@ -9,8 +9,8 @@ import (
 
 // addTimelines plots all the runs pooled, and then each alone.
 func addTimelines(r *report.Report, runs []*outcome, marks []report.Mark) {
-	if len(runs) > 1 {
-		r.Sections = append(r.Sections, report.Section{Title: "All runs pooled, second by second", Marks: marks, Charts: openingCharts(runs)})
+	if surges := withSurge(runs); len(surges) > 1 {
+		r.Sections = append(r.Sections, report.Section{Title: "All runs pooled, second by second", Marks: marks, Charts: openingCharts(surges)})
 	}
 	for i, run := range runs {
 		r.Sections = append(r.Sections, report.Section{Title: "Second by second: " + run.Name, Marks: marks, Charts: openingCharts(runs[i : i+1])})
@@ -73,7 +73,7 @@ func openingCharts(runs []*outcome) []report.Chart {
 	reads, writes := pooled(runs, func(o *outcome) samples { return o.reads }), pooled(runs, func(o *outcome) samples { return o.writes })
 	inBursts, steadily := pooled(runs, func(o *outcome) samples { return o.bursts }), pooled(runs, func(o *outcome) samples { return o.steady })
 	others, hotKeys := pooled(runs, func(o *outcome) samples { return o.others }), pooled(runs, func(o *outcome) samples { return o.hot })
-	elsewhere := pooled(runs, (*outcome).quiet)
+	elsewhere := pooled(runs, func(o *outcome) samples { return o.quiet })
 	table := pooled(runs, func(o *outcome) samples { return o.of(ordinary, bursts, steady, crowd, hot) })
 	partitions := series("partitions", p.Plan.Duration, func(second window) float64 {
 		return spreadOf(runs, func(o *outcome) float64 { return float64(len(o.mapAt(second.To).Partitions)) }).median()
@@ -87,7 +87,7 @@ func openingCharts(runs []*outcome) []report.Chart {
 			p.rate("other partitions", others, isRefused), p.rate("quiet table", elsewhere, isRefused)),
 		chart("The table's requests, a second",
 			p.rate("all, not counting retries", table, isFirst), p.rate("hot: attempts", hotKeys, isAny),
-			p.served("hot: served", hotKeys, one), p.rate("bystanders", pooled(runs, (*outcome).bystanders), isAny)),
+			p.served("hot: served", hotKeys, one), p.rate("bystanders", pooled(runs, func(o *outcome) samples { return o.bystanders }), isAny)),
 		chart("Admitted, % of budget",
 			p.served("reads", table.where(isRead), percentOf(p.budgets()[0])), p.served("writes", table.where(isWrite), percentOf(p.budgets()[1]))),
 		chart("Others' p99, ms",

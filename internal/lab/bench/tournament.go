@@ -3,16 +3,18 @@ package bench
 import (
 	"cmp"
 	"context"
-	"fmt"
 
 	"github.com/alecthomas/kong"
+
+	"heatsink/internal/cli/client"
 )
 
 // Tournament is the main benchmark: a surge onto a few keys, and what it does to their neighbours.
 type Tournament struct {
-	Openings int `help:"How many openings to run, each on fresh tables." default:"5"`
-	Opening  `embed:""`
-	Flags    `embed:"" json:"-"`
+	Openings  int `help:"How many openings to run, each on fresh tables." default:"5" aliases:"runs"`
+	Opening   `embed:""`
+	Baselines `embed:""`
+	Flags     `embed:"" json:"-"`
 }
 
 var tournamentPresets = presets{
@@ -25,9 +27,16 @@ var tournamentPresets = presets{
 	{"hot-reads", "--hot-reads=1", "The hot keys are only read."},
 	{"hot-writes", "--hot-reads=0", "The hot keys are only written."},
 	{"large-items", "--hot-size=32000", "The hot keys have large items."},
+	{"huge-items", "--hot-size=300000", "They have items of 300 KB."},
+	{"costly", "--hot-keys=30 --hot-reads=0 --hot-size=16000 --hot-list=7900", "Their writes have conditions that walk a long list 36 times."},
+	{"sudden", "--overload=2 --ramp=0s --routers=20", "The surge comes at once, through many routers."},
+	{"shifting", "--overload=2 --shift=3s", "Other keys are hot every three seconds."},
+	{"crammed", "--pack=1 --reshape=off", "All 300 hot keys are in one partition, which may not split."},
 	{"small-table", "--budget=1000 --overload=2 --skew=0 --burst-share=1 --steady=0", "A hot key's fair share looks like one player's burst."},
 	{"one-key", "--hot-keys=1 --budget=11200 --surge=2m --openings=1", "One key at ten times the ceiling: the splits must stop."},
 	{"no-surge", "--hot-keys=0", "Nothing happens, so the ratios show the machine's noise."},
+	sdkPreset,
+	{"quick", "--warm-up=2s --calm=5s --surge=10s", "The same loads in 17 seconds."},
 	{"laptop", "--budget=2000 --steady=2 --quiet-rate=200 --nodes=3 --routers=1 --controls=1 --openings=3", "Small enough for a few cores."},
 }
 
@@ -50,27 +59,21 @@ func (b *Tournament) play(ctx context.Context, r *rig) error {
 	if err := r.start(ctx, false); err != nil {
 		return err
 	}
-	return b.hold(ctx, r, b.Openings, func(*trial) {})
+	return b.hold(ctx, r, b.interleave("opening", b.Openings), func(*trial) {})
 }
 
 // hold runs openings, each with whatever traffic is added to it.
-func (o *Opening) hold(ctx context.Context, r *rig, openings int, add func(*trial)) error {
-	for i := range openings {
-		t, err := o.prepare(ctx, r, fmt.Sprintf("opening %d", i+1))
+func (o *Opening) hold(ctx context.Context, r *rig, rounds []round, add func(*trial)) error {
+	prepare := func(round round) (*trial, []client.Table, error) {
+		t, err := o.prepare(ctx, r, round.name)
 		if err != nil {
-			return err
+			return nil, nil, err
 		}
+		t.Baseline = round.baseline
 		own := t.Tables
-		if err := o.plan(ctx, r, t, shuffled(t)); err != nil {
-			return err
-		}
+		err = o.plan(ctx, r, t, shuffled(t))
 		add(t)
-		if err := o.play(ctx, r, t); err != nil {
-			return err
-		}
-		if err := r.deleteTables(ctx, own); err != nil {
-			return err
-		}
+		return t, own, err
 	}
-	return nil
+	return r.playSeries(ctx, rounds, prepare, func(t *trial) error { return o.play(ctx, r, t) })
 }

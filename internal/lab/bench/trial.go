@@ -14,11 +14,13 @@ import (
 // A trial is one run of a plan on fresh tables, and all that was seen of it.
 // Reports are worked out from trials alone, so that those of several machines can be merged first.
 type trial struct {
-	Name    string
-	Plan    load.Plan
-	Tables  []client.Table // those of the plan
-	Ceiling int            // zero if the store has no limits
-	Metered window         // in which Used is measured
+	Name     string
+	Plan     load.Plan
+	Tables   []client.Table // those of the plan
+	Ceiling  int            // zero if the store has no limits
+	Metered  window         // in which Used is measured
+	Baseline bool           // the disturbance never comes
+	filled   bool
 
 	Samples    samples
 	Complaints []string
@@ -52,6 +54,8 @@ func (m partitionMap) find(hash client.Hash) int {
 func (t *trial) mapAt(at time.Duration) partitionMap {
 	return t.Maps[sort.Search(len(t.Maps)-1, func(i int) bool { return t.Maps[i+1].At > at })]
 }
+
+func (t *trial) isBaseline() bool { return t.Baseline }
 
 func (t *trial) whole() window { return window{0, t.Plan.Duration} }
 

@@ -27,7 +27,8 @@ func Fill(ctx context.Context, store Store, plan *Plan, stream *Stream, keys []u
 				s := Sample{Version: filledVersion, Table: uint32(stream.Table), Key: keys[i]}
 				err := insist(ctx, call, &Request{
 					Kind: Write, Endpoint: i, Table: plan.Tables[s.Table], Key: appendKeyName(nil, s.Key),
-					Value: appendValue(nil, &s, sizeOf(s.Key, stream.Sizes)), ID: appendRequestID(nil, plan.Seed, s.Version),
+					Value: appendValue(nil, &s, sizeOf(s.Key, stream.Sizes)-ListSize(stream.List)), List: stream.List,
+					ID: appendRequestID(nil, plan.Seed, s.Version),
 				})
 				if err != nil {
 					return err
@@ -41,7 +42,8 @@ func Fill(ctx context.Context, store Store, plan *Plan, stream *Stream, keys []u
 
 func insist(ctx context.Context, call Caller, r *Request) error {
 	for began := time.Now(); ctx.Err() == nil; time.Sleep(fillPause) {
-		_, outcome, err := call(r)
+		answer, err := call(r)
+		outcome := answer.Outcome
 		if outcome == client.Done {
 			return nil
 		}

@@ -36,6 +36,7 @@ type Job struct {
 	Number  uint32  // from 1, and different for each of the plan's generators
 	Streams []int   // those that it sends
 	Share   float64 // of their rates and callers
+	Shared  string  // a file, empty at first, in which one machine's generators keep their game servers' counters
 }
 
 // A Record is what a generator saw.
@@ -49,9 +50,10 @@ type Tally struct{ Done, NotDone atomic.Int64 }
 
 type generator struct {
 	Job
-	start  time.Time // on the monotonic clock
-	writes atomic.Uint32
-	tally  *Tally
+	start   time.Time // on the monotonic clock
+	writes  atomic.Uint32
+	tally   *Tally
+	servers []gameServer
 
 	mu     sync.Mutex
 	logs   [][]Sample
@@ -60,7 +62,12 @@ type generator struct {
 
 // Generate sends the job's traffic, waits for the last answer, and checks what was read.
 func Generate(ctx context.Context, job Job, driver Driver, tally *Tally) (Record, error) {
-	g := &generator{Job: job, start: time.Now().Add(time.Until(job.Start)), tally: tally}
+	servers, unmap, err := openGameServers(job.Shared, job.Plan.GameServers, job.Plan.PoolSize)
+	if err != nil {
+		return Record{}, err
+	}
+	defer unmap()
+	g := &generator{Job: job, start: time.Now().Add(time.Until(job.Start)), tally: tally, servers: servers}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, index := range job.Streams {
 		group.Go(func() error {
@@ -124,6 +131,8 @@ type sender struct {
 type task struct {
 	Sample
 	settled *atomic.Bool // shared by attempts at one request, if they can overlap
+	server  *gameServer  // that sends it, if there are any
+	paid    int64        // for this attempt, from the server's retry quota
 }
 
 func (s *sender) openLoop(ctx context.Context) error {
@@ -143,11 +152,16 @@ func (s *sender) openLoop(ctx context.Context) error {
 			return err
 		}
 		s.tasks.Add(1)
-		if t := s.newTask(sample); !s.offer(t) {
-			s.idle <- t
-		}
+		s.assign(s.newTask(sample))
 	}
 	return nil
+}
+
+// assign gives the task to a worker, waiting for one if need be.
+func (s *sender) assign(t task) {
+	if !s.offer(t) {
+		s.idle <- t
+	}
 }
 
 // offer gives the task to an idle worker or a new one, unless there can be no more.
@@ -173,7 +187,7 @@ func (s *sender) offer(t task) bool {
 }
 
 func (s *sender) closedLoop(ctx context.Context) error {
-	time.Sleep(-s.now())
+	time.Sleep(s.dealer.Start - s.now())
 	for range max(1, int(float64(s.dealer.Callers)*s.Share)) {
 		dealer := s.dealer.fork()
 		s.running.Go(func() {
@@ -190,7 +204,10 @@ func (s *sender) closedLoop(ctx context.Context) error {
 
 func (s *sender) newTask(sample Sample) task {
 	t := task{Sample: sample}
-	if t.Kind != Read {
+	if len(s.servers) > 0 {
+		t.server = &s.servers[rand.IntN(len(s.servers))]
+	}
+	if t.Kind.Writes() {
 		t.Version = uint64(s.Number)<<32 | uint64(s.writes.Add(1))
 	}
 	if s.dealer.Patience > 0 && s.dealer.Callers == 0 {
@@ -218,9 +235,12 @@ func (w *worker) pursue(t task) {
 		}
 		w.log = append(w.log, t.Sample)
 		s := &w.log[len(w.log)-1]
-		w.attempt(s)
+		answer := w.attempt(s, t.server)
+		if t.server != nil && w.dealer.Retries == 0 && w.dealer.Callers == 0 {
+			w.retryAsSDK(t, answer)
+		}
 		if s.Outcome == client.Done && t.settled != nil {
-			s.Replay = t.settled.Swap(true) && s.Kind != Read
+			s.Replay = t.settled.Swap(true) && s.Kind.Writes()
 		}
 		if !keptTurn() || last || !s.Outcome.Retryable() || w.dealer.Polite && s.Outcome.OverLimit() {
 			return
@@ -231,6 +251,20 @@ func (w *worker) pursue(t task) {
 		}
 		t.Attempt, t.Due = t.Attempt+1, w.now()
 	}
+}
+
+// retryAsSDK has the next attempt made when the SDK would make it, unless the run is over by then. No worker waits meanwhile.
+func (s *sender) retryAsSDK(t task, answer Answer) {
+	var pause time.Duration
+	pause, t.paid = t.server.retry(t.Attempt, t.paid, answer)
+	if t.paid == 0 || s.now()+pause >= s.Plan.Duration {
+		return
+	}
+	s.tasks.Add(1)
+	time.AfterFunc(pause, func() {
+		t.Attempt, t.Due = t.Attempt+1, s.now()
+		s.assign(t)
+	})
 }
 
 // retryIfSlow has another worker make the next attempt once our patience is up.
@@ -253,25 +287,12 @@ func (s *sender) retryIfSlow(t task) (cancel func() bool) {
 }
 
 // attempt sends the sample's request and fills in what became of it.
-func (w *worker) attempt(s *Sample) {
+func (w *worker) attempt(s *Sample, server *gameServer) Answer {
 	size := sizeOf(s.Key, w.dealer.Sizes)
 	s.Units = uint16(s.Kind.Units(size))
-	r := &w.request
-	*r = Request{s.Kind, rand.IntN(len(w.Target.Endpoints)), w.Plan.Tables[s.Table], appendKeyName(r.Key[:0], s.Key), r.Value[:0], r.ID[:0]}
-	if s.Kind != Read {
-		r.ID = appendRequestID(r.ID, uint64(w.Start.UnixNano()), s.Version)
-	}
-	if s.Kind == Write {
-		r.Value = appendValue(r.Value, s, size)
-	}
-
-	s.Sent = w.now()
-	if s.Done = s.Sent; s.Lag() > maxLag {
-		return
-	}
-	value, outcome, err := w.call(r)
-	s.Done, s.Outcome = w.now(), outcome
-	if outcome == client.Done {
+	size -= ListSize(w.dealer.List)
+	answer, err := w.send(s, w.compose(s, size), server)
+	if answer.Outcome == client.Done {
 		w.tally.Done.Add(1)
 	} else {
 		w.tally.NotDone.Add(1)
@@ -280,12 +301,46 @@ func (w *worker) attempt(s *Sample) {
 	switch {
 	case err != nil:
 		w.complain(s, err)
-	case outcome != client.Done || s.Kind != Read:
-	case value == nil && len(w.dealer.Keys) > 0:
+	case answer.Outcome != client.Done || s.Kind != Read:
+	case answer.Value == nil && len(w.dealer.Keys) > 0:
 		w.condemn(s, errors.New("an item that was filled beforehand is missing"))
-	case value == nil:
+	case answer.Value == nil:
 		s.Units = 1
-	case !readValue(s, value, size, &w.scratch):
-		w.condemn(s, fmt.Errorf("read a value that was never written: %.60q", value))
+	case !readValue(s, answer.Value, size, &w.scratch):
+		w.condemn(s, fmt.Errorf("read a value that was never written: %.60q", answer.Value))
 	}
+	return answer
+}
+
+// compose reuses the worker's request for a sample, whose item has this size apart from its list.
+func (w *worker) compose(s *Sample, size int) *Request {
+	r := &w.request
+	*r = Request{
+		Kind: s.Kind, Endpoint: rand.IntN(len(w.Target.Endpoints)), Table: w.Plan.Tables[s.Table],
+		Key: appendKeyName(r.Key[:0], s.Key), Value: r.Value[:0], ID: r.ID[:0], List: w.dealer.List, Timed: w.dealer.Protected,
+	}
+	if s.Kind.Writes() {
+		r.ID = appendRequestID(r.ID, uint64(w.Start.UnixNano()), s.Version)
+	}
+	if s.Kind == Write {
+		r.Value = appendValue(r.Value, s, size)
+	}
+	return r
+}
+
+// send waits for a connection if the request has a game server, makes the call unless it is too late, and notes the times.
+func (w *worker) send(s *Sample, r *Request, server *gameServer) (answer Answer, err error) {
+	s.Sent = w.now()
+	connected := s.Sent
+	if server != nil {
+		server.acquire()
+		defer server.release()
+		connected = w.now()
+	}
+	if connected-s.Due <= maxLag {
+		answer, err = w.call(r)
+	}
+	s.Done, s.Outcome, s.Spent = w.now(), answer.Outcome, answer.Spent
+	s.Spent.Set(Pool, connected-s.Sent)
+	return answer, err
 }

@@ -21,7 +21,7 @@ type fakeStore struct {
 func (f *fakeStore) Close() {}
 
 func (f *fakeStore) Caller() Caller {
-	return func(r *Request) ([]byte, client.Outcome, error) {
+	return func(r *Request) (Answer, error) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		outcome, apply := client.Done, true
@@ -31,7 +31,7 @@ func (f *fakeStore) Caller() Caller {
 		if apply && r.Kind == Write {
 			f.items[string(r.Key)] = bytes.Clone(r.Value)
 		}
-		return f.items[string(r.Key)], outcome, nil
+		return Answer{Outcome: outcome, Value: f.items[string(r.Key)]}, nil
 	}
 }
 

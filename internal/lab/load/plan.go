@@ -20,6 +20,10 @@ type Plan struct {
 	Streams  []Stream
 	Duration time.Duration
 	Seed     uint64
+
+	// If there are GameServers, each request is sent by one of them, and waits for one of its PoolSize connections.
+	// Streams with no Retries of their own then retry as the AWS SDKs do.
+	GameServers, PoolSize int
 }
 
 // A Stream is one kind of traffic.
@@ -38,16 +42,21 @@ type Stream struct {
 	Keys    []uint32
 	Skew    float64
 	Players uint32
+	// If Shift isn't zero, the Keys take turns: Window of them are in use, and after each Shift, counted from Start, the next.
+	Shift  time.Duration
+	Window int
 	// FirstPlayer is the lowest of those. Runs that share a table need different ones, since versions repeat from run to run.
 	FirstPlayer uint32
 
 	Sizes []int   // of whole items, in bytes; each key keeps one of them
 	Reads float64 // the share of requests that are strong reads
-	Touch bool    // writes change a few bytes, and not the whole item
+	Rest  Kind    // what the other requests are, if not Write
+	List  int     // so many NULLs, in a list, are part of each item
 
-	Rate    Ramp // open loop: requests arrive at random, at this rate
-	Burst   int  // if over 1, they come in runs of so many for one key
-	Callers int  // closed loop, if not zero: so many callers each send as soon as they are answered
+	Rate    Ramp          // open loop: requests arrive at random, at this rate
+	Burst   int           // if over 1, they come in runs of so many for one key
+	Callers int           // closed loop, if not zero: so many callers each send as soon as they are answered
+	Start   time.Duration // when they begin
 
 	Retries   int           // further attempts, under the same ID, at a request that isn't done
 	RetryWait time.Duration // after a refusal
@@ -99,13 +108,23 @@ const (
 	Read  Kind = iota // strongly consistent
 	Write             // replaces the item
 	Touch             // updates a few bytes of it
+
+	// These cost the store far more than the others. Of their answers, only the outcome is checked.
+	CostlyUpdate  // a Touch under a condition that walks the item's list dozens of times
+	InvalidUpdate // has the same condition, and then an error. Its rejection counts as done
+	HugeDelete    // has 2 MB of values in a condition that fails
+	BatchRead     // of 100 keys
+	Scan          // one page, strongly consistent
 )
+
+// Writes reports whether requests of the kind come out of the write budget.
+func (k Kind) Writes() bool { return k != Read && k != BatchRead && k != Scan }
 
 // Units returns what DynamoDB's rules charge for an item of this size.
 // It is worked out here, so that a store that undercharges is caught.
 func (k Kind) Units(size int) int {
 	unit := 1 << 10
-	if k == Read {
+	if !k.Writes() {
 		unit = 4 << 10
 	}
 	return max(1, (size+unit-1)/unit)
@@ -124,6 +143,7 @@ type Sample struct {
 	Attempt uint8 // zero for the first
 	Outcome client.Outcome
 	Replay  bool // a write that had been reported done before
+	Spent   Spent
 }
 
 // Latency runs from when the attempt should have been sent.
@@ -131,6 +151,9 @@ func (s *Sample) Latency() time.Duration { return s.Done - s.Due }
 
 // Lag is the part of the latency that is the generator's own doing.
 func (s *Sample) Lag() time.Duration { return s.Sent - s.Due }
+
+// Held is how long the attempt tied up a connection.
+func (s *Sample) Held() time.Duration { return s.Done - s.Sent - s.In(Pool) }
 
 // Admitted returns the units that the attempt took from its table's budget.
 func (s *Sample) Admitted() int {

@@ -61,7 +61,7 @@ func newDealer(plan *Plan, index int, share float64, seed uint64) *dealer {
 	s := &plan.Streams[index]
 	return &dealer{
 		Stream: s, index: uint8(index), share: share, random: rand.New(rand.NewPCG(plan.Seed, scramble(seed<<8|uint64(index)))),
-		tables: newZipf(max(s.Tables, 1), s.Skew), keys: newZipf(len(s.Keys), s.Skew),
+		tables: newZipf(max(s.Tables, 1), s.Skew), keys: newZipf(cmp.Or(s.Window, len(s.Keys)), s.Skew),
 	}
 }
 
@@ -120,11 +120,15 @@ func (d *dealer) appendBurst(queue []Sample, at time.Duration) []Sample {
 func (d *dealer) draw(at time.Duration) Sample {
 	s := Sample{Due: at, Stream: d.index, Kind: d.kind(), Table: uint32(d.Table + d.tables.draw(d.random))}
 	if len(d.Keys) > 0 {
-		s.Key = d.Keys[d.keys.draw(d.random)]
+		rank := d.keys.draw(d.random)
+		if d.Shift > 0 {
+			rank += d.Window * int(max(at-d.Start, 0)/d.Shift)
+		}
+		s.Key = d.Keys[rank%len(d.Keys)]
 		return s
 	}
 	s.Key = d.FirstPlayer + d.random.Uint32N(d.Players)
-	if s.Kind != Read {
+	if s.Kind == Write {
 		d.written = append(d.written, s)
 		return s
 	}
@@ -141,11 +145,8 @@ func (d *dealer) draw(at time.Duration) Sample {
 }
 
 func (d *dealer) kind() Kind {
-	switch {
-	case d.random.Float64() < d.Reads:
+	if d.random.Float64() < d.Reads {
 		return Read
-	case d.Touch:
-		return Touch
 	}
-	return Write
+	return cmp.Or(d.Rest, Write)
 }

@@ -37,6 +37,14 @@ var filler = sync.OnceValue(func() []byte {
 // sizeOf returns the size that a key's item always has.
 func sizeOf(key uint32, sizes []int) int { return sizes[scramble(uint64(key))%uint64(len(sizes))] }
 
+// ListSize returns what a list of so many NULLs adds to an item's size.
+func ListSize(n int) int {
+	if n == 0 {
+		return 0
+	}
+	return len("l") + 3 + 2*n
+}
+
 func scramble(n uint64) uint64 {
 	var pcg rand.PCG
 	pcg.Seed(n, n)

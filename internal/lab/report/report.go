@@ -18,16 +18,12 @@ type Report struct {
 	Setup    []string  `json:"setup"`
 	Warnings []string  `json:"warnings"` // reasons to doubt the figures
 	Checks   []Check   `json:"checks"`
+	Ratios   []Ratio   `json:"ratios"`
 	Tables   []Table   `json:"tables"`
 	Sections []Section `json:"timelines"`
 	Figures  Figures   `json:"figures"`
-}
 
-// A Check sets a result against its target.
-type Check struct {
-	Target string `json:"target"`
-	Result string `json:"result"`
-	Met    bool   `json:"met"`
+	Headlines []Headline `json:"-"`
 }
 
 // A Table's first row names its columns, and its first column its rows.
@@ -126,11 +122,6 @@ func (r *Report) Warn(format string, args ...any) {
 	r.Warnings = append(r.Warnings, Sprintf(format, args...))
 }
 
-// Check adds a check. Write met as a comparison that is false for NaN: what wasn't measured isn't met.
-func (r *Report) Check(met bool, target, format string, args ...any) {
-	r.Checks = append(r.Checks, Check{target, Sprintf(format, args...), met})
-}
-
 // Figure adds a figure to the last line.
 func (r *Report) Figure(name string, value float64) {
 	r.Figures = append(r.Figures, Figure{name, Number(value)})
@@ -149,16 +140,6 @@ func (r *Report) Row(cells ...any) {
 	}
 	table := &r.Tables[len(r.Tables)-1]
 	table.Rows = append(table.Rows, row)
-}
-
-// Missed returns the number of checks that weren't met.
-func (r *Report) Missed() (missed int) {
-	for _, c := range r.Checks {
-		if !c.Met {
-			missed++
-		}
-	}
-	return missed
 }
 
 // LastLine is the report's name and then its figures, as name=value.
@@ -194,11 +175,10 @@ func (r *Report) Text(bySecond bool) string {
 		table.write(&b)
 	}
 	for _, c := range r.Checks {
-		verdict := "MISSED"
-		if c.Met {
-			verdict = "met"
-		}
-		fmt.Fprintf(&b, "%-7s %s: %s\n", verdict, c.Target, c.Result)
+		fmt.Fprintf(&b, "%-7s %s: %s\n", [...]string{"met", "?", "MISSED"}[c.Verdict], c.Target, c.Result)
+	}
+	if len(r.With(Undecided)) > 0 {
+		fmt.Fprintf(&b, "(? is %v: more runs, or a quieter machine, would tell)\n", Undecided)
 	}
 	for _, warning := range r.Warnings {
 		fmt.Fprintf(&b, "WARNING %s\n", warning)
