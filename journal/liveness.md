@@ -20,7 +20,7 @@ arrivals instead would keep a node "alive" that can talk but not hear, and its l
 A reset connection proves nothing, but a refused redial does, so a crash is known in milliseconds.
 A firewall that rejects connections looks the same. That is safe for reads and writes, which trust no
 clock. The rejected leader may mint for 0.6 s alongside its successor. The simulation has that fault,
-and the budget's bound has held under it, though [it needn't](minting.md#what-is-left).
+and the budget's bound has held under it, though it needn't have. [That has since been closed](minting.md#the-firewall), with shorter promises and pings every 100 ms.
 
 Pings have their own connection and never pass through a shard. A node that finds its own timer
 late gives every peer the time back, so waking from a pause accuses nobody.

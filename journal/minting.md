@@ -59,18 +59,49 @@ was accepted went ahead. It now asks Raft first. The second change needs the fir
 With the fix the seed passes, but takes another course from 4.3 s, which proves little. Switched on only from 6 s, the fix leaves the trace the same until the follower would have campaigned, at 8.1 s, and the seed passes too.
 So do seeds 700,001 to 704,000, though at one failure in 20,000 that shows only that nothing else broke.
 
+## The firewall
+
+Everything above describes promises of 0.6 s, and left one hole. A node takes a refused connection for a crash, and doesn't wait out its promise. Behind a firewall that rejects connections
+the old leader is alive, and minted beside its successor for up to 0.54 s. With a table's savings that allowed 113.4%, by arithmetic, and more if it happened twice in 10 s.
+The simulation excused these overlaps. Its tables never passed 106.2%, only because they seldom spend all that they could.
+
+All the options were reasoned, and the last was built.
+
+| option | verdict |
+|---|---|
+| The successor owes what its predecessor could mint, and repays it later | A window that ends with the overlap holds no repayment, so it is still 113.4% |
+| It waits out the lease | Exact. But after every real crash a table of one partition has no tokens for that long |
+| Tell a crash from a firewall, by how the connections ended | A proxy ends them just as a crash does |
+| Mint only for time that an echo has since confirmed | Needs no promise at all, but tokens come in lumps, a ping apart. A buffer that smooths them counts against the bound just as the lease did |
+| Allow one overlap in 11 s, noted in the log | A second crash waits, and it takes a new command |
+| **The successor skips the lease's moments, and mints the next ones early, at a third of the pace** | No moment is minted twice, so the check needs no excuse. There are tokens from the first millisecond |
+
+The two leaders together get ahead of the budget by a third of the lease. That has to fit in the 2% that savings leave, so the lease went from 0.6 s to 0.35 s, and the bound is 109.2%.
+A shorter lease needs pings every 100 ms between busy nodes. It can't be much shorter while idle nodes make a round trip a second, or a quiet table's tokens would all expire between two.
+
+Three details took longer than the idea ([`grant.go`](../internal/node/replica/grant.go)):
+
+- A leader that is replaced while it is still ahead would run into its successor's moments. So followers keep a new leader for 175 ms, even one that seems dead, and a restarted replica elects nobody for 350 ms.
+- Transfers are frequent, and the old leader stops minting when one begins. So a transferee skips nothing, and only carries on whatever its predecessor had yet to make up.
+- Then a transferee whose offer was called off must not win on it, with the votes of followers who take the leader for dead. It is refused, and campaigns again like any other.
+
+**What it costs.** After an election, 0.35 s of that partition's slice is never minted. A table that uses under a third of its budget, or can borrow, doesn't notice.
+One of a single partition at 80% of its budget had a backlog of 0.23 s at most, which was gone after 1.8 s, and nobody was refused (`TestACrashRefusesNobodyOnATableNearItsBudget`).
+
+## A follower that forgets
+
+Reading had found two more gaps. A follower forgets its leader if that one has to ask it for its state, or if its own recovery is reopened, and the leader isn't told.
+We had thought that this would take an unlucky moment. It takes only a third member without a leader, and a leader slow to read its messages: the story
+`TestAFollowerThatHasOnlyForgottenItsLeaderElectsNoOther` had two minters at once. The mistake was to let Raft's idea of who leads stand for the follower's promise.
+The promise now has state of its own, which ends only when the leader says so, names a transferee, or is given up for dead.
+
 ## What is left
 
-- **A firewall that refuses connections to a running node.** Its peers take that for a crash, and don't wait out their promises. The old leader can mint until those end:
-  at most 0.54 s after each such refusal, for the hashes that it leads. That adds up to 5.4% of the budget in 10 s if it leads a whole table, so the bound there is 113.4%, and not 108%.
-  Clients must still be able to reach the old leader, or its pool, to spend them. The simulation allows an overlap only inside those 0.6 s, and has never seen a table pass 106.2%.
-- **Clocks whose rates differ by more than a tenth**, and an operator who vouches for a disk, so that it votes unvetted.
-- A follower also forgets its leader if that one, still in office, has to ask it for testimony, or if its own vetting is reopened. It would take a leaderless third member at that moment to do harm.
-  We found these by reading, and no seed has.
+**Clocks whose rates differ by more than a tenth.**
 
 ## Options that lost
 
-All were only reasoned.
+These are from the first three causes. All were only reasoned.
 
 | | why not |
 |---|---|

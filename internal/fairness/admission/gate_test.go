@@ -166,16 +166,26 @@ func TestAShortLapseOfTheLeaseIsMadeUp(t *testing.T) {
 	}
 }
 
+func TestASuccessorLeavesItsPredecessorsLeaseUnminted(t *testing.T) {
+	for after, tokens := range map[time.Duration]int{30 * time.Millisecond: 10, 450 * time.Millisecond: 150, 750 * time.Millisecond: 450} {
+		n := newLone(1000, 100000)
+		n.Lead(n.now, whole, n.now+300*time.Millisecond, 0)
+		n.pass(after)
+		if got := n.drain(1, 1000); got < tokens-1 || got > tokens {
+			t.Errorf("it had %d tokens after %v, want %d", got, after, tokens)
+		}
+	}
+}
+
 func TestASuccessorStartsEmptyAndInDebt(t *testing.T) {
 	n := newLone(100, 10000)
-	n.Lead(n.now, whole, n.now+time.Second, 150)
+	n.Lead(n.now, whole, n.now, 150)
 	tk, d := n.cold(1)
 	want(t, "at first", d.Verdict, admission.Waiting)
 	n.pass(time.Second)
-	want(t, "resolved before it may mint", len(n.resolved), 0)
-	n.pass(50 * time.Millisecond)
+	want(t, "resolved", len(n.resolved), 1)
 	want(t, "then", n.resolved[tk], admission.Decision{})
-	want(t, "debt to log", tk.Debt, 150)
+	want(t, "most of the debt is still to be logged", tk.Debt > 100 && tk.Debt <= 150, true)
 	n.Finish(n.now, tk, 1)
 
 	n.pass(2 * time.Second)

@@ -35,6 +35,7 @@ type partition struct {
 	share    float64       // of the hash space, and so of the budgets
 	since    time.Duration // when this node began to lead its hashes, or last lacked a lease
 	mintedTo time.Duration
+	takeover budget.Takeover
 	ceiling  budget.Ceiling
 	load     [heat.Kinds]load
 	watch    split.Watch
@@ -80,12 +81,12 @@ func (t *Table) SetDirectory(d *wire.Directory) {
 	}
 }
 
-// Lead starts admitting for a partition, with no tokens. It mints from mintFrom on,
-// by when its predecessor must have stopped. Debt is Ticket.Debt of its last write.
+// Lead starts admitting for a partition, with no tokens. Its predecessor may mint
+// until mintFrom, so until it has caught up with that it mints slowly (budget.Takeover). Debt is Ticket.Debt of its last write.
 func (t *Table) Lead(now time.Duration, d *wire.Descriptor, mintFrom time.Duration, debt uint32) {
 	t.Resign(now, d.Id)
 	t.add(&partition{
-		desc: d, since: now, mintedTo: max(now, mintFrom),
+		desc: d, since: now, mintedTo: now, takeover: budget.Takeover{At: now, First: mintFrom},
 		ceiling: budget.NewCeiling(now, float64(t.settings.GetCeiling())),
 	})
 	t.restate()
@@ -153,7 +154,7 @@ func (t *Table) Reshape(now time.Duration, pieces ...*wire.Descriptor) {
 	}
 	t.remove(parent)
 	for _, d := range pieces {
-		p := &partition{desc: d, since: parent.since, mintedTo: parent.mintedTo, ceiling: parent.ceiling, contendedUntil: parent.contendedUntil}
+		p := &partition{desc: d, since: parent.since, mintedTo: parent.mintedTo, takeover: parent.takeover, ceiling: parent.ceiling, contendedUntil: parent.contendedUntil}
 		for kind, l := range parent.load {
 			p.load[kind].allowance, p.load[kind].calmUntil = max(l.spent, l.allowance), l.calmUntil
 		}
@@ -235,9 +236,6 @@ func (t *Table) mint(now time.Duration) {
 	}
 	var together, minting, unsaved float64 // shares; together is of those that minted without a break
 	for _, p := range t.led {
-		if p.mintedTo > now {
-			continue
-		}
 		until := t.gate.host.MintUntil(t.id, p.desc.Id)
 		from := p.mintedTo
 		if until > now-budget.Life {
@@ -247,13 +245,14 @@ func (t *Table) mint(now time.Duration) {
 		} else {
 			p.mintedTo, p.since = now, now // what it had saved is expiring, so it will have to start afresh
 		}
-		if ledger, from, to := t.gate.cfg.Minted, max(from, now-budget.Life), min(now, until); ledger != nil && from < to {
-			ledger(t.id, p.desc.Range(), from, to)
+		start, end := max(from, now-budget.Life), min(now, until)
+		if ledger := t.gate.cfg.Minted; ledger != nil && start < end {
+			ledger(t.id, p.desc.Range(), p.takeover.Moment(start), p.takeover.Moment(end))
 		}
-		if until >= now && from == t.live.minted {
-			together += p.share
+		if share := p.share * p.takeover.Pace(start, end); until >= now && from == t.live.minted {
+			together += share
 		} else {
-			mint(from, min(now, until), p.share)
+			mint(start, end, share)
 		}
 	}
 	mint(t.live.minted, now, together)

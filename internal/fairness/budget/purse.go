@@ -27,8 +27,8 @@ import (
 )
 
 const (
-	// Life is how long a token lasts. It makes the bound 108% of the budget in
-	// 10 seconds, which leaves 2% for work that was admitted and is still in flight.
+	// Life is how long a token lasts. It makes the bound 108% of the budget in 10 seconds.
+	// A Takeover can add 1.2%, and the rest is for work that was admitted and is still in flight.
 	Life = 800 * time.Millisecond
 
 	// Expiry is rounded down to a multiple of slot.

@@ -8,12 +8,8 @@ import (
 	"heatsink/internal/data/keyspace"
 )
 
-const (
-	// rounding is what converting between two clocks can add to a stretch.
-	rounding = time.Microsecond
-	// longestPromise is for how long a node may count on a peer's lease. It is restated here so that raising it fails.
-	longestPromise = 600 * ms
-)
+// rounding is what converting between two clocks can add to a stretch.
+const rounding = time.Microsecond
 
 // A stretch is an unbroken time, on the world's clock, for which one process minted a range's slice.
 type stretch struct {
@@ -44,19 +40,9 @@ func (w *world) checkMinting() {
 	for i, a := range w.stretches {
 		for _, b := range w.stretches[:i] {
 			from, to := max(a.from, b.from), min(a.to, b.to)
-			switch {
-			case a.table != b.table || a.hashes.Last < b.hashes.First || b.hashes.Last < a.hashes.First || to-from <= rounding:
-			case a.by.takenForDead(from, to) || b.by.takenForDead(from, to):
-				w.counts["ms minted twice behind a firewall"] += int((to - from) / ms)
-			default:
+			if a.table == b.table && a.hashes.Last >= b.hashes.First && b.hashes.Last >= a.hashes.First && to-from > rounding {
 				w.breach(MintsOnce, "for %v in table %04x: %v, and %v", to-from, a.table>>48, b, a)
 			}
 		}
 	}
-}
-
-// takenForDead reports whether all of this time lies within one promise of a connection to the process being refused.
-// The peer rightly takes that for a crash, and doesn't wait out its promise.
-func (p *process) takenForDead(from, to time.Duration) bool {
-	return slices.ContainsFunc(p.refusals, func(at time.Duration) bool { return at <= from && to <= at+longestPromise })
 }

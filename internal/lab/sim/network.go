@@ -92,9 +92,6 @@ func (n *network) lose(p packet) {
 
 func (n *network) refuse(dialler *process, by *machine) {
 	dialler.after(2*n.latency(), func() {
-		if p := by.process; p != nil {
-			p.refusals = append(p.refusals, n.w.now)
-		}
 		dialler.tracker.Refused(dialler.now(), by.address)
 	})
 }

@@ -29,8 +29,7 @@ type process struct {
 	pauses   int
 	deferred []func() // until the pause ends
 	stopping bool
-	owed     int             // replies
-	refusals []time.Duration // when peers were told that it had gone, though it hadn't
+	owed     int // replies
 }
 
 func newProcess(m *machine, self *wire.Identity) *process {

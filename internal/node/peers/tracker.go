@@ -25,22 +25,20 @@ import (
 
 const (
 	// Interval is the time between pings.
-	Interval = 200 * time.Millisecond
+	Interval = 100 * time.Millisecond
 	// deadAfter is how long round trips may cease before a peer is given up.
 	deadAfter = time.Second
 	// restAfter is the time from a resting pair's last round trip to its next, which starts with a tick.
-	restAfter = 900 * time.Millisecond
+	restAfter = 850 * time.Millisecond
 	// restGrace is added to deadAfter while it rests.
 	restGrace = time.Second
-	// rousedDeadAfter is the most that is left of that once the rest ends. It must exceed leaseTerm. A router
+	// rousedDeadAfter is the most that is left of that once the rest ends. It must exceed replica.LeaseTerm. A router
 	// may wait as long again before it asks a follower, and the two together bound a lone request's wait.
 	rousedDeadAfter = 700 * time.Millisecond
-	// leaseTerm is the furthest ahead that a ping promises not to give its receiver up.
-	leaseTerm = 600 * time.Millisecond
 	// A promise is trusted for nine tenths of its length, since clocks differ in rate.
 	rateMargin = 10
 	// lateTick is the delay that shows this node itself to have been paused or starved.
-	lateTick = Interval / 2
+	lateTick = 100 * time.Millisecond
 	// redialEvery is how often the connections to a silent peer are replaced.
 	// After a long cut, TCP would wait up to two minutes before it tried the old ones again.
 	redialEvery = 3 * time.Second
@@ -214,7 +212,7 @@ func (t *Tracker) roundTrip(now time.Duration, p *peer, from *wire.Identity, pin
 	} else if !p.resting && echo >= p.pacedAt {
 		// It runs, but has heard nothing new. So its last echo was old news too, and the
 		// wait counts from the stamp, as far as that breaks no promise.
-		p.deadline = min(p.deadline, max(echo+deadAfter, now+leaseTerm))
+		p.deadline = min(p.deadline, max(echo+deadAfter, now+replica.LeaseTerm))
 	}
 	if !p.Alive {
 		p.Alive = true
@@ -265,7 +263,7 @@ func (t *Tracker) Tick(now time.Duration) time.Duration {
 		// The silence was ours. Everyone gets the time back, and enough for a new round trip.
 		// But one whose pings were read ahead of this tick has had its deadline renewed already.
 		for _, p := range t.peers {
-			p.deadline = max(p.deadline+late, now+2*Interval)
+			p.deadline = max(p.deadline+late, now+4*Interval)
 			if p.Alive {
 				p.deadline = min(p.deadline, now+p.patience())
 			}
@@ -339,7 +337,7 @@ func (t *Tracker) ping(now time.Duration, p *peer, urgent bool) {
 	}
 	if acquainted {
 		// The peer counts from when it sent its ping, which was earlier, so its lease ends first.
-		ping.Lease = int64(min(p.deadline, now+leaseTerm) - p.toEcho.arrived)
+		ping.Lease = int64(min(p.deadline, now+replica.LeaseTerm) - p.toEcho.arrived)
 	}
 	t.env.Ping(p.Address, ping)
 }

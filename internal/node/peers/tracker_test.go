@@ -145,7 +145,7 @@ func TestCalmCostsOnePingEachWayAndChangesNothing(t *testing.T) {
 			t.Fatalf("at %v a lease is until %v, in epoch %d", p.a.clock(), until, epoch)
 		}
 	}
-	if p.a.sees != sees || p.a.sent-sent != 50 {
+	if p.a.sees != sees || p.a.sent-sent != 100 {
 		t.Errorf("ten seconds took %d pings, and turned %+v into %+v", p.a.sent-sent, sees, p.a.sees)
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -115,8 +116,10 @@ func (r *Replica) receiveResponse(now time.Duration, from uint64, response *wire
 		r.forgetLeader() // if it must split first, it then asks again
 		return
 	}
-	if from == r.leader && !response.Leading && (response.Term >= r.term || removes(response.Desc, from)) {
-		r.release(now)
+	if removes(response.Desc, from) {
+		r.hearNotLeading(now, from, math.MaxUint64)
+	} else if !response.Leading {
+		r.hearNotLeading(now, from, response.Term)
 	}
 	known := r.Descriptor()
 	if r.state == nil && response.Desc.Member(r.id) != nil {

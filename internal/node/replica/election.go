@@ -107,10 +107,13 @@ func (r *Replica) seekLeader(now time.Duration) {
 	r.concludeRecovery(now)
 	switch {
 	case len(r.unsynced) > 0: // its last vote is still on its way to the disk
-	case r.mayCampaign():
-		must(r.raft.Campaign())
-	default:
+	case !r.mayCampaign() || r.bound():
 		r.askAll()
+	case now < r.grant.keptUntil():
+		r.restartSearch(r.grant.keptUntil(), r.stagger())
+	default:
+		r.grant.offered = false
+		must(r.raft.Campaign())
 	}
 }
 
@@ -125,6 +128,10 @@ func (r *Replica) considerCandidate(now time.Duration, from uint64, m *wire.Raft
 		r.hearSeeker(now, from)
 	}
 	theirTerm := sendersTerm(m)
+	r.hearNotLeading(now, from, theirTerm)
+	if !r.grant.allowsCandidate(now, m) {
+		return false
+	}
 	if theirTerm > r.raft.BasicStatus().GetTerm() {
 		// Somebody has already left our leader's term, and so a majority was ready to. If we are
 		// that leader this may be the only sign: every member that we know of may be gone.
@@ -156,7 +163,7 @@ func (r *Replica) considerCandidate(now time.Duration, from uint64, m *wire.Raft
 // give a leader up at the same moment. The first to do so is turned down and backs off, so the other would win every partition.
 func (r *Replica) mayInsist(now time.Duration) bool {
 	s := r.search
-	return s.due != 0 && (s.insisted == 0 || now < s.insisted+insistFor) && len(r.unsynced) == 0 && r.mayCampaign() && r.host.MayLead()
+	return s.due != 0 && (s.insisted == 0 || now < s.insisted+insistFor) && len(r.unsynced) == 0 && r.mayCampaign() && !r.bound() && r.host.MayLead()
 }
 
 // hearSeeker acts on the sign that another replica knows no leader.
@@ -176,6 +183,9 @@ func (r *Replica) PeerChanged(now time.Duration, was, is Peer) {
 		}
 		if m.Replica == r.grant.deferredFrom { // nothing may be heard from a run that has ended
 			r.grant.deferred = nil
+		}
+		if m.Replica == r.grant.leader && was.Boot != 0 && (!is.Alive || was.Boot != is.Boot) {
+			r.grant.abandon()
 		}
 		switch f := r.lead.follower(m.Replica); {
 		case f != nil:

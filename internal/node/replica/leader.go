@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"heatsink/internal/fairness/budget"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -44,6 +45,7 @@ type leaderState struct {
 	changing uint64
 
 	// These bound its lease (lease.go).
+	takeover  budget.Takeover
 	round     uint64
 	split     uint64        // the index of the latest split proposed
 	wholeAt   time.Duration // when no follower could yet have applied that
@@ -78,6 +80,9 @@ func (f *follower) full() bool { return f.fullness != wire.Fullness_ROOMY }
 
 func (r *Replica) becomeLeader(now time.Duration) {
 	r.lead = &leaderState{since: now, round: firstRound, interval: inspectionInterval, proposed: r.log.last.index + 1, urgent: r.log.last.index + 1}
+	began := r.grant.takeover(now, r.term)
+	r.lead.takeover = budget.Takeover{At: began, First: began + LeaseTerm}
+	r.grant.release()
 	r.enrolFollowers(now)
 }
 

@@ -6,11 +6,17 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"heatsink/internal/fairness/budget"
 	"heatsink/internal/rpc/wire"
 )
 
-// A leader mints tokens only while no other can have been elected, for any of its hashes. Its followers'
-// nodes promise not to give its own up (package peers). Three rules make that a promise of the group's:
+// LeaseTerm is the furthest ahead that a node promises not to give a peer up for dead. It breaks
+// its word if the peer refuses a connection, which nearly always means a crash.
+const LeaseTerm = 350 * time.Millisecond
+
+// A leader mints tokens only under a lease, which its followers' nodes renew (package peers). No lease ends
+// more than LeaseTerm after a successor's election, and the successor leaves that time to it (budget.Takeover).
+// Three rules make the nodes' promises the group's:
 //
 //   - Each time that a leader doubts a follower it begins a round, which its messages name and answers
 //     repeat. Only an answer from that round or a later one confirms: a cut may have held up older ones.
@@ -30,15 +36,7 @@ const (
 	firstRound
 )
 
-// A grant is what a follower has accepted from its latest leader.
-type grant struct {
-	term, round uint64
-	// The last message that would have ended the grant. It is heard once the leader has stepped down.
-	deferredFrom uint64
-	deferred     *wire.RaftMessage
-}
-
-// LeaseUntil returns until when no other replica can be elected, going by clocks.
+// LeaseUntil returns until when the leader may mint.
 // Budgets rely on it. Reads and writes never do.
 func (r *Replica) LeaseUntil() time.Duration {
 	o := r.lead
@@ -63,6 +61,9 @@ func (r *Replica) LeaseUntil() time.Duration {
 	}
 	return until
 }
+
+// Takeover says which moments the leader must leave to its predecessor.
+func (r *Replica) Takeover() budget.Takeover { return r.lead.takeover }
 
 // dividing reports whether the leader's split is committed, and waits to be applied: for its own disk, say.
 func (r *Replica) dividing() bool {
@@ -102,37 +103,57 @@ func isAnswer(t raftpb.MessageType) bool {
 	return t == raftpb.MsgAppResp || t == raftpb.MsgHeartbeatResp
 }
 
-// renewGrant notes the round of a leader's message that Raft is about to accept.
+// fromTransferee reports whether a message calls for votes at a leader's bidding. Only those have a context.
+func fromTransferee(m *wire.RaftMessage) bool {
+	return raftpb.MessageType(m.Type) == raftpb.MsgVote && len(m.Context) > 0
+}
+
+// renewGrant notes a leader's message that Raft is about to accept.
 // An uninitialized replica grants nothing, since a split may put another in its place.
-func (r *Replica) renewGrant(m *wire.RaftMessage) {
-	if p := &r.grant; r.state != nil && (m.Term != p.term || m.Round != p.round) && m.Term >= r.raft.BasicStatus().GetTerm() {
-		p.term, p.round = m.Term, m.Round
+func (r *Replica) renewGrant(now time.Duration, from uint64, m *wire.RaftMessage) {
+	if r.state == nil {
+		return
 	}
+	if !r.grant.covers(from, m) && m.Term >= r.raft.BasicStatus().GetTerm() {
+		r.grant.renew(now, from, m)
+	}
+	if raftpb.MessageType(m.Type) == raftpb.MsgTimeoutNow && r.grant.covers(from, m) {
+		r.grant.release()
+		r.grant.offered = true
+	}
+}
+
+// bound reports whether a leader whose node is alive may be counting on this replica.
+func (r *Replica) bound() bool {
+	leader := r.contact(r.grant.leader)
+	return leader != nil && r.alive(leader)
 }
 
 // deferToLeader holds back a message that would make this replica desert a leader who may be
 // counting on it, and reports whether it did. The leader is told of the later term, and steps down.
 func (r *Replica) deferToLeader(from uint64, m *wire.RaftMessage) bool {
 	term := sendersTerm(m)
-	if term <= r.term || fromLeader(raftpb.MessageType(m.Type)) {
+	if term <= r.grant.term || fromLeader(raftpb.MessageType(m.Type)) || !r.bound() {
 		return false
 	}
-	status := r.raft.BasicStatus() // it may have found a leader since the last Flush
-	leader := r.contact(status.Lead)
-	if term <= status.GetTerm() || r.grant.term != status.GetTerm() || leader == nil || leader.Replica == from || !r.alive(leader) {
-		return false
-	}
-	if raftpb.MessageType(m.Type) == raftpb.MsgVote && m.Round >= r.grant.round { // a transferee's: other votes name no round
+	if from == r.grant.leader || r.grant.namesTransferee(m) {
+		r.grant.release()
 		return false
 	}
 	r.grant.deferredFrom, r.grant.deferred = from, m
-	r.send(leader.Replica, &wire.PeerMessage{Kind: &wire.PeerMessage_RecoveryRequest{RecoveryRequest: &wire.RecoveryRequest{LaterTerm: term}}})
+	r.send(r.grant.leader, &wire.PeerMessage{Kind: &wire.PeerMessage_RecoveryRequest{RecoveryRequest: &wire.RecoveryRequest{LaterTerm: term}}})
 	return true
 }
 
-// release forgets a leader that has said that it no longer leads.
-func (r *Replica) release(now time.Duration) {
-	r.forgetLeader()
+// hearNotLeading takes a replica's word that it doesn't lead, in that term or any earlier.
+func (r *Replica) hearNotLeading(now time.Duration, from, term uint64) {
+	if from == r.leader && term >= r.term {
+		r.forgetLeader()
+	}
+	if from != r.grant.leader || term < r.grant.term {
+		return
+	}
+	r.grant.release()
 	if m := r.grant.deferred; m != nil {
 		r.grant.deferred = nil
 		r.receiveRaft(now, r.grant.deferredFrom, m)

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"heatsink/internal/fairness/budget"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
@@ -73,6 +74,7 @@ func Find(disk store.Reader, chosen func(table uint64) bool) []Stored {
 // Load resumes a stored replica. Unless the disk is trusted, it takes no part until it has recovered.
 func Load(now time.Duration, host Host, owner Owner, s Stored, trusted bool) *Replica {
 	r := start(host, owner, s.Name, s.record, s.state)
+	r.grant = forgottenGrant(now)
 	if !trusted {
 		r.beginRecovery()
 	}
@@ -128,7 +130,10 @@ func (r *Replica) found(now time.Duration, parent *Replica) {
 	}
 	r.term, r.leader = founderTerm, r.id
 	r.becomeLeader(now)
-	if parent != nil && parent.lead != nil {
+	if parent == nil { // a new table's has no predecessor
+		r.lead.takeover = budget.Takeover{}
+	} else if parent.lead != nil {
+		r.lead.takeover = parent.lead.takeover
 		r.lead.inherited = min(parent.LeaseUntil(), parent.lead.wholeAt)
 	}
 }

@@ -113,7 +113,7 @@ func (r *Replica) receiveRaft(now time.Duration, from uint64, m *wire.RaftMessag
 		return
 	}
 	if fromLeader(raftpb.MessageType(m.Type)) {
-		r.renewGrant(m)
+		r.renewGrant(now, from, m)
 	}
 	in := messageFromWire(from, r.id, m)
 	if m.Fullness < r.host.Fullness() {

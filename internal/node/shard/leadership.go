@@ -202,8 +202,7 @@ func (l *leadership) review() {
 	case !l.admitting && r.Established():
 		l.admitting, l.generation = true, st.Desc.Generation
 		admission.Configure(l.s.now, st.Settings)
-		// Its predecessor has stopped minting: it needed a lease from a voter who has since elected this one.
-		admission.Lead(l.s.now, st.Desc, l.s.now, st.Debt)
+		admission.Lead(l.s.now, st.Desc, r.Takeover().Moment(l.s.now), st.Debt)
 		l.maintainAt(l.s.now)
 	case l.admitting && l.generation != st.Desc.Generation:
 		l.generation = st.Desc.Generation

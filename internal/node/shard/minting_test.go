@@ -152,3 +152,41 @@ func TestALeaderCountsOnFollowersOfABuildWithoutRounds(t *testing.T) {
 	st.wantSettled(1, "a", "b", "c")
 	st.wantOneMinter(0)
 }
+
+// A follower drops its leader when that one asks it for its state. The leader isn't told, and goes on counting on it.
+func TestAFollowerThatHasOnlyForgottenItsLeaderElectsNoOther(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.drop = func(_, to string, _ *wire.PeerMessage) bool { return to == "a" } // its inbox is long
+	st.sever("a", "c")
+	st.deliver("a", "b", &wire.PeerMessage{
+		Table: testTable, Partition: firstPartition, From: 1, To: 2, ToStore: st.actors["b"].self.Store,
+		Kind: &wire.PeerMessage_RecoveryRequest{RecoveryRequest: &wire.RecoveryRequest{}},
+	})
+	st.wantOneMinter(5 * time.Second)
+	st.drop = nil
+	st.heal("a", "c")
+	st.wantSettled(1, "a", "b", "c")
+}
+
+func TestACrashRefusesNobodyOnATableNearItsBudget(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	settings := st.holder("a", 1).replica.State().Settings.CloneVT()
+	settings.Version, settings.ReadBudget = 2, 1000
+	st.admin(1, &wire.AdminOp{Kind: &wire.AdminOp_Configure{Configure: settings}})
+	st.kill("a")
+	st.runUntil(time.Second, func() bool { return st.leader(1) != "" })
+	var reads []*ticket
+	for hash := range uint64(4000) { // at 80% of the budget
+		reads = append(reads, st.send(st.leader(1), get(hash)))
+		st.run(1250 * time.Microsecond)
+		if waiting := st.actors[st.leader(1)].shard.Stats().InFlight; waiting > 260 {
+			t.Fatalf("%d reads wait, which is more than the successor left unminted", waiting)
+		}
+	}
+	st.run(10 * time.Millisecond)
+	for i, k := range reads {
+		if k.reply.GetStatus() != wire.Reply_DONE {
+			t.Fatalf("read %d got %v", i, k.reply)
+		}
+	}
+}

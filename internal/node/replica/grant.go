@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"time"
+
+	"heatsink/internal/rpc/wire"
+)
+
+// minTenure is how long a follower keeps a leader that it has just accepted, even one that seems dead.
+// A leader that has lasted so long stops being ahead (budget.Takeover) before the first moment of its successor.
+const minTenure = LeaseTerm / 2
+
+// A grant is a follower's part in its leader's lease. It outlasts Raft's own idea of who leads,
+// which a follower drops for reasons that the leader doesn't hear of.
+type grant struct {
+	leader      uint64 // who may be counting on this replica, or zero
+	term, round uint64 // of the latest message accepted from a leader
+	since       time.Duration
+	resigned    bool // that leader has stopped minting, by its own word
+	offered     bool // it has offered this replica the leadership, and no other campaign has begun since
+
+	// The last message that would have broken the grant. It is heard once the leader has stepped down.
+	deferredFrom uint64
+	deferred     *wire.RaftMessage
+}
+
+// forgottenGrant stands for whatever a replica granted before it restarted. It elects nobody until that has run out.
+func forgottenGrant(now time.Duration) grant { return grant{since: now + LeaseTerm - minTenure} }
+
+// covers reports whether a leader's message would change nothing.
+func (g *grant) covers(from uint64, m *wire.RaftMessage) bool {
+	return from == g.leader && m.Term == g.term && m.Round == g.round
+}
+
+// renew notes a leader's message that Raft is about to accept.
+func (g *grant) renew(now time.Duration, from uint64, m *wire.RaftMessage) {
+	if m.Term != g.term {
+		g.since = now
+	}
+	g.leader, g.term, g.round, g.resigned, g.offered = from, m.Term, m.Round, false, false
+}
+
+// abandon ends the grant to a leader whose node has been given up. That one may mint until its lease runs out.
+func (g *grant) abandon() { g.leader = 0 }
+
+// release ends the grant to a leader that has stopped minting.
+func (g *grant) release() { g.leader, g.resigned = 0, true }
+
+// keptUntil returns before when the replica helps to elect nobody.
+func (g *grant) keptUntil() time.Duration {
+	if g.resigned || g.since == 0 {
+		return 0
+	}
+	return g.since + minTenure
+}
+
+// namesTransferee reports whether a call for votes rests on an offer that the leader hasn't been seen to call off.
+func (g *grant) namesTransferee(m *wire.RaftMessage) bool {
+	return fromTransferee(m) && m.Round >= g.round
+}
+
+// allowsCandidate reports whether the replica may answer a poll or a call for votes.
+// A transferee doesn't wait out its predecessor's lease, so one whose offer was called off must campaign again, like any other.
+func (g *grant) allowsCandidate(now time.Duration, m *wire.RaftMessage) bool {
+	if fromTransferee(m) && m.Term == g.term+1 {
+		return g.resigned || g.namesTransferee(m)
+	}
+	return now >= g.keptUntil()
+}
+
+// takeover returns when the leadership that this replica has just won is to count as begun.
+// A transferee carries on where its predecessor stopped, which began no later than when it was first heard.
+func (g *grant) takeover(now time.Duration, term uint64) time.Duration {
+	if g.offered && term == g.term+1 {
+		return g.since
+	}
+	return now
+}
