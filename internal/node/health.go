@@ -24,7 +24,7 @@ const (
 
 // watchStalls notices a disk that stalls. A worker that hangs can only be waiting for the disk too.
 func (n *node) watchStalls() {
-	activities := []*stall.Activity{&n.syncer.busy}
+	activities := append(n.executor.activities(), &n.syncer.busy)
 	for _, w := range n.workers {
 		activities = append(activities, &w.busy)
 	}

@@ -6,7 +6,7 @@
 //	control ──▶ admin.go    ──▶ ┘          (a shard)   └ ──▶ requests.go ──▶ routers
 //
 // The mesh is the node's connections to other nodes, and a line is one of them.
-// A worker never waits for anything but its own reads of the disk.
+// Whatever may wait for the disk, or take long, a worker hands to the executor (executor.go).
 package node
 
 import (
@@ -99,6 +99,7 @@ type node struct {
 
 	workers   []*worker
 	syncer    *syncer
+	executor  *executor
 	mesh      *mesh
 	snapshots *snapshots
 
@@ -198,6 +199,7 @@ func (n *node) start(life context.Context) {
 		n.workers = append(n.workers, newWorker(n))
 	}
 	n.syncer = newSyncer(n.disk, n.workers)
+	n.executor = newExecutor(n.disk, n.now)
 	var loading sync.WaitGroup
 	for i, w := range n.workers {
 		loading.Go(func() { w.load(i, count) })
@@ -207,6 +209,7 @@ func (n *node) start(life context.Context) {
 		n.tasks.Go(func() { w.run(life) })
 	}
 	n.tasks.Go(func() { n.syncer.run(life) })
+	n.tasks.Go(func() { n.executor.run(life) })
 	n.tasks.Go(n.mesh.run)
 	n.tasks.Go(n.watchStalls)
 	n.tasks.Go(n.watchRoom)

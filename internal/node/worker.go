@@ -163,6 +163,16 @@ func (w *worker) Sync(ticket uint64) {
 	wait.Wake(w.node.syncer.wake)
 }
 
+func (w *worker) Run(jobs []*shard.Job) {
+	for _, j := range jobs {
+		w.node.executor.submit(pendingJob{j, w})
+	}
+}
+
+func (w *worker) jobDone(j *shard.Job) {
+	w.inbox.post(func(now time.Duration) { w.shard.JobDone(now, j) })
+}
+
 func (w *worker) Progress() { w.busy.Advance() }
 
 func (w *worker) SendSnapshot(snap *shard.Snapshot) { w.node.snapshots.send(w, snap) }

@@ -28,7 +28,7 @@ func (e Expr) Effort(it item.Item) int {
 	if e.IsZero() {
 		return 0
 	}
-	return e.effort(countValues(item.Map(it)), len(it))
+	return e.effort(countValues(item.Map(it), MaxEffort), len(it))
 }
 
 func (e Expr) effort(values, bytes int) int {
@@ -45,14 +45,28 @@ func (e Expr) effort(values, bytes int) int {
 	return steps
 }
 
-// countValues counts the values inside v, at any depth.
-func countValues(v item.Value) int {
+// WriteEffort returns about the most steps that a write of the new item, or of these expressions, can take
+// on the old one. It stops counting once it has passed the limit, so it never takes much longer than that.
+func WriteEffort(limit int, old, next item.Item, condition, update Expr) int {
+	both := New(And, condition, update)
+	values := countValues(item.Map(old), limit)
+	steps := both.effort(values, len(old)) + values + countValues(item.Map(next), limit)
+	both.each(func(e Expr) { steps += countValues(e.value, limit-steps) })
+	return steps
+}
+
+// countValues counts the values inside v, at any depth, until they pass the limit.
+func countValues(v item.Value, limit int) int {
 	n := 0
 	for e := range v.Elements() {
-		n += 1 + countValues(e)
+		if n += 1 + countValues(e, limit-n); n > limit {
+			return n
+		}
 	}
 	for _, e := range v.Attributes().All() {
-		n += 1 + countValues(e)
+		if n += 1 + countValues(e, limit-n); n > limit {
+			return n
+		}
 	}
 	return n
 }

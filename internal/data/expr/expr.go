@@ -108,6 +108,25 @@ func (e Expr) Mentions(name string) bool {
 	return len(e.path) > 0 && e.path[0].name == name
 }
 
+// Size returns what the expression adds to the size of its request: its names and values, each time that it uses one.
+func (e Expr) Size() (size int) {
+	e.each(func(e Expr) {
+		size += e.value.Size()
+		for _, s := range e.path {
+			size += len(s.name)
+		}
+	})
+	return size
+}
+
+// each visits the expression and all its parts.
+func (e Expr) each(visit func(Expr)) {
+	visit(e)
+	for _, a := range e.args {
+		a.each(visit)
+	}
+}
+
 // Compile returns the binary form, which is empty for the zero Expr. The same
 // expression always gives the same bytes, however its placeholders were named.
 //

@@ -231,6 +231,30 @@ func (k *worker) Watch(address string, on bool) {
 	}
 }
 
+// Run lets time pass before each job reads the disk, and again before its shard hears of it. A few jobs take very long.
+func (k *worker) Run(jobs []*shard.Job) {
+	for _, j := range jobs {
+		k.after(k.jobDelay(), func() {
+			if (j.Deadline == 0 || k.now() <= j.Deadline) && !j.Run(k.machine.disk.Engine) {
+				k.Run([]*shard.Job{j})
+				return
+			}
+			k.after(k.jobDelay(), func() { k.post(func() { k.shard.JobDone(k.now(), j) }) })
+		})
+	}
+}
+
+func (k *worker) jobDelay() time.Duration {
+	limit := 200 * time.Microsecond
+	switch luck := k.w.id() % 1000; {
+	case luck == 0:
+		limit = time.Second
+	case luck < 50:
+		limit = 20 * ms
+	}
+	return k.w.between(time.Microsecond, limit)
+}
+
 func (k *worker) Progress() {}
 
 func (k *worker) Need(address string, hold time.Duration) { k.tracker.Need(k.now(), address, hold) }

@@ -3,6 +3,7 @@ package partition
 import (
 	"bytes"
 	"math/big"
+	"slices"
 
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/node/store"
@@ -43,37 +44,60 @@ func portion(n int64, part, whole keyspace.Range) int64 {
 	return scaled.Div(scaled.Mul(scaled, width(part)), width(whole)).Int64()
 }
 
-func adjustCounts(st *wire.PartitionState, at place, old, next row) {
+func adjustCounts(st *wire.PartitionState, at place, oldSize, newSize int) {
 	var items int64
-	if next.exists() {
+	if newSize > 0 {
 		items++
 	}
-	if old.exists() {
+	if oldSize > 0 {
 		items--
 	}
-	size := int64(next.size - old.size)
+	size := int64(newSize - oldSize)
 	st.Items, st.Bytes = max(0, st.Items+items), max(0, st.Bytes+size) // an estimate may have been too low
 	if c := st.Census; c != nil && bytes.Compare(at, c.Next) < 0 {
 		c.Items, c.Bytes = c.Items+items, c.Bytes+size
 	}
 }
 
-func stepCensus(rw store.ReadWriter, st *wire.PartitionState) {
-	census := st.Census
-	var found []expiryEntry
-	census.Next = walk(rw, familySpan(store.Items, st.Desc), census.Next, func(key, value []byte) int {
+// A censusStep is a stretch of items being counted.
+type censusStep struct {
+	stretch
+	found []*wire.SweptItem
+}
+
+func (c *censusStep) read(disk store.Reader, st *wire.PartitionState) {
+	c.stretch = walk(disk, familySpan(store.Items, st.Desc), st.Census.Next, func(key, value []byte) int {
 		r := decodeRow(value)
-		census.Items, census.Bytes = census.Items+1, census.Bytes+int64(r.size)
-		if date := expiryOf(st, r.item); date != never {
-			found = append(found, expiryEntry{refiled(key, store.Expiries), date})
+		found := &wire.SweptItem{Place: bytes.Clone(key), Size: uint32(r.size), Expiry: expiryOf(st.Expiry.GetAttribute(), r.item)}
+		if c.found = append(c.found, found); found.Expiry != never {
 			return writeWork + len(value)
 		}
 		return len(value)
 	})
-	for _, entry := range found {
-		entry.file(rw, st.Expiry)
+}
+
+// command counts the items that have been written meanwhile as their writes leave them.
+func (c *censusStep) command(written writtenItems) *wire.CensusStep {
+	step := &wire.CensusStep{Next: c.next}
+	items := slices.DeleteFunc(c.found, written.has)
+	for _, it := range append(items, written.within(c.stretch, store.Items)...) {
+		if it.Size > 0 {
+			step.Items, step.Bytes = step.Items+1, step.Bytes+int64(it.Size)
+		}
+		if it.Expiry != never {
+			step.Expiring = append(step.Expiring, it)
+		}
 	}
-	if census.Next == nil {
+	return step
+}
+
+func applyCensus(w store.Writer, st *wire.PartitionState, step *wire.CensusStep) {
+	census := st.Census
+	census.Next, census.Items, census.Bytes = step.Next, census.Items+step.Items, census.Bytes+step.Bytes
+	for _, it := range step.Expiring {
+		fileExpiry(w, st.Expiry, it.Place, it.Expiry)
+	}
+	if len(census.Next) == 0 {
 		st.Items, st.Bytes, st.Census = census.Items, census.Bytes, nil
 	}
 }

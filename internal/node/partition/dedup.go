@@ -23,11 +23,8 @@ const (
 
 	// promisedMs is how long clients are told that an ID is remembered.
 	promisedMs = 10 * 60_000
-	// maxProposalAgeMs is the age, by the partition's clock, at which a proposal can
-	// no longer apply. Records are kept that much longer than promised, so a retry
-	// that was proposed in time either finds its record or has no effect.
-	maxProposalAgeMs = 60_000
-	keepMs           = promisedMs + maxProposalAgeMs
+	// Records are kept longer than promised, so that a retry which arrives in time is also evaluated in time.
+	keepMs = promisedMs + 60_000
 
 	// maxUUIDLeadMs is how far ahead a UUIDv7 may be dated. It is less than keepMs,
 	// so by the time one is forgotten, and earlier dates are barred, they are in the past.
@@ -41,8 +38,8 @@ const (
 
 // Recall returns the recorded result of a write, if it has one, without proposing it.
 // What it finds is final. If it finds nothing, the write may yet turn out to be a replay.
-func Recall(r store.Reader, st *wire.PartitionState, req *wire.Request) (Outcome, bool) {
-	return identify(req.Hash, req.Key, req.RequestId, req.Body).recall(r, st)
+func (b Basis) Recall(r store.Reader, req *wire.Request) (Outcome, bool) {
+	return identify(req.Hash, req.Key, req.RequestId, xxhash.Sum64(req.Body)).recall(r, b)
 }
 
 // A request is a write as its record knows it.
@@ -53,11 +50,11 @@ type request struct {
 	digest uint64   // of the body; a collision would only replay a result in place of a mismatch
 }
 
-func identify(hash uint64, key, id, body []byte) request {
+func identify(hash uint64, key, id []byte, digest uint64) request {
 	var room [128]byte
 	named := append(append(binary.AppendUvarint(room[:0], uint64(len(key))), key...), id...)
 	sum := sha256.Sum256(named)
-	return request{id: id, hash: hash, name: [16]byte(sum[:]), digest: xxhash.Sum64(body)}
+	return request{id: id, hash: hash, name: [16]byte(sum[:]), digest: digest}
 }
 
 func (q request) keyIn(table uint64, volume uint32) []byte {
@@ -72,12 +69,12 @@ func volumeSpan(desc *wire.Descriptor, volume uint32) store.Span {
 	return store.Hashes(volumePrefix(desc.Table, volume), desc.Range())
 }
 
-func (q request) recall(r store.Reader, st *wire.PartitionState) (Outcome, bool) {
-	for i, volume := range st.Dedup.GetVolumes() {
-		if volume.KeepUntilMs == 0 {
+func (q request) recall(r store.Reader, b Basis) (Outcome, bool) {
+	for i, inUse := range b.inUse {
+		if !inUse {
 			continue
 		}
-		record, ok := r.Get(q.keyIn(st.Desc.Table, uint32(i)))
+		record, ok := r.Get(q.keyIn(b.table, uint32(i)))
 		if !ok {
 			continue
 		}
@@ -129,6 +126,7 @@ func forgetOldRecords(w store.Writer, st *wire.PartitionState) {
 			w.DeleteSpan(volumeSpan(st.Desc, uint32(i)))
 			st.Dedup.ForgottenUuidMs = max(st.Dedup.ForgottenUuidMs, volume.NewestUuidMs)
 			volume.KeepUntilMs, volume.NewestUuidMs = 0, 0
+			st.Epoch++ // a search that began before now may miss its record, and not know that its date is barred
 		}
 	}
 }
@@ -149,13 +147,13 @@ func (q request) date() (ms uint64, ok bool) {
 // checkDate bars a UUIDv7 without a record if it might once have had one. That
 // compares only dates that clients wrote, so no clock of ours can let one apply twice.
 // The wall clock merely keeps a date far ahead from barring everybody's IDs later on.
-func (q request) checkDate(st *wire.PartitionState, wallMs int64) error {
+func (q request) checkDate(b Basis) error {
 	switch date, ok := q.date(); {
 	case !ok:
 		return nil
-	case date <= st.Dedup.GetForgottenUuidMs():
+	case date <= b.forgottenUUIDMs:
 		return errForgotten
-	case int64(date)-maxUUIDLeadMs > wallMs:
+	case int64(date)-maxUUIDLeadMs > b.wallMs:
 		return errFuture
 	}
 	return nil

@@ -3,6 +3,7 @@ package partition
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"heatsink/internal/data/item"
 	"heatsink/internal/node/store"
@@ -31,6 +32,7 @@ func followTTLSetting(w store.Writer, st *wire.PartitionState) {
 	if !ttlSettingChanged(st) {
 		return
 	}
+	st.Epoch++ // evaluations have been taking dates from the old attribute
 	if st.Expiry != nil {
 		w.DeleteSpan(familySpan(store.Expiries, st.Desc))
 		st.Expiry = nil
@@ -46,12 +48,12 @@ func ttlSettingChanged(st *wire.PartitionState) bool {
 }
 
 // expiryOf returns the Unix second after which the item may be deleted, or never.
-func expiryOf(st *wire.PartitionState, it item.Item) int64 {
+func expiryOf(attribute string, it item.Item) int64 {
 	const lastDate = 1 << 40 // 30,000 years on; its milliseconds still fit
-	if st.Expiry == nil {
+	if attribute == "" {
 		return never
 	}
-	date, ok := it.Get(st.Expiry.Attribute).Whole()
+	date, ok := it.Get(attribute).Whole()
 	if !ok || date < 0 || date > lastDate {
 		return never
 	}
@@ -68,26 +70,22 @@ func earlier(a, b int64) int64 {
 	return a
 }
 
-type expiryEntry struct {
-	key  []byte
-	date int64
-}
-
-func (e expiryEntry) file(w store.Writer, x *wire.Expiry) {
-	w.Set(e.key, binary.BigEndian.AppendUint64(nil, uint64(e.date)))
-	x.Earliest = earlier(x.Earliest, e.date)
-	if bytes.Compare(e.key, x.Next) < 0 {
-		x.EarliestPassed = earlier(x.EarliestPassed, e.date)
+func fileExpiry(w store.Writer, x *wire.Expiry, at place, date int64) {
+	key := refiled(at, store.Expiries)
+	w.Set(key, binary.BigEndian.AppendUint64(nil, uint64(date)))
+	x.Earliest = earlier(x.Earliest, date)
+	if bytes.Compare(key, x.Next) < 0 {
+		x.EarliestPassed = earlier(x.EarliestPassed, date)
 	}
 }
 
-func refileExpiry(w store.Writer, st *wire.PartitionState, at place, old, next item.Item) {
-	switch date := expiryOf(st, next); date {
-	case expiryOf(st, old):
+func refileExpiry(w store.Writer, st *wire.PartitionState, at place, oldDate, date int64) {
+	switch date {
+	case oldDate:
 	case never:
 		w.Delete(refiled(at, store.Expiries))
 	default:
-		expiryEntry{refiled(at, store.Expiries), date}.file(w, st.Expiry)
+		fileExpiry(w, st.Expiry, at, date)
 	}
 }
 
@@ -102,43 +100,75 @@ func untilPass(x *wire.Expiry, clockMs uint64, wallMs int64) (ms int64, ok bool)
 	return max(dueMs(x.Earliest)-wallMs, int64(x.RestUntilMs-clockMs)), true
 }
 
-func stepPass(rw store.ReadWriter, st *wire.PartitionState, wallMs int64) {
-	x := st.Expiry
-	var due [][]byte
-	x.Next = walk(rw, familySpan(store.Expiries, st.Desc), x.Next, func(key, value []byte) int {
+// A passStep is a stretch of entries being looked at.
+type passStep struct {
+	stretch
+	wire.PassStep
+}
+
+func (p *passStep) read(disk store.Reader, st *wire.PartitionState, wallMs int64) {
+	p.stretch = walk(disk, familySpan(store.Expiries, st.Desc), st.Expiry.Next, func(key, value []byte) int {
 		date := int64(binary.BigEndian.Uint64(value))
 		if dueMs(date) > wallMs {
-			x.EarliestPassed, x.Passed = earlier(x.EarliestPassed, date), x.Passed+1
+			p.pass(date)
 			return 0
 		}
-		due = append(due, bytes.Clone(key))
+		p.Due = append(p.Due, &wire.SweptItem{Place: refiled(key, store.Items), Expiry: date})
 		return 2 * writeWork
 	})
 	// Only the items know their sizes. If they prove large, the rest wait for the next step.
-	for work := 0; len(due) > 0; due = due[1:] {
+	work := 0
+	for i, it := range p.Due {
 		if work >= stepWork {
-			x.Next = due[0]
+			p.Due, p.next = p.Due[:i], refiled(it.Place, store.Expiries)
+			p.End = p.next
 			break
 		}
-		work += expire(rw, st, due[0], wallMs)
+		// If the item itself doesn't agree that it is due, only its entry goes.
+		old := load(disk, it.Place)
+		if date := expiryOf(st.Expiry.Attribute, old.item); date != never && dueMs(date) <= wallMs && wallMs < dueMs(date+maxOverdue) {
+			it.Size = uint32(old.size)
+		}
+		work += old.size
 	}
-	if x.Next == nil {
+}
+
+// pass leaves an entry for the next pass.
+func (p *passStep) pass(date int64) {
+	p.EarliestPassed, p.Passed = earlier(p.EarliestPassed, date), p.Passed+1
+}
+
+// command leaves alone the items that have been written meanwhile, and those that it can't claim.
+func (p *passStep) command(written writtenItems, claim func(place []byte) bool) *wire.PassStep {
+	p.Next = p.next
+	for _, it := range written.within(p.stretch, store.Expiries) {
+		p.pass(it.Expiry)
+	}
+	p.Due = slices.DeleteFunc(p.Due, func(it *wire.SweptItem) bool {
+		if written.has(it) || !claim(it.Place) {
+			p.pass(it.Expiry)
+			return true
+		}
+		return false
+	})
+	return &p.PassStep
+}
+
+func applyPass(w store.Writer, st *wire.PartitionState, step *wire.PassStep) {
+	x := st.Expiry
+	x.Next, x.Passed, x.EarliestPassed = step.Next, x.Passed+step.Passed, earlier(x.EarliestPassed, step.EarliestPassed)
+	for _, it := range step.Due {
+		if it.Size > 0 {
+			replace(w, st, it.Place, &wire.Change{OldSize: it.Size, OldExpiry: it.Expiry})
+		} else {
+			w.Delete(refiled(it.Place, store.Expiries))
+		}
+	}
+	if len(x.Next) == 0 {
 		st.Expiry = &wire.Expiry{
 			Attribute:   x.Attribute,
 			Earliest:    x.EarliestPassed,
 			RestUntilMs: st.ClockMs + max(minRestMs, x.Passed*restPerEntryMs),
 		}
 	}
-}
-
-// expire removes an entry that is due and, if the item itself agrees, the item. It returns the item's size.
-func expire(rw store.ReadWriter, st *wire.PartitionState, entry []byte, wallMs int64) int {
-	at := place(refiled(entry, store.Items))
-	old := load(rw, at)
-	if date := expiryOf(st, old.item); date != never && dueMs(date) <= wallMs && wallMs < dueMs(date+maxOverdue) {
-		replace(rw, st, at, old, row{})
-	} else {
-		rw.Delete(entry)
-	}
-	return old.size
 }

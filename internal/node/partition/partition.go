@@ -1,8 +1,15 @@
 // Package partition is the state machine that a partition's replicas run: what
 // its log's commands do to its items, and how those are read.
 //
-// Apply depends only on its arguments, so replicas that apply the same log hold
-// the same bytes. Time reaches it through the log, in two kinds. The partition's
+// Whatever reads the disk or evaluates an expression happens before the log, once, at the leader
+// and on any goroutine: [Basis.Evaluate] for a write, and [Step.Read] for a sweep. The log holds their
+// effects. So [Apply] is quick, reads nothing, and gives every replica the same bytes.
+//
+// An evaluation assumes that the leader's earlier writes take effect, and that nothing else changes
+// what it read. Whatever breaks that raises the state's epoch, which voids every command evaluated
+// before. The leader then evaluates them again.
+//
+// Apply depends only on its arguments. Time reaches it through the log, in two kinds. The partition's
 // clock counts what its leaders' monotonic clocks have measured, so it may lag
 // real time but never leads it; request IDs are forgotten by it alone. Wall time
 // serves only for dates that clients wrote: a UUIDv7's, and a time to live.
@@ -31,24 +38,31 @@ type Outcome struct {
 	Body      []byte // a WriteResult or a ReadResult, rejections included
 	Units     uint32
 	Replayed  bool // the request ID was known, so nothing happened; Units is what it cost the first time
-	Underpaid bool // no effect and no Body; Units is the true price
-	Stale     bool // no effect and no Body: the proposal is too old for the records to vouch for it
+	Underpaid bool // no effect and no Body; it costs at least Units
 }
 
-// Apply runs a command, and changes the state in place. Every command must pass
-// through it to advance the clock, but it acts only on writes and sweeps.
+// Apply runs a command, changes the state in place, and reports whether the command took effect.
+// Every command must pass through it to advance the clock, but it acts only on writes and sweeps.
 // The caller has checked that a write's hash lies in the partition.
-func Apply(rw store.ReadWriter, st *wire.PartitionState, cmd *wire.Command) Outcome {
+func Apply(w store.Writer, st *wire.PartitionState, cmd *wire.Command) (took bool) {
 	st.ClockMs = max(st.ClockMs, cmd.ClockMs)
 	switch kind := cmd.Kind.(type) {
 	case *wire.Command_Write:
-		catchUp(rw, st)
-		return applyWrite(rw, st, kind.Write, cmd.ClockMs)
+		catchUp(w, st)
+		return applyWrite(w, st, kind.Write)
 	case *wire.Command_Sweep:
-		catchUp(rw, st)
-		sweep(rw, st, kind.Sweep)
+		catchUp(w, st)
+		return applySweep(w, st, kind.Sweep)
 	}
-	return Outcome{}
+	return true
+}
+
+// Skipped must follow each command that had no effect, for whatever reason.
+// The writes behind a write may have been evaluated on the item that it would have left.
+func Skipped(st *wire.PartitionState, cmd *wire.Command) {
+	if w := cmd.GetWrite(); w != nil && w.Epoch == st.Epoch {
+		st.Epoch++
+	}
 }
 
 // catchUp does what the clock and the settings have come to require.
@@ -97,6 +111,9 @@ func placeOf(table, hash uint64, key []byte) place {
 	return append(store.Items.Key(table, hash), key...)
 }
 
+// Place returns the key under which an item is stored.
+func Place(table, hash uint64, key []byte) []byte { return placeOf(table, hash, key) }
+
 func (p place) hash() uint64  { return binary.BigEndian.Uint64(p[placePrefix-8:]) }
 func (p place) key() item.Key { return item.Key(p[placePrefix:]) }
 
@@ -117,6 +134,9 @@ func rowOf(it item.Item) row { return row{it, it.Size()} }
 func (r row) exists() bool { return len(r.item) > 0 }
 
 func (r row) encode() []byte {
+	if !r.exists() {
+		return nil
+	}
 	value := make([]byte, 0, binary.MaxVarintLen32+len(r.item))
 	return append(binary.AppendUvarint(value, uint64(r.size)), r.item...)
 }
@@ -132,14 +152,14 @@ func load(r store.Reader, at place) row {
 }
 
 // replace is the only way in which an item changes. It keeps the counts and the expiry entries true.
-func replace(w store.Writer, st *wire.PartitionState, at place, old, next row) {
-	if next.exists() {
-		w.Set(at, next.encode())
-	} else if old.exists() {
+func replace(w store.Writer, st *wire.PartitionState, at place, c *wire.Change) {
+	if len(c.Row) > 0 {
+		w.Set(at, c.Row)
+	} else {
 		w.Delete(at)
 	}
-	adjustCounts(st, at, old, next)
-	refileExpiry(w, st, at, old.item, next.item)
+	adjustCounts(st, at, int(c.OldSize), decodeRow(c.Row).size)
+	refileExpiry(w, st, at, c.OldExpiry, c.Expiry)
 }
 
 // marshal can't fail: these messages have no required fields, and their strings aren't checked.

@@ -12,33 +12,39 @@ import (
 // maxPageBytes is DynamoDB's limit on a page of a Query or a Scan.
 const maxPageBytes = 1 << 20
 
-// Read answers a GET, a QUERY or a SCAN whose hash lies in the partition.
-// It costs more than maxUnits only if its first item alone does.
-func Read(r store.Reader, st *wire.PartitionState, req *wire.Request, maxUnits uint32) Outcome {
-	var result *wire.ReadResult
-	if req.Kind == wire.Request_GET {
-		result = get(r, placeOf(st.Desc.Table, req.Hash, req.Key))
-	} else {
-		result = readRange(r, st.Desc, req, maxUnits)
+// visitEffort is what it takes to step to the next item, in the steps of package expr.
+const visitEffort = 30
+
+// Get answers a GET, given the row that is stored at its Place.
+func Get(stored []byte) Outcome {
+	var result wire.ReadResult
+	if found := decodeRow(stored); found.exists() {
+		result.Items, result.Bytes = [][]byte{found.item}, uint32(found.size)
 	}
+	return outcomeOf(&result)
+}
+
+// ReadRange answers a QUERY or a SCAN whose hash lies in the partition. It costs more than maxUnits
+// only if its first item alone does. It gives up if the page would take more than maxEffort steps.
+func ReadRange(r store.Reader, desc *wire.Descriptor, req *wire.Request, maxUnits uint32, maxEffort int) (o Outcome, ok bool) {
+	p := page{enoughBytes: maxPageBytes, paidBytes: int(maxUnits) * item.ReadUnitBytes, effortLeft: maxEffort}
+	result := p.read(r, desc, req)
+	if p.effortLeft < 0 {
+		return Outcome{}, false
+	}
+	return outcomeOf(result), true
+}
+
+func outcomeOf(result *wire.ReadResult) Outcome {
 	return Outcome{Body: marshal(result), Units: item.ReadUnits(int(result.Bytes))}
 }
 
-func get(r store.Reader, at place) *wire.ReadResult {
-	found := load(r, at)
-	if !found.exists() {
-		return &wire.ReadResult{}
-	}
-	return &wire.ReadResult{Items: [][]byte{found.item}, Bytes: uint32(found.size)}
-}
-
-func readRange(r store.Reader, desc *wire.Descriptor, req *wire.Request, maxUnits uint32) *wire.ReadResult {
+func (p *page) read(r store.Reader, desc *wire.Descriptor, req *wire.Request) *wire.ReadResult {
 	var read wire.RangeRead
 	if err := read.UnmarshalVT(req.Body); err != nil {
 		return &wire.ReadResult{Invalid: err.Error()}
 	}
-	p := page{limit: int(read.Limit), enoughBytes: maxPageBytes, paidBytes: int(maxUnits) * item.ReadUnitBytes}
-	if read.MaxBytes != 0 {
+	if p.limit = int(read.Limit); read.MaxBytes != 0 {
 		p.enoughBytes = min(p.enoughBytes, int(read.MaxBytes))
 	}
 	start := placeOf(desc.Table, req.Hash, read.Start)
@@ -58,6 +64,7 @@ type page struct {
 	limit       int // items; zero for no limit
 	enoughBytes int // the item that reaches this is the last
 	paidBytes   int // an item that would pass this is left out, unless it is the first
+	effortLeft  int
 	result      wire.ReadResult
 }
 
@@ -67,6 +74,9 @@ func (p *page) fill(r store.Reader, span store.Span, reverse bool) {
 	}
 	var last place
 	r.Scan(span, reverse, func(key, value []byte) bool {
+		if p.effortLeft -= visitEffort + len(value)/bytesPerEffort; p.effortLeft < 0 {
+			return false
+		}
 		next := decodeRow(value)
 		total := int(p.result.Bytes) + next.size
 		fits := last == nil || total <= p.paidBytes

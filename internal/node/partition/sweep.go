@@ -2,14 +2,16 @@ package partition
 
 import (
 	"bytes"
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 )
 
-// A sweep applies in line with clients' requests, so it does a short step of work
+// A sweep shares the log and the disk with clients' requests, so it does a short step of work
 // and leaves a gap before the next. Work is counted in bytes read, or the like of them.
 const (
 	stepWork  = 128 << 10
@@ -27,14 +29,14 @@ type Sweeper struct {
 	notBeforeMs uint64
 }
 
-// Next returns a sweep to propose now, if there is one, and when to ask again: zero
+// Next returns a step to take now, if there is one, and when to ask again: zero
 // if there is nothing to wait for. A write or a change of settings may bring that
 // time forward. Asking reads nothing from disk, and asking too often does no harm.
 //
 // clockMs is the partition's clock now. wallMs is a time that a majority of the
 // group's wall clocks have reached, so that one wrong clock deletes nothing early.
-func (s *Sweeper) Next(st *wire.PartitionState, clockMs uint64, wallMs int64) (cmd *wire.SweepCommand, again time.Duration) {
-	waitMs, ok := untilChore(st, clockMs, wallMs)
+func (s *Sweeper) Next(st *wire.PartitionState, clockMs uint64, wallMs int64) (step *Step, again time.Duration) {
+	waitMs, ok := untilSweep(st, clockMs, wallMs)
 	if !ok {
 		return nil, 0
 	}
@@ -42,11 +44,11 @@ func (s *Sweeper) Next(st *wire.PartitionState, clockMs uint64, wallMs int64) (c
 		return nil, time.Duration(waitMs) * time.Millisecond
 	}
 	s.notBeforeMs = clockMs + stepGapMs
-	return &wire.SweepCommand{WallMs: wallMs}, stepGapMs * time.Millisecond
+	return &Step{state: st.CloneVT(), clockMs: clockMs, wallMs: wallMs, written: writtenItems{}}, stepGapMs * time.Millisecond
 }
 
-// untilChore returns how long it is until a sweep would do something, if one ever would.
-func untilChore(st *wire.PartitionState, clockMs uint64, wallMs int64) (ms int64, ok bool) {
+// untilSweep returns how long it is until a sweep would do something, if one ever would.
+func untilSweep(st *wire.PartitionState, clockMs uint64, wallMs int64) (ms int64, ok bool) {
 	if ttlSettingChanged(st) {
 		return 0, true
 	}
@@ -65,32 +67,109 @@ func untilChore(st *wire.PartitionState, clockMs uint64, wallMs int64) (ms int64
 	return ms, ms != math.MaxInt64
 }
 
-func sweep(rw store.ReadWriter, st *wire.PartitionState, cmd *wire.SweepCommand) {
-	if st.Census != nil && st.ClockMs >= st.Census.NotBeforeMs {
-		stepCensus(rw, st)
+// A Step is one sweep being worked out while writes go on. A leader has one at a time, until it has applied.
+type Step struct {
+	state   *wire.PartitionState // a copy
+	clockMs uint64
+	wallMs  int64
+
+	census *censusStep
+	pass   *passStep
+
+	written writtenItems // not for Read to touch
+}
+
+// Read does the slow part. It may run on any goroutine, while Wrote is called.
+func (s *Step) Read(disk store.Reader) {
+	st := s.state
+	if st.Census != nil && s.clockMs >= st.Census.NotBeforeMs {
+		s.census = new(censusStep)
+		s.census.read(disk, st)
 	}
-	if wait, ok := untilPass(st.Expiry, st.ClockMs, cmd.WallMs); ok && wait <= 0 {
-		stepPass(rw, st, cmd.WallMs)
+	if wait, ok := untilPass(st.Expiry, s.clockMs, s.wallMs); ok && wait <= 0 {
+		s.pass = new(passStep)
+		s.pass.read(disk, st, s.wallMs)
 	}
 }
 
-// walk visits one step's worth of a span, from a position on. visit returns the work that
-// each pair makes. The result is the position for the next step, or nil after the last.
-func walk(r store.Reader, span store.Span, position []byte, visit func(key, value []byte) int) (next []byte) {
+// Wrote must be told, in order, of each write that was unapplied when the step began, or is logged
+// before its command. Read may or may not see those, so what it finds of their items doesn't count.
+func (s *Step) Wrote(w *wire.WriteCommand) {
+	if w.Change != nil && w.Epoch == s.state.Epoch {
+		at := placeOf(s.state.Desc.Table, w.Hash, w.Key)
+		s.written[string(at)] = &wire.SweptItem{Place: at, Size: uint32(decodeRow(w.Change.Row).size), Expiry: w.Change.Expiry}
+	}
+}
+
+// Command returns what to log, after Read. It deletes an item only if claim agrees, which
+// promises that no write to the item is under way, or will be evaluated before the command has applied.
+func (s *Step) Command(claim func(place []byte) bool) *wire.SweepCommand {
+	cmd := &wire.SweepCommand{Epoch: s.state.Epoch, Generation: s.state.Desc.Generation}
+	if s.census != nil {
+		cmd.Census = s.census.command(s.written)
+	}
+	if s.pass != nil {
+		cmd.Pass = s.pass.command(s.written, claim)
+	}
+	return cmd
+}
+
+func applySweep(w store.Writer, st *wire.PartitionState, cmd *wire.SweepCommand) (took bool) {
+	if cmd.Epoch != st.Epoch || cmd.Generation != st.Desc.Generation {
+		return false
+	}
+	// The pass goes second, since it may delete what the census has counted. It can't have
+	// seen the entries that the census files, so it takes them for passed.
+	if cmd.Census != nil {
+		applyCensus(w, st, cmd.Census)
+	}
+	if cmd.Pass != nil {
+		for _, it := range cmd.Census.GetExpiring() {
+			st.Expiry.EarliestPassed = earlier(st.Expiry.EarliestPassed, it.Expiry)
+		}
+		applyPass(w, st, cmd.Pass)
+	}
+	return true
+}
+
+// writtenItems holds items by their places, as the log will leave them. A deleted one has no size.
+type writtenItems map[string]*wire.SweptItem
+
+func (w writtenItems) has(it *wire.SweptItem) bool { return w[string(it.Place)] != nil }
+
+// within returns, in order, those whose keys in the family lie in the stretch.
+func (w writtenItems) within(s stretch, family store.Family) (items []*wire.SweptItem) {
+	for _, at := range slices.Sorted(maps.Keys(w)) {
+		if it := w[at]; s.Contains(refiled(it.Place, family)) {
+			items = append(items, it)
+		}
+	}
+	return items
+}
+
+// A stretch is the part of a span that one step covers.
+type stretch struct {
+	store.Span
+	next []byte // where the next step begins, or nil after the last
+}
+
+// walk visits one step's worth of a span, from a position on. visit returns the work that each pair makes.
+func walk(r store.Reader, span store.Span, position []byte, visit func(key, value []byte) int) stretch {
 	if bytes.Compare(position, span.End) >= 0 { // it was inherited at a split
-		return nil
+		return stretch{}
 	}
 	if bytes.Compare(position, span.Start) > 0 {
 		span.Start = position
 	}
-	work := 0
+	s, work := stretch{Span: span}, 0
 	r.Scan(span, false, func(key, value []byte) bool {
 		if work >= stepWork {
-			next = bytes.Clone(key)
+			s.next = bytes.Clone(key)
+			s.End = s.next
 			return false
 		}
 		work += visitWork + visit(key, value)
 		return true
 	})
-	return next
+	return s
 }

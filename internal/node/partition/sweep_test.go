@@ -7,7 +7,6 @@ import (
 
 	"heatsink/internal/data/item"
 	"heatsink/internal/node/store"
-	"heatsink/internal/rpc/wire"
 )
 
 func expiring(d time.Duration) item.Attribute { return number("ttl", epoch.Add(d).Unix()) }
@@ -35,7 +34,7 @@ func TestItemsExpireOnlyWhenDue(t *testing.T) {
 	expect(t, tb.miscount(), nil)
 }
 
-func TestASweepSparesWhatChangedAfterItWasProposed(t *testing.T) {
+func TestASweepSparesWhatChangedAfterItWasRead(t *testing.T) {
 	for name, change := range map[string]func(*table){
 		"renewed":           func(tb *table) { tb.do(put(key, expiring(time.Hour))) },
 		"made permanent":    func(tb *table) { tb.do(put(key)) },
@@ -47,10 +46,10 @@ func TestASweepSparesWhatChangedAfterItWasProposed(t *testing.T) {
 			tb.setTTL("ttl")
 			tb.do(put(key, expiring(-time.Minute)))
 			p := tb.parts[0]
-			cmd, _ := p.sweeper.Next(p.state, 0, epoch.UnixMilli())
-			expect(t, cmd != nil, true)
+			tb.beginStep(p)
+			expect(t, len(p.step.pass.Due), 1)
 			change(tb)
-			p.apply(&wire.Command{Kind: &wire.Command_Sweep{Sweep: cmd}})
+			tb.endStep(p)
 			expect(t, len(tb.all()), 1)
 			expect(t, tb.wait(2*time.Hour), true)
 			expect(t, tb.stored(store.Expiries), 0)

@@ -90,6 +90,7 @@ type part struct {
 	disk    *memory.Engine
 	state   *wire.PartitionState
 	sweeper Sweeper
+	step    *Step // that has been read, and is yet to be logged
 }
 
 func newTable() *table {
@@ -105,32 +106,57 @@ func (t *table) at(hash uint64) *part {
 }
 
 // apply restarts the replica after each command: only what is stored may matter.
-func (p *part) apply(cmd *wire.Command) Outcome {
+func (p *part) apply(cmd *wire.Command) (took bool) {
 	batch := p.disk.NewBatch()
-	outcome := Apply(batch, p.state, cmd)
+	if took = Apply(batch, p.state, cmd); !took {
+		Skipped(p.state, cmd)
+	}
 	batch.Commit()
 	p.disk.Sync()
 	stored := marshal(p.state)
 	p.state = &wire.PartitionState{}
-	return must(outcome, p.state.UnmarshalVT(stored))
+	return must(took, p.state.UnmarshalVT(stored))
 }
 
-func (t *table) propose(w write) *wire.Command {
-	return &wire.Command{ClockMs: t.clockMs(), Kind: &wire.Command_Write{Write: &wire.WriteCommand{
-		Hash: hashOf(w.key), Key: w.key, RequestId: []byte(w.id), Body: marshal(w.Write), Paid: math.MaxUint32, WallMs: t.now().UnixMilli(),
-	}}}
+func (w write) request() *wire.Request {
+	return &wire.Request{Hash: hashOf(w.key), Key: w.key, RequestId: []byte(w.id), Body: marshal(w.Write)}
 }
 
-func (t *table) commit(cmd *wire.Command) Outcome { return t.at(cmd.GetWrite().Hash).apply(cmd) }
+const unlimited = math.MaxInt32
+
+func (t *table) evaluate(req *wire.Request, paid uint32, maxEffort int) Evaluation {
+	p := t.at(req.Hash)
+	stored, _ := p.disk.Get(Place(7, req.Hash, req.Key))
+	return BasisOf(p.state, t.now().UnixMilli()).Evaluate(p.disk, req, stored, paid, maxEffort)
+}
+
+// commit logs an evaluation if it needs that, and reports whether its outcome holds.
+func (t *table) commit(e Evaluation) bool {
+	if e.Command == nil {
+		return true
+	}
+	p := t.at(e.Command.Hash)
+	if p.step != nil {
+		p.step.Wrote(e.Command)
+	}
+	return p.apply(&wire.Command{ClockMs: t.clockMs(), Kind: &wire.Command_Write{Write: e.Command}})
+}
+
+// serve evaluates a request until it takes effect.
+func (t *table) serve(req *wire.Request) Outcome {
+	for {
+		if e := t.evaluate(req, unlimited, unlimited); t.commit(e) {
+			return e.Outcome
+		}
+	}
+}
 
 // do makes a write, and describes its outcome.
-func (t *table) do(w write) string { return describe(t.commit(t.propose(w))) }
+func (t *table) do(w write) string { return describe(t.serve(w.request())) }
 
 func describe(o Outcome) string {
 	var r wire.WriteResult
 	switch must(0, r.UnmarshalVT(o.Body)); {
-	case o.Stale:
-		return "stale"
 	case o.Underpaid:
 		return fmt.Sprintf("underpaid: costs %d", o.Units)
 	case r.Message != "":
@@ -143,7 +169,11 @@ func describe(o Outcome) string {
 
 func (t *table) read(req *wire.Request, maxUnits uint32) (*wire.ReadResult, uint32) {
 	p, result := t.at(req.Hash), &wire.ReadResult{}
-	outcome := Read(p.disk, p.state, req, maxUnits)
+	stored, _ := p.disk.Get(Place(7, req.Hash, req.Key))
+	outcome := Get(stored)
+	if req.Kind != wire.Request_GET {
+		outcome, _ = ReadRange(p.disk, p.state.Desc, req, maxUnits, unlimited)
+	}
 	return must(result, result.UnmarshalVT(outcome.Body)), outcome.Units
 }
 
@@ -211,12 +241,8 @@ func (t *table) wait(d time.Duration) (asleep bool) {
 	for end := t.elapsed + d; ; {
 		soonest := time.Duration(math.MaxInt64)
 		for _, p := range t.parts {
-			cmd, again := p.sweeper.Next(p.state, t.clockMs(), t.now().UnixMilli())
-			if cmd != nil {
-				p.apply(&wire.Command{ClockMs: t.clockMs(), Kind: &wire.Command_Sweep{Sweep: cmd}})
-				t.sweeps++
-			}
-			if again != 0 {
+			t.endStep(p)
+			if again := t.beginStep(p); again != 0 {
 				soonest = min(soonest, again)
 			}
 		}
@@ -225,6 +251,22 @@ func (t *table) wait(d time.Duration) (asleep bool) {
 			return soonest == math.MaxInt64
 		}
 		t.elapsed += soonest
+	}
+}
+
+// beginStep reads a step if one is due. It is logged at the next look, so writes can come between.
+func (t *table) beginStep(p *part) (again time.Duration) {
+	if p.step, again = p.sweeper.Next(p.state, t.clockMs(), t.now().UnixMilli()); p.step != nil {
+		p.step.Read(p.disk)
+	}
+	return again
+}
+
+func (t *table) endStep(p *part) {
+	if p.step != nil {
+		cmd := p.step.Command(func([]byte) bool { return true })
+		p.apply(&wire.Command{ClockMs: t.clockMs(), Kind: &wire.Command_Sweep{Sweep: cmd}})
+		p.step, t.sweeps = nil, t.sweeps+1
 	}
 }
 

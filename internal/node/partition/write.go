@@ -3,86 +3,148 @@ package partition
 import (
 	"cmp"
 
+	"github.com/cespare/xxhash/v2"
+
 	"heatsink/internal/data/expr"
 	"heatsink/internal/data/item"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 )
 
-func applyWrite(rw store.ReadWriter, st *wire.PartitionState, cmd *wire.WriteCommand, proposedMs uint64) Outcome {
-	st.Debt = cmd.Debt
-	req := identify(cmd.Hash, cmd.Key, cmd.RequestId, cmd.Body)
-	if !cmd.First {
-		if first, ok := req.recall(rw, st); ok {
-			return first
+// A Basis is what evaluating a write needs of the state. It is a copy, so any goroutine may use it.
+type Basis struct {
+	Epoch uint64
+
+	table           uint64
+	inUse           [volumes]bool
+	forgottenUUIDMs uint64
+	ttlAttribute    string
+	wallMs          int64
+}
+
+// BasisOf takes the state as it is now. The wall time serves only to judge a UUIDv7's date.
+func BasisOf(st *wire.PartitionState, wallMs int64) Basis {
+	b := Basis{
+		Epoch: st.Epoch, table: st.Desc.Table, forgottenUUIDMs: st.Dedup.GetForgottenUuidMs(),
+		ttlAttribute: st.Expiry.GetAttribute(), wallMs: wallMs,
+	}
+	for i, volume := range st.Dedup.GetVolumes() {
+		b.inUse[i] = volume.KeepUntilMs != 0
+	}
+	return b
+}
+
+// An Evaluation is what a write would do. If it has a Command, its Outcome holds only once that has taken effect.
+type Evaluation struct {
+	Outcome
+	Command *wire.WriteCommand
+	// Effort is about what it took, in the steps of package expr. If that is more than was allowed, there is nothing else.
+	Effort int
+}
+
+// What a write takes besides its expressions, in their steps: the search for its ID, and a few copies of each byte.
+const (
+	lookupEffort   = 400
+	bytesPerEffort = 32
+)
+
+// Evaluate works out a write that has paid so many units. Stored is the item's row as the log will
+// leave it, and the disk holds all that has been applied. No unapplied write may have the same ID.
+func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, paid uint32, maxEffort int) Evaluation {
+	q := identify(req.Hash, req.Key, req.RequestId, xxhash.Sum64(req.Body))
+	if first, ok := q.recall(disk, b); ok {
+		return Evaluation{Outcome: first, Effort: lookupEffort}
+	}
+	if err := q.checkDate(b); err != nil {
+		return Evaluation{Outcome: Outcome{Body: marshal(invalid(err))}, Effort: lookupEffort}
+	}
+	// A write costs the largest of its request, its item before and its item after, whatever its result.
+	old := decodeRow(stored)
+	units := max(req.Units, item.WriteUnits(old.size))
+	if units > paid {
+		return Evaluation{Outcome: Outcome{Underpaid: true, Units: units}, Effort: lookupEffort}
+	}
+	effort := lookupEffort + (len(stored)+len(req.Body))/bytesPerEffort
+	if effort > maxEffort {
+		return Evaluation{Effort: effort}
+	}
+	w, err := loadWrite(req.Body)
+	if effort += w.effort(old, maxEffort-effort); effort > maxEffort {
+		return Evaluation{Effort: effort}
+	}
+	result, next := w.decide(old, err)
+	if units = max(units, item.WriteUnits(next.size)); units > paid {
+		return Evaluation{Outcome: Outcome{Underpaid: true, Units: units}, Effort: effort}
+	}
+	// A rejection is logged and recorded like any result. Otherwise a second copy of the
+	// request could succeed on a changed item, after the client was told that nothing happened.
+	cmd := &wire.WriteCommand{
+		Hash: req.Hash, Key: req.Key, Epoch: b.Epoch, RequestId: req.RequestId, Digest: q.digest, Units: units, Result: marshal(result),
+	}
+	if result.Status == wire.WriteResult_OK && (old.exists() || next.exists()) {
+		cmd.Change = &wire.Change{
+			Row: next.encode(), OldSize: uint32(old.size),
+			OldExpiry: expiryOf(b.ttlAttribute, old.item), Expiry: expiryOf(b.ttlAttribute, next.item),
 		}
 	}
-	if st.ClockMs-proposedMs >= maxProposalAgeMs {
-		return Outcome{Stale: true}
-	}
-	if err := req.checkDate(st, cmd.WallMs); err != nil {
-		return Outcome{Body: marshal(invalid(err))}
-	}
+	return Evaluation{Outcome{Body: cmd.Result, Units: units}, cmd, effort}
+}
 
-	at := placeOf(st.Desc.Table, cmd.Hash, cmd.Key)
-	old := load(rw, at)
-	v, err := decide(cmd.Body, old)
-	if err != nil {
-		// This is recorded like any result. Otherwise a second copy of the proposal could
-		// succeed on a changed item, after the client was told that nothing happened.
-		v = verdict{result: invalid(err), units: 1}
+func applyWrite(w store.Writer, st *wire.PartitionState, cmd *wire.WriteCommand) (took bool) {
+	if cmd.Epoch != st.Epoch {
+		return false
 	}
-	if v.units > cmd.Paid {
-		return Outcome{Underpaid: true, Units: v.units}
+	st.Debt = cmd.Debt
+	if cmd.Change != nil {
+		replace(w, st, placeOf(st.Desc.Table, cmd.Hash, cmd.Key), cmd.Change)
 	}
-	if v.result.Status == wire.WriteResult_OK {
-		replace(rw, st, at, old, v.next)
-	}
-	outcome := Outcome{Body: marshal(v.result), Units: v.units}
-	req.record(rw, st, outcome)
-	return outcome
+	identify(cmd.Hash, cmd.Key, cmd.RequestId, cmd.Digest).record(w, st, Outcome{Body: cmd.Result, Units: cmd.Units})
+	return true
 }
 
 func invalid(err error) *wire.WriteResult {
 	return &wire.WriteResult{Status: wire.WriteResult_INVALID, Message: err.Error()}
 }
 
-// A verdict is what a write would do to the item that it found.
-type verdict struct {
-	result *wire.WriteResult
-	next   row // if the result is OK
-	units  uint32
+// A loadedWrite is a request's body with its expressions.
+type loadedWrite struct {
+	wire.Write
+	condition, update expr.Expr
 }
 
-// decide evaluates a Write. As in DynamoDB, it costs as much as the larger of the
-// item before and after, and a failed condition is no cheaper.
-func decide(body []byte, old row) (verdict, error) {
-	var w wire.Write
+func loadWrite(body []byte) (*loadedWrite, error) {
+	w := new(loadedWrite)
 	if err := w.UnmarshalVT(body); err != nil {
-		return verdict{}, err
+		return w, err
 	}
-	condition, conditionErr := expr.Load(w.Condition)
-	update, updateErr := expr.Load(w.Update)
-	if err := cmp.Or(conditionErr, updateErr, expr.CheckEffort(old.item, condition, update)); err != nil {
-		return verdict{}, err
-	}
-	if !condition.Holds(old.item) {
-		return conditionFailed(&w, old), nil
-	}
-	next, err := successor(&w, update, old)
-	if err != nil {
-		return verdict{}, err
-	}
-	result := &wire.WriteResult{Item: returned(w.Returns, update, old.item, next.item)}
-	return verdict{result, next, item.WriteUnits(max(old.size, next.size))}, nil
+	var conditionErr, updateErr error
+	w.condition, conditionErr = expr.Load(w.Condition)
+	w.update, updateErr = expr.Load(w.Update)
+	return w, cmp.Or(conditionErr, updateErr)
 }
 
-func conditionFailed(w *wire.Write, old row) verdict {
-	result := &wire.WriteResult{Status: wire.WriteResult_CONDITION_FAILED}
-	if w.ReturnOldOnFailure {
-		result.Item = old.item
+// effort may stop counting once it has passed the limit.
+func (w *loadedWrite) effort(old row, limit int) int {
+	return expr.WriteEffort(limit, old.item, w.Item, w.condition, w.update)
+}
+
+// decide returns the write's result and, if that is OK, the item that it leaves. Err is that of loadWrite.
+func (w *loadedWrite) decide(old row, err error) (*wire.WriteResult, row) {
+	if err := cmp.Or(err, expr.CheckEffort(old.item, w.condition, w.update)); err != nil {
+		return invalid(err), row{}
 	}
-	return verdict{result: result, units: item.WriteUnits(max(old.size, item.Item(w.Item).Size()))}
+	if !w.condition.Holds(old.item) {
+		result := &wire.WriteResult{Status: wire.WriteResult_CONDITION_FAILED}
+		if w.ReturnOldOnFailure {
+			result.Item = old.item
+		}
+		return result, row{}
+	}
+	next, err := successor(&w.Write, w.update, old)
+	if err != nil {
+		return invalid(err), row{}
+	}
+	return &wire.WriteResult{Item: returned(w.Returns, w.update, old.item, next.item)}, next
 }
 
 func successor(w *wire.Write, update expr.Expr, old row) (row, error) {

@@ -43,19 +43,61 @@ func TestWritesReturnWhatWasAskedFor(t *testing.T) {
 	expect(t, tb.stored(store.Items), 0)
 }
 
-func TestAnUnderpaidWriteLeavesNoTrace(t *testing.T) {
-	tb := newTable()
-	expect(t, tb.do(put(key, padding(3000))), "OK {} for 3")
-	for _, w := range []write{increment(key).when(expr.Exists, "gone"), increment(key), remove(key)} {
-		before := tb.get(key).String()
-		cmd := tb.propose(w.as(w.String()))
-		cmd.GetWrite().Paid = 2
-		expect(t, describe(tb.commit(cmd)), "underpaid: costs 3")
-		expect(t, tb.get(key).String(), before)
-		cmd.GetWrite().Paid = 3
-		outcome := tb.commit(cmd)
-		expect(t, outcome.Units == 3 && !outcome.Underpaid && !outcome.Replayed, true)
+func TestAWriteCostsTheLargestOfItsRequestAndItsItemBeforeAndAfter(t *testing.T) {
+	grow := update(key, expr.New(expr.Set, expr.Attr("y"), expr.Attr("z")))
+	for name, c := range map[string]struct {
+		write
+		request, want uint32
+	}{
+		"a failed condition": {increment(key).when(expr.Exists, "gone"), 1, 3},
+		"an invalid update":  {update(key, expr.New(expr.Set, expr.Attr("y"), expr.Attr("gone"))), 1, 3},
+		"a delete":           {remove(key), 1, 3},
+		"an item that grows": {grow, 1, 6},
+		"a large request":    {remove(key).when(expr.Exists, "gone"), 9, 9},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tb, req := newTable(), c.as("a").request()
+			tb.do(put(key, padding(3000)))
+			req.Units = c.request
+			e := tb.evaluate(req, c.want-1, unlimited)
+			expect(t, describe(e.Outcome), fmt.Sprint("underpaid: costs ", c.want))
+			expect(t, e.Command, nil)
+			expect(t, tb.evaluate(req, c.want, unlimited).Command.GetUnits(), c.want)
+		})
 	}
+}
+
+func TestACostlyWriteSaysSoBeforeItDoesTheWork(t *testing.T) {
+	const allowed = 10_000
+	nulls := item.List(slices.Repeat([]item.Value{item.Int(0)}, allowed)...)
+	tb := newTable()
+	tb.do(put(keyOf(1, 0), padding(32<<10)))
+	tb.do(put(keyOf(1, 1), item.Attribute{Name: "l", Value: nulls}))
+	tb.do(put(keyOf(1, 2), padding(390<<10)))
+	costly := func(w write) bool {
+		e := tb.evaluate(w.request(), unlimited, allowed)
+		expect(t, e.Effort > allowed, e.Command == nil)
+		return e.Command == nil
+	}
+	expect(t, costly(increment(keyOf(1, 0))), false)
+	expect(t, costly(increment(keyOf(1, 1))), true)
+	expect(t, costly(increment(keyOf(1, 2))), true)
+	expect(t, costly(put(keyOf(1, 3), item.Attribute{Name: "l", Value: nulls})), true)
+	expect(t, costly(update(keyOf(1, 3), expr.New(expr.Set, expr.Attr("l"), expr.Const(nulls)))), true)
+}
+
+func TestAWriteThatIsSkippedVoidsThoseEvaluatedOnIt(t *testing.T) {
+	tb := newTable()
+	p := tb.parts[0]
+	skip := func(e Evaluation) { Skipped(p.state, &wire.Command{Kind: &wire.Command_Write{Write: e.Command}}) }
+	first := tb.evaluate(increment(key).request(), 1, unlimited)
+	second := BasisOf(p.state, 0).Evaluate(p.disk, increment(key).request(), first.Command.Change.Row, 1, unlimited)
+	expect(t, describe(second.Outcome), counted(2))
+	skip(first)
+	third := tb.evaluate(increment(key).request(), 1, unlimited)
+	expect(t, tb.commit(second), false)
+	expect(t, tb.commit(third), true) // or a busy partition would never get over one skip
+	expect(t, tb.get(key).Get("n").Text(), "1")
 }
 
 func TestAnUpdateCannotOutgrowTheLimit(t *testing.T) {
@@ -77,9 +119,9 @@ func TestAWriteThatWouldStallItsNeighboursIsRejected(t *testing.T) {
 
 func TestDebtOutlivesTheLeaderAndASplit(t *testing.T) {
 	tb := newTable()
-	cmd := tb.propose(put(key))
-	cmd.GetWrite().Debt = 300
-	tb.commit(cmd)
+	e := tb.evaluate(put(key).request(), 1, unlimited)
+	e.Command.Debt = 300
+	tb.commit(e)
 	tb.split(1000)
 	expect(t, [2]uint32{tb.parts[0].state.Debt, tb.parts[1].state.Debt}, [2]uint32{0, 300})
 }
@@ -93,8 +135,7 @@ func TestARetryGetsTheFirstResult(t *testing.T) {
 	expect(t, tb.do(remove(key).as("a")), "MISMATCH {} for 0 again")
 	expect(t, tb.do(increment(keyOf(1, 2)).as("a")), counted(1)) // another item, so another write
 
-	cmd, p := tb.propose(first).GetWrite(), tb.parts[0]
-	outcome, _ := Recall(p.disk, p.state, &wire.Request{Hash: cmd.Hash, Key: cmd.Key, RequestId: cmd.RequestId, Body: cmd.Body})
+	outcome, _ := BasisOf(tb.parts[0].state, 0).Recall(tb.parts[0].disk, first.request())
 	expect(t, describe(outcome), counted(1)+" again")
 	expect(t, tb.get(key).Get("n").Text(), "2")
 }
@@ -137,16 +178,18 @@ func TestAnIdlePartitionSweepsOnceAndSleeps(t *testing.T) {
 	expect(t, tb.stored(store.Requests), 0)
 }
 
-func TestAProposalThatOutlivedItsRecordCannotApply(t *testing.T) {
+func TestASearchThatRacedWithTheForgettingOfItsRecordCannotApply(t *testing.T) {
 	tb := newTable()
 	tb.do(increment(key).as("a"))
 	tb.wait(10 * time.Minute)
-	retry := tb.propose(increment(key).as("a"))
+	p, retry := tb.parts[0], increment(key).as("a").request()
+	basis := BasisOf(p.state, 0)
+	stored, _ := p.disk.Get(Place(7, retry.Hash, key))
 	for tb.stored(store.Requests) > 0 {
-		expect(t, describe(tb.commit(retry)), counted(1)+" again")
+		expect(t, describe(basis.Evaluate(p.disk, retry, stored, 1, unlimited).Outcome), counted(1)+" again")
 		tb.wait(time.Second)
 	}
-	expect(t, describe(tb.commit(retry)), "stale")
+	expect(t, tb.commit(basis.Evaluate(p.disk, retry, stored, 1, unlimited)), false)
 }
 
 func uuid7(at time.Time) string {
@@ -165,9 +208,9 @@ func TestAUUIDv7IsSafeForEver(t *testing.T) {
 	tb.wait(time.Hour)
 	tb.split(hashOf(key))
 	expect(t, tb.do(ancient), string(errForgotten))
-	cmd := tb.propose(ahead)
-	cmd.GetWrite().WallMs = epoch.UnixMilli() // a wall clock that went back
-	expect(t, describe(tb.commit(cmd)), string(errForgotten))
+	p := tb.at(hashOf(key))
+	wentBack := BasisOf(p.state, epoch.UnixMilli())
+	expect(t, describe(wentBack.Evaluate(p.disk, ahead.request(), nil, 1, unlimited).Outcome), string(errForgotten))
 	expect(t, tb.do(tooEarly), counted(3))
 }
 
@@ -186,10 +229,10 @@ func FuzzAnyBodyApplies(f *testing.F) {
 		tb := newTable()
 		tb.setTTL("n")
 		tb.do(increment(key))
-		cmd := tb.propose(put(key).as("a"))
-		cmd.GetWrite().Body = body
-		first := tb.commit(cmd)
-		expect(t, string(tb.commit(cmd).Body), string(first.Body))
+		req := put(key).as("a").request()
+		req.Body = body
+		first := tb.serve(req)
+		expect(t, string(tb.serve(req).Body), string(first.Body))
 		tb.read(&wire.Request{Kind: wire.Request_QUERY, Hash: hashOf(key), Body: body}, 1)
 		tb.read(&wire.Request{Kind: wire.Request_SCAN, Body: body}, 1)
 		expect(t, tb.miscount(), nil)

@@ -22,8 +22,12 @@ func (r *Replica) apply(now time.Duration, entries []*raftpb.Entry) {
 		case len(e.Data) > 0:
 			cmd := new(wire.Command)
 			must(cmd.UnmarshalVT(e.Data))
-			if took, outcome := r.applyCommand(cmd); own {
-				r.owner.Applied(cmd, took, outcome)
+			took := r.applyCommand(cmd)
+			if !took {
+				partition.Skipped(r.state, cmd)
+			}
+			if own {
+				r.owner.Applied(cmd, took)
 			}
 		case own && !r.lead.established:
 			r.lead.established = true
@@ -39,27 +43,27 @@ func (r *Replica) apply(now time.Duration, entries []*raftpb.Entry) {
 }
 
 // applyCommand checks a command against the state as it is now, which may not be as it was when proposed.
-func (r *Replica) applyCommand(cmd *wire.Command) (took bool, outcome partition.Outcome) {
+func (r *Replica) applyCommand(cmd *wire.Command) (took bool) {
 	st := r.state
 	if w := cmd.GetWrite(); w != nil && !st.Desc.Range().Contains(w.Hash) || st.Settings.Deleted {
-		return false, outcome
+		return false
 	}
-	outcome = partition.Apply(r.host.Batch(), st, cmd)
+	took = partition.Apply(r.host.Batch(), st, cmd)
 	switch kind := cmd.Kind.(type) {
 	case *wire.Command_Split:
-		return r.applySplit(kind.Split), outcome
+		return r.applySplit(kind.Split)
 	case *wire.Command_Settings:
 		if kind.Settings.Version > st.Settings.Version {
 			st.Settings = kind.Settings
 		}
 	case *wire.Command_Credit:
 		if kind.Credit.Generation != st.Desc.Generation {
-			return false, outcome
+			return false
 		}
 		st.Desc = successor(st.Desc)
 		st.Desc.SplitCredit = kind.Credit.SplitCredit
 	}
-	return true, outcome
+	return took
 }
 
 func (r *Replica) applySplit(cmd *wire.SplitCommand) bool {

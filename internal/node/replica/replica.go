@@ -10,7 +10,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 )
@@ -45,7 +44,7 @@ type Host interface {
 type Owner interface {
 	// Applied tells a leader what became of a command that it proposed in this term.
 	// If took is false the command had no effect.
-	Applied(cmd *wire.Command, took bool, outcome partition.Outcome)
+	Applied(cmd *wire.Command, took bool)
 	// Divided hands over the states of the partitions that have just split off.
 	Divided(cmd *wire.SplitCommand, pieces []*wire.PartitionState)
 	// Confirmed says that reads of this round and earlier ones may be answered.

@@ -15,11 +15,13 @@
 //     whatever no request asks for, such as sweeps and splits for size.
 //   - A call is one request on its way through the shard. Its ticket is what admission gave it.
 //     (The tickets of syncs are only numbers, by which a wait is matched to its end.)
+//   - A job is work that may take long, and is done on another goroutine (job.go).
 //   - The host is the shard as its replicas see it, and the Env is the node as the shard sees it.
 //
 // # Parts
 //
 //	server         calls, from arrival to reply      serve.go
+//	writeQueues    a leader's writes, item by item   writes.go
 //	tableSet       tables, and their groups by hash  table.go
 //	runQueue       which groups have work, and when  runqueue.go
 //	peerSet        the nodes that groups depend on   peers.go

@@ -66,7 +66,7 @@ func (g *group) flush() {
 		return
 	}
 	if g.lead != nil {
-		g.lead.propose()
+		g.lead.writes.propose()
 	}
 	more := g.replica.Flush(g.s.now)
 	if tombstone := g.replica.Removal(); tombstone != nil {
@@ -102,7 +102,7 @@ func (g *group) track() {
 		g.resign()
 	}
 	if g.lead == nil && g.replica.Leading() {
-		g.lead = &leadership{g: g, s: g.s.server, term: term}
+		g.lead = newLeadership(g, term)
 		g.s.stats.Leaders++
 		g.s.stats.Elections++
 	}
@@ -211,9 +211,9 @@ func (g *group) logAttrs() []any {
 
 // The methods below make a group its replica's Owner.
 
-func (g *group) Applied(cmd *wire.Command, took bool, outcome partition.Outcome) {
+func (g *group) Applied(cmd *wire.Command, took bool) {
 	if g.lead != nil {
-		g.lead.applied(cmd, took, outcome)
+		g.lead.applied(cmd, took)
 	}
 }
 

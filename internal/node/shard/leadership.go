@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"slices"
 	"time"
 
 	"heatsink/internal/fairness/share"
@@ -31,28 +30,34 @@ type leadership struct {
 	generation uint64 // of the descriptor that admission knows
 	stranded   bool
 
-	held              []*call
-	writes, hotWrites []*call    // admitted, to be proposed in this Flush
-	proposed          []proposal // in log order
-	unapplied         requestIDs // of its writes, including those that nobody waits for any more
-	reads             []pendingRead
-	pace              share.Pace // of shared reads
+	held     []*call
+	writes   writeQueues
+	proposed []proposal // in log order
+	reads    []pendingRead
+	pace     share.Pace // of shared reads
 
-	sweeper        partition.Sweeper
+	sweep          sweep
 	maintenanceDue time.Duration
 	splitReason    string // of the split that last shaped the partition under this leader
 }
 
 // A proposal is a call's, or else it ends in done.
 type proposal struct {
-	id   uint64
-	call *call
-	done func(took bool) // false also if it is unknown
+	id      uint64
+	call    *call
+	outcome partition.Outcome // the call's, if it takes effect
+	done    func(took bool)   // false also if it is unknown
 }
 
 type pendingRead struct {
 	round uint64
 	call  *call
+}
+
+func newLeadership(g *group, term uint64) *leadership {
+	l := &leadership{g: g, s: g.s.server, term: term}
+	l.writes.l, l.sweep.l = l, l
+	return l
 }
 
 func (l *leadership) open() bool { return l.admitting && l.g.replica.Serving() }
@@ -65,54 +70,15 @@ func (l *leadership) hold(c *call) {
 	l.held = append(l.held, c)
 }
 
-func (l *leadership) write(c *call) {
-	if c.ticket.Hot {
-		l.hotWrites = append(l.hotWrites, c)
-	} else {
-		l.writes = append(l.writes, c)
-	}
-	l.s.runQueue.add(l.g)
-}
-
 func (l *leadership) confirm(c *call) {
 	c.watch.enter(l.s.now, phaseLog)
 	l.reads = append(l.reads, pendingRead{l.g.replica.ReadRound(), c})
 	l.s.runQueue.add(l.g)
 }
 
-// propose logs the writes admitted since the last Flush, together, and the cold ones first.
-func (l *leadership) propose() {
-	calls := append(l.writes, l.hotWrites...)
-	l.writes, l.hotWrites = nil, nil
-	if calls = slices.DeleteFunc(calls, func(c *call) bool { return l.s.replay(l.g, c) }); len(calls) == 0 {
-		return
-	}
-	wall := l.s.host.wallClock(l.g.replica.State().Desc)
-	commands := make([]*wire.Command, len(calls))
-	for i, c := range calls {
-		write := &wire.WriteCommand{
-			Hash: c.req.Hash, Key: c.req.Key, RequestId: c.req.RequestId, Body: c.req.Body,
-			Paid: c.ticket.Units, Debt: c.ticket.Debt, WallMs: wall,
-		}
-		write.First = l.unapplied.add(write)
-		l.s.lastProposal++
-		commands[i] = &wire.Command{Proposal: l.s.lastProposal, Kind: &wire.Command_Write{Write: write}}
-	}
-	proposed := l.g.replica.Propose(l.s.now, commands...)
-	for i, c := range calls {
-		if proposed {
-			l.proposed = append(l.proposed, proposal{id: commands[i].Proposal, call: c})
-		} else {
-			l.unapplied.remove(commands[i].GetWrite())
-			l.held = append(l.held, c)
-		}
-	}
-}
-
 // command logs anything but a write. Done may be nil.
 func (l *leadership) command(cmd *wire.Command, done func(took bool)) bool {
-	l.s.lastProposal++
-	cmd.Proposal = l.s.lastProposal
+	cmd.Proposal = l.s.nextProposal()
 	if !l.g.replica.Propose(l.s.now, cmd) {
 		return false
 	}
@@ -121,11 +87,11 @@ func (l *leadership) command(cmd *wire.Command, done func(took bool)) bool {
 }
 
 func (l *leadership) split(plan split.Plan, done func(took bool)) error {
-	l.s.lastProposal++
-	if err := l.g.replica.Split(l.s.now, l.s.lastProposal, plan); err != nil {
+	id := l.s.nextProposal()
+	if err := l.g.replica.Split(l.s.now, id, plan); err != nil {
 		return err
 	}
-	l.await(l.s.lastProposal, done)
+	l.await(id, done)
 	return nil
 }
 
@@ -136,13 +102,15 @@ func (l *leadership) await(id uint64, done func(took bool)) {
 	l.s.runQueue.add(l.g)
 }
 
-func (l *leadership) applied(cmd *wire.Command, took bool, outcome partition.Outcome) {
+func (l *leadership) applied(cmd *wire.Command, took bool) {
 	if cmd.GetSettings() != nil {
 		l.g.table.admission.Configure(l.s.now, l.g.replica.State().Settings)
 		l.maintainAt(l.s.now)
 	} else if write := cmd.GetWrite(); write != nil {
-		l.unapplied.remove(write)
+		l.writes.applied(write)
 		l.maintainAt(l.s.now + maintenanceDelay)
+	} else if cmd.GetSweep() != nil {
+		l.sweep.end()
 	}
 	if len(l.proposed) == 0 || l.proposed[0].id != cmd.Proposal {
 		return // nobody waits for it
@@ -152,7 +120,7 @@ func (l *leadership) applied(cmd *wire.Command, took bool, outcome partition.Out
 	if l.proposed = l.proposed[1:]; p.call == nil {
 		p.done(took)
 	} else {
-		l.s.written(p.call, took, result{l.g.name.Partition, outcome})
+		l.s.written(p.call, took, result{l.g.name.Partition, p.outcome})
 	}
 }
 
@@ -243,11 +211,11 @@ func (l *leadership) abandon() {
 		l.s.stats.Unknown++
 		l.s.reply(p.call, &wire.Reply{Status: wire.Reply_UNKNOWN}, p.call.ticket.Units)
 	}
-	calls := append(append(l.held, l.writes...), l.hotWrites...)
+	calls := append(l.held, l.writes.takeWaiting()...)
 	for _, r := range l.reads {
 		calls = append(calls, r.call)
 	}
-	l.proposed, l.held, l.writes, l.hotWrites, l.reads = nil, nil, nil, nil, nil
+	l.proposed, l.held, l.reads = nil, nil, nil
 	l.reroute(calls)
 }
 
@@ -294,12 +262,7 @@ func (l *leadership) maintain() {
 		_ = l.split(plan, nil) // the next maintenance will see whether it is still needed
 		l.maintainAt(now + maintenanceDelay)
 	}
-	wall := min(l.s.host.wallClock(st.Desc), l.s.host.localWallClock())
-	sweep, again := l.sweeper.Next(st, r.Clock(now), wall)
-	if sweep != nil {
-		l.command(&wire.Command{Kind: &wire.Command_Sweep{Sweep: sweep}}, nil)
-	}
-	if again != 0 {
+	if again := l.sweep.start(); again != 0 {
 		l.maintainAt(now + again)
 	}
 }

@@ -18,8 +18,8 @@ const (
 
 // A call is one request on its way through the shard:
 //
-//	route → admit → propose → applied    (a write)
-//	route → admit → confirmed → read     (a strong read; an eventual one skips the round)
+//	route → admit → evaluate → propose → applied    (a write)
+//	route → admit → confirmed → read                (a strong read; an eventual one skips the round)
 //
 // Whenever a step comes to nothing, as after a split, it goes back to route with what it has paid.
 type call struct {
@@ -31,8 +31,12 @@ type call struct {
 	ticket   admission.Ticket
 	result   *result    // of a read that is waiting to pay its true price
 	bulk     uint32     // the units that it has of the shard's
+	recalled bool       // its request ID has been looked for in vain
 	watch    *stopwatch // nil unless the request is timed
 }
+
+// expired reports whether nobody waits for the call any more.
+func (c *call) expired(now time.Duration) bool { return c.req.TimeoutMs != 0 && now > c.deadline }
 
 type result struct {
 	partition uint64
@@ -50,7 +54,10 @@ type server struct {
 	gate         *admission.Gate
 	sharing      sharing
 	bulk         bulk
-	hotReads     []*call // confirmed, and left until the cold ones have been answered
+	hotReads     []*call      // confirmed, and left until the cold ones have been answered
+	jobs         []*Job       // to be handed out at the end of this Flush
+	runnable     []*itemQueue // likewise, once they have been given one
+	recalls      int          // jobs for calls that admission has yet to see
 	lastProposal uint64
 	pressure     float64
 	stats        RequestStats
@@ -83,6 +90,11 @@ func (s *server) request(from Client, req *wire.Request) {
 	s.route(c)
 }
 
+func (s *server) nextProposal() uint64 {
+	s.lastProposal++
+	return s.lastProposal
+}
+
 func (s *server) route(c *call) {
 	c.watch.enter(s.now, phaseQueue)
 	g := s.tables.holder(c.req.Table, c.req.Hash)
@@ -97,7 +109,7 @@ func (s *server) route(c *call) {
 		s.reply(c, &wire.Reply{Status: wire.Reply_MISADDRESSED}, 0)
 	case c.req.Kind == wire.Request_PROBE:
 		s.reply(c, &wire.Reply{Status: wire.Reply_DONE}, 0)
-	case c.req.TimeoutMs != 0 && s.now > c.deadline: // nobody waits for it any more
+	case c.expired(s.now):
 		s.refuse(c, wire.Refusal_BUSY, busyRetry)
 	case !g.lead.open():
 		g.lead.hold(c)
@@ -114,7 +126,8 @@ func (s *server) route(c *call) {
 
 func (s *server) admit(g *group, c *call) {
 	// A write in doubt must learn its result even if its key is being refused.
-	if c.req.Kind == wire.Request_WRITE && c.req.Retry && s.replay(g, c) {
+	if c.req.Kind == wire.Request_WRITE && c.req.Retry && !c.recalled {
+		s.recall(g, c)
 		return
 	}
 	if c.req.Kind == wire.Request_WRITE && !hasRoom(g.replica, c.req) {
@@ -131,8 +144,7 @@ func (s *server) write(g *group, c *call) {
 	if !hasRoom(g.replica, c.req) { // the disks have filled while it waited
 		s.refuseForRoom(c)
 	} else if s.bulk.admits(s.now, c, g.replica.State()) {
-		c.watch.enterWrite(s)
-		g.lead.write(c)
+		g.lead.writes.add(c)
 	}
 }
 
@@ -148,15 +160,6 @@ func hasRoom(r *replica.Replica, req *wire.Request) bool {
 	}
 	var write wire.Write
 	return r.HasRoom(wire.Fullness_SPENT) && write.UnmarshalVT(req.Body) == nil && write.Kind == wire.Write_DELETE
-}
-
-// replay answers a write whose result is on record, and so is committed, and reports whether it did.
-func (s *server) replay(g *group, c *call) bool {
-	outcome, ok := partition.Recall(s.host.Reader(), g.replica.State(), c.req)
-	if ok {
-		s.answer(c, result{g.name.Partition, outcome})
-	}
-	return ok
 }
 
 // decided carries a call on from a decision on its price.
@@ -197,27 +200,10 @@ func (s *server) answerHotReads() {
 	s.hotReads = s.hotReads[:0]
 }
 
-// read needs no second look at leadership: whatever has been applied here since the
-// call was cleared to read is committed, and no older than what it was owed.
-func (s *server) read(c *call) {
-	g := s.tables.holder(c.req.Table, c.req.Hash)
-	if g == nil {
-		s.route(c)
-		return
-	}
-	r := result{g.name.Partition, partition.Read(s.host.Reader(), g.replica.State(), c.req, c.admitter.PageUnits())}
-	if r.outcome.Units <= c.ticket.Units {
-		s.answer(c, r)
-		return
-	}
-	c.result = new(r)
-	s.decided(c, c.admitter.Reprice(s.now, &c.ticket, r.outcome.Units))
-}
-
-// written carries on a write whose entry has been applied.
+// written carries on a write whose entry has been applied, or that needs none.
 func (s *server) written(c *call, took bool, r result) {
 	switch {
-	case !took || r.outcome.Stale:
+	case !took:
 		s.route(c)
 	case r.outcome.Underpaid:
 		s.decided(c, c.admitter.Reprice(s.now, &c.ticket, r.outcome.Units))

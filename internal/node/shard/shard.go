@@ -30,6 +30,8 @@ type Env interface {
 	// Sync asks for a call of Synced with this ticket, or a later one, once
 	// everything committed so far is durable.
 	Sync(ticket uint64)
+	// Run has the jobs run on other goroutines, and calls JobDone for each. It may not keep the slice.
+	Run(jobs []*Job)
 	// SendSnapshot streams the snapshot, closes its View, and calls SnapshotSent.
 	SendSnapshot(*Snapshot)
 	// Progress comes between uses of the disk. It tells a call that has much to do from one that is stuck.
@@ -159,6 +161,12 @@ func (s *Shard) Synced(now time.Duration, ticket uint64) {
 	}
 }
 
+// JobDone answers Env.Run.
+func (s *Shard) JobDone(now time.Duration, j *Job) {
+	s.now = now
+	j.task.finish()
+}
+
 // SetConditions takes the node's circumstances, whenever they change.
 func (s *Shard) SetConditions(now time.Duration, c Conditions) {
 	s.now = now
@@ -184,6 +192,7 @@ func (s *Shard) Flush(now time.Duration) (next time.Duration) {
 	s.host.commit()
 	s.server.releaseBulk()
 	s.server.answerHotReads()
+	s.server.handOutJobs()
 	s.startSnapshots()
 
 	next = earliest(earliest(s.runQueue.next(now), s.early.next()), s.server.sharing.next())

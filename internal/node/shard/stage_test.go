@@ -47,6 +47,9 @@ type actor struct {
 
 	cramped bool // no snapshot fits on its disk
 	needs   []string
+
+	holdsJob func(*Job) bool
+	jobs     []*Job // those that it has held
 }
 
 // newStage starts the nodes, and a table of one partition on the first three. The first one leads.
@@ -197,6 +200,22 @@ func (a *actor) WallClock(string) int64 { return a.st.now.Milliseconds() }
 func (a *actor) Sync(ticket uint64) {
 	if a.ticket = ticket; !a.stuck {
 		a.do(func() { a.disk.Sync(); a.shard.Synced(a.st.now, ticket) })
+	}
+}
+
+// Run does the jobs at once, unless the story wants to say when.
+func (a *actor) Run(jobs []*Job) {
+	for _, j := range jobs {
+		if a.holdsJob != nil && a.holdsJob(j) {
+			a.jobs = append(a.jobs, j)
+		} else {
+			a.do(func() { a.runJob(j); a.shard.JobDone(a.st.now, j) })
+		}
+	}
+}
+
+func (a *actor) runJob(j *Job) {
+	for !j.Run(a.disk) {
 	}
 }
 

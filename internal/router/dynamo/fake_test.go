@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"reflect"
@@ -141,15 +142,19 @@ func (t *fakeTable) Do(r *wire.Request, deadline time.Time) *wire.Reply {
 
 func (t *fakeTable) serve(r *wire.Request) *wire.Reply {
 	state, _ := t.partitions.Get(r.Hash)
+	stored, _ := t.disk.Get(partition.Place(state.Desc.Table, r.Hash, r.Key))
 	var result partition.Outcome
 	if r.Kind == wire.Request_WRITE {
-		batch := t.disk.NewBatch()
-		result = partition.Apply(batch, state, &wire.Command{Kind: &wire.Command_Write{Write: &wire.WriteCommand{
-			Hash: r.Hash, Key: r.Key, RequestId: r.RequestId, Body: r.Body, Paid: 1000,
-		}}})
-		batch.Commit()
+		e := partition.BasisOf(state, 0).Evaluate(t.disk, r, stored, math.MaxUint32, math.MaxInt32)
+		if result = e.Outcome; e.Command != nil {
+			batch := t.disk.NewBatch()
+			partition.Apply(batch, state, &wire.Command{Kind: &wire.Command_Write{Write: e.Command}})
+			batch.Commit()
+		}
+	} else if r.Kind == wire.Request_GET {
+		result = partition.Get(stored)
 	} else {
-		result = partition.Read(t.disk, state, r, t.pageUnits)
+		result, _ = partition.ReadRange(t.disk, state.Desc, r, t.pageUnits, math.MaxInt32)
 	}
 	return &wire.Reply{Status: wire.Reply_DONE, Body: result.Body, Units: result.Units, Partition: state.Desc.Id}
 }

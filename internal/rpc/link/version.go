@@ -17,9 +17,9 @@ import (
 // releases if clusters are to be upgraded while they serve: the first only widens what
 // is understood, and the second speaks it.
 const (
-	Version = 1
+	Version = 2
 
-	oldestUnderstood, newestUnderstood = 1, 1
+	oldestUnderstood, newestUnderstood = 2, 2
 )
 
 // versionHeader goes with every call.

@@ -520,6 +520,7 @@ type PartitionState struct {
 	Dedup         *Dedup                 `protobuf:"bytes,21,opt,name=dedup,proto3" json:"dedup,omitempty"`
 	Census        *Census                `protobuf:"bytes,22,opt,name=census,proto3" json:"census,omitempty"` // absent when none is under way
 	Expiry        *Expiry                `protobuf:"bytes,23,opt,name=expiry,proto3" json:"expiry,omitempty"` // absent when items never expire
+	Epoch         uint64                 `protobuf:"varint,24,opt,name=epoch,proto3" json:"epoch,omitempty"`  // raised by whatever voids the evaluations under way
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -629,6 +630,13 @@ func (x *PartitionState) GetExpiry() *Expiry {
 		return x.Expiry
 	}
 	return nil
+}
+
+func (x *PartitionState) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 // A Dedup describes the records of request IDs, which are kept in two volumes.
@@ -1002,17 +1010,19 @@ func (*Command_Credit) isCommand_Kind() {}
 
 func (*Command_Sweep) isCommand_Kind() {}
 
+// A WriteCommand is what the leader found that a write does. Applying it reads nothing.
 type WriteCommand struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Hash      uint64                 `protobuf:"fixed64,1,opt,name=hash,proto3" json:"hash,omitempty"`
-	Key       []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	RequestId []byte                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Body      []byte                 `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`                    // a Write
-	Paid      uint32                 `protobuf:"varint,5,opt,name=paid,proto3" json:"paid,omitempty"`                   // units; a write that would cost more applies as nothing
-	Debt      uint32                 `protobuf:"varint,6,opt,name=debt,proto3" json:"debt,omitempty"`                   // all the units that the leader has admitted and no token has yet covered
-	WallMs    int64                  `protobuf:"varint,7,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"` // the proposer's wall clock, only to judge a UUIDv7's date
-	// The proposer has made sure that no earlier entry bears this request ID, so no replica need look.
-	First         bool `protobuf:"varint,8,opt,name=first,proto3" json:"first,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Hash   uint64                 `protobuf:"fixed64,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Key    []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Epoch  uint64                 `protobuf:"varint,9,opt,name=epoch,proto3" json:"epoch,omitempty"`   // in which it was evaluated; in any other, nothing happens
+	Change *Change                `protobuf:"bytes,10,opt,name=change,proto3" json:"change,omitempty"` // absent if the item stays as it is
+	Debt   uint32                 `protobuf:"varint,6,opt,name=debt,proto3" json:"debt,omitempty"`     // all the units that the leader has admitted and no token has yet covered
+	// For the record of its ID:
+	RequestId     []byte `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Digest        uint64 `protobuf:"fixed64,11,opt,name=digest,proto3" json:"digest,omitempty"` // of the request's body
+	Units         uint32 `protobuf:"varint,12,opt,name=units,proto3" json:"units,omitempty"`
+	Result        []byte `protobuf:"bytes,13,opt,name=result,proto3" json:"result,omitempty"` // a WriteResult
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1061,25 +1071,18 @@ func (x *WriteCommand) GetKey() []byte {
 	return nil
 }
 
-func (x *WriteCommand) GetRequestId() []byte {
+func (x *WriteCommand) GetEpoch() uint64 {
 	if x != nil {
-		return x.RequestId
-	}
-	return nil
-}
-
-func (x *WriteCommand) GetBody() []byte {
-	if x != nil {
-		return x.Body
-	}
-	return nil
-}
-
-func (x *WriteCommand) GetPaid() uint32 {
-	if x != nil {
-		return x.Paid
+		return x.Epoch
 	}
 	return 0
+}
+
+func (x *WriteCommand) GetChange() *Change {
+	if x != nil {
+		return x.Change
+	}
+	return nil
 }
 
 func (x *WriteCommand) GetDebt() uint32 {
@@ -1089,18 +1092,101 @@ func (x *WriteCommand) GetDebt() uint32 {
 	return 0
 }
 
-func (x *WriteCommand) GetWallMs() int64 {
+func (x *WriteCommand) GetRequestId() []byte {
 	if x != nil {
-		return x.WallMs
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *WriteCommand) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
 	}
 	return 0
 }
 
-func (x *WriteCommand) GetFirst() bool {
+func (x *WriteCommand) GetUnits() uint32 {
 	if x != nil {
-		return x.First
+		return x.Units
 	}
-	return false
+	return 0
+}
+
+func (x *WriteCommand) GetResult() []byte {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+// A Change replaces an item. A size of zero is no item, and a date of zero is never.
+type Change struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Row           []byte                 `protobuf:"bytes,1,opt,name=row,proto3" json:"row,omitempty"` // as it is stored; empty deletes it
+	OldSize       uint32                 `protobuf:"varint,2,opt,name=old_size,json=oldSize,proto3" json:"old_size,omitempty"`
+	OldExpiry     int64                  `protobuf:"varint,3,opt,name=old_expiry,json=oldExpiry,proto3" json:"old_expiry,omitempty"`
+	Expiry        int64                  `protobuf:"varint,4,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_partition_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Change) GetRow() []byte {
+	if x != nil {
+		return x.Row
+	}
+	return nil
+}
+
+func (x *Change) GetOldSize() uint32 {
+	if x != nil {
+		return x.OldSize
+	}
+	return 0
+}
+
+func (x *Change) GetOldExpiry() int64 {
+	if x != nil {
+		return x.OldExpiry
+	}
+	return 0
+}
+
+func (x *Change) GetExpiry() int64 {
+	if x != nil {
+		return x.Expiry
+	}
+	return 0
 }
 
 type SplitCommand struct {
@@ -1114,7 +1200,7 @@ type SplitCommand struct {
 
 func (x *SplitCommand) Reset() {
 	*x = SplitCommand{}
-	mi := &file_partition_proto_msgTypes[11]
+	mi := &file_partition_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1212,7 @@ func (x *SplitCommand) String() string {
 func (*SplitCommand) ProtoMessage() {}
 
 func (x *SplitCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[11]
+	mi := &file_partition_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1225,7 @@ func (x *SplitCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCommand.ProtoReflect.Descriptor instead.
 func (*SplitCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{11}
+	return file_partition_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SplitCommand) GetGeneration() uint64 {
@@ -1173,7 +1259,7 @@ type CreditCommand struct {
 
 func (x *CreditCommand) Reset() {
 	*x = CreditCommand{}
-	mi := &file_partition_proto_msgTypes[12]
+	mi := &file_partition_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1271,7 @@ func (x *CreditCommand) String() string {
 func (*CreditCommand) ProtoMessage() {}
 
 func (x *CreditCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[12]
+	mi := &file_partition_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1284,7 @@ func (x *CreditCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditCommand.ProtoReflect.Descriptor instead.
 func (*CreditCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{12}
+	return file_partition_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CreditCommand) GetGeneration() uint64 {
@@ -1215,18 +1301,22 @@ func (x *CreditCommand) GetSplitCredit() uint32 {
 	return 0
 }
 
-// A SweepCommand does a bounded step of a partition's chores: forgetting old
-// request IDs, counting items, and deleting those that have expired.
+// A SweepCommand is one bounded step of a partition's maintenance, as its leader has worked it out.
+// Even an empty one advances the clock, by which old request IDs are forgotten.
 type SweepCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	WallMs        int64                  `protobuf:"varint,1,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"` // a time that a majority of the group's clocks have reached
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In any other epoch or generation, nothing happens.
+	Epoch         uint64      `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Generation    uint64      `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	Census        *CensusStep `protobuf:"bytes,4,opt,name=census,proto3" json:"census,omitempty"`
+	Pass          *PassStep   `protobuf:"bytes,5,opt,name=pass,proto3" json:"pass,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SweepCommand) Reset() {
 	*x = SweepCommand{}
-	mi := &file_partition_proto_msgTypes[13]
+	mi := &file_partition_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1328,7 @@ func (x *SweepCommand) String() string {
 func (*SweepCommand) ProtoMessage() {}
 
 func (x *SweepCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[13]
+	mi := &file_partition_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,14 +1341,232 @@ func (x *SweepCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepCommand.ProtoReflect.Descriptor instead.
 func (*SweepCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{13}
+	return file_partition_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *SweepCommand) GetWallMs() int64 {
+func (x *SweepCommand) GetEpoch() uint64 {
 	if x != nil {
-		return x.WallMs
+		return x.Epoch
 	}
 	return 0
+}
+
+func (x *SweepCommand) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *SweepCommand) GetCensus() *CensusStep {
+	if x != nil {
+		return x.Census
+	}
+	return nil
+}
+
+func (x *SweepCommand) GetPass() *PassStep {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
+// A SweptItem is an item that a step has met.
+type SweptItem struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Place         []byte                 `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"` // its key on disk
+	Size          uint32                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Expiry        int64                  `protobuf:"varint,3,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SweptItem) Reset() {
+	*x = SweptItem{}
+	mi := &file_partition_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SweptItem) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SweptItem) ProtoMessage() {}
+
+func (x *SweptItem) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SweptItem.ProtoReflect.Descriptor instead.
+func (*SweptItem) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SweptItem) GetPlace() []byte {
+	if x != nil {
+		return x.Place
+	}
+	return nil
+}
+
+func (x *SweptItem) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *SweptItem) GetExpiry() int64 {
+	if x != nil {
+		return x.Expiry
+	}
+	return 0
+}
+
+type CensusStep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Next          []byte                 `protobuf:"bytes,1,opt,name=next,proto3" json:"next,omitempty"` // empty after the last step
+	Items         int64                  `protobuf:"varint,2,opt,name=items,proto3" json:"items,omitempty"`
+	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Expiring      []*SweptItem           `protobuf:"bytes,4,rep,name=expiring,proto3" json:"expiring,omitempty"` // their entries are to be filed
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CensusStep) Reset() {
+	*x = CensusStep{}
+	mi := &file_partition_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CensusStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CensusStep) ProtoMessage() {}
+
+func (x *CensusStep) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CensusStep.ProtoReflect.Descriptor instead.
+func (*CensusStep) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *CensusStep) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *CensusStep) GetItems() int64 {
+	if x != nil {
+		return x.Items
+	}
+	return 0
+}
+
+func (x *CensusStep) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *CensusStep) GetExpiring() []*SweptItem {
+	if x != nil {
+		return x.Expiring
+	}
+	return nil
+}
+
+type PassStep struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Next           []byte                 `protobuf:"bytes,1,opt,name=next,proto3" json:"next,omitempty"` // empty after the last step
+	Passed         uint64                 `protobuf:"varint,2,opt,name=passed,proto3" json:"passed,omitempty"`
+	EarliestPassed int64                  `protobuf:"varint,3,opt,name=earliest_passed,json=earliestPassed,proto3" json:"earliest_passed,omitempty"`
+	Due            []*SweptItem           `protobuf:"bytes,4,rep,name=due,proto3" json:"due,omitempty"` // their entries are to be deleted, and so are they unless their size is zero
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PassStep) Reset() {
+	*x = PassStep{}
+	mi := &file_partition_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PassStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PassStep) ProtoMessage() {}
+
+func (x *PassStep) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PassStep.ProtoReflect.Descriptor instead.
+func (*PassStep) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *PassStep) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *PassStep) GetPassed() uint64 {
+	if x != nil {
+		return x.Passed
+	}
+	return 0
+}
+
+func (x *PassStep) GetEarliestPassed() int64 {
+	if x != nil {
+		return x.EarliestPassed
+	}
+	return 0
+}
+
+func (x *PassStep) GetDue() []*SweptItem {
+	if x != nil {
+		return x.Due
+	}
+	return nil
 }
 
 type Dedup_Volume struct {
@@ -1271,7 +1579,7 @@ type Dedup_Volume struct {
 
 func (x *Dedup_Volume) Reset() {
 	*x = Dedup_Volume{}
-	mi := &file_partition_proto_msgTypes[14]
+	mi := &file_partition_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1591,7 @@ func (x *Dedup_Volume) String() string {
 func (*Dedup_Volume) ProtoMessage() {}
 
 func (x *Dedup_Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[14]
+	mi := &file_partition_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1673,7 @@ const file_partition_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05hosts\x18\x03 \x03(\tR\x05hosts\x12\x1d\n" +
 	"\n" +
-	"pool_homes\x18\x04 \x03(\tR\tpoolHomes\"\x92\x03\n" +
+	"pool_homes\x18\x04 \x03(\tR\tpoolHomes\"\xa8\x03\n" +
 	"\x0ePartitionState\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x12\x18\n" +
@@ -1377,7 +1685,8 @@ const file_partition_proto_rawDesc = "" +
 	"\x04debt\x18\x14 \x01(\rR\x04debt\x12(\n" +
 	"\x05dedup\x18\x15 \x01(\v2\x12.heatsink.v1.DedupR\x05dedup\x12+\n" +
 	"\x06census\x18\x16 \x01(\v2\x13.heatsink.v1.CensusR\x06census\x12+\n" +
-	"\x06expiry\x18\x17 \x01(\v2\x13.heatsink.v1.ExpiryR\x06expiryJ\x04\b\b\x10\t\"\xed\x01\n" +
+	"\x06expiry\x18\x17 \x01(\v2\x13.heatsink.v1.ExpiryR\x06expiry\x12\x14\n" +
+	"\x05epoch\x18\x18 \x01(\x04R\x05epochJ\x04\b\b\x10\t\"\xed\x01\n" +
 	"\x05Dedup\x123\n" +
 	"\avolumes\x18\x01 \x03(\v2\x19.heatsink.v1.Dedup.VolumeR\avolumes\x12\x12\n" +
 	"\x04open\x18\x02 \x01(\rR\x04open\x12\x1b\n" +
@@ -1406,17 +1715,25 @@ const file_partition_proto_rawDesc = "" +
 	"\bsettings\x18\x05 \x01(\v2\x15.heatsink.v1.SettingsH\x00R\bsettings\x124\n" +
 	"\x06credit\x18\x06 \x01(\v2\x1a.heatsink.v1.CreditCommandH\x00R\x06credit\x121\n" +
 	"\x05sweep\x18\a \x01(\v2\x19.heatsink.v1.SweepCommandH\x00R\x05sweepB\x06\n" +
-	"\x04kind\"\xbe\x01\n" +
+	"\x04kind\"\x88\x02\n" +
 	"\fWriteCommand\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1d\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
+	"\x05epoch\x18\t \x01(\x04R\x05epoch\x12+\n" +
+	"\x06change\x18\n" +
+	" \x01(\v2\x13.heatsink.v1.ChangeR\x06change\x12\x12\n" +
+	"\x04debt\x18\x06 \x01(\rR\x04debt\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\fR\trequestId\x12\x12\n" +
-	"\x04body\x18\x04 \x01(\fR\x04body\x12\x12\n" +
-	"\x04paid\x18\x05 \x01(\rR\x04paid\x12\x12\n" +
-	"\x04debt\x18\x06 \x01(\rR\x04debt\x12\x17\n" +
-	"\awall_ms\x18\a \x01(\x03R\x06wallMs\x12\x14\n" +
-	"\x05first\x18\b \x01(\bR\x05first\"w\n" +
+	"request_id\x18\x03 \x01(\fR\trequestId\x12\x16\n" +
+	"\x06digest\x18\v \x01(\x06R\x06digest\x12\x14\n" +
+	"\x05units\x18\f \x01(\rR\x05units\x12\x16\n" +
+	"\x06result\x18\r \x01(\fR\x06resultJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\a\x10\bJ\x04\b\b\x10\t\"l\n" +
+	"\x06Change\x12\x10\n" +
+	"\x03row\x18\x01 \x01(\fR\x03row\x12\x19\n" +
+	"\bold_size\x18\x02 \x01(\rR\aoldSize\x12\x1d\n" +
+	"\n" +
+	"old_expiry\x18\x03 \x01(\x03R\toldExpiry\x12\x16\n" +
+	"\x06expiry\x18\x04 \x01(\x03R\x06expiry\"w\n" +
 	"\fSplitCommand\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1427,9 +1744,29 @@ const file_partition_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12!\n" +
-	"\fsplit_credit\x18\x02 \x01(\rR\vsplitCredit\"'\n" +
-	"\fSweepCommand\x12\x17\n" +
-	"\awall_ms\x18\x01 \x01(\x03R\x06wallMsB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
+	"\fsplit_credit\x18\x02 \x01(\rR\vsplitCredit\"\xa6\x01\n" +
+	"\fSweepCommand\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12/\n" +
+	"\x06census\x18\x04 \x01(\v2\x17.heatsink.v1.CensusStepR\x06census\x12)\n" +
+	"\x04pass\x18\x05 \x01(\v2\x15.heatsink.v1.PassStepR\x04passJ\x04\b\x01\x10\x02\"M\n" +
+	"\tSweptItem\x12\x14\n" +
+	"\x05place\x18\x01 \x01(\fR\x05place\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\x12\x16\n" +
+	"\x06expiry\x18\x03 \x01(\x03R\x06expiry\"\x80\x01\n" +
+	"\n" +
+	"CensusStep\x12\x12\n" +
+	"\x04next\x18\x01 \x01(\fR\x04next\x12\x14\n" +
+	"\x05items\x18\x02 \x01(\x03R\x05items\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x122\n" +
+	"\bexpiring\x18\x04 \x03(\v2\x16.heatsink.v1.SweptItemR\bexpiring\"\x89\x01\n" +
+	"\bPassStep\x12\x12\n" +
+	"\x04next\x18\x01 \x01(\fR\x04next\x12\x16\n" +
+	"\x06passed\x18\x02 \x01(\x04R\x06passed\x12'\n" +
+	"\x0fearliest_passed\x18\x03 \x01(\x03R\x0eearliestPassed\x12(\n" +
+	"\x03due\x18\x04 \x03(\v2\x16.heatsink.v1.SweptItemR\x03dueB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
 var (
 	file_partition_proto_rawDescOnce sync.Once
@@ -1444,7 +1781,7 @@ func file_partition_proto_rawDescGZIP() []byte {
 }
 
 var file_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_partition_proto_goTypes = []any{
 	(Member_Role)(0),       // 0: heatsink.v1.Member.Role
 	(*Descriptor)(nil),     // 1: heatsink.v1.Descriptor
@@ -1458,10 +1795,14 @@ var file_partition_proto_goTypes = []any{
 	(*Expiry)(nil),         // 9: heatsink.v1.Expiry
 	(*Command)(nil),        // 10: heatsink.v1.Command
 	(*WriteCommand)(nil),   // 11: heatsink.v1.WriteCommand
-	(*SplitCommand)(nil),   // 12: heatsink.v1.SplitCommand
-	(*CreditCommand)(nil),  // 13: heatsink.v1.CreditCommand
-	(*SweepCommand)(nil),   // 14: heatsink.v1.SweepCommand
-	(*Dedup_Volume)(nil),   // 15: heatsink.v1.Dedup.Volume
+	(*Change)(nil),         // 12: heatsink.v1.Change
+	(*SplitCommand)(nil),   // 13: heatsink.v1.SplitCommand
+	(*CreditCommand)(nil),  // 14: heatsink.v1.CreditCommand
+	(*SweepCommand)(nil),   // 15: heatsink.v1.SweepCommand
+	(*SweptItem)(nil),      // 16: heatsink.v1.SweptItem
+	(*CensusStep)(nil),     // 17: heatsink.v1.CensusStep
+	(*PassStep)(nil),       // 18: heatsink.v1.PassStep
+	(*Dedup_Volume)(nil),   // 19: heatsink.v1.Dedup.Volume
 }
 var file_partition_proto_depIdxs = []int32{
 	3,  // 0: heatsink.v1.Descriptor.members:type_name -> heatsink.v1.Member
@@ -1472,18 +1813,23 @@ var file_partition_proto_depIdxs = []int32{
 	7,  // 5: heatsink.v1.PartitionState.dedup:type_name -> heatsink.v1.Dedup
 	8,  // 6: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
 	9,  // 7: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
-	15, // 8: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
+	19, // 8: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
 	11, // 9: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
-	12, // 10: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
+	13, // 10: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
 	4,  // 11: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
-	13, // 12: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
-	14, // 13: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
-	1,  // 14: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	14, // 12: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
+	15, // 13: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
+	12, // 14: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
+	1,  // 15: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
+	17, // 16: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
+	18, // 17: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
+	16, // 18: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
+	16, // 19: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
@@ -1504,7 +1850,7 @@ func file_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_partition_proto_rawDesc), len(file_partition_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

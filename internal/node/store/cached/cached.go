@@ -1,9 +1,9 @@
 // Package cached is one shard's way to the disk: the batch that it is filling, and the
-// items that it has read or written most lately.
+// items that it has looked up most lately.
 //
 // The engine has a cache of its own, but of blocks. Finding an item there, or among the
-// versions of a hot key in the memtable, takes microseconds, and every write reads its
-// item on all three replicas. A table's keys have one owner, so a copy here needs no lock
+// versions of a hot key in the memtable, takes microseconds, and may mean a wait
+// for the disk. A table's keys have one owner, so a copy here needs no lock
 // and can't go stale.
 package cached
 
@@ -18,9 +18,11 @@ const (
 	entryOverhead = 96
 	// One item may take this part of a generation, so that a few large ones can't empty it.
 	largestShare = 16
+	// maxEntry keeps to items that the owner can answer with at once. Copying a larger one is work for another goroutine.
+	maxEntry = 16 << 10
 )
 
-// A Disk is a store.ReadWriter that reads its own writes. What Get returns must not be changed.
+// A Disk is a store.ReadWriter that reads its own writes.
 // Its owner must be the only writer of the items that it reads.
 type Disk struct {
 	engine store.Engine
@@ -30,10 +32,14 @@ type Disk struct {
 	// and what is used again meanwhile moves back. An absent item has a nil value.
 	young, old map[string][]byte
 	used, room int // bytes, of young
+
+	lookups map[string]*Lookup // under way, of items that haven't been written since they began
 }
 
 // New returns a Disk that keeps up to this many bytes of items.
-func New(engine store.Engine, size int) *Disk { return &Disk{engine: engine, room: size / 2} }
+func New(engine store.Engine, size int) *Disk {
+	return &Disk{engine: engine, room: size / 2, lookups: map[string]*Lookup{}}
+}
 
 func isItem(key []byte) bool { return store.Family(key[0]) == store.Items }
 
@@ -51,20 +57,45 @@ func (d *Disk) writer() store.Writer {
 	return d.batch
 }
 
-// Get implements store.Reader.
-func (d *Disk) Get(key []byte) ([]byte, bool) {
-	if !isItem(key) {
-		return d.reader().Get(key)
-	}
-	value, kept := d.young[string(key)]
-	if !kept {
-		if value, kept = d.old[string(key)]; !kept {
-			value, _ = d.reader().Get(key) // no item is stored as nothing
-		}
-		d.keep(key, value)
-	}
-	return value, value != nil
+// A Lookup is the read of one item, which any goroutine may finish.
+type Lookup struct {
+	Key   []byte
+	Value []byte // nil if there is no such item. It must not be changed
+	Known bool
 }
+
+// From returns the value, and reads it if it isn't known. The engine must have all that was written before Begin.
+func (l *Lookup) From(engine store.Reader) []byte {
+	if !l.Known {
+		l.Value, _ = engine.Get(l.Key) // no item is stored as nothing
+		l.Known = true
+	}
+	return l.Value
+}
+
+// Begin looks for an item among those kept, and never waits. Unless it is then Known, End must follow.
+func (d *Disk) Begin(l *Lookup) {
+	if l.Value, l.Known = d.young[string(l.Key)]; l.Known {
+		return
+	}
+	if l.Value, l.Known = d.old[string(l.Key)]; l.Known {
+		d.keep(l.Key, l.Value)
+	} else if d.lookups[string(l.Key)] == nil {
+		d.lookups[string(l.Key)] = l
+	}
+}
+
+// End keeps what a lookup has found, unless the item has been written since it began.
+func (d *Disk) End(l *Lookup) {
+	if d.lookups[string(l.Key)] == l {
+		if delete(d.lookups, string(l.Key)); l.Known {
+			d.keep(l.Key, l.Value)
+		}
+	}
+}
+
+// Get implements store.Reader. It may wait for the disk.
+func (d *Disk) Get(key []byte) ([]byte, bool) { return d.reader().Get(key) }
 
 // Scan implements store.Reader.
 func (d *Disk) Scan(span store.Span, reverse bool, visit func(key, value []byte) bool) {
@@ -73,15 +104,28 @@ func (d *Disk) Scan(span store.Span, reverse bool, visit func(key, value []byte)
 
 // Set implements store.Writer.
 func (d *Disk) Set(key, value []byte) {
-	if d.writer().Set(key, value); isItem(key) {
-		d.keep(key, bytes.Clone(value))
-	}
+	d.writer().Set(key, value)
+	d.changed(key, value)
 }
 
 // Delete implements store.Writer.
 func (d *Disk) Delete(key []byte) {
-	if d.writer().Delete(key); isItem(key) {
-		d.keep(key, nil)
+	d.writer().Delete(key)
+	d.changed(key, nil)
+}
+
+// changed renews an item's copy if there is one. A follower looks nothing up, and so keeps nothing.
+func (d *Disk) changed(key, value []byte) {
+	if !isItem(key) {
+		return
+	}
+	delete(d.lookups, string(key))
+	_, kept := d.young[string(key)]
+	if !kept {
+		_, kept = d.old[string(key)]
+	}
+	if kept {
+		d.keep(key, bytes.Clone(value))
 	}
 }
 
@@ -101,11 +145,14 @@ func (d *Disk) Commit() {
 }
 
 // Forget drops every copy. Call it when items reach the engine by another way.
-func (d *Disk) Forget() { d.young, d.old, d.used = nil, nil, 0 }
+func (d *Disk) Forget() {
+	d.young, d.old, d.used = nil, nil, 0
+	clear(d.lookups)
+}
 
 func (d *Disk) keep(key, value []byte) {
 	size := entryOverhead + len(key) + len(value)
-	if size > d.room/largestShare {
+	if size > min(d.room/largestShare, maxEntry) {
 		delete(d.young, string(key))
 		delete(d.old, string(key))
 		return

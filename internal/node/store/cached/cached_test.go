@@ -15,6 +15,7 @@ func TestReadsAgreeWithTheEngineWithinTheBound(t *testing.T) {
 		size := rapid.SampledFrom([]int{0, 4 << 10, 16 << 10}).Draw(t, "size")
 		d := New(memory.New(), size)
 		key := func(t *rapid.T) []byte { return store.Items.Key(rapid.Uint64Range(0, 40).Draw(t, "key")) }
+		var lookups []*Lookup
 		t.Repeat(map[string]func(*rapid.T){
 			"set": func(t *rapid.T) {
 				length := rapid.SampledFrom([]int{1, 10, 300, 1000}).Draw(t, "length")
@@ -25,12 +26,29 @@ func TestReadsAgreeWithTheEngineWithinTheBound(t *testing.T) {
 			"delete":      func(t *rapid.T) { d.Delete(key(t)) },
 			"delete span": func(t *rapid.T) { d.DeleteSpan(store.Under(key(t))) },
 			"commit":      func(*rapid.T) { d.Commit() },
-			"get some": func(t *rapid.T) {
+			"begin some": func(t *rapid.T) {
 				for i := range rapid.Uint64Range(1, 41).Draw(t, "keys") {
-					got, found := d.Get(store.Items.Key(i))
-					if want, exists := d.reader().Get(store.Items.Key(i)); found != exists || !bytes.Equal(got, want) {
-						t.Fatalf("key %d: got %x, %v; want %x, %v", i, got, found, want, exists)
+					l := &Lookup{Key: store.Items.Key(i)}
+					d.Begin(l)
+					if want, _ := d.Get(l.Key); !l.Known {
+						lookups = append(lookups, l)
+					} else if !bytes.Equal(l.Value, want) {
+						t.Fatalf("key %d: got %x, want %x", i, l.Value, want)
 					}
+				}
+			},
+			"read": func(*rapid.T) {
+				d.Commit()
+				for _, l := range lookups {
+					l.From(d.engine)
+				}
+			},
+			"end": func(*rapid.T) {
+				for _, l := range lookups {
+					d.End(l)
+				}
+				if lookups = nil; len(d.lookups) > 0 {
+					t.Fatalf("%d lookups are left", len(d.lookups))
 				}
 			},
 			"": func(t *rapid.T) {

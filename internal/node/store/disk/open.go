@@ -35,7 +35,7 @@ import (
 )
 
 // format numbers the layout of keys and values. A store of another format is refused.
-const format = 1
+const format = 2
 
 // Options say which store to open.
 type Options struct {

@@ -119,19 +119,18 @@ func (p *Params) bareWrite(kind wire.Write_Kind) Write {
 // Reveals reports whether the write asks for stored attributes in return.
 func (w *Write) Reveals() bool { return w.returns != wire.Write_NONE || w.returnOldOnFailure }
 
-// maxWriteBytes bounds a compiled write, which becomes a log entry. It has room
+// maxWriteBytes bounds a compiled write. It has room
 // for an item and the largest expressions, but the older parameters have no other limit.
 const maxWriteBytes = 4 << 20
 
 // Compile returns the request, without its hash and ID.
 func (w *Write) Compile(schema item.Schema) (*wire.Request, error) {
-	request := &wire.Request{Kind: wire.Request_WRITE, Units: 1}
+	request := &wire.Request{Kind: wire.Request_WRITE, Units: item.WriteUnits(w.Attributes.Size() + w.condition.Size() + w.update.Size())}
 	body := wire.Write{Kind: w.Kind, Item: w.Attributes, Returns: w.returns, ReturnOldOnFailure: w.returnOldOnFailure}
 	var err error
 	switch w.Kind {
 	case wire.Write_PUT:
 		request.Key, err = schema.KeyOfItem(w.Attributes)
-		request.Units = item.WriteUnits(w.Attributes.Size())
 	case wire.Write_UPDATE:
 		if request.Key, err = schema.Key(w.Attributes); err == nil {
 			err = expr.CheckUpdate(w.update, schema)

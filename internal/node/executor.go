@@ -1,0 +1,156 @@
+package node
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"heatsink/internal/fairness/queue"
+	"heatsink/internal/node/shard"
+	"heatsink/internal/node/store"
+	"heatsink/internal/sys/stall"
+	"heatsink/internal/sys/wait"
+)
+
+const (
+	// Short jobs mostly wait for the disk, if they take any time at all. This many keep an SSD busy.
+	shortRunners = 64
+
+	// What a job is expected to take. Its table is charged the difference when it ends.
+	shortJobTime, longJobTime = 20 * time.Microsecond, time.Millisecond
+)
+
+// An executor runs the shards' jobs. Long ones get half of the cores, so that there is always one
+// for a shard or a socket: Go takes a core from a busy goroutine only every 10 ms.
+//
+// Its queues have no bounds of their own. Admission bounds the requests that jobs are for.
+type executor struct {
+	disk        store.Reader
+	now         func() time.Duration
+	short, long jobQueue
+}
+
+// A pendingJob is a job, and whom to give it back to.
+type pendingJob struct {
+	*shard.Job
+	owner jobOwner
+}
+
+type jobOwner interface{ jobDone(*shard.Job) }
+
+// A jobQueue shares some goroutines among tables, by the time that their jobs take.
+//
+// Runners wake one at a time: each that takes a job and leaves others wakes the next. A batch of quick jobs is
+// thus done by one or two, and it costs no more wake-ups, while jobs that wait for the disk soon get one each.
+type jobQueue struct {
+	expected time.Duration
+	runners  []*runner
+
+	mu     sync.Mutex
+	jobs   queue.Queue[pendingJob]
+	idle   []*runner // the last to have worked is the first to be woken
+	waking bool
+}
+
+type runner struct {
+	wake chan struct{}
+	busy stall.Activity
+}
+
+func newExecutor(disk store.Reader, now func() time.Duration) *executor {
+	e := &executor{disk: disk, now: now}
+	e.short.init(shortRunners, shortJobTime)
+	e.long.init(max(1, runtime.GOMAXPROCS(0)/2), longJobTime)
+	return e
+}
+
+func (q *jobQueue) init(runners int, expected time.Duration) {
+	q.expected = expected
+	for range runners {
+		q.runners = append(q.runners, &runner{wake: make(chan struct{}, 1)})
+	}
+}
+
+// run returns once ctx has ended, and no job is reading the disk.
+func (e *executor) run(ctx context.Context) {
+	var running sync.WaitGroup
+	for _, q := range []*jobQueue{&e.short, &e.long} {
+		for _, r := range q.runners {
+			running.Go(func() { e.serve(ctx, q, r) })
+			context.AfterFunc(ctx, func() { wait.Wake(r.wake) })
+		}
+	}
+	running.Wait()
+}
+
+// activities are for whoever looks for a disk that has stalled.
+func (e *executor) activities() (all []*stall.Activity) {
+	for _, r := range slices.Concat(e.short.runners, e.long.runners) {
+		all = append(all, &r.busy)
+	}
+	return all
+}
+
+func (e *executor) submit(j pendingJob) {
+	q := &e.short
+	if j.Long {
+		q = &e.long
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.jobs.Push(queue.Request{Flow: j.Flow, Cost: int64(q.expected)}, j)
+	q.wakeOne()
+}
+
+func (q *jobQueue) wakeOne() {
+	if last := len(q.idle) - 1; last >= 0 && !q.waking && q.jobs.Len() > 0 {
+		wait.Wake(q.idle[last].wake)
+		q.idle, q.waking = q.idle[:last], true
+	}
+}
+
+func (e *executor) serve(ctx context.Context, q *jobQueue, r *runner) {
+	var last queue.Flow
+	var took time.Duration
+	for woken := false; ctx.Err() == nil; {
+		j, ok := q.next(r, woken, last, took)
+		if woken, took = !ok, 0; ok {
+			last, took = j.Flow, e.do(r, j)
+		} else {
+			<-r.wake
+		}
+	}
+}
+
+// next charges the runner's last job, and takes another or counts the runner as idle.
+func (q *jobQueue) next(r *runner, woken bool, last queue.Flow, took time.Duration) (j pendingJob, ok bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if woken {
+		q.waking = false
+	} else {
+		q.jobs.Charge(last, int64(took-q.expected))
+	}
+	if j, ok = q.jobs.Pop(); ok {
+		q.wakeOne()
+	} else {
+		q.idle = append(q.idle, r)
+	}
+	return j, ok
+}
+
+func (e *executor) do(r *runner, j pendingJob) (took time.Duration) {
+	began := e.now()
+	r.busy.Begin()
+	done := j.Deadline != 0 && began > j.Deadline || j.Run(e.disk)
+	r.busy.End()
+	took = e.now() - began
+	if done {
+		j.owner.jobDone(j.Job)
+	} else {
+		e.submit(j)
+	}
+	return took
+}

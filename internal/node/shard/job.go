@@ -1,0 +1,76 @@
+package shard
+
+import (
+	"math"
+	"time"
+
+	"heatsink/internal/fairness/queue"
+	"heatsink/internal/node/store"
+)
+
+// shortEffort is the most that a short job may do, in the steps of package expr: about a tenth of a millisecond.
+const shortEffort = 10_000
+
+// A Job is work that may wait for the disk, or keep a core busy, and so must not be done on the shard's goroutine.
+//
+// Jobs may run in any order and take any time. They change nothing: they read the engine, which holds at
+// least what was applied when they were handed out, and the shard checks on their return that the result still holds.
+//
+// Every job starts short. It may then wait for the disk, but does little else, so many can run at once.
+// One that finds more to do becomes long, and has to share a few cores with the other long ones.
+type Job struct {
+	Flow     queue.Flow    // its table
+	Deadline time.Duration // after which it need not be run; zero for never
+	Long     bool
+
+	task task
+}
+
+// A task is a kind of job.
+type task interface {
+	// run may touch only the task's own fields. It returns false if it would take more than the effort.
+	run(disk store.Reader, effort int) (done bool)
+	// finish is back on the shard's goroutine. The task may not have run.
+	finish()
+}
+
+// Run does the job and returns true, or finds that it is Long and must be run again.
+func (j *Job) Run(disk store.Reader) (done bool) {
+	if j.Long {
+		return j.task.run(disk, math.MaxInt32)
+	}
+	j.Long = !j.task.run(disk, shortEffort)
+	return !j.Long
+}
+
+// jobFor returns a job that does a task for a call.
+func jobFor(c *call, t task) Job {
+	j := Job{Flow: queue.Flow{ID: c.req.Table, Hot: c.ticket.Hot}, task: t}
+	if c.req.TimeoutMs != 0 {
+		j.Deadline = c.deadline
+	}
+	return j
+}
+
+// A tenure is a group while its descriptor stays the same. For that long its hashes' data can't have left the disk.
+type tenure struct {
+	g          *group
+	generation uint64
+}
+
+func tenureOf(g *group) tenure { return tenure{g, g.replica.State().Desc.Generation} }
+
+func (t tenure) lasts() bool { return !t.g.retired && t == tenureOf(t.g) }
+
+// handOutJobs runs after the batch is committed, when the engine holds all that has been applied.
+func (s *server) handOutJobs() {
+	for i := 0; i < len(s.runnable); i++ { // a call that is sent back may lengthen it
+		s.runnable[i].evaluate()
+	}
+	if len(s.jobs) > 0 {
+		s.host.cfg.Env.Run(s.jobs)
+	}
+	clear(s.runnable)
+	clear(s.jobs)
+	s.runnable, s.jobs = s.runnable[:0], s.jobs[:0]
+}

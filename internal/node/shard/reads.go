@@ -1,0 +1,112 @@
+package shard
+
+import (
+	"heatsink/internal/node/partition"
+	"heatsink/internal/node/store"
+	"heatsink/internal/node/store/cached"
+	"heatsink/internal/rpc/wire"
+)
+
+// maxRecalls bounds the searches for request IDs that are made before admission, which bounds all other jobs.
+const maxRecalls = 4096
+
+// read needs no second look at leadership: whatever has been applied here since the
+// call was cleared to read is committed, and no older than what it was owed.
+func (s *server) read(c *call) {
+	g := s.tables.holder(c.req.Table, c.req.Hash)
+	if g == nil {
+		s.route(c)
+		return
+	}
+	j := &readJob{s: s, call: c, tenure: tenureOf(g), desc: g.replica.State().Desc}
+	if c.req.Kind == wire.Request_GET {
+		j.item.Key = partition.Place(c.req.Table, c.req.Hash, c.req.Key)
+		if s.host.disk.Begin(&j.item); j.item.Known {
+			s.wasRead(c, result{g.name.Partition, partition.Get(j.item.Value)})
+			return
+		}
+	} else {
+		j.maxUnits = c.admitter.PageUnits()
+	}
+	c.watch.enter(s.now, phaseDisk)
+	j.Job = jobFor(c, j)
+	s.jobs = append(s.jobs, &j.Job)
+}
+
+func (s *server) wasRead(c *call, r result) {
+	if r.outcome.Units <= c.ticket.Units {
+		s.answer(c, r)
+		return
+	}
+	c.result = new(r)
+	s.decided(c, c.admitter.Reprice(s.now, &c.ticket, r.outcome.Units))
+}
+
+// A readJob reads a page, or an item that isn't cached.
+type readJob struct {
+	Job
+	s    *server
+	call *call
+	tenure
+
+	desc     *wire.Descriptor
+	item     cached.Lookup
+	maxUnits uint32
+
+	outcome partition.Outcome
+	done    bool
+}
+
+func (j *readJob) run(disk store.Reader, effort int) bool {
+	if req := j.call.req; req.Kind == wire.Request_GET {
+		j.outcome, j.done = partition.Get(j.item.From(disk)), true
+	} else {
+		j.outcome, j.done = partition.ReadRange(disk, j.desc, req, j.maxUnits, effort)
+	}
+	return j.done
+}
+
+func (j *readJob) finish() {
+	if j.s.host.disk.End(&j.item); j.done && j.lasts() {
+		j.s.wasRead(j.call, result{j.desc.Id, j.outcome})
+	} else {
+		j.s.route(j.call)
+	}
+}
+
+// recall answers a write whose result is on record, and so is committed. If there is none, the call goes on.
+func (s *server) recall(g *group, c *call) {
+	if s.recalls == maxRecalls {
+		s.refuse(c, wire.Refusal_BUSY, busyRetry)
+		return
+	}
+	s.recalls++
+	j := &recallJob{s: s, call: c, partition: g.name.Partition, basis: partition.BasisOf(g.replica.State(), 0)}
+	j.Job = jobFor(c, j)
+	s.jobs = append(s.jobs, &j.Job)
+}
+
+type recallJob struct {
+	Job
+	s         *server
+	call      *call
+	partition uint64
+	basis     partition.Basis
+
+	outcome partition.Outcome
+	found   bool
+}
+
+func (j *recallJob) run(disk store.Reader, _ int) bool {
+	j.outcome, j.found = j.basis.Recall(disk, j.call.req)
+	return true
+}
+
+func (j *recallJob) finish() {
+	if j.s.recalls--; j.found {
+		j.s.answer(j.call, result{j.partition, j.outcome})
+	} else {
+		j.call.recalled = true
+		j.s.route(j.call)
+	}
+}

@@ -1,0 +1,79 @@
+package shard
+
+import (
+	"time"
+
+	"heatsink/internal/fairness/queue"
+	"heatsink/internal/node/partition"
+	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/wire"
+)
+
+// A sweep takes a leader's partition through its steps of counting and expiry, one at a time.
+// Each is read by a job while writes go on, and then logged.
+type sweep struct {
+	job     Job
+	l       *leadership
+	sweeper partition.Sweeper
+
+	step    *partition.Step // from its start until it has applied
+	logged  bool
+	claimed []*itemQueue // of the items that it deletes
+}
+
+// start begins a step if one is due. It returns when to call it again, or zero if nothing is to come.
+func (s *sweep) start() (again time.Duration) {
+	if s.step != nil {
+		return maintenanceRetry
+	}
+	l, host := s.l, s.l.s.host
+	st := l.g.replica.State()
+	s.step, again = s.sweeper.Next(st, l.g.replica.Clock(l.s.now), min(host.wallClock(st.Desc), host.localWallClock()))
+	if s.step == nil {
+		return again
+	}
+	for _, q := range l.writes.byPlace {
+		for _, w := range q.unapplied {
+			s.step.Wrote(w)
+		}
+	}
+	s.job = Job{Flow: queue.Flow{ID: l.g.name.Table, Hot: true}, Long: true, task: s} // no client waits for it
+	l.s.jobs = append(l.s.jobs, &s.job)
+	return again
+}
+
+func (s *sweep) wrote(w *wire.WriteCommand) {
+	if s.step != nil && !s.logged {
+		s.step.Wrote(w)
+	}
+}
+
+func (s *sweep) run(disk store.Reader, _ int) bool {
+	s.step.Read(disk)
+	return true
+}
+
+func (s *sweep) finish() {
+	l := s.l
+	s.logged = l.g.lead == l && l.command(&wire.Command{Kind: &wire.Command_Sweep{Sweep: s.step.Command(s.claim)}}, nil)
+	if !s.logged {
+		s.end()
+	}
+}
+
+// claim holds back the writes to an item until the step ends. It fails if any is under way.
+func (s *sweep) claim(place []byte) bool {
+	if s.l.writes.byPlace[string(place)] != nil {
+		return false
+	}
+	q := s.l.writes.queue(place)
+	q.busy, s.claimed = true, append(s.claimed, q)
+	return true
+}
+
+func (s *sweep) end() {
+	for _, q := range s.claimed {
+		q.release()
+	}
+	s.step, s.logged, s.claimed = nil, false, nil
+}
