@@ -17,6 +17,8 @@ const (
 	// Maintenance follows a write by this long, so that a busy partition does it rarely and an idle one never.
 	maintenanceDelay = time.Second
 	maintenanceRetry = 50 * time.Millisecond
+	// A leader that must hand over first lets the writes that it is evaluating reach the log. Any that take longer are redirected.
+	handoverGrace = 2 * time.Millisecond
 )
 
 // A leadership holds the requests that wait on a group for one term as its leader.

@@ -174,7 +174,7 @@ func (s *Shard) SetConditions(now time.Duration, c Conditions) {
 	for g := range s.tables.groups {
 		g.replica.Reconsider(now)
 		if g.lead != nil {
-			g.lead.maintainAt(now)
+			g.lead.maintainAt(now + handoverGrace)
 		}
 		s.runQueue.add(g)
 	}
