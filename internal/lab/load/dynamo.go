@@ -47,7 +47,7 @@ func (d dynamoStore) Caller() Caller {
 		case got.Outcome != client.Done:
 			ms, _ := strconv.Atoi(string(got.Header("X-Amz-Retry-After"))) // none is no advice
 			answer.RetryAfter = time.Duration(ms) * time.Millisecond
-		case r.Kind == Read:
+		case r.Kind.gets():
 			if answer.Value, err = decodeItem(got.Body(), r.Key); err != nil {
 				answer.Outcome = client.Wrong
 			}
@@ -69,6 +69,8 @@ func encode(b []byte, r *Request) (target string, body []byte) {
 	switch r.Kind {
 	case Read:
 		target, b = client.Dynamo+"GetItem", append(b, `"ConsistentRead":true,"Key":{`...)
+	case EventualRead:
+		target, b = client.Dynamo+"GetItem", append(b, `"Key":{`...)
 	case Write:
 		target, b = client.Dynamo+"PutItem", appendAttributes(append(b, `"Item":{`...), r)
 	case Touch:

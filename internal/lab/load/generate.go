@@ -301,7 +301,7 @@ func (w *worker) attempt(s *Sample, server *gameServer) Answer {
 	switch {
 	case err != nil:
 		w.complain(s, err)
-	case answer.Outcome != client.Done || s.Kind != Read:
+	case answer.Outcome != client.Done || !s.Kind.gets():
 	case answer.Value == nil && len(w.dealer.Keys) > 0:
 		w.condemn(s, errors.New("an item that was filled beforehand is missing"))
 	case answer.Value == nil:

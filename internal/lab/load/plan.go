@@ -105,9 +105,10 @@ type Kind uint8
 
 // The kinds of request.
 const (
-	Read  Kind = iota // strongly consistent
-	Write             // replaces the item
-	Touch             // updates a few bytes of it
+	Read         Kind = iota // strongly consistent
+	Write                    // replaces the item
+	Touch                    // updates a few bytes of it
+	EventualRead             // its value is checked, but not its age
 
 	// These cost the store far more than the others. Of their answers, only the outcome is checked.
 	CostlyUpdate  // a Touch under a condition that walks the item's list dozens of times
@@ -118,7 +119,9 @@ const (
 )
 
 // Writes reports whether requests of the kind come out of the write budget.
-func (k Kind) Writes() bool { return k != Read && k != BatchRead && k != Scan }
+func (k Kind) Writes() bool { return !k.gets() && k != BatchRead && k != Scan }
+
+func (k Kind) gets() bool { return k == Read || k == EventualRead }
 
 // Units returns what DynamoDB's rules charge for an item of this size.
 // It is worked out here, so that a store that undercharges is caught.
