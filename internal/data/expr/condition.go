@@ -9,16 +9,18 @@ import (
 
 // Holds evaluates a condition. A missing attribute or a wrong type is never an
 // error: it makes every comparison false but <>.
-func (e Expr) Holds(it item.Item) bool {
+func (e Expr) Holds(it item.Item) bool { return e.bind(it).holds(it) }
+
+func (e Expr) holds(it item.Item) bool {
 	switch e.op {
 	case 0:
 		return true
 	case And:
-		return !slices.ContainsFunc(e.args, func(a Expr) bool { return !a.Holds(it) })
+		return !slices.ContainsFunc(e.args, func(a Expr) bool { return !a.holds(it) })
 	case Or:
-		return slices.ContainsFunc(e.args, func(a Expr) bool { return a.Holds(it) })
+		return slices.ContainsFunc(e.args, func(a Expr) bool { return a.holds(it) })
 	case Not:
-		return !e.arg(0).Holds(it)
+		return !e.arg(0).holds(it)
 	}
 	left := e.arg(0).operand(it)
 	if !left.Exists() {
@@ -66,7 +68,9 @@ func bothBytes(a, b item.Value) bool {
 func (e Expr) operand(it item.Item) item.Value {
 	switch e.op {
 	case attr:
-		return e.path.in(it)
+		if !e.bound {
+			return e.path.in(it)
+		}
 	case Size:
 		return sizeOf(e.arg(0).operand(it))
 	}

@@ -75,7 +75,8 @@ type Expr struct {
 	op    Op
 	args  []Expr
 	path  Path       // of an attr
-	value item.Value // of a constant
+	value item.Value // of a constant, or of an attr that is bound
+	bound bool
 }
 
 // New applies an operator. Unlike a Parser, it checks nothing.

@@ -55,7 +55,7 @@ func (e Expr) OnlyRemoves() bool {
 // Apply evaluates an update. Every operand and list index refers to the item as
 // it was before, so the order of the actions doesn't matter. Errors are item.Invalid.
 func (e Expr) Apply(it item.Item) (item.Item, error) {
-	u := updater{old: it}
+	e, u := e.bind(it), updater{old: it}
 	edits := make([]edit, len(e.args))
 	for i, action := range e.args {
 		v, err := u.outcome(action)
@@ -92,7 +92,7 @@ func (u *updater) outcome(action Expr) (item.Value, error) {
 	if err != nil || action.op == Set {
 		return v, err
 	}
-	switch old := action.arg(0).path.in(u.old); {
+	switch old := action.arg(0).operand(u.old); {
 	case old.Exists() && old.Type != v.Type:
 	case action.op == Add && v.Type == item.N:
 		return item.Add(old, v) // an absent number counts as zero
@@ -154,33 +154,52 @@ func rewrite(v item.Value, edits []edit, depth int) (item.Value, error) {
 	if len(edits[0].path) == depth {
 		return edits[0].value, nil
 	}
-	var attributes []item.Attribute
-	var elements []item.Value
-	if v.Type == item.L {
-		elements = slices.Collect(v.Elements())
+	// Sorted edits have their indexes first and their names last.
+	switch first, last := edits[0].path[depth], edits[len(edits)-1].path[depth]; {
+	case v.Type == item.L && last.inList():
+		return rewriteList(v, edits, depth)
+	case v.Type == item.M && !first.inList():
+		return rewriteMap(v, edits, depth)
 	}
-	length := len(elements)
+	return item.Value{}, errPath
+}
+
+func rewriteMap(v item.Value, edits []edit, depth int) (item.Value, error) {
+	var attributes []item.Attribute
 	for s, below := range branches(edits, depth) {
-		if s.inList() && v.Type != item.L || !s.inList() && v.Type != item.M {
-			return item.Value{}, errPath
-		}
 		var old item.Value
 		if len(below[0].path) > depth+1 {
 			old = s.from(v)
 		}
-		switch part, err := rewrite(old, below, depth+1); {
-		case err != nil:
+		part, err := rewrite(old, below, depth+1)
+		if err != nil {
 			return part, err
-		case !s.inList():
-			attributes = append(attributes, item.Attribute{Name: s.name, Value: part})
-		case s.index < length:
-			elements[s.index] = part
-		default:
-			elements = append(elements, part)
 		}
-	}
-	if v.Type == item.L {
-		return item.List(elements...), nil
+		attributes = append(attributes, item.Attribute{Name: s.name, Value: part})
 	}
 	return item.Map(v.Attributes().With(attributes...)), nil
+}
+
+// rewriteList copies the elements between edits as they are. An index past the end appends.
+func rewriteList(v item.Value, edits []edit, depth int) (item.Value, error) {
+	rest, at := v.Bytes(), 0
+	out := make([]byte, 0, len(rest))
+	for s, below := range branches(edits, depth) {
+		untouched := rest
+		for ; at < s.index && len(rest) > 0; at++ {
+			_, rest = item.CutValue(rest)
+		}
+		out = append(out, untouched[:len(untouched)-len(rest)]...)
+		var old item.Value
+		old, rest = item.CutValue(rest)
+		at++
+		part, err := rewrite(old, below, depth+1)
+		if err != nil {
+			return part, err
+		}
+		if part.Exists() {
+			out = part.Append(out)
+		}
+	}
+	return item.ListOf(append(out, rest...)), nil
 }

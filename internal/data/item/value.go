@@ -112,6 +112,9 @@ func List(elements ...Value) Value {
 	return Value{L, payload}
 }
 
+// ListOf returns the list of elements that Append has written one after another.
+func ListOf(appended []byte) Value { return Value{L, appended} }
+
 // Concat joins two lists.
 func Concat(a, b Value) Value {
 	return Value{L, append(bytes.Clone(a.payload), b.payload...)}
@@ -224,6 +227,10 @@ func appendChunk[T string | []byte](dst []byte, chunk T) []byte {
 
 // cutChunk returns nil twice if b is damaged.
 func cutChunk(b []byte) (chunk, rest []byte) {
+	if len(b) > 0 && int(b[0]) < min(len(b), 0x80) { // a length of one byte, as nearly all are
+		end := 1 + int(b[0])
+		return b[1:end:end], b[end:]
+	}
 	length, n := binary.Uvarint(b)
 	if n <= 0 || length > uint64(len(b)-n) {
 		return nil, nil
