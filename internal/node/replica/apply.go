@@ -39,7 +39,7 @@ func (r *Replica) apply(now time.Duration, entries []*raftpb.Entry) {
 	}
 	r.saveState(r.host.Batch())
 	r.log.release(r.state.Applied)
-	r.trimLog()
+	r.log.trim(r.state.Applied, r.logWanted())
 }
 
 // applyCommand checks a command against the state as it is now, which may not be as it was when proposed.
@@ -109,17 +109,27 @@ func (r *Replica) commitTo(index uint64) {
 	}
 }
 
-func (r *Replica) trimLog() {
-	wanted, limit := uint64(math.MaxUint64), r.host.LogLimits().Bytes
-	if r.lead != nil {
-		for _, f := range r.lead.followers {
-			wanted = min(wanted, f.match)
-			if f.snapshotting {
-				limit = maxLogBytesInSnapshot
-			}
+// backlogLimit returns how many entries the leader keeps for a follower that is away.
+// The larger the partition, the more a snapshot would cost instead.
+func (r *Replica) backlogLimit() uint64 {
+	return r.log.entriesIn(max(r.host.LogLimits().Bytes, uint64(max(r.state.Bytes, 0))/4))
+}
+
+// logWanted returns the index after which the log must be kept for followers.
+func (r *Replica) logWanted() uint64 {
+	wanted := uint64(math.MaxUint64)
+	if r.lead == nil {
+		return wanted
+	}
+	limit := r.backlogLimit()
+	for _, f := range r.lead.followers {
+		if f.rebuild.underWay() && r.host.Fullness() == wire.Fullness_ROOMY {
+			wanted = min(wanted, f.rebuild.from)
+		} else if from := max(f.match, r.log.record.Truncated); from+limit >= r.log.last.index {
+			wanted = min(wanted, from)
 		}
 	}
-	r.log.trim(r.state.Applied, wanted, limit)
+	return wanted
 }
 
 // successor returns a copy of the descriptor, of the next generation, for the caller to change.

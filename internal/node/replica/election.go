@@ -68,6 +68,11 @@ func (r *Replica) followUp(now time.Duration) {
 	if r.lead != nil {
 		r.search.due = 0
 		r.endRecovery()
+		for _, f := range r.lead.followers {
+			if f.rebuild.underWay() {
+				f.rebuild.review(now, f.match, r.log.last.index, r.backlogLimit())
+			}
+		}
 		r.scheduleInspection(now)
 		r.lead.clock.observe(now, r.loggedClock(), r.state.Applied < r.lead.proposed || r.Stranded())
 		return

@@ -64,16 +64,16 @@ type follower struct {
 	confirmed    bool
 	epoch, round uint64
 	// It has caught up only when it reaches where the log ended when it was last doubted.
-	catchUpTo    uint64
-	progressed   bool          // since the last inspection
-	stalled      bool          // it is being prodded, so no message to it may be held back
-	unanswered   time.Duration // since when heartbeats to it have been, or zero
-	silent       bool
-	snapshotting bool
-	nextOffer    time.Duration // of leadership: not before, since it left the last one untaken
-	failures     failures      // of snapshots
-	fullness     wire.Fullness
-	lastSeen     time.Duration // alive, and with room on its disk
+	catchUpTo  uint64
+	progressed bool          // since the last inspection
+	stalled    bool          // it is being prodded, so no message to it may be held back
+	unanswered time.Duration // since when heartbeats to it have been, or zero
+	silent     bool
+	nextOffer  time.Duration // of leadership: not before, since it left the last one untaken
+	rebuild    rebuild
+	since      time.Duration // when this leader first had it
+	fullness   wire.Fullness
+	lastSeen   time.Duration // alive, and with room on its disk
 }
 
 func (f *follower) full() bool { return f.fullness != wire.Fullness_ROOMY }
@@ -102,7 +102,7 @@ func (r *Replica) enrolFollowers(now time.Duration) {
 		if f := r.lead.follower(m.Replica); f != nil {
 			followers = append(followers, f)
 		} else if m.Replica != r.id {
-			followers = append(followers, &follower{id: m.Replica, round: r.lead.round, catchUpTo: r.log.last.index, progressed: true, lastSeen: now})
+			followers = append(followers, &follower{id: m.Replica, round: r.lead.round, catchUpTo: r.log.last.index, progressed: true, since: now, lastSeen: now})
 		}
 	}
 	r.lead.followers = followers
@@ -194,7 +194,7 @@ func (r *Replica) doubt(now time.Duration, f *follower) {
 // behind reports whether a follower that can be reached has anything left to learn.
 func (r *Replica) behind(f *follower) bool {
 	return (!f.confirmed || f.full() || f.match < r.log.last.index || f.commit < r.commit) &&
-		!f.snapshotting && r.alive(r.state.Desc.Member(f.id))
+		!f.rebuild.snapshotting() && r.alive(r.state.Desc.Member(f.id))
 }
 
 // scheduleInspection keeps the leader awake for as long as anything is outstanding, and no longer.

@@ -18,7 +18,7 @@ type LogLimits struct {
 	Cut uint64
 	// This many applied entries stay, so that a new leader can bring a slower follower up to date.
 	Spare uint64
-	// A leader keeps this much for a follower that is away, since a snapshot costs far more.
+	// A leader keeps at least this much for a follower that is away, since a snapshot costs far more.
 	Bytes uint64
 }
 
@@ -27,8 +27,10 @@ var DefaultLogLimits = LogLimits{Cut: 1024, Spare: 128, Bytes: 32 << 20}
 
 const (
 	cutBytes = 4 << 20
-	// A leader keeps this much for a follower that is receiving a snapshot, which would otherwise need another.
-	maxLogBytesInSnapshot = 512 << 20
+	// While a snapshot is sent, hot keys may make the log this long, or as large as the partition.
+	snapshotLogBytes = 512 << 20
+	// Entries that wait to be applied are kept in memory up to this size. A follower that replays can log far ahead.
+	maxTailBytes = 32 << 20
 )
 
 // A position names an entry. Of two logs, the one that ends at the later position is the better.
@@ -102,11 +104,12 @@ func (l *raftLog) append(entries []*raftpb.Entry) {
 		l.last = position{e.GetTerm(), e.GetIndex()}
 	}
 	l.tail = append(l.tail, entries...)
+	l.release(l.last.index - min(l.last.index, l.entriesIn(maxTailBytes)))
 }
 
-// release drops applied entries from memory.
-func (l *raftLog) release(applied uint64) {
-	for len(l.tail) > 0 && l.tail[0].GetIndex() <= applied {
+// release drops from memory the entries up to an index.
+func (l *raftLog) release(index uint64) {
+	for len(l.tail) > 0 && l.tail[0].GetIndex() <= index {
 		l.tail = l.tail[1:]
 	}
 	if len(l.tail) == 0 {
@@ -114,19 +117,21 @@ func (l *raftLog) release(applied uint64) {
 	}
 }
 
-// trim cuts the log if that is worthwhile. It keeps the entries after wanted while the log is under limit.
+func (l *raftLog) bytesPerEntry() uint64 { return l.bytes/max(l.last.index-l.record.Truncated, 1) + 1 }
+
+// entriesIn returns about how many entries make up so many bytes.
+func (l *raftLog) entriesIn(bytes uint64) uint64 { return bytes / l.bytesPerEntry() }
+
+// trim cuts the log if that is worthwhile. It keeps the entries after wanted.
 // The cut goes into the batch after what was applied, so no crash can keep the one without the other.
-func (l *raftLog) trim(applied, wanted, limit uint64) {
+func (l *raftLog) trim(applied, wanted uint64) {
 	limits := l.r.host.LogLimits()
 	length := l.last.index - l.record.Truncated
 	if length < limits.Cut && l.bytes < cutBytes {
 		return
 	}
-	perEntry := l.bytes/length + 1
-	to := applied - min(applied, limits.Spare, cutBytes/perEntry)
-	if l.bytes < limit {
-		to = min(to, wanted)
-	}
+	perEntry := l.bytesPerEntry()
+	to := min(wanted, applied-min(applied, limits.Spare, cutBytes/perEntry))
 	if to <= l.record.Truncated {
 		return
 	}

@@ -22,12 +22,8 @@ import (
 // The leaver stays for the third step because it must still answer candidates that haven't heard of it.
 
 // A group makes one move at a time, so one that gets nowhere is given up: it would stand in the way of every repair.
-const (
-	// learnerPatience is how long a move waits for a newcomer whose node is down, or whose disk is full.
-	learnerPatience = 10 * time.Second
-	// snapshotPatience is for how long its snapshots may fail. That is longer, since a node that is being refilled turns many away.
-	snapshotPatience = time.Minute
-)
+// learnerPatience is how long a move waits for a newcomer that is down, silent or full, and how long it holds up a repair.
+const learnerPatience = 10 * time.Second
 
 var errBusy = errors.New("the partition is in the middle of another change")
 
@@ -101,10 +97,11 @@ func (r *Replica) refillEmptied(now time.Duration) {
 
 func (r *Replica) settleLearner(now time.Duration, learner *wire.Member) {
 	f, peer := r.lead.follower(learner.Replica), r.host.Peer(learner.Address)
-	if r.alive(learner) && !f.full() {
+	if r.alive(learner) && !f.full() && (!f.silent || r.Stranded()) { // if nobody answers, that isn't the learner's fault
 		f.lastSeen = now
 	}
-	stuck := now-f.lastSeen > learnerPatience || f.failures.last-f.failures.first > snapshotPatience
+	stuck := now-f.lastSeen > learnerPatience || f.rebuild.stuck(now) ||
+		now-f.since > learnerPatience && r.blocksRepair(now, learner)
 	// One that has restarted would have to hear from the very voter that it may be replacing for being dead.
 	restarted := peer.Alive && peer.Boot != learner.Boot
 	next := successor(r.state.Desc)
@@ -118,6 +115,14 @@ func (r *Replica) settleLearner(now time.Duration, learner *wire.Member) {
 		r.proposeMembership(next, raftpb.ConfChangeTransitionJointExplicit,
 			change(raftpb.ConfChangeAddNode, learner.Replica), change(raftpb.ConfChangeAddLearnerNode, learner.Replaces))
 	}
+}
+
+// blocksRepair reports whether the learner is to replace a voter that is well, while another has long been down.
+func (r *Replica) blocksRepair(now time.Duration, learner *wire.Member) bool {
+	desc := r.state.Desc
+	return learner.Replaces != 0 && r.alive(desc.Member(learner.Replaces)) && slices.ContainsFunc(desc.Members, func(m *wire.Member) bool {
+		return m.Votes() && !r.alive(m) && now-r.lead.follower(m.Replica).lastSeen > learnerPatience
+	})
 }
 
 func (r *Replica) leaveJoint(now time.Duration, leaver *wire.Member) {

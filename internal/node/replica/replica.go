@@ -228,7 +228,7 @@ func (r *Replica) handleReady(now time.Duration, rd raft.Ready) {
 			r.apply(now, m.Entries)
 			r.deliver(m.Responses)
 		case raftpb.MsgSnap:
-			r.requestSnapshot(now, m.GetTo())
+			r.requestSnapshot(now, m)
 		default:
 			r.sendRaft(m)
 		}

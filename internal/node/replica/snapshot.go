@@ -1,8 +1,8 @@
 package replica
 
 import (
-	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -18,28 +18,28 @@ type incoming struct {
 	data  store.Staged
 }
 
-// snapshotRetry spaces out the offers to a follower that refuses them. Raft would make one for every strong read.
-const snapshotRetry = 200 * time.Millisecond
-
-// failures says when the snapshots for one follower have failed, since the last that didn't.
-type failures struct{ first, last time.Duration }
-
-func (r *Replica) requestSnapshot(now time.Duration, to uint64) {
-	switch f := r.lead.follower(to); {
-	case f == nil || f.snapshotting:
-	case f.failures.last != 0 && now < f.failures.last+snapshotRetry:
-		r.raft.ReportSnapshot(to, raft.SnapshotFailure)
+func (r *Replica) requestSnapshot(now time.Duration, m *raftpb.Message) {
+	switch f := r.lead.follower(m.GetTo()); {
+	case f == nil || f.rebuild.snapshotting():
+	case f.rebuild.request(now, m.Snapshot.Metadata.GetIndex()):
+		r.owner.Lagging(f.id)
 	default:
-		f.snapshotting = true
-		r.owner.Lagging(to)
+		r.raft.ReportSnapshot(f.id, raft.SnapshotFailure)
 	}
 }
 
 // SnapshotFor returns the header of a snapshot of the present state, and where to send it,
-// or nil if the follower no longer wants one.
+// or nil if the follower no longer wants one. The caller must Flush.
 func (r *Replica) SnapshotFor(follower uint64) (h *wire.SnapshotHeader, address string) {
-	if f := r.lead.follower(follower); f == nil || !f.snapshotting {
+	f := r.lead.follower(follower)
+	if f == nil || f.rebuild.phase != snapshotQueued {
 		return nil, ""
+	}
+	if f.rebuild.begin(); f.rebuild.from < r.log.record.Truncated {
+		// Raft would go on from where it asked for the snapshot, find that cut off, and ask for another. It must ask now.
+		f.rebuild.from = r.state.Applied
+		r.raft.ReportSnapshot(f.id, raft.SnapshotFailure)
+		r.raft.Tick()
 	}
 	to := r.state.Desc.Member(follower)
 	return &wire.SnapshotHeader{
@@ -53,14 +53,25 @@ func (r *Replica) SnapshotSent(now time.Duration, h *wire.SnapshotHeader, ok boo
 	if f == nil || h.Term != r.term {
 		return
 	}
-	f.snapshotting = false
 	if ok {
-		f.failures = failures{}
+		f.rebuild.sent(now, r.log.last.index)
 		r.raft.ReportSnapshot(f.id, raft.SnapshotFinish)
 	} else {
-		f.failures = failures{first: cmp.Or(f.failures.first, now), last: now}
+		f.rebuild.fail(now)
 		r.raft.ReportSnapshot(f.id, raft.SnapshotFailure)
 	}
+}
+
+// Rebuilding reports whether the leader is rebuilding a follower. Another leader would have to start again.
+func (r *Replica) Rebuilding() bool {
+	return slices.ContainsFunc(r.lead.followers, func(f *follower) bool { return f.rebuild.underWay() })
+}
+
+// SlowsHotKeys reports whether a rebuild can't keep up with hot keys' writes, which must be refused for now.
+func (r *Replica) SlowsHotKeys(now time.Duration) bool {
+	return slices.ContainsFunc(r.lead.followers, func(f *follower) bool {
+		return f.rebuild.underWay() && f.rebuild.slowsHotKeys(now, r.log.last.index, r.log.entriesIn(max(snapshotLogBytes, uint64(r.state.Bytes))))
+	})
 }
 
 // WantsSnapshot returns why the snapshot can't be taken, or nil. The caller must Flush in either case.

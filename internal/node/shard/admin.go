@@ -108,6 +108,9 @@ func (c adminCall) onLeader(now time.Duration) {
 
 func (g *group) transfer(toStore uint64) error {
 	to := g.replica.State().Desc.MemberOn(toStore)
+	if to != nil && to.Replica != g.name.Replica && g.replica.Rebuilding() {
+		return errors.New("the leader is rebuilding a replica, and another would have to start again")
+	}
 	if to == nil || to.Replica != g.name.Replica && !g.replica.Transfer(g.s.now, to.Replica) {
 		return errors.New("that store has no voter that is up and caught up")
 	}

@@ -143,6 +143,8 @@ func (s *server) admit(g *group, c *call) {
 func (s *server) write(g *group, c *call) {
 	if !hasRoom(g.replica, c.req) { // the disks have filled while it waited
 		s.refuseForRoom(c)
+	} else if c.ticket.Hot && g.replica.SlowsHotKeys(s.now) {
+		s.refuse(c, wire.Refusal_HOT_KEY, busyRetry)
 	} else if s.bulk.admits(s.now, c, g.replica.State()) {
 		g.lead.writes.add(c)
 	}

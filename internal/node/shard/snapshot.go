@@ -37,6 +37,7 @@ func (s *Shard) startSnapshots() {
 		if header == nil || w.group.retired {
 			continue
 		}
+		s.runQueue.add(w.group)
 		header.Directory = w.group.table.directory
 		q.out++
 		s.cfg.Env.SendSnapshot(&Snapshot{address, header, s.cfg.Engine.View(partition.Spans(header.State))})

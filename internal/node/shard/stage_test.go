@@ -46,6 +46,8 @@ type actor struct {
 	ticket uint64
 
 	cramped bool // no snapshot fits on its disk
+	slow    bool // its snapshots wait in sending
+	sending []func()
 	needs   []string
 
 	holdsJob func(*Job) bool
@@ -224,10 +226,20 @@ func (a *actor) Progress() {}
 func (a *actor) unstick() { a.stuck = false; a.Sync(a.ticket) }
 
 func (a *actor) SendSnapshot(snap *Snapshot) {
-	a.do(func() {
+	a.sending = append(a.sending, func() {
 		defer snap.View.Close()
 		a.shard.SnapshotSent(a.st.now, snap, a.st.actors[snap.Address].takeSnapshot(snap))
 	})
+	if !a.slow {
+		a.finishSnapshots()
+	}
+}
+
+func (a *actor) finishSnapshots() {
+	for _, finish := range a.sending {
+		a.do(finish)
+	}
+	a.sending = nil
 }
 
 func (a *actor) takeSnapshot(snap *Snapshot) error {

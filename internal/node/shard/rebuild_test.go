@@ -1,0 +1,63 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"heatsink/internal/node/replica"
+	"heatsink/internal/rpc/wire"
+)
+
+// newRebuild returns a stage on which a is in the middle of a slow snapshot to d, which is to replace c.
+func newRebuild(t *testing.T) *stage {
+	st := newStage(t, "a", "b", "c", "d", "e")
+	st.actors["a"].shard.cfg.LogLimits = replica.LogLimits{Cut: 16, Spare: 4, Bytes: 4 << 10}
+	st.actors["a"].slow = true
+	st.admin(1, st.moveOp("c", "d"))
+	if !st.runUntil(time.Second, func() bool { return len(st.actors["a"].sending) > 0 }) {
+		t.Fatal("no snapshot was sent")
+	}
+	return st
+}
+
+func (st *stage) write(n int) {
+	for hash := range uint64(n) {
+		st.do(st.increment(1000 + hash))
+	}
+}
+
+func TestOneSnapshotIsEnoughHoweverMuchIsWrittenMeanwhile(t *testing.T) {
+	st := newRebuild(t)
+	st.write(2000)
+	st.actors["d"].stuck = true
+	st.actors["a"].finishSnapshots()
+	st.write(100) // before the follower has answered
+	st.do(get(1))
+	st.actors["d"].unstick()
+	st.wantSettled(1, "a", "b", "d")
+}
+
+func TestALeaderStaysUntilItHasFinishedARebuild(t *testing.T) {
+	st := newRebuild(t)
+	result := st.order(1, &wire.AdminOp{Kind: &wire.AdminOp_TransferToStore{TransferToStore: st.actors["b"].self.Store}})
+	if st.run(time.Second); result.Status != wire.AdminResult_FAILED || st.leader(1) != "a" {
+		t.Fatalf("the transfer ended %v, and %s leads", result.Status, st.leader(1))
+	}
+}
+
+func TestALongMoveMakesWayForARepair(t *testing.T) {
+	st := newRebuild(t)
+	st.kill("b")
+	st.run(15 * time.Second)
+	st.actors["a"].slow = false
+	st.admin(1, st.moveOp("b", "e"))
+	st.wantSettled(1, "a", "c", "e")
+}
+
+func TestALongRepairIsNotGivenUp(t *testing.T) {
+	st := newRebuild(t)
+	st.kill("c")
+	st.run(time.Hour)
+	st.actors["a"].finishSnapshots()
+	st.wantSettled(1, "a", "b", "d")
+}
