@@ -32,6 +32,7 @@ type clients struct {
 	lastOp  uint64
 	stopped bool
 	pending map[*try]bool
+	inDoubt []*operation  // once for each try that ended unknown
 	probed  time.Duration // when the latest probe to get through was sent
 }
 
@@ -327,6 +328,9 @@ func (t *try) end(outcome history.Outcome) {
 	if w := t.clients.w; !t.ended {
 		t.ended, t.attempt.Outcome, t.attempt.Ended = true, outcome, w.now
 		delete(t.clients.pending, t)
+		if outcome == history.Unknown {
+			t.clients.inDoubt = append(t.clients.inDoubt, t.operation)
+		}
 		w.history.Attempts = append(w.history.Attempts, t.attempt)
 		if w.trace != nil && t.at != nil {
 			w.log("%s answers %v %.4s %v", t.at.self.Address, &t.attempt, t.attempt.Partition, t.attempt.Saw)

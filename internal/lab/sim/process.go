@@ -285,14 +285,15 @@ func (k *worker) SendSnapshot(snap *shard.Snapshot) {
 			k.post(func() { k.shard.SnapshotSent(k.now(), snap, err) })
 		}
 	}
-	k.after(pick(w, 5*ms, 2*time.Second, 3*time.Second, 3*time.Second), func() { finish(errSnapshotLost) })
+	takes := w.snapshotTime()
+	k.after(takes+pick(w, 5*ms, 2*time.Second, 3*time.Second, 3*time.Second), func() { finish(errSnapshotLost) })
 	w.network.send(k.process, snap.Address, snapshots, func(to *process) {
 		r := to.workerOf(header.State.Desc.Table)
-		r.post(func() { r.receiveSnapshot(header, snap, finish) })
+		r.post(func() { r.receiveSnapshot(header, snap, takes, finish) })
 	})
 }
 
-func (k *worker) receiveSnapshot(header *wire.SnapshotHeader, snap *shard.Snapshot, finish func(error)) {
+func (k *worker) receiveSnapshot(header *wire.SnapshotHeader, snap *shard.Snapshot, takes time.Duration, finish func(error)) {
 	if !k.view.Current(header.Sender) {
 		finish(errSnapshotLost)
 		return
@@ -308,7 +309,7 @@ func (k *worker) receiveSnapshot(header *wire.SnapshotHeader, snap *shard.Snapsh
 		return true
 	})
 	must(data.Finish())
-	k.after(k.w.between(ms, pick(k.w, 5*ms, 50*ms, 500*ms)), func() {
+	k.after(takes+k.w.between(ms, pick(k.w, 5*ms, 50*ms, 500*ms)), func() {
 		k.post(func() {
 			if k.view.Current(header.Sender) {
 				finish(k.shard.InstallSnapshot(k.now(), header, data))

@@ -109,8 +109,14 @@ func (w *world) play() {
 	w.clients = newClients(w)
 	w.faults = newFaults(w)
 	w.runFor(faultsEnd)
+	if among(w.history.Seed, firstOutageSeed) {
+		w.outlastIDs()
+	}
 	w.faults.end()
 	w.runFor(time.Second) // the load goes on into the recovery
+	if among(w.history.Seed, firstLargeSeed) {
+		w.awaitRebuilds()
+	}
 	w.clients.stop()
 	w.checkEnding()
 }

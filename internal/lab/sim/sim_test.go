@@ -34,6 +34,12 @@ func TestSeedsThatShareReads(t *testing.T) {
 	runSeeds(t, firstSharingSeed+*first, *seeds/4, "readers shared at routers", "readers shared at leaders")
 }
 
+func TestSeedsWithLargePartitions(t *testing.T) { runSeeds(t, firstLargeSeed+*first, *seeds/10) }
+
+func TestSeedsWithALongOutage(t *testing.T) {
+	runSeeds(t, firstOutageSeed+*first, *seeds/10, "retries after an outage")
+}
+
 // runSeeds also wants the runs to have met each of the extra things, as often as there are seeds.
 func runSeeds(t *testing.T, first, seeds uint64, extra ...string) {
 	var out io.Writer

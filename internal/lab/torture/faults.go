@@ -5,10 +5,15 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
+	"time"
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
+	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/trap"
+	"heatsink/internal/lab/workload"
+	"heatsink/internal/sys/wait"
 )
 
 type fault struct {
@@ -17,6 +22,8 @@ type fault struct {
 	// startsWhole makes a fault that takes a replica away for good wait until no other has failed.
 	// Nothing is promised if two lose their disks, and one that is just restarting waits for the dead.
 	startsWhole bool
+	// onRequest keeps a fault that takes many minutes out of a run that doesn't name it.
+	onRequest bool
 }
 
 var faults = []fault{
@@ -46,15 +53,34 @@ var faults = []fault{
 	{name: "last-copy-is-unsynced", startsWhole: true, inflict: lastCopyIsUnsynced},
 	{name: "control-empty-disk", startsWhole: true, inflict: func(e *episode) error { return emptyDisk(e, e.any(cluster.Control)) }},
 	{name: "control-old-disk", startsWhole: true, inflict: controlOldDisk},
+	{name: "outage-longer-than-an-id", onRequest: true, inflict: longOutage},
 }
 
-// Faults returns the name of every fault.
-func Faults() []string {
-	var all []string
+// Faults returns the name of every fault that a run inflicts by default.
+func Faults() []string { return faultNames(false) }
+
+func faultNames(thoseOnRequestToo bool) (names []string) {
 	for _, f := range faults {
-		all = append(all, f.name)
+		if thoseOnRequestToo || !f.onRequest {
+			names = append(names, f.name)
+		}
 	}
-	return all
+	return names
+}
+
+// longOutage leaves writes logged and uncommitted for longer than an ID is kept, while their clients go on retrying.
+func longOutage(e *episode) error {
+	const length, writes = 11*time.Minute + 30*time.Second, 48
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	e.freeze(func() {
+		for i, key := range workload.Keys("patient", writes) {
+			request := e.rig.NewRequest(history.Append, e.rig.busy[i%len(e.rig.busy)].Table, key)
+			clients.Go(func() { e.rig.Insist(e.ctx, request, i) })
+		}
+		wait.For(e.ctx, length)
+	}, e.Others([]member{e.leader}, cluster.Node)...)
+	return nil
 }
 
 // rollingRestart stops and starts each node in turn, as an upgrade would.

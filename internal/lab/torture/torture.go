@@ -95,8 +95,8 @@ func recheck(path string, out io.Writer) error {
 func (cfg *Config) complete() (err error) {
 	cfg.Seed = cmp.Or(cfg.Seed, uint64(rand.Uint32())+1)
 	for _, name := range cfg.Faults {
-		if !slices.Contains(Faults(), name) {
-			return fmt.Errorf("there is no fault called %q; there are %v", name, Faults())
+		if !slices.Contains(faultNames(true), name) {
+			return fmt.Errorf("there is no fault called %q; there are %v", name, faultNames(true))
 		}
 	}
 	if len(cfg.Faults) == 0 {
