@@ -1,13 +1,19 @@
 package share
 
-import "time"
+import (
+	"time"
+
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/rpc/wire"
+)
 
 const (
 	// Shared reads fill their partition up to fullShare of its ceiling. That keeps its bucket full, so
 	// that writes to the same keys find room, and stays under the demand at which it would be split.
-	fullShare = 0.85
+	// A range of one key can't be split, and has no neighbours to save up for.
+	fullShare, fullShareAlone = 0.85, 0.95
 	// An item's reads are never slowed to under leastShare of the ceiling, nor spaced by more than longestGap.
-	// If that much doesn't fit, they are hot requests like any other: some are refused, and the partition splits.
+	// If that much doesn't fit, they are hot requests like any other, and some are refused.
 	leastShare = 0.1
 	longestGap = 100 * time.Millisecond
 
@@ -23,16 +29,33 @@ type Pace struct {
 	share float64 // of the ceiling, for each item; zero stands for the most
 	units float64 // in this period
 	since time.Duration
+
+	latest  uint64  // the hash of the latest shared read
+	foreign float64 // units that other hashes have had since
 }
 
-// Count takes the price of a request, shared or not, that has been offered to the partition's ceiling.
-func (p *Pace) Count(now time.Duration, units uint32, ceiling uint64) {
+// Count takes a request of this price, shared or not, that has been offered to the ceiling of a range.
+//
+// It returns the units that were withheld from a shared item for the sake of other keys. Those count as demand, since a
+// split would give them to its readers as a shorter wait. Its readers themselves don't, or one key would always be split.
+func (p *Pace) Count(now time.Duration, req *wire.Request, units uint32, r keyspace.Range, ceiling uint64) (withheld float64) {
 	if period := now - p.since; period >= pacePeriod {
-		used := max(p.units, 1) / period.Seconds() / float64(ceiling)
-		p.share = min(max(p.itemShare()*fullShare/used, leastShare), fullShare)
+		full, used := fullShare, max(p.units, 1)/period.Seconds()/float64(ceiling)
+		if r.First == r.Last {
+			full = fullShareAlone
+		}
+		p.share = min(max(p.itemShare()*full/used, leastShare), full)
 		p.units, p.since = 0, now
 	}
 	p.units += float64(units)
+	if req.Hash != p.latest {
+		p.foreign += float64(units)
+	}
+	if req.Readers > 1 {
+		withheld = min(p.foreign, float64(req.Readers-1)*float64(units), longestGap.Seconds()*float64(ceiling))
+		p.latest, p.foreign = req.Hash, 0
+	}
+	return withheld
 }
 
 // Gap returns how long to leave between the reads of an item of this price.

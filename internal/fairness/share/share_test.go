@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"heatsink/internal/data/keyspace"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -148,10 +149,10 @@ func TestSharedReadsTakeWhatOthersLeave(t *testing.T) {
 		for now := time.Duration(0); now < 3*time.Second; now += ms / 100 {
 			if others += c.others / 100_000; others >= 1 {
 				others--
-				p.Count(now, 1, ceiling)
+				p.Count(now, &wire.Request{}, 1, keyspace.All, ceiling)
 			}
 			if now >= due {
-				p.Count(now, uint32(c.items*c.units), ceiling)
+				p.Count(now, get("k", 9), uint32(c.items*c.units), keyspace.All, ceiling)
 				due = now + p.Gap(uint32(c.units), ceiling)
 				if now >= time.Second {
 					taken += c.items * c.units / 2

@@ -39,8 +39,8 @@ func (h *sharing) gathers(g *group, c *call) bool {
 
 // offered takes each call that admission has been shown.
 func (h *sharing) offered(g *group, c *call) {
-	if settings := g.replica.State().Settings; settings.ShareReads {
-		g.lead.pace.Count(h.s.now, c.ticket.Units, settings.Ceiling)
+	if st := g.replica.State(); st.Settings.ShareReads {
+		g.table.admission.Withheld(c.req.Hash, g.lead.pace.Count(h.s.now, c.req, c.ticket.Units, st.Desc.Range(), st.Settings.Ceiling))
 	}
 }
 

@@ -28,15 +28,17 @@ func (f flow) served() (clients int) {
 	return clients
 }
 
-// watch has hash 1 read by 50 clients in each millisecond, and written in every tenth. Its neighbours are read as often as that.
-func (st *stage) watch(d time.Duration) (reads, writes, bystanders flow) {
+// watch has hash 1 read by 50 clients in each millisecond, and written in every tenth. One of its neighbours is read at each gap.
+func (st *stage) watch(d, gap time.Duration) (reads, writes, bystanders flow) {
 	for i := range d / time.Millisecond {
 		group := get(1)
 		group.Readers = 50
 		reads = append(reads, st.send("a", group))
 		if i%10 == 0 {
 			writes = append(writes, st.send("a", st.increment(1)))
-			bystanders = append(bystanders, st.send("a", get(uint64(st.ids+1))))
+		}
+		if i*time.Millisecond%gap == 0 {
+			bystanders = append(bystanders, st.send("a", get(uint64(i+2))))
 		}
 		st.run(time.Millisecond)
 	}
@@ -48,13 +50,9 @@ func TestOneKeyIsReadAtAHundredTimesTheCeiling(t *testing.T) {
 	t.Parallel()
 	st := newStage(t, "a", "b", "c")
 	st.shareReads(true, 60_000)
-	reads, writes, bystanders := st.watch(10 * time.Second)
+	reads, writes, bystanders := st.watch(10*time.Second, 10*time.Millisecond)
 	if reads.served() != 500_000 || writes.served() != 1000 || bystanders.served() != 1000 {
 		t.Errorf("served %d reads, %d writes and %d bystanders", reads.served(), writes.served(), bystanders.served())
-	}
-	leader := st.holder("a", 1)
-	if demand := leader.table.admission.Status(leader.name.Partition).Demand; demand > 0.9*500 {
-		t.Errorf("a demand of %.0f would soon split the partition", demand)
 	}
 	if shared := st.actors["a"].shard.Stats().Shared; shared.Readers != 500_000 || shared.Reads > 3000 {
 		t.Errorf("counted %+v", shared)
@@ -64,11 +62,24 @@ func TestOneKeyIsReadAtAHundredTimesTheCeiling(t *testing.T) {
 	}
 }
 
+func TestASharedKeyAsksForASplitOnlyIfItsNeighboursSlowIt(t *testing.T) {
+	t.Parallel()
+	for gap, wanted := range map[time.Duration]bool{50 * time.Millisecond: false, 10 * time.Millisecond: true} {
+		st := newStage(t, "a", "b", "c")
+		st.shareReads(true, 60_000)
+		st.watch(4*time.Second, gap)
+		leader := st.holder("a", 1)
+		if status := leader.table.admission.Status(leader.name.Partition); (status.SplitReason != "") != wanted {
+			t.Errorf("with a bystander in each %v: %+v", gap, status)
+		}
+	}
+}
+
 func TestSharedReadsKeepToTheBudget(t *testing.T) {
 	t.Parallel()
 	st := newStage(t, "a", "b", "c")
 	st.shareReads(true, 1000)
-	reads, writes, bystanders := st.watch(10 * time.Second)
+	reads, writes, bystanders := st.watch(10*time.Second, 10*time.Millisecond)
 	if n := reads.served() + bystanders.served(); n < 9_500 || n > 11_000 || writes.served() != 1000 || bystanders.served() != 1000 {
 		t.Errorf("served %d reads, %d writes and %d bystanders", reads.served(), writes.served(), bystanders.served())
 	}
