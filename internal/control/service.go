@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -302,4 +303,26 @@ func (s *service) MovePartition(ctx context.Context, move *wire.PartitionMove) (
 	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.Empty, error) {
 		return &wire.Empty{}, st.MovePartition(now, move)
 	})
+}
+
+// MergePartitions asks the table's nodes before each step, since their reports would be a second late.
+func (s *service) MergePartitions(ctx context.Context, at *wire.PartitionBoundary) (*wire.Empty, error) {
+	for {
+		list, err := s.DescribePartitions(ctx, &wire.TableName{Name: at.Table})
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(list.Partitions, func(p *wire.PartitionStatus) bool {
+			return p.Leading && p.Route.Desc.First < at.Hash && at.Hash <= p.Route.Desc.Last
+		}) {
+			return &wire.Empty{}, nil
+		}
+		_, err = call(ctx, s, func(st *controller.Controller, now time.Duration) (any, error) {
+			return nil, st.MergePartitions(now, at)
+		})
+		if err != nil {
+			return nil, err
+		}
+		wait.For(ctx, controller.RetryEvery)
+	}
 }

@@ -64,6 +64,7 @@ func (c collector) shards(e emitter) {
 	e.gauge("requests_in_flight", "Requests admitted or waiting.", float64(s.InFlight))
 	e.counter("elections", "Elections won.", float64(s.Elections))
 	e.counter("splits", "Splits led.", float64(s.Splits))
+	e.counter("merges", "Merges led.", float64(s.Merges))
 	e.counter("snapshots", "Snapshots installed.", float64(s.Snapshots))
 	e.counter("admitted_units", "Read and write units admitted.", float64(s.Admission.Units))
 	e.counter("borrowed_units", "Units borrowed from tables' pools.", s.Admission.Borrowed)

@@ -138,3 +138,8 @@ func (c *Client) Hashes(ctx context.Context, table string, keys []string) ([]Has
 func (c *Client) Split(ctx context.Context, table string, at Hash) error {
 	return c.Call(ctx, Operator+"SplitPartition", object{"TableName": table, "AtHash": at}, nil)
 }
+
+// Merge returns once none of the table's partitions starts at the hash.
+func (c *Client) Merge(ctx context.Context, table string, at Hash) error {
+	return c.Call(ctx, Operator+"MergePartitions", object{"TableName": table, "AtHash": at}, nil)
+}

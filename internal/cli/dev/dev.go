@@ -23,14 +23,15 @@ const defaultNodes, defaultRouters, defaultControls = 6, 2, 3
 
 // Config holds the flags of heatsink dev.
 type Config struct {
-	Dir       string `help:"Keep data and logs here, and resume from it. By default a temporary folder, removed at exit." type:"path" placeholder:"DIR"`
-	Nodes     int    `help:"Storage nodes, spread over three zones (default: 6, or as --dir had)." placeholder:"N"`
-	Routers   int    `help:"Routers (default: 2, or as --dir had)." placeholder:"N"`
-	Controls  int    `help:"Control processes, in a new cluster (default: 3)." placeholder:"N"`
-	Ceiling   int    `help:"Hard limit of one partition, in units a second (default: 500, or as --dir had)." placeholder:"N"`
-	Port      int    `help:"Router i, counted from 0, listens on this port plus i. 0 picks free ports." default:"8000"`
-	AccessKey string `help:"ID of the access key that clients sign with. By default a random one." and:"key" placeholder:"ID"`
-	SecretKey string `help:"The access key's secret." and:"key" placeholder:"SECRET"`
+	Dir        string        `help:"Keep data and logs here, and resume from it. By default a temporary folder, removed at exit." type:"path" placeholder:"DIR"`
+	Nodes      int           `help:"Storage nodes, spread over three zones (default: 6, or as --dir had)." placeholder:"N"`
+	Routers    int           `help:"Routers (default: 2, or as --dir had)." placeholder:"N"`
+	Controls   int           `help:"Control processes, in a new cluster (default: 3)." placeholder:"N"`
+	Ceiling    int           `help:"Hard limit of one partition, in units a second (default: 500, or as --dir had)." placeholder:"N"`
+	MergeAfter time.Duration `help:"How long partitions that were split for heat stay apart once they have cooled." default:"5m"`
+	Port       int           `help:"Router i, counted from 0, listens on this port plus i. 0 picks free ports." default:"8000"`
+	AccessKey  string        `help:"ID of the access key that clients sign with. By default a random one." and:"key" placeholder:"ID"`
+	SecretKey  string        `help:"The access key's secret." and:"key" placeholder:"SECRET"`
 }
 
 // Validate rejects a cluster that could never serve.
@@ -76,6 +77,7 @@ func serve(ctx context.Context, cfg Config, binary string, out io.Writer) error 
 	c, err := cluster.Start(starting, cluster.Config{
 		Binary: binary, Dir: cfg.Dir, Controls: cfg.Controls, Nodes: cfg.Nodes, Routers: cfg.Routers,
 		Ceiling: cfg.Ceiling, Port: cfg.Port, AccessKey: cfg.AccessKey, SecretKey: cfg.SecretKey,
+		Flags: map[cluster.Role][]string{cluster.Control: {"--merge-after", cfg.MergeAfter.String()}},
 	})
 	if err != nil {
 		if ctx.Err() != nil {

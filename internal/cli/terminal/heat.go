@@ -90,14 +90,14 @@ func showKeys(p *page, keys []heatmap.Key) {
 	}
 }
 
-// Splits shows a table's splits.
+// Splits shows a table's splits and merges.
 type Splits struct {
 	OnTable `embed:""`
 }
 
 // Help is shown by --help.
 func (*Splits) Help() string {
-	return `Each node remembers the latest splits that it took part in. For why a partition has not split, see "heatsink partitions".`
+	return `Each node remembers the latest splits and merges that it took part in. For why a partition has not split, see "heatsink partitions".`
 }
 
 // Run runs the command.
@@ -108,9 +108,13 @@ func (c *Splits) Run(ctx context.Context) error {
 	}
 	return c.show(object{"Splits": heat.Splits, "SharedReads": heat.SharedReads, "SharedReaders": heat.SharedReaders, "Silent": heat.Silent}, func(p *page) {
 		warnOfSilence(p, heat)
-		p.line("TIME\tFIRST HASH\tLAST HASH\tPIECES\tREASON")
+		p.line("TIME\tFIRST HASH\tLAST HASH\tCHANGE\tREASON")
 		for _, s := range slices.Backward(heat.Splits) {
-			p.row(atSeconds(s.Time), s.FirstHash, s.LastHash, s.Pieces, s.Reason)
+			change := "merged"
+			if s.Pieces > 1 {
+				change = fmt.Sprint("split in ", s.Pieces)
+			}
+			p.row(atSeconds(s.Time), s.FirstHash, s.LastHash, change, s.Reason)
 		}
 		if heat.SharedReads > 0 {
 			p.line("\nSince its nodes started, %d shared reads have answered %d clients.", heat.SharedReads, heat.SharedReaders)

@@ -199,6 +199,25 @@ func (c *Split) starts(ctx context.Context) ([]string, error) {
 	return []string{keyspace.Format(hash), keyspace.Format(hash + 1)}, err
 }
 
+// Merge merges two partitions.
+type Merge struct {
+	OnTable `embed:""`
+	At      string `help:"The hash at which the second one starts, of 16 hex digits." required:"" placeholder:"HASH" env:"-"`
+}
+
+// Help is shown by --help.
+func (*Merge) Help() string {
+	return "Partitions that have cooled merge by themselves, after control's --merge-after. This doesn't wait for that."
+}
+
+// Run runs the command.
+func (c *Merge) Run(ctx context.Context) error {
+	if err := c.call(ctx, client.Operator+"MergePartitions", object{"TableName": c.Table, "AtHash": c.At}, nil); err != nil {
+		return err
+	}
+	return c.say(object{}, "No partition of %s starts at %s.", c.Table, c.At)
+}
+
 // Move starts a move.
 type Move struct {
 	OnTable   `embed:""`

@@ -26,9 +26,10 @@ type Commands struct {
 	Tables      Tables      `cmd:"" help:"List tables, by name or by load."`
 	Partitions  Partitions  `cmd:"" help:"Show a table's partitions."`
 	HotKeys     HotKeys     `cmd:"" help:"Show a table's hottest keys, and how their neighbours fare."`
-	Splits      Splits      `cmd:"" help:"Show when a table's partitions split, and why."`
+	Splits      Splits      `cmd:"" help:"Show when a table's partitions split or merged, and why."`
 	Locate      Locate      `cmd:"" help:"Show where keys live."`
 	Split       Split       `cmd:"" help:"Split a partition."`
+	Merge       Merge       `cmd:"" help:"Merge a partition into the one before it."`
 	Move        Move        `cmd:"" help:"Move one replica of a partition to another node."`
 	Drain       Drain       `cmd:"" help:"Move everything off a node."`
 	Undrain     Undrain     `cmd:"" help:"Let a drained node hold replicas again."`

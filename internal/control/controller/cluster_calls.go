@@ -50,6 +50,15 @@ func (s *Controller) MovePartition(now time.Duration, move *wire.PartitionMove) 
 	return status.Errorf(codes.NotFound, "table %s has no partition %s", move.Table, keyspace.Format(move.Partition))
 }
 
+// MergePartitions takes the next step of a merge that an operator asked for. It must be called until that is done.
+func (s *Controller) MergePartitions(now time.Duration, at *wire.PartitionBoundary) error {
+	t, err := s.tables.named(at.Table)
+	if err != nil {
+		return err
+	}
+	return s.merger.joinAt(now, t, at.Hash)
+}
+
 // takeStep asks a leader to begin a step that placement has planned.
 func (s *Controller) takeStep(now time.Duration, step placement.Step) {
 	t := s.tables.byID[step.Partition.Table]

@@ -23,6 +23,7 @@ type Policy struct {
 	DefaultBudget uint64        `default:"2000" help:"Read budget and write budget, in units a second, of a PAY_PER_REQUEST table that names none."`
 	SplitBytes    uint64        `default:"1073741824" help:"Size at which a partition splits."`
 	Grace         time.Duration `default:"20s" help:"How long a node may be down before its replicas are rebuilt elsewhere."`
+	MergeAfter    time.Duration `default:"5m" help:"How long partitions that were split for heat stay apart once they have cooled."`
 }
 
 // Config is what a Controller is made from, besides the records.
@@ -48,21 +49,24 @@ type Controller struct {
 	directories *directories
 	lifecycle   *lifecycle
 	credit      *splitCredit
+	merger      *merger
 	nextReview  time.Duration
 }
 
 func newController(cfg Config) *Controller {
+	cfg.MergeAfter = max(cfg.MergeAfter, leastMergeAfter)
 	s := &Controller{cfg: cfg, out: new(outbox), changes: newChangelog(), placement: placement.New(cfg.Rand)}
 	s.Keys = &Keyring{out: s.out, changes: s.changes}
 	s.nodes = &nodeSet{byAddress: map[string]*node{}, grace: cfg.Grace, placement: s.placement, out: s.out, log: cfg.Log}
 	s.tables = newTableSet(s.out, s.changes)
-	s.partitions = &partitionMap{placement: s.placement, out: s.out}
+	s.partitions = &partitionMap{window: cfg.MergeAfter, placement: s.placement, out: s.out}
 	s.directories = &directories{stale: map[*table]struct{}{}, tables: s.tables, nodes: s.nodes, placement: s.placement}
 	s.lifecycle = &lifecycle{
 		unsettled: map[*table]struct{}{}, due: map[*table]struct{}{},
 		policy: cfg.Policy, tables: s.tables, partitions: s.partitions, nodes: s.nodes, out: s.out,
 	}
 	s.credit = &splitCredit{wanting: map[*table]struct{}{}, tables: s.tables, ask: s.lifecycle.ask}
+	s.merger = &merger{surplus: map[*table]struct{}{}, after: cfg.MergeAfter, tables: s.tables, placement: s.placement, out: s.out, take: s.takeStep}
 	return s
 }
 
@@ -84,6 +88,7 @@ func (s *Controller) review(now time.Duration) {
 		for _, step := range s.placement.Plan(now) {
 			s.takeStep(now, step)
 		}
+		s.merger.review(now)
 	}
 }
 

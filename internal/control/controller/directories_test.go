@@ -27,7 +27,7 @@ func TestADirectoryIsSentOnlyWhenItChanges(t *testing.T) {
 	expect(1)
 
 	nodes.heard(0, reportFrom("d", true))
-	m.observe(players, amended(players.at(0), func(d *wire.Descriptor) { d.Members = append(d.Members, &wire.Member{Address: "d"}) }), true)
+	m.observe(0, players, amended(players.at(0), func(d *wire.Descriptor) { d.Members = append(d.Members, &wire.Member{Address: "d"}) }), true)
 	expect(2, "a", "b", "c", "d")
 
 	ds.check(0, "b", players, 1)

@@ -22,6 +22,7 @@
 //   - directories: the list of each table's nodes, by which they lend each other tokens.
 //   - lifecycle: creating, updating and deleting. A table is settled when it is ACTIVE or gone.
 //   - splitCredit: how many more pieces each partition may make without asking.
+//   - merger: which neighbours have cooled, and the next step toward joining them.
 //
 // The Controller's own methods are the calls that it answers (table_calls.go, cluster_calls.go)
 // and what it hears from nodes (reports.go).

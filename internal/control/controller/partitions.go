@@ -3,9 +3,11 @@ package controller
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"heatsink/internal/control/placement"
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/fairness/split"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -21,7 +23,8 @@ type partition struct {
 	settings uint64
 	figures
 	progress
-	granting uint32 // split credit that it has been sent at this generation
+	history  split.History // of its load
+	granting uint32        // split credit that it has been sent at this generation
 }
 
 // figures are what a partition's leader last reported.
@@ -42,16 +45,17 @@ func (p *partition) leader() string { return p.route.Desc.Member(p.route.Leader)
 // The partitionMap follows what replicas say of their partitions. It alone changes
 // a table's spans, routes and figures, and it keeps their records and placement in step.
 type partitionMap struct {
+	window    time.Duration // of the histories
 	placement *placement.Cluster
 	out       *outbox
 }
 
 // An observation is what a replica's word has brought that the rest of the controller must act on.
-type observation struct{ current, membersChanged, wantsCredit bool }
+type observation struct{ current, split, membersChanged, wantsCredit bool }
 
 // observe takes one replica's word on its partition. Figures in an answer are used only along with a
 // newer route, since an answer can arrive after a later report, which the node would not repeat.
-func (m *partitionMap) observe(t *table, status *wire.PartitionStatus, reported bool) (seen observation) {
+func (m *partitionMap) observe(now time.Duration, t *table, status *wire.PartitionStatus, reported bool) (seen observation) {
 	desc := status.Route.Desc
 	var overlapped []*partition
 	for _, p := range t.partitions.Overlapping(desc.Range()) {
@@ -64,7 +68,8 @@ func (m *partitionMap) observe(t *table, status *wire.PartitionStatus, reported 
 		newer := status.Route.Supersedes(p.route)
 		if desc.Generation > p.route.Desc.Generation {
 			seen.membersChanged = seen.membersChanged || !sameMembers(p.route.Desc, desc)
-			p = m.renew(p, desc)
+			seen.split = seen.split || p.span.First < desc.First || p.span.Last > desc.Last
+			p = m.renew(now, p, desc)
 		}
 		if newer {
 			p.route = status.Route
@@ -72,6 +77,7 @@ func (m *partitionMap) observe(t *table, status *wire.PartitionStatus, reported 
 		p.settings, seen.current = max(p.settings, status.SettingsVersion), true
 		if status.Leading && status.Route.Term == p.route.Term && (reported || newer) && !p.isPlaceholder() {
 			p.figures = figures{status.Healthy, status.WantsCredit, status.Bytes, status.Items, status.Load}
+			p.history.Note(now, m.window, float64(p.load))
 			seen.wantsCredit = seen.wantsCredit || p.wantsCredit
 		}
 		m.tellPlacement(p)
@@ -84,12 +90,16 @@ func sameMembers(a, b *wire.Descriptor) bool {
 }
 
 // renew readies the part of p that a newer descriptor covers, and leaves p as a placeholder for the rest.
-func (m *partitionMap) renew(p *partition, desc *wire.Descriptor) *partition {
+// If the partition before it has that descriptor too, they have merged.
+func (m *partitionMap) renew(now time.Duration, p *partition, desc *wire.Descriptor) *partition {
 	if p.span.First < desc.First {
-		p = m.cut(p, desc.First)
+		p = m.cut(now, p, desc.First)
 	}
 	if p.span.Last > desc.Last {
-		m.cut(p, desc.Last+1)
+		m.cut(now, p, desc.Last+1)
+	}
+	if before, ok := p.table.partitions.Get(p.span.First - 1); ok && p.span.First > desc.First && before.route.Desc.Generation == desc.Generation {
+		p = m.join(now, before, p)
 	}
 	p.granting = 0
 	m.out.put(partitionKey(p.id()), desc)
@@ -97,14 +107,26 @@ func (m *partitionMap) renew(p *partition, desc *wire.Descriptor) *partition {
 }
 
 // cut ends p just below a hash, and returns a placeholder for the rest of its span.
-func (m *partitionMap) cut(p *partition, hash uint64) *partition {
+func (m *partitionMap) cut(now time.Duration, p *partition, hash uint64) *partition {
 	rest := &partition{table: p.table, span: keyspace.Range{First: hash, Last: p.span.Last}, route: p.route, settings: p.settings}
 	p.span.Last, p.figures = hash-1, figures{}
+	p.history, rest.history = split.NewHistory(now), split.NewHistory(now)
 	p.table.partitions.Set(rest.span, rest)
 	m.out.put(partitionKey(rest.id()), rest.route.Desc)
 	m.tellPlacement(p)
 	m.tellPlacement(rest)
 	return rest
+}
+
+// join widens a partition over the next, and returns it.
+func (m *partitionMap) join(now time.Duration, p, next *partition) *partition {
+	m.placement.Remove(next.id())
+	m.out.delete(partitionKey(next.id()))
+	p.span.Last, p.settings = next.span.Last, max(p.settings, next.settings)
+	p.bytes, p.items = p.bytes+next.bytes, p.items+next.items
+	p.history.Join(now, m.window, next.history)
+	p.table.partitions.Set(p.span, p)
+	return p
 }
 
 // forgetLeader forgets who leads the partition.
@@ -114,7 +136,8 @@ func (m *partitionMap) forgetLeader(p *partition) {
 }
 
 func (m *partitionMap) tellPlacement(p *partition) {
-	known := placement.Partition{Leader: p.leader(), Healthy: p.healthy, Bytes: p.bytes, Load: float64(p.load), Changing: p.isPlaceholder()}
+	known := placement.Partition{Leader: p.leader(), Healthy: p.healthy, Bytes: p.bytes, Load: float64(p.load)}
+	known.Changing = p.isPlaceholder() || p.route.Desc.Merge != nil
 	for _, m := range p.route.Desc.Members {
 		switch {
 		case m.Role == wire.Member_VOTER || m.Role == wire.Member_OUTGOING:

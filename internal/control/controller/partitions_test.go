@@ -36,8 +36,8 @@ func amended(p *partition, change func(*wire.Descriptor)) *wire.PartitionStatus 
 func TestAParentIsAPlaceholderOnBothSidesOfAPiece(t *testing.T) {
 	table, m, _ := placedTable(t)
 	parent := &wire.PartitionStatus{Route: table.at(0).route}
-	seen := m.observe(table, amended(table.at(0), func(d *wire.Descriptor) { d.First, d.Last = 10, 19 }), true)
-	m.observe(table, parent, true) // late, and no news
+	seen := m.observe(0, table, amended(table.at(0), func(d *wire.Descriptor) { d.First, d.Last = 10, 19 }), true)
+	m.observe(0, table, parent, true) // late, and no news
 
 	var placeholders []bool
 	for p := range table.all() {
@@ -56,8 +56,8 @@ func TestALateAnswerDoesNotUndoAReport(t *testing.T) {
 	answer := amended(table.at(0), func(*wire.Descriptor) {})
 	report := answer.CloneVT()
 	report.Bytes = 100
-	m.observe(table, report, true)
-	if m.observe(table, answer, false); table.at(0).bytes != 100 {
+	m.observe(0, table, report, true)
+	if m.observe(0, table, answer, false); table.at(0).bytes != 100 {
 		t.Errorf("it has %d bytes", table.at(0).bytes)
 	}
 }

@@ -12,12 +12,15 @@ import (
 func (s *Controller) Report(now time.Duration, report *wire.NodeReport) (wantFull bool) {
 	n := s.nodes.heard(now, report)
 	for _, status := range report.Led {
-		s.observe(status, true)
+		s.observe(now, status, true)
 	}
 	n.waiting = ""
 	for _, status := range report.Leaderless {
-		s.observe(status, true)
+		s.observe(now, status, true)
 		s.helpLeaderless(now, n, status)
+	}
+	if s.nodes.warm(now) {
+		s.collectTombstones(now, report)
 	}
 	if report.Full {
 		s.reconcile(now, report)
@@ -31,22 +34,25 @@ func (s *Controller) Answer(now time.Duration, c Command, result *wire.AdminResu
 		s.nodes.missed(now, c.Address)
 	}
 	for _, status := range result.GetPartitions() {
-		s.observe(status, false)
+		s.observe(now, status, false)
 	}
 	c.then(now, result)
 }
 
-func (s *Controller) observe(status *wire.PartitionStatus, reported bool) {
+func (s *Controller) observe(now time.Duration, status *wire.PartitionStatus, reported bool) {
 	t := s.tables.byID[status.GetRoute().GetDesc().GetTable()]
 	if t == nil {
 		return
 	}
-	seen := s.partitions.observe(t, status, reported)
+	seen := s.partitions.observe(now, t, status, reported)
 	if seen.current && t.Table.Status != wire.Table_ACTIVE {
 		s.lifecycle.wake(t)
 	}
 	if seen.membersChanged {
 		s.directories.invalidate(t)
+	}
+	if seen.split {
+		s.merger.consider(t)
 	}
 	if seen.wantsCredit {
 		s.credit.want(t)
@@ -71,6 +77,24 @@ func (s *Controller) reconcile(now time.Duration, report *wire.NodeReport) {
 	}
 }
 
+// collectTombstones shows a node the partitions that have replaced those which it keeps tombstones of.
+// Each must be healthy: a member that is away will want the tombstones, to hear of the merge without control.
+func (s *Controller) collectTombstones(now time.Duration, report *wire.NodeReport) {
+	told := map[*partition]bool{}
+	for _, dead := range report.Tombstones {
+		if t := s.tables.byID[dead.Table]; t != nil {
+			if p, _ := t.partitions.Get(dead.First); p.healthy && p.route.Desc.Replaces(dead) && !told[p] {
+				told[p] = true
+				s.nodes.tell(now, report.Node.Address, collect(p.route.Desc))
+			}
+		}
+	}
+}
+
+func collect(newest *wire.Descriptor) *wire.AdminOp {
+	return &wire.AdminOp{Table: newest.Table, Hash: newest.First, Kind: &wire.AdminOp_Collect{Collect: newest}}
+}
+
 // helpLeaderless sees to a replica that has known no leader for some time.
 func (s *Controller) helpLeaderless(now time.Duration, n *node, status *wire.PartitionStatus) {
 	id, desc := n.identity(), status.GetRoute().GetDesc()
@@ -85,8 +109,8 @@ func (s *Controller) helpLeaderless(now time.Duration, n *node, status *wire.Par
 	newest := p.route.Desc
 	removed := newest.Generation > desc.Generation && newest.MemberOn(id.Store).GetReplica() != desc.MemberOn(id.Store).GetReplica()
 	// A replica takes control's word that nothing newer is known, so the other nodes must have had their say.
-	if newest.Id == desc.Id && (removed || status.NeedsControl && s.nodes.warm(now)) {
-		s.nodes.tell(now, id.Address, &wire.AdminOp{Table: desc.Table, Hash: desc.First, Kind: &wire.AdminOp_Collect{Collect: newest}})
+	if same := newest.Id == desc.Id; same && removed || (same && status.NeedsControl || newest.Replaces(desc)) && s.nodes.warm(now) {
+		s.nodes.tell(now, id.Address, collect(newest))
 		return
 	}
 	if !status.Leading && p.leader() == id.Address && status.Route.Term >= p.route.Term && newest.Generation == desc.Generation {

@@ -76,6 +76,7 @@ func (s *Controller) UpdateTable(update *wire.TableUpdate) (*wire.Table, error) 
 		return nil, status.Errorf(codes.FailedPrecondition, "Attempt to change a resource which is still in use: Table %s is %s", meta.Name, meta.Status)
 	}
 	s.lifecycle.revise(t, meta)
+	s.merger.consider(t)
 	return t.describe(), nil
 }
 

@@ -47,7 +47,7 @@ type group struct {
 
 func newWorld(t testing.TB, nodes int) *world {
 	w := &world{t: t, catalog: map[string][]byte{}, cfg: Config{
-		Policy:   Policy{Ceiling: 500, DefaultBudget: 2000, SplitBytes: 1 << 30, Grace: 20 * time.Second},
+		Policy:   Policy{Ceiling: 500, DefaultBudget: 2000, SplitBytes: 1 << 30, Grace: 20 * time.Second, MergeAfter: time.Minute},
 		FirstKey: &wire.AccessKey{Id: "first", Secret: "s", Tables: []string{"*"}, Admin: true},
 		Rand:     rand.New(rand.NewPCG(1, 2)), Log: slog.New(slog.DiscardHandler),
 	}}

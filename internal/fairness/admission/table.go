@@ -172,6 +172,23 @@ func (t *Table) Reshape(now time.Duration, pieces ...*wire.Descriptor) {
 	}
 }
 
+// Merge widens a partition that is led here. It mints for its new hashes only from now on: until
+// they froze, their own leader did. Debt is as for Lead, of the partition that it has taken in.
+func (t *Table) Merge(now time.Duration, joined *wire.Descriptor, debt uint32) {
+	p := t.find(joined.Id)
+	if p == nil {
+		return
+	}
+	t.wake(now)
+	t.mint(now)
+	t.led = slices.DeleteFunc(t.led, func(q *partition) bool { return joined.Range().Contains(q.desc.First) })
+	p.desc, p.mintedTo, p.status.SplitReason = joined, max(p.mintedTo, now), ""
+	t.add(p)
+	t.live.accounts[heat.Write].Owe(float64(debt))
+	t.restate()
+	t.retry(now)
+}
+
 // wake makes sure that the table is live, and its tokens minted up to now.
 func (t *Table) wake(now time.Duration) {
 	if t.live == nil {

@@ -59,7 +59,7 @@ type Key struct {
 	Demand, Served float32
 }
 
-// A Split is one step, which made two pieces or more.
+// A Split is one step, which left a range in two pieces or more; or a merge, which left it in one.
 type Split struct {
 	Time                float64 // seconds since 1970
 	PartitionID         string  `json:"PartitionId"`

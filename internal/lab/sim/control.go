@@ -13,7 +13,7 @@ import (
 // ceiling is low enough for the busiest keys to cause splits.
 const ceiling = 120
 
-// control makes tables, keeps their directories, and splits and moves their partitions at random.
+// control makes tables, keeps their directories, and splits, merges and moves their partitions at random.
 // Like the real one, it knows only what nodes have reported, and its orders may come late or twice.
 type control struct {
 	w      *world
@@ -55,6 +55,10 @@ func newControl(w *world) *control {
 	w.every(w.around(time.Second), func() bool { c.sendDirectories(); return true })
 	w.every(w.around(pick(w, 300*ms, time.Second, 3*time.Second)), func() bool {
 		c.reshape()
+		return w.now < faultsEnd
+	})
+	w.every(w.around(pick(w, 100*ms, 400*ms, 2*time.Second)), func() bool {
+		c.merge()
 		return w.now < faultsEnd
 	})
 	return c
@@ -136,13 +140,16 @@ func (c *control) takeReport(m *machine) {
 				c.table(status.Route.Desc.Table).routes.learn(status.Route) // as the controller does
 				c.collect(m, status.Route.Desc)
 			}
+			for _, dead := range report.Tombstones {
+				c.collect(m, dead)
+			}
 		})
 	}
 }
 
-// collect shows a replica that has lost its group the newest descriptor: it may have been removed, or need it to recover.
+// collect shows a replica that has lost its group the newest descriptor: it may have been removed or merged away, or need it to recover.
 func (c *control) collect(m *machine, desc *wire.Descriptor) {
-	if route, ok := c.table(desc.Table).routes.Get(desc.First); ok && route.Desc.Id == desc.Id {
+	if route, ok := c.table(desc.Table).routes.Get(desc.First); ok && (route.Desc.Id == desc.Id || route.Desc.Replaces(desc)) {
 		c.order(m.address, &wire.AdminOp{Table: desc.Table, Kind: &wire.AdminOp_Collect{Collect: route.Desc}}, ignore)
 	}
 }
@@ -199,6 +206,34 @@ func (c *control) reshape() {
 		op.Generation = desc.Generation
 		op.Kind, kind = &wire.AdminOp_Move{Move: &wire.MoveReplica{FromStore: member.Store, To: to.self}}, "moves"
 	}
+	c.orderLeader(t, desc, op, kind)
+}
+
+// merge joins a partition to the next, or takes a step toward having them on the same nodes.
+func (c *control) merge() {
+	t, route := c.somePartition()
+	next, _ := t.routes.Get(route.Desc.Last + 1)
+	left, right := route.Desc, next.Desc
+	if right.First <= left.Last {
+		return
+	}
+	only := func(in, notIn *wire.Descriptor) *wire.Member {
+		if i := slices.IndexFunc(in.Members, func(m *wire.Member) bool { return notIn.MemberOn(m.Store) == nil }); i >= 0 {
+			return in.Members[i]
+		}
+		return nil
+	}
+	from, to := only(right, left), only(left, right)
+	if from == nil || to == nil {
+		c.orderLeader(t, left, &wire.AdminOp{Table: t.id, Hash: left.First, Kind: &wire.AdminOp_Merge{Merge: &wire.MergeOrder{}}}, "merges ordered")
+	} else if p := c.w.machine(to.Address).process; p != nil {
+		move := &wire.AdminOp_Move{Move: &wire.MoveReplica{FromStore: from.Store, To: p.self}}
+		c.orderLeader(t, right, &wire.AdminOp{Table: t.id, Hash: right.First, Generation: right.Generation, Kind: move}, "moves")
+	}
+}
+
+func (c *control) orderLeader(t *table, desc *wire.Descriptor, op *wire.AdminOp, kind string) {
+	w := c.w
 	for _, m := range desc.Members { // only the leader obeys
 		c.order(m.Address, op, func(r *wire.AdminResult) {
 			if r.Status == wire.AdminResult_OK {
@@ -219,6 +254,9 @@ func describe(d *wire.Descriptor) string {
 	text := fmt.Sprintf("p%04x[%04x-%04x g%d", d.Id>>48, d.First>>48, d.Last>>48, d.Generation)
 	for _, m := range d.Members {
 		text += fmt.Sprintf(" %d:%s/%04x%.1s", m.Replica, m.Address, m.Store>>48, m.Role)
+	}
+	if m := d.Merge; m != nil {
+		text += fmt.Sprintf(" merging p%04x+p%04x", m.Left>>48, m.Right>>48)
 	}
 	return text + "]"
 }

@@ -90,7 +90,7 @@ func (w *world) unwell() string {
 			if desc.First != next || covered {
 				break
 			}
-			if !status.Healthy || len(desc.Members) != 3 || !w.followed(status.Route) {
+			if !status.Healthy || len(desc.Members) != 3 || desc.Merge != nil || !w.followed(status.Route) {
 				return fmt.Sprintf("%s is not healthy:%s", describe(desc), w.opinions(t, next))
 			}
 			next, covered = desc.Last+1, desc.Last == math.MaxUint64
@@ -190,6 +190,9 @@ func describeMessage(m *wire.PeerMessage) string {
 	if r := m.GetRaft(); r != nil {
 		return text + fmt.Sprintf("%v term %d at %d/%d +%d commit %d reject %v",
 			raftpb.MessageType(r.Type), r.Term, r.LogTerm, r.Index, len(r.Entries), r.Commit, r.Reject)
+	}
+	if index := m.GetCannotLog(); index != 0 {
+		return text + fmt.Sprint("CannotLog ", index)
 	}
 	if t := m.GetRecoveryResponse(); t != nil {
 		return text + fmt.Sprintf("RecoveryResponse term %d last %d/%d leading %v match %d/%d %s",

@@ -42,7 +42,7 @@ func newProcess(m *machine, self *wire.Identity) *process {
 		p.workers = append(p.workers, k)
 		k.shard = shard.Open(p.now(), shard.Config{
 			Self: self, Index: i, Count: count, Engine: m.disk.Engine, Env: k, Hints: &p.hints, LogLimits: m.logLimits,
-			ItemCache: 32 << 10, Minted: p.minted,
+			ItemCache: 32 << 10, Minted: p.minted, TombstoneReview: pick(w, ms, 3*time.Second),
 			Rand: rand.New(rand.NewPCG(w.id(), 0)), Log: slog.New(slog.DiscardHandler),
 		})
 	}
@@ -61,6 +61,7 @@ func (p *process) countStats() {
 		s := k.shard.Stats()
 		p.w.counts["elections"] += int(s.Elections)
 		p.w.counts["splits"] += int(s.Splits)
+		p.w.counts["merges"] += int(s.Merges)
 		p.w.counts["snapshots"] += int(s.Snapshots)
 		p.w.counts["readers shared at leaders"] += int(s.Shared.Readers)
 		p.w.counts["units borrowed"] += int(s.Admission.Borrowed)

@@ -74,7 +74,7 @@ func runSeeds(t *testing.T, first, seeds uint64, extra ...string) {
 	t.Logf("the most of a budget used in 10 s: %.1f%%", 100*peak)
 
 	// A simulation in which nothing happens would pass too.
-	for _, name := range append(extra, "elections", "splits", "moves", "snapshots", "batches lost", "units borrowed", "replays", "attempts done", "attempts unknown", "attempts throttled") {
+	for _, name := range append(extra, "elections", "splits", "merges", "moves", "snapshots", "batches lost", "units borrowed", "replays", "attempts done", "attempts unknown", "attempts throttled") {
 		if seeds >= 20 && totals[name] < int(seeds) {
 			t.Errorf("%d seeds made only %d %s", seeds, totals[name], name)
 		}

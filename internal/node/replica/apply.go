@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"heatsink/internal/node/merge"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
 )
@@ -45,6 +46,12 @@ func (r *Replica) apply(now time.Duration, entries []*raftpb.Entry) {
 // applyCommand checks a command against the state as it is now, which may not be as it was when proposed.
 func (r *Replica) applyCommand(cmd *wire.Command) (took bool) {
 	st := r.state
+	if merge.Frozen(st.Desc) {
+		return false
+	}
+	if cmd.GetMerge() != nil { // even in a deleted table, whose frozen side can learn of that in no other way
+		return r.applyMerge(cmd)
+	}
 	if w := cmd.GetWrite(); w != nil && !st.Desc.Range().Contains(w.Hash) || st.Settings.Deleted {
 		return false
 	}
@@ -57,7 +64,7 @@ func (r *Replica) applyCommand(cmd *wire.Command) (took bool) {
 			st.Settings = kind.Settings
 		}
 	case *wire.Command_Credit:
-		if kind.Credit.Generation != st.Desc.Generation {
+		if kind.Credit.Generation != st.Desc.Generation || st.Desc.Merge != nil {
 			return false
 		}
 		st.Desc = successor(st.Desc)

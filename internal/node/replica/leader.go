@@ -43,6 +43,7 @@ type leaderState struct {
 	urgent uint64
 	// The latest change to the descriptor that was proposed is at or before this index.
 	changing uint64
+	freeze   uint64 // the index of the latest FREEZE proposed, behind which nothing would take effect
 
 	// These bound its lease (lease.go).
 	takeover  budget.Takeover
@@ -258,7 +259,7 @@ func (r *Replica) Established() bool { return r.lead != nil && r.lead.establishe
 
 // Serving reports whether the leader can take reads and proposals now. One that can't, soon will, or will step down.
 func (r *Replica) Serving() bool {
-	return r.Established() && r.lead.transferee == 0
+	return r.Established() && r.lead.transferee == 0 && !r.freezing()
 }
 
 // Stranded reports whether the leader has lost touch with its majority. Another may lead by now.

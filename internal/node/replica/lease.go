@@ -25,6 +25,9 @@ const LeaseTerm = 350 * time.Millisecond
 //   - The pieces of a split are new groups, to which nothing has been promised. Followers may start
 //     them as soon as the split is committed, so that is when the leader's lease ends, until it has too.
 //
+// The left side of a merge mints for the right's hashes from its COMMIT on, and leaves nobody any time. So the
+// right's leader proposes the FREEZE only once no moment to come has been minted, and its lease ends there and then.
+//
 // journal/minting.md has the argument, and the cases that it doesn't cover.
 
 // A leader numbers its rounds from firstRound. The numbers below that mean something else.
@@ -66,8 +69,9 @@ func (r *Replica) LeaseUntil() time.Duration {
 func (r *Replica) Takeover() budget.Takeover { return r.lead.takeover }
 
 // dividing reports whether the leader's split is committed, and waits to be applied: for its own disk, say.
+// So it is from the proposal of a FREEZE on.
 func (r *Replica) dividing() bool {
-	return r.state.Applied < r.lead.split && r.lead.split <= r.commit
+	return r.state.Applied < r.lead.split && r.lead.split <= r.commit || r.freezing()
 }
 
 // unconfirm stops counting on a follower until it has answered a message that has yet to be sent.

@@ -145,7 +145,7 @@ func (r *Replica) saveState(w store.Writer) {
 // Prove tells the replica of a descriptor, and reports whether that shows it to have been removed.
 func (r *Replica) Prove(desc *wire.Descriptor) (removed bool) {
 	removed = desc.GetId() == r.partition && removes(desc, r.id)
-	if removed && !r.mustSplitFirst(desc) {
+	if removed && !r.mustSplitFirst(desc) && r.owner.MayEnd(desc) {
 		r.removal = &wire.Tombstone{NextReplica: r.id + 1, Proof: desc}
 	}
 	return removed
@@ -156,15 +156,11 @@ func removes(desc *wire.Descriptor, replica uint64) bool {
 	return replica < desc.GetNextReplica() && desc.Member(replica) == nil
 }
 
-// Destroy deletes the replica and its data, and leaves the tombstone. It passes the proof on
+// Dissolve deletes the replica, but not its data, and leaves the tombstone. It passes the proof on
 // first: whoever still takes it for the leader asks nobody else, and may have been removed too.
-func (r *Replica) Destroy(tombstone *wire.Tombstone) {
+func (r *Replica) Dissolve(batch store.Writer, tombstone *wire.Tombstone) {
 	for m := range r.Contacts {
 		r.sendResponse(m.Replica, &wire.RecoveryResponse{Desc: tombstone.Proof})
-	}
-	batch := r.host.Batch()
-	if r.state != nil {
-		Discard(batch, r.state)
 	}
 	batch.DeleteSpan(r.log.span(0, math.MaxUint64))
 	batch.Delete(recordKey(r.table, r.partition, kindRecord))
@@ -180,6 +176,13 @@ func Discard(w store.Writer, state *wire.PartitionState) {
 	}
 }
 
+// DiscardBeyond deletes the data of an old range that lies above a new one.
+func DiscardBeyond(w store.Writer, old, kept *wire.Descriptor) {
+	if kept.Last < old.GetLast() {
+		Discard(w, &wire.PartitionState{Desc: &wire.Descriptor{Table: old.Table, First: kept.Last + 1, Last: old.Last}})
+	}
+}
+
 // FindTombstone returns the tombstone that forbids a replica on this store, or nil.
 func FindTombstone(disk store.Reader, name Name) *wire.Tombstone {
 	value, ok := disk.Get(recordKey(name.Table, name.Partition, kindTombstone))
@@ -192,4 +195,22 @@ func FindTombstone(disk store.Reader, name Name) *wire.Tombstone {
 		return nil
 	}
 	return tombstone
+}
+
+// Tombstones returns the proof in each of a table's tombstones.
+func Tombstones(disk store.Reader, table uint64) (proofs []*wire.Descriptor) {
+	disk.Scan(store.Under(store.Replicas.Key(table)), false, func(key, value []byte) bool {
+		if key[len(key)-1] == kindTombstone {
+			tombstone := new(wire.Tombstone)
+			must(tombstone.UnmarshalVT(value))
+			proofs = append(proofs, tombstone.Proof)
+		}
+		return true
+	})
+	return proofs
+}
+
+// DeleteTombstone deletes the one that holds a proof. Something else must do its work from then on.
+func DeleteTombstone(w store.Writer, proof *wire.Descriptor) {
+	w.Delete(recordKey(proof.Table, proof.Id, kindTombstone))
 }

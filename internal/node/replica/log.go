@@ -139,11 +139,20 @@ func (l *raftLog) trim(applied, wanted uint64) {
 	if cut < limits.Cut && cut*perEntry < cutBytes {
 		return
 	}
+	l.cut(to)
+}
+
+// cut drops the entries up to an index, which must have been applied.
+func (l *raftLog) cut(to uint64) {
+	if to <= l.record.Truncated {
+		return
+	}
 	term, err := l.Term(to)
 	must(err)
 	batch := l.r.host.Batch()
 	batch.DeleteSpan(l.span(l.record.Truncated+1, to+1))
-	l.bytes -= min(l.bytes, cut*perEntry)
+	perEntry := l.bytes/(l.last.index-l.record.Truncated) + 1
+	l.bytes -= min(l.bytes, (to-l.record.Truncated)*perEntry)
 	l.record.Truncated, l.record.TruncatedTerm = to, term
 	l.saveRecord(batch)
 }

@@ -64,8 +64,11 @@ func (r *Replica) memberAs(role wire.Member_Role) *wire.Member {
 	return nil
 }
 
-// mayChange allows one change to the descriptor at a time.
-func (r *Replica) mayChange() bool { return r.Serving() && r.state.Applied >= r.lead.changing }
+// mayChange allows one change to the descriptor at a time, and none while a merge is under way.
+func (r *Replica) mayChange() bool { return r.steady() && r.state.Desc.Merge == nil }
+
+// steady reports whether the leader has applied every change to the descriptor that it has proposed.
+func (r *Replica) steady() bool { return r.Serving() && r.state.Applied >= r.lead.changing }
 
 // advanceMembership takes the next step that the group's membership calls for, if any.
 func (r *Replica) advanceMembership(now time.Duration) {

@@ -30,6 +30,10 @@ func (r *Replica) Receive(now time.Duration, from *wire.Identity, m *wire.PeerMe
 		r.receiveRequest(now, m.From, kind.RecoveryRequest)
 	case *wire.PeerMessage_RecoveryResponse:
 		r.receiveResponse(now, m.From, kind.RecoveryResponse)
+	case *wire.PeerMessage_CannotLog: // with the entry cut off, the sender gets a snapshot in its place
+		if r.lead != nil && kind.CannotLog <= r.state.Applied {
+			r.log.cut(kind.CannotLog)
+		}
 	}
 }
 
@@ -120,7 +124,9 @@ func (r *Replica) receiveRaft(now time.Duration, from uint64, m *wire.RaftMessag
 		// Far more may be on its way than the reserve holds. The answer tells the leader, which sends again what it must.
 		in.Entries = nil
 	}
-	r.step(in)
+	if r.admitEntries(in) {
+		r.step(in)
+	}
 }
 
 func (r *Replica) sendRaft(m *raftpb.Message) {

@@ -42,6 +42,7 @@ type Host interface {
 
 // An Owner hears what happens to one replica. It is called only from Flush.
 type Owner interface {
+	Siblings
 	// Applied tells a leader what became of a command that it proposed in this term.
 	// If took is false the command had no effect.
 	Applied(cmd *wire.Command, took bool)

@@ -110,10 +110,9 @@ func (r *Replica) install() {
 	old, in := r.state, r.incoming
 	r.state, r.incoming = in.state, nil
 	in.data.Install(func(w store.Writer) {
-		if last := r.state.Desc.Last; old != nil && last < old.Desc.Last {
-			// The snapshot skips splits. Their pieces will come in snapshots of their own.
-			Discard(w, &wire.PartitionState{Desc: &wire.Descriptor{Table: r.table, First: last + 1, Last: old.Desc.Last}})
-		}
+		// The snapshot may skip splits, whose pieces will come in snapshots of their own, and merges.
+		DiscardBeyond(w, old.GetDesc(), r.state.Desc)
+		r.owner.Displace(w, r.state.Desc)
 		r.log.restart(w, position{r.state.AppliedTerm, r.state.Applied})
 		r.saveState(w)
 	})

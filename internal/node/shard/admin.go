@@ -6,6 +6,7 @@ import (
 
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/fairness/split"
+	"heatsink/internal/node/merge"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -33,10 +34,7 @@ func (s *Shard) Admin(now time.Duration, op *wire.AdminOp, done func(*wire.Admin
 		s.tables.drop(now, op.Table)
 		s.host.afterSync(func() { c.conclude(nil) })
 	case *wire.AdminOp_Collect:
-		if g := s.tables.group(op.Table, kind.Collect.Id); g != nil {
-			g.replica.HearControl(now, kind.Collect)
-			s.runQueue.add(g)
-		}
+		s.collect(kind.Collect)
 		done(&wire.AdminResult{Status: wire.AdminResult_OK})
 	case *wire.AdminOp_Describe:
 		c.conclude(nil)
@@ -56,8 +54,27 @@ func (s *Shard) createReplica(create *wire.CreateReplica) {
 	}
 	s.tables.setDirectory(desc.Table, create.Directory)
 	// If the order is late, the partition may have split already and its pieces be here. A snapshot will come.
-	if !s.tables.open(desc.Table).overlaps(desc) {
+	if s.tables.open(desc.Table).othersIn(desc) == nil {
 		s.create(&wire.PartitionState{Desc: desc, Settings: create.Settings}, nil)
+	}
+}
+
+// collect takes control's descriptor, for its own replica and for any that it has replaced.
+func (s *Shard) collect(newest *wire.Descriptor) {
+	t := s.tables.byID[newest.Table]
+	if t == nil {
+		return
+	}
+	s.collector.collect(newest)
+	for _, g := range t.sorted() {
+		if g.name.Partition == newest.Id {
+			g.replica.HearControl(s.now, newest)
+		} else if proof := merge.EndedBy(g.replica.Descriptor(), newest); proof != nil {
+			g.replica.Prove(proof)
+		} else {
+			continue
+		}
+		s.runQueue.add(g)
 	}
 }
 
@@ -97,6 +114,8 @@ func (c adminCall) onLeader(now time.Duration) {
 		} else if err := g.lead.split(split.At(desc, c.op.Hash), c.logged); err != nil {
 			c.conclude(err)
 		}
+	case *wire.AdminOp_Merge:
+		c.conclude(g.merger.begin(kind.Merge))
 	case *wire.AdminOp_Move:
 		c.conclude(g.replica.Move(now, kind.Move.FromStore, kind.Move.To))
 	case *wire.AdminOp_TransferToStore:

@@ -27,6 +27,8 @@
 //	peerSet        the nodes that groups depend on   peers.go
 //	earlyMessages  those for replicas yet to exist   early.go
 //	reports        what control has yet to hear      report.go
+//	merger         one group's part in a merge       merge.go
+//	collector      tombstones that can go            tombstones.go
 //
 // Begin with serve.go, which is the path of a request.
 package shard

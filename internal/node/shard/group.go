@@ -6,6 +6,7 @@ import (
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/replica"
+	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -16,6 +17,7 @@ type group struct {
 	name    replica.Name
 	replica *replica.Replica
 	lead    *leadership // nil unless it leads
+	merger
 
 	held     *keyspace.Range // under which the table finds it; nil while it is uninitialized
 	watching []string
@@ -28,6 +30,7 @@ type group struct {
 
 func (s *Shard) add(name replica.Name, start func(*group) *replica.Replica) *group {
 	g := &group{s: s, table: s.tables.open(name.Table), name: name}
+	g.merger.g = g
 	g.replica = start(g)
 	g.table.groups[name.Partition] = g
 	s.stats.Replicas++
@@ -44,7 +47,7 @@ func (s *Shard) create(state *wire.PartitionState, parent *replica.Replica) *gro
 		return nil
 	}
 	name := replica.Name{Table: state.Desc.Table, Partition: state.Desc.Id, Replica: me.Replica}
-	if replica.FindTombstone(s.host.Reader(), name) != nil {
+	if replica.FindTombstone(s.host.Reader(), name) != nil || s.collector.proofAgainst(state.Desc) != nil {
 		return nil
 	}
 	var uninitialized *replica.Replica
@@ -65,12 +68,18 @@ func (g *group) flush() {
 	if g.retired {
 		return
 	}
+	if g.replica.State() == nil { // it may just have heard which partition it belongs to
+		if proof := g.s.collector.proofAgainst(g.replica.Descriptor()); proof != nil {
+			g.destroy(proof)
+			return
+		}
+	}
 	if g.lead != nil {
 		g.lead.writes.propose()
 	}
 	more := g.replica.Flush(g.s.now)
 	if tombstone := g.replica.Removal(); tombstone != nil {
-		g.destroy(tombstone)
+		g.destroy(tombstone.Proof)
 		return
 	}
 	if more {
@@ -86,7 +95,7 @@ func (g *group) flush() {
 		g.lead.review()
 		due = earliest(due, g.lead.maintenanceDue)
 	}
-	g.s.runQueue.schedule(g, due)
+	g.s.runQueue.schedule(g, earliest(due, g.merger.review()))
 	g.s.reports.note(g.s.now, g)
 }
 
@@ -160,12 +169,21 @@ func (g *group) resign() {
 }
 
 // destroy deletes a replica that is no longer a member.
-func (g *group) destroy(tombstone *wire.Tombstone) {
+func (g *group) destroy(proof *wire.Descriptor) {
 	g.s.cfg.Log.Debug("replica removed", g.logAttrs()...)
-	g.replica.Destroy(tombstone)
-	if st := g.replica.State(); st != nil && st.Bytes >= reclaimBytes {
-		g.s.host.reclaim = append(g.s.host.reclaim, partition.Spans(st)...)
+	if st := g.replica.State(); st != nil {
+		replica.Discard(g.s.host.Batch(), st)
+		if st.Bytes >= reclaimBytes {
+			g.s.host.reclaim = append(g.s.host.reclaim, partition.Spans(st)...)
+		}
 	}
+	g.dissolve(g.s.host.Batch(), proof)
+}
+
+// dissolve ends the group and deletes its replica, but not its data.
+func (g *group) dissolve(w store.Writer, proof *wire.Descriptor) {
+	g.replica.Dissolve(w, &wire.Tombstone{NextReplica: g.name.Replica + 1, Proof: proof})
+	g.s.collector.watch(g.s.now, g.table)
 	g.retire()
 }
 
@@ -200,6 +218,14 @@ func (g *group) route() *wire.Route {
 		leader = 0
 	}
 	return &wire.Route{Desc: desc, Leader: leader, Term: term}
+}
+
+// applied returns the descriptor of the data that the group has here. It returns nil if there is no data, or no group.
+func (g *group) applied() *wire.Descriptor {
+	if g == nil {
+		return nil
+	}
+	return g.replica.State().GetDesc()
 }
 
 // leads reports whether requests belong here.

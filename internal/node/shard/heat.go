@@ -91,14 +91,25 @@ func (g *group) record(c *call, r *wire.Reply, used uint32) {
 // logSplit notes a split whether or not anybody looks: they are rare, and it is afterwards that one asks why.
 func logSplit(h *host, cmd *wire.SplitCommand) {
 	first, last := cmd.Pieces[0], cmd.Pieces[len(cmd.Pieces)-1]
-	log := splitLog(h, first.Table)
-	log.Records = append(log.Records[max(0, len(log.Records)+1-maxSplitsKept):], &wire.SplitRecord{
-		WallMs: h.localWallClock(), Partition: first.Id, Generation: cmd.Generation,
+	addToSplitLog(h, first.Table, &wire.SplitRecord{
+		Partition: first.Id, Generation: cmd.Generation,
 		First: first.First, Last: last.Last, Pieces: uint32(len(cmd.Pieces)), Reason: cmd.Reason,
 	})
+}
+
+func logMerge(h *host, joined *wire.Descriptor, m *wire.Merge) {
+	addToSplitLog(h, joined.Table, &wire.SplitRecord{
+		Partition: joined.Id, Generation: m.LeftGeneration, First: joined.First, Last: joined.Last, Pieces: 1, Reason: m.Reason,
+	})
+}
+
+func addToSplitLog(h *host, table uint64, record *wire.SplitRecord) {
+	record.WallMs = h.localWallClock()
+	log := splitLog(h, table)
+	log.Records = append(log.Records[max(0, len(log.Records)+1-maxSplitsKept):], record)
 	value, err := log.MarshalVT()
 	must(err)
-	h.Batch().Set(tableKey(first.Table, kindSplits), value)
+	h.Batch().Set(tableKey(table, kindSplits), value)
 }
 
 func splitLog(h *host, table uint64) *wire.SplitLog {

@@ -5,6 +5,7 @@ import (
 
 	"heatsink/internal/fairness/share"
 	"heatsink/internal/fairness/split"
+	"heatsink/internal/node/merge"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
 )
@@ -24,9 +25,10 @@ const (
 // A leadership holds the requests that wait on a group for one term as its leader.
 // Admission bounds all its queues but held.
 type leadership struct {
-	s    *server
-	g    *group
-	term uint64
+	s     *server
+	g     *group
+	term  uint64
+	since time.Duration
 
 	admitting  bool   // the table's admission knows of it
 	generation uint64 // of the descriptor that admission knows
@@ -57,7 +59,7 @@ type pendingRead struct {
 }
 
 func newLeadership(g *group, term uint64) *leadership {
-	l := &leadership{g: g, s: g.s.server, term: term}
+	l := &leadership{g: g, s: g.s.server, term: term, since: g.s.now}
 	l.writes.l, l.sweep.l = l, l
 	return l
 }
@@ -97,6 +99,15 @@ func (l *leadership) split(plan split.Plan, done func(took bool)) error {
 	return nil
 }
 
+// merge proposes a step of a merge, if the group is ready for it.
+func (l *leadership) merge(step *wire.MergeCommand) bool {
+	if !l.g.replica.ProposeMerge(l.s.now, &wire.Command{Kind: &wire.Command_Merge{Merge: step}}) {
+		return false
+	}
+	l.s.runQueue.add(l.g)
+	return true
+}
+
 func (l *leadership) await(id uint64, done func(took bool)) {
 	if done != nil {
 		l.proposed = append(l.proposed, proposal{id: id, done: done})
@@ -131,9 +142,9 @@ func (l *leadership) confirmed(round uint64) {
 		c := l.reads[0].call
 		l.reads[0] = pendingRead{}
 		l.reads = l.reads[1:]
-		if l.g.held.Contains(c.req.Hash) {
+		if l.g.held.Contains(c.req.Hash) && !merge.Frozen(l.g.applied()) {
 			l.s.readSoon(c)
-		} else { // it went to another piece of a split, which may have a leader of its own by now
+		} else { // it has gone to another partition, which may have taken writes by now
 			l.s.route(c)
 		}
 	}
@@ -155,11 +166,23 @@ func (l *leadership) divided(cmd *wire.SplitCommand, children []*group) {
 	}
 }
 
+// merged takes over the right side's hashes in admission.
+func (l *leadership) merged(right *group) {
+	st, debt := l.g.replica.State(), right.replica.State().Debt
+	if right.lead != nil && right.lead.admitting { // this node owes it already
+		debt = 0
+	}
+	l.g.table.admission.Configure(l.s.now, st.Settings)
+	l.g.table.admission.Merge(l.s.now, st.Desc, debt)
+	l.generation, l.splitReason = st.Desc.Generation, ""
+	l.maintainAt(l.s.now + maintenanceDelay)
+}
+
 // review follows each turn of the group, and acts on what has changed.
 func (l *leadership) review() {
 	r, admission := l.g.replica, l.g.table.admission
 	was := l.stranded
-	if l.stranded = r.Stranded(); l.stranded {
+	if l.stranded = r.Stranded() || l.g.ended != nil; l.stranded {
 		l.abandon()
 		l.maintenanceDue = 0
 		return

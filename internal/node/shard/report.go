@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"heatsink/internal/node/merge"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -55,7 +56,7 @@ func (r *reports) note(now time.Duration, g *group) {
 		r.changed = append(r.changed, g)
 	}
 	leader, _ := g.replica.Leader()
-	switch leaderless := leader == 0 || g.lead != nil && g.lead.stranded; {
+	switch leaderless := leader == 0 || g.lead != nil && g.lead.stranded || merge.Frozen(g.applied()); {
 	case leaderless && !g.report.leaderless:
 		if r.leaderless == nil {
 			r.leaderless = map[*group]time.Duration{}
@@ -80,6 +81,7 @@ func (s *Shard) Report(now time.Duration, report *wire.NodeReport) {
 	}
 	report.Led = append(report.Led, s.reports.takeChanges(now)...)
 	report.Leaderless = append(report.Leaderless, s.reports.stuck(now, s.cfg.Rand)...)
+	report.Tombstones = append(report.Tombstones, s.collector.report(now, s.cfg.Rand)...)
 }
 
 // takeChanges returns the leaders' news that control should hear now.

@@ -2,7 +2,9 @@ package shard
 
 import (
 	"log/slog"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"heatsink/internal/fairness/admission"
@@ -45,17 +47,18 @@ type Client interface {
 
 // Config is what a Shard is made from.
 type Config struct {
-	Self         *wire.Identity
-	Index, Count int // it owns the tables for which Of returns Index
-	Engine       store.Engine
-	Env          Env
-	Hints        *heat.Bulletin // shared by the node's shards
-	Rand         *rand.Rand
-	Log          *slog.Logger
-	TrustDisk    bool              // the operator vouches that the disk is not an old copy
-	ItemCache    int               // bytes for the items read and written most lately
-	LogLimits    replica.LogLimits // zero for the default
-	Minted       admission.Ledger  // may be nil
+	Self            *wire.Identity
+	Index, Count    int // it owns the tables for which Of returns Index
+	Engine          store.Engine
+	Env             Env
+	Hints           *heat.Bulletin // shared by the node's shards
+	Rand            *rand.Rand
+	Log             *slog.Logger
+	TrustDisk       bool              // the operator vouches that the disk is not an old copy
+	ItemCache       int               // bytes for the items read and written most lately
+	LogLimits       replica.LogLimits // zero for the default
+	TombstoneReview time.Duration     // likewise
+	Minted          admission.Ledger  // may be nil
 }
 
 // Of returns the shard that owns a table.
@@ -85,8 +88,9 @@ type Stats struct {
 	Leaderless        int
 
 	RequestStats
-	Elections, Splits, Snapshots uint64 // won, led and installed here
-	Admission                    admission.Counters
+	Elections, Snapshots uint64 // won and installed here
+	Splits, Merges       uint64 // led here
+	Admission            admission.Counters
 }
 
 // A clock holds the time of the call in progress. All parts of a shard share one.
@@ -105,6 +109,7 @@ type Shard struct {
 	early      earlyMessages
 	snapshots  snapshotQueue
 	reports    reports
+	collector  collector
 	recordings recordings
 	stats      Stats // but for those that the parts keep
 }
@@ -113,6 +118,7 @@ type Shard struct {
 func Open(now time.Duration, cfg Config) *Shard {
 	s := &Shard{clock: &clock{now}, cfg: cfg}
 	s.host = newHost(&s.cfg)
+	s.collector.host = s.host
 	s.early.peer = s.host.Peer
 	s.server = &server{clock: s.clock, host: s.host, runQueue: &s.runQueue, bulk: bulk{limit: maxBulk}}
 	s.server.gate = admission.New(admission.Config{Address: cfg.Self.Address, Boot: cfg.Self.Boot, Hints: cfg.Hints, Minted: cfg.Minted}, gatekeeper{s.server})
@@ -120,6 +126,9 @@ func Open(now time.Duration, cfg Config) *Shard {
 	s.server.tables, s.server.sharing.s = s.tables, s.server
 	mine := func(table uint64) bool { return Of(table, cfg.Count) == cfg.Index }
 	s.tables.loadDirectories(mine)
+	for _, id := range slices.Sorted(maps.Keys(s.tables.byID)) {
+		s.collector.watch(now, s.tables.byID[id])
+	}
 	for _, stored := range replica.Find(cfg.Engine, mine) {
 		s.add(stored.Name, func(g *group) *replica.Replica { return replica.Load(now, s.host, g, stored, cfg.TrustDisk) })
 	}

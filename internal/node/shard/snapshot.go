@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"heatsink/internal/node/partition"
@@ -93,7 +94,7 @@ func (s *Shard) receiver(h *wire.SnapshotHeader) (*group, error) {
 		return nil, errors.New("no such replica here")
 	case s.host.conditions.DiskFull():
 		return nil, errors.New("the disk is full")
-	case g.table.overlaps(desc):
+	case slices.ContainsFunc(g.table.othersIn(desc), func(other *group) bool { return !other.yieldsTo(desc) }):
 		return nil, errors.New("the range is still held by a replica that has yet to split, or to be removed")
 	default:
 		s.runQueue.add(g)

@@ -16,9 +16,10 @@ import (
 
 // The records that a node keeps of a whole table.
 const (
-	kindDirectory = 'd'
-	kindSplits    = 's'
-	kindDropped   = 'x' // for good, so that no late message brings a deleted table back
+	kindDirectory       = 'd'
+	kindRangeTombstones = 'r'
+	kindSplits          = 's'
+	kindDropped         = 'x' // for good, so that no late message brings a deleted table back
 )
 
 func tableKey(table uint64, kind byte) []byte { return append(store.Tables.Key(table), kind) }
@@ -35,6 +36,8 @@ type table struct {
 	recorder  *heatmap.Recorder // nil unless an operator is looking
 	traffic   traffic
 	shared    SharedStats
+
+	hasTombstones bool // it is in the collector's queue
 }
 
 // A tableSet finds a shard's tables and their groups, and keeps what is stored of a table as a whole.
@@ -86,14 +89,14 @@ func (t *table) sorted() []*group { return slices.SortedFunc(maps.Values(t.group
 
 func compareGroups(a, b *group) int { return cmp.Compare(a.name.Partition, b.name.Partition) }
 
-// overlaps reports whether any of the range is held by another partition than this one.
-func (t *table) overlaps(desc *wire.Descriptor) bool {
+// othersIn returns the groups of other partitions that hold any of the range.
+func (t *table) othersIn(desc *wire.Descriptor) (others []*group) {
 	for _, g := range t.ranges.Overlapping(desc.Range()) {
 		if g.name.Partition != desc.Id {
-			return true
+			others = append(others, g)
 		}
 	}
-	return false
+	return others
 }
 
 func (ts *tableSet) dropped(table uint64) bool {
@@ -143,6 +146,7 @@ func (ts *tableSet) drop(now time.Duration, id uint64) {
 	ts.gate.Drop(now, id)
 	batch.Delete(tableKey(id, kindDirectory))
 	batch.Delete(tableKey(id, kindSplits))
+	batch.Delete(tableKey(id, kindRangeTombstones))
 	for _, span := range store.TableSpans(id) {
 		batch.DeleteSpan(span)
 		ts.host.reclaim = append(ts.host.reclaim, span)

@@ -96,7 +96,7 @@ func TestRights(t *testing.T) {
 		{"ListTables", `{}`, "reader writer admin ruler stranger"},
 		{"CreateTable UpdateTable DeleteTable UpdateTimeToLive", players, "admin ruler"},
 		{"TagResource UntagResource", arn, "admin ruler"},
-		{"Heatsink.DescribePartitions Heatsink.LocateKeys Heatsink.SplitPartition", players, "admin ruler"},
+		{"Heatsink.DescribePartitions Heatsink.LocateKeys Heatsink.SplitPartition Heatsink.MergePartitions", players, "admin ruler"},
 		{"Heatsink.MovePartition", players, "ruler"},
 		{"Heatsink.DrainNode Heatsink.UndrainNode Heatsink.RemoveNode Heatsink.DeclareNodeLost", `{}`, "ruler"},
 		{"Heatsink.CreateAccessKey Heatsink.ListAccessKeys Heatsink.RevokeAccessKey", `{}`, "ruler"},

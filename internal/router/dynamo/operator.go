@@ -23,6 +23,7 @@ func (o operatorCalls) addTo(s *Server) {
 	Handle(s, Operation{heatsink + "DescribePartitions", Admin, false}, o.describePartitions)
 	Handle(s, Operation{heatsink + "LocateKeys", Admin, false}, o.locateKeys)
 	Handle(s, Operation{heatsink + "SplitPartition", Admin, true}, o.splitPartition)
+	Handle(s, Operation{heatsink + "MergePartitions", Admin, true}, o.mergePartitions)
 	Handle(s, Operation{heatsink + "MovePartition", Cluster, true}, o.movePartition)
 	for name, action := range map[string]wire.NodeChange_Action{
 		"DrainNode": wire.NodeChange_DRAIN, "UndrainNode": wire.NodeChange_UNDRAIN,
@@ -124,13 +125,32 @@ func (o operatorCalls) locateKeys(ctx context.Context, scope Scope, in *struct {
 	return Object{"Locations": locations}, nil
 }
 
-func (o operatorCalls) splitPartition(ctx context.Context, scope Scope, in *struct {
+// A boundary names a hash at which one of a table's partitions starts, or is to.
+type boundary struct {
 	request.OnTable
 	AtHash string
-}) (any, error) {
-	hash, err := keyspace.Parse(in.AtHash)
+}
+
+func (b *boundary) hash() (uint64, error) {
+	hash, err := keyspace.Parse(b.AtHash)
 	if err != nil {
-		return nil, item.Invalidf("AtHash: %v", err)
+		return 0, item.Invalidf("AtHash: %v", err)
+	}
+	return hash, nil
+}
+
+func (o operatorCalls) mergePartitions(ctx context.Context, scope Scope, in *boundary) (any, error) {
+	hash, err := in.hash()
+	if err == nil {
+		_, err = o.Control().MergePartitions(ctx, &wire.PartitionBoundary{Table: scope.Table, Hash: hash})
+	}
+	return Object{}, err
+}
+
+func (o operatorCalls) splitPartition(ctx context.Context, scope Scope, in *boundary) (any, error) {
+	hash, err := in.hash()
+	if err != nil {
+		return nil, err
 	}
 	table, err := o.open(ctx, scope.Table)
 	if err != nil {

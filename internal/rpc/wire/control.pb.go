@@ -1624,6 +1624,58 @@ func (x *PartitionMove) GetTo() string {
 	return ""
 }
 
+type PartitionBoundary struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Hash          uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartitionBoundary) Reset() {
+	*x = PartitionBoundary{}
+	mi := &file_control_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartitionBoundary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartitionBoundary) ProtoMessage() {}
+
+func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartitionBoundary.ProtoReflect.Descriptor instead.
+func (*PartitionBoundary) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *PartitionBoundary) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *PartitionBoundary) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
 var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
@@ -1784,7 +1836,10 @@ const file_control_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\tR\x04from\x12\x0e\n" +
-	"\x02to\x18\x04 \x01(\tR\x02to2\xc7\a\n" +
+	"\x02to\x18\x04 \x01(\tR\x02to\"=\n" +
+	"\x11PartitionBoundary\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\x06R\x04hash2\x8e\b\n" +
 	"\aControl\x12=\n" +
 	"\x06Report\x12\x17.heatsink.v1.NodeReport\x1a\x1a.heatsink.v1.NodeReportAck\x125\n" +
 	"\vCreateTable\x12\x12.heatsink.v1.Table\x1a\x12.heatsink.v1.Table\x12;\n" +
@@ -1802,7 +1857,8 @@ const file_control_proto_rawDesc = "" +
 	"\x0fDescribeCluster\x12\x12.heatsink.v1.Empty\x1a\x1a.heatsink.v1.ClusterStatus\x12>\n" +
 	"\n" +
 	"ChangeNode\x12\x17.heatsink.v1.NodeChange\x1a\x17.heatsink.v1.NodeStatus\x12?\n" +
-	"\rMovePartition\x12\x1a.heatsink.v1.PartitionMove\x1a\x12.heatsink.v1.EmptyB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
+	"\rMovePartition\x12\x1a.heatsink.v1.PartitionMove\x1a\x12.heatsink.v1.Empty\x12E\n" +
+	"\x0fMergePartitions\x12\x1e.heatsink.v1.PartitionBoundary\x1a\x12.heatsink.v1.EmptyB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
 var (
 	file_control_proto_rawDescOnce sync.Once
@@ -1817,7 +1873,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_control_proto_goTypes = []any{
 	(Table_Status)(0),         // 0: heatsink.v1.Table.Status
 	(NodeChange_Action)(0),    // 1: heatsink.v1.NodeChange.Action
@@ -1842,35 +1898,36 @@ var file_control_proto_goTypes = []any{
 	(*NodeStatus)(nil),        // 20: heatsink.v1.NodeStatus
 	(*NodeChange)(nil),        // 21: heatsink.v1.NodeChange
 	(*PartitionMove)(nil),     // 22: heatsink.v1.PartitionMove
-	nil,                       // 23: heatsink.v1.Table.TagsEntry
-	nil,                       // 24: heatsink.v1.TableUpdate.SetTagsEntry
-	(*Route)(nil),             // 25: heatsink.v1.Route
-	(*PartitionStatus)(nil),   // 26: heatsink.v1.PartitionStatus
-	(*Identity)(nil),          // 27: heatsink.v1.Identity
-	(*NodeReport)(nil),        // 28: heatsink.v1.NodeReport
-	(*Empty)(nil),             // 29: heatsink.v1.Empty
-	(*NodeReportAck)(nil),     // 30: heatsink.v1.NodeReportAck
+	(*PartitionBoundary)(nil), // 23: heatsink.v1.PartitionBoundary
+	nil,                       // 24: heatsink.v1.Table.TagsEntry
+	nil,                       // 25: heatsink.v1.TableUpdate.SetTagsEntry
+	(*Route)(nil),             // 26: heatsink.v1.Route
+	(*PartitionStatus)(nil),   // 27: heatsink.v1.PartitionStatus
+	(*Identity)(nil),          // 28: heatsink.v1.Identity
+	(*NodeReport)(nil),        // 29: heatsink.v1.NodeReport
+	(*Empty)(nil),             // 30: heatsink.v1.Empty
+	(*NodeReportAck)(nil),     // 31: heatsink.v1.NodeReportAck
 }
 var file_control_proto_depIdxs = []int32{
 	3,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
 	3,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
 	4,  // 2: heatsink.v1.Table.billing:type_name -> heatsink.v1.Billing
-	23, // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
+	24, // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
 	0,  // 4: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
 	4,  // 5: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
-	24, // 6: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
+	25, // 6: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
 	2,  // 7: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
 	11, // 8: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
 	2,  // 9: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	25, // 10: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
-	26, // 11: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	26, // 10: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	27, // 11: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
 	15, // 12: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
 	18, // 13: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
 	16, // 14: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
 	20, // 15: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	27, // 16: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	28, // 16: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
 	1,  // 17: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	28, // 18: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	29, // 18: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
 	2,  // 19: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
 	6,  // 20: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
 	5,  // 21: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
@@ -1880,28 +1937,30 @@ var file_control_proto_depIdxs = []int32{
 	5,  // 25: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
 	13, // 26: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
 	16, // 27: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	29, // 28: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	30, // 28: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
 	17, // 29: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	29, // 30: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	30, // 30: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
 	21, // 31: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
 	22, // 32: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	30, // 33: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	2,  // 34: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	2,  // 35: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	2,  // 36: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	2,  // 37: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	8,  // 38: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	10, // 39: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	12, // 40: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	14, // 41: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	16, // 42: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	18, // 43: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	29, // 44: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	19, // 45: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	20, // 46: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	29, // 47: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	33, // [33:48] is the sub-list for method output_type
-	18, // [18:33] is the sub-list for method input_type
+	23, // 33: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	31, // 34: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	2,  // 35: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	2,  // 36: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	2,  // 37: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	2,  // 38: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	8,  // 39: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	10, // 40: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	12, // 41: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	14, // 42: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	16, // 43: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	18, // 44: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	30, // 45: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	19, // 46: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	20, // 47: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	30, // 48: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	30, // 49: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	34, // [34:50] is the sub-list for method output_type
+	18, // [18:34] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
 	18, // [18:18] is the sub-list for extension extendee
 	0,  // [0:18] is the sub-list for field type_name
@@ -1921,7 +1980,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

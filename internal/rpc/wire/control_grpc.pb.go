@@ -45,6 +45,7 @@ const (
 	Control_DescribeCluster_FullMethodName    = "/heatsink.v1.Control/DescribeCluster"
 	Control_ChangeNode_FullMethodName         = "/heatsink.v1.Control/ChangeNode"
 	Control_MovePartition_FullMethodName      = "/heatsink.v1.Control/MovePartition"
+	Control_MergePartitions_FullMethodName    = "/heatsink.v1.Control/MergePartitions"
 )
 
 // ControlClient is the client API for Control service.
@@ -72,6 +73,8 @@ type ControlClient interface {
 	ChangeNode(ctx context.Context, in *NodeChange, opts ...grpc.CallOption) (*NodeStatus, error)
 	// MovePartition starts a move and doesn't wait for it. Balancing may undo it a minute later.
 	MovePartition(ctx context.Context, in *PartitionMove, opts ...grpc.CallOption) (*Empty, error)
+	// MergePartitions returns once no partition starts at the hash. It makes progress only while it is being called.
+	MergePartitions(ctx context.Context, in *PartitionBoundary, opts ...grpc.CallOption) (*Empty, error)
 }
 
 type controlClient struct {
@@ -232,6 +235,16 @@ func (c *controlClient) MovePartition(ctx context.Context, in *PartitionMove, op
 	return out, nil
 }
 
+func (c *controlClient) MergePartitions(ctx context.Context, in *PartitionBoundary, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Control_MergePartitions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ControlServer is the server API for Control service.
 // All implementations must embed UnimplementedControlServer
 // for forward compatibility.
@@ -257,6 +270,8 @@ type ControlServer interface {
 	ChangeNode(context.Context, *NodeChange) (*NodeStatus, error)
 	// MovePartition starts a move and doesn't wait for it. Balancing may undo it a minute later.
 	MovePartition(context.Context, *PartitionMove) (*Empty, error)
+	// MergePartitions returns once no partition starts at the hash. It makes progress only while it is being called.
+	MergePartitions(context.Context, *PartitionBoundary) (*Empty, error)
 	mustEmbedUnimplementedControlServer()
 }
 
@@ -311,6 +326,9 @@ func (UnimplementedControlServer) ChangeNode(context.Context, *NodeChange) (*Nod
 }
 func (UnimplementedControlServer) MovePartition(context.Context, *PartitionMove) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method MovePartition not implemented")
+}
+func (UnimplementedControlServer) MergePartitions(context.Context, *PartitionBoundary) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method MergePartitions not implemented")
 }
 func (UnimplementedControlServer) mustEmbedUnimplementedControlServer() {}
 func (UnimplementedControlServer) testEmbeddedByValue()                 {}
@@ -603,6 +621,24 @@ func _Control_MovePartition_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_MergePartitions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PartitionBoundary)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).MergePartitions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_MergePartitions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).MergePartitions(ctx, req.(*PartitionBoundary))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Control_ServiceDesc is the grpc.ServiceDesc for Control service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -669,6 +705,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "MovePartition",
 			Handler:    _Control_MovePartition_Handler,
+		},
+		{
+			MethodName: "MergePartitions",
+			Handler:    _Control_MergePartitions_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -69,7 +69,7 @@ func (x AdminResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AdminResult_Status.Descriptor instead.
 func (AdminResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{15, 0}
+	return file_node_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // An Identity names one run of one store.
@@ -332,6 +332,7 @@ type PeerMessage struct {
 	//	*PeerMessage_RecoveryRequest
 	//	*PeerMessage_RecoveryResponse
 	//	*PeerMessage_Admission
+	//	*PeerMessage_CannotLog
 	Kind          isPeerMessage_Kind `protobuf_oneof:"kind"`
 	ToStore       uint64             `protobuf:"fixed64,9,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"` // a new store at the same address must not take its predecessor's messages
 	unknownFields protoimpl.UnknownFields
@@ -439,6 +440,15 @@ func (x *PeerMessage) GetAdmission() *AdmissionMessage {
 	return nil
 }
 
+func (x *PeerMessage) GetCannotLog() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_CannotLog); ok {
+			return x.CannotLog
+		}
+	}
+	return 0
+}
+
 func (x *PeerMessage) GetToStore() uint64 {
 	if x != nil {
 		return x.ToStore
@@ -466,6 +476,10 @@ type PeerMessage_Admission struct {
 	Admission *AdmissionMessage `protobuf:"bytes,8,opt,name=admission,proto3,oneof"` // for the table; the other addresses are zero
 }
 
+type PeerMessage_CannotLog struct {
+	CannotLog uint64 `protobuf:"varint,50,opt,name=cannot_log,json=cannotLog,proto3,oneof"` // to a leader: the entry at this index commits a merge whose right side the sender lacks
+}
+
 func (*PeerMessage_Raft) isPeerMessage_Kind() {}
 
 func (*PeerMessage_RecoveryRequest) isPeerMessage_Kind() {}
@@ -473,6 +487,8 @@ func (*PeerMessage_RecoveryRequest) isPeerMessage_Kind() {}
 func (*PeerMessage_RecoveryResponse) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Admission) isPeerMessage_Kind() {}
+
+func (*PeerMessage_CannotLog) isPeerMessage_Kind() {}
 
 // A RecoveryRequest asks another replica what it knows of the group.
 type RecoveryRequest struct {
@@ -935,6 +951,7 @@ type AdminOp struct {
 	//	*AdminOp_DropTable
 	//	*AdminOp_Collect
 	//	*AdminOp_DescribeHeat
+	//	*AdminOp_Merge
 	Kind          isAdminOp_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1106,6 +1123,15 @@ func (x *AdminOp) GetDescribeHeat() *HeatQuestion {
 	return nil
 }
 
+func (x *AdminOp) GetMerge() *MergeOrder {
+	if x != nil {
+		if x, ok := x.Kind.(*AdminOp_Merge); ok {
+			return x.Merge
+		}
+	}
+	return nil
+}
+
 type isAdminOp_Kind interface {
 	isAdminOp_Kind()
 }
@@ -1158,6 +1184,10 @@ type AdminOp_DescribeHeat struct {
 	DescribeHeat *HeatQuestion `protobuf:"bytes,30,opt,name=describe_heat,json=describeHeat,proto3,oneof"` // any host
 }
 
+type AdminOp_Merge struct {
+	Merge *MergeOrder `protobuf:"bytes,50,opt,name=merge,proto3,oneof"` // leader: take in the next partition; answered once begun
+}
+
 func (*AdminOp_Create) isAdminOp_Kind() {}
 
 func (*AdminOp_Configure) isAdminOp_Kind() {}
@@ -1181,6 +1211,8 @@ func (*AdminOp_DropTable) isAdminOp_Kind() {}
 func (*AdminOp_Collect) isAdminOp_Kind() {}
 
 func (*AdminOp_DescribeHeat) isAdminOp_Kind() {}
+
+func (*AdminOp_Merge) isAdminOp_Kind() {}
 
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1278,6 +1310,58 @@ func (x *CreateReplica) GetDirectory() *Directory {
 	return nil
 }
 
+type MergeOrder struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	RightGeneration uint64                 `protobuf:"varint,1,opt,name=right_generation,json=rightGeneration,proto3" json:"right_generation,omitempty"` // if not zero, the next partition must be at this generation
+	Reason          string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *MergeOrder) Reset() {
+	*x = MergeOrder{}
+	mi := &file_node_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeOrder) ProtoMessage() {}
+
+func (x *MergeOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeOrder.ProtoReflect.Descriptor instead.
+func (*MergeOrder) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *MergeOrder) GetRightGeneration() uint64 {
+	if x != nil {
+		return x.RightGeneration
+	}
+	return 0
+}
+
+func (x *MergeOrder) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type MoveReplica struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FromStore     uint64                 `protobuf:"fixed64,1,opt,name=from_store,json=fromStore,proto3" json:"from_store,omitempty"` // may be the leader's own
@@ -1288,7 +1372,7 @@ type MoveReplica struct {
 
 func (x *MoveReplica) Reset() {
 	*x = MoveReplica{}
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1384,7 @@ func (x *MoveReplica) String() string {
 func (*MoveReplica) ProtoMessage() {}
 
 func (x *MoveReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1397,7 @@ func (x *MoveReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplica.ProtoReflect.Descriptor instead.
 func (*MoveReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{14}
+	return file_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MoveReplica) GetFromStore() uint64 {
@@ -1342,7 +1426,7 @@ type AdminResult struct {
 
 func (x *AdminResult) Reset() {
 	*x = AdminResult{}
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1438,7 @@ func (x *AdminResult) String() string {
 func (*AdminResult) ProtoMessage() {}
 
 func (x *AdminResult) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1451,7 @@ func (x *AdminResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResult.ProtoReflect.Descriptor instead.
 func (*AdminResult) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{15}
+	return file_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AdminResult) GetStatus() AdminResult_Status {
@@ -1418,7 +1502,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1514,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1527,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{16}
+	return file_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -1533,6 +1617,7 @@ type NodeReport struct {
 	Led           []*PartitionStatus     `protobuf:"bytes,4,rep,name=led,proto3" json:"led,omitempty"`
 	Leaderless    []*PartitionStatus     `protobuf:"bytes,5,rep,name=leaderless,proto3" json:"leaderless,omitempty"`                                                                                // for some seconds: waiting, or removed without knowing
 	Directories   map[uint64]uint64      `protobuf:"bytes,6,rep,name=directories,proto3" json:"directories,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // in a full report: every table held, and its directory's version
+	Tombstones    []*Descriptor          `protobuf:"bytes,50,rep,name=tombstones,proto3" json:"tombstones,omitempty"`                                                                               // some of those that it keeps, in case their partitions have been merged away
 	Stopping      bool                   `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	DiskFull      bool                   `protobuf:"varint,8,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	WallMs        int64                  `protobuf:"varint,15,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`             // by the machine's own clock, uncorrected
@@ -1543,7 +1628,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1640,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1653,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{17}
+	return file_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeReport) GetNode() *Identity {
@@ -1613,6 +1698,13 @@ func (x *NodeReport) GetDirectories() map[uint64]uint64 {
 	return nil
 }
 
+func (x *NodeReport) GetTombstones() []*Descriptor {
+	if x != nil {
+		return x.Tombstones
+	}
+	return nil
+}
+
 func (x *NodeReport) GetStopping() bool {
 	if x != nil {
 		return x.Stopping
@@ -1653,7 +1745,7 @@ type NodeReportAck struct {
 
 func (x *NodeReportAck) Reset() {
 	*x = NodeReportAck{}
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1757,7 @@ func (x *NodeReportAck) String() string {
 func (*NodeReportAck) ProtoMessage() {}
 
 func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1770,7 @@ func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReportAck.ProtoReflect.Descriptor instead.
 func (*NodeReportAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{18}
+	return file_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeReportAck) GetWantFull() bool {
@@ -1734,7 +1826,7 @@ const file_node_proto_rawDesc = "" +
 	"\adialled\x18\x03 \x01(\x03R\adialled\x12%\n" +
 	"\x04ping\x18\x04 \x01(\v2\x11.heatsink.v1.PingR\x04ping\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.heatsink.v1.PeerMessageR\bmessages\x12\x15\n" +
-	"\x06gap_ns\x18\x05 \x01(\x03R\x05gapNs\"\x90\x03\n" +
+	"\x06gap_ns\x18\x05 \x01(\x03R\x05gapNs\"\xb1\x03\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x12\n" +
@@ -1743,7 +1835,9 @@ const file_node_proto_rawDesc = "" +
 	"\x04raft\x18\x05 \x01(\v2\x18.heatsink.v1.RaftMessageH\x00R\x04raft\x12I\n" +
 	"\x10recovery_request\x18\x06 \x01(\v2\x1c.heatsink.v1.RecoveryRequestH\x00R\x0frecoveryRequest\x12L\n" +
 	"\x11recovery_response\x18\a \x01(\v2\x1d.heatsink.v1.RecoveryResponseH\x00R\x10recoveryResponse\x12=\n" +
-	"\tadmission\x18\b \x01(\v2\x1d.heatsink.v1.AdmissionMessageH\x00R\tadmission\x12\x19\n" +
+	"\tadmission\x18\b \x01(\v2\x1d.heatsink.v1.AdmissionMessageH\x00R\tadmission\x12\x1f\n" +
+	"\n" +
+	"cannot_log\x182 \x01(\x04H\x00R\tcannotLog\x12\x19\n" +
 	"\bto_store\x18\t \x01(\x06R\atoStoreB\x06\n" +
 	"\x04kind\"z\n" +
 	"\x0fRecoveryRequest\x12\x14\n" +
@@ -1779,7 +1873,7 @@ const file_node_proto_rawDesc = "" +
 	"\fAdminRequest\x12&\n" +
 	"\x03ops\x18\x01 \x03(\v2\x14.heatsink.v1.AdminOpR\x03ops\"C\n" +
 	"\rAdminResponse\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.heatsink.v1.AdminResultR\aresults\"\xd8\x05\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.heatsink.v1.AdminResultR\aresults\"\x89\x06\n" +
 	"\aAdminOp\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1e\n" +
@@ -1799,13 +1893,18 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"drop_table\x18\r \x01(\v2\x12.heatsink.v1.EmptyH\x00R\tdropTable\x123\n" +
 	"\acollect\x18\x0e \x01(\v2\x17.heatsink.v1.DescriptorH\x00R\acollect\x12@\n" +
-	"\rdescribe_heat\x18\x1e \x01(\v2\x19.heatsink.v1.HeatQuestionH\x00R\fdescribeHeatB\x06\n" +
+	"\rdescribe_heat\x18\x1e \x01(\v2\x19.heatsink.v1.HeatQuestionH\x00R\fdescribeHeat\x12/\n" +
+	"\x05merge\x182 \x01(\v2\x17.heatsink.v1.MergeOrderH\x00R\x05mergeB\x06\n" +
 	"\x04kind\"\a\n" +
 	"\x05Empty\"\xa5\x01\n" +
 	"\rCreateReplica\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x124\n" +
-	"\tdirectory\x18\x03 \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\"S\n" +
+	"\tdirectory\x18\x03 \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\"O\n" +
+	"\n" +
+	"MergeOrder\x12)\n" +
+	"\x10right_generation\x18\x01 \x01(\x04R\x0frightGeneration\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"S\n" +
 	"\vMoveReplica\x12\x1d\n" +
 	"\n" +
 	"from_store\x18\x01 \x01(\x06R\tfromStore\x12%\n" +
@@ -1835,7 +1934,7 @@ const file_node_proto_rawDesc = "" +
 	"\fwants_credit\x18\t \x01(\bR\vwantsCredit\x12!\n" +
 	"\fsplit_reason\x18\n" +
 	" \x01(\tR\vsplitReason\x12#\n" +
-	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\"\xcc\x03\n" +
+	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\"\x85\x04\n" +
 	"\n" +
 	"NodeReport\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +
@@ -1845,7 +1944,10 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"leaderless\x18\x05 \x03(\v2\x1c.heatsink.v1.PartitionStatusR\n" +
 	"leaderless\x12J\n" +
-	"\vdirectories\x18\x06 \x03(\v2(.heatsink.v1.NodeReport.DirectoriesEntryR\vdirectories\x12\x1a\n" +
+	"\vdirectories\x18\x06 \x03(\v2(.heatsink.v1.NodeReport.DirectoriesEntryR\vdirectories\x127\n" +
+	"\n" +
+	"tombstones\x182 \x03(\v2\x17.heatsink.v1.DescriptorR\n" +
+	"tombstones\x12\x1a\n" +
 	"\bstopping\x18\a \x01(\bR\bstopping\x12\x1b\n" +
 	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12\x17\n" +
 	"\awall_ms\x18\x0f \x01(\x03R\x06wallMs\x12\x1f\n" +
@@ -1877,7 +1979,7 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
 	(*Identity)(nil),         // 1: heatsink.v1.Identity
@@ -1894,69 +1996,72 @@ var file_node_proto_goTypes = []any{
 	(*AdminOp)(nil),          // 12: heatsink.v1.AdminOp
 	(*Empty)(nil),            // 13: heatsink.v1.Empty
 	(*CreateReplica)(nil),    // 14: heatsink.v1.CreateReplica
-	(*MoveReplica)(nil),      // 15: heatsink.v1.MoveReplica
-	(*AdminResult)(nil),      // 16: heatsink.v1.AdminResult
-	(*PartitionStatus)(nil),  // 17: heatsink.v1.PartitionStatus
-	(*NodeReport)(nil),       // 18: heatsink.v1.NodeReport
-	(*NodeReportAck)(nil),    // 19: heatsink.v1.NodeReportAck
-	nil,                      // 20: heatsink.v1.NodeReport.DirectoriesEntry
-	(*RaftMessage)(nil),      // 21: heatsink.v1.RaftMessage
-	(*AdmissionMessage)(nil), // 22: heatsink.v1.AdmissionMessage
-	(*LogPosition)(nil),      // 23: heatsink.v1.LogPosition
-	(*Descriptor)(nil),       // 24: heatsink.v1.Descriptor
-	(*PartitionState)(nil),   // 25: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 26: heatsink.v1.Directory
-	(*Settings)(nil),         // 27: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 28: heatsink.v1.HeatQuestion
-	(*HeatReport)(nil),       // 29: heatsink.v1.HeatReport
-	(*Route)(nil),            // 30: heatsink.v1.Route
+	(*MergeOrder)(nil),       // 15: heatsink.v1.MergeOrder
+	(*MoveReplica)(nil),      // 16: heatsink.v1.MoveReplica
+	(*AdminResult)(nil),      // 17: heatsink.v1.AdminResult
+	(*PartitionStatus)(nil),  // 18: heatsink.v1.PartitionStatus
+	(*NodeReport)(nil),       // 19: heatsink.v1.NodeReport
+	(*NodeReportAck)(nil),    // 20: heatsink.v1.NodeReportAck
+	nil,                      // 21: heatsink.v1.NodeReport.DirectoriesEntry
+	(*RaftMessage)(nil),      // 22: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 23: heatsink.v1.AdmissionMessage
+	(*LogPosition)(nil),      // 24: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 25: heatsink.v1.Descriptor
+	(*PartitionState)(nil),   // 26: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 27: heatsink.v1.Directory
+	(*Settings)(nil),         // 28: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 29: heatsink.v1.HeatQuestion
+	(*HeatReport)(nil),       // 30: heatsink.v1.HeatReport
+	(*Route)(nil),            // 31: heatsink.v1.Route
 }
 var file_node_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
 	2,  // 1: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
 	4,  // 2: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	21, // 3: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	22, // 3: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
 	5,  // 4: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
 	6,  // 5: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
-	22, // 6: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	23, // 7: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	24, // 8: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	23, // 6: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	24, // 7: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	25, // 8: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
 	1,  // 9: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	25, // 10: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	26, // 11: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	26, // 10: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	27, // 11: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
 	7,  // 12: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
 	12, // 13: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	16, // 14: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	17, // 14: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
 	14, // 15: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	27, // 16: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	28, // 16: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
 	13, // 17: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	15, // 18: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	16, // 18: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
 	13, // 19: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
 	13, // 20: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	26, // 21: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	27, // 21: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
 	13, // 22: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	24, // 23: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	28, // 24: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	24, // 25: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	27, // 26: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	26, // 27: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 28: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 29: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	17, // 30: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	29, // 31: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	30, // 32: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	1,  // 33: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	17, // 34: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	17, // 35: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	20, // 36: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	12, // 37: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	10, // 38: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	11, // 39: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	39, // [39:40] is the sub-list for method output_type
-	38, // [38:39] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	25, // 23: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	29, // 24: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	15, // 25: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	25, // 26: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	28, // 27: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	27, // 28: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 29: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 30: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	18, // 31: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	30, // 32: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	31, // 33: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	1,  // 34: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	18, // 35: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	18, // 36: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	21, // 37: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	25, // 38: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	12, // 39: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	10, // 40: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	11, // 41: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	41, // [41:42] is the sub-list for method output_type
+	40, // [40:41] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -1974,6 +2079,7 @@ func file_node_proto_init() {
 		(*PeerMessage_RecoveryRequest)(nil),
 		(*PeerMessage_RecoveryResponse)(nil),
 		(*PeerMessage_Admission)(nil),
+		(*PeerMessage_CannotLog)(nil),
 	}
 	file_node_proto_msgTypes[11].OneofWrappers = []any{
 		(*AdminOp_Create)(nil),
@@ -1988,6 +2094,7 @@ func file_node_proto_init() {
 		(*AdminOp_DropTable)(nil),
 		(*AdminOp_Collect)(nil),
 		(*AdminOp_DescribeHeat)(nil),
+		(*AdminOp_Merge)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1995,7 +2102,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -404,6 +404,51 @@ func (x *Tombstone) GetProof() *Descriptor {
 	return nil
 }
 
+// RangeTombstones take the place of a table's tombstones on one store, for partitions that were merged away.
+type RangeTombstones struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ranges        []*Descriptor          `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"` // no partition that one of these replaces may have a replica here
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeTombstones) Reset() {
+	*x = RangeTombstones{}
+	mi := &file_replica_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeTombstones) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeTombstones) ProtoMessage() {}
+
+func (x *RangeTombstones) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeTombstones.ProtoReflect.Descriptor instead.
+func (*RangeTombstones) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RangeTombstones) GetRanges() []*Descriptor {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
 var File_replica_proto protoreflect.FileDescriptor
 
 const file_replica_proto_rawDesc = "" +
@@ -439,7 +484,9 @@ const file_replica_proto_rawDesc = "" +
 	"\x05heard\x18\a \x01(\v2\x17.heatsink.v1.DescriptorR\x05heard\"]\n" +
 	"\tTombstone\x12!\n" +
 	"\fnext_replica\x18\x01 \x01(\x04R\vnextReplica\x12-\n" +
-	"\x05proof\x18\x02 \x01(\v2\x17.heatsink.v1.DescriptorR\x05proof**\n" +
+	"\x05proof\x18\x02 \x01(\v2\x17.heatsink.v1.DescriptorR\x05proof\"B\n" +
+	"\x0fRangeTombstones\x12/\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x17.heatsink.v1.DescriptorR\x06ranges**\n" +
 	"\bFullness\x12\t\n" +
 	"\x05ROOMY\x10\x00\x12\b\n" +
 	"\x04FULL\x10\x01\x12\t\n" +
@@ -458,25 +505,27 @@ func file_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_replica_proto_goTypes = []any{
-	(Fullness)(0),         // 0: heatsink.v1.Fullness
-	(*RaftMessage)(nil),   // 1: heatsink.v1.RaftMessage
-	(*LogEntry)(nil),      // 2: heatsink.v1.LogEntry
-	(*ReplicaRecord)(nil), // 3: heatsink.v1.ReplicaRecord
-	(*Tombstone)(nil),     // 4: heatsink.v1.Tombstone
-	(*Descriptor)(nil),    // 5: heatsink.v1.Descriptor
+	(Fullness)(0),           // 0: heatsink.v1.Fullness
+	(*RaftMessage)(nil),     // 1: heatsink.v1.RaftMessage
+	(*LogEntry)(nil),        // 2: heatsink.v1.LogEntry
+	(*ReplicaRecord)(nil),   // 3: heatsink.v1.ReplicaRecord
+	(*Tombstone)(nil),       // 4: heatsink.v1.Tombstone
+	(*RangeTombstones)(nil), // 5: heatsink.v1.RangeTombstones
+	(*Descriptor)(nil),      // 6: heatsink.v1.Descriptor
 }
 var file_replica_proto_depIdxs = []int32{
 	2, // 0: heatsink.v1.RaftMessage.entries:type_name -> heatsink.v1.LogEntry
 	0, // 1: heatsink.v1.RaftMessage.fullness:type_name -> heatsink.v1.Fullness
-	5, // 2: heatsink.v1.ReplicaRecord.heard:type_name -> heatsink.v1.Descriptor
-	5, // 3: heatsink.v1.Tombstone.proof:type_name -> heatsink.v1.Descriptor
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 2: heatsink.v1.ReplicaRecord.heard:type_name -> heatsink.v1.Descriptor
+	6, // 3: heatsink.v1.Tombstone.proof:type_name -> heatsink.v1.Descriptor
+	6, // 4: heatsink.v1.RangeTombstones.ranges:type_name -> heatsink.v1.Descriptor
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -491,7 +540,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,11 +10,21 @@ package wire
 
 //go:generate ./generate.sh
 
-import "heatsink/internal/data/keyspace"
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"heatsink/internal/data/keyspace"
+)
 
 // Range returns the hashes that the partition holds.
 func (d *Descriptor) Range() keyspace.Range {
 	return keyspace.Range{First: d.First, Last: d.Last}
+}
+
+// Replaces reports whether d shows that another partition has been merged away.
+// A partition holds its first hash for as long as it exists.
+func (d *Descriptor) Replaces(old *Descriptor) bool {
+	return d.Id != old.Id && d.Generation > old.Generation && d.Range().Contains(old.First)
 }
 
 // Member returns the member with this replica ID, or nil.
@@ -46,4 +56,22 @@ func (r *Route) Supersedes(old *Route) bool {
 		return r.Desc.Generation > old.Desc.Generation
 	}
 	return r.Term > old.Term || r.Term == old.Term && r.Leader != 0 && old.Leader == 0
+}
+
+// MergeIn returns the step of a merge that a coded Command holds, or nil. It decodes no other kind.
+func MergeIn(command []byte) *MergeCommand {
+	const mergeField = 50
+	for rest := command; len(rest) > 0; {
+		field, _, n := protowire.ConsumeField(rest)
+		if n < 0 {
+			break
+		}
+		if field == mergeField {
+			var cmd Command
+			_ = cmd.UnmarshalVT(command) // whoever applies it will complain
+			return cmd.GetMerge()
+		}
+		rest = rest[n:]
+	}
+	return nil
 }

@@ -30,7 +30,7 @@ export function heatMap() {
     show(heat, seconds) {
       const most = scale(seconds);
       const gradient = el("i.ramp", { style: `background: linear-gradient(to right, ${[0, 0.04, 0.16, 0.36, 0.64, 1].map(s => `${shade(s)} ${100 * s}%`)})` });
-      update(key, el("div.legend", null, el("span", null, "0", gradient, `${count(most)} units a second`), legend(["cool", "some refused"]), "[ split"));
+      update(key, el("div.legend", null, el("span", null, "0", gradient, `${count(most)} units a second`), legend(["cool", "some refused"]), "[ split  ] merge"));
       plot.show(seconds, () => {
         drawCells(plot, seconds, most);
         drawPartitions(plot, heat);
@@ -60,7 +60,7 @@ function drawCells(plot, seconds, most) {
   for (const down of [0, 0.25, 0.5, 0.75, 1]) plot.text(prefix(down), plot.left - 8, plot.y(down), "right");
 }
 
-// Each split is a bracket over the range that it cut. Ticks at the edge are the boundaries now.
+// Each split is a bracket over the range that it cut, and a merge is one the other way round. Ticks at the edge are the boundaries now.
 function drawPartitions(plot, heat) {
   const edge = plot.left + plot.width;
   for (const partition of heat.Partitions) {
@@ -70,7 +70,8 @@ function drawPartitions(plot, heat) {
   plot.pen.lineWidth = 2;
   for (const split of heat.Splits) {
     const x = plot.x(split.Time), from = plot.y(place(split.FirstHash)), to = plot.y(place(split.LastHash));
-    if (plot.left <= x && x <= edge) plot.line("text", [[x + 4, from], [x, from], [x, to], [x + 4, to]]);
+    const tip = x + (split.Pieces > 1 ? 4 : -4);
+    if (plot.left <= x && x <= edge) plot.line("text", [[tip, from], [x, from], [x, to], [tip, to]]);
   }
   plot.pen.lineWidth = 1;
 }

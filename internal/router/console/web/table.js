@@ -45,7 +45,7 @@ function view({ root, signal, session }, name) {
     el("div.columns", null,
       el("div.stack", null, map, el("div.pair", null, charts)),
       card("Hottest keys", "units a second", keys)),
-    card("Splits", "the latest first", splits), partitions);
+    card("Splits and merges", "the latest first", splits), partitions);
   root.replaceChildren(head, body);
   update(head, el("h1", null, name));
 
@@ -111,7 +111,7 @@ const splitList = splits => [
   grid(splits.slice(0, rowsShown), "No partition has split.",
     ["When", "plain", split => moment(split.Time)],
     ["Hashes", "mono", range],
-    ["Pieces", "number", split => split.Pieces],
+    ["Change", "plain", split => (split.Pieces > 1 ? `split in ${split.Pieces}` : "merged")],
     ["Why", "prose", split => split.Reason]),
   splits.length > rowsShown && el("p.empty", null, "For earlier ones, run ", el("code", null, "heatsink splits")),
 ];

@@ -1,0 +1,49 @@
+package partition
+
+import (
+	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/wire"
+)
+
+// Join makes the left state that of a merged partition. It is the inverse of Divide, and moves no data either.
+//
+// The left's clock goes on. The right's stopped when it froze, so what it had
+// left to wait for is waited for from now: a merge can only lengthen a wait.
+func Join(w store.Writer, left, right *wire.PartitionState, joined *wire.Descriptor) {
+	right = right.CloneVT()
+	if right.Settings.Version > left.Settings.Version {
+		left.Settings = right.Settings
+	}
+	right.Settings = left.Settings
+	followTTLSetting(w, left)
+	followTTLSetting(w, right)
+
+	joinDedup(left, right)
+	if x := left.Expiry; x != nil { // a pass that was under way starts again
+		left.Expiry = &wire.Expiry{Attribute: x.Attribute, Earliest: earlier(x.Earliest, right.Expiry.Earliest), RestUntilMs: x.RestUntilMs}
+	}
+	// The left's own census will walk on into the right's items.
+	if left.Census == nil && right.Census != nil {
+		left.Census = &wire.Census{Next: familySpan(store.Items, right.Desc).Start, Items: left.Items, Bytes: left.Bytes}
+	}
+	left.Desc, left.Items, left.Bytes = joined, left.Items+right.Items, left.Bytes+right.Bytes
+	left.Debt = max(left.Debt, right.Debt) // each is all that its leader's node owed, and that is usually one node
+}
+
+// joinDedup keeps each volume until both its halves may go.
+func joinDedup(left, right *wire.PartitionState) {
+	if right.Dedup == nil {
+		return
+	}
+	if left.Dedup == nil {
+		left.Dedup = &wire.Dedup{Volumes: []*wire.Dedup_Volume{{}, {}}, Open: right.Dedup.Open, OpenedMs: left.ClockMs}
+	}
+	left.Dedup.ForgottenUuidMs = max(left.Dedup.ForgottenUuidMs, right.Dedup.ForgottenUuidMs)
+	for i, theirs := range right.Dedup.Volumes {
+		if ours := left.Dedup.Volumes[i]; theirs.KeepUntilMs != 0 {
+			remaining := theirs.KeepUntilMs - min(theirs.KeepUntilMs-1, right.ClockMs)
+			ours.KeepUntilMs = max(ours.KeepUntilMs, left.ClockMs+remaining)
+			ours.NewestUuidMs = max(ours.NewestUuidMs, theirs.NewestUuidMs)
+		}
+	}
+}

@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"heatsink/internal/node/merge"
+	"heatsink/internal/node/partition"
+	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/wire"
+)
+
+// Siblings is what a replica needs of the others of its table on the same store, for a merge (package merge).
+type Siblings interface {
+	// Frozen returns the state of the merge's right side, or nil unless that is here and frozen for it.
+	Frozen(m *wire.Merge) *wire.PartitionState
+	// Merged says that the replica has taken in the right side, which must now be dissolved.
+	Merged(m *wire.Merge)
+	// Displace dissolves those that a snapshot replaces, in the write that installs it.
+	Displace(w store.Writer, snapshot *wire.Descriptor)
+	// MayEnd takes the proof of the replica's removal, and reports whether it may be destroyed yet.
+	MayEnd(proof *wire.Descriptor) bool
+}
+
+// ProposeMerge proposes a step of a merge, and reports whether it could.
+func (r *Replica) ProposeMerge(now time.Duration, cmd *wire.Command) bool {
+	l, freeze := r.lead, cmd.GetMerge().Step == wire.MergeCommand_FREEZE
+	if !r.steady() || !merge.Applies(cmd.GetMerge(), r.state.Desc) || freeze && l.takeover.Moment(now) > now || !r.Propose(now, cmd) {
+		return false
+	}
+	l.changing, l.urgent = l.proposed, l.proposed
+	if freeze {
+		l.freeze, l.wholeAt = l.proposed, now
+	}
+	return true
+}
+
+// freezing reports whether the leader's partition is frozen, or may be about to be.
+func (r *Replica) freezing() bool { return r.state.Applied < r.lead.freeze || merge.Frozen(r.state.Desc) }
+
+// InStep reports whether the replica leads, and each follower that can be reached knows all that it does.
+func (r *Replica) InStep() bool {
+	return r.lead != nil && !slices.ContainsFunc(r.lead.followers, r.behind)
+}
+
+func (r *Replica) applyMerge(cmd *wire.Command) bool {
+	st, step := r.state, cmd.GetMerge()
+	if !merge.Applies(step, st.Desc) {
+		return false
+	}
+	partition.Apply(r.host.Batch(), st, cmd)
+	if step.Step != wire.MergeCommand_COMMIT {
+		st.Desc = merge.After(step, st.Desc, nil)
+		return true
+	}
+	right := r.owner.Frozen(step.Merge)
+	if right == nil {
+		panic("a merge has committed, and its frozen side is missing")
+	}
+	partition.Join(r.host.Batch(), st, right, merge.After(step, st.Desc, right.Desc))
+	r.owner.Merged(step.Merge)
+	return true
+}
+
+// admitEntries cuts an append short before a COMMIT that the replica couldn't apply, and reports whether
+// to let Raft see the rest. So a COMMIT is only ever committed by a majority that has both sides' data.
+func (r *Replica) admitEntries(m *raftpb.Message) bool {
+	i := slices.IndexFunc(m.Entries, func(e *raftpb.Entry) bool {
+		if e.GetType() != raftpb.EntryNormal {
+			return false
+		}
+		step := wire.MergeIn(e.Data)
+		return step.GetStep() == wire.MergeCommand_COMMIT && merge.Pending(step.Merge, r.state.GetDesc()) && r.owner.Frozen(step.Merge) == nil
+	})
+	if i < 0 {
+		return true
+	}
+	r.send(m.GetFrom(), &wire.PeerMessage{Kind: &wire.PeerMessage_CannotLog{CannotLog: m.Entries[i].GetIndex()}})
+	m.Entries = m.Entries[:i]
+	// To accept nothing would only bring the same entry again at once. To reject it tells the leader where to go back to.
+	term, err := r.log.Term(m.GetIndex())
+	return i > 0 || err != nil || term != m.GetLogTerm()
+}

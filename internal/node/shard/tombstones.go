@@ -1,0 +1,107 @@
+package shard
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/node/merge"
+	"heatsink/internal/node/replica"
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	// A table's tombstones are shown to control this often. Until then a replica that has missed its end hears of it from its peers.
+	tombstoneReview = time.Minute
+	// One report shows about this many.
+	maxTombstonesReported = 256
+)
+
+// A collector keeps splits and merges from leaving a tombstone on the store for every partition that there ever was.
+//
+// A tombstone can't simply go. A replica that was away, or an old disk, may call for votes at any time, and a store
+// that had forgotten the partition would start an empty replica and give one: two of them could serve stale data.
+// So when control names a partition that has replaced dead ones, the store keeps that one descriptor, a range
+// tombstone, in place of all of theirs. No replica that it replaces may start here again.
+type collector struct {
+	host  *host
+	queue []dueTable // in order of time; each table at most once
+}
+
+type dueTable struct {
+	table *table
+	at    time.Duration
+}
+
+// watch is for a table that has, or may have, tombstones.
+func (c *collector) watch(now time.Duration, t *table) {
+	if !t.hasTombstones {
+		t.hasTombstones = true
+		c.queue = append(c.queue, dueTable{t, now + cmp.Or(c.host.cfg.TombstoneReview, tombstoneReview)})
+	}
+}
+
+// report returns the proofs of the tombstones whose turn has come.
+func (c *collector) report(now time.Duration, rng *rand.Rand) (proofs []*wire.Descriptor) {
+	for looked := 0; looked+len(proofs) < maxTombstonesReported && len(c.queue) > 0 && c.queue[0].at <= now; looked++ {
+		t := c.queue[0].table
+		c.queue, t.hasTombstones = c.queue[1:], false
+		found := replica.Tombstones(c.host.Reader(), t.id)
+		if len(found) > 0 {
+			c.watch(now, t)
+		}
+		rng.Shuffle(len(found), func(i, j int) { found[i], found[j] = found[j], found[i] })
+		for _, d := range found[:min(len(found), maxTombstonesReported)] {
+			proofs = append(proofs, &wire.Descriptor{Table: d.Table, Id: d.Id, First: d.First, Generation: d.Generation})
+		}
+	}
+	return proofs
+}
+
+// collect swaps the tombstones of the partitions that a later one has replaced for a range tombstone.
+func (c *collector) collect(later *wire.Descriptor) {
+	dead := slices.DeleteFunc(replica.Tombstones(c.host.Reader(), later.Table), func(d *wire.Descriptor) bool { return !later.Replaces(d) })
+	if len(dead) == 0 {
+		return
+	}
+	for _, d := range dead {
+		replica.DeleteTombstone(c.host.Batch(), d)
+	}
+	kept := append(c.ranges(later.Table), &wire.Descriptor{Id: later.Id, First: later.First, Last: later.Last, Generation: later.Generation})
+	value, err := (&wire.RangeTombstones{Ranges: uncovered(kept)}).MarshalVT()
+	must(err)
+	c.host.Batch().Set(tableKey(later.Table, kindRangeTombstones), value)
+}
+
+// uncovered drops the descriptors whose hashes all lie in newer ones.
+func uncovered(descs []*wire.Descriptor) []*wire.Descriptor {
+	slices.SortStableFunc(descs, func(a, b *wire.Descriptor) int { return cmp.Compare(a.Generation, b.Generation) })
+	var newest keyspace.Map[*wire.Descriptor]
+	for _, d := range descs {
+		newest.Set(d.Range(), d)
+	}
+	showing := map[*wire.Descriptor]bool{}
+	for _, d := range newest.Overlapping(keyspace.All) {
+		showing[d] = true
+	}
+	return slices.DeleteFunc(descs, func(d *wire.Descriptor) bool { return !showing[d] })
+}
+
+func (c *collector) ranges(table uint64) []*wire.Descriptor {
+	var stored wire.RangeTombstones
+	value, _ := c.host.Reader().Get(tableKey(table, kindRangeTombstones))
+	must(stored.UnmarshalVT(value))
+	return stored.Ranges
+}
+
+// proofAgainst returns the proof that a partition has ended, if a range tombstone gives one. The descriptor may be nil.
+func (c *collector) proofAgainst(desc *wire.Descriptor) *wire.Descriptor {
+	for _, later := range c.ranges(desc.GetTable()) {
+		if proof := merge.EndedBy(desc, later); proof != nil {
+			return proof
+		}
+	}
+	return nil
+}
