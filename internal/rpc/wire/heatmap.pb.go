@@ -523,7 +523,7 @@ func (x *BusyKey) GetServed() float32 {
 	return 0
 }
 
-// A SplitLog holds the latest splits of one table that a node took part in. It is also kept on disk.
+// A SplitLog holds the latest splits and merges of one table that a node took part in. It is also kept on disk.
 type SplitLog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Records       []*SplitRecord         `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"` // oldest first
@@ -575,7 +575,7 @@ type SplitRecord struct {
 	Generation    uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"` // with partition, the same on every replica
 	First         uint64                 `protobuf:"fixed64,4,opt,name=first,proto3" json:"first,omitempty"`
 	Last          uint64                 `protobuf:"fixed64,5,opt,name=last,proto3" json:"last,omitempty"`
-	Pieces        uint32                 `protobuf:"varint,6,opt,name=pieces,proto3" json:"pieces,omitempty"`
+	Pieces        uint32                 `protobuf:"varint,6,opt,name=pieces,proto3" json:"pieces,omitempty"` // that the range was left in: one after a merge
 	Reason        string                 `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
