@@ -138,8 +138,7 @@ func servedThroughout(t *testing.T, report *history.Report) {
 func verdict(t *testing.T, rig *torture.Rig) *history.Report {
 	t.Helper()
 	report, err := rig.Verdict(t.Context())
-	splits, moves := rig.Reshaped()
-	t.Logf("splits %d, replicas moved %d\n%v", splits, moves, report)
+	t.Logf("%v\n%v", rig.Reshaped(), report)
 	check(t, err)
 	check(t, report.Err())
 	if report.Outcomes[history.Done] == 0 {

@@ -104,7 +104,7 @@ func TestServiceFailoverAndSplitsNeedNoControl(t *testing.T) {
 	check(t, ms.Up(append(ms.Members(cluster.Control), leader)...))
 	over()
 	verdict(t, rig)
-	if splits, _ := rig.Reshaped(); splits == 0 {
+	if rig.Reshaped().Splits == 0 {
 		t.Error("control never learned of the split")
 	}
 }

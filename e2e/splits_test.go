@@ -106,7 +106,7 @@ func TestTheLeaderFailsDuringSplitsAndMoves(t *testing.T) {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		return workload.Until(ctx, func() error {
-			if _, moves := rig.Reshaped(); moves == 0 {
+			if rig.Reshaped().Moves == 0 {
 				return errors.New("no replica has moved")
 			}
 			return nil
@@ -181,12 +181,12 @@ func TestOneKeyAtTenTimesTheCeilingSettles(t *testing.T) {
 			}
 			return err
 		})
-		splitsWhenAlone, _ = rig.Reshaped()
+		splitsWhenAlone = rig.Reshaped().Splits
 		wait.For(ctx, watch)
 		return err
 	})
 	verdict(t, rig)
-	if splits, _ := rig.Reshaped(); splits != splitsWhenAlone {
+	if splits := rig.Reshaped().Splits; splits != splitsWhenAlone {
 		t.Errorf("the table grew by %d partitions after the key was alone", splits-splitsWhenAlone)
 	}
 	if partitions := servedBy(rig, "final"); len(partitions) > 2 {

@@ -46,7 +46,7 @@ func TestAParentIsAPlaceholderOnBothSidesOfAPiece(t *testing.T) {
 	if !slices.Equal(placeholders, []bool{true, false, true}) || table.at(10).span != (keyspace.Range{First: 10, Last: 19}) {
 		t.Errorf("placeholders %v, around %v", placeholders, table.at(10).span)
 	}
-	if seen != (observation{current: true}) {
+	if seen != (observation{current: true, split: true}) {
 		t.Errorf("a split brought %+v", seen)
 	}
 }

@@ -1,7 +1,9 @@
 package torture
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -24,6 +26,24 @@ func (r *Rig) Splitter(interval time.Duration) func(context.Context) {
 			if hash ^= client.Hash(rng.Uint64() >> rng.IntN(32)); err == nil {
 				_, _ = r.Describe(ctx, crowd.Table)
 				_ = r.Operator.Split(ctx, crowd.Table, hash)
+			}
+		}
+	}
+}
+
+// Merger returns a script that merges a busy key's partition with one of its neighbours, at about the given interval.
+// Like a split, a merge may fail. It is given time for the moves that it needs.
+func (r *Rig) Merger(interval time.Duration) func(context.Context) {
+	return func(ctx context.Context) {
+		rng := rand.New(rand.NewPCG(r.seed, 4<<32))
+		for wait.For(ctx, interval/2+time.Duration(rng.Int64N(int64(interval)))) {
+			crowd := pick(rng, r.busy)
+			hash, err := r.Hash(ctx, crowd.Table, pick(rng, crowd.Keys))
+			if err != nil {
+				continue
+			}
+			if p, err := r.Locate(ctx, crowd.Table, hash); err == nil {
+				_ = r.Operator.Merge(ctx, crowd.Table, pick(rng, []client.Hash{p.FirstHash, p.LastHash + 1}))
 			}
 		}
 	}
@@ -54,12 +74,12 @@ func (r *Rig) drain(ctx context.Context, node string, period time.Duration) {
 	_ = workload.Until(undoing, func() error { return r.Operator.Call(undoing, client.Operator+"UndrainNode", which, nil) })
 }
 
-// shapes follows the partitions of every table, to show that splits and moves really happened.
+// shapes follows the partitions of every table, to show that splits, merges and moves really happened.
 type shapes struct {
 	mu       sync.Mutex
 	first    map[string]int      // by table, its partitions when first seen
-	splits   map[string]int      // by table
-	replicas map[string][]string // by partition
+	last     map[string]int      // and when last seen
+	replicas map[string][]string // by partition, for every one that was ever seen
 	moves    int
 }
 
@@ -67,13 +87,11 @@ func (s *shapes) note(table string, partitions []client.Partition) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.first == nil {
-		s.first, s.splits, s.replicas = map[string]int{}, map[string]int{}, map[string][]string{}
+		s.first, s.last, s.replicas = map[string]int{}, map[string]int{}, map[string][]string{}
 	}
-	if s.first[table] == 0 {
-		s.first[table] = len(partitions)
-	}
-	s.splits[table] = max(s.splits[table], len(partitions)-s.first[table])
+	ids := map[string]bool{} // a parent may stand in for several of its pieces
 	for _, p := range partitions {
+		ids[p.ID] = true
 		for _, node := range p.Replicas {
 			if before := s.replicas[p.ID]; before != nil && !slices.Contains(before, node) {
 				s.moves++
@@ -81,13 +99,24 @@ func (s *shapes) note(table string, partitions []client.Partition) {
 		}
 		s.replicas[p.ID] = p.Replicas
 	}
+	if len(ids) > 0 {
+		s.first[table], s.last[table] = cmp.Or(s.first[table], len(ids)), len(ids)
+	}
 }
 
-func (s *shapes) counts() (splits, moves int) {
+// Reshaping is how many partitions have come by splits and gone by merges, and how many replicas were replaced.
+type Reshaping struct{ Splits, Merges, Moves int }
+
+func (c Reshaping) String() string {
+	return fmt.Sprintf("splits %d, merges %d, replicas moved %d", c.Splits, c.Merges, c.Moves)
+}
+
+func (s *shapes) counts() Reshaping {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, n := range s.splits {
-		splits += n
+	c := Reshaping{len(s.replicas), len(s.replicas), s.moves}
+	for table, first := range s.first {
+		c.Splits, c.Merges = c.Splits-first, c.Merges-s.last[table]
 	}
-	return splits, s.moves
+	return c
 }

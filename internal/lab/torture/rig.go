@@ -160,8 +160,8 @@ func (r *Rig) Hash(ctx context.Context, table, key string) (hash client.Hash, er
 	return hash, err
 }
 
-// Reshaped returns how many splits and how many replaced replicas the rig has seen.
-func (r *Rig) Reshaped() (splits, moves int) { return r.shapes.counts() }
+// Reshaped returns what the rig has seen of splits, merges and moves.
+func (r *Rig) Reshaped() Reshaping { return r.shapes.counts() }
 
 // Verdict waits for the cluster to be whole, reads every key back, writes to each again, saves the history and checks it.
 // The error is about the rig itself; broken promises are in the report.

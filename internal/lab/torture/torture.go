@@ -1,5 +1,5 @@
 // Package torture runs a cluster of real processes under tournament load, with
-// splits and moves going on, breaks it in ways drawn from a seed, and checks
+// splits, merges and moves going on, breaks it in ways drawn from a seed, and checks
 // everything that its clients saw against every promise.
 package torture
 
@@ -37,6 +37,8 @@ const (
 	firstFault = 6 * time.Second
 
 	splitInterval = 2 * time.Second
+	mergeInterval = time.Second
+	mergeAfter    = "5s" // those that the rig doesn't merge, control does
 	drainPeriod   = 8 * time.Second
 )
 
@@ -75,10 +77,9 @@ func Run(ctx context.Context, cfg Config, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	rig.Under(ctx, crowds, script, rig.Splitter(splitInterval), rig.Mover(drainPeriod))
+	rig.Under(ctx, crowds, script, rig.Splitter(splitInterval), rig.Merger(mergeInterval), rig.Mover(drainPeriod))
 	report, err := rig.Verdict(ctx)
-	splits, moves := rig.Reshaped()
-	fmt.Fprintf(out, "splits %d, replicas moved %d\n%v\n", splits, moves, report)
+	fmt.Fprintf(out, "%v\n%v\n", rig.Reshaped(), report)
 	return errors.Join(err, report.Err())
 }
 
@@ -155,7 +156,10 @@ func (cfg *Config) rig(ctx context.Context) (*Rig, func(context.Context) error, 
 	}
 	starting, cancel := context.WithTimeout(ctx, recoveryLimit)
 	defer cancel()
-	r, err := Start(starting, cluster.Config{Binary: cfg.Binary, Dir: cfg.Dir, Controls: 3, Nodes: cfg.Nodes, Routers: 3, Ceiling: cfg.Ceiling}, cfg.Seed)
+	r, err := Start(starting, cluster.Config{
+		Binary: cfg.Binary, Dir: cfg.Dir, Controls: 3, Nodes: cfg.Nodes, Routers: 3, Ceiling: cfg.Ceiling,
+		Flags: map[cluster.Role][]string{cluster.Control: {"--merge-after", mergeAfter}},
+	}, cfg.Seed)
 	return r, func(ctx context.Context) error { return r.deal(ctx, cfg.Faults, cfg.Duration) }, err
 }
 

@@ -76,6 +76,7 @@ func TestBoundariesNeverChangeAnAnswer(t *testing.T) {
 				})
 			},
 			"split": func(t *rapid.T) { divided.split(anyBoundary.Draw(t, "at")) },
+			"merge": func(t *rapid.T) { divided.merge(anyBoundary.Draw(t, "at")) },
 			"wait": func(t *rapid.T) {
 				d, before := anyWait.Draw(t, "for")*rapid.SampledFrom([]time.Duration{1, 10}).Draw(t, "times"), whole.clockMs()
 				whole.wait(d)
@@ -109,6 +110,7 @@ func TestEveryItemExpiresAndNoneEarly(t *testing.T) {
 			},
 			"set":   func(t *rapid.T) { tb.setTTL(rapid.SampledFrom([]string{"ttl", "", "other"}).Draw(t, "attribute")) },
 			"split": func(t *rapid.T) { tb.split(anyBoundary.Draw(t, "at")) },
+			"merge": func(t *rapid.T) { tb.merge(anyBoundary.Draw(t, "at")) },
 			"wait":  func(t *rapid.T) { tb.wait(anyWait.Draw(t, "for")) },
 			"": func(t *rapid.T) {
 				for key, date := range dates {

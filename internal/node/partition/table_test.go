@@ -205,6 +205,34 @@ func (t *table) query(keys item.KeyRange, read *wire.RangeRead, maxUnits uint32)
 	return t.read(&wire.Request{Kind: wire.Request_QUERY, Hash: hashOf(keys.Start), Body: marshal(read)}, maxUnits)
 }
 
+// merge joins a partition to the next, if there is one. Their clocks need have nothing in common.
+func (t *table) merge(hash uint64) {
+	i := slices.Index(t.parts, t.at(hash))
+	if i == len(t.parts)-1 {
+		return
+	}
+	left, right := t.parts[i], t.parts[i+1]
+	for _, side := range []*part{left, right} {
+		side.apply(&wire.Command{ClockMs: t.clockMs(), Kind: &wire.Command_Merge{}})
+	}
+	const apart = 1 << 30
+	right.state.ClockMs += apart
+	for _, volume := range right.state.Dedup.GetVolumes() {
+		if volume.KeepUntilMs != 0 {
+			volume.KeepUntilMs += apart
+		}
+	}
+	batch, joined := left.disk.NewBatch(), left.state.Desc.CloneVT()
+	right.disk.View(Spans(right.state)).Each(func(key, value []byte) bool {
+		batch.Set(key, value)
+		return true
+	})
+	joined.Last = right.state.Desc.Last
+	Join(batch, left.state, right.state, joined)
+	batch.Commit()
+	t.parts = slices.Delete(t.parts, i+1, i+2)
+}
+
 func (t *table) split(hash uint64) {
 	parent := t.at(hash)
 	if parent.state.Desc.First == hash {
