@@ -72,7 +72,59 @@ func (x Member_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Member_Role.Descriptor instead.
 func (Member_Role) EnumDescriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{2, 0}
+	return file_partition_proto_rawDescGZIP(), []int{3, 0}
+}
+
+type MergeCommand_Step int32
+
+const (
+	MergeCommand_PREPARE MergeCommand_Step = 0
+	MergeCommand_FREEZE  MergeCommand_Step = 1 // in the right's log; the others are in the left's
+	MergeCommand_COMMIT  MergeCommand_Step = 2
+	MergeCommand_ABORT   MergeCommand_Step = 3
+)
+
+// Enum value maps for MergeCommand_Step.
+var (
+	MergeCommand_Step_name = map[int32]string{
+		0: "PREPARE",
+		1: "FREEZE",
+		2: "COMMIT",
+		3: "ABORT",
+	}
+	MergeCommand_Step_value = map[string]int32{
+		"PREPARE": 0,
+		"FREEZE":  1,
+		"COMMIT":  2,
+		"ABORT":   3,
+	}
+)
+
+func (x MergeCommand_Step) Enum() *MergeCommand_Step {
+	p := new(MergeCommand_Step)
+	*p = x
+	return p
+}
+
+func (x MergeCommand_Step) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MergeCommand_Step) Descriptor() protoreflect.EnumDescriptor {
+	return file_partition_proto_enumTypes[1].Descriptor()
+}
+
+func (MergeCommand_Step) Type() protoreflect.EnumType {
+	return &file_partition_proto_enumTypes[1]
+}
+
+func (x MergeCommand_Step) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MergeCommand_Step.Descriptor instead.
+func (MergeCommand_Step) EnumDescriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // A Descriptor says which hashes a partition holds and who replicates it.
@@ -83,8 +135,8 @@ type Descriptor struct {
 	Id    uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
 	First uint64                 `protobuf:"fixed64,3,opt,name=first,proto3" json:"first,omitempty"` // inclusive
 	Last  uint64                 `protobuf:"fixed64,4,opt,name=last,proto3" json:"last,omitempty"`   // inclusive
-	// Raised by every change. Pieces of a split start above their parent, so of
-	// two descriptors that overlap, the one with the higher generation is newer.
+	// Raised by every change. Pieces of a split start above their parent, and a merge ends above
+	// both its sides, so of two descriptors that overlap, the one with the higher generation is newer.
 	Generation  uint64    `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	Members     []*Member `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
 	NextReplica uint64    `protobuf:"varint,7,opt,name=next_replica,json=nextReplica,proto3" json:"next_replica,omitempty"` // replica IDs are never reused
@@ -92,6 +144,7 @@ type Descriptor struct {
 	// divides it, which keeps the table's limit without asking anyone.
 	SplitCredit   uint32         `protobuf:"varint,8,opt,name=split_credit,json=splitCredit,proto3" json:"split_credit,omitempty"`
 	Splits        []*LogPosition `protobuf:"bytes,9,rep,name=splits,proto3" json:"splits,omitempty"` // the latest few in this partition's own log, oldest first
+	Merge         *Merge         `protobuf:"bytes,50,opt,name=merge,proto3" json:"merge,omitempty"`  // that the partition is a side of, if one is under way
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,6 +242,91 @@ func (x *Descriptor) GetSplits() []*LogPosition {
 	return nil
 }
 
+func (x *Descriptor) GetMerge() *Merge {
+	if x != nil {
+		return x.Merge
+	}
+	return nil
+}
+
+// A Merge is one attempt to join two neighbours. See package merge.
+type Merge struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Left  uint64                 `protobuf:"fixed64,1,opt,name=left,proto3" json:"left,omitempty"` // keeps its ID, and takes in the right's hashes
+	Right uint64                 `protobuf:"fixed64,2,opt,name=right,proto3" json:"right,omitempty"`
+	// The generation at which each side bears this Merge. Until then it is one less.
+	LeftGeneration  uint64 `protobuf:"varint,3,opt,name=left_generation,json=leftGeneration,proto3" json:"left_generation,omitempty"`
+	RightGeneration uint64 `protobuf:"varint,4,opt,name=right_generation,json=rightGeneration,proto3" json:"right_generation,omitempty"`
+	Reason          string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Merge) Reset() {
+	*x = Merge{}
+	mi := &file_partition_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Merge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Merge) ProtoMessage() {}
+
+func (x *Merge) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Merge.ProtoReflect.Descriptor instead.
+func (*Merge) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Merge) GetLeft() uint64 {
+	if x != nil {
+		return x.Left
+	}
+	return 0
+}
+
+func (x *Merge) GetRight() uint64 {
+	if x != nil {
+		return x.Right
+	}
+	return 0
+}
+
+func (x *Merge) GetLeftGeneration() uint64 {
+	if x != nil {
+		return x.LeftGeneration
+	}
+	return 0
+}
+
+func (x *Merge) GetRightGeneration() uint64 {
+	if x != nil {
+		return x.RightGeneration
+	}
+	return 0
+}
+
+func (x *Merge) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type LogPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -199,7 +337,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_partition_proto_msgTypes[1]
+	mi := &file_partition_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +349,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[1]
+	mi := &file_partition_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -224,7 +362,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{1}
+	return file_partition_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -257,7 +395,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_partition_proto_msgTypes[2]
+	mi := &file_partition_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -269,7 +407,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[2]
+	mi := &file_partition_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -282,7 +420,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{2}
+	return file_partition_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Member) GetReplica() uint64 {
@@ -345,7 +483,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_partition_proto_msgTypes[3]
+	mi := &file_partition_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +495,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[3]
+	mi := &file_partition_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +508,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{3}
+	return file_partition_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Settings) GetVersion() uint64 {
@@ -450,7 +588,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_partition_proto_msgTypes[4]
+	mi := &file_partition_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +600,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[4]
+	mi := &file_partition_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +613,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{4}
+	return file_partition_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Directory) GetTable() uint64 {
@@ -527,7 +665,7 @@ type PartitionState struct {
 
 func (x *PartitionState) Reset() {
 	*x = PartitionState{}
-	mi := &file_partition_proto_msgTypes[5]
+	mi := &file_partition_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +677,7 @@ func (x *PartitionState) String() string {
 func (*PartitionState) ProtoMessage() {}
 
 func (x *PartitionState) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[5]
+	mi := &file_partition_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +690,7 @@ func (x *PartitionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionState.ProtoReflect.Descriptor instead.
 func (*PartitionState) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{5}
+	return file_partition_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PartitionState) GetDesc() *Descriptor {
@@ -652,7 +790,7 @@ type Dedup struct {
 
 func (x *Dedup) Reset() {
 	*x = Dedup{}
-	mi := &file_partition_proto_msgTypes[6]
+	mi := &file_partition_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +802,7 @@ func (x *Dedup) String() string {
 func (*Dedup) ProtoMessage() {}
 
 func (x *Dedup) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[6]
+	mi := &file_partition_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +815,7 @@ func (x *Dedup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dedup.ProtoReflect.Descriptor instead.
 func (*Dedup) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{6}
+	return file_partition_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Dedup) GetVolumes() []*Dedup_Volume {
@@ -721,7 +859,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_partition_proto_msgTypes[7]
+	mi := &file_partition_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +871,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[7]
+	mi := &file_partition_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +884,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{7}
+	return file_partition_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Census) GetNext() []byte {
@@ -793,7 +931,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_partition_proto_msgTypes[8]
+	mi := &file_partition_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +943,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[8]
+	mi := &file_partition_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +956,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{8}
+	return file_partition_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Expiry) GetAttribute() string {
@@ -875,6 +1013,7 @@ type Command struct {
 	//	*Command_Settings
 	//	*Command_Credit
 	//	*Command_Sweep
+	//	*Command_Merge
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -882,7 +1021,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_partition_proto_msgTypes[9]
+	mi := &file_partition_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +1033,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[9]
+	mi := &file_partition_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1046,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{9}
+	return file_partition_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Command) GetProposal() uint64 {
@@ -976,6 +1115,15 @@ func (x *Command) GetSweep() *SweepCommand {
 	return nil
 }
 
+func (x *Command) GetMerge() *MergeCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Merge); ok {
+			return x.Merge
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -1000,6 +1148,10 @@ type Command_Sweep struct {
 	Sweep *SweepCommand `protobuf:"bytes,7,opt,name=sweep,proto3,oneof"`
 }
 
+type Command_Merge struct {
+	Merge *MergeCommand `protobuf:"bytes,50,opt,name=merge,proto3,oneof"`
+}
+
 func (*Command_Write) isCommand_Kind() {}
 
 func (*Command_Split) isCommand_Kind() {}
@@ -1009,6 +1161,8 @@ func (*Command_Settings) isCommand_Kind() {}
 func (*Command_Credit) isCommand_Kind() {}
 
 func (*Command_Sweep) isCommand_Kind() {}
+
+func (*Command_Merge) isCommand_Kind() {}
 
 // A WriteCommand is what the leader found that a write does. Applying it reads nothing.
 type WriteCommand struct {
@@ -1029,7 +1183,7 @@ type WriteCommand struct {
 
 func (x *WriteCommand) Reset() {
 	*x = WriteCommand{}
-	mi := &file_partition_proto_msgTypes[10]
+	mi := &file_partition_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1195,7 @@ func (x *WriteCommand) String() string {
 func (*WriteCommand) ProtoMessage() {}
 
 func (x *WriteCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[10]
+	mi := &file_partition_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1208,7 @@ func (x *WriteCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteCommand.ProtoReflect.Descriptor instead.
 func (*WriteCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{10}
+	return file_partition_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WriteCommand) GetHash() uint64 {
@@ -1133,7 +1287,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_partition_proto_msgTypes[11]
+	mi := &file_partition_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1299,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[11]
+	mi := &file_partition_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1312,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{11}
+	return file_partition_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Change) GetRow() []byte {
@@ -1200,7 +1354,7 @@ type SplitCommand struct {
 
 func (x *SplitCommand) Reset() {
 	*x = SplitCommand{}
-	mi := &file_partition_proto_msgTypes[12]
+	mi := &file_partition_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1366,7 @@ func (x *SplitCommand) String() string {
 func (*SplitCommand) ProtoMessage() {}
 
 func (x *SplitCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[12]
+	mi := &file_partition_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1379,7 @@ func (x *SplitCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCommand.ProtoReflect.Descriptor instead.
 func (*SplitCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{12}
+	return file_partition_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SplitCommand) GetGeneration() uint64 {
@@ -1249,6 +1403,58 @@ func (x *SplitCommand) GetReason() string {
 	return ""
 }
 
+type MergeCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Step          MergeCommand_Step      `protobuf:"varint,1,opt,name=step,proto3,enum=heatsink.v1.MergeCommand_Step" json:"step,omitempty"`
+	Merge         *Merge                 `protobuf:"bytes,2,opt,name=merge,proto3" json:"merge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeCommand) Reset() {
+	*x = MergeCommand{}
+	mi := &file_partition_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeCommand) ProtoMessage() {}
+
+func (x *MergeCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeCommand.ProtoReflect.Descriptor instead.
+func (*MergeCommand) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *MergeCommand) GetStep() MergeCommand_Step {
+	if x != nil {
+		return x.Step
+	}
+	return MergeCommand_PREPARE
+}
+
+func (x *MergeCommand) GetMerge() *Merge {
+	if x != nil {
+		return x.Merge
+	}
+	return nil
+}
+
 type CreditCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -1259,7 +1465,7 @@ type CreditCommand struct {
 
 func (x *CreditCommand) Reset() {
 	*x = CreditCommand{}
-	mi := &file_partition_proto_msgTypes[13]
+	mi := &file_partition_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1477,7 @@ func (x *CreditCommand) String() string {
 func (*CreditCommand) ProtoMessage() {}
 
 func (x *CreditCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[13]
+	mi := &file_partition_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1490,7 @@ func (x *CreditCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditCommand.ProtoReflect.Descriptor instead.
 func (*CreditCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{13}
+	return file_partition_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CreditCommand) GetGeneration() uint64 {
@@ -1316,7 +1522,7 @@ type SweepCommand struct {
 
 func (x *SweepCommand) Reset() {
 	*x = SweepCommand{}
-	mi := &file_partition_proto_msgTypes[14]
+	mi := &file_partition_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1534,7 @@ func (x *SweepCommand) String() string {
 func (*SweepCommand) ProtoMessage() {}
 
 func (x *SweepCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[14]
+	mi := &file_partition_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1547,7 @@ func (x *SweepCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepCommand.ProtoReflect.Descriptor instead.
 func (*SweepCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{14}
+	return file_partition_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SweepCommand) GetEpoch() uint64 {
@@ -1384,7 +1590,7 @@ type SweptItem struct {
 
 func (x *SweptItem) Reset() {
 	*x = SweptItem{}
-	mi := &file_partition_proto_msgTypes[15]
+	mi := &file_partition_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1602,7 @@ func (x *SweptItem) String() string {
 func (*SweptItem) ProtoMessage() {}
 
 func (x *SweptItem) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[15]
+	mi := &file_partition_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1615,7 @@ func (x *SweptItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweptItem.ProtoReflect.Descriptor instead.
 func (*SweptItem) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{15}
+	return file_partition_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SweptItem) GetPlace() []byte {
@@ -1445,7 +1651,7 @@ type CensusStep struct {
 
 func (x *CensusStep) Reset() {
 	*x = CensusStep{}
-	mi := &file_partition_proto_msgTypes[16]
+	mi := &file_partition_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1663,7 @@ func (x *CensusStep) String() string {
 func (*CensusStep) ProtoMessage() {}
 
 func (x *CensusStep) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[16]
+	mi := &file_partition_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1676,7 @@ func (x *CensusStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusStep.ProtoReflect.Descriptor instead.
 func (*CensusStep) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{16}
+	return file_partition_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CensusStep) GetNext() []byte {
@@ -1513,7 +1719,7 @@ type PassStep struct {
 
 func (x *PassStep) Reset() {
 	*x = PassStep{}
-	mi := &file_partition_proto_msgTypes[17]
+	mi := &file_partition_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1731,7 @@ func (x *PassStep) String() string {
 func (*PassStep) ProtoMessage() {}
 
 func (x *PassStep) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[17]
+	mi := &file_partition_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1744,7 @@ func (x *PassStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassStep.ProtoReflect.Descriptor instead.
 func (*PassStep) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{17}
+	return file_partition_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PassStep) GetNext() []byte {
@@ -1579,7 +1785,7 @@ type Dedup_Volume struct {
 
 func (x *Dedup_Volume) Reset() {
 	*x = Dedup_Volume{}
-	mi := &file_partition_proto_msgTypes[18]
+	mi := &file_partition_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1797,7 @@ func (x *Dedup_Volume) String() string {
 func (*Dedup_Volume) ProtoMessage() {}
 
 func (x *Dedup_Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[18]
+	mi := &file_partition_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1810,7 @@ func (x *Dedup_Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dedup_Volume.ProtoReflect.Descriptor instead.
 func (*Dedup_Volume) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{6, 0}
+	return file_partition_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *Dedup_Volume) GetKeepUntilMs() uint64 {
@@ -1625,7 +1831,7 @@ var File_partition_proto protoreflect.FileDescriptor
 
 const file_partition_proto_rawDesc = "" +
 	"\n" +
-	"\x0fpartition.proto\x12\vheatsink.v1\"\xa3\x02\n" +
+	"\x0fpartition.proto\x12\vheatsink.v1\"\xcd\x02\n" +
 	"\n" +
 	"Descriptor\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x0e\n" +
@@ -1638,7 +1844,14 @@ const file_partition_proto_rawDesc = "" +
 	"\amembers\x18\x06 \x03(\v2\x13.heatsink.v1.MemberR\amembers\x12!\n" +
 	"\fnext_replica\x18\a \x01(\x04R\vnextReplica\x12!\n" +
 	"\fsplit_credit\x18\b \x01(\rR\vsplitCredit\x120\n" +
-	"\x06splits\x18\t \x03(\v2\x18.heatsink.v1.LogPositionR\x06splits\"7\n" +
+	"\x06splits\x18\t \x03(\v2\x18.heatsink.v1.LogPositionR\x06splits\x12(\n" +
+	"\x05merge\x182 \x01(\v2\x12.heatsink.v1.MergeR\x05merge\"\x9d\x01\n" +
+	"\x05Merge\x12\x12\n" +
+	"\x04left\x18\x01 \x01(\x06R\x04left\x12\x14\n" +
+	"\x05right\x18\x02 \x01(\x06R\x05right\x12'\n" +
+	"\x0fleft_generation\x18\x03 \x01(\x04R\x0eleftGeneration\x12)\n" +
+	"\x10right_generation\x18\x04 \x01(\x04R\x0frightGeneration\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xec\x01\n" +
@@ -1706,7 +1919,7 @@ const file_partition_proto_rawDesc = "" +
 	"\rrest_until_ms\x18\x03 \x01(\x04R\vrestUntilMs\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\fR\x04next\x12'\n" +
 	"\x0fearliest_passed\x18\x05 \x01(\x03R\x0eearliestPassed\x12\x16\n" +
-	"\x06passed\x18\x06 \x01(\x04R\x06passed\"\xcc\x02\n" +
+	"\x06passed\x18\x06 \x01(\x04R\x06passed\"\xff\x02\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x121\n" +
@@ -1714,7 +1927,8 @@ const file_partition_proto_rawDesc = "" +
 	"\x05split\x18\x04 \x01(\v2\x19.heatsink.v1.SplitCommandH\x00R\x05split\x123\n" +
 	"\bsettings\x18\x05 \x01(\v2\x15.heatsink.v1.SettingsH\x00R\bsettings\x124\n" +
 	"\x06credit\x18\x06 \x01(\v2\x1a.heatsink.v1.CreditCommandH\x00R\x06credit\x121\n" +
-	"\x05sweep\x18\a \x01(\v2\x19.heatsink.v1.SweepCommandH\x00R\x05sweepB\x06\n" +
+	"\x05sweep\x18\a \x01(\v2\x19.heatsink.v1.SweepCommandH\x00R\x05sweep\x121\n" +
+	"\x05merge\x182 \x01(\v2\x19.heatsink.v1.MergeCommandH\x00R\x05mergeB\x06\n" +
 	"\x04kind\"\x88\x02\n" +
 	"\fWriteCommand\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x10\n" +
@@ -1739,7 +1953,17 @@ const file_partition_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12/\n" +
 	"\x06pieces\x18\x02 \x03(\v2\x17.heatsink.v1.DescriptorR\x06pieces\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"R\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xa4\x01\n" +
+	"\fMergeCommand\x122\n" +
+	"\x04step\x18\x01 \x01(\x0e2\x1e.heatsink.v1.MergeCommand.StepR\x04step\x12(\n" +
+	"\x05merge\x18\x02 \x01(\v2\x12.heatsink.v1.MergeR\x05merge\"6\n" +
+	"\x04Step\x12\v\n" +
+	"\aPREPARE\x10\x00\x12\n" +
+	"\n" +
+	"\x06FREEZE\x10\x01\x12\n" +
+	"\n" +
+	"\x06COMMIT\x10\x02\x12\t\n" +
+	"\x05ABORT\x10\x03\"R\n" +
 	"\rCreditCommand\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1780,56 +2004,63 @@ func file_partition_proto_rawDescGZIP() []byte {
 	return file_partition_proto_rawDescData
 }
 
-var file_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_partition_proto_goTypes = []any{
 	(Member_Role)(0),       // 0: heatsink.v1.Member.Role
-	(*Descriptor)(nil),     // 1: heatsink.v1.Descriptor
-	(*LogPosition)(nil),    // 2: heatsink.v1.LogPosition
-	(*Member)(nil),         // 3: heatsink.v1.Member
-	(*Settings)(nil),       // 4: heatsink.v1.Settings
-	(*Directory)(nil),      // 5: heatsink.v1.Directory
-	(*PartitionState)(nil), // 6: heatsink.v1.PartitionState
-	(*Dedup)(nil),          // 7: heatsink.v1.Dedup
-	(*Census)(nil),         // 8: heatsink.v1.Census
-	(*Expiry)(nil),         // 9: heatsink.v1.Expiry
-	(*Command)(nil),        // 10: heatsink.v1.Command
-	(*WriteCommand)(nil),   // 11: heatsink.v1.WriteCommand
-	(*Change)(nil),         // 12: heatsink.v1.Change
-	(*SplitCommand)(nil),   // 13: heatsink.v1.SplitCommand
-	(*CreditCommand)(nil),  // 14: heatsink.v1.CreditCommand
-	(*SweepCommand)(nil),   // 15: heatsink.v1.SweepCommand
-	(*SweptItem)(nil),      // 16: heatsink.v1.SweptItem
-	(*CensusStep)(nil),     // 17: heatsink.v1.CensusStep
-	(*PassStep)(nil),       // 18: heatsink.v1.PassStep
-	(*Dedup_Volume)(nil),   // 19: heatsink.v1.Dedup.Volume
+	(MergeCommand_Step)(0), // 1: heatsink.v1.MergeCommand.Step
+	(*Descriptor)(nil),     // 2: heatsink.v1.Descriptor
+	(*Merge)(nil),          // 3: heatsink.v1.Merge
+	(*LogPosition)(nil),    // 4: heatsink.v1.LogPosition
+	(*Member)(nil),         // 5: heatsink.v1.Member
+	(*Settings)(nil),       // 6: heatsink.v1.Settings
+	(*Directory)(nil),      // 7: heatsink.v1.Directory
+	(*PartitionState)(nil), // 8: heatsink.v1.PartitionState
+	(*Dedup)(nil),          // 9: heatsink.v1.Dedup
+	(*Census)(nil),         // 10: heatsink.v1.Census
+	(*Expiry)(nil),         // 11: heatsink.v1.Expiry
+	(*Command)(nil),        // 12: heatsink.v1.Command
+	(*WriteCommand)(nil),   // 13: heatsink.v1.WriteCommand
+	(*Change)(nil),         // 14: heatsink.v1.Change
+	(*SplitCommand)(nil),   // 15: heatsink.v1.SplitCommand
+	(*MergeCommand)(nil),   // 16: heatsink.v1.MergeCommand
+	(*CreditCommand)(nil),  // 17: heatsink.v1.CreditCommand
+	(*SweepCommand)(nil),   // 18: heatsink.v1.SweepCommand
+	(*SweptItem)(nil),      // 19: heatsink.v1.SweptItem
+	(*CensusStep)(nil),     // 20: heatsink.v1.CensusStep
+	(*PassStep)(nil),       // 21: heatsink.v1.PassStep
+	(*Dedup_Volume)(nil),   // 22: heatsink.v1.Dedup.Volume
 }
 var file_partition_proto_depIdxs = []int32{
-	3,  // 0: heatsink.v1.Descriptor.members:type_name -> heatsink.v1.Member
-	2,  // 1: heatsink.v1.Descriptor.splits:type_name -> heatsink.v1.LogPosition
-	0,  // 2: heatsink.v1.Member.role:type_name -> heatsink.v1.Member.Role
-	1,  // 3: heatsink.v1.PartitionState.desc:type_name -> heatsink.v1.Descriptor
-	4,  // 4: heatsink.v1.PartitionState.settings:type_name -> heatsink.v1.Settings
-	7,  // 5: heatsink.v1.PartitionState.dedup:type_name -> heatsink.v1.Dedup
-	8,  // 6: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
-	9,  // 7: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
-	19, // 8: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
-	11, // 9: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
-	13, // 10: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
-	4,  // 11: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
-	14, // 12: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
-	15, // 13: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
-	12, // 14: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
-	1,  // 15: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
-	17, // 16: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
-	18, // 17: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
-	16, // 18: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
-	16, // 19: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	5,  // 0: heatsink.v1.Descriptor.members:type_name -> heatsink.v1.Member
+	4,  // 1: heatsink.v1.Descriptor.splits:type_name -> heatsink.v1.LogPosition
+	3,  // 2: heatsink.v1.Descriptor.merge:type_name -> heatsink.v1.Merge
+	0,  // 3: heatsink.v1.Member.role:type_name -> heatsink.v1.Member.Role
+	2,  // 4: heatsink.v1.PartitionState.desc:type_name -> heatsink.v1.Descriptor
+	6,  // 5: heatsink.v1.PartitionState.settings:type_name -> heatsink.v1.Settings
+	9,  // 6: heatsink.v1.PartitionState.dedup:type_name -> heatsink.v1.Dedup
+	10, // 7: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
+	11, // 8: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
+	22, // 9: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
+	13, // 10: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
+	15, // 11: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
+	6,  // 12: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
+	17, // 13: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
+	18, // 14: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
+	16, // 15: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
+	14, // 16: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
+	2,  // 17: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
+	1,  // 18: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
+	3,  // 19: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
+	20, // 20: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
+	21, // 21: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
+	19, // 22: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
+	19, // 23: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
@@ -1837,20 +2068,21 @@ func file_partition_proto_init() {
 	if File_partition_proto != nil {
 		return
 	}
-	file_partition_proto_msgTypes[9].OneofWrappers = []any{
+	file_partition_proto_msgTypes[10].OneofWrappers = []any{
 		(*Command_Write)(nil),
 		(*Command_Split)(nil),
 		(*Command_Settings)(nil),
 		(*Command_Credit)(nil),
 		(*Command_Sweep)(nil),
+		(*Command_Merge)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_partition_proto_rawDesc), len(file_partition_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   19,
+			NumEnums:      2,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
