@@ -38,6 +38,8 @@ func (r *Replica) Move(now time.Duration, fromStore uint64, to *wire.Identity) e
 		return nil
 	case newcomer != nil:
 		return errors.New("the partition already has a replica on that store")
+	case to.Address != leaver.Address && slices.ContainsFunc(desc.Members, func(m *wire.Member) bool { return m.Address == to.Address }):
+		return errors.New("the partition has yet to replace the replica that was on that node's last disk")
 	case r.moving() || !r.mayChange():
 		return errBusy
 	}

@@ -38,7 +38,9 @@ func (r *Replica) ProposeMerge(now time.Duration, cmd *wire.Command) bool {
 }
 
 // freezing reports whether the leader's partition is frozen, or may be about to be.
-func (r *Replica) freezing() bool { return r.state.Applied < r.lead.freeze || merge.Frozen(r.state.Desc) }
+func (r *Replica) freezing() bool {
+	return r.state.Applied < r.lead.freeze || merge.Frozen(r.state.Desc)
+}
 
 // InStep reports whether the replica leads, and each follower that can be reached knows all that it does.
 func (r *Replica) InStep() bool {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"heatsink/internal/node/merge"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -29,7 +30,7 @@ import (
 //   - A replica that hasn't answered is not heeded, but asked: it may be such a newcomer.
 //   - If a voter's node has lost its disk, the new store at that address answers in its place.
 //     If that knows nothing of the group, the lost disk may have been the only one that knew
-//     of a move, and control's descriptor is needed as well.
+//     of a move, and control's descriptor is needed as well. No move follows a merge's freeze.
 //   - At least one of the other voters must still have its disk.
 //
 // A nil *recovery is one that has ended, or was never needed. The methods take the
@@ -139,7 +140,7 @@ func (v *recovery) silent(desc *wire.Descriptor) []*wire.Member {
 }
 
 func (v *recovery) needsControl(desc *wire.Descriptor) bool {
-	return !v.heardControl && slices.ContainsFunc(desc.GetMembers(), func(m *wire.Member) bool {
+	return !v.heardControl && !merge.Frozen(desc) && slices.ContainsFunc(desc.GetMembers(), func(m *wire.Member) bool {
 		response := v.responses[m.Replica]
 		return m.Votes() && response != nil && response.Desc == nil && !v.nodes.Lost(m.Store)
 	})

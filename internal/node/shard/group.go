@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/node/partition"
@@ -23,13 +24,14 @@ type group struct {
 	watching []string
 	ticket   uint64 // the latest sync that it is listed as waiting for
 	waiting  bool   // it is counted in Stats.Waiting
+	started  time.Duration
 	retired  bool
 	run      runEntry
 	report   reportEntry
 }
 
 func (s *Shard) add(name replica.Name, start func(*group) *replica.Replica) *group {
-	g := &group{s: s, table: s.tables.open(name.Table), name: name}
+	g := &group{s: s, table: s.tables.open(name.Table), name: name, started: s.now}
 	g.merger.g = g
 	g.replica = start(g)
 	g.table.groups[name.Partition] = g
@@ -68,11 +70,8 @@ func (g *group) flush() {
 	if g.retired {
 		return
 	}
-	if g.replica.State() == nil { // it may just have heard which partition it belongs to
-		if proof := g.s.collector.proofAgainst(g.replica.Descriptor()); proof != nil {
-			g.destroy(proof)
-			return
-		}
+	if g.replica.State() == nil && g.s.collector.dismiss(g) {
+		return
 	}
 	if g.lead != nil {
 		g.lead.writes.propose()

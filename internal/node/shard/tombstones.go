@@ -15,6 +15,8 @@ import (
 const (
 	// A table's tombstones are shown to control this often. Until then a replica that has missed its end hears of it from its peers.
 	tombstoneReview = time.Minute
+	// A replica that a message has started, and that has found nobody who knows of its partition, is dropped after this long.
+	orphanPatience = 10 * time.Second
 	// One report shows about this many.
 	maxTombstonesReported = 256
 )
@@ -96,9 +98,22 @@ func (c *collector) ranges(table uint64) []*wire.Descriptor {
 	return stored.Ranges
 }
 
-// proofAgainst returns the proof that a partition has ended, if a range tombstone gives one. The descriptor may be nil.
+// dismiss ends an uninitialized replica of a dead partition, and reports whether it did.
+// It must come between hearing of a descriptor and sending anything.
+func (c *collector) dismiss(g *group) bool {
+	if desc := g.replica.Descriptor(); desc == nil {
+		if g.s.now >= g.started+orphanPatience { // it has promised nothing and written nothing
+			g.retire()
+		}
+	} else if proof := c.proofAgainst(desc); proof != nil {
+		g.destroy(proof)
+	}
+	return g.retired
+}
+
+// proofAgainst returns the proof that a partition has ended, if a range tombstone gives one.
 func (c *collector) proofAgainst(desc *wire.Descriptor) *wire.Descriptor {
-	for _, later := range c.ranges(desc.GetTable()) {
+	for _, later := range c.ranges(desc.Table) {
 		if proof := merge.EndedBy(desc, later); proof != nil {
 			return proof
 		}
