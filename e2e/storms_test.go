@@ -8,11 +8,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
+	"heatsink/internal/fairness/heat"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/lab/workload"
@@ -101,8 +103,8 @@ func TestOverloadCausesNoElectionAndEndsWithTheStorm(t *testing.T) {
 }
 
 // The partition has no leader for as long as one of its followers is paused.
-func TestARouterHoldsAStormColdKeysFirstAndJoinsCopies(t *testing.T) {
-	const storm, bystanders, copies = 1200, 10, 10 // a router holds 1,024 requests of hot keys
+func TestARouterRefusesAStormAndHoldsItsBystanders(t *testing.T) {
+	const storm, bystanders, copies = 1200, 10, 10
 	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
 	ms, ctx := rig.Machines, patiently(t)
 	router := ms.Members(cluster.Router)[0]
@@ -113,11 +115,19 @@ func TestARouterHoldsAStormColdKeysFirstAndJoinsCopies(t *testing.T) {
 	ms.Down(leader)
 
 	var sending sync.WaitGroup
-	send := func(r workload.Request) { sending.Go(func() { rig.Send(r, 0) }) }
+	var answered atomic.Int64
+	send := func(r workload.Request) { sending.Go(func() { rig.Send(r, 0); answered.Add(1) }) }
 	for range storm {
 		send(rig.NewRequest(history.EventualRead, table, "final"))
 	}
-	check(t, awaitAtLeast(ctx, router, "heatsink_router_held_total", storm))
+	check(t, workload.Until(ctx, func() error {
+		if n := answered.Load(); n < storm-heat.Flood {
+			return fmt.Errorf("only %d of the storm have been answered", n)
+		}
+		return nil
+	}))
+	held, err := router.Metric(ctx, "heatsink_router_held_total")
+	check(t, err)
 	for _, key := range workload.Keys("player", bystanders) {
 		r := rig.NewRequest(history.EventualRead, table, key)
 		r.Bystander = true
@@ -128,32 +138,27 @@ func TestARouterHoldsAStormColdKeysFirstAndJoinsCopies(t *testing.T) {
 		send(write)
 		time.Sleep(5 * time.Millisecond)
 	}
-	check(t, awaitAtLeast(ctx, router, "heatsink_router_held_total", storm+bystanders+copies))
+	check(t, awaitAtLeast(ctx, router, "heatsink_router_held_total", held+bystanders+copies))
 	followers[0].Resume()
 	sending.Wait()
 
-	var turnedAway, ahead, behind int // of the storm, and of the first bystander to be answered
-	overtaken := false
-	for _, a := range rig.History().Attempts { // in the order of their answers
+	served := 0 // of the storm
+	for _, a := range rig.History().Attempts {
 		switch {
 		case a.Key != "final" && a.Outcome != history.Done:
 			t.Errorf("a bystander: %v", &a)
 		case a.Key != "final":
-			overtaken = overtaken || a.Bystander
-		case a.Detail == "busy":
-			turnedAway++
-		case a.Outcome == history.Done && overtaken:
-			behind++
 		case a.Outcome == history.Done:
-			ahead++
+			served++
+		case a.Detail != "unreachable":
+			t.Errorf("of the storm: %v", &a)
 		}
 	}
-	joined, err := router.Metric(ctx, "heatsink_router_joined_total")
-	t.Logf("of the storm, %d were turned away, %d served before the bystanders and %d after; %v copies were joined", turnedAway, ahead, behind, joined)
-	if turnedAway == 0 || behind < 2*ahead || joined == 0 {
-		t.Error("want some turned away, most served after the bystanders that came last, and copies joined")
+	// Had the rest been held until they ran out of time, these would have too.
+	if served != heat.Flood {
+		t.Errorf("%d of the storm were held and then served, want %d", served, heat.Flood)
 	}
-	check(t, errors.Join(err, ms.Up(leader)))
+	check(t, ms.Up(leader))
 	over()
 	verdict(t, rig)
 }

@@ -19,7 +19,7 @@ import (
 var mayImport = map[string][]string{
 	"sys":      {},
 	"data":     {},
-	"rpc":      {"sys", "data"},
+	"rpc":      {"sys", "data", "fairness/queue"},
 	"fairness": {"data", "rpc/wire"},
 	"control":  {"sys", "data", "rpc", "fairness"},
 	"node":     {"sys", "data", "rpc", "fairness", "control/client"},

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"heatsink/internal/fairness/queue"
 	"heatsink/internal/node/shard"
 	"heatsink/internal/rpc/link"
 	"heatsink/internal/rpc/wire"
@@ -45,7 +46,7 @@ type verdict struct {
 	until    time.Duration
 }
 
-// A timing is of one request, and stands for all the cold ones of its turn.
+// A timing is of one request, and stands for all the cold ones since the last.
 type timing struct {
 	arrived, taken time.Duration
 	requests       int
@@ -96,9 +97,9 @@ type timedClient struct {
 	timing
 }
 
-func (c *timedClient) Reply(reply *wire.Reply, hot bool) {
+func (c *timedClient) Reply(reply *wire.Reply, flow queue.Flow) {
 	if reply.Status == wire.Reply_DONE {
 		c.node.congestion.served(c.node.now(), c.timing)
 	}
-	c.Client.Reply(reply, hot)
+	c.Client.Reply(reply, flow)
 }

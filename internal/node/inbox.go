@@ -1,31 +1,25 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"time"
 
-	"heatsink/internal/rpc/link"
+	"heatsink/internal/fairness/queue"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/wait"
 )
 
 const (
-	// Each lane holds about a tenth of a second of a shard's work. A longer queue would only
-	// turn a refusal into a timeout. Hot keys get less, so they are the first to be told.
-	maxColdQueued = 8192
-	maxHotQueued  = 4096
-	maxLaneBytes  = 64 * mib
+	// The inbox holds about a tenth of a second of a shard's work. A longer
+	// queue would only turn a refusal into a timeout.
+	maxQueued     = 8192
+	maxQueuedCost = 64 * time.Millisecond
+	// A request is expected to take requestCost, and a nanosecond for each byte.
+	requestCost = 2 * time.Microsecond
 
-	// A turn ends with a flush, so these bound how long a new cold request can wait behind others.
-	turnRequests = 256
-	turnHot      = 32
-	// minTurnHot keeps the hot lane moving under a flood of cold requests: all get an answer.
-	minTurnHot = 4
-	// Where requests are dear, as scans are, a turn takes only as many as fit in turnTime.
-	turnTime        = 50 * time.Millisecond
-	minTurnRequests = 2 * minTurnHot
+	// A turn ends with a flush, so this bounds how long a request that has been taken waits behind others.
+	turnTime = time.Millisecond
 
 	// turnPeerBytes of messages are written at once, so that a disk that they fill is noticed before the rest are taken.
 	turnPeerBytes = 2 * mib
@@ -34,8 +28,8 @@ const (
 	maxPeerBytes = 64 * mib
 )
 
-// An inbox is all that waits for one worker. Events go first and keep their order;
-// then cold requests; then hot ones.
+// An inbox is all that waits for one worker. Events go first and keep their order.
+// Requests follow, and each table gets an equal share of the worker's time.
 type inbox struct {
 	wake chan struct{}
 
@@ -43,7 +37,12 @@ type inbox struct {
 	events    []event
 	peerBytes int
 	drained   chan struct{} // if not nil, closed when events are next taken
-	lanes     [2]lane
+	requests  queue.Queue[queued]
+	swept     time.Duration
+}
+
+func newInbox() *inbox {
+	return &inbox{wake: make(chan struct{}, 1), requests: queue.Queue[queued]{MaxLen: maxQueued, MaxCost: int64(maxQueuedCost)}}
 }
 
 // An event is a message from a peer, or else a function to call. Functions aren't counted:
@@ -61,22 +60,13 @@ type queued struct {
 	arrived time.Duration
 }
 
-// stale reports whether the request has spent half its time in the inbox. A lane of dear requests holds far more than
-// a tenth of a second's work. Served in order, each would be answered only after its router had given up on it.
+func (q queued) flow() queue.Flow { return queue.Flow{ID: q.request.Table, Hot: q.request.Heat > 0} }
+
+func (q queued) cost() time.Duration { return requestCost + time.Duration(len(q.request.Body)) }
+
+// stale reports whether the request has waited too long: for a hot key, or for its router to be there for the answer.
 func (q queued) stale(now time.Duration) bool {
-	return now-q.arrived > time.Duration(q.request.TimeoutMs)*time.Millisecond/2
-}
-
-type lane struct {
-	waiting []queued
-	bytes   int
-}
-
-func laneOf(hot bool) link.Lane {
-	if hot {
-		return link.Hot
-	}
-	return link.Cold
+	return q.flow().Hot && now-q.arrived > queue.HotPatience || now-q.arrived > time.Duration(q.request.TimeoutMs)*time.Millisecond/2
 }
 
 func (in *inbox) post(call func(now time.Duration)) {
@@ -110,80 +100,53 @@ func (in *inbox) deliver(ctx context.Context, from *wire.Identity, m *wire.PeerM
 	return nil
 }
 
-// offer queues a request, or reports that its lane is full. The caller signals wake.
-func (in *inbox) offer(q queued) bool {
-	which := laneOf(q.request.Heat > 0)
-	limit := [...]int{link.Cold: maxColdQueued, link.Hot: maxHotQueued}[which]
+// offer queues a request, and returns those for which there is then no room. The caller signals wake.
+func (in *inbox) offer(q queued) (evicted []queued) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	l := &in.lanes[which]
-	if len(l.waiting) >= limit || l.bytes >= maxLaneBytes {
-		return false
-	}
-	l.waiting, l.bytes = append(l.waiting, q), l.bytes+len(q.request.Body)
-	return true
+	return in.requests.Push(queue.Request{Flow: q.flow(), Cost: int64(q.cost())}, q)
 }
 
-// A turn is what a worker does between two flushes.
-type turn struct {
-	events   []event
-	requests []queued
-	cold     int      // the first so many of them
-	stale    []queued // to be refused
-	backlog  int      // requests left in the inbox
-	room     int      // for requests in the next one; zero for the most
-}
-
-// pace takes the time that the turn's requests took.
-func (t *turn) pace(took time.Duration) {
-	if took > turnTime {
-		t.room = max(minTurnRequests, int(time.Duration(len(t.requests))*turnTime/took))
-	} else if len(t.requests) > 0 {
-		t.room = min(2*t.room, turnRequests)
-	}
-}
-
-// take refills the turn.
-func (in *inbox) take(t *turn, now time.Duration) {
-	clear(t.events)
-	clear(t.stale)
-	clear(t.requests)
+// takeEvents returns the events that wait. It reuses those that it last returned.
+func (in *inbox) takeEvents(last []event) (events []event) {
+	clear(last)
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	t.events, in.events, in.peerBytes = in.events, t.events[:0], 0
+	events, in.events, in.peerBytes = in.events, last[:0], 0
 	if in.drained != nil {
 		close(in.drained)
 		in.drained = nil
 	}
-	cold, hot := &in.lanes[link.Cold], &in.lanes[link.Hot]
-	room := cmp.Or(t.room, turnRequests)
-	t.stale = hot.takeStale(cold.takeStale(t.stale[:0], now, room), now, room)
-	t.requests = cold.take(t.requests[:0], room-minTurnHot)
-	t.cold = len(t.requests)
-	t.requests = hot.take(t.requests, min(turnHot, room-len(t.requests)))
-	t.backlog = len(cold.waiting) + len(hot.waiting)
+	return events
 }
 
-// takeStale leaves a turn's worth, so a node that was only held up refuses nothing that it can serve at once.
-func (l *lane) takeStale(to []queued, now time.Duration, room int) []queued {
-	n := 0
-	for n < len(l.waiting)-room && l.waiting[n].stale(now) {
-		n++
+// turn serves requests for up to turnTime, charges each table for what it really took, and reports whether any are left.
+// Only then are the stale ones refused, so a node that was merely held up refuses nothing that it can serve at once.
+func (in *inbox) turn(clock func() time.Duration, serve func(q queued, now time.Duration), refuse func(queued)) (behind bool) {
+	// The time is read afresh for each: after a pause, an old reading would spend expired tokens.
+	began := clock()
+	now := began
+	in.mu.Lock()
+	for now-began < turnTime {
+		q, ok := in.requests.Pop()
+		if !ok {
+			break
+		}
+		in.mu.Unlock()
+		taken := now
+		serve(q, taken)
+		in.mu.Lock()
+		now = clock()
+		in.requests.Charge(q.flow(), int64(now-taken-q.cost()))
 	}
-	return l.take(to, n)
-}
-
-func (l *lane) take(to []queued, most int) []queued {
-	taken := l.waiting[:min(most, len(l.waiting))]
-	for _, q := range taken {
-		l.bytes -= len(q.request.Body)
+	behind = in.requests.Len() > 0
+	var stale []queued
+	if behind && now-in.swept > queue.HotPatience/3 {
+		in.swept, stale = now, in.requests.Sweep(func(q queued) bool { return q.stale(now) })
 	}
-	to = append(to, taken...)
-	clear(taken)
-	if len(taken) == len(l.waiting) {
-		l.waiting = l.waiting[:0]
-	} else {
-		l.waiting = l.waiting[len(taken):]
+	in.mu.Unlock()
+	for _, q := range stale {
+		refuse(q)
 	}
-	return to
+	return behind
 }

@@ -9,74 +9,89 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
+// A desk works off an inbox in simulated time.
+type desk struct {
+	*inbox
+	now             time.Duration
+	takes           map[uint64]time.Duration // for each request, by table
+	served, refused []*wire.Request
+}
+
+func newDesk() *desk {
+	return &desk{inbox: newInbox(), takes: map[uint64]time.Duration{0: requestCost}}
+}
+
+func (d *desk) put(n int, req *wire.Request) {
+	req.TimeoutMs = 4000
+	for range n {
+		for _, q := range d.offer(queued{request: req, arrived: d.now}) {
+			d.refused = append(d.refused, q.request)
+		}
+	}
+}
+
+func (d *desk) work() bool {
+	return d.turn(func() time.Duration { return d.now },
+		func(q queued, _ time.Duration) {
+			d.served, d.now = append(d.served, q.request), d.now+d.takes[q.request.Table]
+		},
+		func(q queued) { d.refused = append(d.refused, q.request) })
+}
+
 func TestAFloodOfHotRequestsNeitherDelaysNorDisplacesAColdOne(t *testing.T) {
-	var in inbox
-	hot, cold := &wire.Request{Heat: 1}, &wire.Request{}
-	flood := 0
-	for in.offer(queued{request: hot}) {
-		flood++
-	}
-	if !in.offer(queued{request: cold}) || flood != maxHotQueued {
-		t.Fatalf("the cold request was refused, or %d hot ones were queued", flood)
-	}
-	var next turn
-	if in.take(&next, 0); next.requests[0].request != cold || len(next.requests) != 1+turnHot {
-		t.Errorf("the turn has %d requests, and begins with %v", len(next.requests), next.requests[0].request)
+	d, cold := newDesk(), &wire.Request{}
+	d.put(maxQueued+1, &wire.Request{Heat: 1})
+	d.put(1, cold)
+	if d.work(); len(d.refused) != 2 || slices.Contains(d.refused, cold) || d.served[0] != cold {
+		t.Errorf("refused %v, and began with %v", d.refused, d.served[0])
 	}
 }
 
 func TestAFloodOfColdRequestsDoesNotStarveAHotOne(t *testing.T) {
-	var in inbox
-	for in.offer(queued{request: &wire.Request{}}) {
-	}
-	hot := &wire.Request{Heat: 1}
-	in.offer(queued{request: hot})
-	var next turn
-	if in.take(&next, 0); !slices.Contains(next.requests, queued{request: hot}) {
+	d, hot := newDesk(), &wire.Request{Heat: 1}
+	d.put(maxQueued, &wire.Request{})
+	d.put(1, hot)
+	if d.work(); !slices.Contains(d.served, hot) {
 		t.Error("the hot request is still waiting")
 	}
 }
 
 func TestABacklogIsCutToWhatCanStillBeAnsweredInTime(t *testing.T) {
-	const old, fresh = 1000, 100
-	var in inbox
-	offer := func(n int, at time.Duration) {
-		for range n {
-			in.offer(queued{request: &wire.Request{TimeoutMs: 4000}, arrived: at})
-		}
+	const few, old, fresh = 100, 1000, 100
+	d := newDesk()
+	d.put(few, &wire.Request{})
+	d.now += 3 * time.Second
+	if d.work(); len(d.refused) > 0 {
+		t.Errorf("%d were refused, though there is no backlog", len(d.refused))
 	}
-	var next turn
-	offer(turnRequests, 0)
-	if in.take(&next, 3*time.Second); len(next.stale) > 0 {
-		t.Errorf("%d were refused, though there is no backlog", len(next.stale))
-	}
-	in.take(&next, 3*time.Second)
-	offer(old, 3*time.Second)
-	offer(turnRequests+fresh, 5*time.Second)
-	if in.take(&next, 6*time.Second); len(next.stale) != old || next.requests[0].arrived != 5*time.Second {
-		t.Errorf("%d of %d old requests were refused", len(next.stale), old)
+	d.put(old, &wire.Request{})
+	d.now += 3 * time.Second
+	d.put(old, &wire.Request{Heat: 1})
+	d.now += 50 * time.Millisecond
+	d.put(fresh, &wire.Request{Id: 1})
+	if d.work(); d.requests.Len() != fresh || slices.ContainsFunc(d.refused, func(r *wire.Request) bool { return r.Id == 1 }) {
+		t.Errorf("%d are left, of which %d should be", d.requests.Len(), fresh)
 	}
 }
 
-func TestTurnsAreShortWhileRequestsAreDear(t *testing.T) {
-	var in inbox
-	for in.offer(queued{request: &wire.Request{}}) {
-	}
-	var next turn
-	play := func(each time.Duration) time.Duration {
-		var took time.Duration
-		for range 8 {
-			in.take(&next, 0)
-			took = time.Duration(len(next.requests)) * each
-			next.pace(took)
+func TestATableWithDearRequestsGetsShortTurnsAndNoMoreThanItsShare(t *testing.T) {
+	d, dear, cheap := newDesk(), &wire.Request{Table: 1}, &wire.Request{}
+	d.takes[1] = 2 * turnTime
+	d.put(4, dear)
+	d.put(2000, cheap)
+	for range 50 { // both keep sending
+		before := len(d.served)
+		began := d.now
+		if d.work(); d.now-began > 3*turnTime {
+			t.Fatalf("a turn took %v", d.now-began)
 		}
-		return took
+		for _, req := range d.served[before:] {
+			d.put(1, req)
+		}
 	}
-	if took := play(2 * time.Millisecond); took > 2*turnTime {
-		t.Errorf("a turn took %v", took)
-	}
-	if play(time.Microsecond); len(next.requests) != turnRequests-minTurnHot {
-		t.Errorf("a turn has only %d cheap requests", len(next.requests))
+	spent := time.Duration(len(slices.DeleteFunc(d.served, func(r *wire.Request) bool { return r != dear }))) * d.takes[1]
+	if spent > d.now*2/3 || spent < d.now/3 {
+		t.Errorf("the dear table had %v of %v", spent, d.now)
 	}
 }
 
@@ -95,7 +110,7 @@ func TestPeersWaitForRoom(t *testing.T) {
 	}
 	delivered := make(chan error)
 	go func() { delivered <- in.deliver(t.Context(), nil, m) }()
-	in.take(new(turn), 0)
+	in.takeEvents(nil)
 	if err := <-delivered; err != nil {
 		t.Error(err)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/fairness/queue"
 	"heatsink/internal/node/peers"
 	"heatsink/internal/node/replica"
 	"heatsink/internal/rpc/link"
@@ -142,7 +143,7 @@ func (m *mesh) Ping(address string, p *wire.Ping) {
 		m.pings[address] = l
 	}
 	p.WallMs = m.node.date.Now().UnixMilli()
-	l.outbox.Put(link.Cold, p, 1)
+	l.outbox.Put(queue.Flow{}, p, 1)
 	m.sent.pings.Add(1)
 }
 
@@ -164,8 +165,9 @@ func (m *mesh) send(address string, message *wire.PeerMessage) {
 	} else {
 		m.sent.replication.Add(1)
 	}
-	// Loans go first, since cold requests wait on them. A group's messages must all keep to one lane.
-	if !l.outbox.Put(laneOf(message.GetAdmission() == nil), message, message.SizeVT()) {
+	// Loans go first, since ordinary requests wait on them. A group's messages must all keep to one flow.
+	flow := queue.Flow{ID: message.Table, Hot: message.GetAdmission() == nil}
+	if dropped := l.outbox.Put(flow, message, message.SizeVT()); len(dropped) > 0 {
 		m.track(func(time.Duration) { m.tracker.Lost(address) })
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/data/item"
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/fairness/queue"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/observe"
 	"heatsink/internal/sys/secrets"
@@ -139,7 +140,7 @@ func (c *trio) handTo(transferee *node) {
 
 type mailbox chan *wire.Reply
 
-func (m mailbox) Reply(r *wire.Reply, _ bool) { m <- r }
+func (m mailbox) Reply(r *wire.Reply, _ queue.Flow) { m <- r }
 
 // do tries the request on the nodes until one has done it.
 func (c *trio) do(req *wire.Request, nodes ...*node) (body []byte) {

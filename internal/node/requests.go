@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"heatsink/internal/fairness/queue"
 	"heatsink/internal/rpc/link"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/wait"
@@ -27,8 +28,8 @@ type routerStream struct {
 	broken  chan error
 }
 
-func (r *routerStream) Reply(reply *wire.Reply, hot bool) {
-	if !r.replies.Put(laneOf(hot), reply, replyOverhead+len(reply.Body)) {
+func (r *routerStream) Reply(reply *wire.Reply, flow queue.Flow) {
+	if dropped := r.replies.Put(flow, reply, replyOverhead+len(reply.Body)); len(dropped) > 0 {
 		r.fail(errNotReading)
 	}
 }
@@ -64,7 +65,7 @@ func (n *node) readRequests(stream requestStream, r *routerStream) error {
 		}
 		now := n.now()
 		for _, req := range batch.Requests {
-			if q := (queued{r, req, now}); !n.workerOf(req.Table).inbox.offer(q) {
+			for _, q := range n.workerOf(req.Table).inbox.offer(queued{r, req, now}) {
 				n.turnAway(q)
 			}
 		}
@@ -77,7 +78,7 @@ func (n *node) readRequests(stream requestStream, r *routerStream) error {
 // turnAway refuses a request that no shard has seen.
 func (n *node) turnAway(q queued) {
 	n.overflowed.Add(1)
-	q.from.Reply(&wire.Reply{Id: q.request.Id, Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY}, q.request.Heat > 0)
+	q.from.Reply(&wire.Reply{Id: q.request.Id, Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY}, q.flow())
 }
 
 func (n *node) writeReplies(stream requestStream, r *routerStream) error {

@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"heatsink/internal/fairness/queue"
 	"heatsink/internal/node/shard"
 	"heatsink/internal/rpc/wire"
 )
@@ -15,10 +16,10 @@ type stampingClient struct {
 	arrived, taken time.Duration
 }
 
-func (c *stampingClient) Reply(reply *wire.Reply, hot bool) {
+func (c *stampingClient) Reply(reply *wire.Reply, flow queue.Flow) {
 	if t := reply.Timing; t != nil {
 		t.Queue += int64(c.taken - c.arrived)
 		t.Execute = int64(c.node.now() - c.arrived - t.Total())
 	}
-	c.Client.Reply(reply, hot)
+	c.Client.Reply(reply, flow)
 }

@@ -24,17 +24,21 @@ const writingShare = 16
 // Others touch only its inbox and its atomics.
 type worker struct {
 	node  *node
-	inbox inbox
+	inbox *inbox
 	shard *shard.Shard
 	view  *peers.View
 	told  *shard.Conditions // the last that the shard was given
+
+	events  []event
+	timed   bool // congestion has been given a request of this turn to time
+	untimed int  // ordinary requests since that one
 
 	ticket atomic.Uint64 // the latest sync asked for
 	busy   stall.Activity
 }
 
 func newWorker(n *node) *worker {
-	return &worker{node: n, inbox: inbox{wake: make(chan struct{}, 1)}, view: peers.NewView(n.self)}
+	return &worker{node: n, inbox: newInbox(), view: peers.NewView(n.self)}
 }
 
 func (w *worker) load(index, count int) {
@@ -53,12 +57,10 @@ func (w *worker) run(ctx context.Context) {
 	timer := time.AfterFunc(0, func() { wait.Wake(w.inbox.wake) })
 	defer timer.Stop()
 	defer context.AfterFunc(ctx, func() { wait.Wake(w.inbox.wake) })()
-	var t turn
 	var alarm time.Duration
 	for ctx.Err() == nil {
-		w.inbox.take(&t, w.node.now())
-		next := w.play(&t)
-		if t.backlog > 0 || w.view.HasNews() {
+		next, behind := w.play()
+		if behind || w.view.HasNews() {
 			continue
 		}
 		if now := w.node.now(); next != 0 && (alarm <= now || next < alarm) {
@@ -69,11 +71,13 @@ func (w *worker) run(ctx context.Context) {
 	}
 }
 
-func (w *worker) play(t *turn) (next time.Duration) {
+// play is one turn: all the events, some of the requests, and a flush.
+func (w *worker) play() (next time.Duration, behind bool) {
 	w.busy.Begin()
 	defer w.busy.End()
 	unwritten := 0
-	for _, e := range t.events {
+	w.events = w.inbox.takeEvents(w.events)
+	for _, e := range w.events {
 		now := w.node.now()
 		w.tellNews(now)
 		if e.call != nil {
@@ -87,27 +91,24 @@ func (w *worker) play(t *turn) (next time.Duration) {
 		}
 	}
 	w.tellNews(w.node.now())
-	for _, q := range t.stale {
-		w.node.turnAway(q)
-	}
-	// Hot keys wait in their lane. They are refused only once a whole lane's worth is queued.
-	w.shard.SetPressure(max(0, float64(t.backlog-maxHotQueued)/maxColdQueued))
 	w.shard.LimitWriting(w.node.disk.Free() / int64(writingShare*len(w.node.workers)))
-	began := w.node.now()
-	for i, q := range t.requests {
-		// The time is read afresh: after a pause, an old reading would spend expired tokens.
-		now, from := w.node.now(), shard.Client(q.from)
-		if i == 0 && t.cold > 0 {
-			from = &timedClient{from, w.node, timing{q.arrived, now, t.cold}}
+	w.timed = false
+	behind = w.inbox.turn(w.node.now, w.serve, w.node.turnAway)
+	return w.shard.Flush(w.node.now()), behind
+}
+
+func (w *worker) serve(q queued, now time.Duration) {
+	from := shard.Client(q.from)
+	if !q.flow().Hot {
+		if w.untimed++; !w.timed {
+			from = &timedClient{from, w.node, timing{q.arrived, now, w.untimed}}
+			w.timed, w.untimed = true, 0
 		}
-		if q.request.Timed {
-			from = &stampingClient{from, w.node, q.arrived, now}
-		}
-		w.shard.Request(now, from, q.request)
 	}
-	now := w.node.now()
-	t.pace(now - began)
-	return w.shard.Flush(now)
+	if q.request.Timed {
+		from = &stampingClient{from, w.node, q.arrived, now}
+	}
+	w.shard.Request(now, from, q.request)
 }
 
 // tellNews gives the shard what must not wait behind the inbox.

@@ -21,6 +21,9 @@ const (
 	stripes    = 1024
 	stripeSize = 64
 
+	// Flood is more requests than a steady key sends in the longest failover.
+	Flood = 2 * usualLimit
+
 	// RetryAfter is what a hot key's client is told to wait.
 	RetryAfter = 250 * time.Millisecond
 )

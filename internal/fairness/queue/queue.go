@@ -137,11 +137,11 @@ func (q *Queue[T]) Charge(f Flow, more int64) {
 	}
 }
 
-// Sweep visits every item in order, and removes those for which leaves is true.
+// Sweep visits every item in order, and removes and returns those for which leaves is true.
 // Leaves must not use the queue.
-func (q *Queue[T]) Sweep(leaves func(T) bool) {
+func (q *Queue[T]) Sweep(leaves func(T) bool) (items []T) {
 	if q.Len() == 0 {
-		return
+		return nil
 	}
 	var left []entry[T]
 	q.entries.Ascend(func(e entry[T]) bool {
@@ -152,8 +152,9 @@ func (q *Queue[T]) Sweep(leaves func(T) bool) {
 	})
 	for _, e := range left {
 		q.entries.Delete(e)
-		q.forget(e)
+		items = append(items, q.forget(e))
 	}
+	return items
 }
 
 // Drain removes every item, and returns them in order.

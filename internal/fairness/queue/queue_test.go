@@ -97,12 +97,7 @@ func TestEveryItemLeavesOnceAndInItsFlowsOrder(t *testing.T) {
 		for serial := range 100 {
 			switch flow := rapid.IntRange(-2, 3).Draw(t, "step"); flow {
 			case -2:
-				q.Sweep(func(it item) bool {
-					if it.serial%3 == 0 {
-						leave(it)
-					}
-					return it.serial%3 == 0
-				})
+				leave(q.Sweep(func(it item) bool { return it.serial%3 == 0 })...)
 			case -1:
 				if it, ok := q.Pop(); ok {
 					if leave(it); it.serial < last[it.flow] {

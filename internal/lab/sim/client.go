@@ -9,6 +9,7 @@ import (
 	"heatsink/internal/data/item"
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/fairness/heat"
+	"heatsink/internal/fairness/queue"
 	"heatsink/internal/fairness/share"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/rpc/wire"
@@ -252,7 +253,7 @@ func (t *try) send(req *wire.Request) {
 	})
 }
 
-func (t *try) Reply(reply *wire.Reply, _ bool) {
+func (t *try) Reply(reply *wire.Reply, _ queue.Flow) {
 	w, r := t.clients.w, t.operation.router
 	if t.replied {
 		w.breach(AnswersOnce, "%v was answered again", &t.attempt)

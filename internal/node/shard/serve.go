@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/admission"
+	"heatsink/internal/fairness/queue"
 	"heatsink/internal/fairness/split"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/replica"
@@ -59,7 +60,6 @@ type server struct {
 	runnable     []*itemQueue // likewise, once they have been given one
 	recalls      int          // jobs for calls that admission has yet to see
 	lastProposal uint64
-	pressure     float64
 	stats        RequestStats
 }
 
@@ -135,7 +135,7 @@ func (s *server) admit(g *group, c *call) {
 		return
 	}
 	c.admitter = g.table.admission
-	d := c.admitter.Admit(s.now, &c.ticket, c.req, s.pressure)
+	d := c.admitter.Admit(s.now, &c.ticket, c.req, 0)
 	s.sharing.offered(g, c)
 	s.decided(c, d)
 }
@@ -251,7 +251,7 @@ func (s *server) reply(c *call, r *wire.Reply, used uint32) {
 	}
 	r.Id, r.Timing = c.req.Id, c.watch.stop(s.now)
 	s.stats.InFlight--
-	c.client.Reply(r, c.ticket.Hot)
+	c.client.Reply(r, queue.Flow{ID: c.req.Table, Hot: c.ticket.Hot})
 }
 
 // gatekeeper is the server as its admission.Gate sees it.

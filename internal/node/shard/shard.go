@@ -9,6 +9,7 @@ import (
 
 	"heatsink/internal/fairness/admission"
 	"heatsink/internal/fairness/heat"
+	"heatsink/internal/fairness/queue"
 	"heatsink/internal/node/replica"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
@@ -42,7 +43,7 @@ type Env interface {
 
 // A Client is one router's stream. Reply may not block.
 type Client interface {
-	Reply(r *wire.Reply, hot bool)
+	Reply(r *wire.Reply, flow queue.Flow)
 }
 
 // Config is what a Shard is made from.
@@ -140,9 +141,6 @@ func (s *Shard) Request(now time.Duration, from Client, req *wire.Request) {
 	s.now = now
 	s.server.request(from, req)
 }
-
-// SetPressure says how near the node is to its capacity, from 0 to 1: how full this shard's inbox is, say.
-func (s *Shard) SetPressure(pressure float64) { s.server.pressure = pressure }
 
 // PeerChanged takes news of a watched node.
 func (s *Shard) PeerChanged(now time.Duration, is replica.Peer) {

@@ -12,6 +12,7 @@ import (
 	"heatsink/internal/data/item"
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/fairness/heat"
+	"heatsink/internal/fairness/queue"
 	"heatsink/internal/node/replica"
 	"heatsink/internal/node/store/memory"
 	"heatsink/internal/rpc/wire"
@@ -291,7 +292,7 @@ func (st *stage) runUntil(limit time.Duration, done func() bool) bool {
 // A ticket is a request that has been sent.
 type ticket struct{ reply *wire.Reply }
 
-func (k *ticket) Reply(r *wire.Reply, _ bool) {
+func (k *ticket) Reply(r *wire.Reply, _ queue.Flow) {
 	if k.reply != nil {
 		panic("a request was answered twice")
 	}

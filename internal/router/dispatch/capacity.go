@@ -12,22 +12,18 @@ const (
 	// places bounds a router's unanswered requests, and so its memory: with a goroutine
 	// and a client's connection for each, about a gigabyte.
 	places = 32 << 10
-	// hotPlaces is how full the router may be for the hottest key; the mildest may use twice
-	// that. A router at full speed has a few hundred places taken, so this is reached only
-	// when it or some node is far behind.
-	hotPlaces = places / 8
-	// halvingHeat is the heat at which a key is halfway between the two.
-	halvingHeat = 500
+	// hotPlaces is how full the router may be for a hot key. A router at full speed has a few
+	// hundred places taken, so this is reached only when it or some node is far behind.
+	hotPlaces = places / 4
 )
 
-// capacity guards the router itself by the rule of every shared limit:
-// the hotter the key, the more it must leave for others.
+// capacity guards the router itself by the rule of every shared limit: hot keys must leave room for others.
 type capacity struct{ taken atomic.Int64 }
 
 func (c *capacity) enter(weight int64, heat float32) bool {
 	limit := int64(places)
 	if heat > 0 {
-		limit = hotPlaces + int64(hotPlaces*halvingHeat/(halvingHeat+heat))
+		limit = hotPlaces
 	}
 	if c.taken.Add(weight)-weight > limit {
 		c.leave(weight)

@@ -6,8 +6,8 @@
 // no leader is known it waits in its partition's hold, which finds the leader with probes and then lets the backlog go.
 //
 // The decisions are small types with no I/O: outcome (what the client may be told),
-// routes (whom to believe), backlog (who waits, and in what order) and silence
-// (when to give up on a node). Table, hold and node give them locks, timers and streams.
+// routes (whom to believe) and silence (when to give up on a node).
+// Table, hold and node give them locks, timers and streams.
 package dispatch
 
 import (

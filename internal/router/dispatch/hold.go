@@ -4,14 +4,20 @@ import (
 	"time"
 
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/fairness/heat"
+	"heatsink/internal/fairness/queue"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/wait"
 )
 
 const (
+	// maxHeld is what one router keeps for one leaderless partition: the slowest
+	// failover's worth at five times the default ceiling, were it the only router.
+	maxHeld = 4096
+
 	// Probes are spaced by a quarter of the time waited so far, within these bounds: a split's
 	// election is caught within a few milliseconds, and a slow failover costs little traffic.
-	shortestProbeGap, longestProbeGap = 2 * time.Millisecond, beat
+	shortestProbeGap, longestProbeGap = 2 * time.Millisecond, 50 * time.Millisecond
 	// probeTimeout frees a member for the next probe. A live node answers at once.
 	probeTimeout = time.Second
 	// strangersFor is how long every member may deny all knowledge of the range, or be out
@@ -27,7 +33,7 @@ const (
 )
 
 // A hold keeps the requests of a partition whose leader isn't known, and looks for it.
-// It lives as long as a request waits in it.
+// It lives until it has found one, or until the deadline of the last request that came.
 //
 // The requests themselves never go looking: a router sends each member one probe at a time
 // however hard its clients retry, and no write is put in doubt by being sent to a corpse.
@@ -39,52 +45,49 @@ type hold struct {
 	began  time.Time
 	woken  chan struct{}
 
-	backlog *backlog
+	held    queue.Queue[*call] // by key, so that the key with the most loses if it is full
+	until   time.Time
 	probing map[*node]bool
 	known   bool // some member has described the range
 }
 
 // tryAfterHold waits for a leader, and then makes a try.
 func (t *Table) tryAfterHold(c *call) *wire.Reply {
-	h := t.enqueue(c)
+	t.enqueue(c)
 	reply := <-c.done
 	if reply == nil {
 		reply, _ = t.tryLeader(c)
-		t.mu.Lock()
-		h.backlog.returned(reply)
-		t.mu.Unlock()
-		h.wake()
 	}
-	shared := reply
-	if astray(reply) {
-		shared = unsent // the doubt, if any, is about the copy that went
-	}
-	for _, twin := range c.joined {
-		twin.done <- shared
-	}
-	c.joined = nil
 	return reply
 }
 
-func (t *Table) enqueue(c *call) *hold {
+func (t *Table) enqueue(c *call) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	within := t.routes.at(c.req.Hash).route.Desc.Range()
 	h := t.holds[within]
 	if h == nil {
 		h = &hold{table: t, within: within, hash: c.req.Hash, began: time.Now(),
-			woken: make(chan struct{}, 1), backlog: newBacklog(), probing: map[*node]bool{}}
+			woken: make(chan struct{}, 1), held: queue.Queue[*call]{MaxLen: maxHeld}, probing: map[*node]bool{}}
 		t.holds[within] = h
 		go h.run()
 	}
+	if c.deadline.After(h.until) {
+		h.until = c.deadline
+	}
+	flow := queue.Flow{ID: c.req.Hash}
+	if h.held.Queued(flow) >= heat.Flood { // the key is hot, even if no leader ever said so
+		c.req.Heat = max(c.req.Heat, 1)
+	}
+	if c.hot() && time.Since(h.began) >= queue.HotPatience {
+		c.done <- leaderless
+		return
+	}
 	t.metrics.held.Inc()
-	if h.backlog.join(c) {
-		t.metrics.joined.Inc()
-	} else if evicted := h.backlog.add(c); evicted != nil {
+	for _, evicted := range h.held.Push(queue.Request{Flow: flow, Cost: 1}, c) {
 		t.metrics.evicted.Inc()
 		evicted.done <- busy
 	}
-	return h
 }
 
 func (h *hold) wake() { wait.Wake(h.woken) }
@@ -112,21 +115,20 @@ func (h *hold) resolved() bool {
 	return h.table.dropped || to.leader != nil || to.route.Desc.Range() != h.within
 }
 
-// release lets go whoever may go, and reports whether anyone is left.
+// release lets everyone go once there is a leader, whose admission puts them in order.
+// It reports whether the hold is still needed.
 func (h *hold) release() bool {
 	t := h.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if h.resolved() {
-		for c := h.backlog.release(); c != nil; c = h.backlog.release() {
-			c.done <- nil
-		}
+	if !h.resolved() && time.Now().Before(h.until) {
+		return true
 	}
-	if h.backlog.len() == 0 {
-		delete(t.holds, h.within)
-		return false
+	for _, c := range h.held.Drain() {
+		c.done <- nil
 	}
-	return true
+	delete(t.holds, h.within)
+	return false
 }
 
 // search turns out the requests that have no time left, and asks round for the leader.
@@ -134,8 +136,9 @@ func (h *hold) search(waited time.Duration) {
 	t := h.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, c := range h.backlog.expire(time.Now().Add(lastTry)) {
-		c.done <- unsent
+	now := time.Now()
+	for _, c := range h.held.Sweep(func(c *call) bool { return !now.Before(c.giveUp()) || c.hot() && waited >= queue.HotPatience }) {
+		c.done <- leaderless
 	}
 	if h.resolved() {
 		return

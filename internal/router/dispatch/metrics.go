@@ -7,10 +7,10 @@ import (
 
 // metrics carry no label for table, partition or node: there are too many of each.
 type metrics struct {
-	retries, probes, refreshes          prometheus.Counter
-	held, joined, evicted, overCapacity prometheus.Counter
-	shed, shared                        prometheus.Counter
-	holds, streams                      prometheus.Gauge
+	retries, probes, refreshes  prometheus.Counter
+	held, evicted, overCapacity prometheus.Counter
+	shed, shared                prometheus.Counter
+	holds, streams              prometheus.Gauge
 }
 
 func newMetrics(registry prometheus.Registerer, c *capacity) metrics {
@@ -33,8 +33,7 @@ func newMetrics(registry prometheus.Registerer, c *capacity) metrics {
 		probes:       counter("probes_total", "Probes sent in search of a leader."),
 		refreshes:    counter("map_refreshes_total", "Times that a table's routes led nowhere and were fetched again."),
 		held:         counter("held_total", "Tries that had to wait for a leader."),
-		joined:       counter("joined_total", "Waiting writes that shared a try with a copy of themselves."),
-		evicted:      counter("evicted_total", "Requests turned out of a full backlog."),
+		evicted:      counter("evicted_total", "Requests turned out because too many were waiting for a leader."),
 		overCapacity: counter("over_capacity_total", "Requests refused because the router was too full for their key."),
 		holds:        gauge("leaderless_partitions", "Partitions for whose leader requests are waiting."),
 		streams:      gauge("node_streams", "Open streams to storage nodes."),

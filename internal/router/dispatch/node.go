@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"heatsink/internal/fairness/queue"
 	"heatsink/internal/rpc/link"
 	"heatsink/internal/rpc/wire"
 )
@@ -77,22 +78,21 @@ func (n *node) enqueue(c *call) (failure *wire.Reply) {
 	}
 	waited := time.Since(c.began)
 	req.WaitedMs, req.TimeoutMs = uint32(waited.Milliseconds()), uint32(max((c.deadline.Sub(c.began)-waited).Milliseconds(), 1))
-	lane := link.Cold
-	if req.Heat > 0 {
-		lane = link.Hot
-	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.conn == nil && !n.dial() {
 		return unsent
 	}
 	s := n.conn
+	if c.hot() && s.silence >= hotRecallAt {
+		return unsent
+	}
 	s.lastID++
 	req.Id, c.sent = s.lastID, false
-	if !s.outbox.Put(lane, req.Id, size(req)) {
-		return busy
-	}
 	s.pending[req.Id] = c
+	for _, id := range s.outbox.Put(queue.Flow{ID: req.Table, Hot: c.hot()}, req.Id, size(req)) {
+		s.end(id, busy)
+	}
 	if !s.beating {
 		s.beating = true
 		s.timer.Reset(beat)
@@ -222,7 +222,7 @@ func (n *node) look(s *conn) {
 	}
 	now := time.Now()
 	for id, c := range s.pending {
-		if s.silence >= recallAt || !now.Before(c.deadline) {
+		if s.silence >= recallAt || c.hot() && s.silence >= hotRecallAt || !now.Before(c.deadline) {
 			s.recall(id, c)
 		} else if c.table != nil && now.Sub(c.began) >= overdue && now.Sub(s.roused) >= rouseGap {
 			s.roused = now
@@ -238,11 +238,20 @@ func (n *node) look(s *conn) {
 
 // recall ends a try that has had no answer.
 func (s *conn) recall(id uint64, c *call) {
-	delete(s.pending, id)
-	reply := unsent
 	if c.sent {
-		reply = unanswered
+		s.end(id, unanswered)
+	} else {
+		s.end(id, unsent)
 	}
+}
+
+// end makes up the reply to a try, unless that has ended already.
+func (s *conn) end(id uint64, reply *wire.Reply) {
+	c := s.pending[id]
+	if c == nil {
+		return
+	}
+	delete(s.pending, id)
 	if c.unattended {
 		go c.table.resume(c, reply) // which takes the table's lock, and that comes before the node's
 	} else {

@@ -10,6 +10,7 @@ import (
 // Replies that the router makes up, so that every try ends in a Reply. They are shared.
 var (
 	unsent      = &wire.Reply{Status: wire.Reply_MISADDRESSED}
+	leaderless  = &wire.Reply{Status: wire.Reply_MISADDRESSED} // and it may wait no longer
 	unanswered  = &wire.Reply{Status: wire.Reply_UNKNOWN}
 	noTable     = &wire.Reply{Status: wire.Reply_NO_TABLE}
 	hotKey      = &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_HOT_KEY, RetryAfterMs: uint32(heat.RetryAfter.Milliseconds())}
@@ -17,16 +18,9 @@ var (
 	unreachable = &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_UNREACHABLE, RetryAfterMs: 250}
 )
 
-const (
-	// freeDetours is how many tries may go astray with no pause between them.
-	// Two splits and an election need that many; any more is a loop.
-	freeDetours = 4
-	// longestDetourPause keeps even a loop well inside the 100 ms that a split may cost.
-	longestDetourPause = 16 * time.Millisecond
-	// A write in doubt that meets a limit asks again at these intervals, doubling. That is
-	// about twenty more tries at most, which is what a retry storm can gain from a failover.
-	firstDoubtPause, longestDoubtPause = 10 * time.Millisecond, 320 * time.Millisecond
-)
+// freeTries is how many tries may fail with no pause between them. Two splits and an election need that many; any more
+// is a loop. Pauses then grow by squares: short while a split may cause it, and about twenty in all before the deadline.
+const freeTries = 4
 
 // An outcome follows one request through its tries, and decides what the client is told.
 //
@@ -34,10 +28,9 @@ const (
 // effect, so once a try of a write may have reached a log, only "done" or "unknown"
 // can be said, whatever later tries hear.
 type outcome struct {
-	write    bool
-	doubt    bool // some try may have applied, or may yet
-	detours  int
-	refusals int
+	write bool
+	doubt bool // some try may have applied, or may yet
+	tries int
 }
 
 // after takes the end of a try. It returns the client's answer, or else how long
@@ -46,20 +39,18 @@ func (o *outcome) after(reply *wire.Reply) (answer *wire.Reply, pause time.Durat
 	switch {
 	case reply.Status == wire.Reply_DONE:
 		return reply, 0
+	case reply == leaderless:
+		return o.outOfTime(), 0
 	case astray(reply):
 		o.doubt = o.doubt || o.write && !harmless(reply)
-		if o.detours++; o.detours <= freeDetours {
-			return nil, 0
-		}
-		return nil, doubled(time.Millisecond, o.detours-freeDetours-1, longestDetourPause)
 	case !o.doubt:
 		return reply, 0
-	case reply.Status == wire.Reply_NO_TABLE:
-		return unanswered, 0 // nobody is left to ask
-	default:
-		o.refusals++
-		return nil, doubled(firstDoubtPause, o.refusals-1, longestDoubtPause)
+	case reply.Status == wire.Reply_NO_TABLE, reply.Refusal == wire.Refusal_HOT_KEY:
+		return unanswered, 0 // nobody is left to ask, or its key may not wait
 	}
+	o.tries++
+	excess := time.Duration(max(0, o.tries-freeTries))
+	return nil, excess * excess * time.Millisecond
 }
 
 // outOfTime returns the answer for when there can be no further try.
@@ -86,8 +77,4 @@ func astray(reply *wire.Reply) bool {
 // A status that this version doesn't know is not.
 func harmless(reply *wire.Reply) bool {
 	return reply.Status == wire.Reply_MISADDRESSED || reply.Status == wire.Reply_REFUSED
-}
-
-func doubled(first time.Duration, times int, limit time.Duration) time.Duration {
-	return min(first<<min(times, 16), limit)
 }

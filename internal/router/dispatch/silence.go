@@ -1,10 +1,14 @@
 package dispatch
 
-import "time"
+import (
+	"time"
+
+	"heatsink/internal/fairness/queue"
+)
 
 // beat is how often a stream with requests outstanding is looked at. It also expires
 // them, so that no request needs a timer of its own.
-const beat = 50 * time.Millisecond
+const beat = 10 * time.Millisecond
 
 // A silence counts the beats for which a node has owed an answer and sent nothing.
 // It counts beats, not time, so that a router that was itself paused blames nobody.
@@ -15,13 +19,15 @@ type silence int
 const (
 	// pingAt: ask for a sign of life. A request may rightly take long; a ping may not.
 	pingAt silence = 1
+	// hotRecallAt: give up on hot keys' tries, which would soon tie up all their clients' connections.
+	hotRecallAt = silence(queue.HotPatience / beat)
 	// shunAt: hold new requests here. Unlike those already sent, they can still be refused.
-	shunAt silence = 4
+	shunAt silence = 20
 	// recallAt: give up on the tries outstanding, which puts their writes in doubt. It is as late
 	// as can be while they are still waiting here when the followers elect, after about a second.
-	recallAt silence = 14
+	recallAt silence = 70
 	// hangUpAt: after a cut, a new connection recovers sooner than TCP's backed-off retransmissions.
-	hangUpAt silence = 40
+	hangUpAt silence = 200
 )
 
 // next returns the silence one beat later. A shunned node is sent nothing that it

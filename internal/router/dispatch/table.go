@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/fairness/queue"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -22,7 +23,6 @@ type Table struct {
 	*Dispatcher
 	id      uint64
 	catalog Catalog
-	doubts  doubts
 	sharing sharing
 
 	mu          sync.RWMutex
@@ -70,13 +70,22 @@ type call struct {
 	to         target           // of the latest try
 	unattended bool             // on loan to a connection, which must end the loan with Table.resume
 	sent       bool             // on loan to a connection: the bytes may have left
-	joined     []*call          // on loan to a hold: the copies that share this try
+}
+
+func (c *call) hot() bool { return c.req.Heat > 0 }
+
+// giveUp is when the call stops looking for a leader. A try that has found one may go on until the deadline.
+func (c *call) giveUp() time.Time {
+	if c.hot() {
+		return c.began.Add(min(queue.HotPatience, c.deadline.Sub(c.began)-lastTry))
+	}
+	return c.deadline.Add(-lastTry)
 }
 
 // Shed returns a refusal if the key's leader has said that it would refuse this
 // request anyway, and otherwise nil. Ask once, before any work is spent on the request.
 func (t *Table) Shed(hash uint64, write bool) *wire.Reply {
-	if !t.shedder.Shed(t.now(), t.id, hash, write) && !(write && t.doubts.about(hash)) {
+	if !t.shedder.Shed(t.now(), t.id, hash, write) {
 		return nil
 	}
 	t.metrics.shed.Inc()
@@ -145,8 +154,7 @@ func (t *Table) pursue(c *call, first *wire.Reply) { t.finish(c, t.settle(c, fir
 // settle makes tries until one settles the call, or its time is up.
 func (t *Table) settle(c *call, reply *wire.Reply) *wire.Reply {
 	o := outcome{write: c.req.Kind == wire.Request_WRITE}
-	outbid := false
-	for ; reply != nil || time.Until(c.deadline) > lastTry; reply = nil {
+	for ; reply != nil || time.Now().Before(c.giveUp()); reply = nil {
 		if reply == nil {
 			reply = t.try(c)
 		}
@@ -154,13 +162,8 @@ func (t *Table) settle(c *call, reply *wire.Reply) *wire.Reply {
 		if answer != nil {
 			return answer
 		}
-		if reply.Refusal == wire.Refusal_HOT_KEY && !outbid {
-			outbid = true
-			t.doubts.add(c.req.Hash, 1)
-			defer t.doubts.add(c.req.Hash, -1)
-		}
 		t.metrics.retries.Inc()
-		time.Sleep(min(pause, time.Until(c.deadline)-lastTry))
+		time.Sleep(min(pause, time.Until(c.giveUp())))
 		c.req = c.req.CloneVT() // a connection may still be marshalling the last
 		if o.doubt {
 			c.req.Retry, c.req.Shed = true, 0 // those shed for it are demand only once
@@ -206,7 +209,8 @@ func (t *Table) tried(c *call, began time.Time, reply *wire.Reply) {
 		timing.Network = int64(time.Since(began) - timing.Total())
 	}
 	t.heed(reply)
-	if astray(reply) {
+	// A hot key gives up on a node long before there is reason to doubt that it leads.
+	if impatient := c.hot() && (reply == unsent || reply == unanswered) && !c.to.leader.shunned.Load(); astray(reply) && !impatient {
 		t.mu.Lock()
 		t.routes.disown(c.req.Hash, c.to)
 		t.mu.Unlock()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/fairness/heat"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -99,19 +100,57 @@ func TestWriteInDoubtIsNeverRefused(t *testing.T) {
 	}
 }
 
-func TestFreshWritesToAHotKeyGiveWayToOneInDoubt(t *testing.T) {
+// hotLimit is how long a hot key's request may hold its client's connection.
+const hotLimit = 50 * ms
+
+// heat tells the router that a key is hot.
+func (w *world) heat(hash uint64) {
+	w.with(func() { w.hints = []*wire.HeatHint{{Table: tableID, Hash: hash, Heat: 100}} })
+	w.expect(w.start(get(hash)), done, roundTrip)
+}
+
+func TestAWriteInDoubtWhoseKeyIsRefusedEndsAtOnce(t *testing.T) {
 	inWorld(t, func(w *world) {
 		pending := w.swallow(put(1, "x"), always(hotKey))
 		w.elect(1, "b")
-		time.Sleep(100 * ms)
-		if w.Shed(1, true) == nil || w.Shed(1, false) != nil || w.Shed(2, true) != nil {
-			t.Fatal("want that key's writes shed, and nothing else")
+		w.expect(pending, unknown, hotLimit)
+	})
+}
+
+func TestAHotKeyDoesNotWaitForAPausedLeader(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.heat(1)
+		w.set("a", paused)
+		read, write, bystander := w.start(get(1)), w.start(put(1, "sent")), w.start(put(2, "y"))
+		w.expect(read, refused, hotLimit)
+		w.expect(write, unknown, hotLimit)
+		for i := range 10 { // before the node is shunned, and after
+			w.expect(w.start(put(1, i)), refused, hotLimit)
+			time.Sleep(70 * ms)
 		}
-		w.with(func() { w.answer = nil })
-		w.expect(pending, done, patience)
-		if w.Shed(1, true) != nil {
-			t.Fatal("still shedding")
+		w.elect(1, "b")
+		w.expect(bystander, done, patience)
+		w.expect(w.start(put(1, "later")), done, hotLimit)
+	})
+}
+
+func TestAHotKeyWaitsForALeaderThatIsOnlySlow(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.heat(1)
+		w.with(func() { w.answer = always(nil) })
+		if r := w.expect(w.start(put(1, "x")), unknown, patience); r.took < patience-lastTry-beat {
+			t.Errorf("gave up after only %v on a node that answers pings", r.took)
 		}
+	})
+}
+
+func TestAHotKeyAloneFindsTheNextLeader(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.heat(1)
+		w.become(route(1, keyspace.All, 9, "x", "y", "z"))
+		w.expect(w.start(get(1)), refused, hotLimit)
+		time.Sleep(time.Second)
+		w.expect(w.start(get(1)), done, hotLimit)
 	})
 }
 
@@ -162,8 +201,8 @@ func TestPausedLeader(t *testing.T) {
 		late := w.start(put(2, "late"))
 		time.Sleep(700 * ms)
 		w.elect(1, "c")
-		w.expect(early, done, 1000*ms+beat+3*roundTrip)
-		w.expect(late, done, 700*ms+beat+3*roundTrip)
+		w.expect(early, done, 1000*ms+longestProbeGap+3*roundTrip)
+		w.expect(late, done, 700*ms+longestProbeGap+3*roundTrip)
 		for _, try := range w.requests(wire.Request_WRITE) {
 			if inDoubt := string(try.RequestId) == "early"; try.Retry != inDoubt {
 				t.Errorf("%s was sent with retry = %v", try.RequestId, try.Retry)
@@ -179,7 +218,7 @@ func TestOverdueRequestsRouseTheirPartitionOnce(t *testing.T) {
 		if time.Sleep(overdue - ms); len(w.requests(wire.Request_PROBE)) > 0 {
 			t.Error("probed before anything was overdue")
 		}
-		if time.Sleep(rouseGap - beat); len(w.requests(wire.Request_PROBE)) != 3 {
+		if time.Sleep(rouseGap - longestProbeGap); len(w.requests(wire.Request_PROBE)) != 3 {
 			t.Errorf("want one probe for each member: %v", w.requests(wire.Request_PROBE))
 		}
 		w.expect(first, unknown, patience)
@@ -208,7 +247,7 @@ func TestFollowersAreToldOfALeaderThatOnlyWeCannotReach(t *testing.T) {
 		if time.Sleep(complainAfter - ms); complained() {
 			t.Fatal("complained before the followers could have noticed for themselves")
 		}
-		if time.Sleep(2 * beat); !complained() {
+		if time.Sleep(2 * longestProbeGap); !complained() {
 			t.Fatal("never complained")
 		}
 		w.elect(1, "b")
@@ -216,39 +255,61 @@ func TestFollowersAreToldOfALeaderThatOnlyWeCannotReach(t *testing.T) {
 	})
 }
 
-func TestRetryStormReachesTheNewLeaderOnceAndColdKeysFirst(t *testing.T) {
+func TestARetryStormIsRefusedWhileBystandersWaitForTheNewLeader(t *testing.T) {
 	inWorld(t, func(w *world) {
-		const hot, writes, copies, bystanders = 1, 200, 10, 100
-		w.hints = []*wire.HeatHint{{Table: tableID, Hash: hot, Heat: 100}}
-		w.expect(w.start(get(hot)), done, roundTrip)
+		const hot, unheardOf, writes, copies, bystanders = 1, 2, 200, 10, 100
+		w.heat(hot)
 		w.set("a", dead)
 		w.elect(1, "")
-		var all []<-chan result
+		time.Sleep(ms)
+		var storm, waiting []<-chan result
 		for i := range writes * copies {
-			all = append(all, w.start(put(hot, i%writes)))
+			storm = append(storm, w.start(put(hot, i%writes)))
 		}
 		for i := range uint64(bystanders) {
-			all = append(all, w.start(put(1000+i, "cold")))
+			waiting = append(waiting, w.start(put(1000+i, "cold")))
 		}
 		time.Sleep(200 * ms)
+		for i := range writes {
+			if pending := w.start(put(unheardOf, i)); i < heat.Flood {
+				waiting = append(waiting, pending)
+			} else {
+				storm = append(storm, pending)
+			}
+		}
 		if probes := len(w.requests(wire.Request_PROBE)); probes > 50 {
 			t.Errorf("%d probes in 200 ms", probes)
 		}
 		w.elect(1, "b")
-		for _, pending := range all {
+		for _, pending := range storm {
+			w.expect(pending, refused, hotLimit)
+		}
+		for _, pending := range waiting {
 			w.expect(pending, done, 300*ms)
 		}
-		tries := w.requests(wire.Request_WRITE)
-		if len(tries) != writes+bystanders {
+		if tries := w.requests(wire.Request_WRITE); len(tries) != len(waiting) {
 			t.Fatalf("the new leader got %d writes", len(tries))
 		}
-		// The window reaches the hot lane in its third round trip: 16 + 32 + 64.
-		if first := slices.IndexFunc(tries, func(r receipt) bool { return r.Hash == hot }); first < 3*firstWindow {
-			t.Errorf("a hot write came %dth", first)
-		}
-		if last := tries[len(tries)-1]; last.Heat == 0 {
+		w.expect(w.start(put(hot, "later")), done, roundTrip)
+		if tries := w.requests(wire.Request_WRITE); tries[len(tries)-1].Heat == 0 {
 			t.Error("the new leader wasn't told that the key is hot")
 		}
+	})
+}
+
+func TestAFullHoldTurnsOutTheKeyWithTheMost(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.set("a", dead)
+		w.elect(1, "")
+		w.start(get(1))
+		last := w.start(get(1))
+		for i := range uint64(maxHeld - 1) {
+			w.start(get(2 + i))
+		}
+		if r := w.expect(last, refused, hotLimit); r.Refusal != wire.Refusal_BUSY {
+			t.Errorf("refused as %v", r.Refusal)
+		}
+		time.Sleep(patience)
 	})
 }
 
@@ -298,7 +359,7 @@ func TestWhollyStaleRoute(t *testing.T) {
 				all = append(all, w.start(get(i)))
 			}
 			for _, pending := range all {
-				w.expect(pending, done, strangersFor+2*beat)
+				w.expect(pending, done, strangersFor+2*longestProbeGap)
 			}
 			if w.fetches != 1 {
 				t.Fatalf("%d fetches", w.fetches)
@@ -310,14 +371,14 @@ func TestWhollyStaleRoute(t *testing.T) {
 			w.control = errors.New("down")
 			w.nodeAt("x") // as for some other table
 			w.become(route(1, keyspace.All, 9, "x", "y", "z"))
-			w.expect(w.start(get(1)), done, strangersFor+2*beat)
+			w.expect(w.start(get(1)), done, strangersFor+2*longestProbeGap)
 		})
 	})
 	t.Run("the table is gone", func(t *testing.T) {
 		inWorld(t, func(w *world) {
 			w.control = ErrNoTable
 			w.become(route(1, keyspace.All, 9, "x", "y", "z"))
-			w.expect(w.start(put(1, "x")), wire.Reply_NO_TABLE, strangersFor+2*beat)
+			w.expect(w.start(put(1, "x")), wire.Reply_NO_TABLE, strangersFor+2*longestProbeGap)
 		})
 	})
 }

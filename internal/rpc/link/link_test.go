@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"heatsink/internal/fairness/queue"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/secrets"
 )
@@ -143,25 +144,22 @@ func TestDeathIsToldFromSilence(t *testing.T) {
 }
 
 func TestOutboxPutsColdFirstAndKeepsItRoom(t *testing.T) {
-	o := NewOutbox[string](Limits{Count: 3, Bytes: 100, BatchBytes: 30})
-	var accepted []string
-	put := func(lane Lane, size int, items ...string) {
+	o := NewOutbox[string](Limits{Count: 4, Bytes: 100, BatchBytes: 30})
+	var dropped []string
+	put := func(hot bool, size int, items ...string) {
 		for _, item := range items {
-			if o.Put(lane, item, size) {
-				accepted = append(accepted, item)
-			}
+			dropped = append(dropped, o.Put(queue.Flow{Hot: hot}, item, size)...)
 		}
 	}
-	put(Hot, 10, "h1", "h2", "h3", "too many")
-	put(Cold, 10, "c1", "c2")
-	put(Cold, 90, "too big")
+	put(true, 10, "h1", "h2", "h3", "h4", "too many")
+	put(false, 10, "c1", "c2")
 	batch, _ := o.Take(nil)
-	put(Cold, 500, "huge but alone")
+	put(true, 95, "too big")
 	unsent := o.Close()
-	put(Cold, 1, "too late")
-	if _, open := o.Take(nil); open || len(accepted) != 6 ||
-		!slices.Equal(batch, []string{"c1", "c2", "h1"}) || !slices.Equal(unsent, []string{"huge but alone", "h2", "h3"}) {
-		t.Fatalf("accepted %q, took %q, left %q", accepted, batch, unsent)
+	put(false, 1, "too late")
+	if _, open := o.Take(nil); open || !slices.Equal(dropped, []string{"too many", "h4", "h3", "too big", "too late"}) ||
+		!slices.Equal(batch, []string{"c1", "c2", "h1"}) || !slices.Equal(unsent, []string{"h2"}) {
+		t.Fatalf("dropped %q, took %q, left %q", dropped, batch, unsent)
 	}
 }
 
@@ -170,7 +168,7 @@ func TestLingeringEndsWithTheGapOrAReasonToSend(t *testing.T) {
 	put := func(count, size int) func(*Outbox[int]) {
 		return func(o *Outbox[int]) {
 			for i := range count {
-				o.Put(Lane(i%2), i, size)
+				o.Put(queue.Flow{Hot: i%2 == 0}, i, size)
 			}
 		}
 	}
@@ -208,7 +206,7 @@ func TestOutboxGivesBackEachItemOnceAndInOrder(t *testing.T) {
 	for writer := range writers {
 		wg.Go(func() {
 			for i := range each {
-				o.Put(Lane(writer%2), [2]int{writer, i}, 1)
+				o.Put(queue.Flow{Hot: writer%2 == 0}, [2]int{writer, i}, 1)
 			}
 		})
 	}

@@ -3,6 +3,8 @@ package link
 import (
 	"sync"
 	"time"
+
+	"heatsink/internal/fairness/queue"
 )
 
 const (
@@ -12,34 +14,25 @@ const (
 	fullBatch = 64
 )
 
-// A Lane is one of an outbox's two queues. Order is kept only within a lane.
-type Lane uint8
-
-const (
-	Cold Lane = iota // always sent first
-	Hot
-)
-
-// Limits bound an outbox. Each lane has Count and Bytes to itself, so that a flood in
-// one never fills the other. A single item may pass either limit on bytes.
+// Limits bound an outbox. A single item may pass either limit on bytes.
 type Limits struct {
 	Count      int
 	Bytes      int
-	BatchBytes int // of one Take; this is the most that a cold item waits behind
+	BatchBytes int // of one Take; this is the most that an item of another flow waits behind
 }
 
 // An Outbox gathers items from many goroutines for one sender. A batch is whatever was
 // queued while the last was being sent, so batches grow with load and cost nothing in calm.
 // That isn't enough where the load is spread over many streams: see [Outbox.Linger].
 //
-// Every item that Put accepts comes out exactly once: from Take, after which it may
-// have been sent, or from Close, in which case it certainly was not.
+// Flows take turns by bytes, and order is kept only within a flow. Every item comes out exactly once: from
+// Take, after which it may have been sent, or from Put or Close, in which case it certainly was not.
 type Outbox[T any] struct {
-	limits Limits
+	batchBytes int64
 
 	mu        sync.Mutex
 	ready     sync.Cond
-	lanes     [2]lane[T]
+	items     queue.Queue[T]
 	woken     bool
 	closed    bool
 	lingering bool
@@ -47,26 +40,27 @@ type Outbox[T any] struct {
 
 // NewOutbox returns an empty outbox. Its memory grows only with use.
 func NewOutbox[T any](limits Limits) *Outbox[T] {
-	o := &Outbox[T]{limits: limits}
+	o := &Outbox[T]{batchBytes: int64(limits.BatchBytes)}
+	o.items.MaxLen, o.items.MaxCost = limits.Count, int64(limits.Bytes)
 	o.ready.L = &o.mu
 	return o
 }
 
-// Put queues an item of about size bytes. It never blocks, and reports false if
-// the lane is full or the outbox closed.
-func (o *Outbox[T]) Put(in Lane, item T, size int) bool {
+// Put queues an item of about size bytes, and never blocks. It returns what has had to give
+// way if the outbox is full, which may be the item itself, as it is if the outbox is closed.
+func (o *Outbox[T]) Put(flow queue.Flow, item T, size int) (dropped []T) {
 	o.mu.Lock()
-	l := &o.lanes[in]
-	ok := !o.closed && (l.len() == 0 || l.len() < o.limits.Count && l.bytes+size <= o.limits.Bytes)
-	if ok {
-		l.push(item, size)
+	if o.closed {
+		o.mu.Unlock()
+		return []T{item}
 	}
-	awaited := ok && (!o.lingering || o.full())
+	dropped = o.items.Push(queue.Request{Flow: flow, Cost: int64(size)}, item)
+	awaited := !o.lingering || o.full()
 	o.mu.Unlock()
 	if awaited {
 		o.ready.Signal()
 	}
-	return ok
+	return dropped
 }
 
 // Wake makes the current or next Take return even with nothing queued,
@@ -78,21 +72,21 @@ func (o *Outbox[T]) Wake() {
 	o.ready.Signal()
 }
 
-// Take waits for items or a Wake, and appends one batch to batch, cold items first.
+// Take waits for items or a Wake, and appends one batch to batch.
 // It reports false once the outbox is closed.
 func (o *Outbox[T]) Take(batch []T) ([]T, bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for !o.closed && !o.woken && o.len() == 0 {
+	for !o.closed && !o.woken && o.items.Len() == 0 {
 		o.ready.Wait()
 	}
 	o.woken = false
-	room := o.limits.BatchBytes
-	for i := range o.lanes {
-		for l := &o.lanes[i]; l.len() > 0 && room > 0; {
-			item, size := l.pop()
-			batch, room = append(batch, item), room-size
+	for queued := o.items.Cost(); queued-o.items.Cost() < o.batchBytes; {
+		item, ok := o.items.Pop()
+		if !ok {
+			break
 		}
+		batch = append(batch, item)
 	}
 	return batch, !o.closed
 }
@@ -124,50 +118,8 @@ func (o *Outbox[T]) Close() (unsent []T) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.closed = true
-	for i := range o.lanes {
-		for l := &o.lanes[i]; l.len() > 0; {
-			item, _ := l.pop()
-			unsent = append(unsent, item)
-		}
-	}
 	o.ready.Broadcast()
-	return unsent
+	return o.items.Drain()
 }
 
-func (o *Outbox[T]) len() int { return o.lanes[Cold].len() + o.lanes[Hot].len() }
-
-func (o *Outbox[T]) full() bool {
-	return o.len() >= fullBatch || o.lanes[Cold].bytes+o.lanes[Hot].bytes >= o.limits.BatchBytes
-}
-
-// A lane is a queue that reuses its slice: queued[head:] is what waits.
-type lane[T any] struct {
-	queued []sized[T]
-	head   int
-	bytes  int
-}
-
-type sized[T any] struct {
-	item T
-	size int
-}
-
-func (l *lane[T]) len() int { return len(l.queued) - l.head }
-
-func (l *lane[T]) push(item T, size int) {
-	if l.head > l.len() {
-		n := copy(l.queued, l.queued[l.head:])
-		clear(l.queued[l.head:])
-		l.queued, l.head = l.queued[:n], 0
-	}
-	l.queued = append(l.queued, sized[T]{item, size})
-	l.bytes += size
-}
-
-func (l *lane[T]) pop() (item T, size int) {
-	first := l.queued[l.head]
-	l.queued[l.head] = sized[T]{}
-	l.head++
-	l.bytes -= first.size
-	return first.item, first.size
-}
+func (o *Outbox[T]) full() bool { return o.items.Len() >= fullBatch || o.items.Cost() >= o.batchBytes }
