@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/heat"
+	"heatsink/internal/fairness/queue"
 	"heatsink/internal/fairness/share"
 	"heatsink/internal/rpc/wire"
 )
@@ -68,7 +69,7 @@ type sharedRead struct {
 	call    *call
 }
 
-func (r *sharedRead) Reply(reply *wire.Reply, _ bool) {
+func (r *sharedRead) Reply(reply *wire.Reply, flow queue.Flow) {
 	var gap time.Duration
 	if g := r.s.tables.holder(r.call.req.Table, r.call.req.Hash); g.leads() {
 		gap = g.lead.pace.Gap(max(1, reply.Units, r.call.ticket.Units), g.replica.State().Settings.Ceiling)
@@ -90,6 +91,6 @@ func (r *sharedRead) Reply(reply *wire.Reply, _ bool) {
 		}
 		own.Id, own.Timing, own.GatherNs = c.req.Id, c.watch.stop(r.s.now), int64(gap/sendsPerRead)
 		r.s.stats.InFlight--
-		c.client.Reply(own, true)
+		c.client.Reply(own, flow)
 	}
 }
