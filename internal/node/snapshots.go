@@ -184,17 +184,32 @@ func (s *snapshots) receive(ctx context.Context, stream snapshotStream, progress
 		data.Discard()
 		return err
 	}
-	refusal, err = ask(ctx, w, func(now time.Duration) error {
+	if err := s.install(w, header, data); err != nil {
+		return err
+	}
+	return stream.Send(&wire.SnapshotAck{})
+}
+
+// install goes on to the end even if the sender hangs up, since an ingestion keeps its range reserved.
+func (s *snapshots) install(w *worker, header *wire.SnapshotHeader, staged store.Staged) error {
+	ingestion, err := ask(s.node.life, w, func(now time.Duration) *shard.Ingestion { return w.shard.BeginIngestion(now, header, staged) })
+	if err != nil {
+		staged.Discard()
+		return err
+	}
+	data := store.Installable(staged)
+	if ingestion != nil {
+		ingestion.Write()
+		data = ingestion
+	}
+	refusal, err := ask(s.node.life, w, func(now time.Duration) error {
 		if !w.view.Current(header.Sender) {
 			data.Discard()
 			return errSenderGone
 		}
 		return w.shard.InstallSnapshot(now, header, data)
 	})
-	if err := errors.Join(refusal, err); err != nil {
-		return err
-	}
-	return stream.Send(&wire.SnapshotAck{})
+	return errors.Join(refusal, err)
 }
 
 func (s *snapshots) stage(ctx context.Context, stream snapshotStream, data store.Staged, progress func()) error {

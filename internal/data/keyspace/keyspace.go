@@ -40,6 +40,9 @@ var All = Range{0, math.MaxUint64}
 // Contains reports whether the hash is in the range.
 func (r Range) Contains(hash uint64) bool { return r.First <= hash && hash <= r.Last }
 
+// Overlaps reports whether the ranges have a hash in common.
+func (r Range) Overlaps(o Range) bool { return r.First <= o.Last && o.First <= r.Last }
+
 // Share is the part of the whole hash space that the range covers.
 func (r Range) Share() float64 { return (float64(r.Last-r.First) + 1) / (1 << 64) }
 

@@ -10,6 +10,7 @@ import (
 	"heatsink/internal/node/peers"
 	"heatsink/internal/node/replica"
 	"heatsink/internal/node/shard"
+	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -311,11 +312,27 @@ func (k *worker) receiveSnapshot(header *wire.SnapshotHeader, snap *shard.Snapsh
 	})
 	must(data.Finish())
 	k.after(takes+k.w.between(ms, pick(k.w, 5*ms, 50*ms, 500*ms)), func() {
-		k.post(func() {
-			if k.view.Current(header.Sender) {
-				finish(k.shard.InstallSnapshot(k.now(), header, data))
-			}
-		})
+		k.post(func() { k.installSnapshot(header, data, finish) })
+	})
+}
+
+func (k *worker) installSnapshot(header *wire.SnapshotHeader, staged store.Staged, finish func(error)) {
+	install := func(data store.Installable) {
+		if k.view.Current(header.Sender) {
+			finish(k.shard.InstallSnapshot(k.now(), header, data))
+		} else {
+			data.Discard()
+		}
+	}
+	ingestion := k.shard.BeginIngestion(k.now(), header, staged)
+	if ingestion == nil {
+		install(staged)
+		return
+	}
+	slowly := func(f func()) { k.after(k.w.between(ms, pick(k.w, 5*ms, 5*ms, 300*ms)), f) }
+	slowly(func() {
+		ingestion.Write()
+		slowly(func() { k.post(func() { install(ingestion) }) })
 	})
 }
 

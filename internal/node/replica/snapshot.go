@@ -15,7 +15,7 @@ import (
 // incoming is a snapshot that Raft is deciding on.
 type incoming struct {
 	state *wire.PartitionState
-	data  store.Staged
+	data  store.Installable
 }
 
 func (r *Replica) requestSnapshot(now time.Duration, m *raftpb.Message) {
@@ -89,7 +89,7 @@ func (r *Replica) WantsSnapshot(h *wire.SnapshotHeader) error {
 
 // ReceiveSnapshot offers Raft a snapshot. Nothing may be pending, neither in the replica nor in the
 // host's batch. The caller must Flush next, and then call EndSnapshot.
-func (r *Replica) ReceiveSnapshot(h *wire.SnapshotHeader, data store.Staged) {
+func (r *Replica) ReceiveSnapshot(h *wire.SnapshotHeader, data store.Installable) {
 	r.incoming = &incoming{h.State, data}
 	r.meet(h.From, h.Sender)
 	r.step(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: &h.From, To: &r.id, Term: &h.Term, Snapshot: snapshotOf(h.State)})

@@ -54,7 +54,7 @@ func (s *Shard) createReplica(create *wire.CreateReplica) {
 	}
 	s.tables.setDirectory(desc.Table, create.Directory)
 	// If the order is late, the partition may have split already and its pieces be here. A snapshot will come.
-	if s.tables.open(desc.Table).othersIn(desc) == nil {
+	if t := s.tables.open(desc.Table); t.othersIn(desc) == nil && !t.reserved(desc.Range(), nil) {
 		s.create(&wire.PartitionState{Desc: desc, Settings: create.Settings}, nil)
 	}
 }

@@ -130,6 +130,7 @@ func Open(now time.Duration, cfg Config) *Shard {
 	for _, id := range slices.Sorted(maps.Keys(s.tables.byID)) {
 		s.collector.watch(now, s.tables.byID[id])
 	}
+	undoIngestions(s.host, mine)
 	for _, stored := range replica.Find(cfg.Engine, mine) {
 		s.add(stored.Name, func(g *group) *replica.Replica { return replica.Load(now, s.host, g, stored, cfg.TrustDisk) })
 	}

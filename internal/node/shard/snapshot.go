@@ -62,22 +62,24 @@ func (s *Shard) SnapshotSent(now time.Duration, snap *Snapshot, err error) {
 // OfferSnapshot decides whether a snapshot is worth receiving, and returns the spans to stage it in.
 func (s *Shard) OfferSnapshot(now time.Duration, h *wire.SnapshotHeader) ([]store.Span, error) {
 	s.now = now
-	if _, err := s.receiver(h); err != nil {
+	if _, err := s.receiver(h, nil); err != nil {
 		return nil, err
 	}
 	return partition.Spans(h.State), nil
 }
 
 // InstallSnapshot installs finished data, or discards it and says why.
-// Staged data is out of sight, so nothing was reserved for it, and every check is made again.
-func (s *Shard) InstallSnapshot(now time.Duration, h *wire.SnapshotHeader, data store.Staged) error {
+// Time has passed since it was offered, so every check is made again.
+func (s *Shard) InstallSnapshot(now time.Duration, h *wire.SnapshotHeader, data store.Installable) error {
 	s.Flush(now) // nothing written earlier may land on top of it
-	g, err := s.receiver(h)
+	g, err := s.receiver(h, data)
 	if err != nil {
 		data.Discard()
 		return err
 	}
-	s.host.disk.Forget()
+	if _, ingested := data.(*Ingestion); !ingested {
+		s.host.disk.Forget()
+	}
 	g.replica.ReceiveSnapshot(h, data)
 	g.flush()
 	if g.replica.EndSnapshot() {
@@ -87,7 +89,7 @@ func (s *Shard) InstallSnapshot(now time.Duration, h *wire.SnapshotHeader, data 
 	return nil
 }
 
-func (s *Shard) receiver(h *wire.SnapshotHeader) (*group, error) {
+func (s *Shard) receiver(h *wire.SnapshotHeader, data store.Installable) (*group, error) {
 	desc := h.State.Desc
 	switch g := s.tables.group(desc.Table, desc.Id); {
 	case h.ToStore != s.cfg.Self.Store || g == nil || g.name.Replica != h.To:
@@ -96,6 +98,8 @@ func (s *Shard) receiver(h *wire.SnapshotHeader) (*group, error) {
 		return nil, errors.New("the disk is full")
 	case slices.ContainsFunc(g.table.othersIn(desc), func(other *group) bool { return !other.yieldsTo(desc) }):
 		return nil, errors.New("the range is still held by a replica that has yet to split, or to be removed")
+	case g.table.reserved(desc.Range(), data):
+		return nil, errors.New("another snapshot is being written to the range")
 	default:
 		s.runQueue.add(g)
 		return g, g.replica.WantsSnapshot(h)

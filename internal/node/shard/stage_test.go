@@ -51,6 +51,7 @@ type actor struct {
 	sending []func()
 	needs   []string
 
+	ingested func(*wire.SnapshotHeader) // called before the installation
 	holdsJob func(*Job) bool
 	jobs     []*Job // those that it has held
 }
@@ -258,7 +259,14 @@ func (a *actor) takeSnapshot(snap *Snapshot) error {
 	staged := a.disk.Stage(spans)
 	snap.View.Each(func(key, value []byte) bool { must(staged.Add(key, value)); return true })
 	must(staged.Finish())
-	return a.shard.InstallSnapshot(a.st.now, snap.Header, staged)
+	ingestion := a.shard.BeginIngestion(a.st.now, snap.Header, staged)
+	if ingestion == nil {
+		return a.shard.InstallSnapshot(a.st.now, snap.Header, staged)
+	}
+	if ingestion.Write(); a.ingested != nil {
+		a.ingested(snap.Header)
+	}
+	return a.shard.InstallSnapshot(a.st.now, snap.Header, ingestion)
 }
 
 // run lets this much time pass.

@@ -17,6 +17,7 @@ import (
 // The records that a node keeps of a whole table.
 const (
 	kindDirectory       = 'd'
+	kindIngestion       = 'i' // one for each range, whose first hash comes before this
 	kindRangeTombstones = 'r'
 	kindSplits          = 's'
 	kindDropped         = 'x' // for good, so that no late message brings a deleted table back
@@ -31,6 +32,7 @@ type table struct {
 	// Groups that have data, by the range that they have applied. These never overlap,
 	// which is what lets them share the table's keys on the disk.
 	ranges    keyspace.Map[*group]
+	ingesting []*Ingestion // into ranges that no group holds
 	directory *wire.Directory
 	admission *admission.Table
 	recorder  *heatmap.Recorder // nil unless an operator is looking

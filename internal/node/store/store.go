@@ -66,6 +66,11 @@ type Staged interface {
 	Add(key, value []byte) error
 	// Finish does the slow part of the work, so that Install is quick.
 	Finish() error
+	Installable
+}
+
+// An Installable is data that is whole.
+type Installable interface {
 	// Install replaces the spans with the staged pairs and makes the writes of also,
 	// which lie outside them, in one step that a crash orders like a batch.
 	Install(also func(Writer))
