@@ -68,7 +68,7 @@ func TestAMachineStartsWithAWrongClock(t *testing.T) {
 	rig.Under(t.Context(), crowd(workload.Keys("player", 200), size(100.0, 1000), workload.Sessions), func(context.Context) (err error) {
 		for _, ahead := range []time.Duration{-fiftyYears, time.Hour} {
 			over := rig.Fault("router-out", router.Address)
-			ms.Down(machine...)
+			err = errors.Join(err, ms.PowerOff(machine...))
 			for _, m := range machine {
 				traps[m].SetClock(ahead)
 			}

@@ -165,7 +165,7 @@ func TestANodeThatMustWaitSaysForWhomAndCanBeOverridden(t *testing.T) {
 	nodes := ms.Members(cluster.Node)
 	dead, restarted := nodes[0], nodes[1]
 	ms.Down(dead)
-	check(t, restarted.Restart())
+	check(t, restarted.Reboot())
 	check(t, workload.Until(ctx, func() error {
 		var status struct{ Waiting []string }
 		err := rig.Operator.Call(ctx, client.Operator+"DescribeCluster", fields{}, &status)
@@ -174,7 +174,7 @@ func TestANodeThatMustWaitSaysForWhomAndCanBeOverridden(t *testing.T) {
 		}
 		return nil
 	}))
-	check(t, restarted.Restart("--trust-disk"))
+	check(t, restarted.Reboot("--trust-disk"))
 	check(t, everyRouterWrites(ctx, rig))
 	check(t, ms.Up(dead))
 	verdict(t, rig)

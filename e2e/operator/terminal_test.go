@@ -91,13 +91,18 @@ func TestAWaitingReplicaSaysForWhomAndCanBeReleased(t *testing.T) {
 			s.await("declare-lost --yes "+dead.Address, "is lost")
 		},
 		"trust-disk": func(s site, _, waiting *cluster.Member) { check(s.t, waiting.Restart("--trust-disk")) },
+		"the command in the status": func(s site, _, _ *cluster.Member) {
+			_, command, _ := strings.Cut(s.run("status"), "this ends the wait: heatsink ")
+			command, _, _ = strings.Cut(command, "\n")
+			s.await(command, "was waiting, and goes on")
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := start(t, cluster.Config{}, "players")
 			eventually(t, func() error { _, err := s.try("status", "--check"); return err })
 			dead, waiting := s.Members(cluster.Node)[0], s.Members(cluster.Node)[1]
 			dead.Kill()
-			check(t, waiting.Restart())
+			check(t, waiting.Reboot())
 
 			s.await("status", "Waiting:", "word from "+dead.Address)
 			s.wantFailure("unhealthy", "status", "--check")

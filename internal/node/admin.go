@@ -89,6 +89,11 @@ func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAc
 			return nil, err
 		}
 	}
+	for _, status := range report.Leaderless {
+		if status.Recovering {
+			status.WaitingFor += ". " + n.remedy()
+		}
+	}
 	// A node whose disk has stalled must look dead to control too, or it would be given more to do.
 	for n.stalled.Load() && wait.For(n.life, reportEvery) {
 	}

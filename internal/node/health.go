@@ -96,7 +96,7 @@ func (n *node) ready() error {
 	case ctx.Err() != nil:
 		return errors.New("too busy to say")
 	case s.Waiting > 0:
-		return fmt.Errorf("%d of %d replicas wait to hear from their peers, or to catch up", s.Waiting, s.Replicas)
+		return fmt.Errorf("%d of %d replicas wait to hear from their peers, to rule out that this disk is an old copy. %s", s.Waiting, s.Replicas, n.remedy())
 	case s.Replicas == 0 && !n.registered.Load():
 		return errors.New("waiting for control")
 	}

@@ -105,10 +105,10 @@ func (m *mesh) wallClock(address string) int64 {
 	return m.tracker.WallClock(address)
 }
 
-func (m *mesh) count() (alive, dead int) {
+func (m *mesh) census() (alive, dead []string) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.tracker.Count()
+	return m.tracker.Watched()
 }
 
 func (m *mesh) Changed(p replica.Peer) {

@@ -28,9 +28,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	e.gauge("gap_seconds", "Time left between small batches; above zero, the node is congested.", congestion.gap.Seconds())
 	e.gauge("queueing_seconds", "Median wait of cold requests to be taken up, while there are a great many.", congestion.queueing.Seconds())
 
-	alive, dead := n.mesh.count()
-	e.gauge("peers_alive", "Nodes that share a group with this one, and answer.", float64(alive))
-	e.gauge("peers_dead", "Nodes that share a group with this one, and don't answer.", float64(dead))
+	alive, dead := n.mesh.census()
+	e.gauge("peers_alive", "Nodes that share a group with this one, and answer.", float64(len(alive)))
+	e.gauge("peers_dead", "Nodes that share a group with this one, and don't answer.", float64(len(dead)))
 	const sent = "Messages to other nodes, by kind."
 	e.counter("sent", sent, float64(n.mesh.sent.pings.Load()), "kind", "ping")
 	e.counter("sent", sent, float64(n.mesh.sent.replication.Load()), "kind", "replication")

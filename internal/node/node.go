@@ -16,8 +16,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
-	"math/rand/v2"
 	"net"
 	"runtime"
 	"sync"
@@ -32,6 +30,7 @@ import (
 	"heatsink/internal/rpc/link"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/clock"
+	"heatsink/internal/sys/mark"
 	"heatsink/internal/sys/observe"
 	"heatsink/internal/sys/secrets"
 	"heatsink/internal/sys/wait"
@@ -50,8 +49,9 @@ type Config struct {
 	Reserve      int  `help:"Refuse writes when the disk has fewer MiB free than this (default: ${default})." default:"256" placeholder:"MIB"`
 	SnapshotRate int  `help:"MiB a second for rebuilding replicas, each way (default: ${default})." default:"32" placeholder:"MIB"`
 	Shards       int  `help:"Threads that serve tables (default: one for each core, up to 4)." placeholder:"N"`
-	TrustDisk    bool `help:"Vouch that --dir is not an old copy, so that replicas need not wait to hear from a dead peer. If it is one, acknowledged writes can be lost."`
+	TrustDisk    bool `help:"Vouch that --dir is not an old copy, as \"heatsink trust-disks\" does. If it is one, acknowledged writes can be lost."`
 
+	Mark           mark.Config `embed:""`
 	observe.Config `embed:""`
 }
 
@@ -76,6 +76,9 @@ func (c Config) validate() error {
 	if c.Reserve < 0 || c.Shards < 0 {
 		return errors.New("--reserve and --shards can't be negative")
 	}
+	if _, _, err := net.SplitHostPort(c.Listen); err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
 	address := cmp.Or(c.Advertise, c.Listen)
 	host, port, err := net.SplitHostPort(address)
 	if err != nil || host == "" || port == "0" || net.ParseIP(host).IsUnspecified() {
@@ -86,12 +89,14 @@ func (c Config) validate() error {
 
 type node struct {
 	wire.UnimplementedNodeServer
+	wire.UnimplementedOperatorServer
 
 	cfg     Config
 	self    *wire.Identity
 	tls     *tls.Config
 	started time.Time
 	disk    *disk.Engine
+	marked  *markedDisk // the same, for syncing
 	hints   heat.Bulletin
 
 	congestion congestion
@@ -138,25 +143,33 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	if err := keys.Claim(cfg.Dir, "node"); err != nil {
 		return err
 	}
-	n, err := open(cfg, keys.TLS())
+	n, err := open(cfg, keys)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, n.disk.Close()) }()
+	defer func() { err = errors.Join(err, n.close()) }()
 	return n.serve(ctx, control, obs)
 }
 
-func open(cfg Config, config *tls.Config) (*node, error) {
+func open(cfg Config, keys *secrets.Secrets) (*node, error) {
 	address := cmp.Or(cfg.Advertise, cfg.Listen)
 	engine, err := disk.Open(disk.Options{Dir: cfg.Dir, Address: address, Cache: int64(cfg.Cache) * mib, Reserve: int64(cfg.Reserve) * mib})
 	if err != nil {
 		return nil, err
 	}
-	self := &wire.Identity{Address: address, Store: engine.ID(), Boot: engine.ID()}
-	if !engine.Fresh() {
-		self.Boot = rand.Uint64N(math.MaxUint64) + 1
+	marked, err := beginRun(engine, cfg.Mark.Path(keys.ClusterID, address), cfg.TrustDisk)
+	if err != nil {
+		return nil, errors.Join(err, engine.Close())
 	}
-	return &node{cfg: cfg, self: self, tls: config, started: time.Now(), disk: engine, reportNow: make(chan struct{}, 1)}, nil
+	self := &wire.Identity{Address: address, Store: engine.ID(), Boot: marked.boot}
+	n := &node{cfg: cfg, self: self, tls: keys.TLS(), started: time.Now(), disk: engine, marked: marked, reportNow: make(chan struct{}, 1)}
+	n.conditions.Store(&shard.Conditions{TrustDisk: marked.incarnation.Trusted})
+	return n, nil
+}
+
+func (n *node) close() error {
+	defer n.marked.file.Close()
+	return n.disk.Close()
 }
 
 func (n *node) serve(ctx context.Context, control wire.ControlClient, obs *observe.Server) error {
@@ -173,6 +186,7 @@ func (n *node) serve(ctx context.Context, control wire.ControlClient, obs *obser
 	server := link.NewStreamServer(n.tls,
 		link.Requests.Handle(n.serveRouter), link.Peer.Handle(n.servePeer), link.Snapshot.Handle(n.serveSnapshot))
 	wire.RegisterNodeServer(server, n)
+	wire.RegisterOperatorServer(server, n)
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()
 	defer server.Stop()
@@ -198,7 +212,7 @@ func (n *node) start(life context.Context) {
 	for range count {
 		n.workers = append(n.workers, newWorker(n))
 	}
-	n.syncer = newSyncer(n.disk, n.workers)
+	n.syncer = newSyncer(n.marked, n.workers)
 	n.executor = newExecutor(n.disk, n.now)
 	var loading sync.WaitGroup
 	for i, w := range n.workers {
@@ -213,6 +227,7 @@ func (n *node) start(life context.Context) {
 	n.tasks.Go(n.mesh.run)
 	n.tasks.Go(n.watchStalls)
 	n.tasks.Go(n.watchRoom)
+	n.tasks.Go(n.tellOfWait)
 }
 
 // now is the one clock of the node's decisions.
@@ -251,7 +266,7 @@ func (n *node) handOver() {
 	s := n.stats(ctx)
 	for s.Leaders+s.InFlight > 0 && wait.For(ctx, pollEvery) {
 		// With nobody to hand over to, as when a whole cluster stops, waiting is no use.
-		if alive, _ := n.mesh.count(); alive == 0 {
+		if alive, _ := n.mesh.census(); len(alive) == 0 {
 			break
 		}
 		s = n.stats(ctx)

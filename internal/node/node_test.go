@@ -18,6 +18,7 @@ import (
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/mark"
 	"heatsink/internal/sys/observe"
 	"heatsink/internal/sys/secrets"
 )
@@ -33,6 +34,7 @@ const testTable = 7
 type trio struct {
 	t     *testing.T
 	keys  *secrets.Secrets
+	marks string
 	nodes [3]*node
 	stop  [3]func()
 }
@@ -51,7 +53,7 @@ func must[T any](v T, err error) T {
 }
 
 func newTrio(t *testing.T) *trio {
-	c := &trio{t: t, keys: must(secrets.Init(t.TempDir(), "", ""))}
+	c := &trio{t: t, keys: must(secrets.Init(t.TempDir(), "", "")), marks: t.TempDir()}
 	ports := must(cluster.ClaimPorts())
 	t.Cleanup(ports.Release)
 	create := &wire.CreateReplica{
@@ -74,10 +76,10 @@ func newTrio(t *testing.T) *trio {
 }
 
 func (c *trio) start(i int, address, dir string) {
-	n := must(open(Config{Listen: address, Dir: dir, Cache: 16, SnapshotRate: 32, Shards: 2}, c.keys.TLS()))
+	n := must(open(Config{Listen: address, Dir: dir, Cache: 16, SnapshotRate: 32, Shards: 2, Mark: mark.Config{MarkDir: c.marks}}, c.keys))
 	ctx, cancel := context.WithCancel(context.Background())
 	ended, obs := make(chan error), must(observe.Start(observe.Config{}))
-	go func() { ended <- errors.Join(n.serve(ctx, noControl{}, obs), n.disk.Close()) }()
+	go func() { ended <- errors.Join(n.serve(ctx, noControl{}, obs), n.close()) }()
 	c.nodes[i], c.stop[i] = n, sync.OnceFunc(func() {
 		cancel()
 		if err := <-ended; err != nil {

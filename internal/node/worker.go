@@ -47,7 +47,7 @@ func (w *worker) load(index, count int) {
 		Self: n.self, Index: index, Count: count,
 		Engine: n.disk, Env: w, Hints: &n.hints,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: slog.Default(),
-		TrustDisk: n.cfg.TrustDisk, ItemCache: n.cfg.Cache * mib / itemCacheShare,
+		FirstBoot: n.marked.first, ItemCache: n.cfg.Cache * mib / itemCacheShare,
 	})
 }
 

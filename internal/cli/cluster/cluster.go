@@ -125,7 +125,7 @@ func (c *Cluster) newMember(role Role, i int) (*Member, error) {
 	m := &Member{
 		Name: name, Role: role, Listen: ports.Address(0), Metrics: ports.Address(3),
 		Log: filepath.Join(c.cfg.Dir, "logs", name+".log"), Env: environment(),
-		CPUs: c.cfg.CPUs, ports: ports,
+		CPUs: c.cfg.CPUs, ports: ports, secrets: c.Secrets(),
 	}
 	if role == Node {
 		m.Zone = fmt.Sprintf("zone-%c", 'a'+i%zones)
@@ -309,11 +309,17 @@ func (c *Cluster) Stop() {
 	c.release()
 }
 
-// Kill ends the cluster at once. Its folder stays.
+// Kill ends the cluster at once, as a power cut would. Its folder stays.
 func (c *Cluster) Kill() {
 	c.removeManifest()
 	Each(c.Members(), (*Member).Kill)
+	c.LoseMarks()
 	c.release()
+}
+
+// LoseMarks frees the memory that the members of a stopped cluster have left for their next runs.
+func (c *Cluster) LoseMarks() {
+	Each(c.Members(Node, Control), func(m *Member) { _ = m.LoseMark() }) // the next reboot does it too
 }
 
 func (c *Cluster) release() {

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"heatsink/internal/cli/process"
+	"heatsink/internal/sys/mark"
+	"heatsink/internal/sys/secrets"
 )
 
 // stopGrace leaves a node time to hand over its leaderships and close its disk.
@@ -50,7 +52,8 @@ type Member struct {
 	Prepare []func() error // see process.Start
 	CPUs    []int          // that it is pinned to, if any
 
-	ports *Ports
+	ports   *Ports
+	secrets string
 
 	mu      sync.Mutex
 	process *process.Process
@@ -90,6 +93,24 @@ func (m *Member) Stop() error { return m.end().Stop(stopGrace) }
 func (m *Member) Restart(flags ...string) error {
 	m.Kill()
 	return m.Start(flags...)
+}
+
+// Reboot is Restart as after a power cut: the member has no proof that its disk is the latest.
+func (m *Member) Reboot(flags ...string) error {
+	m.Kill()
+	if err := m.LoseMark(); err != nil {
+		return err
+	}
+	return m.Start(flags...)
+}
+
+// LoseMark takes from a stopped member what it keeps in the machine's memory, as a reboot would.
+func (m *Member) LoseMark() error {
+	keys, err := secrets.Load(m.secrets)
+	if err != nil {
+		return err
+	}
+	return os.RemoveAll(mark.Config{}.Path(keys.ClusterID, m.Address))
 }
 
 // Pause freezes the member. Its connections stay open.

@@ -62,14 +62,14 @@ func Run(ctx context.Context, cfg Config, out io.Writer) error {
 	if !cluster.Exists(cfg.Dir) {
 		cfg.Nodes, cfg.Routers, cfg.Controls = cmp.Or(cfg.Nodes, defaultNodes), cmp.Or(cfg.Routers, defaultRouters), cmp.Or(cfg.Controls, defaultControls)
 	}
-	err = serve(ctx, cfg, binary, out)
+	err = serve(ctx, cfg, binary, temporary, out)
 	if temporary && err == nil { // an error points to the logs
 		return os.RemoveAll(cfg.Dir)
 	}
 	return err
 }
 
-func serve(ctx context.Context, cfg Config, binary string, out io.Writer) error {
+func serve(ctx context.Context, cfg Config, binary string, temporary bool, out io.Writer) error {
 	began := time.Now()
 	fmt.Fprintf(out, "Starting a cluster in %s\n", cfg.Dir)
 	starting, cancel := context.WithTimeout(ctx, startTimeout)
@@ -84,6 +84,9 @@ func serve(ctx context.Context, cfg Config, binary string, out io.Writer) error 
 			return nil
 		}
 		return err
+	}
+	if temporary {
+		defer c.LoseMarks()
 	}
 	defer c.Stop()
 	greet(out, c, time.Since(began))

@@ -1,5 +1,5 @@
-// Package terminal holds the operator's commands. Each makes a few signed calls to a
-// router, and prints the answer as a table or as JSON.
+// Package terminal holds the operator's commands. All but trust-disks make a few signed calls to a
+// router, and print the answer as a table or as JSON.
 package terminal
 
 import (
@@ -35,6 +35,7 @@ type Commands struct {
 	Undrain     Undrain     `cmd:"" help:"Let a drained node hold replicas again."`
 	Remove      Remove      `cmd:"" help:"Forget a node that is empty and stopped."`
 	DeclareLost DeclareLost `cmd:"" help:"Declare that a node's disk will never return."`
+	TrustDisks  TrustDisks  `cmd:"" help:"Vouch that no disk is an old copy, so that nothing waits for a process that is down."`
 	Keys        Keys        `cmd:"" help:"Create, list and revoke access keys."`
 }
 

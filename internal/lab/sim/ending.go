@@ -19,13 +19,7 @@ const groupMessages = "messages within groups"
 
 // checkEnding waits for the cluster to be whole, reads everything back, and looks inside.
 func (w *world) checkEnding() {
-	whole := func() string {
-		if why := w.unwell(); why != "" {
-			return why
-		}
-		return w.untidy()
-	}
-	if !w.await(Recovers, whole) || !w.readBack() {
+	if !w.await(Recovers, w.unsettled) || !w.readBack() {
 		return
 	}
 	w.await(FallsSilent, func() string {
@@ -48,9 +42,20 @@ func (w *world) checkEnding() {
 	}
 }
 
+func (w *world) unsettled() string {
+	if why := w.unwell(); why != "" {
+		return why
+	}
+	return w.untidy()
+}
+
 // await lets time pass until there is no complaint.
 func (w *world) await(p history.Promise, complaint func() string) bool {
-	for deadline := w.now + recoveryLimit; ; w.runFor(250 * ms) {
+	return w.awaitFor(recoveryLimit, p, complaint)
+}
+
+func (w *world) awaitFor(limit time.Duration, p history.Promise, complaint func() string) bool {
+	for deadline := w.now + limit; ; w.runFor(250 * ms) {
 		why := complaint()
 		if why == "" {
 			return true

@@ -32,6 +32,7 @@ var allFaults = []fault{
 	{"power cut", func(_ *faults, m *machine) func() { m.crash(true); return m.start }},
 	{"blackout", (*faults).blackout},
 	{"graceful stop", (*faults).stop},
+	{"rolling restart", (*faults).restartInTurn},
 	{"pause", (*faults).pause},
 	{"isolation", (*faults).isolate},
 	{"one-way cut", (*faults).cutOneWay},
@@ -53,13 +54,22 @@ var allFaults = []fault{
 var amnesias = []string{"empty disk", "old disk", "betrayal"}
 
 // These slow a group down or take its majority away. Any other, on its own, must cost only a failover.
-var beyondFailover = []string{"blackout", "bad network", "slow disk", "overload", "betrayal", "blackout with slow disks"}
+var beyondFailover = []string{"rolling restart", "blackout", "bad network", "slow disk", "overload", "betrayal", "blackout with slow disks"}
 
-// newFaults draws some of the kinds for this run. A few kinds at a time meet each other far more often than all would.
 func newFaults(w *world) *faults {
 	f := &faults{w: w}
 	f.single = w.oneIn(4)
-	var kinds []fault
+	kinds := f.drawKinds()
+	if f.single {
+		w.clients.probe()
+	}
+	f.schedule(kinds)
+	return f
+}
+
+// drawKinds draws some for this run. A few kinds at a time meet each other far more often than all would.
+func (f *faults) drawKinds() (kinds []fault) {
+	w := f.w
 	for n := 2 + w.rng.IntN(6); len(kinds) < n; {
 		if kind := pick(w, allFaults...); !f.single || !slices.Contains(beyondFailover, kind.name) {
 			kinds = append(kinds, kind)
@@ -68,9 +78,11 @@ func newFaults(w *world) *faults {
 	if !f.single && w.oneIn(8) { // an old disk is most dangerous once its peers have been replaced
 		kinds = slices.DeleteFunc(slices.Clone(allFaults), func(k fault) bool { return !slices.Contains(amnesias, k.name) })
 	}
-	if f.single {
-		w.clients.probe()
-	}
+	return kinds
+}
+
+func (f *faults) schedule(kinds []fault) {
+	w := f.w
 	longest := pick(w, 300*ms, 2*time.Second, 4*time.Second)
 	w.after(w.between(0, time.Second), func() {
 		w.every(w.around(pick(w, 400*ms, time.Second, 2*time.Second)), func() bool {
@@ -87,7 +99,6 @@ func newFaults(w *world) *faults {
 		}
 		return !f.ended
 	})
-	return f
 }
 
 // calm also waits for a probe that began after the last fault ended, or two failovers would be timed as one.
@@ -196,6 +207,20 @@ func (f *faults) stop(m *machine) func() {
 			f.later(f.w.between(0, 500*ms), m.start)
 		}
 	}
+}
+
+// restartInTurn stops each node and starts it again at once, without waiting for the last to be ready.
+func (f *faults) restartInTurn(*machine) func() {
+	var at time.Duration
+	for _, m := range f.w.machines {
+		at += f.w.between(10*ms, 700*ms)
+		f.later(at, func() {
+			if stopped := f.stop(m); stopped != nil {
+				f.later(f.w.between(0, 300*ms), stopped)
+			}
+		})
+	}
+	return func() {}
 }
 
 func (f *faults) pause(m *machine) func() {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"heatsink/internal/node/incarnation"
 	"heatsink/internal/node/replica"
 	"heatsink/internal/node/store/memory"
 	"heatsink/internal/rpc/wire"
@@ -15,9 +16,11 @@ type machine struct {
 	address string
 	disk    disk
 	backups []disk
+	mark    []byte // until the power is cut
 
-	process *process // nil while it is down
-	dark    bool     // down and without power: nothing answers, not even with a refusal
+	process   *process // nil while it is down
+	dark      bool     // down and without power: nothing answers, not even with a refusal
+	staysDown bool
 
 	rate      float64 // of its monotonic clock
 	wallError time.Duration
@@ -44,20 +47,34 @@ func newMachine(w *world, index int) *machine {
 }
 
 func (m *machine) start() {
-	if m.process != nil {
+	if m.process != nil || m.staysDown {
 		return
 	}
-	boot := m.w.id()
+	run := incarnation.Begin(m.disk, m.mark, m.w.id())
+	boot := run.Boot
 	if m.disk.store == 0 {
 		m.disk.store = boot
+	} else if boot == run.First {
+		m.w.counts["restarts without proof"]++
+	} else {
+		m.w.counts["restarts with proof"]++
 	}
-	m.w.log("%s starts as store %04x, boot %04x", m.address, m.disk.store>>48, boot>>48)
+	m.syncNow(run)
+	m.w.log("%s starts as store %04x, boot %04x+%d", m.address, m.disk.store>>48, boot>>48, boot-run.First)
 	m.dark = false
-	m.process = newProcess(m, &wire.Identity{Address: m.address, Store: m.disk.store, Boot: boot})
+	m.process = newProcess(m, &wire.Identity{Address: m.address, Store: m.disk.store, Boot: boot}, run)
+}
+
+func (m *machine) syncNow(run *incarnation.Incarnation) {
+	m.mark = run.Stamp(m.disk.Engine)
+	m.disk.Sync()
 }
 
 // crash ends the process, and with it some of what wasn't synced.
 func (m *machine) crash(powerCut bool) {
+	if powerCut {
+		m.mark = nil
+	}
 	if m.process == nil {
 		return
 	}

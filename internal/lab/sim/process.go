@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/heat"
+	"heatsink/internal/node/incarnation"
 	"heatsink/internal/node/peers"
 	"heatsink/internal/node/replica"
 	"heatsink/internal/node/shard"
@@ -16,11 +17,12 @@ import (
 
 // A process is one run of a node: what package node does with goroutines, done with events.
 type process struct {
-	w       *world
-	machine *machine
-	self    *wire.Identity
-	started time.Duration
-	ended   bool
+	w           *world
+	machine     *machine
+	self        *wire.Identity
+	incarnation *incarnation.Incarnation
+	started     time.Duration
+	ended       bool
 
 	tracker *peers.Tracker
 	workers []*worker
@@ -33,16 +35,16 @@ type process struct {
 	owed     int // replies
 }
 
-func newProcess(m *machine, self *wire.Identity) *process {
+func newProcess(m *machine, self *wire.Identity, run *incarnation.Incarnation) *process {
 	w := m.w
-	p := &process{w: w, machine: m, self: self, started: w.now - ms}
+	p := &process{w: w, machine: m, self: self, incarnation: run, started: w.now - ms}
 	p.tracker = peers.NewTracker(self.Boot, p)
 	count := pick(w, 1, 2)
 	for i := range count {
 		k := &worker{process: p, view: peers.NewView(self)}
 		p.workers = append(p.workers, k)
 		k.shard = shard.Open(p.now(), shard.Config{
-			Self: self, Index: i, Count: count, Engine: m.disk.Engine, Env: k, Hints: &p.hints, LogLimits: m.logLimits,
+			Self: self, FirstBoot: run.First, Index: i, Count: count, Engine: m.disk.Engine, Env: k, Hints: &p.hints, LogLimits: m.logLimits,
 			ItemCache: 32 << 10, Minted: p.minted, TombstoneReview: pick(w, ms, 3*time.Second),
 			Rand: rand.New(rand.NewPCG(w.id(), 0)), Log: slog.New(slog.DiscardHandler),
 		})
@@ -110,7 +112,7 @@ func (p *process) tick() { p.after(p.until(p.tracker.Tick(p.now())), p.tick) }
 func (p *process) workerOf(table uint64) *worker { return p.workers[shard.Of(table, len(p.workers))] }
 
 func (p *process) tellConditions() {
-	c := shard.Conditions{Disk: p.machine.fullness, Stopping: p.stopping}
+	c := shard.Conditions{Disk: p.machine.fullness, Stopping: p.stopping, TrustDisk: p.incarnation.Trusted}
 	for _, k := range p.workers {
 		k.post(func() { k.shard.SetConditions(p.now(), c) })
 	}
@@ -128,9 +130,13 @@ func (p *process) sync() {
 	if p.syncing = wanted; !wanted {
 		return
 	}
+	mark := p.incarnation.Stamp(disk.Engine)
 	upTo := disk.Committed()
 	p.after(p.w.around(p.machine.syncTime)(), func() {
-		disk.SyncTo(upTo)
+		if upTo > disk.Committed()-disk.Unsynced() { // or syncNow has overtaken it
+			disk.SyncTo(upTo)
+			p.machine.mark = mark
+		}
 		for i, k := range p.workers {
 			if tickets[i] != 0 {
 				k.post(func() { k.shard.Synced(p.now(), tickets[i]) })

@@ -40,6 +40,10 @@ func TestSeedsWithALongOutage(t *testing.T) {
 	runSeeds(t, firstOutageSeed+*first, *seeds/10, "retries after an outage")
 }
 
+func TestSeedsWithMachinesThatStayDown(t *testing.T) {
+	runSeeds(t, firstAbsenceSeed+*first, (*seeds+3)/4, "restarts with proof", "restarts without proof", "partitions probed")
+}
+
 // runSeeds also wants the runs to have met each of the extra things, as often as there are seeds.
 func runSeeds(t *testing.T, first, seeds uint64, extra ...string) {
 	var out io.Writer

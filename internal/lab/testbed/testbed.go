@@ -112,6 +112,15 @@ func (ms *Machines) Down(members ...member) {
 	all.Wait()
 }
 
+// PowerOff is Down, and the members lose the marks that would prove their disks to be the latest.
+func (ms *Machines) PowerOff(members ...member) (err error) {
+	ms.Down(members...)
+	for _, m := range members {
+		err = errors.Join(err, m.LoseMark())
+	}
+	return err
+}
+
 // Retire stops a member with SIGTERM.
 func (ms *Machines) Retire(m member) error {
 	defer ms.network.Close(m.Name)

@@ -358,13 +358,13 @@ func (t *Tracker) WallClock(address string) int64 {
 	return 0
 }
 
-// Count returns how many watched peers are alive, and how many are not.
-func (t *Tracker) Count() (alive, dead int) {
+// Watched returns the addresses of the watched peers that are alive, and of those that are not.
+func (t *Tracker) Watched() (alive, dead []string) {
 	for _, p := range t.peers {
 		if p.watchers > 0 && p.Alive {
-			alive++
+			alive = append(alive, p.Address)
 		} else if p.watchers > 0 {
-			dead++
+			dead = append(dead, p.Address)
 		}
 	}
 	return alive, dead

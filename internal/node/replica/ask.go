@@ -28,17 +28,21 @@ func (r *Replica) beginRecovery() {
 	}
 }
 
-// remembersAll reports whether the replica can have had no life that its disk has forgotten.
+// remembersAll reports whether the disk has forgotten nothing since the replica was conceived, or since it last recovered.
 func (r *Replica) remembersAll() bool {
-	self, desc := r.host.Self(), r.Descriptor()
-	return desc != nil && (self.Boot == self.Store || desc.Member(r.id).GetBoot() == self.Boot)
+	desc := r.Descriptor()
+	return desc != nil && (r.host.Remembers(desc.Member(r.id).GetBoot()) || r.host.Remembers(r.log.record.RecoveredIn))
 }
 
 // Wait says what keeps the replica from taking part.
 func (r *Replica) Wait() Wait {
 	w := r.recovery.wait(r.Descriptor())
-	if w.For == "" && r.state == nil {
+	switch {
+	case w.For != "":
+	case r.state == nil:
 		w.For = "a snapshot"
+	case r.leader == 0 && r.log.last.before(r.recovery.floor(r.Descriptor())):
+		w.For, w.Recovering = "a leader with the entries that another voter has told of, and that this disk may have lost", true
 	}
 	return w
 }
@@ -139,27 +143,31 @@ func (r *Replica) receiveResponse(now time.Duration, from uint64, response *wire
 
 // concludeRecovery lets the replica take part, if it has heard enough.
 func (r *Replica) concludeRecovery(now time.Duration) {
-	if !r.recovery.blocks() {
-		return
-	}
 	holds := func(entry position) bool {
 		term, err := r.log.Term(entry.index)
 		return entry.index <= r.commit || err == nil && term == entry.term
 	}
-	if r.remembersAll() {
+	switch {
+	case r.recovery != nil && r.remembersAll():
 		r.recovery = nil
-	} else if term, ok := r.recovery.conclude(r.Descriptor(), holds); ok {
+	case r.recovery.blocks():
+		term, ok := r.recovery.conclude(r.Descriptor(), holds)
+		if !ok {
+			return
+		}
 		r.adoptTerm(term)
-	} else {
+	default:
 		return
 	}
 	r.restartSearch(now, r.stagger())
 }
 
-// endRecovery is for a replica that has a leader, or is one.
+// endRecovery is for a replica that has a leader, or is one. It syncs, so that the next run needn't recover again.
 func (r *Replica) endRecovery() {
 	if r.state != nil && r.recovery.endsAt(r.Descriptor(), position{r.state.AppliedTerm, r.state.Applied}) {
-		r.recovery = nil
+		r.recovery, r.log.record.RecoveredIn = nil, r.host.Self().Boot
+		r.log.saveRecord(r.host.Batch())
+		r.host.Sync()
 	}
 }
 

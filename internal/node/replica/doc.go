@@ -6,8 +6,8 @@
 // (election.go), and a leader sends heartbeats only to a follower that has fallen
 // behind (leader.go). A busy node is therefore never mistaken for a dead one.
 //
-// Any disk may be an old copy of itself, so a replica that was not conceived in this
-// run of its node takes no part until the other voters have told it what it may
+// A disk may be an old copy of itself. Unless the node can prove otherwise (package
+// incarnation), a replica takes no part until the other voters have told it what it may
 // have forgotten (recovery.go).
 //
 // # Terms

@@ -71,13 +71,11 @@ func Find(disk store.Reader, chosen func(table uint64) bool) []Stored {
 	return found
 }
 
-// Load resumes a stored replica. Unless the disk is trusted, it takes no part until it has recovered.
-func Load(now time.Duration, host Host, owner Owner, s Stored, trusted bool) *Replica {
+// Load resumes a stored replica. Unless it is sure to have forgotten nothing, it takes no part until it has recovered.
+func Load(now time.Duration, host Host, owner Owner, s Stored) *Replica {
 	r := start(host, owner, s.Name, s.record, s.state)
 	r.grant = forgottenGrant(now)
-	if !trusted {
-		r.beginRecovery()
-	}
+	r.beginRecovery()
 	r.restartSearch(now, r.stagger())
 	return r
 }
@@ -104,12 +102,19 @@ func Create(now time.Duration, host Host, owner Owner, state *wire.PartitionStat
 	if uninitialized != nil && uninitialized.log.record.Term > founderTerm {
 		record.Term, record.Vote, founder = uninitialized.log.record.Term, uninitialized.log.record.Vote, false
 	}
+	if parent != nil && parent.recovery == nil {
+		// Had the split come before a life that was forgotten, the parent's recovery would have lasted until it applied.
+		record.RecoveredIn = host.Self().Boot
+	}
 	host.Batch().Set(recordKey(state.Desc.Table, state.Desc.Id, kindRecord), marshal(record))
 	if founder {
 		record.Term = firstTerm
 	}
 	r := start(host, owner, Name{state.Desc.Table, state.Desc.Id, me.Replica}, record, state)
 	r.saveState(host.Batch())
+	if me.Boot != host.Self().Boot { // an earlier run may have created it too, and crashed before that was synced
+		r.grant = forgottenGrant(now)
+	}
 	r.beginRecovery()
 	r.restartSearch(now, founderGrace)
 	if founder {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -254,7 +255,7 @@ func (r *Replica) Split(now time.Duration, proposal uint64, plan split.Plan) err
 	return nil
 }
 
-// founding returns the members of a new piece: the voters, this one first, as of their present runs.
+// founding returns the members of a new piece: the voters, this one first, as of their latest known runs.
 func (r *Replica) founding(members []*wire.Member) (voters []*wire.Member) {
 	for _, m := range members {
 		switch {
@@ -262,7 +263,7 @@ func (r *Replica) founding(members []*wire.Member) (voters []*wire.Member) {
 			m.Boot = r.host.Self().Boot
 			voters = slices.Insert(voters, 0, m)
 		case m.Votes():
-			m.Boot = r.host.Peer(m.Address).Boot
+			m.Boot = cmp.Or(r.host.Peer(m.Address).Boot, m.Boot)
 			voters = append(voters, m)
 		}
 	}

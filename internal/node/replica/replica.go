@@ -26,6 +26,8 @@ const (
 // A Host is what the replicas of one shard share.
 type Host interface {
 	Neighbourhood
+	// Remembers reports whether the disk is known to hold all that was synced since that run of the node began.
+	Remembers(boot uint64) bool
 	Rand() *rand.Rand
 	// MayLead is false while the node is stopping, or otherwise unfit.
 	MayLead() bool

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -147,8 +148,8 @@ func TestOldDiskSupportsNoCandidateBelowItsFloor(t *testing.T) {
 	st.drop = func(from, _ string, m *wire.PeerMessage) bool { return from == "a" && m.GetRaft() != nil }
 	st.restart("b", old)
 	st.run(time.Second)
-	if st.holder("b", 1).replica.Wait().Recovering {
-		t.Fatal("b has heard from both witnesses, and still waits")
+	if why := st.holder("b", 1).replica.Wait().For; !strings.HasPrefix(why, "a leader with the entries") {
+		t.Fatalf("b has heard from both voters, and waits for %q", why)
 	}
 	st.kill("a")
 	st.drop = nil

@@ -43,6 +43,13 @@ func (h *host) Fullness() wire.Fullness                  { return h.conditions.D
 func (h *host) Lost(store uint64) bool                   { return slices.Contains(h.conditions.LostStores, store) }
 func (h *host) Send(address string, m *wire.PeerMessage) { h.cfg.Env.Send(address, m) }
 
+// Remembers relies on the boot IDs of an incarnation being consecutive, and on a store's first being its own ID.
+func (h *host) Remembers(boot uint64) bool {
+	self := h.cfg.Self
+	first := cmp.Or(h.cfg.FirstBoot, self.Boot)
+	return first == self.Store || boot-first <= self.Boot-first || h.conditions.TrustDisk
+}
+
 func (h *host) LogLimits() replica.LogLimits {
 	return cmp.Or(h.cfg.LogLimits, replica.DefaultLogLimits)
 }

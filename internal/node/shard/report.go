@@ -138,7 +138,7 @@ func (r *reports) stuck(now time.Duration, rng *rand.Rand) (stuck []*wire.Partit
 func (g *group) status() *wire.PartitionStatus {
 	st, wait := g.replica.State(), g.replica.Wait()
 	status := &wire.PartitionStatus{
-		Route: g.route(), Leading: g.leads(), WaitingFor: wait.For, NeedsControl: wait.NeedsControl,
+		Route: g.route(), Leading: g.leads(), WaitingFor: wait.For, NeedsControl: wait.NeedsControl, Recovering: wait.Recovering,
 		SettingsVersion: st.GetSettings().GetVersion(), Bytes: st.GetBytes(), Items: st.GetItems(),
 	}
 	if status.Leading {

@@ -55,7 +55,7 @@ type Config struct {
 	Hints           *heat.Bulletin // shared by the node's shards
 	Rand            *rand.Rand
 	Log             *slog.Logger
-	TrustDisk       bool              // the operator vouches that the disk is not an old copy
+	FirstBoot       uint64            // of the incarnation: every run since that one has proved its disk the latest
 	ItemCache       int               // bytes for the items read and written most lately
 	LogLimits       replica.LogLimits // zero for the default
 	TombstoneReview time.Duration     // likewise
@@ -76,6 +76,7 @@ type Snapshot struct {
 type Conditions struct {
 	Disk       wire.Fullness
 	Stopping   bool     // hand leadership over, and take none
+	TrustDisk  bool     // an operator vouches that the disk is not an old copy
 	LostStores []uint64 // from control
 }
 
@@ -132,7 +133,7 @@ func Open(now time.Duration, cfg Config) *Shard {
 	}
 	undoIngestions(s.host, mine)
 	for _, stored := range replica.Find(cfg.Engine, mine) {
-		s.add(stored.Name, func(g *group) *replica.Replica { return replica.Load(now, s.host, g, stored, cfg.TrustDisk) })
+		s.add(stored.Name, func(g *group) *replica.Replica { return replica.Load(now, s.host, g, stored) })
 	}
 	return s
 }

@@ -38,13 +38,14 @@ type stage struct {
 }
 
 type actor struct {
-	st     *stage
-	self   *wire.Identity
-	disk   *memory.Engine
-	shard  *Shard // nil while it is down
-	due    time.Duration
-	stuck  bool // its syncs don't finish
-	ticket uint64
+	st        *stage
+	self      *wire.Identity
+	firstBoot uint64 // of its incarnation
+	disk      *memory.Engine
+	shard     *Shard // nil while it is down
+	due       time.Duration
+	stuck     bool // its syncs don't finish
+	ticket    uint64
 
 	cramped bool // no snapshot fits on its disk
 	slow    bool // its snapshots wait in sending
@@ -87,7 +88,7 @@ func newStage(t *testing.T, names ...string) *stage {
 // format starts the node on an empty disk.
 func (st *stage) format(name string) {
 	id := st.rand.Uint64()
-	st.boot(name, memory.New(), &wire.Identity{Address: name, Store: id, Boot: id})
+	st.boot(id, name, memory.New(), &wire.Identity{Address: name, Store: id, Boot: id})
 }
 
 // restart starts the node on this disk, or on what a power cut left of its own.
@@ -96,15 +97,16 @@ func (st *stage) restart(name string, disk *memory.Engine) {
 	if disk == nil {
 		disk = a.disk.Crash(0)
 	}
-	st.boot(name, disk, &wire.Identity{Address: name, Store: a.self.Store, Boot: st.rand.Uint64()})
+	boot := st.rand.Uint64()
+	st.boot(boot, name, disk, &wire.Identity{Address: name, Store: a.self.Store, Boot: boot})
 }
 
-func (st *stage) boot(name string, disk *memory.Engine, self *wire.Identity) {
+func (st *stage) boot(firstBoot uint64, name string, disk *memory.Engine, self *wire.Identity) {
 	st.actors[name].shard = nil
-	a := &actor{st: st, self: self, disk: disk}
+	a := &actor{st: st, self: self, firstBoot: firstBoot, disk: disk}
 	st.actors[name] = a
 	a.shard = Open(st.now, Config{
-		Self: self, Count: 1, ItemCache: 1 << 20, Engine: disk, Env: a, Hints: new(heat.Bulletin), Rand: st.rand, Log: slog.New(slog.DiscardHandler),
+		Self: self, FirstBoot: firstBoot, Count: 1, ItemCache: 1 << 20, Engine: disk, Env: a, Hints: new(heat.Bulletin), Rand: st.rand, Log: slog.New(slog.DiscardHandler),
 	})
 	a.flush()
 	st.announce(name, st.names...)

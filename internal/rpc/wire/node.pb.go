@@ -77,7 +77,7 @@ type Identity struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Store         uint64                 `protobuf:"fixed64,2,opt,name=store,proto3" json:"store,omitempty"` // drawn when the disk was formatted
-	Boot          uint64                 `protobuf:"fixed64,3,opt,name=boot,proto3" json:"boot,omitempty"`   // drawn at start; equal to store on the first run
+	Boot          uint64                 `protobuf:"fixed64,3,opt,name=boot,proto3" json:"boot,omitempty"`   // equal to store on the first run; later, see package incarnation
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1495,6 +1495,7 @@ type PartitionStatus struct {
 	WaitingFor      string                 `protobuf:"bytes,8,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`         // why this replica can't take part yet
 	WantsCredit     bool                   `protobuf:"varint,9,opt,name=wants_credit,json=wantsCredit,proto3" json:"wants_credit,omitempty"`     // it would split for heat, but has no credit left
 	SplitReason     string                 `protobuf:"bytes,10,opt,name=split_reason,json=splitReason,proto3" json:"split_reason,omitempty"`     // the latest decision to split, or not to
+	Recovering      bool                   `protobuf:"varint,21,opt,name=recovering,proto3" json:"recovering,omitempty"`                         // it waits because its disk may be an old copy
 	NeedsControl    bool                   `protobuf:"varint,20,opt,name=needs_control,json=needsControl,proto3" json:"needs_control,omitempty"` // it can't recover without control's descriptor
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -1598,6 +1599,13 @@ func (x *PartitionStatus) GetSplitReason() string {
 		return x.SplitReason
 	}
 	return ""
+}
+
+func (x *PartitionStatus) GetRecovering() bool {
+	if x != nil {
+		return x.Recovering
+	}
+	return false
 }
 
 func (x *PartitionStatus) GetNeedsControl() bool {
@@ -1920,7 +1928,7 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\x06FAILED\x10\x00\x12\x06\n" +
 	"\x02OK\x10\x01\x12\x10\n" +
-	"\fMISADDRESSED\x10\x02\"\xe6\x02\n" +
+	"\fMISADDRESSED\x10\x02\"\x86\x03\n" +
 	"\x0fPartitionStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.heatsink.v1.RouteR\x05route\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -1933,7 +1941,10 @@ const file_node_proto_rawDesc = "" +
 	"waitingFor\x12!\n" +
 	"\fwants_credit\x18\t \x01(\bR\vwantsCredit\x12!\n" +
 	"\fsplit_reason\x18\n" +
-	" \x01(\tR\vsplitReason\x12#\n" +
+	" \x01(\tR\vsplitReason\x12\x1e\n" +
+	"\n" +
+	"recovering\x18\x15 \x01(\bR\n" +
+	"recovering\x12#\n" +
 	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\"\x85\x04\n" +
 	"\n" +
 	"NodeReport\x12)\n" +

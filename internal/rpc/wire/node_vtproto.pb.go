@@ -567,6 +567,7 @@ func (m *PartitionStatus) CloneVT() *PartitionStatus {
 	r.WaitingFor = m.WaitingFor
 	r.WantsCredit = m.WantsCredit
 	r.SplitReason = m.SplitReason
+	r.Recovering = m.Recovering
 	r.NeedsControl = m.NeedsControl
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1654,6 +1655,9 @@ func (this *PartitionStatus) EqualVT(that *PartitionStatus) bool {
 		return false
 	}
 	if this.NeedsControl != that.NeedsControl {
+		return false
+	}
+	if this.Recovering != that.Recovering {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3188,6 +3192,18 @@ func (m *PartitionStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Recovering {
+		i--
+		if m.Recovering {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.NeedsControl {
 		i--
 		if m.NeedsControl {
@@ -4122,6 +4138,9 @@ func (m *PartitionStatus) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.NeedsControl {
+		n += 3
+	}
+	if m.Recovering {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -7373,6 +7392,26 @@ func (m *PartitionStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsControl = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recovering", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Recovering = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

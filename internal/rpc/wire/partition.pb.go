@@ -385,8 +385,8 @@ type Member struct {
 	Store   uint64                 `protobuf:"fixed64,2,opt,name=store,proto3" json:"store,omitempty"`
 	Address string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	Role    Member_Role            `protobuf:"varint,4,opt,name=role,proto3,enum=heatsink.v1.Member_Role" json:"role,omitempty"`
-	// The run of the store during which this replica was conceived. While that run
-	// lasts, the replica can't have had an earlier life that its disk has forgotten.
+	// The latest known run of the store when this replica was conceived. A disk that has
+	// forgotten nothing since that run began has forgotten nothing of the replica.
 	Boot          uint64 `protobuf:"fixed64,5,opt,name=boot,proto3" json:"boot,omitempty"`
 	Replaces      uint64 `protobuf:"varint,6,opt,name=replaces,proto3" json:"replaces,omitempty"` // for a learner, the replica whose place it will take; zero if it is on its way out
 	unknownFields protoimpl.UnknownFields

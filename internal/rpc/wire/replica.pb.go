@@ -267,7 +267,8 @@ type ReplicaRecord struct {
 	Commit        uint64                 `protobuf:"varint,4,opt,name=commit,proto3" json:"commit,omitempty"`
 	Truncated     uint64                 `protobuf:"varint,5,opt,name=truncated,proto3" json:"truncated,omitempty"` // the index before the log's first entry
 	TruncatedTerm uint64                 `protobuf:"varint,6,opt,name=truncated_term,json=truncatedTerm,proto3" json:"truncated_term,omitempty"`
-	Heard         *Descriptor            `protobuf:"bytes,7,opt,name=heard,proto3" json:"heard,omitempty"` // only while it has no state of its own
+	Heard         *Descriptor            `protobuf:"bytes,7,opt,name=heard,proto3" json:"heard,omitempty"`                                   // only while it has no state of its own
+	RecoveredIn   uint64                 `protobuf:"fixed64,21,opt,name=recovered_in,json=recoveredIn,proto3" json:"recovered_in,omitempty"` // a run of the node in which it was known to have forgotten nothing that matters
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -349,6 +350,13 @@ func (x *ReplicaRecord) GetHeard() *Descriptor {
 		return x.Heard
 	}
 	return nil
+}
+
+func (x *ReplicaRecord) GetRecoveredIn() uint64 {
+	if x != nil {
+		return x.RecoveredIn
+	}
+	return 0
 }
 
 // A Tombstone keeps late messages from reviving a removed replica.
@@ -473,7 +481,7 @@ const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x02 \x01(\bR\n" +
 	"membership\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xdd\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x80\x02\n" +
 	"\rReplicaRecord\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -481,7 +489,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x06commit\x18\x04 \x01(\x04R\x06commit\x12\x1c\n" +
 	"\ttruncated\x18\x05 \x01(\x04R\ttruncated\x12%\n" +
 	"\x0etruncated_term\x18\x06 \x01(\x04R\rtruncatedTerm\x12-\n" +
-	"\x05heard\x18\a \x01(\v2\x17.heatsink.v1.DescriptorR\x05heard\"]\n" +
+	"\x05heard\x18\a \x01(\v2\x17.heatsink.v1.DescriptorR\x05heard\x12!\n" +
+	"\frecovered_in\x18\x15 \x01(\x06R\vrecoveredIn\"]\n" +
 	"\tTombstone\x12!\n" +
 	"\fnext_replica\x18\x01 \x01(\x04R\vnextReplica\x12-\n" +
 	"\x05proof\x18\x02 \x01(\v2\x17.heatsink.v1.DescriptorR\x05proof\"B\n" +

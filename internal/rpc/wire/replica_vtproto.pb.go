@@ -5,6 +5,7 @@
 package wire
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -91,6 +92,7 @@ func (m *ReplicaRecord) CloneVT() *ReplicaRecord {
 	r.Truncated = m.Truncated
 	r.TruncatedTerm = m.TruncatedTerm
 	r.Heard = m.Heard.CloneVT()
+	r.RecoveredIn = m.RecoveredIn
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -256,6 +258,9 @@ func (this *ReplicaRecord) EqualVT(that *ReplicaRecord) bool {
 		return false
 	}
 	if !this.Heard.EqualVT(that.Heard) {
+		return false
+	}
+	if this.RecoveredIn != that.RecoveredIn {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -510,6 +515,14 @@ func (m *ReplicaRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecoveredIn != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RecoveredIn))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa9
+	}
 	if m.Heard != nil {
 		size, err := m.Heard.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -740,6 +753,9 @@ func (m *ReplicaRecord) SizeVT() (n int) {
 	if m.Heard != nil {
 		l = m.Heard.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RecoveredIn != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1372,6 +1388,16 @@ func (m *ReplicaRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveredIn", wireType)
+			}
+			m.RecoveredIn = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecoveredIn = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

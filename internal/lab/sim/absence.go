@@ -1,0 +1,153 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"heatsink/internal/data/item"
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/fairness/queue"
+	"heatsink/internal/lab/history"
+	"heatsink/internal/rpc/wire"
+)
+
+// Seeds from firstAbsenceSeed on have machines that stay down.
+const firstAbsenceSeed = 6_000_000_000
+
+// serveLimit is how soon a majority must serve once its members are up.
+const serveLimit = 5 * time.Second
+
+// restarts are what the survivors of an absence suffer. None costs a disk its proof.
+var restarts = []string{"kill", "graceful stop", "rolling restart", "pause", "isolation", "partial cut", "slow disk"}
+
+// absence is a run in which one or two machines stay down until the others have shown that they can do without.
+// Ordinary runs end every fault before they look for service, and so would never see a wait for the dead.
+func (w *world) absence() {
+	// The disks have a past: power cuts and rollbacks that their replicas have recovered from.
+	w.faults = &faults{w: w}
+	w.faults.schedule(w.faults.drawKinds())
+	w.runFor(w.between(time.Second, 5*time.Second))
+	w.faults.end()
+	if !w.await(Recovers, w.unsettled) {
+		return
+	}
+	w.runFor(time.Second)
+
+	dead := pick(w, w.machines[:1], w.machines[:1], w.machines[:2])
+	for _, m := range dead {
+		w.log("FAULT %s stays down", m.address)
+		m.crash(w.oneIn(2))
+		m.staysDown = true
+	}
+	w.faults = &faults{w: w}
+	w.faults.schedule(slices.DeleteFunc(slices.Clone(allFaults), func(k fault) bool { return !slices.Contains(restarts, k.name) || w.oneIn(3) && k.name != "kill" }))
+	w.runFor(w.between(2*time.Second, 8*time.Second))
+	w.faults.end()
+	w.awaitService(MajorityServes)
+
+	if w.oneIn(2) {
+		w.log("FAULT the power is cut, and nothing has a proof")
+		w.faults.blackout(nil)()
+		w.runFor(w.between(time.Second, 3*time.Second))
+		w.trustDisks()
+		if m := pick(w, w.machines...); w.oneIn(2) { // the operator's word must outlast the process
+			m.crash(false)
+			m.start()
+		}
+		w.awaitService(OneCommand)
+	}
+	for _, m := range dead {
+		m.staysDown = false
+		m.start()
+	}
+}
+
+func (w *world) trustDisks() {
+	w.log("the operator trusts the disks")
+	for _, m := range w.machines {
+		if p := m.process; p != nil {
+			p.incarnation.Trusted = true
+			p.tellConditions()
+			p.machine.syncNow(p.incarnation)
+		}
+	}
+}
+
+// A probe is a strong read of a hash that no client uses. Only a leader that has committed in its term can answer.
+type probe struct {
+	table  *table
+	hash   uint64
+	served bool
+	last   *wire.Reply
+}
+
+func (p *probe) Reply(r *wire.Reply, _ queue.Flow) {
+	p.served, p.last = p.served || r.Status == wire.Reply_DONE, r
+}
+
+// awaitService wants every partition that has a majority of its members up to serve.
+func (w *world) awaitService(promise history.Promise) {
+	var probes []*probe
+	for _, t := range w.control.tables {
+		for hash, last := uint64(0), uint64(0); last != math.MaxUint64; hash = last + 1 {
+			last = math.MaxUint64
+			for _, desc := range w.descriptors(t, hash) {
+				last = min(last, desc.Last)
+			}
+			probes = append(probes, &probe{table: t, hash: hash})
+		}
+	}
+	w.counts["partitions probed"] += len(probes)
+	w.awaitFor(serveLimit, promise, func() string {
+		probes = slices.DeleteFunc(probes, func(p *probe) bool {
+			// A narrow slice is less than the probes ask for, and the table's pool may have no majority to lend more.
+			overSlice := slices.Contains([]wire.Refusal{wire.Refusal_HOT_KEY, wire.Refusal_TABLE_BUDGET}, p.last.GetRefusal())
+			return p.served || !w.hasMajority(p.table, p.hash) || overSlice && !w.hasMajority(p.table, 0)
+		})
+		for _, p := range probes {
+			w.sendProbe(p)
+		}
+		if len(probes) == 0 {
+			return ""
+		}
+		p := probes[0]
+		return fmt.Sprintf("hash %s of %s isn't served (%v):%s", keyspace.Format(p.hash), p.table.name, p.last.GetRefusal(), w.opinions(p.table, p.hash))
+	})
+}
+
+func (w *world) sendProbe(p *probe) {
+	key := item.NewKey(item.String("probe"), item.Value{})
+	for _, m := range w.machines {
+		if m.process != nil {
+			k := m.process.workerOf(p.table.id)
+			k.post(func() {
+				k.shard.Request(k.now(), p, &wire.Request{Table: p.table.id, Hash: p.hash, Key: key, Strong: true, Units: 1, TimeoutMs: 1000})
+			})
+		}
+	}
+}
+
+// descriptors returns what control, and each node that is up, take to be the hash's partition.
+func (w *world) descriptors(t *table, hash uint64) (all []*wire.Descriptor) {
+	if route, ok := t.routes.Get(hash); ok {
+		all = append(all, route.Desc)
+	}
+	for _, m := range w.machines {
+		if m.process != nil {
+			for _, s := range inspect(m.process, &wire.AdminOp{Table: t.id, Hash: hash, Kind: &wire.AdminOp_Describe{}}) {
+				all = append(all, s.Route.Desc)
+			}
+		}
+	}
+	return all
+}
+
+// hasMajority gives the benefit of the doubt to a partition that anybody believes to have two members down.
+func (w *world) hasMajority(t *table, hash uint64) bool {
+	return !slices.ContainsFunc(w.descriptors(t, hash), func(desc *wire.Descriptor) bool {
+		up := func(m *wire.Member) bool { return !w.machine(m.Address).staysDown }
+		return len(slices.DeleteFunc(slices.Clone(desc.Members), up)) > 1
+	})
+}

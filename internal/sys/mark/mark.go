@@ -1,0 +1,101 @@
+// Package mark keeps a few bytes for as long as the machine runs, outside a process's data folder.
+//
+// A process notes there how far its disk has got. Since the mark outlives the process and no copy
+// of the folder includes it, the next run can tell whether it has been given an old copy. A mark
+// that is missing proves nothing, and costs only a wait. One that is out of date would vouch for an old
+// copy. So a mark is never synced and never believed after a reboot, and a process that can't
+// replace its mark must not run.
+package mark
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+)
+
+// size is that of every write, so that each replaces the last, and none needs new room.
+const size = 256
+
+// Config holds the flag of the roles that have a disk.
+type Config struct {
+	MarkDir string `help:"Keep the mark that proves --dir to be the latest here, in memory and outside --dir (default: /dev/shm)." placeholder:"DIR"`
+}
+
+// Path names the mark of a cluster's member. It goes by the address and not by
+// the folder, so that a run on any folder outdates those of all the others.
+func (c Config) Path(cluster, address string) string {
+	dir := c.MarkDir
+	if dir == "" {
+		dir = defaultDir
+	}
+	return filepath.Join(dir, "heatsink-"+cluster+"-"+strings.ReplaceAll(address, "/", "_"))
+}
+
+// A File holds one mark. The zero File keeps nothing.
+type File struct {
+	file *os.File
+	boot []byte // of the machine
+}
+
+// Open takes the file for this process alone, and returns the mark that an earlier one left, or nil.
+func Open(path string) (_ *File, mark []byte, err error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
+	if err != nil {
+		if _, absent := os.Lstat(path); absent != nil {
+			slog.Warn("no mark can be kept, so after a restart this process will wait for any peer that is down; see --mark-dir", "err", err)
+			return &File{}, nil, nil
+		}
+		return nil, nil, fmt.Errorf("--mark-dir: %w; it is safe to remove that file", err)
+	}
+	if err := claim(file); err != nil {
+		file.Close()
+		return nil, nil, err
+	}
+	f, text := &File{file, machineBoot(file)}, make([]byte, size)
+	if n, _ := file.ReadAt(text, 0); n == size && f.boot != nil {
+		if rest, ok := bytes.CutPrefix(text, f.boot); ok && rest[0] > 0 && int(rest[0]) < len(rest) {
+			mark = rest[1 : 1+rest[0]]
+		}
+	}
+	return f, mark, nil
+}
+
+func claim(file *os.File) error {
+	info, err := file.Stat()
+	switch {
+	case err != nil:
+		return err
+	case int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid():
+		return fmt.Errorf("--mark-dir: %s belongs to another user; it is safe to remove that file", file.Name())
+	case syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil:
+		return fmt.Errorf("address already in use, by the process that has locked %s: check --listen and --advertise", file.Name())
+	}
+	return nil
+}
+
+// Set replaces the mark, with one of at most 128 bytes. Nil leaves none, and so does a failure.
+func (f *File) Set(mark []byte) {
+	if f.file == nil {
+		return
+	}
+	var text [size]byte
+	n := copy(text[:], f.boot)
+	text[n] = byte(copy(text[n+1:], mark))
+	if _, err := f.file.WriteAt(text[:], 0); err != nil {
+		if also := f.file.Truncate(0); also != nil {
+			panic(errors.Join(err, also))
+		}
+	}
+}
+
+// Close leaves the mark for the next process.
+func (f *File) Close() {
+	if f.file != nil {
+		f.file.Close()
+	}
+}
