@@ -38,6 +38,7 @@ func startWithClocks(t *testing.T) (*torture.Rig, traps) {
 
 // One machine holds control, a router and the leader, and its clock jumps.
 func TestOneMachinesClockJumps(t *testing.T) {
+	t.Parallel()
 	rig, traps := startWithClocks(t)
 	ms, ctx := rig.Machines, patiently(t)
 	control, router := ms.Members(cluster.Control)[0], ms.Members(cluster.Router)[0]
@@ -61,6 +62,7 @@ func TestOneMachinesClockJumps(t *testing.T) {
 }
 
 func TestAMachineStartsWithAWrongClock(t *testing.T) {
+	t.Parallel()
 	rig, traps := startWithClocks(t)
 	ms, ctx := rig.Machines, patiently(t)
 	router, node := ms.Members(cluster.Router)[0], ms.Members(cluster.Node)[0]
@@ -83,6 +85,7 @@ func TestAMachineStartsWithAWrongClock(t *testing.T) {
 
 // The cluster's time is then wrong, but the routers' own clocks have not moved.
 func TestEveryNodesClockJumps(t *testing.T) {
+	t.Parallel()
 	rig, traps := startWithClocks(t)
 	ms, ctx := rig.Machines, patiently(t)
 	rig.Under(t.Context(), players(), func(context.Context) (err error) {

@@ -13,6 +13,7 @@ import (
 
 // Torture heals its cuts before it asks for service. Here every router must be served while they last.
 func TestNoCutLeavesAUselessLeader(t *testing.T) {
+	t.Parallel()
 	if !relay.Supported {
 		t.Skip("links can't be cut here")
 	}

@@ -20,6 +20,7 @@ import (
 
 // A node with a damaged file may exit, or repair itself. Either way no client may be told a wrong thing.
 func TestACorruptFileGivesNoWrongAnswer(t *testing.T) {
+	t.Parallel()
 	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
 	ms := rig.Machines
 	rig.Under(t.Context(), crowd(workload.Keys("player", 200), 200, workload.Sessions), func(ctx context.Context) error {
@@ -56,6 +57,7 @@ func TestACorruptFileGivesNoWrongAnswer(t *testing.T) {
 
 // Nobody wipes this node. It is only started again whenever it exits, as systemd would do.
 func TestANodeWithACorruptFileIsRefilledByItself(t *testing.T) {
+	t.Parallel()
 	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
 	ms, ctx := rig.Machines, patiently(t)
 	leader, _ := leaderOf(t, rig)
@@ -80,6 +82,7 @@ func TestANodeWithACorruptFileIsRefilledByItself(t *testing.T) {
 }
 
 func TestARebuildKeepsToItsPace(t *testing.T) {
+	t.Parallel()
 	const mib = 4
 	rig := start(t, cluster.Config{Ceiling: roomyCeiling, Flags: map[cluster.Role][]string{cluster.Node: {"--snapshot-rate", "1"}}}, roomy)
 	ms, ctx := rig.Machines, patiently(t)
@@ -133,6 +136,7 @@ func corrupt(dir, extension string) error {
 }
 
 func TestFullDisksRefuseWritesUntilThereIsRoom(t *testing.T) {
+	t.Parallel()
 	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
 	ms, ctx := rig.Machines, patiently(t)
 	restartNodes := func(flags ...string) {
@@ -159,6 +163,7 @@ func TestFullDisksRefuseWritesUntilThereIsRoom(t *testing.T) {
 }
 
 func TestANodeThatMustWaitSaysForWhomAndCanBeOverridden(t *testing.T) {
+	t.Parallel()
 	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
 	ms, ctx := rig.Machines, patiently(t)
 	rig.Insist(ctx, rig.NewRequest(history.Append, table, "kept"), 0)

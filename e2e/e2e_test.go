@@ -1,8 +1,8 @@
 // Package e2e tests whole clusters of real processes from the outside. Most tests
 // record every attempt of their clients and check it against every promise.
 //
-// The tests run one at a time under light load, to suit a small machine.
-// HEATSINK_LONG_TESTS=1 runs them at full size, which needs about eight cores.
+// The tests run under light load, to suit a small machine, and side by side as far as its cores allow.
+// HEATSINK_LONG_TESTS=1 runs them at full size, for which each needs about eight cores.
 package e2e
 
 import (
@@ -29,7 +29,7 @@ const patience = 90 * time.Second
 
 const table = "scores"
 
-var long = os.Getenv("HEATSINK_LONG_TESTS") != ""
+var long = clustertest.Long()
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 

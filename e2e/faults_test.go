@@ -24,6 +24,7 @@ var roomy = client.Table{ReadBudget: 10_000, WriteBudget: 10_000, Partitions: 1}
 const roomyCeiling = 50_000
 
 func TestTorture(t *testing.T) {
+	t.Parallel()
 	runs := map[string][]string{
 		"crashes and pauses": {"kill-leader", "kill-everything", "pause-leader-and-router"},
 		"disks and cuts":     {"forgetful-majority", "control-old-disk", "cut-one-way"},
@@ -33,6 +34,7 @@ func TestTorture(t *testing.T) {
 	}
 	for name, faults := range runs {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			check(t, torture.Run(t.Context(), torture.Config{
 				Binary: clustertest.Binary(t), Dir: evidence(t), Seed: seed(),
 				Faults: faults, Nodes: size(4, 6), Ceiling: size(60, 500),
@@ -42,6 +44,7 @@ func TestTorture(t *testing.T) {
 }
 
 func TestACounterEndsExactThroughSDKRetries(t *testing.T) {
+	t.Parallel()
 	const clients = 8
 	each := size(25, 250)
 	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
@@ -74,6 +77,7 @@ func TestACounterEndsExactThroughSDKRetries(t *testing.T) {
 }
 
 func TestServiceFailoverAndSplitsNeedNoControl(t *testing.T) {
+	t.Parallel()
 	const ceiling = 60
 	rig := start(t, cluster.Config{Controls: 3, Ceiling: ceiling}, client.Table{ReadBudget: 4 * ceiling, WriteBudget: 4 * ceiling})
 	ms, ctx := rig.Machines, patiently(t)
@@ -139,6 +143,7 @@ func everyRouterWrites(ctx context.Context, rig *torture.Rig) error {
 }
 
 func TestARollingRestartRefusesNothing(t *testing.T) {
+	t.Parallel()
 	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, client.Table{ReadBudget: 10_000, WriteBudget: 10_000, Partitions: 12})
 	rig.Under(t.Context(), crowd(workload.Keys("player", 500), size(100.0, 2000), workload.Sessions), func(ctx context.Context) error {
 		wait.For(ctx, time.Second)
@@ -149,6 +154,7 @@ func TestARollingRestartRefusesNothing(t *testing.T) {
 
 // HEATSINK_EARLIER names the program of an earlier release. Its nodes are upgraded one by one, and then put back.
 func TestAnUpgradeRefusesNothing(t *testing.T) {
+	t.Parallel()
 	earlier := os.Getenv("HEATSINK_EARLIER")
 	if earlier == "" {
 		t.Skip("HEATSINK_EARLIER is not set")

@@ -25,6 +25,7 @@ import (
 
 // TestMisuse does its worst beside an honest client, which must notice nothing.
 func TestMisuse(t *testing.T) {
+	t.Parallel()
 	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
 	foreign := filepath.Join(t.TempDir(), "secrets")
 	_, err := secrets.Init(foreign, "FOREIGNKEY", "the secret of another cluster")

@@ -60,6 +60,7 @@ func sharedBy(ctx context.Context, rig *torture.Rig, survivors []*cluster.Member
 }
 
 func TestALostNodesLeadersLandOnBothSurvivors(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		name    string
 		mix     []history.Kind
@@ -86,6 +87,7 @@ func TestALostNodesLeadersLandOnBothSurvivors(t *testing.T) {
 			}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
 			rig, leader, followers := startJustSplit(t)
 			ms, ctx := rig.Machines, patiently(t)
 			rig.Under(ctx, crowd(workload.Keys("player", 2000), size(300.0, 2000), c.mix), func(context.Context) error {
@@ -104,6 +106,7 @@ func TestALostNodesLeadersLandOnBothSurvivors(t *testing.T) {
 // With three replicas, a partition that has lost two has no majority, and nothing can be rebuilt. The most endangered
 // of those that can be are the ones with trouble on a second node. Here that is a full disk, so they take no writes.
 func TestTheMostEndangeredAreRebuiltFirst(t *testing.T) {
+	t.Parallel()
 	const atOnce = 16 // small replicas that one node takes
 	flags := map[cluster.Role][]string{cluster.Control: {"--grace", "4s"}}
 	rig := start(t, cluster.Config{Nodes: 6, Ceiling: roomyCeiling, Flags: flags}, client.Table{ReadBudget: 10_000, WriteBudget: 10_000, Partitions: 192})

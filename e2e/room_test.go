@@ -83,6 +83,7 @@ func startOnDisks(t *testing.T, sizes []int, flags ...string) *torture.Rig {
 }
 
 func TestDeletingMakesRoomOnFullDisks(t *testing.T) {
+	t.Parallel()
 	rig := startOnSmallDisks(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
 	defer cancel()
@@ -145,6 +146,7 @@ func (h hoard) remove(ctx context.Context, items int) error {
 }
 
 func TestNodesOutliveDisksWithNoRoomAtAll(t *testing.T) {
+	t.Parallel()
 	rig := startOnSmallDisks(t)
 	ms, ctx := rig.Machines, patiently(t)
 	leader, _ := leaderOf(t, rig)
@@ -168,8 +170,12 @@ func TestNodesOutliveDisksWithNoRoomAtAll(t *testing.T) {
 }
 
 func TestControlWaitsForRoomAndRejoins(t *testing.T) {
+	t.Parallel()
 	for _, controls := range []int{1, 3} {
-		t.Run(fmt.Sprint("one of ", controls), func(t *testing.T) { controlRunsOutOfRoom(t, controls) })
+		t.Run(fmt.Sprint("one of ", controls), func(t *testing.T) {
+			t.Parallel()
+			controlRunsOutOfRoom(t, controls)
+		})
 	}
 }
 

@@ -25,6 +25,7 @@ import (
 
 // TestTheSDKForGo uses a cluster as an application would, through two routers.
 func TestTheSDKForGo(t *testing.T) {
+	t.Parallel()
 	manifest := clustertest.Start(t, cluster.Config{Routers: 2}).Manifest()
 	operator := client.New(manifest.Endpoints(), manifest.AccessKey, manifest.SecretKey)
 	defer operator.Close()

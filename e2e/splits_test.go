@@ -63,6 +63,7 @@ func split(ctx context.Context, rig *torture.Rig, at client.Hash) error {
 }
 
 func TestSplitsUnderHeavyWrites(t *testing.T) {
+	t.Parallel()
 	rate := size(500.0, 5000)
 	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
 	keys, hashes := neighbours(t, rig, 100)
@@ -93,6 +94,7 @@ func TestSplitsUnderHeavyWrites(t *testing.T) {
 
 // A split takes a few milliseconds, so the blows fall at every stage of one. Moves go on throughout.
 func TestTheLeaderFailsDuringSplitsAndMoves(t *testing.T) {
+	t.Parallel()
 	blows := size(8, 60)
 	rig := start(t, cluster.Config{Nodes: 6, Ceiling: roomyCeiling}, roomy)
 	keys, hashes := neighbours(t, rig, 50)
@@ -139,6 +141,7 @@ func splitAndStrike(ctx context.Context, rig *torture.Rig, at client.Hash, delay
 }
 
 func TestAFollowerMissesSeveralSplits(t *testing.T) {
+	t.Parallel()
 	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
 	keys, hashes := neighbours(t, rig, 50)
 	ms := rig.Machines
@@ -166,6 +169,7 @@ func TestAFollowerMissesSeveralSplits(t *testing.T) {
 }
 
 func TestOneKeyAtTenTimesTheCeilingSettles(t *testing.T) {
+	t.Parallel()
 	ceiling, watch := size(30, 500), size(10*time.Second, 2*time.Minute)
 	rig := start(t, cluster.Config{Ceiling: ceiling}, client.Table{ReadBudget: 3 * ceiling, WriteBudget: 3 * ceiling})
 	hash, err := rig.Hash(t.Context(), table, "final")

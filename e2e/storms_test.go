@@ -68,6 +68,7 @@ func searches(t *testing.T, rig *torture.Rig) func(i int) client.Request {
 
 // No limit is in reach, and the leader is asked for several times what it can do on this machine.
 func TestOverloadCausesNoElectionAndEndsWithTheStorm(t *testing.T) {
+	t.Parallel()
 	const unlimited, overload = 100_000_000, 5
 	rig := start(t, cluster.Config{Ceiling: unlimited}, client.Table{ReadBudget: unlimited, WriteBudget: unlimited, Partitions: 1, Fixed: true})
 	search, cost := searches(t, rig), patience
@@ -104,6 +105,7 @@ func TestOverloadCausesNoElectionAndEndsWithTheStorm(t *testing.T) {
 
 // The partition has no leader for as long as one of its followers is paused.
 func TestARouterRefusesAStormAndHoldsItsBystanders(t *testing.T) {
+	t.Parallel()
 	const storm, bystanders, copies = 1200, 10, 10
 	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
 	ms, ctx := rig.Machines, patiently(t)
@@ -165,6 +167,7 @@ func TestARouterRefusesAStormAndHoldsItsBystanders(t *testing.T) {
 
 // The storm stops with the leader, so the next one has only a router's word to go by.
 func TestANewLeaderKnowsAHotKeyFromItsFirstRequest(t *testing.T) {
+	t.Parallel()
 	const ceiling = 30
 	rig := start(t, cluster.Config{Ceiling: ceiling}, client.Table{ReadBudget: 10 * ceiling, WriteBudget: 10 * ceiling, Partitions: 1, Fixed: true})
 	ms, ctx := rig.Machines, patiently(t)

@@ -25,6 +25,7 @@ func players() []workload.Crowd {
 }
 
 func TestANodeWhoseSyncFailsLeavesAndIsRefilled(t *testing.T) {
+	t.Parallel()
 	rig, traps := startTrapped(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
 	ms, ctx := rig.Machines, patiently(t)
 	fail := func(m *cluster.Member, errno syscall.Errno, setAside int) error {
@@ -51,6 +52,7 @@ func TestANodeWhoseSyncFailsLeavesAndIsRefilled(t *testing.T) {
 
 // The leader's disk works, so only its followers' acknowledgements could make a majority.
 func TestNoWriteIsAcknowledgedWhileAMajorityCannotSync(t *testing.T) {
+	t.Parallel()
 	rig, traps := startTrapped(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
 	_, followers := leaderOf(t, rig)
 	rig.Under(t.Context(), players(), func(ctx context.Context) error {
@@ -69,6 +71,7 @@ func TestNoWriteIsAcknowledgedWhileAMajorityCannotSync(t *testing.T) {
 }
 
 func TestANodeWhoseDiskStallsLeavesAndComesBack(t *testing.T) {
+	t.Parallel()
 	rig, traps := startTrapped(t, cluster.Config{Ceiling: roomyCeiling}, client.Table{ReadBudget: 10_000, WriteBudget: 10_000, Partitions: 6})
 	ms, ctx := rig.Machines, patiently(t)
 	leader, _ := leaderOf(t, rig)
@@ -87,6 +90,7 @@ func TestANodeWhoseDiskStallsLeavesAndComesBack(t *testing.T) {
 
 // Large items fill a small memtable at once, and the shard then waits for the disk and can't hand over.
 func TestANodeThatIsStuckInItsDiskIsGivenUp(t *testing.T) {
+	t.Parallel()
 	small := map[cluster.Role][]string{cluster.Node: {"--cache", "8"}}
 	rig, traps := startTrapped(t, cluster.Config{Ceiling: roomyCeiling, Flags: small}, client.Table{ReadBudget: 20_000, WriteBudget: 20_000, Partitions: 6})
 	leader, _ := leaderOf(t, rig)
@@ -104,10 +108,14 @@ func TestANodeThatIsStuckInItsDiskIsGivenUp(t *testing.T) {
 	t.Logf("the slowest attempt took %v", slowest(rig))
 }
 
-func TestSlowDisksCauseNoElection(t *testing.T) { slowDisks(t, players()) }
+func TestSlowDisksCauseNoElection(t *testing.T) {
+	t.Parallel()
+	slowDisks(t, players())
+}
 
 // The first memtables are small, so these writes fill one while every sync takes a second.
 func TestSlowDisksCauseNoElectionThoughAMemtableFills(t *testing.T) {
+	t.Parallel()
 	heavy := crowd(workload.Keys("player", 200), 100, workload.Sessions)
 	heavy[0].Padding, heavy[0].After = 10_000, 4*time.Second
 	slowDisks(t, heavy)
@@ -138,6 +146,7 @@ func slowDisks(t *testing.T, crowds []workload.Crowd) {
 }
 
 func TestControlOutlivesABadDisk(t *testing.T) {
+	t.Parallel()
 	rig, traps := startTrapped(t, cluster.Config{Controls: 3, Ceiling: roomyCeiling}, roomy)
 	ms, ctx := rig.Machines, patiently(t)
 	// The rig holds the cluster to every table that it has added.
@@ -171,6 +180,7 @@ func TestControlOutlivesABadDisk(t *testing.T) {
 
 // Whoever supervises a process must find out about a disk that never answers.
 func TestProcessesExitIfTheirDisksStayStalled(t *testing.T) {
+	t.Parallel()
 	if !long {
 		t.Skip("it takes over half a minute")
 	}

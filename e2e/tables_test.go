@@ -21,6 +21,7 @@ import (
 type fields = map[string]any
 
 func TestAScanSeesEachItemOnceThroughSplitsAndCrashes(t *testing.T) {
+	t.Parallel()
 	rig := start(t, cluster.Config{Nodes: 6, Ceiling: roomyCeiling}, roomy)
 	keys := workload.Keys("player", 300)
 	for i, key := range keys {
@@ -72,6 +73,7 @@ func scan(ctx context.Context, rig *torture.Rig, segments int) (map[string]int, 
 }
 
 func TestALoweredBudgetBindsOnceTheTableIsActive(t *testing.T) {
+	t.Parallel()
 	const before, after = 400, 40
 	rig := start(t, cluster.Config{}, client.Table{ReadBudget: before, WriteBudget: before, Partitions: 6})
 	var earlier int

@@ -79,6 +79,7 @@ func deleteHoard(ctx context.Context, rig *torture.Rig) error {
 
 // The reserve is less than a second's writes, and less than a compaction of the store needs.
 func TestNodesRecoverFromAFloodThatFillsTheirDisks(t *testing.T) {
+	t.Parallel()
 	rig := startWithReserve(t, "24")
 	ctx := patiently(t)
 	rig.Under(t.Context(), players(), func(context.Context) error {
@@ -90,11 +91,13 @@ func TestNodesRecoverFromAFloodThatFillsTheirDisks(t *testing.T) {
 
 // More is sent at one moment than a disk holds.
 func TestNodesRecoverFromABurstThatWouldFillTheirDisks(t *testing.T) {
+	t.Parallel()
 	if clustertest.Raced() {
 		t.Skip("under the race detector, filling the larger disks takes over a minute")
 	}
 	for name, sizes := range map[string][]int{"all": {96, 96, 96}, "one": {96, 512, 512}} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			rig := startOnDisks(t, sizes, "--reserve", "48", "--shards", "1")
 			ctx := patiently(t)
 			check(t, rig.Operator.CreateTable(ctx, client.Table{Name: "hoard", ReadBudget: 100, WriteBudget: 700_000, Partitions: 32}))
@@ -108,6 +111,7 @@ func TestNodesRecoverFromABurstThatWouldFillTheirDisks(t *testing.T) {
 }
 
 func TestDeletingATableMakesRoomAfterOthersTookTheLastByte(t *testing.T) {
+	t.Parallel()
 	rig := startWithReserve(t, "24")
 	ctx := patiently(t)
 	for range 300 {
@@ -124,6 +128,7 @@ func TestDeletingATableMakesRoomAfterOthersTookTheLastByte(t *testing.T) {
 
 // So small a reserve has no ballast, as if whoever filled the disk had taken that too.
 func TestNodesWaitForRoomOnceTheBallastIsGone(t *testing.T) {
+	t.Parallel()
 	rig := startOnDisks(t, []int{96, 96, 96}, "--reserve", "4")
 	ctx, nodes := patiently(t), rig.Machines.Members(cluster.Node)
 	rig.Under(t.Context(), players(), func(context.Context) error {

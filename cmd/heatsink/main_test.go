@@ -74,6 +74,7 @@ func startDev(t *testing.T, dir string, env []string, flags ...string) (dev *com
 func alive(p cluster.Process) bool { return syscall.Kill(p.Pid, 0) == nil }
 
 func TestDevServesAndResumes(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	dev, first := startDev(t, dir, []string{"HEATSINK_NODES=3"}, "--controls=1", "--routers=1", "--ceiling=700")
 	if len(first.Processes) != 5 || strings.Contains(fmt.Sprint(first.Processes), first.SecretKey) {
@@ -130,6 +131,7 @@ func TestDevServesAndResumes(t *testing.T) {
 }
 
 func TestMistakesGetAClearError(t *testing.T) {
+	t.Parallel()
 	for line, want := range map[string]string{
 		"dev --nodes=2":                     "--nodes must be at least 3",
 		"dev --access-key=a":                "--secret-key",
@@ -146,6 +148,7 @@ func TestMistakesGetAClearError(t *testing.T) {
 
 // An operator's shell names the cluster that they look after. That must not aim a flood at it.
 func TestOnlyAFlagAimsLoadAtARunningCluster(t *testing.T) {
+	t.Parallel()
 	help := start(t, nil, "bench", "peak", "--help").mustSucceed(t)
 	if strings.Contains(help, "$HEATSINK_ENDPOINTS") || strings.Contains(help, "$HEATSINK_CLUSTER") {
 		t.Error("the benchmark takes its target from the environment")
@@ -156,6 +159,7 @@ func TestOnlyAFlagAimsLoadAtARunningCluster(t *testing.T) {
 var tinyOpening = strings.Fields("bench tournament --openings=1 --budget=400 --steady=1 --hot-keys=5 --quiet-rate=20 --warm-up=0s --calm=1s --surge=2s --ramp=1s")
 
 func TestBenchmarkOnAClusterOfItsOwn(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	page, record := filepath.Join(dir, "report.html"), filepath.Join(dir, "record")
 	out := start(t, nil, append(tinyOpening, "--nodes=3", "--routers=1", "--controls=1", "--html", page, "--record", record)...).mustSucceed(t)

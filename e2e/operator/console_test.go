@@ -100,6 +100,7 @@ const whiteHot = `(map => map.getContext("2d").getImageData(0, 0, map.width, map
 	.filter((_, i, p) => i % 4 == 0 && p[i] > 245 && p[i+1] > 180 && p[i+2] < 175).length > 10)(document.querySelector("canvas.map"))`
 
 func TestTheConsole(t *testing.T) {
+	t.Parallel()
 	b := openBrowser(t)
 	names := []string{"us.match"}
 	for i := range 55 {

@@ -39,6 +39,7 @@ func (s site) scrape() (series []string) {
 }
 
 func TestTablesKeysAndCallersAddNoSeries(t *testing.T) {
+	t.Parallel()
 	s := start(t, cluster.Config{})
 	before := s.scrape()
 	var names []string
@@ -63,6 +64,7 @@ func TestTablesKeysAndCallersAddNoSeries(t *testing.T) {
 
 // promtool's own tests make up their series, so they would pass with a misspelt name.
 func TestAlertsUseRealSeriesAndAreExplained(t *testing.T) {
+	t.Parallel()
 	rules, guide := source(t, "deploy/prometheus/alerts.yml"), source(t, "docs/operations.md")
 	series := start(t, cluster.Config{}).scrape()
 	for _, use := range regexp.MustCompile(`(heatsink_\w+)(?:\{(\w+)[=!~]+"([^"]+)"\})?`).FindAllStringSubmatch(rules, -1) {
@@ -88,6 +90,7 @@ func TestAlertsUseRealSeriesAndAreExplained(t *testing.T) {
 }
 
 func TestPromtoolAcceptsTheAlerts(t *testing.T) {
+	t.Parallel()
 	if _, err := exec.LookPath("promtool"); err != nil {
 		t.Skip("no promtool on PATH")
 	}
@@ -103,6 +106,7 @@ func TestPromtoolAcceptsTheAlerts(t *testing.T) {
 
 // A misspelt variable would be ignored without a word.
 func TestTheUnitsSetOnlyRealFlags(t *testing.T) {
+	t.Parallel()
 	for _, role := range cluster.Roles {
 		help, err := exec.Command(clustertest.Binary(t), string(role), "--help").Output()
 		check(t, err)
@@ -117,6 +121,7 @@ func TestTheUnitsSetOnlyRealFlags(t *testing.T) {
 }
 
 func TestSecretsStayOutOfLogsMetricsAndCommandLines(t *testing.T) {
+	t.Parallel()
 	const given, mistyped = "the-first-secret-9f2c", "the-first-secret-9f2d"
 	debug := []string{"--log-level=debug"}
 	s := start(t, cluster.Config{

@@ -19,6 +19,7 @@ func (s site) partitions(table string) []dynamo.Partition {
 }
 
 func TestFindingAHotKeyAndWhatWasDoneAboutIt(t *testing.T) {
+	t.Parallel()
 	s := start(t, cluster.Config{}, "eu.match", "eu.quiet")
 	s.heat("eu.match")
 	if out := s.await("tables --busiest", "eu.match"); strings.Contains(out, "eu.quiet") {
@@ -54,6 +55,7 @@ func TestFindingAHotKeyAndWhatWasDoneAboutIt(t *testing.T) {
 }
 
 func TestReshapingAndRetiringByHand(t *testing.T) {
+	t.Parallel()
 	s := start(t, cluster.Config{Nodes: 4}, "players")
 	s.run("split", "players", "--around", "ada")
 	where := ask[struct {
@@ -85,6 +87,7 @@ func TestReshapingAndRetiringByHand(t *testing.T) {
 
 // This follows docs/operations.md, under "When a process waits".
 func TestAWaitingReplicaSaysForWhomAndCanBeReleased(t *testing.T) {
+	t.Parallel()
 	for name, release := range map[string]func(s site, dead, waiting *cluster.Member){
 		"declare-lost": func(s site, dead, _ *cluster.Member) {
 			s.wantFailure("add --yes", "declare-lost", dead.Address)
@@ -98,6 +101,7 @@ func TestAWaitingReplicaSaysForWhomAndCanBeReleased(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			s := start(t, cluster.Config{}, "players")
 			eventually(t, func() error { _, err := s.try("status", "--check"); return err })
 			dead, waiting := s.Members(cluster.Node)[0], s.Members(cluster.Node)[1]
@@ -121,6 +125,7 @@ func TestAWaitingReplicaSaysForWhomAndCanBeReleased(t *testing.T) {
 }
 
 func TestErrorsSayWhatToDo(t *testing.T) {
+	t.Parallel()
 	s := start(t, cluster.Config{})
 	s.wantFailure("heatsink tables", "partitions", "nowhere")
 	s.wantFailure("--at HASH", "split", "nowhere")

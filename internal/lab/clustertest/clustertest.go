@@ -3,12 +3,15 @@ package clustertest
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -25,7 +28,8 @@ const program = "heatsink/cmd/heatsink"
 // binDir is set by Main.
 var binDir string
 
-// Main runs a package's tests and then removes the binary that they shared:
+// Main runs a package's tests, those that call t.Parallel a few at a time, and then removes
+// the binary that they shared:
 //
 //	func TestMain(m *testing.M) { clustertest.Main(m) }
 func Main(m *testing.M) {
@@ -34,8 +38,26 @@ func Main(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(binDir)
+	_ = flag.Set("test.parallel", strconv.Itoa(sideBySide())) // a default: m.Run reads the command line
 	m.Run()
 }
+
+// sideBySide is how many tests may run at once. Go's own rule, one for each core, would let
+// clusters starve each other, and a starved node looks like a fault that the test didn't inflict.
+func sideBySide() int {
+	cores := runtime.GOMAXPROCS(0)
+	switch {
+	case Long():
+		return max(1, cores/8)
+	case Raced():
+		return max(1, cores/4)
+	default: // a light test mostly waits for a fault to play out, and uses less than one core
+		return max(2, cores/3)
+	}
+}
+
+// Long reports whether the tests are to run at full size.
+func Long() bool { return os.Getenv("HEATSINK_LONG_TESTS") != "" }
 
 // Binary returns the heatsink program, built once for the package's tests,
 // and with the race detector if they have it.
