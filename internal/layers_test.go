@@ -21,10 +21,11 @@ var mayImport = map[string][]string{
 	"data":     {},
 	"rpc":      {"sys", "data", "fairness/queue"},
 	"fairness": {"data", "rpc/wire"},
-	"control":  {"sys", "data", "rpc", "fairness"},
-	"node":     {"sys", "data", "rpc", "fairness", "control/client"},
+	"backup":   {"sys", "data", "rpc/wire"},
+	"control":  {"sys", "data", "rpc", "fairness", "backup"},
+	"node":     {"sys", "data", "rpc", "fairness", "backup", "control/client"},
 	"router":   {"sys", "data", "rpc", "fairness", "control/client"},
-	"cli":      {"sys", "data", "rpc", "fairness", "router"},
+	"cli":      {"sys", "data", "rpc", "fairness", "backup/bucket", "router"},
 	"lab":      {"sys", "data", "rpc", "fairness", "control", "node", "router", "cli"},
 }
 

@@ -18,6 +18,7 @@ import (
 	"syscall"
 	"time"
 
+	"heatsink/internal/control/backups"
 	"heatsink/internal/control/catalog"
 	"heatsink/internal/control/controller"
 	"heatsink/internal/rpc/link"
@@ -33,6 +34,7 @@ type Config struct {
 	Advertise string   `placeholder:"HOST:PORT" help:"Where others reach this process (default: --listen)."`
 	Dir       string   `required:"" placeholder:"DIR" help:"Keep the catalog here."`
 	Control   []string `required:"" placeholder:"HOST:PORT" help:"The advertised addresses of all control processes: 1, 3 or 5."`
+	Backups   string   `placeholder:"URL" help:"Where backups go: file:///PATH, a folder that control and every node share, or s3://BUCKET/PREFIX?endpoint=URL&region=NAME."`
 	TrustDisk bool     `help:"If the catalog has lost its quorum, go on with a majority of the control processes instead of waiting for all. Only when the rest are gone for good, and no --dir is an old copy."`
 
 	controller.Policy `embed:""`
@@ -48,6 +50,10 @@ func Run(ctx context.Context, cfg Config) error {
 	keys, err := secrets.Load(cfg.Secrets)
 	if err != nil {
 		return err
+	}
+	store, err := backups.OpenStore(ctx, cfg.Backups)
+	if err != nil {
+		return fmt.Errorf("--backups: %w", err)
 	}
 	listener, err := net.Listen("tcp", cfg.Listen)
 	if err != nil {
@@ -71,7 +77,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer obs.Close()
 
-	s := &service{cfg: cfg, secrets: keys, member: member}
+	s := &service{cfg: cfg, secrets: keys, member: member, backups: store}
 	wire.RegisterControlServer(server, s)
 	s.metrics = newMetrics(obs.Registry, s)
 	obs.SetReady(s.ready)

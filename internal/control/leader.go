@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"heatsink/internal/control/backups"
 	"heatsink/internal/control/catalog"
 	"heatsink/internal/control/client"
 	"heatsink/internal/control/controller"
@@ -30,6 +31,7 @@ type leader struct {
 	ctx     context.Context // ends with the term
 	term    *catalog.Term
 	sender  *sender
+	backups *backups.Manager
 	metrics *metrics
 	wake    chan struct{}
 
@@ -75,6 +77,12 @@ func decide[T any](ctx context.Context, l *leader, f func(*controller.Controller
 	}
 	var none T
 	return none, errDeposed
+}
+
+// decide is for those whose answers are their own variables.
+func (l *leader) decide(ctx context.Context, f func(*controller.Controller, time.Duration) error) error {
+	_, err := decide(ctx, l, func(s *controller.Controller, now time.Duration) (any, error) { return nil, f(s, now) })
+	return err
 }
 
 // await waits for an event, but not for long, and not beyond the call or the term.

@@ -149,6 +149,11 @@ func (s *sender) conn(address string) (conn *grpc.ClientConn, err error) {
 	return conn, err
 }
 
+func (s *sender) backupAgent(address string) (wire.BackupAgentClient, error) {
+	conn, err := s.conn(address)
+	return wire.NewBackupAgentClient(conn), err
+}
+
 // close must follow the end of the context.
 func (s *sender) close() {
 	s.running.Wait()

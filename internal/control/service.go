@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"heatsink/internal/control/backups"
 	"heatsink/internal/control/catalog"
 	"heatsink/internal/control/client"
 	"heatsink/internal/control/controller"
@@ -49,6 +51,7 @@ type service struct {
 	secrets *secrets.Secrets
 	member  *catalog.Member
 	metrics *metrics
+	backups *backups.Store // nil without --backups
 	leader  atomic.Pointer[leader]
 	time    timekeeper
 }
@@ -68,11 +71,15 @@ func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
 		wake: make(chan struct{}, 1), changed: make(chan struct{}), settling: map[uint64]chan struct{}{},
 	}
 	l.sender = newSender(ctx, s.secrets.TLS(), l.answer)
+	l.backups = backups.NewManager(s.backups, l.decide, l.sender.backupAgent)
+	var managing sync.WaitGroup
+	managing.Go(func() { l.backups.Run(ctx) })
 	s.leader.Store(l)
 	slog.Info("elected", "loaded_in", time.Since(began))
 	err = l.run()
 	s.leader.Store(nil)
 	end()
+	managing.Wait()
 	l.sender.close()
 	slog.Info("no longer elected", "because", err)
 }
@@ -201,8 +208,16 @@ func (s *service) DeleteTable(ctx context.Context, table *wire.TableName) (*wire
 }
 
 func (s *service) DescribeTable(ctx context.Context, table *wire.TableName) (*wire.Table, error) {
-	return call(ctx, s, func(st *controller.Controller, _ time.Duration) (*wire.Table, error) {
-		return st.DescribeTable(table.Name)
+	l, err := s.elected(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return decide(ctx, l, func(st *controller.Controller, _ time.Duration) (*wire.Table, error) {
+		found, err := st.DescribeTable(table.Name)
+		if found.Restoring() {
+			found.Restore.Problem = l.backups.Problem(found.Id)
+		}
+		return found, err
 	})
 }
 

@@ -48,6 +48,7 @@ type Config struct {
 	Cache        int  `help:"MiB of memory for data read and written lately (default: ${default})." default:"256" placeholder:"MIB"`
 	Reserve      int  `help:"Refuse writes when the disk has fewer MiB free than this (default: ${default})." default:"256" placeholder:"MIB"`
 	SnapshotRate int  `help:"MiB a second for rebuilding replicas, each way (default: ${default})." default:"32" placeholder:"MIB"`
+	BackupRate   int  `help:"MiB a second for writing backups and restoring them, together (default: ${default})." default:"16" placeholder:"MIB"`
 	Shards       int  `help:"Threads that serve tables (default: one for each core, up to 4)." placeholder:"N"`
 	TrustDisk    bool `help:"Vouch that --dir is not an old copy, as \"heatsink trust-disks\" does. If it is one, acknowledged writes can be lost."`
 
@@ -70,8 +71,8 @@ const (
 )
 
 func (c Config) validate() error {
-	if c.Cache < 1 || c.SnapshotRate < 1 {
-		return errors.New("--cache and --snapshot-rate must be at least 1")
+	if c.Cache < 1 || c.SnapshotRate < 1 || c.BackupRate < 1 {
+		return errors.New("--cache, --snapshot-rate and --backup-rate must be at least 1")
 	}
 	if c.Reserve < 0 || c.Shards < 0 {
 		return errors.New("--reserve and --shards can't be negative")
@@ -187,6 +188,9 @@ func (n *node) serve(ctx context.Context, control wire.ControlClient, obs *obser
 		link.Requests.Handle(n.serveRouter), link.Peer.Handle(n.servePeer), link.Snapshot.Handle(n.serveSnapshot))
 	wire.RegisterNodeServer(server, n)
 	wire.RegisterOperatorServer(server, n)
+	backups := newBackupAgent(n, obs.Registry)
+	wire.RegisterBackupAgentServer(server, backups)
+	defer backups.Stop() // its snapshots must be closed before the disk is
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()
 	defer server.Stop()

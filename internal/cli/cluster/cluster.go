@@ -33,6 +33,7 @@ type Config struct {
 	Ceiling              int    // by default as the folder had, or else 500
 	Port                 int    // router i listens on Port+i; 0 picks free ports
 	AccessKey, SecretKey string // by default random
+	Backups              string // where they go; by default nowhere
 
 	CPUs     []int             // if any, every member is pinned to these
 	MaxProcs map[Role]int      // GOMAXPROCS
@@ -170,6 +171,9 @@ func (c *Cluster) commandLine(m *Member) []string {
 	switch m.Role {
 	case Control:
 		argv = append(argv, "--dir", m.Dir, "--ceiling", strconv.Itoa(c.layout.Ceiling))
+		if c.cfg.Backups != "" {
+			argv = append(argv, "--backups", c.cfg.Backups)
+		}
 	case Node:
 		argv = append(argv, "--dir", m.Dir, "--zone", m.Zone)
 	}

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"heatsink/internal/backup/bucket"
 	"heatsink/internal/cli/cluster"
 )
 
@@ -29,6 +30,7 @@ type Config struct {
 	Controls   int           `help:"Control processes, in a new cluster (default: 3)." placeholder:"N"`
 	Ceiling    int           `help:"Hard limit of one partition, in units a second (default: 500, or as --dir had)." placeholder:"N"`
 	MergeAfter time.Duration `help:"How long partitions that were split for heat stay apart once they have cooled." default:"5m"`
+	Backups    string        `help:"Where backups go: file:///PATH or s3://BUCKET/PREFIX (default: the folder backups in --dir)." placeholder:"URL"`
 	Port       int           `help:"Router i, counted from 0, listens on this port plus i. 0 picks free ports." default:"8000"`
 	AccessKey  string        `help:"ID of the access key that clients sign with. By default a random one." and:"key" placeholder:"ID"`
 	SecretKey  string        `help:"The access key's secret." and:"key" placeholder:"SECRET"`
@@ -62,6 +64,11 @@ func Run(ctx context.Context, cfg Config, out io.Writer) error {
 	if !cluster.Exists(cfg.Dir) {
 		cfg.Nodes, cfg.Routers, cfg.Controls = cmp.Or(cfg.Nodes, defaultNodes), cmp.Or(cfg.Routers, defaultRouters), cmp.Or(cfg.Controls, defaultControls)
 	}
+	if cfg.Backups == "" {
+		if cfg.Backups, err = bucket.FolderURL(filepath.Join(cfg.Dir, "backups")); err != nil {
+			return err
+		}
+	}
 	err = serve(ctx, cfg, binary, temporary, out)
 	if temporary && err == nil { // an error points to the logs
 		return os.RemoveAll(cfg.Dir)
@@ -76,7 +83,7 @@ func serve(ctx context.Context, cfg Config, binary string, temporary bool, out i
 	defer cancel()
 	c, err := cluster.Start(starting, cluster.Config{
 		Binary: binary, Dir: cfg.Dir, Controls: cfg.Controls, Nodes: cfg.Nodes, Routers: cfg.Routers,
-		Ceiling: cfg.Ceiling, Port: cfg.Port, AccessKey: cfg.AccessKey, SecretKey: cfg.SecretKey,
+		Ceiling: cfg.Ceiling, Port: cfg.Port, AccessKey: cfg.AccessKey, SecretKey: cfg.SecretKey, Backups: cfg.Backups,
 		Flags: map[cluster.Role][]string{cluster.Control: {"--merge-after", cfg.MergeAfter.String()}},
 	})
 	if err != nil {

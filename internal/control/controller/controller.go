@@ -37,7 +37,8 @@ type Config struct {
 // A Controller joins the parts that doc.go lists. It holds no state of theirs: it passes
 // each call to its owner, and tells one part what another has learned. Its time starts at zero.
 type Controller struct {
-	Keys *Keyring
+	Keys    *Keyring
+	Backups *Backups
 
 	cfg         Config
 	out         *outbox
@@ -67,6 +68,7 @@ func newController(cfg Config) *Controller {
 	}
 	s.credit = &splitCredit{wanting: map[*table]struct{}{}, tables: s.tables, ask: s.lifecycle.ask}
 	s.merger = &merger{surplus: map[*table]struct{}{}, after: cfg.MergeAfter, tables: s.tables, placement: s.placement, out: s.out, take: s.takeStep}
+	s.Backups = &Backups{jobs: map[uint64]*wire.BackupJob{}, tables: s.tables, lifecycle: s.lifecycle, out: s.out}
 	return s
 }
 

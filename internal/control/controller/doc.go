@@ -23,6 +23,7 @@
 //   - lifecycle: creating, updating and deleting. A table is settled when it is ACTIVE or gone.
 //   - splitCredit: how many more pieces each partition may make without asking.
 //   - merger: which neighbours have cooled, and the next step toward joining them.
+//   - Backups: the backups that are being written, deleted or restored.
 //
 // The Controller's own methods are the calls that it answers (table_calls.go, cluster_calls.go)
 // and what it hears from nodes (reports.go).

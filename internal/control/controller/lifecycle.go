@@ -110,6 +110,9 @@ func (l *lifecycle) advance(now time.Duration, t *table) {
 		}
 		t.Table, t.Lowered = t.Table.CloneVT(), false
 		t.Table.Status = wire.Table_ACTIVE
+		if restore := t.Table.Restore; restore.GetStage() == wire.Restore_OPENING {
+			restore.Stage = wire.Restore_DONE
+		}
 		l.settle(t)
 		l.tables.save(t)
 	}

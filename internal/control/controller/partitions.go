@@ -152,8 +152,8 @@ func (m *partitionMap) tellPlacement(p *partition) {
 
 // place makes the table's first descriptors. They are committed with it, so that
 // whoever repeats the creation of a replica says exactly the same.
-func (m *partitionMap) place(t *table, nodes *nodeSet, random *rand.Rand) error {
-	spans := keyspace.All.Divide(initialPartitions(t.Table, t.Settings))
+func (m *partitionMap) place(t *table, bytes int64, nodes *nodeSet, random *rand.Rand) error {
+	spans := keyspace.All.Divide(initialPartitions(t.Table, t.Settings, bytes))
 	ids := make([]placement.ID, len(spans))
 	for i, span := range spans {
 		ids[i] = placement.ID{Table: t.Table.Id, First: span.First}

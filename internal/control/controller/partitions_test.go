@@ -13,7 +13,7 @@ import (
 func placedTable(t *testing.T) (*table, *partitionMap, *nodeSet) {
 	nodes, table := testNodes("a", "b", "c"), bareTable(1, "players")
 	m := &partitionMap{placement: nodes.placement, out: nodes.out}
-	if err := m.place(table, nodes, rand.New(rand.NewPCG(1, 2))); err != nil {
+	if err := m.place(table, 0, nodes, rand.New(rand.NewPCG(1, 2))); err != nil {
 		t.Fatal(err)
 	}
 	m.out.take()

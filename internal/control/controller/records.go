@@ -18,10 +18,11 @@ import (
 const (
 	keyringKey      = "keys"
 	lostKey         = "lost"
-	nodePrefix      = "node/"      // address
-	tablePrefix     = "table/"     // ID
-	partitionPrefix = "partition/" // table ID, first hash
-	tombstonePrefix = "tombstone/" // ID
+	nodePrefix      = "node/"       // address
+	tablePrefix     = "table/"      // ID
+	partitionPrefix = "partition/"  // table ID, first hash
+	backupJobPrefix = "backup-job/" // ID
+	tombstonePrefix = "tombstone/"  // ID
 )
 
 func tableKey(id uint64) string { return tablePrefix + keyspace.Format(id) }
@@ -85,6 +86,11 @@ func (s *Controller) load(key string, value []byte) (err error) {
 		tombstone := new(wire.TableTombstone)
 		if err = tombstone.UnmarshalVT(value); err == nil {
 			s.tables.addTombstone(tombstone)
+		}
+	case prefix+"/" == backupJobPrefix:
+		job := new(wire.BackupJob)
+		if err = job.UnmarshalVT(value); err == nil {
+			s.Backups.jobs[job.Id] = job
 		}
 	case prefix+"/" == partitionPrefix:
 		return s.loadPartition(rest, value)

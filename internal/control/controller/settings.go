@@ -50,6 +50,7 @@ func (p Policy) settings(t *wire.Table) *wire.Settings {
 		SplitBytes:   p.SplitBytes,
 		TtlAttribute: t.TtlAttribute,
 		Deleted:      t.Status == wire.Table_DELETING,
+		Restoring:    t.Restore != nil && t.Restore.Stage == wire.Restore_LOADING,
 	}
 }
 
@@ -107,11 +108,12 @@ func checkTag(key, value string) error {
 }
 
 // initialPartitions is for a table that has passed check.
-func initialPartitions(t *wire.Table, settings *wire.Settings) int {
+func initialPartitions(t *wire.Table, settings *wire.Settings, bytes int64) int {
 	if n, err := strconv.Atoi(t.Tags[partitionsTag]); err == nil {
 		return n
 	}
-	return split.InitialPartitions(settings, 1)
+	// A restored table knows its size, and starts with room to grow.
+	return max(split.InitialPartitions(settings, 1), min(int(2*uint64(bytes)/settings.SplitBytes)+1, MaxPartitions))
 }
 
 func apply(update *wire.TableUpdate, meta *wire.Table) {

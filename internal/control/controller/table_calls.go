@@ -26,19 +26,37 @@ func (s *Controller) CreateTable(now time.Duration, call uint64, wallMs int64, r
 	}
 	meta := request.CloneVT()
 	meta.Id, meta.CreatedMs, meta.Status, meta.Bytes, meta.Items = call, wallMs, wire.Table_CREATING, 0, 0
-	meta.Seed = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.cfg.Rand.Uint64()), s.cfg.Rand.Uint64())
+	if meta.Restore == nil {
+		meta.Seed = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.cfg.Rand.Uint64()), s.cfg.Rand.Uint64())
+	}
 	if err := s.mayCreate(now, meta); err != nil {
 		return nil, err
 	}
 	t := &table{TableRecord: &wire.TableRecord{Table: meta, Settings: s.cfg.settings(meta)}}
 	t.Settings.Version = 1
-	if err := s.partitions.place(t, s.nodes, s.cfg.Rand); err != nil {
+	if err := s.partitions.place(t, request.Bytes, s.nodes, s.cfg.Rand); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	t.Directory = s.directories.build(t, 1)
 	s.tables.add(t)
 	s.lifecycle.adopt(t)
 	return t.describe(), nil
+}
+
+// RestoreTable creates a table that is to be filled from a backup. It gets the backup's
+// hash seed, so that each stretch of the backup belongs to one stretch of the table.
+func (s *Controller) RestoreTable(now time.Duration, call uint64, wallMs int64, request *wire.RestoreRequest, backup *wire.Backup) (*wire.Table, error) {
+	if t := s.tables.byID[call]; t != nil {
+		return t.describe(), nil
+	}
+	if err := s.Backups.mayRestore(backup); err != nil {
+		return nil, err
+	}
+	table, err := s.CreateTable(now, call, wallMs, restoredTable(request, backup))
+	if err == nil {
+		s.Backups.save(&wire.BackupJob{Id: call, Stage: wire.BackupJob_RESTORING, Backup: backup})
+	}
+	return table, err
 }
 
 func (s *Controller) mayCreate(now time.Duration, meta *wire.Table) error {
@@ -72,8 +90,8 @@ func (s *Controller) UpdateTable(update *wire.TableUpdate) (*wire.Table, error) 
 	if err := s.cfg.check(meta); err != nil {
 		return nil, err
 	}
-	if meta.Status == wire.Table_DELETING || meta.Status == wire.Table_CREATING && !s.cfg.inForce(t, meta) {
-		return nil, status.Errorf(codes.FailedPrecondition, "Attempt to change a resource which is still in use: Table %s is %s", meta.Name, meta.Status)
+	if meta.Status == wire.Table_DELETING || (meta.Status == wire.Table_CREATING || meta.Restoring()) && !s.cfg.inForce(t, meta) {
+		return nil, status.Errorf(codes.FailedPrecondition, "Attempt to change a resource which is still in use: Table %s is %s", meta.Name, t.describe().Status)
 	}
 	s.lifecycle.revise(t, meta)
 	s.merger.consider(t)
@@ -91,6 +109,9 @@ func (s *Controller) DeleteTable(now time.Duration, call uint64, name string) (*
 	}
 	if t.Table.DeletionProtection {
 		return nil, invalid("Resource cannot be deleted as it is currently protected against deletion. Disable deletion protection first.")
+	}
+	if backup := s.Backups.beingWritten(t); backup != nil {
+		return nil, status.Errorf(codes.FailedPrecondition, "the backup %s is being made of %s: wait for it, or delete it", backup.Name, name)
 	}
 	if was := t.Table.Status; was != wire.Table_DELETING {
 		meta := t.Table.CloneVT()
@@ -119,7 +140,7 @@ func (s *Controller) ListTables(request *wire.ListTablesRequest) *wire.TableList
 
 // Routes returns a table and where its partitions are.
 func (s *Controller) Routes(name string) *wire.TableRoutes {
-	if t := s.tables.byName[name]; t != nil {
+	if t := s.tables.byName[name]; t != nil && !t.Table.Restoring() {
 		return t.routes()
 	}
 	return &wire.TableRoutes{}

@@ -43,6 +43,9 @@ func (t *table) describe() *wire.Table {
 		d.Items += p.items
 	}
 	d.Load = t.load()
+	if d.Restoring() && d.Status != wire.Table_DELETING {
+		d.Status = wire.Table_CREATING
+	}
 	return d
 }
 

@@ -42,7 +42,7 @@ type Outcome struct {
 }
 
 // Apply runs a command, changes the state in place, and reports whether the command took effect.
-// Every command must pass through it to advance the clock, but it acts only on writes and sweeps.
+// Every command must pass through it to advance the clock, but it acts only on writes, sweeps and loads.
 // The caller has checked that a write's hash lies in the partition.
 func Apply(w store.Writer, st *wire.PartitionState, cmd *wire.Command) (took bool) {
 	st.ClockMs = max(st.ClockMs, cmd.ClockMs)
@@ -53,6 +53,8 @@ func Apply(w store.Writer, st *wire.PartitionState, cmd *wire.Command) (took boo
 	case *wire.Command_Sweep:
 		catchUp(w, st)
 		return applySweep(w, st, kind.Sweep)
+	case *wire.Command_Load:
+		return applyLoad(w, st, kind.Load)
 	}
 	return true
 }

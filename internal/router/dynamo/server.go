@@ -122,6 +122,7 @@ func NewServer(config Config, backend Backend, registry prometheus.Registerer) (
 		s.route(dynamoDB+name, func(c *call) error { return c.forItems(answer) })
 	}
 	tableCalls{backend}.addTo(s)
+	backupCalls{backend}.addTo(s)
 	operatorCalls{backend}.addTo(s)
 	return s, nil
 }

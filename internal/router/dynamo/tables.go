@@ -151,14 +151,17 @@ func (t tableCalls) updateTimeToLive(ctx context.Context, scope Scope, in *reque
 
 func (t tableCalls) describeTimeToLive(ctx context.Context, scope Scope, _ *request.OnTable) (any, error) {
 	table, err := t.find(ctx, scope.Table)
-	state := Object{"TimeToLiveStatus": "DISABLED"}
-	if attribute := table.GetTtlAttribute(); attribute != "" {
-		state = Object{"TimeToLiveStatus": "ENABLED", "AttributeName": attribute}
-	}
-	return Object{"TimeToLiveDescription": state}, err
+	return Object{"TimeToLiveDescription": timeToLive(table)}, err
 }
 
-// describeBackups says that there are none. Tools that manage tables ask this of every one.
+func timeToLive(table *wire.Table) Object {
+	if attribute := table.GetTtlAttribute(); attribute != "" {
+		return Object{"TimeToLiveStatus": "ENABLED", "AttributeName": attribute}
+	}
+	return Object{"TimeToLiveStatus": "DISABLED"}
+}
+
+// describeBackups says that there are no continuous ones. Tools that manage tables ask this of every one.
 func (t tableCalls) describeBackups(ctx context.Context, scope Scope, _ *request.OnTable) (any, error) {
 	_, err := t.find(ctx, scope.Table)
 	return Object{"ContinuousBackupsDescription": Object{
@@ -193,6 +196,9 @@ func description(table *wire.Table) Object {
 	if table.Billing.GetPayPerRequest() {
 		mode, read, write = request.PayPerRequest, 0, 0
 		d["OnDemandThroughput"] = Object{"MaxReadRequestUnits": table.ReadBudget, "MaxWriteRequestUnits": table.WriteBudget}
+	}
+	if table.Restore != nil {
+		d["RestoreSummary"] = restoreSummary(table)
 	}
 	d["BillingModeSummary"] = Object{"BillingMode": mode}
 	d["ProvisionedThroughput"] = Object{"ReadCapacityUnits": read, "WriteCapacityUnits": write, "NumberOfDecreasesToday": 0}

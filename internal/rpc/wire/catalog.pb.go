@@ -23,6 +23,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type BackupJob_Stage int32
+
+const (
+	BackupJob_WRITING    BackupJob_Stage = 0
+	BackupJob_PUBLISHING BackupJob_Stage = 1 // the backup is sealed: of all attempts, this one counts
+	BackupJob_DELETING   BackupJob_Stage = 2
+	BackupJob_RESTORING  BackupJob_Stage = 3 // into the table whose ID is the job's
+)
+
+// Enum value maps for BackupJob_Stage.
+var (
+	BackupJob_Stage_name = map[int32]string{
+		0: "WRITING",
+		1: "PUBLISHING",
+		2: "DELETING",
+		3: "RESTORING",
+	}
+	BackupJob_Stage_value = map[string]int32{
+		"WRITING":    0,
+		"PUBLISHING": 1,
+		"DELETING":   2,
+		"RESTORING":  3,
+	}
+)
+
+func (x BackupJob_Stage) Enum() *BackupJob_Stage {
+	p := new(BackupJob_Stage)
+	*p = x
+	return p
+}
+
+func (x BackupJob_Stage) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (BackupJob_Stage) Descriptor() protoreflect.EnumDescriptor {
+	return file_catalog_proto_enumTypes[0].Descriptor()
+}
+
+func (BackupJob_Stage) Type() protoreflect.EnumType {
+	return &file_catalog_proto_enumTypes[0]
+}
+
+func (x BackupJob_Stage) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use BackupJob_Stage.Descriptor instead.
+func (BackupJob_Stage) EnumDescriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{6, 0}
+}
+
 type CatalogStanding struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Controls []string               `protobuf:"bytes,1,rep,name=controls,proto3" json:"controls,omitempty"` // its --control, sorted
@@ -418,6 +470,75 @@ func (x *TableTombstone) GetDeletedBy() uint64 {
 	return 0
 }
 
+// A BackupJob is work on a backup that any elected control process must carry on.
+type BackupJob struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"` // the call that started it
+	Stage         BackupJob_Stage        `protobuf:"varint,2,opt,name=stage,proto3,enum=heatsink.v1.BackupJob_Stage" json:"stage,omitempty"`
+	Backup        *Backup                `protobuf:"bytes,3,opt,name=backup,proto3" json:"backup,omitempty"`
+	DeletedBy     uint64                 `protobuf:"fixed64,4,opt,name=deleted_by,json=deletedBy,proto3" json:"deleted_by,omitempty"` // the call
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupJob) Reset() {
+	*x = BackupJob{}
+	mi := &file_catalog_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupJob) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupJob) ProtoMessage() {}
+
+func (x *BackupJob) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupJob.ProtoReflect.Descriptor instead.
+func (*BackupJob) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *BackupJob) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *BackupJob) GetStage() BackupJob_Stage {
+	if x != nil {
+		return x.Stage
+	}
+	return BackupJob_WRITING
+}
+
+func (x *BackupJob) GetBackup() *Backup {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
+func (x *BackupJob) GetDeletedBy() uint64 {
+	if x != nil {
+		return x.DeletedBy
+	}
+	return 0
+}
+
 type NodeRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          *Identity              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -429,7 +550,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +562,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +575,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{6}
+	return file_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeRecord) GetNode() *Identity {
@@ -490,7 +611,7 @@ type Keyring struct {
 
 func (x *Keyring) Reset() {
 	*x = Keyring{}
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +623,7 @@ func (x *Keyring) String() string {
 func (*Keyring) ProtoMessage() {}
 
 func (x *Keyring) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +636,7 @@ func (x *Keyring) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keyring.ProtoReflect.Descriptor instead.
 func (*Keyring) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7}
+	return file_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Keyring) GetKeys() []*AccessKey {
@@ -549,7 +670,7 @@ type KeyCall struct {
 
 func (x *KeyCall) Reset() {
 	*x = KeyCall{}
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +682,7 @@ func (x *KeyCall) String() string {
 func (*KeyCall) ProtoMessage() {}
 
 func (x *KeyCall) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +695,7 @@ func (x *KeyCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyCall.ProtoReflect.Descriptor instead.
 func (*KeyCall) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{8}
+	return file_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KeyCall) GetCall() uint64 {
@@ -600,7 +721,7 @@ type LostStores struct {
 
 func (x *LostStores) Reset() {
 	*x = LostStores{}
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +733,7 @@ func (x *LostStores) String() string {
 func (*LostStores) ProtoMessage() {}
 
 func (x *LostStores) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +746,7 @@ func (x *LostStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostStores.ProtoReflect.Descriptor instead.
 func (*LostStores) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{9}
+	return file_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LostStores) GetStores() []uint64 {
@@ -672,7 +793,19 @@ const file_catalog_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\achanged\x18\x03 \x01(\x04R\achanged\x12\x1d\n" +
 	"\n" +
-	"deleted_by\x18\x04 \x01(\x06R\tdeletedBy\"g\n" +
+	"deleted_by\x18\x04 \x01(\x06R\tdeletedBy\"\xde\x01\n" +
+	"\tBackupJob\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x122\n" +
+	"\x05stage\x18\x02 \x01(\x0e2\x1c.heatsink.v1.BackupJob.StageR\x05stage\x12+\n" +
+	"\x06backup\x18\x03 \x01(\v2\x13.heatsink.v1.BackupR\x06backup\x12\x1d\n" +
+	"\n" +
+	"deleted_by\x18\x04 \x01(\x06R\tdeletedBy\"A\n" +
+	"\x05Stage\x12\v\n" +
+	"\aWRITING\x10\x00\x12\x0e\n" +
+	"\n" +
+	"PUBLISHING\x10\x01\x12\f\n" +
+	"\bDELETING\x10\x02\x12\r\n" +
+	"\tRESTORING\x10\x03\"g\n" +
 	"\n" +
 	"NodeRecord\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +
@@ -705,44 +838,50 @@ func file_catalog_proto_rawDescGZIP() []byte {
 	return file_catalog_proto_rawDescData
 }
 
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_catalog_proto_goTypes = []any{
-	(*CatalogStanding)(nil), // 0: heatsink.v1.CatalogStanding
-	(*CatalogJoin)(nil),     // 1: heatsink.v1.CatalogJoin
-	(*CatalogMember)(nil),   // 2: heatsink.v1.CatalogMember
-	(*CatalogRoster)(nil),   // 3: heatsink.v1.CatalogRoster
-	(*TableRecord)(nil),     // 4: heatsink.v1.TableRecord
-	(*TableTombstone)(nil),  // 5: heatsink.v1.TableTombstone
-	(*NodeRecord)(nil),      // 6: heatsink.v1.NodeRecord
-	(*Keyring)(nil),         // 7: heatsink.v1.Keyring
-	(*KeyCall)(nil),         // 8: heatsink.v1.KeyCall
-	(*LostStores)(nil),      // 9: heatsink.v1.LostStores
-	(*Table)(nil),           // 10: heatsink.v1.Table
-	(*Settings)(nil),        // 11: heatsink.v1.Settings
-	(*Directory)(nil),       // 12: heatsink.v1.Directory
-	(*Identity)(nil),        // 13: heatsink.v1.Identity
-	(*AccessKey)(nil),       // 14: heatsink.v1.AccessKey
-	(*Empty)(nil),           // 15: heatsink.v1.Empty
+	(BackupJob_Stage)(0),    // 0: heatsink.v1.BackupJob.Stage
+	(*CatalogStanding)(nil), // 1: heatsink.v1.CatalogStanding
+	(*CatalogJoin)(nil),     // 2: heatsink.v1.CatalogJoin
+	(*CatalogMember)(nil),   // 3: heatsink.v1.CatalogMember
+	(*CatalogRoster)(nil),   // 4: heatsink.v1.CatalogRoster
+	(*TableRecord)(nil),     // 5: heatsink.v1.TableRecord
+	(*TableTombstone)(nil),  // 6: heatsink.v1.TableTombstone
+	(*BackupJob)(nil),       // 7: heatsink.v1.BackupJob
+	(*NodeRecord)(nil),      // 8: heatsink.v1.NodeRecord
+	(*Keyring)(nil),         // 9: heatsink.v1.Keyring
+	(*KeyCall)(nil),         // 10: heatsink.v1.KeyCall
+	(*LostStores)(nil),      // 11: heatsink.v1.LostStores
+	(*Table)(nil),           // 12: heatsink.v1.Table
+	(*Settings)(nil),        // 13: heatsink.v1.Settings
+	(*Directory)(nil),       // 14: heatsink.v1.Directory
+	(*Backup)(nil),          // 15: heatsink.v1.Backup
+	(*Identity)(nil),        // 16: heatsink.v1.Identity
+	(*AccessKey)(nil),       // 17: heatsink.v1.AccessKey
+	(*Empty)(nil),           // 18: heatsink.v1.Empty
 }
 var file_catalog_proto_depIdxs = []int32{
-	2,  // 0: heatsink.v1.CatalogRoster.members:type_name -> heatsink.v1.CatalogMember
-	10, // 1: heatsink.v1.TableRecord.table:type_name -> heatsink.v1.Table
-	11, // 2: heatsink.v1.TableRecord.settings:type_name -> heatsink.v1.Settings
-	12, // 3: heatsink.v1.TableRecord.directory:type_name -> heatsink.v1.Directory
-	13, // 4: heatsink.v1.NodeRecord.node:type_name -> heatsink.v1.Identity
-	14, // 5: heatsink.v1.Keyring.keys:type_name -> heatsink.v1.AccessKey
-	8,  // 6: heatsink.v1.Keyring.calls:type_name -> heatsink.v1.KeyCall
-	15, // 7: heatsink.v1.Catalog.Standing:input_type -> heatsink.v1.Empty
-	1,  // 8: heatsink.v1.Catalog.Join:input_type -> heatsink.v1.CatalogJoin
-	2,  // 9: heatsink.v1.Catalog.Promote:input_type -> heatsink.v1.CatalogMember
-	0,  // 10: heatsink.v1.Catalog.Standing:output_type -> heatsink.v1.CatalogStanding
-	3,  // 11: heatsink.v1.Catalog.Join:output_type -> heatsink.v1.CatalogRoster
-	15, // 12: heatsink.v1.Catalog.Promote:output_type -> heatsink.v1.Empty
-	10, // [10:13] is the sub-list for method output_type
-	7,  // [7:10] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	3,  // 0: heatsink.v1.CatalogRoster.members:type_name -> heatsink.v1.CatalogMember
+	12, // 1: heatsink.v1.TableRecord.table:type_name -> heatsink.v1.Table
+	13, // 2: heatsink.v1.TableRecord.settings:type_name -> heatsink.v1.Settings
+	14, // 3: heatsink.v1.TableRecord.directory:type_name -> heatsink.v1.Directory
+	0,  // 4: heatsink.v1.BackupJob.stage:type_name -> heatsink.v1.BackupJob.Stage
+	15, // 5: heatsink.v1.BackupJob.backup:type_name -> heatsink.v1.Backup
+	16, // 6: heatsink.v1.NodeRecord.node:type_name -> heatsink.v1.Identity
+	17, // 7: heatsink.v1.Keyring.keys:type_name -> heatsink.v1.AccessKey
+	10, // 8: heatsink.v1.Keyring.calls:type_name -> heatsink.v1.KeyCall
+	18, // 9: heatsink.v1.Catalog.Standing:input_type -> heatsink.v1.Empty
+	2,  // 10: heatsink.v1.Catalog.Join:input_type -> heatsink.v1.CatalogJoin
+	3,  // 11: heatsink.v1.Catalog.Promote:input_type -> heatsink.v1.CatalogMember
+	1,  // 12: heatsink.v1.Catalog.Standing:output_type -> heatsink.v1.CatalogStanding
+	4,  // 13: heatsink.v1.Catalog.Join:output_type -> heatsink.v1.CatalogRoster
+	18, // 14: heatsink.v1.Catalog.Promote:output_type -> heatsink.v1.Empty
+	12, // [12:15] is the sub-list for method output_type
+	9,  // [9:12] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -758,13 +897,14 @@ func file_catalog_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   10,
+			NumEnums:      1,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_catalog_proto_goTypes,
 		DependencyIndexes: file_catalog_proto_depIdxs,
+		EnumInfos:         file_catalog_proto_enumTypes,
 		MessageInfos:      file_catalog_proto_msgTypes,
 	}.Build()
 	File_catalog_proto = out.File

@@ -2,7 +2,7 @@
 // name it, and package control/client follows them.
 //
 // Errors are gRPC statuses whose messages are fit to show to a user:
-//   NOT_FOUND            no such table, access key or node
+//   NOT_FOUND            no such table, backup, access key or node
 //   ALREADY_EXISTS       the name is taken
 //   FAILED_PRECONDITION  not in this state: the table is being deleted, the node isn't empty
 //   INVALID_ARGUMENT     the request can never succeed
@@ -84,6 +84,107 @@ func (Table_Status) EnumDescriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{0, 0}
 }
 
+type Backup_Status int32
+
+const (
+	Backup_CREATING  Backup_Status = 0
+	Backup_AVAILABLE Backup_Status = 1
+	Backup_DELETED   Backup_Status = 2
+	Backup_DAMAGED   Backup_Status = 3 // its summary can't be read
+)
+
+// Enum value maps for Backup_Status.
+var (
+	Backup_Status_name = map[int32]string{
+		0: "CREATING",
+		1: "AVAILABLE",
+		2: "DELETED",
+		3: "DAMAGED",
+	}
+	Backup_Status_value = map[string]int32{
+		"CREATING":  0,
+		"AVAILABLE": 1,
+		"DELETED":   2,
+		"DAMAGED":   3,
+	}
+)
+
+func (x Backup_Status) Enum() *Backup_Status {
+	p := new(Backup_Status)
+	*p = x
+	return p
+}
+
+func (x Backup_Status) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Backup_Status) Descriptor() protoreflect.EnumDescriptor {
+	return file_control_proto_enumTypes[1].Descriptor()
+}
+
+func (Backup_Status) Type() protoreflect.EnumType {
+	return &file_control_proto_enumTypes[1]
+}
+
+func (x Backup_Status) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Backup_Status.Descriptor instead.
+func (Backup_Status) EnumDescriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{16, 0}
+}
+
+type Restore_Stage int32
+
+const (
+	Restore_LOADING Restore_Stage = 0
+	Restore_OPENING Restore_Stage = 1 // its partitions are being told to take no more loads
+	Restore_DONE    Restore_Stage = 2
+)
+
+// Enum value maps for Restore_Stage.
+var (
+	Restore_Stage_name = map[int32]string{
+		0: "LOADING",
+		1: "OPENING",
+		2: "DONE",
+	}
+	Restore_Stage_value = map[string]int32{
+		"LOADING": 0,
+		"OPENING": 1,
+		"DONE":    2,
+	}
+)
+
+func (x Restore_Stage) Enum() *Restore_Stage {
+	p := new(Restore_Stage)
+	*p = x
+	return p
+}
+
+func (x Restore_Stage) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Restore_Stage) Descriptor() protoreflect.EnumDescriptor {
+	return file_control_proto_enumTypes[2].Descriptor()
+}
+
+func (Restore_Stage) Type() protoreflect.EnumType {
+	return &file_control_proto_enumTypes[2]
+}
+
+func (x Restore_Stage) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Restore_Stage.Descriptor instead.
+func (Restore_Stage) EnumDescriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{20, 0}
+}
+
 type NodeChange_Action int32
 
 const (
@@ -120,11 +221,11 @@ func (x NodeChange_Action) String() string {
 }
 
 func (NodeChange_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_control_proto_enumTypes[1].Descriptor()
+	return file_control_proto_enumTypes[3].Descriptor()
 }
 
 func (NodeChange_Action) Type() protoreflect.EnumType {
-	return &file_control_proto_enumTypes[1]
+	return &file_control_proto_enumTypes[3]
 }
 
 func (x NodeChange_Action) Number() protoreflect.EnumNumber {
@@ -133,7 +234,7 @@ func (x NodeChange_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeChange_Action.Descriptor instead.
 func (NodeChange_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19, 0}
+	return file_control_proto_rawDescGZIP(), []int{26, 0}
 }
 
 type Table struct {
@@ -156,7 +257,8 @@ type Table struct {
 	Bytes         int64        `protobuf:"varint,14,opt,name=bytes,proto3" json:"bytes,omitempty"` // as last reported
 	Items         int64        `protobuf:"varint,15,opt,name=items,proto3" json:"items,omitempty"`
 	Partitions    uint32       `protobuf:"varint,16,opt,name=partitions,proto3" json:"partitions,omitempty"`
-	Load          float32      `protobuf:"fixed32,30,opt,name=load,proto3" json:"load,omitempty"` // units admitted a second
+	Load          float32      `protobuf:"fixed32,30,opt,name=load,proto3" json:"load,omitempty"`     // units admitted a second
+	Restore       *Restore     `protobuf:"bytes,70,opt,name=restore,proto3" json:"restore,omitempty"` // if it was made from a backup
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +410,13 @@ func (x *Table) GetLoad() float32 {
 		return x.Load
 	}
 	return 0
+}
+
+func (x *Table) GetRestore() *Restore {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
 }
 
 // A KeyAttribute is an element of the key schema together with its definition.
@@ -1060,6 +1169,475 @@ func (x *TableChange) GetDeleted() bool {
 	return false
 }
 
+type NewBackup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NewBackup) Reset() {
+	*x = NewBackup{}
+	mi := &file_control_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NewBackup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NewBackup) ProtoMessage() {}
+
+func (x *NewBackup) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NewBackup.ProtoReflect.Descriptor instead.
+func (*NewBackup) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *NewBackup) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *NewBackup) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type BackupName struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupName) Reset() {
+	*x = BackupName{}
+	mi := &file_control_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupName) ProtoMessage() {}
+
+func (x *BackupName) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupName.ProtoReflect.Descriptor instead.
+func (*BackupName) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *BackupName) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *BackupName) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+// A Backup is also the format of its own summary in the archive.
+type Backup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // given by its creator, and not unique
+	Status        Backup_Status          `protobuf:"varint,3,opt,name=status,proto3,enum=heatsink.v1.Backup_Status" json:"status,omitempty"`
+	CreatedMs     int64                  `protobuf:"varint,4,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
+	Table         *Table                 `protobuf:"bytes,5,opt,name=table,proto3" json:"table,omitempty"` // as it was at the call; once AVAILABLE, its bytes and items are the backup's
+	Manifest      *BackupFile            `protobuf:"bytes,6,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	Format        uint32                 `protobuf:"varint,7,opt,name=format,proto3" json:"format,omitempty"`
+	Problem       string                 `protobuf:"bytes,8,opt,name=problem,proto3" json:"problem,omitempty"` // what holds it up, or is wrong with it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backup) Reset() {
+	*x = Backup{}
+	mi := &file_control_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backup) ProtoMessage() {}
+
+func (x *Backup) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backup.ProtoReflect.Descriptor instead.
+func (*Backup) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Backup) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Backup) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Backup) GetStatus() Backup_Status {
+	if x != nil {
+		return x.Status
+	}
+	return Backup_CREATING
+}
+
+func (x *Backup) GetCreatedMs() int64 {
+	if x != nil {
+		return x.CreatedMs
+	}
+	return 0
+}
+
+func (x *Backup) GetTable() *Table {
+	if x != nil {
+		return x.Table
+	}
+	return nil
+}
+
+func (x *Backup) GetManifest() *BackupFile {
+	if x != nil {
+		return x.Manifest
+	}
+	return nil
+}
+
+func (x *Backup) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *Backup) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
+type ListBackupsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`       // empty for all
+	Patterns      []string               `protobuf:"bytes,2,rep,name=patterns,proto3" json:"patterns,omitempty"` // only tables that match one, as in AccessKey
+	After         string                 `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`       // an ID
+	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`      // at most 100, which is also the default
+	FromMs        int64                  `protobuf:"varint,5,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	BeforeMs      int64                  `protobuf:"varint,6,opt,name=before_ms,json=beforeMs,proto3" json:"before_ms,omitempty"` // zero for no bound
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListBackupsRequest) Reset() {
+	*x = ListBackupsRequest{}
+	mi := &file_control_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListBackupsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListBackupsRequest) ProtoMessage() {}
+
+func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListBackupsRequest.ProtoReflect.Descriptor instead.
+func (*ListBackupsRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ListBackupsRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *ListBackupsRequest) GetPatterns() []string {
+	if x != nil {
+		return x.Patterns
+	}
+	return nil
+}
+
+func (x *ListBackupsRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ListBackupsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListBackupsRequest) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *ListBackupsRequest) GetBeforeMs() int64 {
+	if x != nil {
+		return x.BeforeMs
+	}
+	return 0
+}
+
+type BackupList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Backups       []*Backup              `protobuf:"bytes,1,rep,name=backups,proto3" json:"backups,omitempty"` // the oldest first
+	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupList) Reset() {
+	*x = BackupList{}
+	mi := &file_control_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupList) ProtoMessage() {}
+
+func (x *BackupList) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupList.ProtoReflect.Descriptor instead.
+func (*BackupList) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *BackupList) GetBackups() []*Backup {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
+}
+
+func (x *BackupList) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+type RestoreRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Backup        *BackupName            `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	Table         string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`     // the new table's name
+	Billing       *Billing               `protobuf:"bytes,3,opt,name=billing,proto3" json:"billing,omitempty"` // absent to keep the backup's
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreRequest) Reset() {
+	*x = RestoreRequest{}
+	mi := &file_control_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreRequest) ProtoMessage() {}
+
+func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
+func (*RestoreRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RestoreRequest) GetBackup() *BackupName {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
+func (x *RestoreRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *RestoreRequest) GetBilling() *Billing {
+	if x != nil {
+		return x.Billing
+	}
+	return nil
+}
+
+type Restore struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stage         Restore_Stage          `protobuf:"varint,1,opt,name=stage,proto3,enum=heatsink.v1.Restore_Stage" json:"stage,omitempty"` // until DONE the table is shown as CREATING, and routers can't find it
+	Backup        *BackupName            `protobuf:"bytes,2,opt,name=backup,proto3" json:"backup,omitempty"`
+	BackupMs      int64                  `protobuf:"varint,3,opt,name=backup_ms,json=backupMs,proto3" json:"backup_ms,omitempty"`
+	Problem       string                 `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"` // what holds it up
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restore) Reset() {
+	*x = Restore{}
+	mi := &file_control_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restore) ProtoMessage() {}
+
+func (x *Restore) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restore.ProtoReflect.Descriptor instead.
+func (*Restore) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Restore) GetStage() Restore_Stage {
+	if x != nil {
+		return x.Stage
+	}
+	return Restore_LOADING
+}
+
+func (x *Restore) GetBackup() *BackupName {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
+func (x *Restore) GetBackupMs() int64 {
+	if x != nil {
+		return x.BackupMs
+	}
+	return 0
+}
+
+func (x *Restore) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
 type AccessKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1076,7 +1654,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1666,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1679,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AccessKey) GetId() string {
@@ -1169,7 +1747,7 @@ type AccessKeyId struct {
 
 func (x *AccessKeyId) Reset() {
 	*x = AccessKeyId{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1759,7 @@ func (x *AccessKeyId) String() string {
 func (*AccessKeyId) ProtoMessage() {}
 
 func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1772,7 @@ func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyId.ProtoReflect.Descriptor instead.
 func (*AccessKeyId) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AccessKeyId) GetId() string {
@@ -1213,7 +1791,7 @@ type AccessKeyList struct {
 
 func (x *AccessKeyList) Reset() {
 	*x = AccessKeyList{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1803,7 @@ func (x *AccessKeyList) String() string {
 func (*AccessKeyList) ProtoMessage() {}
 
 func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1816,7 @@ func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyList.ProtoReflect.Descriptor instead.
 func (*AccessKeyList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AccessKeyList) GetKeys() []*AccessKey {
@@ -1267,7 +1845,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1857,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1870,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ClusterStatus) GetElected() string {
@@ -1392,7 +1970,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1982,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1995,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NodeStatus) GetNode() *Identity {
@@ -1514,7 +2092,7 @@ type NodeChange struct {
 
 func (x *NodeChange) Reset() {
 	*x = NodeChange{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +2104,7 @@ func (x *NodeChange) String() string {
 func (*NodeChange) ProtoMessage() {}
 
 func (x *NodeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +2117,7 @@ func (x *NodeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeChange.ProtoReflect.Descriptor instead.
 func (*NodeChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NodeChange) GetAddress() string {
@@ -1568,7 +2146,7 @@ type PartitionMove struct {
 
 func (x *PartitionMove) Reset() {
 	*x = PartitionMove{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +2158,7 @@ func (x *PartitionMove) String() string {
 func (*PartitionMove) ProtoMessage() {}
 
 func (x *PartitionMove) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +2171,7 @@ func (x *PartitionMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionMove.ProtoReflect.Descriptor instead.
 func (*PartitionMove) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PartitionMove) GetTable() string {
@@ -1634,7 +2212,7 @@ type PartitionBoundary struct {
 
 func (x *PartitionBoundary) Reset() {
 	*x = PartitionBoundary{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +2224,7 @@ func (x *PartitionBoundary) String() string {
 func (*PartitionBoundary) ProtoMessage() {}
 
 func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +2237,7 @@ func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionBoundary.ProtoReflect.Descriptor instead.
 func (*PartitionBoundary) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PartitionBoundary) GetTable() string {
@@ -1680,8 +2258,8 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\vheatsink.v1\x1a\n" +
-	"node.proto\x1a\rrequest.proto\"\xdc\x05\n" +
+	"\rcontrol.proto\x12\vheatsink.v1\x1a\fbackup.proto\x1a\n" +
+	"node.proto\x1a\rrequest.proto\"\x8c\x06\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12>\n" +
 	"\rpartition_key\x18\x02 \x01(\v2\x19.heatsink.v1.KeyAttributeR\fpartitionKey\x124\n" +
@@ -1704,7 +2282,8 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x10 \x01(\rR\n" +
 	"partitions\x12\x12\n" +
-	"\x04load\x18\x1e \x01(\x02R\x04load\x1a7\n" +
+	"\x04load\x18\x1e \x01(\x02R\x04load\x12.\n" +
+	"\arestore\x18F \x01(\v2\x14.heatsink.v1.RestoreR\arestore\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\">\n" +
@@ -1777,7 +2356,53 @@ const file_control_proto_rawDesc = "" +
 	"\vTableChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +
-	"\adeleted\x18\x03 \x01(\bR\adeleted\"\xc4\x01\n" +
+	"\adeleted\x18\x03 \x01(\bR\adeleted\"5\n" +
+	"\tNewBackup\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"2\n" +
+	"\n" +
+	"BackupName\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xd1\x02\n" +
+	"\x06Backup\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
+	"\x06status\x18\x03 \x01(\x0e2\x1a.heatsink.v1.Backup.StatusR\x06status\x12\x1d\n" +
+	"\n" +
+	"created_ms\x18\x04 \x01(\x03R\tcreatedMs\x12(\n" +
+	"\x05table\x18\x05 \x01(\v2\x12.heatsink.v1.TableR\x05table\x123\n" +
+	"\bmanifest\x18\x06 \x01(\v2\x17.heatsink.v1.BackupFileR\bmanifest\x12\x16\n" +
+	"\x06format\x18\a \x01(\rR\x06format\x12\x18\n" +
+	"\aproblem\x18\b \x01(\tR\aproblem\"?\n" +
+	"\x06Status\x12\f\n" +
+	"\bCREATING\x10\x00\x12\r\n" +
+	"\tAVAILABLE\x10\x01\x12\v\n" +
+	"\aDELETED\x10\x02\x12\v\n" +
+	"\aDAMAGED\x10\x03\"\xa8\x01\n" +
+	"\x12ListBackupsRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1a\n" +
+	"\bpatterns\x18\x02 \x03(\tR\bpatterns\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\tR\x05after\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x17\n" +
+	"\afrom_ms\x18\x05 \x01(\x03R\x06fromMs\x12\x1b\n" +
+	"\tbefore_ms\x18\x06 \x01(\x03R\bbeforeMs\"O\n" +
+	"\n" +
+	"BackupList\x12-\n" +
+	"\abackups\x18\x01 \x03(\v2\x13.heatsink.v1.BackupR\abackups\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\x87\x01\n" +
+	"\x0eRestoreRequest\x12/\n" +
+	"\x06backup\x18\x01 \x01(\v2\x17.heatsink.v1.BackupNameR\x06backup\x12\x14\n" +
+	"\x05table\x18\x02 \x01(\tR\x05table\x12.\n" +
+	"\abilling\x18\x03 \x01(\v2\x14.heatsink.v1.BillingR\abilling\"\xd0\x01\n" +
+	"\aRestore\x120\n" +
+	"\x05stage\x18\x01 \x01(\x0e2\x1a.heatsink.v1.Restore.StageR\x05stage\x12/\n" +
+	"\x06backup\x18\x02 \x01(\v2\x17.heatsink.v1.BackupNameR\x06backup\x12\x1b\n" +
+	"\tbackup_ms\x18\x03 \x01(\x03R\bbackupMs\x12\x18\n" +
+	"\aproblem\x18\x04 \x01(\tR\aproblem\"+\n" +
+	"\x05Stage\x12\v\n" +
+	"\aLOADING\x10\x00\x12\v\n" +
+	"\aOPENING\x10\x01\x12\b\n" +
+	"\x04DONE\x10\x02\"\xc4\x01\n" +
 	"\tAccessKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12\x16\n" +
@@ -1839,7 +2464,8 @@ const file_control_proto_rawDesc = "" +
 	"\x02to\x18\x04 \x01(\tR\x02to\"=\n" +
 	"\x11PartitionBoundary\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\x06R\x04hash2\x8e\b\n" +
+	"\x04hash\x18\x02 \x01(\x06R\x04hash2\xd4\n" +
+	"\n" +
 	"\aControl\x12=\n" +
 	"\x06Report\x12\x17.heatsink.v1.NodeReport\x1a\x1a.heatsink.v1.NodeReportAck\x125\n" +
 	"\vCreateTable\x12\x12.heatsink.v1.Table\x1a\x12.heatsink.v1.Table\x12;\n" +
@@ -1853,7 +2479,12 @@ const file_control_proto_rawDesc = "" +
 	"\x05Watch\x12\x19.heatsink.v1.WatchRequest\x1a\x14.heatsink.v1.Changes\x12A\n" +
 	"\x0fCreateAccessKey\x12\x16.heatsink.v1.AccessKey\x1a\x16.heatsink.v1.AccessKey\x12@\n" +
 	"\x0eListAccessKeys\x12\x12.heatsink.v1.Empty\x1a\x1a.heatsink.v1.AccessKeyList\x12?\n" +
-	"\x0fRevokeAccessKey\x12\x18.heatsink.v1.AccessKeyId\x1a\x12.heatsink.v1.Empty\x12A\n" +
+	"\x0fRevokeAccessKey\x12\x18.heatsink.v1.AccessKeyId\x1a\x12.heatsink.v1.Empty\x12;\n" +
+	"\fCreateBackup\x12\x16.heatsink.v1.NewBackup\x1a\x13.heatsink.v1.Backup\x12>\n" +
+	"\x0eDescribeBackup\x12\x17.heatsink.v1.BackupName\x1a\x13.heatsink.v1.Backup\x12G\n" +
+	"\vListBackups\x12\x1f.heatsink.v1.ListBackupsRequest\x1a\x17.heatsink.v1.BackupList\x12<\n" +
+	"\fDeleteBackup\x12\x17.heatsink.v1.BackupName\x1a\x13.heatsink.v1.Backup\x12@\n" +
+	"\rRestoreBackup\x12\x1b.heatsink.v1.RestoreRequest\x1a\x12.heatsink.v1.Table\x12A\n" +
 	"\x0fDescribeCluster\x12\x12.heatsink.v1.Empty\x1a\x1a.heatsink.v1.ClusterStatus\x12>\n" +
 	"\n" +
 	"ChangeNode\x12\x17.heatsink.v1.NodeChange\x1a\x17.heatsink.v1.NodeStatus\x12?\n" +
@@ -1872,98 +2503,127 @@ func file_control_proto_rawDescGZIP() []byte {
 	return file_control_proto_rawDescData
 }
 
-var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_control_proto_goTypes = []any{
-	(Table_Status)(0),         // 0: heatsink.v1.Table.Status
-	(NodeChange_Action)(0),    // 1: heatsink.v1.NodeChange.Action
-	(*Table)(nil),             // 2: heatsink.v1.Table
-	(*KeyAttribute)(nil),      // 3: heatsink.v1.KeyAttribute
-	(*Billing)(nil),           // 4: heatsink.v1.Billing
-	(*TableName)(nil),         // 5: heatsink.v1.TableName
-	(*TableUpdate)(nil),       // 6: heatsink.v1.TableUpdate
-	(*ListTablesRequest)(nil), // 7: heatsink.v1.ListTablesRequest
-	(*TableList)(nil),         // 8: heatsink.v1.TableList
-	(*TableNames)(nil),        // 9: heatsink.v1.TableNames
-	(*RoutesList)(nil),        // 10: heatsink.v1.RoutesList
-	(*TableRoutes)(nil),       // 11: heatsink.v1.TableRoutes
-	(*PartitionList)(nil),     // 12: heatsink.v1.PartitionList
-	(*WatchRequest)(nil),      // 13: heatsink.v1.WatchRequest
-	(*Changes)(nil),           // 14: heatsink.v1.Changes
-	(*TableChange)(nil),       // 15: heatsink.v1.TableChange
-	(*AccessKey)(nil),         // 16: heatsink.v1.AccessKey
-	(*AccessKeyId)(nil),       // 17: heatsink.v1.AccessKeyId
-	(*AccessKeyList)(nil),     // 18: heatsink.v1.AccessKeyList
-	(*ClusterStatus)(nil),     // 19: heatsink.v1.ClusterStatus
-	(*NodeStatus)(nil),        // 20: heatsink.v1.NodeStatus
-	(*NodeChange)(nil),        // 21: heatsink.v1.NodeChange
-	(*PartitionMove)(nil),     // 22: heatsink.v1.PartitionMove
-	(*PartitionBoundary)(nil), // 23: heatsink.v1.PartitionBoundary
-	nil,                       // 24: heatsink.v1.Table.TagsEntry
-	nil,                       // 25: heatsink.v1.TableUpdate.SetTagsEntry
-	(*Route)(nil),             // 26: heatsink.v1.Route
-	(*PartitionStatus)(nil),   // 27: heatsink.v1.PartitionStatus
-	(*Identity)(nil),          // 28: heatsink.v1.Identity
-	(*NodeReport)(nil),        // 29: heatsink.v1.NodeReport
-	(*Empty)(nil),             // 30: heatsink.v1.Empty
-	(*NodeReportAck)(nil),     // 31: heatsink.v1.NodeReportAck
+	(Table_Status)(0),          // 0: heatsink.v1.Table.Status
+	(Backup_Status)(0),         // 1: heatsink.v1.Backup.Status
+	(Restore_Stage)(0),         // 2: heatsink.v1.Restore.Stage
+	(NodeChange_Action)(0),     // 3: heatsink.v1.NodeChange.Action
+	(*Table)(nil),              // 4: heatsink.v1.Table
+	(*KeyAttribute)(nil),       // 5: heatsink.v1.KeyAttribute
+	(*Billing)(nil),            // 6: heatsink.v1.Billing
+	(*TableName)(nil),          // 7: heatsink.v1.TableName
+	(*TableUpdate)(nil),        // 8: heatsink.v1.TableUpdate
+	(*ListTablesRequest)(nil),  // 9: heatsink.v1.ListTablesRequest
+	(*TableList)(nil),          // 10: heatsink.v1.TableList
+	(*TableNames)(nil),         // 11: heatsink.v1.TableNames
+	(*RoutesList)(nil),         // 12: heatsink.v1.RoutesList
+	(*TableRoutes)(nil),        // 13: heatsink.v1.TableRoutes
+	(*PartitionList)(nil),      // 14: heatsink.v1.PartitionList
+	(*WatchRequest)(nil),       // 15: heatsink.v1.WatchRequest
+	(*Changes)(nil),            // 16: heatsink.v1.Changes
+	(*TableChange)(nil),        // 17: heatsink.v1.TableChange
+	(*NewBackup)(nil),          // 18: heatsink.v1.NewBackup
+	(*BackupName)(nil),         // 19: heatsink.v1.BackupName
+	(*Backup)(nil),             // 20: heatsink.v1.Backup
+	(*ListBackupsRequest)(nil), // 21: heatsink.v1.ListBackupsRequest
+	(*BackupList)(nil),         // 22: heatsink.v1.BackupList
+	(*RestoreRequest)(nil),     // 23: heatsink.v1.RestoreRequest
+	(*Restore)(nil),            // 24: heatsink.v1.Restore
+	(*AccessKey)(nil),          // 25: heatsink.v1.AccessKey
+	(*AccessKeyId)(nil),        // 26: heatsink.v1.AccessKeyId
+	(*AccessKeyList)(nil),      // 27: heatsink.v1.AccessKeyList
+	(*ClusterStatus)(nil),      // 28: heatsink.v1.ClusterStatus
+	(*NodeStatus)(nil),         // 29: heatsink.v1.NodeStatus
+	(*NodeChange)(nil),         // 30: heatsink.v1.NodeChange
+	(*PartitionMove)(nil),      // 31: heatsink.v1.PartitionMove
+	(*PartitionBoundary)(nil),  // 32: heatsink.v1.PartitionBoundary
+	nil,                        // 33: heatsink.v1.Table.TagsEntry
+	nil,                        // 34: heatsink.v1.TableUpdate.SetTagsEntry
+	(*Route)(nil),              // 35: heatsink.v1.Route
+	(*PartitionStatus)(nil),    // 36: heatsink.v1.PartitionStatus
+	(*BackupFile)(nil),         // 37: heatsink.v1.BackupFile
+	(*Identity)(nil),           // 38: heatsink.v1.Identity
+	(*NodeReport)(nil),         // 39: heatsink.v1.NodeReport
+	(*Empty)(nil),              // 40: heatsink.v1.Empty
+	(*NodeReportAck)(nil),      // 41: heatsink.v1.NodeReportAck
 }
 var file_control_proto_depIdxs = []int32{
-	3,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
-	3,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
-	4,  // 2: heatsink.v1.Table.billing:type_name -> heatsink.v1.Billing
-	24, // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
+	5,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
+	5,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
+	6,  // 2: heatsink.v1.Table.billing:type_name -> heatsink.v1.Billing
+	33, // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
 	0,  // 4: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
-	4,  // 5: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
-	25, // 6: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
-	2,  // 7: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
-	11, // 8: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
-	2,  // 9: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	26, // 10: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
-	27, // 11: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
-	15, // 12: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
-	18, // 13: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
-	16, // 14: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	20, // 15: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	28, // 16: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	1,  // 17: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	29, // 18: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	2,  // 19: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	6,  // 20: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	5,  // 21: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	5,  // 22: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	7,  // 23: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	9,  // 24: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	5,  // 25: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	13, // 26: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	16, // 27: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	30, // 28: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	17, // 29: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	30, // 30: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	21, // 31: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	22, // 32: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	23, // 33: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	31, // 34: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	2,  // 35: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	2,  // 36: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	2,  // 37: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	2,  // 38: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	8,  // 39: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	10, // 40: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	12, // 41: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	14, // 42: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	16, // 43: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	18, // 44: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	30, // 45: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	19, // 46: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	20, // 47: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	30, // 48: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	30, // 49: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	34, // [34:50] is the sub-list for method output_type
-	18, // [18:34] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	24, // 5: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
+	6,  // 6: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
+	34, // 7: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
+	4,  // 8: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
+	13, // 9: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
+	4,  // 10: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
+	35, // 11: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	36, // 12: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	17, // 13: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
+	27, // 14: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
+	1,  // 15: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
+	4,  // 16: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
+	37, // 17: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
+	20, // 18: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
+	19, // 19: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
+	6,  // 20: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
+	2,  // 21: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
+	19, // 22: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
+	25, // 23: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	29, // 24: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	38, // 25: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	3,  // 26: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	39, // 27: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	4,  // 28: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	8,  // 29: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	7,  // 30: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	7,  // 31: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	9,  // 32: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	11, // 33: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	7,  // 34: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	15, // 35: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	25, // 36: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	40, // 37: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	26, // 38: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	18, // 39: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	19, // 40: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	21, // 41: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	19, // 42: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupName
+	23, // 43: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	40, // 44: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	30, // 45: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	31, // 46: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	32, // 47: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	41, // 48: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	4,  // 49: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	4,  // 50: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	4,  // 51: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	4,  // 52: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	10, // 53: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	12, // 54: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	14, // 55: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	16, // 56: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	25, // 57: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	27, // 58: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	40, // 59: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	20, // 60: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	20, // 61: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	22, // 62: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	20, // 63: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	4,  // 64: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	28, // 65: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	29, // 66: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	40, // 67: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	40, // 68: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	48, // [48:69] is the sub-list for method output_type
+	27, // [27:48] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -1971,6 +2631,7 @@ func file_control_proto_init() {
 	if File_control_proto != nil {
 		return
 	}
+	file_backup_proto_init()
 	file_node_proto_init()
 	file_request_proto_init()
 	file_control_proto_msgTypes[4].OneofWrappers = []any{}
@@ -1979,8 +2640,8 @@ func file_control_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   24,
+			NumEnums:      4,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2,7 +2,7 @@
 // name it, and package control/client follows them.
 //
 // Errors are gRPC statuses whose messages are fit to show to a user:
-//   NOT_FOUND            no such table, access key or node
+//   NOT_FOUND            no such table, backup, access key or node
 //   ALREADY_EXISTS       the name is taken
 //   FAILED_PRECONDITION  not in this state: the table is being deleted, the node isn't empty
 //   INVALID_ARGUMENT     the request can never succeed
@@ -42,6 +42,11 @@ const (
 	Control_CreateAccessKey_FullMethodName    = "/heatsink.v1.Control/CreateAccessKey"
 	Control_ListAccessKeys_FullMethodName     = "/heatsink.v1.Control/ListAccessKeys"
 	Control_RevokeAccessKey_FullMethodName    = "/heatsink.v1.Control/RevokeAccessKey"
+	Control_CreateBackup_FullMethodName       = "/heatsink.v1.Control/CreateBackup"
+	Control_DescribeBackup_FullMethodName     = "/heatsink.v1.Control/DescribeBackup"
+	Control_ListBackups_FullMethodName        = "/heatsink.v1.Control/ListBackups"
+	Control_DeleteBackup_FullMethodName       = "/heatsink.v1.Control/DeleteBackup"
+	Control_RestoreBackup_FullMethodName      = "/heatsink.v1.Control/RestoreBackup"
 	Control_DescribeCluster_FullMethodName    = "/heatsink.v1.Control/DescribeCluster"
 	Control_ChangeNode_FullMethodName         = "/heatsink.v1.Control/ChangeNode"
 	Control_MovePartition_FullMethodName      = "/heatsink.v1.Control/MovePartition"
@@ -69,6 +74,12 @@ type ControlClient interface {
 	CreateAccessKey(ctx context.Context, in *AccessKey, opts ...grpc.CallOption) (*AccessKey, error)
 	ListAccessKeys(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*AccessKeyList, error)
 	RevokeAccessKey(ctx context.Context, in *AccessKeyId, opts ...grpc.CallOption) (*Empty, error)
+	// Creating, deleting and restoring go on after these have answered.
+	CreateBackup(ctx context.Context, in *NewBackup, opts ...grpc.CallOption) (*Backup, error)
+	DescribeBackup(ctx context.Context, in *BackupName, opts ...grpc.CallOption) (*Backup, error)
+	ListBackups(ctx context.Context, in *ListBackupsRequest, opts ...grpc.CallOption) (*BackupList, error)
+	DeleteBackup(ctx context.Context, in *BackupName, opts ...grpc.CallOption) (*Backup, error)
+	RestoreBackup(ctx context.Context, in *RestoreRequest, opts ...grpc.CallOption) (*Table, error)
 	DescribeCluster(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ClusterStatus, error)
 	ChangeNode(ctx context.Context, in *NodeChange, opts ...grpc.CallOption) (*NodeStatus, error)
 	// MovePartition starts a move and doesn't wait for it. Balancing may undo it a minute later.
@@ -205,6 +216,56 @@ func (c *controlClient) RevokeAccessKey(ctx context.Context, in *AccessKeyId, op
 	return out, nil
 }
 
+func (c *controlClient) CreateBackup(ctx context.Context, in *NewBackup, opts ...grpc.CallOption) (*Backup, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Backup)
+	err := c.cc.Invoke(ctx, Control_CreateBackup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) DescribeBackup(ctx context.Context, in *BackupName, opts ...grpc.CallOption) (*Backup, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Backup)
+	err := c.cc.Invoke(ctx, Control_DescribeBackup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) ListBackups(ctx context.Context, in *ListBackupsRequest, opts ...grpc.CallOption) (*BackupList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BackupList)
+	err := c.cc.Invoke(ctx, Control_ListBackups_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) DeleteBackup(ctx context.Context, in *BackupName, opts ...grpc.CallOption) (*Backup, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Backup)
+	err := c.cc.Invoke(ctx, Control_DeleteBackup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) RestoreBackup(ctx context.Context, in *RestoreRequest, opts ...grpc.CallOption) (*Table, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Table)
+	err := c.cc.Invoke(ctx, Control_RestoreBackup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *controlClient) DescribeCluster(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ClusterStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ClusterStatus)
@@ -266,6 +327,12 @@ type ControlServer interface {
 	CreateAccessKey(context.Context, *AccessKey) (*AccessKey, error)
 	ListAccessKeys(context.Context, *Empty) (*AccessKeyList, error)
 	RevokeAccessKey(context.Context, *AccessKeyId) (*Empty, error)
+	// Creating, deleting and restoring go on after these have answered.
+	CreateBackup(context.Context, *NewBackup) (*Backup, error)
+	DescribeBackup(context.Context, *BackupName) (*Backup, error)
+	ListBackups(context.Context, *ListBackupsRequest) (*BackupList, error)
+	DeleteBackup(context.Context, *BackupName) (*Backup, error)
+	RestoreBackup(context.Context, *RestoreRequest) (*Table, error)
 	DescribeCluster(context.Context, *Empty) (*ClusterStatus, error)
 	ChangeNode(context.Context, *NodeChange) (*NodeStatus, error)
 	// MovePartition starts a move and doesn't wait for it. Balancing may undo it a minute later.
@@ -317,6 +384,21 @@ func (UnimplementedControlServer) ListAccessKeys(context.Context, *Empty) (*Acce
 }
 func (UnimplementedControlServer) RevokeAccessKey(context.Context, *AccessKeyId) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeAccessKey not implemented")
+}
+func (UnimplementedControlServer) CreateBackup(context.Context, *NewBackup) (*Backup, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateBackup not implemented")
+}
+func (UnimplementedControlServer) DescribeBackup(context.Context, *BackupName) (*Backup, error) {
+	return nil, status.Error(codes.Unimplemented, "method DescribeBackup not implemented")
+}
+func (UnimplementedControlServer) ListBackups(context.Context, *ListBackupsRequest) (*BackupList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListBackups not implemented")
+}
+func (UnimplementedControlServer) DeleteBackup(context.Context, *BackupName) (*Backup, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeleteBackup not implemented")
+}
+func (UnimplementedControlServer) RestoreBackup(context.Context, *RestoreRequest) (*Table, error) {
+	return nil, status.Error(codes.Unimplemented, "method RestoreBackup not implemented")
 }
 func (UnimplementedControlServer) DescribeCluster(context.Context, *Empty) (*ClusterStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method DescribeCluster not implemented")
@@ -567,6 +649,96 @@ func _Control_RevokeAccessKey_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_CreateBackup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(NewBackup)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).CreateBackup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_CreateBackup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).CreateBackup(ctx, req.(*NewBackup))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_DescribeBackup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BackupName)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).DescribeBackup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_DescribeBackup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).DescribeBackup(ctx, req.(*BackupName))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_ListBackups_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListBackupsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).ListBackups(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_ListBackups_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).ListBackups(ctx, req.(*ListBackupsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_DeleteBackup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BackupName)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).DeleteBackup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_DeleteBackup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).DeleteBackup(ctx, req.(*BackupName))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_RestoreBackup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RestoreRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).RestoreBackup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_RestoreBackup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).RestoreBackup(ctx, req.(*RestoreRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Control_DescribeCluster_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Empty)
 	if err := dec(in); err != nil {
@@ -693,6 +865,26 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RevokeAccessKey",
 			Handler:    _Control_RevokeAccessKey_Handler,
+		},
+		{
+			MethodName: "CreateBackup",
+			Handler:    _Control_CreateBackup_Handler,
+		},
+		{
+			MethodName: "DescribeBackup",
+			Handler:    _Control_DescribeBackup_Handler,
+		},
+		{
+			MethodName: "ListBackups",
+			Handler:    _Control_ListBackups_Handler,
+		},
+		{
+			MethodName: "DeleteBackup",
+			Handler:    _Control_DeleteBackup_Handler,
+		},
+		{
+			MethodName: "RestoreBackup",
+			Handler:    _Control_RestoreBackup_Handler,
 		},
 		{
 			MethodName: "DescribeCluster",

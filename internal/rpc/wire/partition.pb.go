@@ -476,6 +476,7 @@ type Settings struct {
 	SplitBytes    uint64                 `protobuf:"varint,6,opt,name=split_bytes,json=splitBytes,proto3" json:"split_bytes,omitempty"`      // the size at which a partition splits
 	TtlAttribute  string                 `protobuf:"bytes,7,opt,name=ttl_attribute,json=ttlAttribute,proto3" json:"ttl_attribute,omitempty"` // empty: items never expire
 	Deleted       bool                   `protobuf:"varint,8,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Restoring     bool                   `protobuf:"varint,70,opt,name=restoring,proto3" json:"restoring,omitempty"` // it takes LoadCommands, and no client can reach it
 	ShareReads    bool                   `protobuf:"varint,20,opt,name=share_reads,json=shareReads,proto3" json:"share_reads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -563,6 +564,13 @@ func (x *Settings) GetTtlAttribute() string {
 func (x *Settings) GetDeleted() bool {
 	if x != nil {
 		return x.Deleted
+	}
+	return false
+}
+
+func (x *Settings) GetRestoring() bool {
+	if x != nil {
+		return x.Restoring
 	}
 	return false
 }
@@ -1014,6 +1022,7 @@ type Command struct {
 	//	*Command_Credit
 	//	*Command_Sweep
 	//	*Command_Merge
+	//	*Command_Load
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1124,6 +1133,15 @@ func (x *Command) GetMerge() *MergeCommand {
 	return nil
 }
 
+func (x *Command) GetLoad() *LoadCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Load); ok {
+			return x.Load
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -1152,6 +1170,10 @@ type Command_Merge struct {
 	Merge *MergeCommand `protobuf:"bytes,50,opt,name=merge,proto3,oneof"`
 }
 
+type Command_Load struct {
+	Load *LoadCommand `protobuf:"bytes,70,opt,name=load,proto3,oneof"`
+}
+
 func (*Command_Write) isCommand_Kind() {}
 
 func (*Command_Split) isCommand_Kind() {}
@@ -1163,6 +1185,8 @@ func (*Command_Credit) isCommand_Kind() {}
 func (*Command_Sweep) isCommand_Kind() {}
 
 func (*Command_Merge) isCommand_Kind() {}
+
+func (*Command_Load) isCommand_Kind() {}
 
 // A WriteCommand is what the leader found that a write does. Applying it reads nothing.
 type WriteCommand struct {
@@ -1455,6 +1479,67 @@ func (x *MergeCommand) GetMerge() *Merge {
 	return nil
 }
 
+// A LoadCommand brings in items from a backup.
+type LoadCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"fixed64,1,opt,name=first,proto3" json:"first,omitempty"` // the hashes of its first and last items
+	Last          uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`
+	Items         []byte                 `protobuf:"bytes,3,opt,name=items,proto3" json:"items,omitempty"` // an item.Packed
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadCommand) Reset() {
+	*x = LoadCommand{}
+	mi := &file_partition_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadCommand) ProtoMessage() {}
+
+func (x *LoadCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadCommand.ProtoReflect.Descriptor instead.
+func (*LoadCommand) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *LoadCommand) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *LoadCommand) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *LoadCommand) GetItems() []byte {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
 type CreditCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -1465,7 +1550,7 @@ type CreditCommand struct {
 
 func (x *CreditCommand) Reset() {
 	*x = CreditCommand{}
-	mi := &file_partition_proto_msgTypes[15]
+	mi := &file_partition_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1562,7 @@ func (x *CreditCommand) String() string {
 func (*CreditCommand) ProtoMessage() {}
 
 func (x *CreditCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[15]
+	mi := &file_partition_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1575,7 @@ func (x *CreditCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditCommand.ProtoReflect.Descriptor instead.
 func (*CreditCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{15}
+	return file_partition_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CreditCommand) GetGeneration() uint64 {
@@ -1522,7 +1607,7 @@ type SweepCommand struct {
 
 func (x *SweepCommand) Reset() {
 	*x = SweepCommand{}
-	mi := &file_partition_proto_msgTypes[16]
+	mi := &file_partition_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1619,7 @@ func (x *SweepCommand) String() string {
 func (*SweepCommand) ProtoMessage() {}
 
 func (x *SweepCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[16]
+	mi := &file_partition_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1632,7 @@ func (x *SweepCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepCommand.ProtoReflect.Descriptor instead.
 func (*SweepCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{16}
+	return file_partition_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SweepCommand) GetEpoch() uint64 {
@@ -1590,7 +1675,7 @@ type SweptItem struct {
 
 func (x *SweptItem) Reset() {
 	*x = SweptItem{}
-	mi := &file_partition_proto_msgTypes[17]
+	mi := &file_partition_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1687,7 @@ func (x *SweptItem) String() string {
 func (*SweptItem) ProtoMessage() {}
 
 func (x *SweptItem) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[17]
+	mi := &file_partition_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1700,7 @@ func (x *SweptItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweptItem.ProtoReflect.Descriptor instead.
 func (*SweptItem) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{17}
+	return file_partition_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SweptItem) GetPlace() []byte {
@@ -1651,7 +1736,7 @@ type CensusStep struct {
 
 func (x *CensusStep) Reset() {
 	*x = CensusStep{}
-	mi := &file_partition_proto_msgTypes[18]
+	mi := &file_partition_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1748,7 @@ func (x *CensusStep) String() string {
 func (*CensusStep) ProtoMessage() {}
 
 func (x *CensusStep) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[18]
+	mi := &file_partition_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1761,7 @@ func (x *CensusStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusStep.ProtoReflect.Descriptor instead.
 func (*CensusStep) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{18}
+	return file_partition_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CensusStep) GetNext() []byte {
@@ -1719,7 +1804,7 @@ type PassStep struct {
 
 func (x *PassStep) Reset() {
 	*x = PassStep{}
-	mi := &file_partition_proto_msgTypes[19]
+	mi := &file_partition_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1816,7 @@ func (x *PassStep) String() string {
 func (*PassStep) ProtoMessage() {}
 
 func (x *PassStep) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[19]
+	mi := &file_partition_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1829,7 @@ func (x *PassStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassStep.ProtoReflect.Descriptor instead.
 func (*PassStep) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{19}
+	return file_partition_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PassStep) GetNext() []byte {
@@ -1785,7 +1870,7 @@ type Dedup_Volume struct {
 
 func (x *Dedup_Volume) Reset() {
 	*x = Dedup_Volume{}
-	mi := &file_partition_proto_msgTypes[20]
+	mi := &file_partition_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +1882,7 @@ func (x *Dedup_Volume) String() string {
 func (*Dedup_Volume) ProtoMessage() {}
 
 func (x *Dedup_Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[20]
+	mi := &file_partition_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +1951,7 @@ const file_partition_proto_rawDesc = "" +
 	"\x05VOTER\x10\x00\x12\v\n" +
 	"\aLEARNER\x10\x01\x12\f\n" +
 	"\bINCOMING\x10\x02\x12\f\n" +
-	"\bOUTGOING\x10\x03\"\xa4\x02\n" +
+	"\bOUTGOING\x10\x03\"\xc2\x02\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vread_budget\x18\x02 \x01(\x04R\n" +
@@ -1878,7 +1963,8 @@ const file_partition_proto_rawDesc = "" +
 	"\vsplit_bytes\x18\x06 \x01(\x04R\n" +
 	"splitBytes\x12#\n" +
 	"\rttl_attribute\x18\a \x01(\tR\fttlAttribute\x12\x18\n" +
-	"\adeleted\x18\b \x01(\bR\adeleted\x12\x1f\n" +
+	"\adeleted\x18\b \x01(\bR\adeleted\x12\x1c\n" +
+	"\trestoring\x18F \x01(\bR\trestoring\x12\x1f\n" +
 	"\vshare_reads\x18\x14 \x01(\bR\n" +
 	"shareReads\"p\n" +
 	"\tDirectory\x12\x14\n" +
@@ -1919,7 +2005,7 @@ const file_partition_proto_rawDesc = "" +
 	"\rrest_until_ms\x18\x03 \x01(\x04R\vrestUntilMs\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\fR\x04next\x12'\n" +
 	"\x0fearliest_passed\x18\x05 \x01(\x03R\x0eearliestPassed\x12\x16\n" +
-	"\x06passed\x18\x06 \x01(\x04R\x06passed\"\xff\x02\n" +
+	"\x06passed\x18\x06 \x01(\x04R\x06passed\"\xaf\x03\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x121\n" +
@@ -1928,7 +2014,8 @@ const file_partition_proto_rawDesc = "" +
 	"\bsettings\x18\x05 \x01(\v2\x15.heatsink.v1.SettingsH\x00R\bsettings\x124\n" +
 	"\x06credit\x18\x06 \x01(\v2\x1a.heatsink.v1.CreditCommandH\x00R\x06credit\x121\n" +
 	"\x05sweep\x18\a \x01(\v2\x19.heatsink.v1.SweepCommandH\x00R\x05sweep\x121\n" +
-	"\x05merge\x182 \x01(\v2\x19.heatsink.v1.MergeCommandH\x00R\x05mergeB\x06\n" +
+	"\x05merge\x182 \x01(\v2\x19.heatsink.v1.MergeCommandH\x00R\x05merge\x12.\n" +
+	"\x04load\x18F \x01(\v2\x18.heatsink.v1.LoadCommandH\x00R\x04loadB\x06\n" +
 	"\x04kind\"\x88\x02\n" +
 	"\fWriteCommand\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x10\n" +
@@ -1963,7 +2050,11 @@ const file_partition_proto_rawDesc = "" +
 	"\x06FREEZE\x10\x01\x12\n" +
 	"\n" +
 	"\x06COMMIT\x10\x02\x12\t\n" +
-	"\x05ABORT\x10\x03\"R\n" +
+	"\x05ABORT\x10\x03\"M\n" +
+	"\vLoadCommand\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x14\n" +
+	"\x05items\x18\x03 \x01(\fR\x05items\"R\n" +
 	"\rCreditCommand\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2005,7 +2096,7 @@ func file_partition_proto_rawDescGZIP() []byte {
 }
 
 var file_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_partition_proto_goTypes = []any{
 	(Member_Role)(0),       // 0: heatsink.v1.Member.Role
 	(MergeCommand_Step)(0), // 1: heatsink.v1.MergeCommand.Step
@@ -2024,12 +2115,13 @@ var file_partition_proto_goTypes = []any{
 	(*Change)(nil),         // 14: heatsink.v1.Change
 	(*SplitCommand)(nil),   // 15: heatsink.v1.SplitCommand
 	(*MergeCommand)(nil),   // 16: heatsink.v1.MergeCommand
-	(*CreditCommand)(nil),  // 17: heatsink.v1.CreditCommand
-	(*SweepCommand)(nil),   // 18: heatsink.v1.SweepCommand
-	(*SweptItem)(nil),      // 19: heatsink.v1.SweptItem
-	(*CensusStep)(nil),     // 20: heatsink.v1.CensusStep
-	(*PassStep)(nil),       // 21: heatsink.v1.PassStep
-	(*Dedup_Volume)(nil),   // 22: heatsink.v1.Dedup.Volume
+	(*LoadCommand)(nil),    // 17: heatsink.v1.LoadCommand
+	(*CreditCommand)(nil),  // 18: heatsink.v1.CreditCommand
+	(*SweepCommand)(nil),   // 19: heatsink.v1.SweepCommand
+	(*SweptItem)(nil),      // 20: heatsink.v1.SweptItem
+	(*CensusStep)(nil),     // 21: heatsink.v1.CensusStep
+	(*PassStep)(nil),       // 22: heatsink.v1.PassStep
+	(*Dedup_Volume)(nil),   // 23: heatsink.v1.Dedup.Volume
 }
 var file_partition_proto_depIdxs = []int32{
 	5,  // 0: heatsink.v1.Descriptor.members:type_name -> heatsink.v1.Member
@@ -2041,26 +2133,27 @@ var file_partition_proto_depIdxs = []int32{
 	9,  // 6: heatsink.v1.PartitionState.dedup:type_name -> heatsink.v1.Dedup
 	10, // 7: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
 	11, // 8: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
-	22, // 9: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
+	23, // 9: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
 	13, // 10: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
 	15, // 11: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
 	6,  // 12: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
-	17, // 13: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
-	18, // 14: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
+	18, // 13: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
+	19, // 14: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
 	16, // 15: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
-	14, // 16: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
-	2,  // 17: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
-	1,  // 18: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
-	3,  // 19: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
-	20, // 20: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
-	21, // 21: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
-	19, // 22: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
-	19, // 23: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	17, // 16: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
+	14, // 17: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
+	2,  // 18: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
+	1,  // 19: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
+	3,  // 20: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
+	21, // 21: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
+	22, // 22: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
+	20, // 23: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
+	20, // 24: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
@@ -2075,6 +2168,7 @@ func file_partition_proto_init() {
 		(*Command_Credit)(nil),
 		(*Command_Sweep)(nil),
 		(*Command_Merge)(nil),
+		(*Command_Load)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2082,7 +2176,7 @@ func file_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_partition_proto_rawDesc), len(file_partition_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

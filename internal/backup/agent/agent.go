@@ -1,0 +1,199 @@
+// Package agent is a node's part in backups: it copies the items of partitions that the node leads
+// into an archive, and back. It works on goroutines of its own and at a fixed pace, and no table's budget pays for it.
+package agent
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"heatsink/internal/backup/archive"
+	"heatsink/internal/data/item"
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	// CallsAtOnce bounds the snapshots that a node holds open for backups, and the files that it holds in memory.
+	CallsAtOnce = 4
+	// segmentBytes ends a segment, at the next partition key. It is what a failure can cost, and
+	// bounds how long a snapshot keeps the disk from dropping what has since been overwritten.
+	segmentBytes = 64 << 20
+	// stride is the work between two pauses, and the most that one entry of a partition's log loads.
+	stride = 64 << 10
+	// itemOverhead counts small items for the work that they are.
+	itemOverhead = 128
+)
+
+// A Node holds partitions. Both methods fail unless it leads the one that holds the first hash.
+type Node interface {
+	// Snapshot freezes the table's items from the first hash on, no older than they were at the call.
+	Snapshot(ctx context.Context, table uint64, hashes keyspace.Range) (Snapshot, error)
+	// Load returns once the items are committed.
+	Load(ctx context.Context, table uint64, load *wire.LoadCommand) error
+}
+
+// A Snapshot is the items of some hashes at one moment.
+type Snapshot interface {
+	// Hashes may end before those that were asked for.
+	Hashes() keyspace.Range
+	// Each visits the items in order, with their sizes, until visit returns false. An entry is valid only during its visit.
+	Each(visit func(e item.Entry, size int) bool)
+	Close()
+}
+
+// An Agent answers control's calls.
+type Agent struct {
+	wire.UnimplementedBackupAgentServer
+	// Exported and Loaded count bytes of items.
+	Exported, Loaded atomic.Uint64
+
+	node  Node
+	slots *semaphore.Weighted
+	pace  *rate.Limiter
+
+	mu       sync.Mutex
+	location string
+	archive  *archive.Archive // the one last used, for its connections and credentials
+}
+
+// New returns an agent that moves at most so many bytes a second.
+func New(node Node, bytesPerSecond int) *Agent {
+	return &Agent{node: node, slots: semaphore.NewWeighted(CallsAtOnce), pace: rate.NewLimiter(rate.Limit(bytesPerSecond), stride)}
+}
+
+// Stop waits for the calls in progress, whose contexts must have ended, and lets no other begin.
+func (a *Agent) Stop() { _ = a.slots.Acquire(context.Background(), CallsAtOnce) }
+
+func (a *Agent) open(ctx context.Context, location string) (*archive.Archive, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.archive == nil || a.location != location {
+		opened, err := archive.Open(ctx, location)
+		if err != nil {
+			return nil, err
+		}
+		a.location, a.archive = location, opened
+	}
+	return a.archive, nil
+}
+
+func cost(e item.Entry) int { return len(e.Key) + len(e.Item) + itemOverhead }
+
+// pay waits until the work fits the pace.
+func (a *Agent) pay(ctx context.Context, work int) (err error) {
+	for ; work > 0 && err == nil; work -= stride {
+		err = a.pace.WaitN(ctx, min(work, stride))
+	}
+	return err
+}
+
+// Export writes one segment.
+func (a *Agent) Export(ctx context.Context, req *wire.ExportRequest) (*wire.BackupSegment, error) {
+	if err := a.slots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer a.slots.Release(1)
+	to, err := a.open(ctx, req.Url)
+	if err != nil {
+		return nil, err
+	}
+	if err := to.CheckBegun(ctx, req.Backup); err != nil {
+		return nil, err
+	}
+	snapshot, err := a.node.Snapshot(ctx, req.Table, keyspace.Range{First: req.First, Last: req.Last})
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Close()
+	return a.export(ctx, snapshot, to.NewWriter(req.Backup), segmentBytes)
+}
+
+// export never stops within a hash, so that the items of one partition key are all of one moment.
+func (a *Agent) export(ctx context.Context, snapshot Snapshot, w *archive.Writer, enough int64) (_ *wire.BackupSegment, err error) {
+	segment := &wire.BackupSegment{First: snapshot.Hashes().First, Last: snapshot.Hashes().Last}
+	var previous uint64
+	unpaid := 0
+	snapshot.Each(func(e item.Entry, size int) bool {
+		if segment.Bytes >= enough && e.Hash != previous {
+			segment.Last = e.Hash - 1
+			return false
+		}
+		previous, segment.Items, segment.Bytes = e.Hash, segment.Items+1, segment.Bytes+int64(size)
+		a.Exported.Add(uint64(size))
+		err = w.Add(ctx, e)
+		if unpaid += cost(e); err == nil && unpaid >= stride {
+			err, unpaid = a.pay(ctx, unpaid), 0
+		}
+		return err == nil
+	})
+	if err == nil {
+		err = a.pay(ctx, unpaid)
+	}
+	if err == nil {
+		segment.Files, err = w.Close(ctx)
+	}
+	return segment, err
+}
+
+// Load reads one segment back.
+func (a *Agent) Load(ctx context.Context, req *wire.LoadRequest) (*wire.LoadResult, error) {
+	if err := a.slots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer a.slots.Release(1)
+	from, err := a.open(ctx, req.Url)
+	if err != nil {
+		return nil, err
+	}
+	result, hashes := new(wire.LoadResult), keyspace.Range{First: req.Segment.GetFirst(), Last: req.Segment.GetLast()}
+	for _, file := range req.Segment.GetFiles() {
+		if file.Last < hashes.First || file.First > hashes.Last {
+			continue
+		}
+		items, err := from.Items(ctx, req.Backup, file)
+		if err != nil {
+			return nil, err
+		}
+		if err := a.load(ctx, req.Table, items, hashes, result); err != nil {
+			return nil, err
+		}
+	}
+	return result, nil
+}
+
+// load logs one stride at a time and waits for it, so it never gets ahead of a majority's disks.
+func (a *Agent) load(ctx context.Context, table uint64, items item.Packed, hashes keyspace.Range, result *wire.LoadResult) error {
+	for len(items) > 0 {
+		load, work, bytes := new(wire.LoadCommand), 0, 0
+		for len(items) > 0 && work < stride {
+			e, rest, ok := items.Cut()
+			if !ok {
+				return fmt.Errorf("%w: a file ends within an item", archive.ErrDamaged)
+			}
+			if items = rest; !hashes.Contains(e.Hash) {
+				continue
+			}
+			if work == 0 {
+				load.First = e.Hash
+			}
+			load.Last, load.Items = e.Hash, item.Packed(load.Items).Append(e)
+			work, bytes, result.Items = work+cost(e), bytes+e.Item.Size(), result.Items+1
+		}
+		if work == 0 {
+			break
+		}
+		if err := a.pay(ctx, work); err != nil {
+			return err
+		}
+		if err := a.node.Load(ctx, table, load); err != nil {
+			return err
+		}
+		a.Loaded.Add(uint64(bytes))
+	}
+	return nil
+}

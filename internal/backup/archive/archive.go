@@ -1,0 +1,227 @@
+// Package archive is the form that backups take in a bucket:
+//
+//	tables/TABLE/ID   the summary: a SHA-256, and then the wire.Backup that it is of
+//	data/ID/NAME      the manifest, and the files of items that it lists
+//
+// The summary holds the manifest's checksum, and the manifest those of the files, so damage to any
+// byte is noticed. The summary is written last and deleted first: a backup exists while it does.
+// Files get random names and never change, so a writer that is late or has been replaced can harm nothing.
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"heatsink/internal/backup/bucket"
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	// format covers the layout, and the binary forms of keys and items.
+	format = 1
+	// marker is the name of an empty file that lies among a backup's own while it is being written.
+	marker = "writing"
+	// deletesAtOnce hides a remote store's latency.
+	deletesAtOnce = 8
+)
+
+// ErrDamaged says that a backup's files are there in part, or not as they were written.
+var ErrDamaged = errors.New("the backup is damaged")
+
+func damaged(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))
+}
+
+// NewID returns the ID of a backup made at that time. IDs sort by time, and look like DynamoDB's.
+func NewID(wallMs int64, random uint64) string {
+	return fmt.Sprintf("%014d-%08x", wallMs, uint32(random))
+}
+
+// ValidID reports whether NewID could have returned the text.
+var ValidID = regexp.MustCompile(`^\d{14}-[0-9a-f]{8}$`).MatchString
+
+// An Archive is the backups in one bucket. It is safe for concurrent use.
+type Archive struct{ bucket bucket.Bucket }
+
+// Open returns the archive at a location that bucket.Open takes.
+func Open(ctx context.Context, location string) (*Archive, error) {
+	b, err := bucket.Open(ctx, location)
+	return &Archive{b}, err
+}
+
+func summaryName(name *wire.BackupName) string { return "tables/" + name.Table + "/" + name.Id }
+func dataFolder(id string) string              { return "data/" + id }
+func dataName(id, file string) string          { return dataFolder(id) + "/" + file }
+
+// Begin lets writers add files to a backup.
+func (a *Archive) Begin(ctx context.Context, id string) error {
+	return a.bucket.Put(ctx, dataName(id, marker), nil)
+}
+
+// CheckBegun keeps a node from writing where control won't look, as in a folder that isn't shared.
+func (a *Archive) CheckBegun(ctx context.Context, id string) error {
+	_, err := a.bucket.Get(ctx, dataName(id, marker))
+	if errors.Is(err, fs.ErrNotExist) {
+		return errors.New("it can't see the backup that control has begun: a file:// location must be shared by control and every node")
+	}
+	return err
+}
+
+func (a *Archive) put(ctx context.Context, id string, data, sum []byte) (*wire.BackupFile, error) {
+	file := &wire.BackupFile{Name: rand.Text(), Size: int64(len(data)), Sha256: sum}
+	return file, a.bucket.Put(ctx, dataName(id, file.Name), data)
+}
+
+func (a *Archive) get(ctx context.Context, id string, file *wire.BackupFile) ([]byte, error) {
+	name := dataName(id, file.GetName())
+	data, err := a.bucket.Get(ctx, name)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, damaged("%s is missing", name)
+	case err == nil && !bytes.Equal(checksum(data), file.GetSha256()):
+		return nil, damaged("%s doesn't match its checksum", name)
+	}
+	return data, err
+}
+
+func checksum(data []byte) []byte {
+	sum := sha256.Sum256(data)
+	return sum[:]
+}
+
+// Seal writes a manifest of the segments, and returns the backup as it is to be published.
+func (a *Archive) Seal(ctx context.Context, backup *wire.Backup, segments []*wire.BackupSegment) (_ *wire.Backup, err error) {
+	slices.SortFunc(segments, func(a, b *wire.BackupSegment) int { return cmp.Compare(a.First, b.First) })
+	manifest, sealed := &wire.BackupManifest{Segments: segments}, backup.CloneVT()
+	if err := a.checkWhole(ctx, backup.Id, manifest); err != nil {
+		return nil, err
+	}
+	sealed.Status, sealed.Format, sealed.Table.Items, sealed.Table.Bytes = wire.Backup_AVAILABLE, format, 0, 0
+	for _, segment := range segments {
+		sealed.Table.Items += segment.Items
+		sealed.Table.Bytes += segment.Bytes
+	}
+	data, _ := manifest.MarshalVT() // generated code, which can't fail
+	sealed.Manifest, err = a.put(ctx, backup.Id, data, checksum(data))
+	return sealed, err
+}
+
+// Publish makes a sealed backup exist, and deletes the files of attempts that came to nothing.
+func (a *Archive) Publish(ctx context.Context, backup *wire.Backup) error {
+	manifest, err := a.Manifest(ctx, backup)
+	if err != nil {
+		return err
+	}
+	summary, _ := backup.MarshalVT()
+	if err := a.bucket.Put(ctx, summaryName(backup.FullName()), append(checksum(summary), summary...)); err != nil {
+		return err
+	}
+	keep := map[string]bool{dataName(backup.Id, backup.Manifest.Name): true}
+	for _, segment := range manifest.Segments {
+		for _, file := range segment.Files {
+			keep[dataName(backup.Id, file.Name)] = true
+		}
+	}
+	return a.deleteData(ctx, backup.Id, keep)
+}
+
+// Delete removes a backup, or whatever there is of one.
+func (a *Archive) Delete(ctx context.Context, name *wire.BackupName) error {
+	if err := a.bucket.Delete(ctx, summaryName(name)); err != nil {
+		return err
+	}
+	return a.deleteData(ctx, name.Id, nil)
+}
+
+func (a *Archive) deleteData(ctx context.Context, id string, keep map[string]bool) error {
+	files, err := a.bucket.List(ctx, dataFolder(id))
+	if err != nil {
+		return err
+	}
+	var deletes errgroup.Group
+	deletes.SetLimit(deletesAtOnce)
+	for name := range files {
+		if !keep[name] && ctx.Err() == nil {
+			deletes.Go(func() error { return a.bucket.Delete(ctx, name) })
+		}
+	}
+	return cmp.Or(deletes.Wait(), ctx.Err())
+}
+
+// List names the published backups of a table, or of all tables, in no order.
+func (a *Archive) List(ctx context.Context, table string) (names []*wire.BackupName, _ error) {
+	found, err := a.bucket.List(ctx, strings.TrimSuffix("tables/"+table, "/"))
+	for path := range found {
+		if parts := strings.Split(path, "/"); len(parts) == 3 && ValidID(parts[2]) {
+			names = append(names, &wire.BackupName{Table: parts[1], Id: parts[2]})
+		}
+	}
+	return names, err
+}
+
+// Summary returns a published backup, or fs.ErrNotExist. One that can't be read is
+// returned as DAMAGED, so that it can still be listed and deleted.
+func (a *Archive) Summary(ctx context.Context, name *wire.BackupName) (*wire.Backup, error) {
+	data, err := a.bucket.Get(ctx, summaryName(name))
+	if err != nil {
+		return nil, err
+	}
+	sum, summary := data[:min(len(data), sha256.Size)], data[min(len(data), sha256.Size):]
+	backup := new(wire.Backup)
+	if !bytes.Equal(sum, checksum(summary)) || backup.UnmarshalVT(summary) != nil || !backup.FullName().EqualVT(name) {
+		problem := damaged("%s is not as it was written", summaryName(name)).Error()
+		return &wire.Backup{Id: name.Id, Table: &wire.Table{Name: name.Table}, Status: wire.Backup_DAMAGED, Problem: problem}, nil
+	}
+	return backup, nil
+}
+
+// Manifest returns a sealed backup's manifest, having seen that every file is there. It doesn't read them.
+func (a *Archive) Manifest(ctx context.Context, backup *wire.Backup) (*wire.BackupManifest, error) {
+	if backup.Format != format {
+		return nil, damaged("it is in format %d, and this version of Heatsink reads %d", backup.Format, format)
+	}
+	data, err := a.get(ctx, backup.Id, backup.Manifest)
+	if err != nil {
+		return nil, err
+	}
+	manifest := new(wire.BackupManifest)
+	if err := manifest.UnmarshalVT(data); err != nil {
+		return nil, damaged("its manifest: %v", err)
+	}
+	return manifest, a.checkWhole(ctx, backup.Id, manifest)
+}
+
+func (a *Archive) checkWhole(ctx context.Context, id string, manifest *wire.BackupManifest) error {
+	sizes, err := a.bucket.List(ctx, dataFolder(id))
+	if err != nil {
+		return err
+	}
+	next, ended := uint64(0), false
+	for _, segment := range manifest.Segments {
+		if ended || segment.First != next {
+			return damaged("its segments don't meet at %016x", next)
+		}
+		for _, file := range segment.Files {
+			if name := dataName(id, file.Name); sizes[name] != file.Size {
+				return damaged("%s is missing, or doesn't have its %d bytes", name, file.Size)
+			}
+		}
+		next, ended = segment.Last+1, segment.Last == math.MaxUint64
+	}
+	if !ended {
+		return damaged("it has no segment for %016x", next)
+	}
+	return nil
+}

@@ -1,0 +1,45 @@
+// Package bucket keeps named objects in a folder, or in a store that speaks S3's protocol.
+package bucket
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"path/filepath"
+)
+
+// A Bucket holds objects of a few megabytes, under names whose parts are joined by slashes.
+// It is safe for concurrent use.
+type Bucket interface {
+	// Put returns once the object is durable. Nobody sees a part of it.
+	Put(ctx context.Context, name string, data []byte) error
+	// Get fails with fs.ErrNotExist if there is no such object.
+	Get(ctx context.Context, name string) ([]byte, error)
+	// List returns the size of every object under the folder, however deep, by its full name.
+	List(ctx context.Context, folder string) (map[string]int64, error)
+	// Delete succeeds also if there is no such object.
+	Delete(ctx context.Context, name string) error
+}
+
+// Open returns the bucket at file:///PATH, or at s3://BUCKET/PREFIX?endpoint=URL&region=NAME.
+// It only reads settings: whether the bucket can be reached shows when it is used.
+func Open(ctx context.Context, location string) (Bucket, error) {
+	u, err := url.Parse(location)
+	switch {
+	case err != nil:
+		return nil, err
+	case u.User != nil:
+		return nil, fmt.Errorf("%s holds a secret: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY instead", u.Redacted())
+	case u.Scheme == "file" && u.Host == "" && filepath.IsAbs(u.Path):
+		return folder(filepath.Clean(u.Path)), nil
+	case u.Scheme == "s3" && u.Host != "":
+		return openS3(ctx, u)
+	}
+	return nil, fmt.Errorf("%q is neither file:///PATH nor s3://BUCKET/PREFIX", location)
+}
+
+// FolderURL returns the location of a local folder.
+func FolderURL(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	return (&url.URL{Scheme: "file", Path: path}).String(), err
+}

@@ -1,0 +1,49 @@
+package control
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/control/backups"
+	"heatsink/internal/control/client"
+	"heatsink/internal/rpc/wire"
+)
+
+// manage passes a call to the elected process's manager of backups.
+func manage[T any](ctx context.Context, s *service, f func(*backups.Manager) (T, error)) (none T, _ error) {
+	l, err := s.elected(ctx)
+	if err != nil {
+		return none, err
+	}
+	answer, err := f(l.backups)
+	if status.Code(err) == codes.Unavailable && err != errDeposed {
+		hint(ctx, client.Self)
+	}
+	return answer, err
+}
+
+func (s *service) CreateBackup(ctx context.Context, request *wire.NewBackup) (*wire.Backup, error) {
+	return manage(ctx, s, func(m *backups.Manager) (*wire.Backup, error) {
+		return m.Create(ctx, callID(ctx), s.time.date(), request)
+	})
+}
+
+func (s *service) DescribeBackup(ctx context.Context, name *wire.BackupName) (*wire.Backup, error) {
+	return manage(ctx, s, func(m *backups.Manager) (*wire.Backup, error) { return m.Describe(ctx, name) })
+}
+
+func (s *service) ListBackups(ctx context.Context, request *wire.ListBackupsRequest) (*wire.BackupList, error) {
+	return manage(ctx, s, func(m *backups.Manager) (*wire.BackupList, error) { return m.List(ctx, request) })
+}
+
+func (s *service) DeleteBackup(ctx context.Context, name *wire.BackupName) (*wire.Backup, error) {
+	return manage(ctx, s, func(m *backups.Manager) (*wire.Backup, error) { return m.Delete(ctx, callID(ctx), name) })
+}
+
+func (s *service) RestoreBackup(ctx context.Context, request *wire.RestoreRequest) (*wire.Table, error) {
+	return manage(ctx, s, func(m *backups.Manager) (*wire.Table, error) {
+		return m.Restore(ctx, callID(ctx), s.time.date(), request)
+	})
+}

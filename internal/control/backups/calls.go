@@ -1,0 +1,186 @@
+package backups
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/backup/archive"
+	"heatsink/internal/control/controller"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/wait"
+)
+
+const (
+	maxListed = 100 // as in DynamoDB
+	// readsAtOnce hides a remote store's latency.
+	readsAtOnce = 16
+
+	noStore = "this cluster has nowhere to keep backups: start control with --backups"
+)
+
+var (
+	errNoStore  = status.Error(codes.InvalidArgument, noStore)
+	errNotFound = status.Error(codes.NotFound, "there is no such backup")
+)
+
+// storeFailure makes an archive's error fit to show to a user.
+func storeFailure(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, fs.ErrNotExist):
+		return errNotFound
+	case errors.Is(err, archive.ErrDamaged):
+		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	return status.Errorf(codes.Unavailable, "the store of backups: %v", err)
+}
+
+// change is decide for a call that may start or end a job.
+func (m *Manager) change(ctx context.Context, f func(*controller.Controller, time.Duration) error) error {
+	defer wait.Wake(m.wake)
+	return m.decide(ctx, f)
+}
+
+// Create starts a backup.
+func (m *Manager) Create(ctx context.Context, call uint64, wallMs int64, request *wire.NewBackup) (backup *wire.Backup, err error) {
+	if m.store == nil {
+		return nil, errNoStore
+	}
+	err = m.change(ctx, func(c *controller.Controller, _ time.Duration) error {
+		backup, err = c.Backups.Create(call, request.Table, &wire.Backup{Id: archive.NewID(wallMs, call), Name: request.Name, CreatedMs: wallMs})
+		return err
+	})
+	return backup, err
+}
+
+// unsettled returns, by backup, the jobs that overrule what the archive says of it.
+// They must be read before the archive is, since a job ends only after it has changed that.
+func (m *Manager) unsettled(ctx context.Context) (map[string]*wire.BackupJob, error) {
+	jobs, err := m.jobs(ctx)
+	byBackup := map[string]*wire.BackupJob{}
+	for _, job := range jobs {
+		if job.Stage != wire.BackupJob_RESTORING {
+			byBackup[job.Backup.Id] = job
+		}
+	}
+	return byBackup, err
+}
+
+// find returns a backup, given the job that is under way on it, if any.
+func (m *Manager) find(ctx context.Context, name *wire.BackupName, job *wire.BackupJob) (*wire.Backup, error) {
+	switch {
+	case m.store == nil || !archive.ValidID(name.GetId()):
+		return nil, errNotFound
+	case job == nil:
+		backup, err := m.store.Summary(ctx, name)
+		return backup, storeFailure(err)
+	case job.Stage == wire.BackupJob_DELETING || job.Backup.Table.Name != name.Table: // the caller's rights are to that table
+		return nil, errNotFound
+	}
+	backup := job.Backup.CloneVT()
+	backup.Status, backup.Problem = wire.Backup_CREATING, m.Problem(job.Id)
+	return backup, nil
+}
+
+// Describe returns a backup.
+func (m *Manager) Describe(ctx context.Context, name *wire.BackupName) (*wire.Backup, error) {
+	jobs, err := m.unsettled(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return m.find(ctx, name, jobs[name.GetId()])
+}
+
+// List returns a page of backups.
+func (m *Manager) List(ctx context.Context, request *wire.ListBackupsRequest) (*wire.BackupList, error) {
+	jobs, err := m.unsettled(ctx)
+	if err != nil || m.store == nil {
+		return &wire.BackupList{}, err
+	}
+	published, err := m.store.List(ctx, request.Table)
+	if err != nil {
+		return nil, storeFailure(err)
+	}
+	names, limit := listed(request, published, jobs), min(int(cmp.Or(request.Limit, maxListed)), maxListed)
+	list := &wire.BackupList{Backups: make([]*wire.Backup, min(len(names), limit)), More: len(names) > limit}
+	var reads errgroup.Group
+	reads.SetLimit(readsAtOnce)
+	for i, name := range names[:len(list.Backups)] {
+		reads.Go(func() (err error) {
+			if list.Backups[i], err = m.find(ctx, name, jobs[name.Id]); err == errNotFound {
+				return status.Error(codes.Unavailable, "backups are being deleted") // so the caller asks again
+			}
+			return err
+		})
+	}
+	return list, reads.Wait()
+}
+
+// listed returns, in order, the backups that the request asks for.
+func listed(request *wire.ListBackupsRequest, published []*wire.BackupName, jobs map[string]*wire.BackupJob) []*wire.BackupName {
+	byID := map[string]*wire.BackupName{}
+	for _, name := range published {
+		byID[name.Id] = name
+	}
+	for id, job := range jobs {
+		if byID[id] = job.Backup.FullName(); job.Stage == wire.BackupJob_DELETING {
+			delete(byID, id)
+		}
+	}
+	viewer, from, before := &wire.AccessKey{Tables: request.Patterns}, archive.NewID(request.FromMs, 0), archive.NewID(request.BeforeMs, 0)
+	maps.DeleteFunc(byID, func(id string, name *wire.BackupName) bool {
+		return id <= request.After || id < from || request.BeforeMs != 0 && id >= before ||
+			request.Table != "" && name.Table != request.Table || !viewer.Covers(name.Table)
+	})
+	return slices.SortedFunc(maps.Values(byID), func(a, b *wire.BackupName) int { return cmp.Compare(a.Id, b.Id) })
+}
+
+// Delete starts to delete a backup, and returns it as it was.
+func (m *Manager) Delete(ctx context.Context, call uint64, name *wire.BackupName) (*wire.Backup, error) {
+	jobs, err := m.unsettled(ctx)
+	if err != nil {
+		return nil, err
+	}
+	job := jobs[name.Id]
+	if job.GetDeletedBy() == call { // a second try
+		return job.Backup, nil
+	}
+	backup, err := m.find(ctx, name, job)
+	if err != nil {
+		return nil, err
+	}
+	backup.Status, backup.Problem = wire.Backup_DELETED, ""
+	return backup, m.change(ctx, func(c *controller.Controller, _ time.Duration) error { return c.Backups.Delete(call, backup) })
+}
+
+// Restore starts to fill a new table from a backup. What is missing or cut short is noticed at once.
+// Other damage is found as the files are read, and the table then never opens.
+func (m *Manager) Restore(ctx context.Context, call uint64, wallMs int64, request *wire.RestoreRequest) (table *wire.Table, _ error) {
+	backup, err := m.Describe(ctx, request.Backup)
+	switch {
+	case err != nil:
+		return nil, err
+	case backup.Status == wire.Backup_CREATING:
+		return nil, status.Error(codes.FailedPrecondition, "the backup is still being made")
+	case backup.Status == wire.Backup_DAMAGED:
+		return nil, status.Error(codes.InvalidArgument, backup.Problem)
+	}
+	if _, err := m.store.Manifest(ctx, backup); err != nil {
+		return nil, storeFailure(err)
+	}
+	err = m.change(ctx, func(c *controller.Controller, now time.Duration) error {
+		table, err = c.RestoreTable(now, call, wallMs, request, backup)
+		return err
+	})
+	return table, err
+}

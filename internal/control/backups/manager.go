@@ -1,0 +1,149 @@
+// Package backups is control's part in backups. It answers the calls about them (calls.go), and works
+// through the jobs that the catalog holds (jobs.go) by having partitions' leaders do the copying (cover.go).
+//
+// A job's progress is kept only in memory. After an election the new manager starts the job's present stage
+// again, which is safe because files never change and loading an item twice is loading it once.
+package backups
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"sync"
+	"time"
+
+	"heatsink/internal/backup/archive"
+	"heatsink/internal/control/controller"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/wait"
+)
+
+// The pauses after a failure. No job gives up: it says what is wrong, until that is mended or the job is deleted.
+const firstPause, longestPause = 250 * time.Millisecond, 10 * time.Second
+
+// A Store is where backups go.
+type Store struct {
+	*archive.Archive
+	url string
+}
+
+// OpenStore returns nil if no location is given.
+func OpenStore(ctx context.Context, url string) (*Store, error) {
+	if url == "" {
+		return nil, nil
+	}
+	a, err := archive.Open(ctx, url)
+	return &Store{a, url}, err
+}
+
+// Decide gives f sole use of the controller, and returns once what it saw and did there is committed.
+type Decide func(ctx context.Context, f func(c *controller.Controller, now time.Duration) error) error
+
+// A Manager looks after backups for one term of the elected control process. It is safe for concurrent use.
+type Manager struct {
+	store  *Store
+	decide Decide
+	dial   func(address string) (wire.BackupAgentClient, error)
+	wake   chan struct{} // the jobs may have changed
+
+	mu      sync.Mutex
+	running map[uint64]*run // by job
+}
+
+// A run is the goroutine that works on one stage of a job.
+type run struct {
+	stage   wire.BackupJob_Stage
+	cancel  context.CancelFunc
+	problem string
+	ended   bool
+}
+
+// NewManager returns a manager. Without a store it only says that there is none.
+func NewManager(store *Store, decide Decide, dial func(address string) (wire.BackupAgentClient, error)) *Manager {
+	return &Manager{store: store, decide: decide, dial: dial, wake: make(chan struct{}, 1), running: map[uint64]*run{}}
+}
+
+// Run keeps one goroutine on each job, until the term ends.
+func (m *Manager) Run(ctx context.Context) {
+	var runs sync.WaitGroup
+	defer runs.Wait()
+	for {
+		m.forgetEnded() // first, or the jobs might be from before a run's last commit
+		jobs, err := m.jobs(ctx)
+		if err != nil {
+			return
+		}
+		m.mu.Lock()
+		for _, job := range jobs {
+			if r := m.running[job.Id]; r == nil {
+				ctx, cancel := context.WithCancel(ctx)
+				m.running[job.Id] = &run{stage: job.Stage, cancel: cancel}
+				runs.Go(func() { m.persist(ctx, job) })
+			} else if r.stage != job.Stage {
+				r.cancel()
+			}
+		}
+		m.mu.Unlock()
+		select {
+		case <-m.wake:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (m *Manager) forgetEnded() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	maps.DeleteFunc(m.running, func(_ uint64, r *run) bool { return r.ended })
+}
+
+func (m *Manager) jobs(ctx context.Context) (jobs []*wire.BackupJob, err error) {
+	err = m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
+		jobs = c.Backups.Jobs()
+		return nil
+	})
+	return jobs, err
+}
+
+// persist works on the job until its stage is over.
+func (m *Manager) persist(ctx context.Context, job *wire.BackupJob) {
+	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		err := m.work(ctx, job)
+		if err == nil || ctx.Err() != nil {
+			break
+		}
+		m.note(job, err)
+		wait.For(ctx, pause)
+	}
+	m.mu.Lock()
+	m.running[job.Id].cancel()
+	m.running[job.Id].ended = true
+	m.mu.Unlock()
+	wait.Wake(m.wake)
+}
+
+// note records what holds the job up, which is nothing if the error is nil.
+func (m *Manager) note(job *wire.BackupJob, err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	r := m.running[job.Id]
+	if err == nil {
+		r.problem = ""
+		return
+	}
+	if r.problem == "" {
+		slog.Warn("work on a backup is held up", "backup", job.Backup.Id, "table", job.Backup.Table.Name, "stage", job.Stage, "err", err)
+	}
+	r.problem = err.Error()
+}
+
+// Problem says what holds up a job. That of a restore has its table's ID.
+func (m *Manager) Problem(job uint64) string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if r := m.running[job]; r != nil {
+		return r.problem
+	}
+	return ""
+}

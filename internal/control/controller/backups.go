@@ -1,0 +1,150 @@
+package controller
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/rpc/wire"
+)
+
+// maxBackupJobs bounds the work under way. Nodes keep to one pace for all of it, so more would end no sooner.
+const maxBackupJobs = 100
+
+// Backups holds the jobs on backups that are under way, and keeps them and their tables out of each other's way.
+// A finished backup is known only to the archive, which is how it outlives the catalog.
+type Backups struct {
+	jobs map[uint64]*wire.BackupJob // replaced, never altered
+
+	tables    *tableSet
+	lifecycle *lifecycle
+	out       *outbox
+}
+
+func backupJobKey(id uint64) string { return backupJobPrefix + keyspace.Format(id) }
+
+func (b *Backups) save(job *wire.BackupJob) {
+	b.jobs[job.Id] = job
+	b.out.put(backupJobKey(job.Id), job)
+}
+
+// Jobs returns all the jobs.
+func (b *Backups) Jobs() []*wire.BackupJob { return slices.Collect(maps.Values(b.jobs)) }
+
+func (b *Backups) find(backup string, stages ...wire.BackupJob_Stage) *wire.BackupJob {
+	for _, job := range b.jobs {
+		if job.Backup.Id == backup && slices.Contains(stages, job.Stage) {
+			return job
+		}
+	}
+	return nil
+}
+
+func (b *Backups) beingWritten(t *table) *wire.Backup {
+	for _, job := range b.jobs {
+		if job.Stage == wire.BackupJob_WRITING && job.Backup.Table.Id == t.Table.Id {
+			return job.Backup
+		}
+	}
+	return nil
+}
+
+func (b *Backups) checkRoom() error {
+	if len(b.jobs) >= maxBackupJobs {
+		return status.Errorf(codes.ResourceExhausted, "%d backups are being made, deleted or restored; wait for one of them", maxBackupJobs)
+	}
+	return nil
+}
+
+// Create starts a backup of the table, under an ID, name and time that the caller has filled in.
+func (b *Backups) Create(call uint64, table string, backup *wire.Backup) (*wire.Backup, error) {
+	if job := b.jobs[call]; job != nil {
+		return job.Backup, nil
+	}
+	t, err := b.tables.named(table)
+	if err := cmp.Or(err, b.checkRoom()); err != nil {
+		return nil, err
+	}
+	if backup.Table = t.describe(); backup.Table.Status == wire.Table_CREATING || backup.Table.Status == wire.Table_DELETING {
+		return nil, status.Errorf(codes.FailedPrecondition, "table %s is %s", table, backup.Table.Status)
+	}
+	b.save(&wire.BackupJob{Id: call, Backup: backup})
+	return backup, nil
+}
+
+// Seal settles which attempt at a backup is to be published. Control processes that were
+// elected one after another may each finish one, but only the present one can commit.
+func (b *Backups) Seal(id uint64, sealed *wire.Backup) {
+	if job := b.jobs[id]; job != nil && job.Stage == wire.BackupJob_WRITING {
+		b.save(&wire.BackupJob{Id: id, Stage: wire.BackupJob_PUBLISHING, Backup: sealed})
+	}
+}
+
+// Delete starts to delete a backup, or gives up one that is being made.
+func (b *Backups) Delete(call uint64, backup *wire.Backup) error {
+	if b.find(backup.Id, wire.BackupJob_RESTORING) != nil {
+		return status.Error(codes.FailedPrecondition, "a table is being restored from this backup: wait for it, or delete it")
+	}
+	id := call
+	if job := b.find(backup.Id, wire.BackupJob_WRITING, wire.BackupJob_PUBLISHING, wire.BackupJob_DELETING); job != nil {
+		id = job.Id // so that its work has stopped before this begins
+	} else if err := b.checkRoom(); err != nil {
+		return err
+	}
+	b.save(&wire.BackupJob{Id: id, Stage: wire.BackupJob_DELETING, Backup: backup, DeletedBy: call})
+	return nil
+}
+
+func (b *Backups) mayRestore(backup *wire.Backup) error {
+	if b.find(backup.Id, wire.BackupJob_DELETING) != nil {
+		return status.Error(codes.NotFound, "the backup has been deleted")
+	}
+	return b.checkRoom()
+}
+
+// restoredTable keeps what DynamoDB would: the keys and the billing, but neither time to live
+// nor deletion protection. Of the tags it keeps Heatsink's own, which say how the table is to be served.
+func restoredTable(request *wire.RestoreRequest, backup *wire.Backup) *wire.Table {
+	old := backup.Table
+	tags := maps.Clone(old.Tags)
+	maps.DeleteFunc(tags, func(key, _ string) bool { return !strings.HasPrefix(key, ownTagPrefix) })
+	return &wire.Table{
+		Name: request.Table, PartitionKey: old.PartitionKey, SortKey: old.SortKey, Billing: cmp.Or(request.Billing, old.Billing),
+		Tags: tags, Seed: old.Seed, Bytes: old.Bytes, Restore: &wire.Restore{Backup: backup.FullName(), BackupMs: backup.CreatedMs},
+	}
+}
+
+// Finish ends a job whose work is done, unless it has been given other work since. A restored table then opens.
+func (b *Backups) Finish(done *wire.BackupJob) {
+	if job := b.jobs[done.Id]; job == nil || job.Stage != done.Stage {
+		return
+	}
+	delete(b.jobs, done.Id)
+	b.out.delete(backupJobKey(done.Id))
+	if t := b.tables.byID[done.Id]; done.Stage == wire.BackupJob_RESTORING && t != nil && t.Table.Status != wire.Table_DELETING {
+		meta := t.Table.CloneVT()
+		meta.Restore.Stage = wire.Restore_OPENING
+		b.lifecycle.revise(t, meta)
+	}
+}
+
+// Leaders returns who is thought to lead each of the table's hashes. It is NOT_FOUND once the table is being deleted.
+func (b *Backups) Leaders(table uint64) (*keyspace.Map[string], error) {
+	switch t := b.tables.byID[table]; {
+	case t == nil || t.Table.Status == wire.Table_DELETING:
+		return nil, status.Error(codes.NotFound, "the table has been deleted")
+	case t.Table.Status == wire.Table_CREATING:
+		return nil, status.Error(codes.Unavailable, "the table's partitions are being created")
+	default:
+		leaders := new(keyspace.Map[string])
+		for p := range t.all() {
+			leaders.Set(p.span, p.leader())
+		}
+		return leaders, nil
+	}
+}

@@ -1,0 +1,67 @@
+package shard
+
+import (
+	"errors"
+	"time"
+
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/node/partition"
+	"heatsink/internal/rpc/wire"
+)
+
+var (
+	errNotLeading = errors.New("it doesn't lead that partition")
+	errNoRoom     = errors.New("the partition's disks are full")
+)
+
+// SnapshotItems freezes the table's items from the first hash on, as far as one partition reaches.
+// They are no older than the call: it logs an empty command, behind every write that has been
+// acknowledged, and looks once that is on the disk. It calls done once, now or from a later call.
+func (s *Shard) SnapshotItems(now time.Duration, table uint64, hashes keyspace.Range, done func(*partition.Snapshot, error)) {
+	s.now = now
+	g := s.tables.holder(table, hashes.First)
+	logCommand(g, &wire.Command{}, func(err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		applied := g.held // after a split, the other pieces have logs of their own
+		s.host.afterSync(func() {
+			if g.retired || !applied.Contains(hashes.First) || !g.held.Contains(hashes.First) {
+				done(nil, errNotApplied)
+				return
+			}
+			hashes.Last = min(hashes.Last, applied.Last, g.held.Last)
+			done(partition.TakeSnapshot(s.cfg.Engine, table, hashes), nil)
+		})
+	})
+}
+
+// LoadItems logs items for a table that is being restored. It calls done once, now or from a later call.
+func (s *Shard) LoadItems(now time.Duration, table uint64, load *wire.LoadCommand, done func(error)) {
+	s.now = now
+	g := s.tables.holder(table, load.First)
+	if g.leads() && !g.replica.HasRoom(wire.Fullness_FULL) {
+		done(errNoRoom)
+		return
+	}
+	logCommand(g, &wire.Command{Kind: &wire.Command_Load{Load: load}}, func(err error) {
+		if err == nil {
+			g.lead.maintainAt(s.now + maintenanceDelay) // it may have grown enough to split
+		}
+		done(err)
+	})
+}
+
+func logCommand(g *group, cmd *wire.Command, done func(error)) {
+	applied := func(took bool) {
+		if took {
+			done(nil)
+		} else {
+			done(errNotApplied)
+		}
+	}
+	if !g.leads() || !g.lead.command(cmd, applied) {
+		done(errNotLeading)
+	}
+}

@@ -1,0 +1,156 @@
+package dynamo
+
+import (
+	"cmp"
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/router/dynamo/request"
+	"heatsink/internal/rpc/wire"
+)
+
+// backupCalls are DynamoDB's calls about backups. Control decides them all.
+type backupCalls struct{ Backend }
+
+func (b backupCalls) addTo(s *Server) {
+	Handle(s, Operation{dynamoDB + "CreateBackup", Admin, true}, b.create)
+	Handle(s, Operation{dynamoDB + "DescribeBackup", Describe, false}, b.describe)
+	Handle(s, Operation{dynamoDB + "ListBackups", Anyone, false}, b.list)
+	Handle(s, Operation{dynamoDB + "DeleteBackup", Admin, true}, b.delete)
+	Handle(s, Operation{dynamoDB + "RestoreTableFromBackup", Admin, true}, b.restore)
+}
+
+// These calls have error types of their own, for what the others call ResourceNotFound and ResourceInUse.
+type errorKinds map[codes.Code]string
+
+var (
+	aboutTable  = errorKinds{codes.NotFound: "TableNotFoundException", codes.FailedPrecondition: "TableInUseException"}
+	aboutBackup = errorKinds{codes.NotFound: "BackupNotFoundException", codes.FailedPrecondition: "BackupInUseException", codes.AlreadyExists: "TableAlreadyExistsException"}
+)
+
+func (kinds errorKinds) explain(err error) error {
+	if s := status.Convert(err); kinds[s.Code()] != "" {
+		return rejection(kinds[s.Code()], sentence(s.Message()))
+	}
+	return err
+}
+
+func (b backupCalls) create(ctx context.Context, scope Scope, in *request.CreateBackup) (any, error) {
+	if err := in.Check(); err != nil {
+		return nil, err
+	}
+	backup, err := b.Control().CreateBackup(ctx, &wire.NewBackup{Table: scope.Table, Name: in.BackupName})
+	if err != nil {
+		return nil, aboutTable.explain(err)
+	}
+	return Object{"BackupDetails": backupDetails(backup)}, nil
+}
+
+func (b backupCalls) describe(ctx context.Context, _ Scope, in *request.OnBackup) (any, error) {
+	name, _ := in.Backup() // Handle has checked it
+	return backupDescription(b.Control().DescribeBackup(ctx, name))
+}
+
+func (b backupCalls) delete(ctx context.Context, _ Scope, in *request.OnBackup) (any, error) {
+	name, _ := in.Backup()
+	return backupDescription(b.Control().DeleteBackup(ctx, name))
+}
+
+// list shows a key only the backups of tables that its patterns match.
+func (b backupCalls) list(ctx context.Context, scope Scope, in *request.ListBackups) (any, error) {
+	wanted, err := in.Build()
+	page := new(wire.BackupList)
+	if err == nil && wanted != nil {
+		wanted.Patterns = scope.Caller.Tables
+		page, err = b.Control().ListBackups(ctx, wanted)
+	}
+	if err != nil {
+		return nil, err
+	}
+	summaries := make([]Object, len(page.Backups))
+	for i, backup := range page.Backups {
+		summaries[i] = with(backupDetails(backup), description(backup.Table), "TableName", "TableArn", "TableId")
+	}
+	if page.More {
+		return Object{"BackupSummaries": summaries, "LastEvaluatedBackupArn": summaries[len(summaries)-1]["BackupArn"]}, nil
+	}
+	return Object{"BackupSummaries": summaries}, nil
+}
+
+// restore takes admin rights on both tables. A key's patterns are the same for all
+// its rights, so it can read the copy only if it could read the original.
+func (b backupCalls) restore(ctx context.Context, scope Scope, in *request.RestoreTableFromBackup) (any, error) {
+	if err := cmp.Or(in.Check(), authorize(scope.Caller, Admin, in.TargetTableName)); err != nil {
+		return nil, err
+	}
+	name, _ := in.Backup()
+	backup, err := b.Control().DescribeBackup(ctx, name)
+	if err != nil {
+		return nil, aboutBackup.explain(err)
+	}
+	billing, err := in.Billing(backup.Table.Billing)
+	if err != nil {
+		return nil, err
+	}
+	table, err := b.Control().RestoreBackup(ctx, &wire.RestoreRequest{Backup: name, Table: in.TargetTableName, Billing: billing})
+	if err != nil {
+		return nil, aboutBackup.explain(err)
+	}
+	b.Forget(table.Name) // an earlier table of this name
+	return Object{"TableDescription": description(table)}, nil
+}
+
+// with copies some fields from one object to another.
+func with(to, from Object, fields ...string) Object {
+	for _, field := range fields {
+		if value, ok := from[field]; ok {
+			to[field] = value
+		}
+	}
+	return to
+}
+
+func backupDetails(backup *wire.Backup) Object {
+	details := Object{
+		"BackupArn":              request.BackupARN(backup.FullName()),
+		"BackupName":             backup.Name,
+		"BackupStatus":           backup.Status.String(),
+		"BackupType":             "USER",
+		"BackupSizeBytes":        backup.Table.Bytes,
+		"BackupCreationDateTime": epochSeconds(backup.CreatedMs),
+	}
+	if backup.Problem != "" {
+		details["Problem"] = backup.Problem
+	}
+	return details
+}
+
+func backupDescription(backup *wire.Backup, err error) (any, error) {
+	if err != nil {
+		return nil, aboutBackup.explain(err)
+	}
+	table := description(backup.Table)
+	source := with(Object{"TableCreationDateTime": table["CreationDateTime"], "BillingMode": table["BillingModeSummary"].(Object)["BillingMode"]},
+		table, "TableName", "TableArn", "TableId", "TableSizeBytes", "ItemCount", "KeySchema", "ProvisionedThroughput", "OnDemandThroughput")
+	return Object{"BackupDescription": Object{
+		"BackupDetails":             backupDetails(backup),
+		"SourceTableDetails":        source,
+		"SourceTableFeatureDetails": Object{"TimeToLiveDescription": timeToLive(backup.Table)},
+	}}, nil
+}
+
+func restoreSummary(table *wire.Table) Object {
+	restore := table.Restore
+	summary := Object{
+		"SourceBackupArn":   request.BackupARN(restore.Backup),
+		"SourceTableArn":    request.ARNPrefix + restore.Backup.Table,
+		"RestoreDateTime":   epochSeconds(restore.BackupMs),
+		"RestoreInProgress": table.Restoring(),
+	}
+	if restore.Problem != "" {
+		summary["Problem"] = restore.Problem
+	}
+	return summary
+}
