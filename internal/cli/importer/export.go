@@ -1,0 +1,103 @@
+package importer
+
+import (
+	"crypto/md5"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+)
+
+// manifestName is the file in which DynamoDB lists an export's files of items.
+const manifestName = "manifest-files.json"
+
+// A file holds items, one to a line, gzipped.
+type file struct {
+	path string
+	size int64
+	md5  string // in base 64, as the manifest has it
+}
+
+// An Export is a folder of files of items.
+type Export struct {
+	files []file
+	Bytes int64 // as stored
+	// Checked is whether there was a manifest, which shows that no file is missing or damaged.
+	Checked bool
+}
+
+// Open finds the export in or under the folder, and reads it through once to check it.
+func Open(dir string) (*Export, error) {
+	var manifests []string
+	export := new(Export)
+	err := filepath.WalkDir(filepath.Clean(dir)+"/", func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+		case entry.Name() == manifestName:
+			manifests = append(manifests, path)
+		case strings.HasSuffix(path, ".json.gz"):
+			var f file
+			f, err = measure(path)
+			export.files, export.Bytes = append(export.files, f), export.Bytes+f.size
+		}
+		return err
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case len(manifests) > 1:
+		return nil, fmt.Errorf("%s holds %d exports: name the folder of one, such as %s", dir, len(manifests), filepath.Dir(manifests[0]))
+	case len(export.files) == 0:
+		return nil, fmt.Errorf("%s holds no .json.gz file: export the whole table, as DynamoDB JSON", dir)
+	case len(manifests) == 0:
+		return export, nil
+	}
+	export.Checked = true
+	return export, export.check(manifests[0])
+}
+
+func measure(path string) (file, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return file{}, err
+	}
+	defer f.Close()
+	sum := md5.New()
+	size, err := io.Copy(sum, f)
+	return file{path, size, base64.StdEncoding.EncodeToString(sum.Sum(nil))}, err
+}
+
+func (e *Export) check(manifest string) error {
+	unlisted := map[string]string{}
+	for _, f := range e.files {
+		unlisted[filepath.Base(f.path)] = f.md5
+	}
+	lines, err := os.Open(manifest)
+	if err != nil {
+		return err
+	}
+	defer lines.Close()
+	for decoder := json.NewDecoder(lines); ; {
+		var listed struct{ DataFileS3Key, MD5Checksum string }
+		if err := decoder.Decode(&listed); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return fmt.Errorf("%s: %w", manifest, err)
+		}
+		name := path.Base(listed.DataFileS3Key)
+		if sum, found := unlisted[name]; !found || sum != listed.MD5Checksum {
+			return fmt.Errorf("%s is missing, or doesn't match its checksum in %s: copy the export again", name, manifest)
+		}
+		delete(unlisted, name)
+	}
+	for name := range unlisted {
+		return fmt.Errorf("%s is not listed in %s, so it isn't part of this export", name, manifest)
+	}
+	return nil
+}

@@ -1,0 +1,207 @@
+// Package importer loads a DynamoDB export into a table. It is an ordinary client,
+// so it goes as fast as the table's write budget allows and crowds out nobody else.
+package importer
+
+import (
+	"bufio"
+	"cmp"
+	"compress/gzip"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"heatsink/internal/cli/client"
+	"heatsink/internal/sys/wait"
+)
+
+const (
+	// A window is the items between two checkpoints: what is held in memory, and written again after a crash.
+	windowItems, windowBytes = 5000, 16 << 20
+	// A batch is one BatchWriteItem.
+	batchItems, batchBytes = 25, 256 << 10
+	batchesAtOnce          = 16
+	// maxLine has room for an item of 400 KB, however much larger its JSON is.
+	maxLine = 16 << 20
+
+	firstPause, longestPause = 20 * time.Millisecond, time.Second
+)
+
+// A Caller makes calls as a client.Client does.
+type Caller interface {
+	Call(ctx context.Context, target string, in, out any) error
+}
+
+// An Import is one export on its way into one table.
+type Import struct {
+	Export     *Export
+	Client     Caller
+	Table      string
+	Checkpoint string // a file; an import that finds it there goes on from it
+
+	// These may be read while it runs.
+	Written, Skipped atomic.Int64 // items: by this run, and by earlier ones
+	Read             atomic.Int64 // of the export's bytes
+	Refusals         atomic.Int64 // batches that had to wait
+}
+
+type checkpoint struct {
+	TableID string           // a table that is made again has another, and is empty
+	Written map[string]int64 // by a file's checksum, how many of its first items are in the table
+}
+
+// Run returns nil once every item is in the table. It waits out refusals and outages.
+func (im *Import) Run(ctx context.Context) error {
+	done, err := im.resume(ctx)
+	if err != nil {
+		return err
+	}
+	for _, f := range im.Export.files {
+		if err := im.load(ctx, f, done); err != nil {
+			return fmt.Errorf("%s: %w", f.path, err)
+		}
+	}
+	return nil
+}
+
+func (im *Import) resume(ctx context.Context) (*checkpoint, error) {
+	var found struct{ Table struct{ TableId string } }
+	if err := im.Client.Call(ctx, client.Dynamo+"DescribeTable", map[string]string{"TableName": im.Table}, &found); err != nil {
+		return nil, err
+	}
+	var done checkpoint
+	data, err := os.ReadFile(im.Checkpoint)
+	if err == nil {
+		err = json.Unmarshal(data, &done)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s: %w; delete it to start again", im.Checkpoint, err)
+	}
+	if done.TableID != found.Table.TableId || done.Written == nil {
+		done = checkpoint{found.Table.TableId, map[string]int64{}}
+	}
+	return &done, nil
+}
+
+// save needs no sync: an older checkpoint only has some items written twice.
+func (im *Import) save(done *checkpoint) error {
+	data, _ := json.Marshal(done)
+	if err := os.WriteFile(im.Checkpoint+".new", data, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(im.Checkpoint+".new", im.Checkpoint)
+}
+
+type countingReader struct {
+	io.Reader
+	count *atomic.Int64
+}
+
+func (r countingReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	r.count.Add(int64(n))
+	return n, err
+}
+
+func (im *Import) load(ctx context.Context, f file, done *checkpoint) error {
+	stored, err := os.Open(f.path)
+	if err != nil {
+		return err
+	}
+	defer stored.Close()
+	text, err := gzip.NewReader(countingReader{stored, &im.Read})
+	if err != nil {
+		return err
+	}
+	lines := bufio.NewScanner(text)
+	lines.Buffer(nil, maxLine)
+	for range done.Written[f.md5] {
+		lines.Scan()
+	}
+	im.Skipped.Add(done.Written[f.md5])
+	for {
+		items, err := readWindow(lines)
+		first := done.Written[f.md5] + 1
+		if err != nil {
+			return fmt.Errorf("line %d: %w", first+int64(len(items)), err)
+		} else if len(items) == 0 {
+			return nil
+		}
+		if err := im.write(ctx, items, first); err != nil {
+			return err
+		}
+		done.Written[f.md5] += int64(len(items))
+		if err := im.save(done); err != nil {
+			return err
+		}
+	}
+}
+
+// A put is a line of an export, which is just what BatchWriteItem takes as a PutRequest.
+type put struct{ Item json.RawMessage }
+
+type writeRequest struct{ PutRequest put }
+
+func readWindow(lines *bufio.Scanner) (items []writeRequest, _ error) {
+	for size := 0; len(items) < windowItems && size < windowBytes && lines.Scan(); size += len(lines.Bytes()) {
+		var p put
+		if err := json.Unmarshal(lines.Bytes(), &p); err != nil {
+			return items, cmp.Or(lines.Err(), err) // a file that is cut short ends in half a line
+		} else if p.Item == nil {
+			return items, errors.New("it has no Item: only a full export can be imported, not an incremental one")
+		}
+		items = append(items, writeRequest{p})
+	}
+	return items, lines.Err()
+}
+
+func (im *Import) write(ctx context.Context, items []writeRequest, line int64) error {
+	batches, ctx := errgroup.WithContext(ctx)
+	batches.SetLimit(batchesAtOnce)
+	for len(items) > 0 {
+		n := 0
+		for size := 0; n < min(len(items), batchItems) && size < batchBytes; n++ {
+			size += len(items[n].PutRequest.Item)
+		}
+		batch, first := items[:n], line
+		batches.Go(func() error {
+			if err := im.writeBatch(ctx, batch); err != nil {
+				return fmt.Errorf("lines %d to %d: %w", first, first+int64(n)-1, err)
+			}
+			return nil
+		})
+		items, line = items[n:], line+int64(n)
+	}
+	return batches.Wait()
+}
+
+// writeBatch repeats whatever wasn't surely written. Putting an item twice is putting it once.
+func (im *Import) writeBatch(ctx context.Context, batch []writeRequest) error {
+	type byTable = map[string][]writeRequest
+	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		var out struct{ UnprocessedItems byTable }
+		err := im.Client.Call(ctx, client.Dynamo+"BatchWriteItem", struct{ RequestItems byTable }{byTable{im.Table: batch}}, &out)
+		if failure, ok := errors.AsType[*client.Error](err); err != nil && !(ok && failure.Outcome.Retryable()) {
+			return err
+		}
+		if err == nil {
+			left := out.UnprocessedItems[im.Table]
+			im.Written.Add(int64(len(batch) - len(left)))
+			if batch = left; len(batch) == 0 {
+				return nil
+			}
+		}
+		im.Refusals.Add(1)
+		if !wait.For(ctx, pause/2+rand.N(pause/2)) {
+			return ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,137 @@
+package importer
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"heatsink/internal/cli/client"
+)
+
+// writeExport lays out an export as DynamoDB does, with a file of each of these lengths.
+func writeExport(t *testing.T, lengths ...int) (dir string, paths []string) {
+	dir = t.TempDir()
+	data := filepath.Join(dir, "AWSDynamoDB", "01700000000000-0a1b2c3d", "data")
+	check(t, os.MkdirAll(data, 0o700))
+	var manifest bytes.Buffer
+	for i, n := range lengths {
+		var lines strings.Builder
+		for j := range n {
+			fmt.Fprintf(&lines, `{"Item":{"pk":{"S":"%d-%d"}}}`+"\n", i, j)
+		}
+		paths = append(paths, filepath.Join(data, fmt.Sprint(i, ".json.gz")))
+		writeGzip(t, paths[i], lines.String())
+		f, err := measure(paths[i])
+		check(t, err)
+		fmt.Fprintf(&manifest, `{"itemCount":%d,"md5Checksum":%q,"etag":"-","dataFileS3Key":"AWSDynamoDB/x/data/%d.json.gz"}`+"\n", n, f.md5, i)
+	}
+	check(t, os.WriteFile(filepath.Join(data, "..", manifestName), manifest.Bytes(), 0o600))
+	return dir, paths
+}
+
+func writeGzip(t *testing.T, path, text string) {
+	var stored bytes.Buffer
+	w := gzip.NewWriter(&stored)
+	w.Write([]byte(text))
+	check(t, errors.Join(w.Close(), os.WriteFile(path, stored.Bytes(), 0o600)))
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A flakyTable leaves some batches half done, loses some answers, and takes only so many items.
+type flakyTable struct {
+	mu          sync.Mutex
+	id          string
+	items       map[string]bool
+	calls, room int
+}
+
+func (f *flakyTable) Call(_ context.Context, target string, in, out any) error {
+	if strings.HasSuffix(target, "DescribeTable") {
+		return json.Unmarshal(fmt.Appendf(nil, `{"Table":{"TableId":%q}}`, f.id), out)
+	}
+	var request struct{ RequestItems map[string][]writeRequest }
+	body, _ := json.Marshal(in)
+	json.Unmarshal(body, &request)
+	batch, left := request.RequestItems["players"], []writeRequest(nil)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch f.calls++; {
+	case len(f.items) >= f.room:
+		return &client.Error{Outcome: client.Rejected}
+	case f.calls%11 == 0:
+		return &client.Error{Outcome: client.Unknown}
+	case f.calls%7 == 0:
+		batch, left = batch[:len(batch)/2], batch[len(batch)/2:]
+	}
+	for _, w := range batch {
+		f.items[string(w.PutRequest.Item)] = true
+	}
+	body, _ = json.Marshal(map[string]any{"UnprocessedItems": map[string]any{"players": left}})
+	return json.Unmarshal(body, out)
+}
+
+func TestAnImportGoesOnWhereItStopped(t *testing.T) {
+	const all = 100 + 2*windowItems + 3
+	dir, _ := writeExport(t, 100, 0, 2*windowItems+3)
+	export, err := Open(dir)
+	check(t, err)
+	checkpoint := filepath.Join(t.TempDir(), "checkpoint")
+	run := func(table *flakyTable) (*Import, error) {
+		im := &Import{Export: export, Client: table, Table: "players", Checkpoint: checkpoint}
+		return im, im.Run(t.Context())
+	}
+	table := &flakyTable{id: "a", items: map[string]bool{}, room: windowItems + 1000}
+	if _, err := run(table); err == nil {
+		t.Fatal("a rejected batch was passed over")
+	}
+	table.room = 2 * all
+	if im, err := run(table); err != nil || len(table.items) != all || im.Skipped.Load() != 100+windowItems || im.Written.Load() != windowItems+3 {
+		t.Fatalf("%d items, of which it skipped %d and wrote %d: %v", len(table.items), im.Skipped.Load(), im.Written.Load(), err)
+	}
+	remade := &flakyTable{id: "b", items: map[string]bool{}, room: 2 * all}
+	if _, err := run(remade); err != nil || len(remade.items) != all {
+		t.Errorf("a new table of the same name got %d items: %v", len(remade.items), err)
+	}
+}
+
+func TestWhatIsNotAWholeExportIsRefused(t *testing.T) {
+	withoutManifest := func(path string) error { return os.Remove(filepath.Join(path, "..", "..", manifestName)) }
+	for _, c := range []struct {
+		want  string
+		spoil func(path string) error
+	}{
+		{"is missing", os.Remove},
+		{"checksum", func(path string) error { return os.Truncate(path, 100) }},
+		{"not listed", func(path string) error { return os.Link(path, path+".json.gz") }},
+		{"unexpected EOF", func(path string) error { return errors.Join(withoutManifest(path), os.Truncate(path, 100)) }},
+		{"line 1: it has no Item", func(path string) error {
+			writeGzip(t, path, `{"Keys":{},"NewImage":{}}`)
+			return withoutManifest(path)
+		}},
+	} {
+		dir, paths := writeExport(t, 500, 500)
+		check(t, c.spoil(paths[0]))
+		export, err := Open(dir)
+		if err == nil {
+			table := &flakyTable{items: map[string]bool{}, room: 5000}
+			err = (&Import{Export: export, Client: table, Table: "players", Checkpoint: filepath.Join(dir, "checkpoint")}).Run(t.Context())
+		}
+		if !strings.Contains(fmt.Sprint(err), c.want) {
+			t.Errorf("got %v, want %q", err, c.want)
+		}
+	}
+}
