@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"heatsink/internal/cli/importer"
 	"heatsink/internal/sys/wait"
 )
@@ -55,7 +57,7 @@ func reportProgress(ctx context.Context, im *importer.Import) {
 		wasWritten, wasRefused := written, refusals
 		written, refusals = im.Written.Load(), im.Refusals.Load()
 		line := fmt.Sprintf("%d items, %.0f a second; %s of %s read", written+im.Skipped.Load(),
-			float64(written-wasWritten)/progressEvery.Seconds(), size(im.Read.Load()), size(im.Export.Bytes))
+			float64(written-wasWritten)/progressEvery.Seconds(), humanize.IBytes(uint64(im.Read.Load())), humanize.IBytes(uint64(im.Export.Bytes)))
 		if refusals > wasRefused {
 			line += "; some writes are being refused, and a larger write budget may help"
 		}

@@ -1,0 +1,101 @@
+package backups
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"heatsink/internal/backup/agent"
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/sys/wait"
+)
+
+// A restlessTable is cut up afresh, and given other leaders, every few seconds. Control hears of that late.
+type restlessTable struct {
+	mu           sync.Mutex
+	dice         *rand.Rand
+	truth, known *keyspace.Map[string]
+	paused       string
+	busy         map[string]int
+	busiest      int
+	done         []keyspace.Range
+}
+
+func (r *restlessTable) reshape() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	nodes := []string{"a", "b", "c", "d"}
+	r.known, r.truth, r.paused = cmp.Or(r.truth, new(keyspace.Map[string])), new(keyspace.Map[string]), nodes[r.dice.IntN(4)]
+	nodes[slices.Index(nodes, r.paused)] = ""
+	for _, span := range keyspace.All.Divide(1 + r.dice.IntN(40)) {
+		r.truth.Set(span, nodes[r.dice.IntN(4)])
+	}
+}
+
+func (r *restlessTable) leaders(context.Context) (*keyspace.Map[string], error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	known := r.known
+	r.known = r.truth
+	return known, nil
+}
+
+func (r *restlessTable) step(ctx context.Context, address string, hashes keyspace.Range) (uint64, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.busy[address]++
+	r.busiest = max(r.busiest, r.busy[address])
+	takes := time.Duration(r.dice.IntN(1000)) * time.Millisecond
+	if address == r.paused {
+		takes = 24 * time.Hour
+	}
+	r.mu.Unlock()
+	answered := wait.For(ctx, takes)
+	r.mu.Lock()
+	r.busy[address]--
+	for span, leader := range r.truth.Overlapping(keyspace.Range{First: hashes.First, Last: hashes.First}) {
+		if answered && leader == address {
+			hashes.Last = hashes.First + min(min(hashes.Last, span.Last)-hashes.First, 1<<58)
+			r.done = append(r.done, hashes)
+			return hashes.Last, nil
+		}
+	}
+	return 0, errors.New("it doesn't lead that partition")
+}
+
+func TestEveryHashIsDoneOnceThroughSplitsMergesAndFailovers(t *testing.T) {
+	for seed := range uint64(100) {
+		synctest.Test(t, func(t *testing.T) {
+			table := &restlessTable{dice: rand.New(rand.NewPCG(seed, 0)), busy: map[string]int{}}
+			table.reshape()
+			table.reshape()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+			defer cancel()
+			go func() {
+				for wait.For(ctx, 3*time.Second) {
+					table.reshape()
+				}
+			}()
+			if err := (&coverage{leaders: table.leaders, step: table.step, note: func(error) {}}).run(ctx); err != nil {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+			slices.SortFunc(table.done, func(a, b keyspace.Range) int { return cmp.Compare(a.First, b.First) })
+			next := uint64(0)
+			for _, hashes := range table.done {
+				if hashes.First != next {
+					t.Fatalf("seed %d: %v follows %x", seed, hashes, next-1)
+				}
+				next = hashes.Last + 1
+			}
+			if next != 0 || len(table.done) == 0 || table.busiest > agent.CallsAtOnce {
+				t.Fatalf("seed %d: done below %x, with up to %d calls on a node", seed, next, table.busiest)
+			}
+		})
+	}
+}

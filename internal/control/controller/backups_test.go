@@ -1,0 +1,64 @@
+package controller
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"heatsink/internal/rpc/wire"
+)
+
+func TestARestoredTableOpensOnlyOnceNoPartitionTakesLoads(t *testing.T) {
+	w := newWorld(t, 3)
+	backup := &wire.Backup{Id: "b", Table: spec("players", 1)}
+	backup.Table.Seed, backup.Table.Bytes = []byte("the original's"), 1<<30
+	w.must(w.RestoreTable(w.clock, w.call(), 0, &wire.RestoreRequest{Table: "copy"}, backup))
+	shut := func() {
+		t.Helper()
+		w.run(5 * time.Second)
+		w.failOver()
+		w.run(5 * time.Second)
+		if w.wantStatus("copy", wire.Table_CREATING); w.Routes("copy").Table != nil {
+			t.Fatal("routers can find the table")
+		}
+	}
+	if shut(); len(w.groups) != 3 || !w.groups[0].settings.Restoring {
+		t.Fatalf("%d partitions for 1 GiB, with %v", len(w.groups), w.groups[0].settings)
+	}
+	wantCode(t, "deleting its backup", w.Backups.Delete(w.call(), backup), codes.FailedPrecondition)
+
+	created := w.groups[2].created
+	w.groups[2].created = nil // it has no leader
+	w.Backups.Finish(w.Backups.Jobs()[0])
+	shut()
+
+	w.groups[2].created = created
+	w.run(2 * time.Second)
+	if w.wantStatus("copy", wire.Table_ACTIVE); w.groups[2].settings.Restoring || !bytes.Equal(w.Routes("copy").Table.GetSeed(), backup.Table.Seed) {
+		t.Errorf("it opened as %v, with %v", w.Routes("copy").Table, w.groups[2].settings)
+	}
+}
+
+func TestABackupThatIsGivenUpIsNeverPublished(t *testing.T) {
+	w := newWorld(t, 3)
+	w.activeTable("players", 1)
+	call := w.call()
+	for _, id := range []string{"first try", "second try"} {
+		if backup, err := w.Backups.Create(call, "players", &wire.Backup{Id: id}); backup.GetId() != "first try" {
+			t.Fatal(backup, err)
+		}
+	}
+	w.commit()
+	w.failOver()
+	writing := w.Backups.Jobs()[0]
+	wantCode(t, "giving it up", w.Backups.Delete(w.call(), writing.Backup), codes.OK)
+	w.Backups.Seal(call, writing.Backup)
+	w.Backups.Finish(writing)
+	if jobs := w.Backups.Jobs(); len(jobs) != 1 || jobs[0].Stage != wire.BackupJob_DELETING {
+		t.Errorf("the jobs are %v", jobs)
+	}
+	_, err := w.RestoreTable(w.clock, w.call(), 0, &wire.RestoreRequest{Table: "copy"}, writing.Backup)
+	wantCode(t, "restoring it", err, codes.NotFound)
+}
