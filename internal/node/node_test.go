@@ -76,7 +76,7 @@ func newTrio(t *testing.T) *trio {
 }
 
 func (c *trio) start(i int, address, dir string) {
-	n := must(open(Config{Listen: address, Dir: dir, Cache: 16, SnapshotRate: 32, Shards: 2, Mark: mark.Config{MarkDir: c.marks}}, c.keys))
+	n := must(open(Config{Listen: address, Dir: dir, Cache: 16, SnapshotRate: 32, BackupRate: 32, Shards: 2, Mark: mark.Config{MarkDir: c.marks}}, c.keys))
 	ctx, cancel := context.WithCancel(context.Background())
 	ended, obs := make(chan error), must(observe.Start(observe.Config{}))
 	go func() { ended <- errors.Join(n.serve(ctx, noControl{}, obs), n.close()) }()
@@ -255,7 +255,7 @@ func TestABusyShardCausesNoElection(t *testing.T) {
 
 func TestAnAddressThatNobodyCanReachIsRefused(t *testing.T) {
 	for address, ok := range map[string]bool{"10.0.0.1:7000": true, "node-1:7000": true, ":7000": false, "0.0.0.0:7000": false, "node-1": false, "node-1:0": false} {
-		if err := (Config{Listen: address, Cache: 1, SnapshotRate: 1}).validate(); (err == nil) != ok {
+		if err := (Config{Listen: address, Cache: 1, SnapshotRate: 1, BackupRate: 1}).validate(); (err == nil) != ok {
 			t.Errorf("--listen %s: %v", address, err)
 		}
 	}

@@ -79,6 +79,7 @@ func TestRights(t *testing.T) {
 		"ruler":    d.as(&wire.AccessKey{Tables: []string{"*"}, Admin: true}),
 		"stranger": d.as(&wire.AccessKey{Tables: []string{"bags", "play"}, Read: true, Write: true, Admin: true}),
 	}
+	const backup = `'BackupArn':'arn:aws:dynamodb:local:0:table/players/backup/1'`
 	tested := map[*route]bool{}
 	for _, c := range []struct{ calls, body, allowed string }{
 		{"GetItem", getAnn, "reader"},
@@ -93,7 +94,12 @@ func TestRights(t *testing.T) {
 		{"GetItem", `{'TableName':'void','Key':{}}`, ""}, // nor may anyone learn that it doesn't exist
 		{"DescribeTable DescribeTimeToLive DescribeContinuousBackups", players, "reader writer admin ruler"},
 		{"ListTagsOfResource", arn, "reader writer admin ruler"},
-		{"ListTables", `{}`, "reader writer admin ruler stranger"},
+		{"DescribeBackup", `{` + backup + `}`, "reader writer admin ruler"},
+		{"CreateBackup", players, "admin ruler"},
+		{"DeleteBackup", `{` + backup + `}`, "admin ruler"},
+		{"RestoreTableFromBackup", `{` + backup + `,'TargetTableName':'players2'}`, "admin ruler"},
+		{"RestoreTableFromBackup", `{` + backup + `,'TargetTableName':'bags'}`, "ruler"},
+		{"ListTables ListBackups", `{}`, "reader writer admin ruler stranger"},
 		{"CreateTable UpdateTable DeleteTable UpdateTimeToLive", players, "admin ruler"},
 		{"TagResource UntagResource", arn, "admin ruler"},
 		{"Heatsink.DescribePartitions Heatsink.LocateKeys Heatsink.SplitPartition Heatsink.MergePartitions", players, "admin ruler"},
