@@ -123,6 +123,7 @@ func TestABackupOutlivesFaultsAndItsCluster(t *testing.T) {
 	paused.Pause() // for good
 	check(t, old.operator.Split(old.ctx, "players", 1<<62))
 	check(t, old.operator.Split(old.ctx, "players", 3<<62))
+	check(t, old.operator.Merge(old.ctx, "players", 1<<63))
 	old.await("the backup is available", func() bool { return old.available(arn) })
 	for i := range counters {
 		most[i] = counters[i].sent.Load()
