@@ -79,7 +79,9 @@ func TestTheFiveCalls(t *testing.T) {
 	s.fails("TableNotFoundException")(s.db.CreateBackup(s.ctx, &dynamodb.CreateBackupInput{TableName: new("absent"), BackupName: new("nightly")}))
 	s.fails("ValidationException")(s.db.DescribeBackup(s.ctx, &dynamodb.DescribeBackupInput{BackupArn: new(strings.Replace(*full, "scores", "../..", 1))}))
 
-	var tenant struct{ AccessKey struct{ AccessKeyId, SecretAccessKey string } }
+	var tenant struct {
+		AccessKey struct{ AccessKeyId, SecretAccessKey string }
+	}
 	check(t, s.operator.Call(s.ctx, client.Operator+"CreateAccessKey", map[string]any{"Tables": []string{"other*"}, "Rights": []string{"read", "admin"}}, &tenant))
 	limited := s.as(tenant.AccessKey.AccessKeyId, tenant.AccessKey.SecretAccessKey)
 	s.await("the router knows the key", func() bool { _, err := limited.db.ListTables(s.ctx, nil); return err == nil })

@@ -39,13 +39,13 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 // A site is a cluster and its clients.
 type site struct {
 	*cluster.Cluster
-	t        *testing.T
+	t        testing.TB
 	ctx      context.Context
 	db       *dynamodb.Client
 	operator *client.Client
 }
 
-func start(t *testing.T, cfg cluster.Config) site {
+func start(t testing.TB, cfg cluster.Config) site {
 	cfg.Ceiling = ceiling
 	cfg.Customize = func(m *cluster.Member) error {
 		for name, value := range buckettest.Credentials {
@@ -72,14 +72,14 @@ func (s site) as(id, secret string) site {
 	return s
 }
 
-func inFolder(t *testing.T) (dir string, _ cluster.Config) {
+func inFolder(t testing.TB) (dir string, _ cluster.Config) {
 	dir = t.TempDir()
 	url, err := bucket.FolderURL(dir)
 	check(t, err)
 	return dir, cluster.Config{Backups: url}
 }
 
-func check(t *testing.T, err error) {
+func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
