@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/fairness/queue"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -12,10 +13,8 @@ const (
 	// that writes to the same keys find room, and stays under the demand at which it would be split.
 	// A range of one key can't be split, and has no neighbours to save up for.
 	fullShare, fullShareAlone = 0.85, 0.95
-	// An item's reads are never slowed to under leastShare of the ceiling, nor spaced by more than longestGap.
-	// If that much doesn't fit, they are hot requests like any other, and some are refused.
-	leastShare = 0.1
-	longestGap = 100 * time.Millisecond
+	// Readers wait no longer than any hot request may. If even that many reads don't fit, admission refuses some.
+	longestGap = queue.HotPatience
 
 	pacePeriod = 100 * time.Millisecond
 )
@@ -44,7 +43,8 @@ func (p *Pace) Count(now time.Duration, req *wire.Request, units uint32, r keysp
 		if r.First == r.Last {
 			full = fullShareAlone
 		}
-		p.share = min(max(p.itemShare()*full/used, leastShare), full)
+		least := 1 / (longestGap.Seconds() * float64(ceiling)) // any less would change no gap, and take longer to recover from
+		p.share = min(max(p.itemShare()*full/used, least), full)
 		p.units, p.since = 0, now
 	}
 	p.units += float64(units)

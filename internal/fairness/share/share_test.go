@@ -141,7 +141,7 @@ func TestSharedReadsTakeWhatOthersLeave(t *testing.T) {
 	const ceiling = 500
 	for _, c := range []struct{ items, units, others, want float64 }{
 		{1, 1, 0, 425}, {1, 1, 200, 225}, {4, 1, 100, 325}, {1, 8, 100, 325},
-		{1, 1, 500, 50}, {40, 1, 0, 2000}, // what doesn't fit is left to admission
+		{1, 1, 500, 33}, {40, 1, 0, 1333}, // what doesn't fit is left to admission
 	} {
 		var p Pace
 		var others, taken float64
