@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -55,8 +56,11 @@ func (l *line[T]) run(failed func(error)) {
 // connect sends what is queued, until the connection fails.
 func (l *line[T]) connect() error {
 	ctx, hangUp := context.WithCancelCause(l.ctx)
+	var sendingLarge sync.WaitGroup
+	defer sendingLarge.Wait() // the next connection will have its own
 	defer hangUp(nil)
-	batch := wire.PeerBatch{Sender: l.node.self, Dialled: int64(l.node.now())}
+	dialled := int64(l.node.now())
+	batch := wire.PeerBatch{Sender: l.node.self, Dialled: dialled}
 	stream, err := link.Peer.Open(ctx, l.address, l.node.tls)
 	if err != nil {
 		l.outbox.Wake()
@@ -68,6 +72,13 @@ func (l *line[T]) connect() error {
 		hangUp(errors.Join(errors.New("the stream ended"), err))
 		l.outbox.Wake()
 	}()
+	sendingLarge.Go(func() {
+		hangUp(l.outbox.SendLarge(ctx, func(large []T) error {
+			batch := wire.PeerBatch{Sender: l.node.self, Dialled: dialled} // it may be the first to arrive
+			l.fill(&batch, large)
+			return stream.Send(&batch)
+		}))
+	})
 	for queued := []T(nil); ctx.Err() == nil; clear(queued) {
 		if queued, _ = l.outbox.Take(queued[:0]); len(queued) == 0 {
 			continue

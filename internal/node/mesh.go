@@ -20,7 +20,7 @@ import (
 var (
 	// Raft bounds what each group has in flight, but not the sum. Past these limits messages are
 	// dropped and the groups repair themselves.
-	messageLimits = link.Limits{Count: 1 << 16, Bytes: 64 * mib, BatchBytes: 256 << 10}
+	messageLimits = link.Limits{Count: 1 << 16, Bytes: 64 * mib, BatchBytes: 256 << 10, Ordered: true}
 	// Only the newest ping is ever sent.
 	pingLimits = link.Limits{Count: 16, Bytes: 16, BatchBytes: 16}
 )

@@ -44,12 +44,17 @@ func (r *routerStream) fail(err error) {
 type requestStream = link.Stream[wire.ReplyBatch, wire.RequestBatch]
 
 // serveRouter serves one router until its stream breaks.
-func (n *node) serveRouter(_ context.Context, stream requestStream) error {
+func (n *node) serveRouter(ctx context.Context, stream requestStream) error {
 	r := &routerStream{replies: link.NewOutbox[*wire.Reply](replyLimits), broken: make(chan error, 1)}
 	defer r.replies.Close()
-	// Both run apart from the handler, since only its return can unblock them.
+	// These run apart from the handler, since only its return can unblock them.
 	go func() { r.fail(n.readRequests(stream, r)) }()
 	go func() { r.fail(n.writeReplies(stream, r)) }()
+	go func() {
+		r.fail(r.replies.SendLarge(ctx, func(large []*wire.Reply) error {
+			return stream.Send(&wire.ReplyBatch{Replies: large, GapNs: int64(n.gap())})
+		}))
+	}()
 	return <-r.broken
 }
 

@@ -124,6 +124,7 @@ func (n *node) serve(ctx context.Context, s *conn) error {
 	s.open = true
 	n.mu.Unlock()
 	go n.send(s, stream)
+	go n.sendLarge(ctx, s, stream)
 	for {
 		batch, err := stream.Recv()
 		if err != nil {
@@ -146,6 +147,12 @@ func (n *node) send(s *conn, stream Stream) {
 			return
 		}
 		s.outbox.Linger(time.Duration(s.gap.Load()))
+	}
+}
+
+func (n *node) sendLarge(ctx context.Context, s *conn, stream Stream) {
+	if err := s.outbox.SendLarge(ctx, func(ids []uint64) error { return stream.Send(n.pack(s, ids)) }); err != nil {
+		n.hangUp(s, err)
 	}
 }
 

@@ -27,7 +27,7 @@ type Handler struct {
 // stream and ctx end when serve returns or the server stops. An error is passed to the other end.
 func (p Protocol[Up, Down]) Handle(serve func(ctx context.Context, stream Stream[Down, Up]) error) Handler {
 	return Handler{p.name, func(ctx context.Context, conn net.Conn) error {
-		return serve(ctx, &frames[Down, Up]{conn: conn})
+		return serve(ctx, newFrames[Down, Up](conn))
 	}}
 }
 
@@ -83,6 +83,11 @@ func (s sorter) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo
 	}
 	if err := socket.SetDeadline(time.Time{}); err != nil { // the handshake's
 		return nil, nil, err
+	}
+	if tcp, ok := socket.(*net.TCPConn); ok {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			_ = raw.Control(limitUnsent)
+		}
 	}
 	s.server.serving.Go(func() { s.server.serve(h, socket, conn) })
 	return nil, nil, credentials.ErrConnDispatched

@@ -4,5 +4,7 @@ package link
 
 import "syscall"
 
-// limitRetransmission leaves other systems to their own limits.
-func limitRetransmission(string, string, syscall.RawConn) error { return nil }
+// tune leaves other systems to their own limits.
+func tune(string, string, syscall.RawConn) error { return nil }
+
+func limitUnsent(uintptr) {}

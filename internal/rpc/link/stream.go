@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"heatsink/internal/rpc/wire"
@@ -30,7 +31,8 @@ var (
 // sees a stream break opens another at once, to learn which it was.
 var ErrRefused error = syscall.ECONNREFUSED
 
-// A Stream carries batches both ways, in order. One goroutine may send while another receives.
+// A Stream carries batches both ways, in order. Two goroutines may send while
+// a third receives. Their batches go out in pieces, by turns, so neither waits long for the other.
 type Stream[Out, In any] interface {
 	// Send blocks while the other end is far behind. The batch may be reused once it returns.
 	Send(*Out) error
@@ -44,7 +46,7 @@ type Stream[Out, In any] interface {
 // If Open succeeds, the caller must therefore cancel ctx in the end.
 func (p Protocol[Up, Down]) Open(ctx context.Context, address string, config *tls.Config) (Stream[Up, Down], error) {
 	name := versioned(p.name, Version)
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: connectTimeout, Control: limitRetransmission}, Config: offering(config, name)}
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: connectTimeout, Control: tune}, Config: offering(config, name)}
 	opened, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("%s to %s: %w", name, address, err)
@@ -56,7 +58,7 @@ func (p Protocol[Up, Down]) Open(ctx context.Context, address string, config *tl
 		return nil, fmt.Errorf("%s doesn't speak %s", address, name)
 	}
 	context.AfterFunc(ctx, func() { socket.Close() })
-	return &frames[Up, Down]{conn: conn}, nil
+	return newFrames[Up, Down](conn), nil
 }
 
 func offering(config *tls.Config, protocols ...string) *tls.Config {
@@ -66,17 +68,32 @@ func offering(config *tls.Config, protocols ...string) *tls.Config {
 	return config
 }
 
-// A frame is its length, in four bytes, and then a protobuf message. If the length
-// has lastWords set, it is instead the text of the error that ended the stream.
+// A frame is a header of four bytes and then a piece of a protobuf message. The header is the piece's length, and these flags.
 const (
 	headerBytes = 4
-	lastWords   = 1 << 31
+
+	lastWords = 1 << 31 // it is instead the text of the error that ended the stream
+	continued = 1 << 30 // more of the message follows
+	second    = 1 << 29 // it is the second sender's
+	flags     = lastWords | continued | second
+
+	// pieceBytes is the most that one sender waits behind the other: two records of TLS, or a quarter of a millisecond at 1 Gbit/s.
+	pieceBytes = 32<<10 - headerBytes
 )
 
 // frames is a Stream. It has no goroutine, and no flow control but TCP's.
 type frames[Out, In any] struct {
-	conn   net.Conn
-	header [headerBytes]byte // being received
+	conn net.Conn
+
+	taken   atomic.Bool   // the first sender's place
+	writing chan struct{} // a lock that, unlike a mutex, is handed to whoever waits
+
+	header  [headerBytes]byte // being received
+	partial [2]*[]byte        // what has come of each sender's message
+}
+
+func newFrames[Out, In any](conn net.Conn) *frames[Out, In] {
+	return &frames[Out, In]{conn: conn, writing: make(chan struct{}, 1)}
 }
 
 // buffers are shared, since most of a large cluster's streams are idle at any moment.
@@ -96,31 +113,70 @@ func (f *frames[Out, In]) Send(batch *Out) error {
 	}
 	buf := borrow(headerBytes + size)
 	defer buffers.Put(buf)
-	binary.BigEndian.PutUint32(*buf, uint32(size))
 	if _, err := m.MarshalToSizedBufferVT((*buf)[headerBytes:]); err != nil {
 		return err
 	}
-	_, err := f.conn.Write(*buf)
+	sender := uint32(second)
+	if f.taken.CompareAndSwap(false, true) {
+		defer f.taken.Store(false)
+		sender = 0
+	}
+	rest := *buf // each header overwrites the end of the piece before
+	for ; len(rest) > headerBytes+pieceBytes; rest = rest[pieceBytes:] {
+		if err := f.write(rest[:headerBytes+pieceBytes], sender|continued); err != nil {
+			return err
+		}
+	}
+	return f.write(rest, sender)
+}
+
+func (f *frames[Out, In]) write(frame []byte, flags uint32) error {
+	binary.BigEndian.PutUint32(frame, flags|uint32(len(frame)-headerBytes))
+	f.writing <- struct{}{}
+	defer func() { <-f.writing }()
+	_, err := f.conn.Write(frame)
 	return err
 }
 
 func (f *frames[Out, In]) Recv() (*In, error) {
+	for {
+		message, err := f.readFrame()
+		if err != nil {
+			return nil, err
+		}
+		if message != nil {
+			defer buffers.Put(message)
+			batch := new(In)
+			return batch, any(batch).(generated).UnmarshalVT(*message) // copies what it keeps
+		}
+	}
+}
+
+// readFrame returns the message that the frame completes, if any.
+func (f *frames[Out, In]) readFrame() (message *[]byte, err error) {
 	if _, err := io.ReadFull(f.conn, f.header[:]); err != nil {
 		return nil, err
 	}
 	header := binary.BigEndian.Uint32(f.header[:])
-	size := int(header &^ lastWords)
+	partial := &f.partial[header&second/second]
+	if *partial == nil {
+		*partial = borrow(0)
+	}
+	message = *partial
+	had := len(*message)
+	size := had + int(header&^flags)
 	if size > MaxMessageBytes {
 		return nil, fmt.Errorf("a message of %d bytes is too large to receive", size)
 	}
-	buf := borrow(size)
-	defer buffers.Put(buf)
-	if _, err := io.ReadFull(f.conn, *buf); err != nil {
+	*message = slices.Grow(*message, size-had)[:size]
+	switch _, err := io.ReadFull(f.conn, (*message)[had:]); {
+	case err != nil:
 		return nil, err
+	case header&lastWords != 0:
+		return nil, fmt.Errorf("the other end gave up: %s", (*message)[had:])
+	case header&continued != 0:
+		return nil, nil
 	}
-	if header&lastWords != 0 {
-		return nil, fmt.Errorf("the other end gave up: %s", *buf)
-	}
-	batch := new(In)
-	return batch, any(batch).(generated).UnmarshalVT(*buf) // copies what it keeps
+	*partial = nil
+	return message, nil
 }
