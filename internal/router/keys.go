@@ -49,6 +49,9 @@ func (k *keys) ready() error {
 	return nil
 }
 
+// KnownKey implements dynamo.Backend.
+func (k *keys) KnownKey(id []byte) *wire.AccessKey { return k.current.Load().byID[string(id)] }
+
 // AccessKey implements dynamo.Backend.
 func (k *keys) AccessKey(id string) (*wire.AccessKey, error) {
 	ring := k.current.Load()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,11 +73,19 @@ func newTables(ctx context.Context, control wire.ControlClient, dispatcher *disp
 // Table implements dynamo.Backend. That a table doesn't exist is never remembered,
 // so one is found the moment it has been made.
 func (ts *tables) Table(name string, deadline time.Time) (dynamo.Table, error) {
+	if t := ts.KnownTable([]byte(name)); t != nil {
+		return t, nil
+	}
+	return ts.await(name, deadline)
+}
+
+// KnownTable implements dynamo.Backend.
+func (ts *tables) KnownTable(name []byte) dynamo.Table {
 	ts.mu.RLock()
-	t := ts.known[name]
+	t := ts.known[string(name)]
 	ts.mu.RUnlock()
 	if t == nil || t.Dropped() {
-		return ts.await(strings.Clone(name), deadline)
+		return nil
 	}
 	if t.doubted.Load() && t.doubted.Swap(false) {
 		select {
@@ -87,7 +94,7 @@ func (ts *tables) Table(name string, deadline time.Time) (dynamo.Table, error) {
 			t.doubted.Store(true)
 		}
 	}
-	return t, nil
+	return t
 }
 
 func (ts *tables) await(name string, deadline time.Time) (dynamo.Table, error) {

@@ -14,20 +14,26 @@ import (
 // but not what only a stored item must obey: see Validate.
 // Its errors, like those of the other parsers, are Invalid or Malformed.
 func ParseItem(text []byte) (Item, error) {
-	out, _, err := translate(text, func(t *translator) { t.attributes(1) })
+	out, _, err := translate(nil, text, func(t *translator) { t.attributes(1) })
 	return out, err
 }
 
 // ParseValue translates one attribute value, such as {"N": "7"}.
 func ParseValue(text []byte) (Value, error) {
-	out, _, err := translate(text, func(t *translator) { t.value(1) })
+	out, _, err := translate(nil, text, func(t *translator) { t.value(1) })
 	v, _ := CutValue(out)
 	return v, err
 }
 
+// AppendPartitionKey appends the Key of one attribute value, or returns nil if it isn't one.
+func AppendPartitionKey(dst, text []byte) Key {
+	out, _, _ := translate(dst, text, func(t *translator) { t.value(1) })
+	return out
+}
+
 // ParseExpressionValues is ParseItem for ExpressionAttributeValues, whose errors name the value at fault.
 func ParseExpressionValues(text []byte) (Item, error) {
-	out, culprit, err := translate(text, func(t *translator) { t.attributes(1) })
+	out, culprit, err := translate(nil, text, func(t *translator) { t.attributes(1) })
 	if _, invalid := errors.AsType[Invalid](err); invalid {
 		err = Invalidf("ExpressionAttributeValues contains invalid value: %v for key %s", err, culprit)
 	}
@@ -37,6 +43,9 @@ func ParseExpressionValues(text []byte) (Item, error) {
 // maxTranslated is more than the binary form of any item, and than DynamoDB allows for
 // expression values. Stopping there saves sorting millions of members only to reject them.
 const maxTranslated = 2 << 20
+
+// maxMembers is more than the sets and maps of an item can have, and stops tiny ones sooner.
+const maxMembers = MaxSize / 2
 
 // A translator turns JSON into the binary form in one pass.
 type translator struct {
@@ -52,13 +61,16 @@ type entry struct{ start, end int }
 
 var translators = sync.Pool{New: func() any { return new(translator) }}
 
-func translate(text []byte, read func(*translator)) (out, culprit []byte, err error) {
+func translate(dst, text []byte, read func(*translator)) (out, culprit []byte, err error) {
 	t := translators.Get().(*translator)
 	t.scanner, t.out = scanner{in: text}, t.out[:0]
 	read(t)
 	t.end()
 	if culprit, err = t.current, t.err; err == nil {
-		out = append(make([]byte, 0, len(t.out)), t.out...)
+		if dst == nil {
+			dst = make([]byte, 0, len(t.out)) // an empty item is not an absent one
+		}
+		out = append(dst, t.out...)
 	}
 	t.scanner, t.current = scanner{}, nil
 	translators.Put(t)
@@ -111,7 +123,7 @@ func (t *translator) value(depth int) {
 
 // payload appends a value's contents as a chunk.
 func (t *translator) payload(kind Type, depth int) {
-	if len(t.out) > maxTranslated {
+	if len(t.out) > maxTranslated || len(t.entries) > maxMembers {
 		t.fail(ErrTooLarge)
 	}
 	if kind == S {

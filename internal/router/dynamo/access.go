@@ -1,52 +1,57 @@
 package dynamo
 
 import (
-	"bufio"
+	"cmp"
 	"errors"
-	"fmt"
 	"net/http"
-	"strings"
 	"time"
 
+	"heatsink/internal/router/httpd"
 	"heatsink/internal/rpc/sigv4"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/clock"
 )
 
-// authenticate reads the body and checks the signature over it. Nothing is kept
-// of a request that doesn't even name a valid key.
-func (c *call) authenticate() error {
-	header := &c.http.Request.Header
-	auth, err := sigv4.Parse(header.Peek("Authorization"))
-	if err != nil {
-		return c.discardBody(signatureFailure(err))
+// authenticate checks the request's signature, once.
+func (c *call) authenticate() (err error) {
+	if c.caller != nil {
+		return nil
 	}
-	c.auth = auth
-	key, err := c.server.backend.AccessKey(string(auth.KeyID))
-	if err != nil {
-		return c.discardBody(err)
+	if c.caller, err = c.findSigner(); err == nil {
+		c.http.Trust()
+	} else if err != errMustWait {
+		c.tellDate()
 	}
-	if key == nil {
-		return c.discardBody(errNoSuchKey)
-	}
-	if err := c.readBody(maxBody); err != nil {
-		return c.discardBody(err)
-	}
-	if err := c.enterLane(); err != nil {
-		return err
-	}
-	signedAt, err := c.server.verifier.Verify(&auth, key.Secret, header, c.body)
-	if err != nil {
-		return signatureFailure(err)
-	}
-	if err := c.checkDate(signedAt); err != nil {
-		return err
-	}
-	c.caller = key
-	return nil
+	return err
 }
 
-var errDateUnknown = refusal{
+func (c *call) findSigner() (key *wire.AccessKey, err error) {
+	header := &c.http.Header
+	if c.auth, err = sigv4.Parse(header.Get("authorization")); err != nil {
+		return nil, signatureFailure(err)
+	}
+	if key = c.server.backend.KnownKey(c.auth.KeyID); key == nil {
+		if !c.mayWait {
+			return nil, errMustWait
+		}
+		if key, err = c.server.backend.AccessKey(string(c.auth.KeyID)); key == nil {
+			return nil, cmp.Or(err, error(errNoSuchKey))
+		}
+	}
+	if err := c.enterLane(bySize(len(c.body)), len(c.body)); err != nil {
+		return nil, err
+	}
+	signedAt, err := c.server.verifier.Verify(&c.auth, key.Secret, header, c.body)
+	if err != nil {
+		return nil, signatureFailure(err)
+	}
+	if err := c.checkDate(signedAt); err != nil {
+		return nil, err
+	}
+	return key, nil
+}
+
+var errDateUnknown = &refusal{
 	reason: wire.Refusal_UNREACHABLE,
 	detail: "The request is dated more than 15 minutes from this router's clock, and the router has yet to hear the cluster's time",
 }
@@ -64,15 +69,11 @@ func (c *call) checkDate(signedAt time.Time) error {
 	return signatureFailure(err)
 }
 
-// tellDate lets an SDK that failed to authenticate set its clock and try again. No other response
-// has a date. The library drops any Date that it is given to set, but keeps one that it has parsed.
+// tellDate lets an SDK that failed to authenticate set its clock and try again. No other response has a date.
 func (c *call) tellDate() {
-	now := c.server.backend.Clock().Read(clock.Now())
-	if !now.Checked {
-		return
+	if now := c.server.backend.Clock().Read(clock.Now()); now.Checked {
+		httpd.AddField(c.http, "Date", now.Best.UTC().Format(http.TimeFormat))
 	}
-	head := "HTTP/1.1 400 Bad Request\r\nContent-Length: 0\r\nDate: " + now.Best.UTC().Format(http.TimeFormat) + "\r\n\r\n"
-	_ = c.http.Response.Header.Read(bufio.NewReaderSize(strings.NewReader(head), len(head))) // it is well formed
 }
 
 var errNoSuchKey = rejection(kindUnrecognizedClient, "The security token included in the request is invalid: there is no such access key, or it was revoked")
@@ -100,29 +101,43 @@ const (
 	Anyone                // any valid key
 )
 
+// mayEver comes before a body is decoded. It fails if the key has the right on no table at all.
+func mayEver(key *wire.AccessKey, right Right) error {
+	switch has, verb := holds(key, right); {
+	case has:
+		return nil
+	case right == Cluster:
+		return denial(key, `manage the cluster: that takes admin rights on "*"`)
+	default:
+		return denial(key, verb+" any table")
+	}
+}
+
 // authorize comes before a table is looked up, so that a key can't learn which others exist.
 func authorize(key *wire.AccessKey, right Right, table string) error {
-	var has bool
-	var verb string
+	if err := mayEver(key, right); err != nil || right == Anyone || right == Cluster || key.Covers(table) {
+		return err
+	}
+	_, verb := holds(key, right)
+	return denial(key, verb+" the table "+table)
+}
+
+func holds(key *wire.AccessKey, right Right) (has bool, verb string) {
 	switch right {
-	case Anyone:
-		return nil
 	case Cluster:
-		if key.RulesCluster() {
-			return nil
-		}
-		return rejection(kindAccessDenied, fmt.Sprintf(`Access key %s is not authorized to manage the cluster: that takes admin rights on "*"`, key.Id))
+		return key.RulesCluster(), ""
 	case Admin:
-		has, verb = key.Admin, "administer"
+		return key.Admin, "administer"
 	case Write:
-		has, verb = key.Write, "write"
+		return key.Write, "write"
 	case Read:
-		has, verb = key.Read, "read"
+		return key.Read, "read"
 	case Describe:
-		has, verb = key.Read || key.Write || key.Admin, "describe"
+		return key.Read || key.Write || key.Admin, "describe"
 	}
-	if has && key.Covers(table) {
-		return nil
-	}
-	return rejection(kindAccessDenied, fmt.Sprintf("Access key %s is not authorized to %s the table %s", key.Id, verb, table))
+	return right == Anyone, ""
+}
+
+func denial(key *wire.AccessKey, deed string) error {
+	return rejection(kindAccessDenied, "Access key "+key.Id+" is not authorized to "+deed)
 }

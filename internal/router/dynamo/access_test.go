@@ -124,6 +124,16 @@ func TestRights(t *testing.T) {
 	}
 }
 
+func TestAKeyWithoutTheRightGetsNothingDecoded(t *testing.T) {
+	d := openDoor(t).as(&wire.AccessKey{Tables: []string{"players"}, Read: true})
+	for _, call := range []string{"CreateTable", "PutItem", "BatchWriteItem", "Heatsink.DrainNode"} {
+		d.call(call, `not JSON`).fails(400, "AccessDeniedException", "")
+	}
+	for _, call := range []string{"GetItem", "Query", "Scan"} {
+		d.call(call, `{'TableName':'bags','ProjectionExpression':'!'}`).fails(400, "AccessDeniedException", "bags")
+	}
+}
+
 func TestACallThatNamesNoTableIsForRulersOnly(t *testing.T) {
 	d := openDoorWith(t, Config{}, func(s *Server) {
 		Handle(s, Operation{Target: "Heatsink.Echo", Needs: Read}, func(_ context.Context, _ Scope, in *struct{ Word string }) (any, error) {

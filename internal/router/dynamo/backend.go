@@ -20,6 +20,10 @@ type Backend interface {
 	// One that doesn't exist, or is being deleted, is NOT_FOUND.
 	Table(name string, deadline time.Time) (Table, error)
 
+	// KnownKey and KnownTable never wait or allocate. They return nil if it takes AccessKey or Table to tell.
+	KnownKey(id []byte) *wire.AccessKey
+	KnownTable(name []byte) Table
+
 	// Forget drops what is known of a table, because it has been deleted.
 	Forget(name string)
 
@@ -37,13 +41,13 @@ type Table interface {
 	Meta() *wire.Table
 
 	// Shed returns a refusal if this request for the hash should go no further, and
-	// otherwise nil. It is asked once before each Do but a Scan's, before the request is decoded.
+	// otherwise nil. It is asked once before each Send but a Scan's, before the request is decoded.
 	Shed(hash uint64, write bool) *wire.Reply
 
-	// Do takes over a request that has its hash, kind, key, body, request ID, strong
-	// and units, and returns by the deadline, having retried as needed. The reply is
-	// never MISADDRESSED, and is UNKNOWN only for a write.
-	Do(request *wire.Request, deadline time.Time) *wire.Reply
+	// Send takes over a request that has its hash, kind, key, body, request ID, strong and units. It doesn't
+	// wait, and calls answer once, by the deadline, having retried as needed. That mustn't wait either.
+	// The reply is never MISADDRESSED, and is UNKNOWN only for a write.
+	Send(request *wire.Request, deadline time.Time, answer func(*wire.Reply))
 
 	// Partitions describes the table's partitions as freshly as it can: in hash
 	// order, without gaps or overlaps.

@@ -16,6 +16,8 @@ const (
 	maxBatchBytes = 16 << 20
 	// So does what follows this much JSON, which can be 45 times the size that DynamoDB counts.
 	maxBatchJSON = 2 * maxBatchBytes
+	// entryBytes is the JSON that takes as long as sending an entry, or as hearing its reply.
+	entryBytes = 512
 	// A repeated BatchWriteItem sends a refused item this many times more, this far apart: see batchWrite.
 	insistence, insistencePause = 10, 100 * time.Millisecond
 )
@@ -55,28 +57,45 @@ func (c *call) prepare(batch request.Batch, right Right, id []byte) ([]*part, er
 		}
 		parts = append(parts, p)
 	}
-	return parts, nil
+	return parts, c.enterLane(parts[0].table.flow(), work(parts, func(e *entry) int { return len(e.text) }))
 }
 
 // sendAll sends the entries side by side, so that none waits for another. Those
 // that are refused are sent again, at most this many times.
-func sendAll(parts []*part, retries int, deadline time.Time) {
+func (c *call) sendAll(parts []*part, retries int) {
 	var sending sync.WaitGroup
 	for _, p := range parts {
 		for _, e := range p.entries {
-			sending.Go(func() {
-				for left := retries; left > 0; left-- {
-					e.reply = p.table.send(e.compiled.CloneVT(), deadline) // Do keeps what it is given
-					if e.reply.Status != wire.Reply_REFUSED || time.Until(deadline) < 2*insistencePause {
-						return
-					}
-					time.Sleep(insistencePause)
-				}
-				e.reply = p.table.send(e.compiled, deadline)
-			})
+			sending.Add(1)
+			e.send(&p.table, retries, c.deadline(), sending.Done)
 		}
 	}
+	c.leaveLane()
 	sending.Wait()
+}
+
+func (e *entry) send(t *table, retries int, deadline time.Time, done func()) {
+	compiled := e.compiled
+	if retries > 0 {
+		compiled = compiled.CloneVT() // Send keeps what it is given
+	}
+	t.send(compiled, deadline, func(reply *wire.Reply) {
+		if e.reply = reply; retries > 0 && reply.Status == wire.Reply_REFUSED && time.Until(deadline) >= 2*insistencePause {
+			time.AfterFunc(insistencePause, func() { e.send(t, retries-1, deadline, done) })
+		} else {
+			done()
+		}
+	})
+}
+
+// work adds up a measure of the entries, and what it takes to handle one at all.
+func work(parts []*part, bytes func(*entry) int) (total int) {
+	for _, p := range parts {
+		for _, e := range p.entries {
+			total += entryBytes + bytes(e)
+		}
+	}
+	return total
 }
 
 func (c *call) batchGet() error {
@@ -88,7 +107,8 @@ func (c *call) batchGet() error {
 	if err != nil {
 		return err
 	}
-	sendAll(parts, 0, c.deadline())
+	c.sendAll(parts, 0)
+	c.prepareResponse(&parts[0].table, work(parts, func(e *entry) int { return len(e.reply.Body) }))
 
 	var returned uint32
 	c.put(`{"Responses":{`)
@@ -141,7 +161,7 @@ func (c *call) batchWrite() error {
 	if repeated {
 		retries = insistence
 	}
-	sendAll(parts, retries, c.deadline())
+	c.sendAll(parts, retries)
 
 	var rejected error
 	unsure := false
@@ -177,7 +197,7 @@ func (c *call) batchWrite() error {
 
 // isRetry reads a header such as "amz-sdk-request: attempt=2; max=3".
 func (c *call) isRetry() bool {
-	for field := range bytes.SplitSeq(c.http.Request.Header.Peek("Amz-Sdk-Request"), []byte(";")) {
+	for field := range bytes.SplitSeq(c.http.Header.Get("amz-sdk-request"), []byte(";")) {
 		if number, ok := bytes.CutPrefix(bytes.TrimSpace(field), []byte("attempt=")); ok {
 			return string(number) != "1"
 		}

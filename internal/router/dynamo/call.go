@@ -2,126 +2,162 @@ package dynamo
 
 import (
 	"errors"
-	"io"
-	"net/http"
-	"slices"
+	"log/slog"
+	"runtime/debug"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/valyala/fasthttp"
+	"github.com/go-faster/jx"
 
+	"heatsink/internal/data/expr"
 	"heatsink/internal/router/dynamo/request"
+	"heatsink/internal/router/httpd"
 	"heatsink/internal/rpc/sigv4"
 	"heatsink/internal/rpc/wire"
 )
 
-const (
-	// maxBody is DynamoDB's limit on a request.
-	maxBody = 16 << 20
-	// smallBody is as much as a connection may hold of its own. Buffers up to this size are reused.
-	smallBody = 32 << 10
-	// largeBodyBudget bounds all larger bodies together. When it runs out they are
-	// refused, and small ones, which are nearly all, go on as before.
-	largeBodyBudget = 512 << 20
-)
-
 // A call is one request and its response. Calls are reused, so nothing that is
 // given to the Backend may point into one.
+//
+// It goes in steps, each of which returns the call's error, or nil once it has written
+// the response to out, or one of the three errors below.
 type call struct {
 	server *Server
-	http   *fasthttp.RequestCtx
+	http   *httpd.Exchange
+	route  *route // nil for a page
 	start  time.Time
-	auth   sigv4.Authorization
-	caller *wire.AccessKey // once the signature has been checked
+	body   []byte
+	out    []byte // the response's body
 
-	body    []byte
-	charged int64  // to the budget for large bodies
-	lanes   []lane // that it holds
-	params  request.Params
-	out     []byte // the response's body
+	mayWait bool    // it has a goroutine to itself
+	lanes   []*lane // that it holds
+
+	// What a call that begins again needn't repeat, or mustn't.
+	auth      sigv4.Authorization
+	caller    *wire.AccessKey // once the signature has been checked
+	screened  bool
+	tableGone bool
+
+	// A call for one item keeps these for its second step.
+	table      table
+	capacity   request.Capacity
+	projection expr.Projection
+	reply      *wire.Reply
+	conclude   func(*call) error
+
+	scratch
 }
 
-var calls = sync.Pool{New: func() any { return new(call) }}
+// scratch is what a call keeps from one use to the next, so that a refusal allocates nothing.
+type scratch struct {
+	params  request.Params
+	shed    refusal
+	quoter  jx.Writer
+	onReply func(*wire.Reply) // its own replied
+}
 
-func (s *Server) newCall(http *fasthttp.RequestCtx) *call {
-	c := calls.Get().(*call)
-	c.server, c.http, c.start = s, http, http.Time()
+var (
+	// errMustWait ends a step that has had no effect, and can't go on without waiting or working for long.
+	errMustWait = errors.New("the call needs a goroutine")
+	// errSent ends a step that has given the call away. It may have been finished and reused already.
+	errSent = errors.New("the call awaits its reply")
+	// errTableGone means that the table was deleted, and that the call had no effect.
+	// The name may already belong to another, so the call is made once more.
+	errTableGone = errors.New("the table was deleted")
+)
+
+var calls sync.Pool
+
+func (s *Server) newCall(x *httpd.Exchange) *call {
+	c, reused := calls.Get().(*call)
+	if !reused {
+		c = new(call)
+		c.onReply = c.replied
+	}
+	c.server, c.http, c.start, c.body, c.out = s, x, x.Arrived, x.Body, x.Out
 	return c
 }
 
-func (c *call) release() {
+// run takes a step, and reports whether that made the response.
+func (c *call) run(step func(*call) error) (answered bool) {
+	err := c.guarded(step)
+	switch err {
+	case errSent:
+		return false
+	case errMustWait:
+		c.runAside((*call).begin)
+		return false
+	case errTableGone:
+		if err = errNoTable; !c.tableGone {
+			c.tableGone, c.screened, c.out = true, false, c.out[:0]
+			c.runAside((*call).begin)
+			return false
+		}
+	}
 	c.leaveLane()
-	if c.charged > 0 {
-		c.server.bodies.used.Add(-c.charged)
+	if c.route != nil {
+		c.route.meter.record(c.respond(err), c.start)
+	} else if err != nil {
+		c.respond(err)
 	}
 	c.params.Reset()
-	c.server, c.http, c.caller, c.charged = nil, nil, nil, 0
-	c.body, c.out = reusable(c.body), reusable(c.out)
+	*c = call{scratch: c.scratch}
 	calls.Put(c)
-}
-
-func reusable(buffer []byte) []byte {
-	if cap(buffer) > smallBody {
-		return nil
-	}
-	return buffer[:0]
-}
-
-func (c *call) deadline() time.Time { return c.start.Add(itemTimeout) }
-
-// A bodyBudget counts the bytes held for large bodies.
-type bodyBudget struct{ used atomic.Int64 }
-
-func (b *bodyBudget) take(bytes int64) bool {
-	if b.used.Add(bytes) > largeBodyBudget {
-		b.used.Add(-bytes)
-		return false
-	}
 	return true
 }
 
-var errTooLarge = &failure{status: http.StatusRequestEntityTooLarge, kind: kindTooLarge, message: "The request's body is too large: the limit is 16 MiB"}
-
-// readBody lets its buffer grow only as bytes arrive, so that a client must send
-// memory to use it, and can't reserve it with a header.
-func (c *call) readBody(limit int) error {
-	const firstBuffer = 2 << 10
-	if c.http.Request.Header.ContentLength() > limit {
-		return errTooLarge
+// resume takes a step after the first, for which httpd isn't waiting.
+func (c *call) resume(step func(*call) error) {
+	if x := c.http; c.run(step) {
+		x.Finish()
 	}
-	stream, began := c.http.RequestBodyStream(), time.Now()
-	for stream != nil {
-		if len(c.body) == cap(c.body) {
-			more := min(max(len(c.body), firstBuffer), limit+1-len(c.body))
-			if len(c.body) >= smallBody {
-				if !c.server.bodies.take(int64(more)) {
-					return refusal{reason: wire.Refusal_BUSY}
-				}
-				c.charged += int64(more)
-			}
-			c.body = slices.Grow(c.body, more)
-		}
-		n, err := stream.Read(c.body[len(c.body):cap(c.body)])
-		if c.body = c.body[:len(c.body)+n]; len(c.body) > limit {
-			return errTooLarge
-		}
-		if errors.Is(err, io.EOF) {
-			break
-		}
-		if err != nil {
-			return errUnreadable(err)
-		}
-	}
-	c.start = c.start.Add(time.Since(began)) // the time that a client takes to send is its own
-	return nil
 }
 
-// discardBody reads what is left of a request that has failed. Clients send the whole
-// body before they read, and would see a reset connection in place of the reason.
-func (c *call) discardBody(reason error) error {
-	if stream := c.http.RequestBodyStream(); stream != nil {
-		_, _ = io.CopyN(io.Discard, stream, 4*maxBody) // if this fails, the library closes the connection
-	}
-	return reason
+func (c *call) runAside(step func(*call) error) {
+	c.mayWait = true
+	go c.resume(step)
 }
+
+// guarded turns a panic into one failed request. It may have come after a write was sent.
+func (c *call) guarded(step func(*call) error) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			slog.Error("a request caused a panic", "cause", cause, "stack", string(debug.Stack()))
+			err = errUnknown("The router failed while handling the request")
+		}
+	}()
+	return step(c)
+}
+
+// send ends the first step of a call for one item. The second is taken when there is a reply.
+func (c *call) send(compiled *wire.Request, conclude func(*call) error) error {
+	c.leaveLane()
+	c.mayWait, c.conclude = false, conclude
+	compiled.Hash, compiled.Timed = c.table.hash(compiled.Key), c.wantsTiming()
+	c.table.Send(compiled, c.deadline(), c.onReply)
+	return errSent
+}
+
+// replied may be holding up the replies to other calls.
+func (c *call) replied(reply *wire.Reply) {
+	c.reply = reply
+	c.tellTiming(reply.Timing)
+	if len(reply.Body) <= quickBytes {
+		c.resume(c.conclude)
+		return
+	}
+	c.runAside(func(c *call) error {
+		c.prepareResponse(&c.table, len(reply.Body))
+		return c.conclude(c)
+	})
+}
+
+// prepareResponse waits for a turn to write so many bytes of items as JSON. They have
+// been paid for, and may be all that tells of a write, so it goes ahead even if it gets none.
+func (c *call) prepareResponse(t *table, bytes int) {
+	_ = c.enterLane(t.flow(), bytes)
+	c.http.Reserve(bytes + bytes/4)
+	c.out = c.http.Out
+}
+
+func (c *call) deadline() time.Time { return c.start.Add(itemTimeout) }

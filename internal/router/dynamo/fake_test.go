@@ -98,6 +98,20 @@ func (f *fakeCluster) AccessKey(id string) (key *wire.AccessKey, _ error) {
 	return key, nil
 }
 
+func (f *fakeCluster) KnownKey(id []byte) *wire.AccessKey {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.keys[string(id)]
+}
+
+// KnownTable knows only "players", so that both ways to a table are taken.
+func (f *fakeCluster) KnownTable(name []byte) (t Table) {
+	if string(name) == "players" {
+		t, _ = f.Table("players", time.Time{})
+	}
+	return t
+}
+
 func (f *fakeCluster) Table(name string, _ time.Time) (Table, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -130,7 +144,15 @@ func (t *fakeTable) Shed(hash uint64, _ bool) (reply *wire.Reply) {
 	return reply
 }
 
-func (t *fakeTable) Do(r *wire.Request, deadline time.Time) *wire.Reply {
+func (t *fakeTable) Send(r *wire.Request, deadline time.Time, answer func(*wire.Reply)) {
+	if reply := t.do(r, deadline); r.Kind == wire.Request_WRITE {
+		go answer(reply)
+	} else {
+		answer(reply) // before Send has returned, as it may be
+	}
+}
+
+func (t *fakeTable) do(r *wire.Request, deadline time.Time) *wire.Reply {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.deadline = deadline
@@ -177,7 +199,7 @@ func (t *fakeTable) Heat(context.Context, *wire.HeatQuestion) ([]*wire.HeatRepor
 // A door is a Server on a socket, and a client of it.
 type door struct {
 	*fakeCluster
-	t       *testing.T
+	t       testing.TB
 	server  *Server
 	address string
 	scheme  string
@@ -191,6 +213,10 @@ func openDoor(t *testing.T) *door { return openDoorWith(t, Config{}, func(*Serve
 
 func openDoorWith(t *testing.T, config Config, prepare func(*Server)) *door {
 	t.Parallel()
+	return startDoor(t, config, prepare)
+}
+
+func startDoor(t testing.TB, config Config, prepare func(*Server)) *door {
 	d := &door{fakeCluster: newFakeCluster(), t: t, scheme: "http", signer: sigv4.NewSigner("root", "root-secret")}
 	var err error
 	if d.server, err = NewServer(config, d.fakeCluster, prometheus.NewRegistry()); err != nil {
@@ -203,7 +229,8 @@ func openDoorWith(t *testing.T, config Config, prepare func(*Server)) *door {
 	}
 	d.address, d.client = listener.Addr().String(), &http.Client{Transport: &http.Transport{}}
 	stopped := make(chan error)
-	go func() { stopped <- d.server.Serve(t.Context(), listener) }()
+	ctx := t.Context()
+	go func() { stopped <- d.server.Serve(ctx, listener) }()
 	t.Cleanup(func() {
 		d.client.CloseIdleConnections()
 		if err := <-stopped; err != nil {
@@ -222,7 +249,7 @@ func (d door) as(key *wire.AccessKey) *door {
 }
 
 type answer struct {
-	t      *testing.T
+	t      testing.TB
 	status int
 	header http.Header
 	body   string

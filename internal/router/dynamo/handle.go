@@ -5,9 +5,8 @@ import (
 	"encoding/json"
 	"time"
 
-	"github.com/valyala/fasthttp"
-
 	"heatsink/internal/router/dynamo/request"
+	"heatsink/internal/router/httpd"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -57,7 +56,7 @@ func Handle[In any](s *Server, op Operation, answer func(context.Context, Scope,
 		ctx, cancel := context.WithTimeout(context.Background(), controlTimeout)
 		defer cancel()
 		out, err := answer(ctx, scope, in)
-		if unanswered, ok := explain(err).(refusal); ok && op.Changes {
+		if unanswered, ok := explain(err).(*refusal); ok && op.Changes {
 			return errUnknown(unanswered.Error() + ". The change may or may not have been made")
 		}
 		if err == nil {
@@ -65,7 +64,7 @@ func Handle[In any](s *Server, op Operation, answer func(context.Context, Scope,
 		}
 		return err
 	}
-	s.route(op.Target, run)
+	s.route(op.Target, route{answer: run, needs: op.Needs})
 	if !op.Changes {
 		s.views[op.Target] = run
 	}
@@ -74,11 +73,11 @@ func Handle[In any](s *Server, op Operation, answer func(context.Context, Scope,
 // View makes a call that changes nothing, for a caller who was authenticated in some other
 // way than by a signature. Rights are checked, and the answer is, as for a signed call.
 func (s *Server) View(caller *wire.AccessKey, target string, body []byte) (status int, answer []byte) {
-	c := &call{server: s, http: new(fasthttp.RequestCtx), caller: caller, body: body}
+	c := &call{server: s, http: new(httpd.Exchange), caller: caller, body: body, mayWait: true}
 	if view := s.views[target]; view != nil {
 		c.respond(c.guarded(view))
 	} else {
 		c.respond(unknownCall(c))
 	}
-	return c.http.Response.StatusCode(), c.http.Response.Body()
+	return c.http.Status, c.http.Out
 }

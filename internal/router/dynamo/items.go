@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/hex"
-	"errors"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -14,37 +13,29 @@ import (
 	"heatsink/internal/data/item"
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/router/dynamo/request"
+	"heatsink/internal/router/httpd"
 	"heatsink/internal/rpc/wire"
 )
 
 // maxRequestID bounds an ID, which is stored with the write. A UUID takes 36 bytes.
 const maxRequestID = 128
 
-// errTableGone means that the table was deleted, and that the call had no effect.
-var errTableGone = errors.New("the table was deleted")
-
-// forItems runs a call for items. If its table turns out to be deleted, the name
-// may already belong to another, so the call is made once more.
+// forItems runs a call for items.
 func (c *call) forItems(answer func(*call) error) error {
-	for range 2 {
-		if err := c.params.Read(c.body); err != nil {
-			return err
-		}
-		err := answer(c)
-		if _, invalid := err.(item.Invalid); invalid {
-			return cmp.Or(request.CheckShapes(c.body), err)
-		}
-		if err != errTableGone {
-			return err
-		}
-		c.out = c.out[:0]
+	if err := c.params.Read(c.body); err != nil {
+		return err
 	}
-	return errNoTable
+	err := answer(c)
+	if _, invalid := err.(item.Invalid); invalid {
+		return cmp.Or(request.CheckShapes(c.body), err)
+	}
+	return err
 }
 
 // A table is one that a call may use.
 type table struct {
 	Table
+	id     uint64
 	name   string
 	schema item.Schema
 	seed   keyspace.Seed
@@ -54,6 +45,13 @@ func (c *call) open(name string, right Right) (table, error) {
 	if err := authorize(c.caller, right, name); err != nil {
 		return table{}, err
 	}
+	found := c.server.backend.KnownTable([]byte(name))
+	if found != nil {
+		return tableOf(found), nil
+	}
+	if !c.mayWait {
+		return table{}, errMustWait
+	}
 	c.leaveLane()
 	found, err := c.server.backend.Table(name, c.deadline())
 	if status.Code(err) == codes.NotFound {
@@ -62,33 +60,57 @@ func (c *call) open(name string, right Right) (table, error) {
 	if err != nil {
 		return table{}, err
 	}
+	return tableOf(found), nil
+}
+
+func tableOf(found Table) table {
 	meta := found.Meta()
-	return table{found, name, request.Schema(meta), keyspace.Seed(meta.Seed)}, nil
+	return table{found, meta.Id, meta.Name, request.Schema(meta), keyspace.Seed(meta.Seed)}
 }
 
 func (t *table) hash(key item.Key) uint64 { return t.seed.Hash(key.Partition()) }
 
-// screen decides whether a request for one item is worth decoding. It refuses one for a
-// hot key, having decoded only the key. The table is zero if it couldn't be opened.
-func (c *call) screen(t *table, keyParam string, write bool) error {
-	if err := c.enterLane(); err != nil || t.Table == nil {
+// screen opens the table of a call for one item, and returns once the rest is worth decoding, and may be.
+// It refuses a call for a hot key, having decoded only the key.
+func (c *call) screen(right Right, keyParam string) error {
+	if err := c.openNamed(right); err != nil {
 		return err
 	}
-	if key := c.params.PartitionKey(keyParam, t.schema.Partition.Name); key != nil {
-		if reply := t.Shed(t.hash(key), write); reply != nil {
-			return c.undone(t, reply, write)
+	if t, write := &c.table, right == Write; t.Table != nil && !c.screened {
+		c.screened = true
+		if key := c.params.PartitionKey(keyParam, t.schema.Partition.Name); key != nil {
+			if reply := t.Shed(t.hash(key), write); reply != nil {
+				c.shed = t.refusal(reply, write)
+				return &c.shed
+			}
 		}
 	}
-	return nil
+	return c.enterLane(c.table.flow(), c.params.Work())
 }
 
-func (c *call) do(t *table, compiled *wire.Request) *wire.Reply {
-	c.leaveLane()
-	compiled.Hash = t.hash(compiled.Key)
-	compiled.Timed = c.wantsTiming()
-	reply := t.Do(compiled, c.deadline())
-	c.tellTiming(reply.Timing)
-	return reply
+// openNamed opens the table in TableName. As a rule that is its plain name, and takes no allocation.
+// If there is no such table it leaves c.table empty, because DynamoDB says so only of a valid request.
+func (c *call) openNamed(right Right) error {
+	if found := c.server.backend.KnownTable(c.params.PlainTableName()); found != nil {
+		c.table = tableOf(found)
+		return authorize(c.caller, right, c.table.name)
+	}
+	name, err := c.params.TableName()
+	if err != nil {
+		return err
+	}
+	if c.table, err = c.open(name, right); err == error(errNoTable) {
+		return nil
+	}
+	return err
+}
+
+// opened returns what is wrong with a call that has been opened and decoded.
+func (c *call) opened(invalid error) error {
+	if invalid == nil && c.table.Table == nil {
+		return errNoTable
+	}
+	return invalid
 }
 
 // undone returns the error for a reply that isn't DONE, and otherwise nil.
@@ -102,6 +124,10 @@ func (c *call) undone(t *table, reply *wire.Reply, write bool) error {
 	case reply.Status != wire.Reply_REFUSED && write:
 		return errWriteUnknown
 	}
+	return new(t.refusal(reply, write))
+}
+
+func (t *table) refusal(reply *wire.Reply, write bool) refusal {
 	r := refusal{reason: cmp.Or(reply.Refusal, wire.Refusal_UNREACHABLE), retryAfterMs: reply.RetryAfterMs, table: t.name, write: write}
 	if reply.DiskFull {
 		r.detail = "The disks that hold this key's partition are full"
@@ -143,69 +169,65 @@ func (c *call) written(t *table, reply *wire.Reply, result *wire.WriteResult) er
 }
 
 func (c *call) getItem() error {
-	name, err := c.params.TableName()
-	if err != nil {
-		return err
-	}
-	t, unopened := c.open(name, Read)
-	if err := c.screen(&t, "Key", false); err != nil {
+	if err := c.screen(Read, "Key"); err != nil {
 		return err
 	}
 	get, err := c.params.Get()
-	if err := cmp.Or(err, unopened); err != nil { // in DynamoDB's order
+	if err := c.opened(err); err != nil {
 		return err
 	}
-	compiled, err := get.Compile(t.schema, get.Key)
+	compiled, err := get.Compile(c.table.schema, get.Key)
 	if err != nil {
 		return err
 	}
+	c.capacity, c.projection = get.Capacity, get.Projection
+	return c.send(compiled, (*call).gotItem)
+}
 
-	reply := c.do(&t, compiled)
+func (c *call) gotItem() error {
 	var result wire.ReadResult
-	if err := c.read(&t, reply, &result); err != nil {
+	if err := c.read(&c.table, c.reply, &result); err != nil {
 		return err
 	}
-	c.namePartition(reply.Partition)
+	c.namePartition(c.reply.Partition)
 	c.put("{")
 	if len(result.Items) > 0 {
-		c.putItem(`"Item":`, get.Projection.Apply(result.Items[0]))
+		c.putItem(`"Item":`, c.projection.Apply(result.Items[0]))
 	}
-	c.finish(get.Capacity, name, reply.Units)
+	c.finish(c.capacity, c.table.name, c.reply.Units)
 	return nil
 }
 
 func (c *call) writeItem(kind wire.Write_Kind) error {
-	name, err := c.params.TableName()
-	if err != nil {
-		return err
-	}
-	t, unopened := c.open(name, Write)
-	if err := c.screen(&t, request.KeyParam(kind), true); err != nil {
+	if err := c.screen(Write, request.KeyParam(kind)); err != nil {
 		return err
 	}
 	write, err := c.params.Write(kind)
-	if err := cmp.Or(err, unopened); err != nil {
+	if err := c.opened(err); err != nil {
 		return err
 	}
 	if write.Reveals() {
-		if err := authorize(c.caller, Read, name); err != nil {
+		if err := authorize(c.caller, Read, c.table.name); err != nil {
 			return err
 		}
 	}
-	compiled, err := write.Compile(t.schema)
+	compiled, err := write.Compile(c.table.schema)
 	if err != nil {
 		return err
 	}
 	if compiled.RequestId, err = c.requestID(); err != nil {
 		return err
 	}
+	c.capacity = write.Capacity
+	return c.send(compiled, (*call).wroteItem)
+}
 
-	reply := c.do(&t, compiled)
+func (c *call) wroteItem() error {
 	var result wire.WriteResult
-	if err := c.written(&t, reply, &result); err != nil {
+	if err := c.written(&c.table, c.reply, &result); err != nil {
 		return err
 	}
-	c.namePartition(reply.Partition)
+	c.namePartition(c.reply.Partition)
 	if result.Status == wire.WriteResult_CONDITION_FAILED {
 		failed := rejection(kindConditionFailed, "The conditional request failed")
 		failed.item = result.Item
@@ -215,7 +237,7 @@ func (c *call) writeItem(kind wire.Write_Kind) error {
 	if len(result.Item) > 0 {
 		c.putItem(`"Attributes":`, result.Item)
 	}
-	c.finish(write.Capacity, name, reply.Units)
+	c.finish(c.capacity, c.table.name, c.reply.Units)
 	return nil
 }
 
@@ -224,8 +246,8 @@ func (c *call) writeItem(kind wire.Write_Kind) error {
 // An unsigned header never overrides a signed one, or whoever saw a request could apply it again under a new ID.
 func (c *call) requestID() ([]byte, error) {
 	const own, sdks = "x-heatsink-request-id", "amz-sdk-invocation-id"
-	id := c.http.Request.Header.Peek(own)
-	if other := c.http.Request.Header.Peek(sdks); len(id) == 0 || len(other) > 0 && c.auth.Covers(sdks) && !c.auth.Covers(own) {
+	id := c.http.Header.Get(own)
+	if other := c.http.Header.Get(sdks); len(id) == 0 || len(other) > 0 && c.auth.Covers(sdks) && !c.auth.Covers(own) {
 		id = other
 	}
 	switch {
@@ -243,5 +265,5 @@ func (c *call) namePartition(id uint64) {
 	var digits [16]byte
 	binary.BigEndian.PutUint64(raw[:], id)
 	hex.Encode(digits[:], raw[:])
-	c.http.Response.Header.AddBytesV("X-Heatsink-Partition", digits[:])
+	httpd.AddField(c.http, "X-Heatsink-Partition", digits[:])
 }

@@ -14,6 +14,7 @@ import (
 
 	"heatsink/internal/data/item"
 	"heatsink/internal/router/dynamo/request"
+	"heatsink/internal/router/httpd"
 	"heatsink/internal/rpc/sigv4"
 	"heatsink/internal/rpc/wire"
 )
@@ -56,6 +57,7 @@ const (
 	kindSerialization       = ofService + "SerializationException"
 	kindUnknownOperation    = ofService + "UnknownOperationException"
 	kindTooLarge            = ofService + "RequestEntityTooLargeException"
+	kindTimeout             = ofService + "RequestTimeoutException"
 	kindAccessDenied        = ofService + "AccessDeniedException"
 	kindMissingToken        = ofService + "MissingAuthenticationTokenException"
 	kindIncompleteSignature = ofService + "IncompleteSignatureException"
@@ -80,11 +82,23 @@ func errUnknown(why string) *failure {
 	return &failure{status: http.StatusInternalServerError, kind: kindInternal, message: why}
 }
 
-func errUnreadable(err error) *failure {
+// errUnreadable is for a request that httpd gave up on. Unless the request was at fault, it may be sent again.
+func errUnreadable(err error) error {
+	switch err {
+	case httpd.ErrTooLarge:
+		return errTooLarge
+	case httpd.ErrTooSlow:
+		return &failure{status: http.StatusRequestTimeout, kind: kindTimeout, message: sentence(err.Error())}
+	case httpd.ErrGreedyClient:
+		return &failure{status: http.StatusTooManyRequests, kind: kindLimitExceeded, message: sentence(err.Error())}
+	case httpd.ErrNoMemory, httpd.ErrCrowded, httpd.ErrStopping:
+		return &refusal{reason: wire.Refusal_BUSY, detail: sentence(err.Error())}
+	}
 	return rejection(kindSerialization, "The HTTP request could not be read: "+err.Error())
 }
 
 var (
+	errTooLarge     = &failure{status: http.StatusRequestEntityTooLarge, kind: kindTooLarge, message: "The request's body is too large: the limit is 16 MiB"}
 	errNoTable      = rejection(kindNotFound, "Requested resource not found")
 	errWriteUnknown = errUnknown("The write may or may not have taken effect. Send it again with the same request ID to learn which")
 )
@@ -98,7 +112,7 @@ type refusal struct {
 	detail       string
 }
 
-func (r refusal) Error() string { return cmp.Or(r.detail, refusalMessages[r.reason]) }
+func (r *refusal) Error() string { return cmp.Or(r.detail, refusalMessages[r.reason]) }
 
 var refusalMessages = [...]string{
 	wire.Refusal_HOT_KEY:           "This key is getting more requests than it can be served. Other keys are not affected",
@@ -115,28 +129,25 @@ const defaultRetryAfterMs = 250
 // maxMessage cuts short the messages that quote the request.
 const maxMessage = 4 << 10
 
-// respond sends what the call has written to out, or else the error.
+// respond fills in the response with what the call has written to out, or else the error.
 func (c *call) respond(err error) outcome {
 	result := done
+	c.http.Status = http.StatusOK
 	switch e := explain(err).(type) {
-	case refusal:
+	case *refusal:
 		result = c.refuse(e)
 	case *failure:
 		result = c.fail(e)
 	}
-	c.http.Response.Header.SetContentType(sigv4.ContentType)
-	if cap(c.out) > smallBody {
-		c.http.Response.SetBodyRaw(c.out) // a copy would stay with the connection for good
-	} else {
-		c.http.Response.SetBody(c.out)
-	}
+	httpd.AddField(c.http, "Content-Type", sigv4.ContentType)
+	c.http.Out = c.out
 	return result
 }
 
-// explain returns nil, a refusal or a *failure.
+// explain returns nil, a *refusal or a *failure.
 func explain(err error) error {
 	switch err.(type) {
-	case nil, refusal, *failure:
+	case nil, *refusal, *failure:
 		return err
 	}
 	if invalid, ok := errors.AsType[item.Invalid](err); ok {
@@ -149,7 +160,7 @@ func explain(err error) error {
 	if kind, ok := statusKinds[s.Code()]; ok {
 		return rejection(kind, sentence(s.Message()))
 	}
-	return refusal{reason: wire.Refusal_UNREACHABLE, detail: sentence(s.Message())}
+	return &refusal{reason: wire.Refusal_UNREACHABLE, detail: sentence(s.Message())}
 }
 
 var statusKinds = map[codes.Code]string{
@@ -168,17 +179,16 @@ func sentence(message string) string {
 	return string(unicode.ToUpper(first)) + message[size:]
 }
 
-func (c *call) refuse(r refusal) outcome {
-	header := &c.http.Response.Header
-	header.Add("X-Heatsink-Refusal", outcomeNames[r.reason])
+func (c *call) refuse(r *refusal) outcome {
+	httpd.AddField(c.http, "X-Heatsink-Refusal", outcomeNames[r.reason])
 	if r.reason == wire.Refusal_UNREACHABLE || r.reason == wire.Refusal_BUSY {
-		header.SetStatusCode(http.StatusServiceUnavailable)
+		c.http.Status = http.StatusServiceUnavailable
 		c.retryAfter(cmp.Or(r.retryAfterMs, defaultRetryAfterMs))
 		c.beginError(kindUnavailable, r.Error())
 		c.put("}")
 		return outcome(r.reason)
 	}
-	header.SetStatusCode(http.StatusBadRequest)
+	c.http.Status = http.StatusBadRequest
 	c.retryAfter(r.retryAfterMs)
 	operation, limit := "TableRead", "KeyRangeThroughputExceeded"
 	if r.write {
@@ -193,7 +203,7 @@ func (c *call) refuse(r refusal) outcome {
 }
 
 func (c *call) fail(f *failure) outcome {
-	c.http.SetStatusCode(f.status)
+	c.http.Status = f.status
 	c.beginError(f.kind, strings.ToValidUTF8(f.message[:min(len(f.message), maxMessage)], "?"))
 	if len(f.item) > 0 {
 		c.out = f.item.AppendJSON(append(c.out, `,"Item":`...))
@@ -203,7 +213,7 @@ func (c *call) fail(f *failure) outcome {
 	case kindConditionFailed:
 		return done
 	case kindInternal:
-		c.http.Response.Header.Add("X-Heatsink-Outcome", outcomeNames[unknown])
+		httpd.AddField(c.http, "X-Heatsink-Outcome", outcomeNames[unknown])
 		c.retryAfter(defaultRetryAfterMs)
 		return unknown
 	}
@@ -219,5 +229,5 @@ func (c *call) beginError(kind, message string) {
 
 func (c *call) retryAfter(ms uint32) {
 	var digits [10]byte
-	c.http.Response.Header.AddBytesV("X-Amz-Retry-After", strconv.AppendUint(digits[:0], uint64(ms), 10))
+	httpd.AddField(c.http, "X-Amz-Retry-After", strconv.AppendUint(digits[:0], uint64(ms), 10))
 }

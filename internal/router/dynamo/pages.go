@@ -22,7 +22,6 @@ const (
 // its own, is kept small by its leader, and stays within one partition.
 type pager struct {
 	*call
-	table  table
 	page   request.Page
 	cursor request.Cursor
 
@@ -34,15 +33,16 @@ type pager struct {
 }
 
 func (c *call) readPage(kind wire.Request_Kind) error {
-	name, err := c.params.TableName()
-	if err != nil {
+	if err := c.openNamed(Read); err != nil {
+		return err
+	}
+	if err := c.enterLane(c.table.flow(), c.params.Work()); err != nil {
 		return err
 	}
 	p := pager{call: c}
-	if p.page, err = c.params.Page(kind); err != nil {
-		return err
-	}
-	if p.table, err = c.open(name, Read); err != nil {
+	var err error
+	p.page, err = c.params.Page(kind)
+	if err := c.opened(err); err != nil {
 		return err
 	}
 	if p.cursor, err = p.page.Start(p.table.schema, p.table.seed); err != nil {
@@ -83,7 +83,11 @@ func (p *pager) readOn() error {
 	if err != nil {
 		return err
 	}
-	reply := p.table.send(compiled, p.deadline())
+	p.leaveLane()
+	replies := make(chan *wire.Reply, 1)
+	p.table.send(compiled, p.deadline(), func(reply *wire.Reply) { replies <- reply })
+	reply := <-replies
+	_ = p.enterLane(p.table.flow(), len(reply.Body)) // what was read has been paid for
 	var result wire.ReadResult
 	if err := p.read(&p.table, reply, &result); err != nil {
 		return err
@@ -136,12 +140,13 @@ func (p *pager) putSummary() {
 	p.finish(p.page.Capacity, p.table.name, p.units)
 }
 
-// send is Shed and Do for a request that has already been decoded.
-func (t *table) send(compiled *wire.Request, deadline time.Time) *wire.Reply {
+// send is Shed and Send for a request that has already been decoded.
+func (t *table) send(compiled *wire.Request, deadline time.Time, answer func(*wire.Reply)) {
 	if compiled.Kind != wire.Request_SCAN {
 		if reply := t.Shed(compiled.Hash, compiled.Kind == wire.Request_WRITE); reply != nil {
-			return reply
+			answer(reply)
+			return
 		}
 	}
-	return t.Do(compiled, deadline)
+	t.Send(compiled, deadline, answer)
 }

@@ -7,8 +7,6 @@ import (
 	"bytes"
 	"strconv"
 
-	"github.com/go-faster/jx"
-
 	"heatsink/internal/data/item"
 	"heatsink/internal/router/dynamo/request"
 )
@@ -21,9 +19,9 @@ func (c *call) put(pieces ...string) {
 }
 
 func (c *call) putQuoted(text string) {
-	w := jx.Writer{Buf: c.out}
-	w.Str(text)
-	c.out = w.Buf
+	c.quoter.Buf = c.out
+	c.quoter.Str(text)
+	c.out, c.quoter.Buf = c.quoter.Buf, nil
 }
 
 // putEnd closes an object or array in which every element is followed by a comma.

@@ -9,16 +9,16 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/valyala/fasthttp"
-
 	"heatsink/internal/data/item"
-	"heatsink/internal/rpc/sigv4"
+	"heatsink/internal/fairness/queue"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -60,37 +60,73 @@ func TestHugeBodies(t *testing.T) {
 	d.alter = func(r *http.Request) { r.ContentLength = -1 } // sent in chunks
 	d.call("PutItem", putWith(text(maxBody))).fails(413, "RequestEntityTooLargeException", "")
 	d.call("PutItem", putWith(text(300<<10))).is(`{}`)
-	if used := d.server.bodies.used.Load(); used != 0 {
-		t.Errorf("%d bytes are still charged", used)
-	}
-
-	d.server.bodies.take(largeBodyBudget)
-	d.call("PutItem", putWith(text(300<<10))).fails(503, "ServiceUnavailable", "").has("X-Heatsink-Refusal", "busy")
-	d.call("PutItem", putAnn).is(`{}`)
 }
 
-func TestLargeBodiesQueueApart(t *testing.T) {
+func TestCostlyCallsQueueApart(t *testing.T) {
 	d := openDoorWith(t, Config{}, func(s *Server) { s.lanes = newLanes(2) })
-	large, huge := putWith(text(2*smallBody)), putAnn+strings.Repeat(" ", hugeBody)
+	lanes := d.server.lanes
+	take := func(l *lane) bool { return l.enter(queue.Request{}, time.Now().Add(time.Minute)) }
+	large, huge := putWith(text(2*quickBytes)), putAnn+strings.Repeat(" ", hugeBytes)
 	d.with(func() {
 		d.intercept = func(*wire.Request) *wire.Reply {
-			if len(d.server.lanes.large)+len(d.server.lanes.huge) > 0 {
+			if !lanes.large.enter(queue.Request{}, time.Now()) {
 				return hotKeyReply // a lane is held while the cluster works
 			}
+			lanes.large.leave()
 			return nil
 		}
 	})
 	d.call("PutItem", huge).is(`{}`)
-	d.call("PutItem", huge+"!").fails(400, "SerializationException", "")
-	d.call("BatchWriteItem", putBoth+strings.Repeat(" ", hugeBody)).is(`{'UnprocessedItems':{}}`)
-
 	d.with(func() { d.intercept = func(*wire.Request) *wire.Reply { return nil } })
-	d.server.lanes.huge <- struct{}{}
+	d.call("PutItem", huge+"!").fails(400, "SerializationException", "")
+	d.call("BatchWriteItem", putBoth+strings.Repeat(" ", hugeBytes)).is(`{'UnprocessedItems':{}}`)
+
+	take(&lanes.huge)
 	d.call("PutItem", huge).has("X-Heatsink-Refusal", "busy")
 	d.call("PutItem", large).is(`{}`)
-	d.server.lanes.large <- struct{}{}
-	d.call("PutItem", large).has("X-Heatsink-Refusal", "busy")
+	take(&lanes.large)
+	var costly sync.WaitGroup
+	for call, body := range map[string]string{
+		"PutItem":      large,
+		"DeleteItem":   `{` + ann + `,'ConditionExpression':'a IN (:v` + strings.Repeat(",:v", 99) + `)','ExpressionAttributeValues':{':v':` + text(4<<10) + `}}`,
+		"BatchGetItem": `{'RequestItems':{'players':{'Keys':[` + numbered(`{'pk':{'S':'%d'}}`, 100) + `]}}}`,
+	} {
+		costly.Go(func() { d.call(call, body).has("X-Heatsink-Refusal", "busy") })
+	}
 	d.call("PutItem", putAnn).is(`{}`)
+	d.call("BatchWriteItem", putBoth).is(`{'UnprocessedItems':{}}`)
+	costly.Wait()
+}
+
+// It isn't parallel, since it counts all that the process allocates.
+func TestNoBodyTakesManyTimesItsSize(t *testing.T) {
+	const size = 4 << 20
+	d := startDoor(t, Config{}, func(*Server) {})
+	filled := func(before, piece, after string) string {
+		return before + strings.Repeat(piece+",", size/len(piece+",")) + piece + after
+	}
+	comparison := `'a':{'ComparisonOperator':'IN','AttributeValueList':[` + strings.Repeat(`{'S':''},`, 4000) + `{'S':''}]}`
+	for _, c := range [][2]string{
+		{"CreateTable", filled(`{'TableName':'new','AttributeDefinitions':[`, `{}`, `]}`)},
+		{"CreateTable", filled(`{'TableName':'new','GlobalSecondaryIndexes':[`, `1`, `]}`)},
+		{"UntagResource", filled(`{'TagKeys':[`, `''`, `]}`)},
+		{"Heatsink.LocateKeys", filled(`{'TableName':'players','Keys':[`, `{}`, `]}`)},
+		{"DeleteItem", filled(`{`+ann+`,'Expected':{`, comparison, `}}`)},
+		{"Scan", filled(`{'TableName':'players','ScanFilter':{`, comparison, `}}`)},
+		{"GetItem", `{'TableName':'` + strings.Repeat("!", size) + `'}`},
+		{"PutItem", filled(`{'TableName':'players','Item':{'a':{'SS':[`, `'a'`, `]}}}`)},
+		{"PutItem", filled(`{'TableName':'players','Item':{`, `'':{'S':''}`, `}}`)},
+		{"BatchGetItem", filled(`{'RequestItems':{'players':{'Keys':[`, `{}`, `]}}}`)},
+	} {
+		r := d.repeater(c[0], c[1])
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		response := r.send()
+		runtime.ReadMemStats(&after)
+		if times := (after.TotalAlloc - before.TotalAlloc) / size; times > 10 || !bytes.Contains(response, []byte("ValidationException")) {
+			t.Errorf("%s of %.60s took %d times its size, and got %.200s", c[0], c[1], times, response)
+		}
+	}
 }
 
 func (d *door) dial(send string) net.Conn {
@@ -111,11 +147,31 @@ func TestStalledClientsHoldUpNobody(t *testing.T) {
 	header := http.Header{"Host": {d.address}, "Content-Length": {fmt.Sprint(maxBody)}}
 	d.signer.Sign(header, d.address, dynamoDB+"PutItem", nil, time.Now())
 	header.Write(&head)
-	for range 2 * largeBodyBudget / maxBody {
+	for range 2 * limits.Bodies / maxBody {
 		d.dial("POST / HTTP/1.1\r\nHost: stalled in its header")
-		d.dial("POST / HTTP/1.1\r\n" + head.String() + "\r\n" + strings.Repeat(" ", 2*smallBody))
+		d.dial("POST / HTTP/1.1\r\n" + head.String() + "\r\n" + strings.Repeat(" ", 2*quickBytes))
 	}
 	d.call("PutItem", putWith(text(300<<10))).is(`{}`)
+}
+
+func TestUnfinishedBodiesGiveWayToOneThatArrives(t *testing.T) {
+	const budget, stalled = 4 << 20, 40
+	d := openDoorWith(t, Config{}, func(s *Server) { s.http.Limits.Bodies = budget })
+	told := make(chan string, stalled)
+	for range stalled {
+		conn := d.dial("POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 1000000\r\n\r\n" + strings.Repeat(" ", 200<<10))
+		go func() {
+			if response, err := http.ReadResponse(bufio.NewReader(conn), nil); err == nil {
+				told <- response.Status + " " + response.Header.Get("X-Heatsink-Refusal")
+			}
+		}()
+	}
+	for range stalled - budget/(200<<10) {
+		if got := <-told; got != "503 Service Unavailable busy" {
+			t.Fatal(got)
+		}
+	}
+	d.call("PutItem", putWith(text(70<<10))).is(`{}`)
 }
 
 func TestTheTimeThatAClientTakesToSendIsItsOwn(t *testing.T) {
@@ -123,9 +179,9 @@ func TestTheTimeThatAClientTakesToSendIsItsOwn(t *testing.T) {
 	const delay = 2 * time.Second
 	began := time.Now()
 	d.alter = func(r *http.Request) {
-		r.Body = io.NopCloser(io.MultiReader(io.LimitReader(r.Body, smallBody/2), pause(delay), r.Body))
+		r.Body = io.NopCloser(io.MultiReader(io.LimitReader(r.Body, quickBytes/2), pause(delay), r.Body))
 	}
-	d.call("PutItem", putWith(text(smallBody*3/4))).is(`{}`)
+	d.call("PutItem", putWith(text(quickBytes*3/4))).is(`{}`)
 	d.with(func() {
 		if allowed := d.deadline.Sub(began); allowed < itemTimeout+delay/2 {
 			t.Errorf("it had %v, of which it spent %v on sending", allowed, delay)
@@ -182,11 +238,9 @@ func TestMount(t *testing.T) {
 
 // FuzzCalls sends any body to any call. None may panic, and every answer must be JSON.
 func FuzzCalls(f *testing.F) {
-	server, err := NewServer(Config{}, newFakeCluster(), prometheus.NewRegistry())
-	if err != nil {
-		f.Fatal(err)
-	}
-	targets := slices.Sorted(maps.Keys(server.routes))
+	d := startDoor(f, Config{}, func(*Server) {})
+	d.with(func() { d.hot[hashOf("hot")] = true })
+	targets := slices.Sorted(maps.Keys(d.server.routes))
 	for _, body := range []string{
 		getAnn, putAnn, payAnn, putBoth,
 		`{` + ann + `,'Expected':{'a':{'ComparisonOperator':'IN','AttributeValueList':[{'N':'1'}]},'b':{'Exists':false}},'ConditionalOperator':'OR','AttributeUpdates':{'a':{'Action':'ADD','Value':{'SS':['x']}}}}`,
@@ -201,40 +255,56 @@ func FuzzCalls(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, target uint8, body []byte) {
-		cluster := newFakeCluster()
-		cluster.hot[hashOf("hot")] = true
-		server.backend = cluster
-		c := &call{server: server, http: new(fasthttp.RequestCtx), start: time.Now(), caller: cluster.keys["root"], body: body}
-		c.respond(server.routes[targets[int(target)%len(targets)]].answer(c))
-		if !json.Valid(c.out) {
-			t.Errorf("the answer is %s", c.out)
+		client := *d
+		client.t = t
+		if got := client.call(targets[int(target)%len(targets)], string(body)); !json.Valid([]byte(got.body)) || strings.Contains(got.body, "The router failed") {
+			t.Errorf("the answer is %s", got.body)
 		}
 	})
 }
 
-// A replay is a connection that sends one request over and over, and drops the answers.
-type replay struct {
-	net.Conn
-	request []byte
-	rest    []byte
-	more    func() bool
+// A repeater sends one request over and over, and allocates nothing. Each response must come in one piece.
+type repeater struct {
+	conn              net.Conn
+	request, response []byte
 }
 
-func (r *replay) Read(p []byte) (int, error) {
-	if len(r.rest) == 0 {
-		if !r.more() {
-			return 0, io.EOF
-		}
-		r.rest = r.request
+func (d *door) repeater(call, body string) *repeater {
+	if body = strings.ReplaceAll(body, "'", `"`); !strings.Contains(call, ".") {
+		call = dynamoDB + call
 	}
-	n := copy(p, r.rest)
-	r.rest = r.rest[n:]
-	return n, nil
+	header := http.Header{"Host": {d.address}, "Content-Length": {fmt.Sprint(len(body))}, "Amz-Sdk-Invocation-Id": {"0b9c4f5e-3a51-4c56-9d0e-7f1f6f0c2a11"}}
+	d.signer.Sign(header, d.address, call, []byte(body), time.Now())
+	request := bytes.NewBufferString("POST / HTTP/1.1\r\n")
+	header.Write(request)
+	return &repeater{d.dial(""), append(request.Bytes(), "\r\n"+body...), make([]byte, 2*maxMessage)}
 }
 
-func (*replay) Write(p []byte) (int, error) { return len(p), nil }
+func (r *repeater) send() []byte {
+	r.conn.Write(r.request)
+	n, _ := r.conn.Read(r.response)
+	return r.response[:n]
+}
 
-// BenchmarkDoor times all that happens between a socket and the Backend.
+// It isn't parallel, since it counts all that the process allocates.
+func TestARefusalAllocatesNothing(t *testing.T) {
+	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("the race detector makes pools forget")
+	}
+	d := startDoor(t, Config{}, func(*Server) {})
+	d.with(func() { d.hot[hashOf("ann")] = true })
+	for call, body := range map[string]string{"GetItem": getAnn, "PutItem": putWith(text(6000)), "UpdateItem": payAnn} {
+		r := d.repeater(call, body)
+		if response := r.send(); !bytes.Contains(response, []byte("hot-key")) {
+			t.Fatalf("got %s", response)
+		}
+		if n := testing.AllocsPerRun(50, func() { r.send() }); n > 0 {
+			t.Errorf("refusing a %s takes %v allocations", call, n)
+		}
+	}
+}
+
+// BenchmarkDoor times a round trip from a client on loopback to the Backend.
 func BenchmarkDoor(b *testing.B) {
 	fields := func(n int) (attributes string) {
 		for i := range n {
@@ -255,21 +325,11 @@ func BenchmarkDoor(b *testing.B) {
 	} {
 		for _, hot := range []bool{false, true} {
 			b.Run(fmt.Sprintf("%s/shed=%t", c.name, hot), func(b *testing.B) {
-				cluster, reply := newFakeCluster(), &wire.Reply{Status: wire.Reply_DONE, Body: c.reply}
-				cluster.hot[hashOf("ann")], cluster.intercept = hot, func(*wire.Request) *wire.Reply { return reply }
-				server, _ := NewServer(Config{}, cluster, prometheus.NewRegistry())
-
-				var request fasthttp.Request
-				request.Header.SetMethod(http.MethodPost)
-				request.SetRequestURI("http://router/")
-				request.SetBodyString(strings.ReplaceAll(c.body, "'", `"`))
-				request.Header.Set("Amz-Sdk-Invocation-Id", "0b9c4f5e-3a51-4c56-9d0e-7f1f6f0c2a11")
-				sigv4.NewSigner("root", "root-secret").Sign(&request.Header, "router", dynamoDB+c.call, request.Body(), time.Now())
-				conn, _ := net.Pipe()
-				b.ReportAllocs()
-				door := fasthttp.Server{Handler: server.serveHTTP, StreamRequestBody: true}
-				if err := door.ServeConn(&replay{Conn: conn, request: []byte(request.String()), more: b.Loop}); err != nil {
-					b.Fatal(err)
+				d, reply := startDoor(b, Config{}, func(*Server) {}), &wire.Reply{Status: wire.Reply_DONE, Body: c.reply}
+				d.with(func() { d.hot[hashOf("ann")], d.intercept = hot, func(*wire.Request) *wire.Reply { return reply } })
+				r := d.repeater(c.call, c.body)
+				for b.ReportAllocs(); b.Loop(); {
+					r.send()
 				}
 			})
 		}

@@ -4,11 +4,12 @@ import (
 	"strconv"
 	"time"
 
+	"heatsink/internal/router/httpd"
 	"heatsink/internal/rpc/wire"
 )
 
 // wantsTiming reports whether the client has asked where its request's time goes.
-func (c *call) wantsTiming() bool { return len(c.http.Request.Header.Peek("X-Heatsink-Timing")) > 0 }
+func (c *call) wantsTiming() bool { return len(c.http.Header.Get("x-heatsink-timing")) > 0 }
 
 // tellTiming answers that in a Server-Timing header, in milliseconds. The timing is of the request's last
 // try, and nil if none was asked for. The router has all the rest, such as a wait for a leader.
@@ -27,5 +28,5 @@ func (c *call) tellTiming(t *wire.Timing) {
 	add(", disk;dur=", t.Disk)
 	add(", log;dur=", t.Log)
 	add(", execute;dur=", t.Execute)
-	c.http.Response.Header.SetBytesV("Server-Timing", text)
+	httpd.AddField(c.http, "Server-Timing", text)
 }

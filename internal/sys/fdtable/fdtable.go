@@ -10,15 +10,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Reserve grows the table to hold so many files, or as many as the process may open. Each costs the
-// kernel 8 bytes. A failure only leaves the table to grow when it must.
-func Reserve(files int) {
+// Reserve grows the table to hold so many files, or as many as the process may open, and returns
+// that number. Each costs the kernel 8 bytes. A failure only leaves the table to grow when it must.
+func Reserve(files int) int {
 	var limit unix.Rlimit
-	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
-		return
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) == nil {
+		files = int(min(uint64(files), uint64(limit.Cur)))
 	}
-	highest := int(min(uint64(files), uint64(limit.Cur))) - 1
-	if fd, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, highest); err == nil {
+	if fd, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, files-1); err == nil {
 		unix.Close(fd)
 	}
+	return files
 }

@@ -30,10 +30,13 @@ const maxParams = 32
 // kept until finish, which also rejects any member that nobody asked for: DynamoDB
 // ignores those, but here each stands for a feature that the client counts on.
 type Params struct {
-	members []member
-	decoder jx.Decoder
-	err     error
-	broken  violations
+	members     []member
+	decoder     jx.Decoder
+	err         error
+	broken      violations
+	length      int    // of the text
+	entriesSeen int    // in all lists and maps, those of nested objects included
+	key         []byte // room for PartitionKey
 }
 
 type member struct {
@@ -44,6 +47,7 @@ type member struct {
 // Read checks that the text is a JSON object, and forgets the previous one.
 func (p *Params) Read(text []byte) error {
 	p.Reset()
+	p.length = len(text)
 	p.each(text, func(name, value []byte) {
 		if len(p.members) == maxParams {
 			p.fail(item.Invalid("The request has too many parameters"))
@@ -61,7 +65,7 @@ func (p *Params) Read(text []byte) error {
 func (p *Params) Reset() {
 	clear(p.members)
 	p.decoder.ResetBytes(nil)
-	p.members, p.err, p.broken = p.members[:0], nil, nil
+	p.members, p.err, p.broken, p.entriesSeen = p.members[:0], nil, nil, 0
 }
 
 func isNull(value []byte) bool { return value[0] == 'n' }
@@ -165,9 +169,18 @@ func (p *Params) require(name string) {
 	}
 }
 
-// maxEntries is more than any list or map among the parameters may hold. It keeps
-// a body full of tiny entries from taking many times its size in memory.
-const maxEntries = 4096
+// maxEntries is more than any list or map among the parameters may hold, and maxAllEntries than all of
+// them together. They keep a body full of tiny entries from taking many times its size in memory.
+const maxEntries, maxAllEntries = 4096, 4 * 4096
+
+// roomFor counts one more entry of a list or map that has so many already.
+func (p *Params) roomFor(entries int) bool {
+	if p.entriesSeen++; entries >= maxEntries || p.entriesSeen > maxAllEntries {
+		p.fail(errTooManyEntries)
+		return false
+	}
+	return true
+}
 
 const errTooManyEntries item.Invalid = "A list or map in the request has too many entries"
 
@@ -178,8 +191,7 @@ func (p *Params) list(what string, array []byte) (elements [][]byte) {
 	}
 	p.decoder.ResetBytes(array)
 	p.failJSON(what, p.decoder.Arr(func(d *jx.Decoder) error {
-		if len(elements) == maxEntries {
-			p.fail(errTooManyEntries)
+		if !p.roomFor(len(elements)) {
 			return p.err
 		}
 		d.Next()
@@ -197,8 +209,8 @@ func (p *Params) entries(object []byte) (members []member) {
 		return nil
 	}
 	p.each(object, func(name, value []byte) {
-		if members = append(members, member{name: name, value: value}); len(members) > maxEntries {
-			p.fail(errTooManyEntries)
+		if p.roomFor(len(members)) {
+			members = append(members, member{name: name, value: value})
 		}
 	})
 	slices.SortStableFunc(members, func(a, b member) int { return bytes.Compare(a.name, b.name) })
@@ -209,7 +221,9 @@ func (p *Params) entries(object []byte) (members []member) {
 func (p *Params) within(object []byte, read func(*Params)) {
 	var inner Params
 	if inner.Read(object) == nil {
+		inner.entriesSeen = p.entriesSeen
 		read(&inner)
+		p.entriesSeen = inner.entriesSeen
 	}
 	p.fail(inner.finish())
 }
@@ -249,9 +263,37 @@ func (p *Params) TableName() (string, error) {
 	return tableName(name)
 }
 
+// PlainTableName returns TableName as the text has it, unchecked. If that is a table's name, it is what TableName would return.
+func (p *Params) PlainTableName() []byte {
+	if quoted := p.raw("TableName"); len(quoted) > 0 && quoted[0] == '"' {
+		return quoted[1 : len(quoted)-1]
+	}
+	return nil
+}
+
+// Work bounds the bytes that decoding the request handles. Each use of a placeholder is filled in with a copy.
+func (p *Params) Work() int {
+	uses, placeholders := 0, 0
+	for _, m := range p.members {
+		if bytes.HasSuffix(m.name, []byte("Expression")) {
+			for _, mark := range [...]byte{':', '#', '\\'} { // a backslash may hide either of the others
+				uses += bytes.Count(m.value, []byte{mark})
+			}
+		} else if bytes.HasPrefix(m.name, []byte("ExpressionAttribute")) {
+			placeholders += len(m.value)
+		}
+	}
+	return p.length + min(uses*placeholders, maxWriteBytes)/copiesPerDecoding
+}
+
+// copiesPerDecoding is about how many bytes can be copied in the time that decoding one takes.
+const copiesPerDecoding = 8
+
 // PartitionKey finds one attribute in the parameter Key or Item, and decodes nothing
 // else. It returns nil if that fails, and leaves the reason for the full decoding to find.
+// The key is good until the next call.
 func (p *Params) PartitionKey(param, attribute string) item.Key {
+	const longest = 16 << 10 // a key of 2 KiB, with every byte escaped
 	var found []byte
 	p.decoder.ResetBytes(p.raw(param))
 	_ = p.decoder.ObjBytes(func(d *jx.Decoder, name []byte) (err error) {
@@ -261,9 +303,9 @@ func (p *Params) PartitionKey(param, attribute string) item.Key {
 		found, err = d.Raw()
 		return err
 	})
-	value, err := item.ParseValue(found)
-	if err != nil {
+	if len(found) > longest {
 		return nil
 	}
-	return item.NewKey(value, item.Value{})
+	p.key = item.AppendPartitionKey(p.key[:0], found)
+	return p.key
 }

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/go-faster/jx"
+
 	"heatsink/internal/data/item"
 	"heatsink/internal/rpc/wire"
 )
@@ -17,6 +19,9 @@ import (
 // Decode reads the body of a call that is too rare for its speed to matter.
 // As Params does, it rejects any parameter that has no field to go into.
 func Decode(body []byte, into any) error {
+	if room := maxAllEntries; countValues(jx.DecodeBytes(body), &room) != nil && room < 0 {
+		return errTooManyEntries // each would take far more memory than it has bytes
+	}
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(into); err != nil {
@@ -30,6 +35,20 @@ func Decode(body []byte, into any) error {
 		return item.Malformed("Unexpected text after the request")
 	}
 	return nil
+}
+
+// countValues takes one from room for each JSON value, and stops when there is none left.
+func countValues(d *jx.Decoder, room *int) error {
+	if *room--; *room < 0 {
+		return errTooManyEntries
+	}
+	switch d.Next() {
+	case jx.Array:
+		return d.Arr(func(d *jx.Decoder) error { return countValues(d, room) })
+	case jx.Object:
+		return d.ObjBytes(func(d *jx.Decoder, _ []byte) error { return countValues(d, room) })
+	}
+	return d.Skip()
 }
 
 // OnTable is the part of a call that names an existing table.

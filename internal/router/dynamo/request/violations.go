@@ -11,6 +11,9 @@ import (
 // violations collects broken constraints, which DynamoDB reports together.
 type violations []string
 
+// maxViolations is more than an error has room to show.
+const maxViolations = 100
+
 func (v violations) err() error {
 	switch len(v) {
 	case 0:
@@ -23,12 +26,19 @@ func (v violations) err() error {
 
 // note takes the value as it is to be shown, if at all.
 func (v *violations) note(shown, path, constraint string) {
-	*v = append(*v, fmt.Sprintf("Value %sat '%s' failed to satisfy constraint: %s", shown, path, constraint))
+	if len(*v) < maxViolations {
+		*v = append(*v, fmt.Sprintf("Value %sat '%s' failed to satisfy constraint: %s", shown, path, constraint))
+	}
 }
 
 // add notes that a parameter's value is not what it must be.
 func (v *violations) add(param string, value any, must string) {
-	v.note(fmt.Sprintf("'%v' ", value), lowerFirst(param), "Member must "+must)
+	const maxShown = 1 << 10
+	text, isText := value.(string)
+	if !isText {
+		text = fmt.Sprint(value)
+	}
+	v.note("'"+text[:min(len(text), maxShown)]+"' ", lowerFirst(param), "Member must "+must)
 }
 
 func (v *violations) missing(param string) {

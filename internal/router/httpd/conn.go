@@ -1,0 +1,265 @@
+package httpd
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"time"
+)
+
+// The phases of a connection. In all but serving, the router waits for the client.
+const (
+	idle int32 = iota
+	reading
+	serving
+	writing
+)
+
+const (
+	// lastWordsTimeout is how long an evicted client has to take what is being sent to it.
+	lastWordsTimeout = 100 * time.Millisecond
+	// lingerTimeout is how long the rest of a request that failed is read and dropped. Clients send the
+	// whole body before they read, and would otherwise see a reset connection in place of the reason.
+	lingerTimeout = 5 * time.Second
+)
+
+// A conn is one client's connection.
+//
+// It has one owner at a time: its goroutine while it is attended, and otherwise an event loop, or
+// whoever is to finish its exchange. Only the atomics, and evict, are for others.
+type conn struct {
+	server *Server
+	slot   int32
+	client netip.Addr
+	socket net.Conn
+	polled *polled       // the socket, if the event loops watch it
+	stream io.ReadWriter // the socket, or TLS over it
+
+	x        *Exchange // nil while it is parked with nothing read
+	attended bool      // by a goroutine, which may wait for the socket
+	finished chan struct{}
+	headRoom int // if it is limited, one more than the bytes that may yet be read
+
+	phase   atomic.Int32
+	since   atomic.Int64 // when the phase began
+	trusted atomic.Bool
+	evicted atomic.Pointer[error]
+	hurried atomic.Bool // its writes have a deadline
+}
+
+func (c *conn) enter(phase int32) {
+	c.since.Store(sinceStart())
+	c.phase.Store(phase)
+}
+
+// waited returns the nanoseconds since the phase began, and at least one.
+func (c *conn) waited(now int64) float64 { return float64(max(now-c.since.Load(), 1)) }
+
+// evict makes the connection's owner close it. A request that is being served is answered first.
+func (c *conn) evict(why error) {
+	c.evicted.Store(&why)
+	_ = c.socket.SetReadDeadline(start) // it fails only if it is closed already
+	if c.phase.Load() == writing && why != ErrStopping && !c.hurried.Swap(true) {
+		_ = c.socket.SetWriteDeadline(time.Now().Add(lastWordsTimeout))
+	}
+	if c.polled != nil && c.polled.signal() {
+		go c.attend()
+	}
+}
+
+func (c *conn) exchange() *Exchange {
+	if c.x == nil {
+		c.x = exchanges.Get().(*Exchange)
+		c.x.conn = c
+		c.x.in.Reset(c)
+	}
+	return c.x
+}
+
+func (c *conn) dropExchange() {
+	c.x.conn = nil
+	c.x.in.Reset(nil)
+	exchanges.Put(c.x)
+	c.x = nil
+}
+
+// attend serves the connection for as long as that needs a goroutine.
+func (c *conn) attend() {
+	c.setAttended(true)
+	for (c.phase.Load() == writing || c.serve()) && c.send() {
+		if c.polled != nil && c.trusted.Load() {
+			c.setAttended(false)
+			c.rest()
+			return
+		}
+	}
+	c.socket.Close()
+	c.releaseBody()
+	c.x.reset()
+	c.dropExchange()
+	c.server.roster.remove(c)
+}
+
+func (c *conn) setAttended(attended bool) {
+	if c.attended = attended; c.polled != nil {
+		c.polled.waits = attended
+	}
+}
+
+// serve waits for a request and then for its response. It returns false if there is nothing to send.
+func (c *conn) serve() bool {
+	x := c.exchange()
+	if x.Err = c.receive(); x.Err != nil {
+		_, networks := errors.AsType[net.Error](x.Err)
+		if why := c.evicted.Load(); why != nil {
+			x.Err = *why
+		} else if networks || x.Err == io.EOF {
+			return false
+		}
+		if c.phase.Load() == idle && x.Err != ErrCrowded {
+			return false // clients expect an idle connection to be closed
+		}
+		c.releaseBody()
+		x.Page = nil
+	}
+	if !c.handle() {
+		<-c.finished
+	}
+	c.beginResponse()
+	return true
+}
+
+func (c *conn) handle() (answered bool) {
+	c.x.Arrived = time.Now()
+	c.phase.Store(serving)
+	return c.server.Handler(c.x)
+}
+
+func (c *conn) beginResponse() {
+	x := c.x
+	x.last = x.last || x.Err != nil || c.evicted.Load() != nil
+	x.format()
+	c.releaseBody()
+	c.enter(writing)
+}
+
+// send waits until the response has gone, and reports whether another request may follow.
+func (c *conn) send() bool {
+	x := c.x
+	if len(x.unsent[1]) > 0 {
+		c.server.roster.responses.hold(c, cap(x.Out))
+		defer c.server.roster.responses.hold(c, 0)
+	}
+	if c.write() != nil || c.polled != nil && c.polled.flush() != nil {
+		return false
+	}
+	if x.last {
+		c.linger()
+		return false
+	}
+	x.reset()
+	c.enter(idle)
+	return true
+}
+
+func (c *conn) write() (err error) {
+	for i, part := range c.x.unsent {
+		if c.x.unsent[i] = nil; len(part) > 0 && err == nil {
+			_, err = c.stream.Write(part)
+		}
+	}
+	return err
+}
+
+func (c *conn) linger() {
+	if err := c.x.Err; err != nil && err != ErrCrowded && err != ErrGreedyClient && err != ErrStopping {
+		_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
+		_, _ = io.CopyN(io.Discard, c.stream, 4*int64(c.server.Limits.Body))
+	}
+}
+
+// The rest is what the event loops do. None of it waits.
+
+// step reads what has arrived, and shows it to the handler if it is a whole, plain request.
+// If that is answered at once, the caller is to call reply. Otherwise it no longer owns the connection.
+func (c *conn) step() (answered bool) {
+	x := c.exchange()
+	c.polled.allowRead()
+	var err error
+	for err == nil {
+		_, err = x.in.Peek(x.in.Buffered() + 1)
+	}
+	text := c.buffered()
+	f, head, body := x.Header.parse(text)
+	switch {
+	case f == plain && head+body <= len(text):
+		x.Body, x.taken = text[head:head+body], head+body
+		return c.handle()
+	case f != unusual && head+body <= BufferBytes && err == errWouldWait:
+		c.park()
+	default:
+		go c.attend()
+	}
+	return false
+}
+
+// buffered returns what has been read and not yet taken.
+func (c *conn) buffered() []byte {
+	in := c.x.in
+	text, _ := in.Peek(in.Buffered())
+	if len(text) > 0 && c.phase.Load() == idle {
+		c.enter(reading)
+	}
+	request := bytes.TrimLeft(text, "\r\n") // some clients end a body with these
+	_, _ = in.Discard(len(text) - len(request))
+	return request
+}
+
+// reply sends the response, or leaves that to a goroutine if it would take long.
+func (c *conn) reply() {
+	x := c.x
+	if c.beginResponse(); x.last || len(x.unsent[1]) > 0 || c.write() != nil || !c.polled.flushed() {
+		go c.attend()
+		return
+	}
+	x.reset()
+	c.enter(idle)
+	c.rest()
+}
+
+// rest leaves the connection to the loops, between requests.
+func (c *conn) rest() {
+	if _, err := c.x.in.Peek(1); err == errWouldWait { // TLS may have read ahead
+		c.park()
+	} else {
+		go c.stepAside()
+	}
+}
+
+func (c *conn) park() {
+	if c.x.in.Buffered() == 0 {
+		c.dropExchange()
+	}
+	if !c.polled.park() {
+		go c.stepAside()
+	}
+}
+
+// stepAside takes a step that no loop will, since none will be told of more to read.
+func (c *conn) stepAside() {
+	if c.step() {
+		c.reply()
+	}
+}
+
+// errWouldWait is temporary, so that TLS lets the read be tried again.
+var errWouldWait net.Error = wouldWait{}
+
+type wouldWait struct{}
+
+func (wouldWait) Error() string   { return "nothing to read yet" }
+func (wouldWait) Timeout() bool   { return false }
+func (wouldWait) Temporary() bool { return true }

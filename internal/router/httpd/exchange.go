@@ -1,0 +1,149 @@
+package httpd
+
+import (
+	"bufio"
+	"math/bits"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+)
+
+// BufferBytes is what a connection may hold of its own, each way. It is also the limit on a request's head.
+const BufferBytes = 16 << 10
+
+// An Exchange is one request and its response. It is reused once the response
+// has been sent, so nothing that outlives that may point into it.
+type Exchange struct {
+	// Err is why the request couldn't be read. The response should say so, and is the connection's last.
+	Err error
+	// Page is the request, without its body, if it isn't a POST to "/".
+	Page    *http.Request
+	Header  Header
+	Body    []byte
+	Arrived time.Time // the whole of it
+
+	Status int
+	Out    []byte // the response's body; empty at first, but with room
+
+	conn     *conn
+	in       *bufio.Reader
+	taken    int     // the bytes of in that the request is still using
+	large    *[]byte // holds the body, if in can't
+	last     bool    // on its connection
+	fields   []byte  // of the response
+	unsent   [2][]byte
+	outgoing []byte // the response's head, and a small body
+}
+
+var exchanges = sync.Pool{New: func() any { return &Exchange{in: bufio.NewReaderSize(nil, BufferBytes)} }}
+
+// Trust says that the request proved who sent it. From now on its connection
+// is served by the event loops, and is among the last to be evicted.
+func (x *Exchange) Trust() {
+	if x.conn != nil {
+		x.conn.trusted.Store(true)
+	}
+}
+
+// AddField adds a header field to the response.
+func AddField[Text string | []byte](x *Exchange, name string, value Text) {
+	x.fields = append(append(append(append(x.fields, name...), ": "...), value...), "\r\n"...)
+}
+
+// Finish sends the response. It doesn't wait for the client.
+func (x *Exchange) Finish() {
+	if c := x.conn; c.attended {
+		c.finished <- struct{}{}
+	} else {
+		c.reply()
+	}
+}
+
+// ServePage fills in the response with a handler's answer to Page.
+func (x *Exchange) ServePage(handler http.Handler) {
+	w := &pageWriter{x: x, header: http.Header{}}
+	handler.ServeHTTP(w, x.Page)
+	w.WriteHeader(http.StatusOK)
+}
+
+type pageWriter struct {
+	x      *Exchange
+	header http.Header
+}
+
+func (w *pageWriter) Header() http.Header { return w.header }
+
+func (w *pageWriter) WriteHeader(status int) {
+	if w.x.Status == 0 {
+		w.x.Status = status
+		_ = w.header.WriteSubset((*appender)(&w.x.fields), map[string]bool{"Content-Length": true, "Connection": true}) // an appender can't fail
+	}
+}
+
+func (w *pageWriter) Write(p []byte) (int, error) {
+	w.WriteHeader(http.StatusOK)
+	return (*appender)(&w.x.Out).Write(p)
+}
+
+type appender []byte
+
+func (a *appender) Write(p []byte) (int, error) {
+	*a = append(*a, p...)
+	return len(p), nil
+}
+
+// format puts the response in unsent. A small one takes one write.
+func (x *Exchange) format() {
+	head := strconv.AppendInt(append(x.outgoing[:0], "HTTP/1.1 "...), int64(x.Status), 10)
+	head = append(append(append(head, ' '), http.StatusText(x.Status)...), "\r\nContent-Length: "...)
+	head = append(append(strconv.AppendInt(head, int64(len(x.Out)), 10), "\r\n"...), x.fields...)
+	if x.last {
+		head = append(head, "Connection: close\r\n"...)
+	}
+	head, body := append(head, "\r\n"...), x.Out
+	if x.Page != nil && x.Page.Method == http.MethodHead {
+		body = nil
+	}
+	if len(body) <= BufferBytes {
+		head, body = append(head, body...), nil
+	}
+	x.outgoing, x.unsent = head, [2][]byte{head, body}
+}
+
+// Reserve makes room in Out, which must be empty, for about so many bytes. Unlike what append finds, it is no garbage afterwards.
+func (x *Exchange) Reserve(bytes int) {
+	if bytes > cap(x.Out) && bytes > BufferBytes {
+		x.Out = *borrow(bytes)
+	}
+}
+
+// reset readies the exchange for its connection's next request.
+func (x *Exchange) reset() {
+	_, _ = x.in.Discard(x.taken) // they are buffered
+	if cap(x.Out) > BufferBytes {
+		out := x.Out
+		giveBack(&out)
+		x.Out = nil
+	}
+	clear(x.Header.fields)
+	*x = Exchange{conn: x.conn, in: x.in, Header: Header{x.Header.fields[:0]}, Out: x.Out[:0], fields: x.fields[:0], outgoing: x.outgoing}
+}
+
+// buffers holds large ones, by the power of two that they have room for. Were they left to
+// the collector, a few clients with large items would have it running all the time, for everybody.
+var buffers [bits.UintSize]sync.Pool
+
+// borrow returns an empty buffer with room for so many bytes.
+func borrow(bytes int) *[]byte {
+	power := bits.Len(uint(bytes - 1))
+	if buffer, ok := buffers[power].Get().(*[]byte); ok {
+		return buffer
+	}
+	return new(make([]byte, 0, 1<<power))
+}
+
+func giveBack(buffer *[]byte) {
+	*buffer = (*buffer)[:0]
+	buffers[bits.Len(uint(cap(*buffer)))-1].Put(buffer)
+}

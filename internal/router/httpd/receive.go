@@ -1,0 +1,140 @@
+package httpd
+
+// How a connection that has a goroutine reads a request, of any size or form.
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
+)
+
+var (
+	errLongHead  = errors.New("its headers are too long")
+	errFieldName = errors.New("a header has an invalid name")
+)
+
+// Read is how the exchange's buffer is filled.
+func (c *conn) Read(p []byte) (int, error) {
+	if c.headRoom == 0 {
+		return c.stream.Read(p)
+	}
+	if c.headRoom == 1 {
+		return 0, errLongHead
+	}
+	n, err := c.stream.Read(p[:min(len(p), c.headRoom-1)])
+	c.headRoom -= n
+	return n, err
+}
+
+// receive waits for a whole request.
+func (c *conn) receive() error {
+	x := c.x
+	for {
+		text := c.buffered()
+		f, head, body := x.Header.parse(text)
+		switch {
+		case f == unusual:
+			return c.receiveUnusual()
+		case f == plain && head+body <= len(text):
+			x.Body, x.taken = text[head:head+body], head+body
+			return nil
+		case f == plain && head+body > BufferBytes:
+			x.taken = len(text) // the buffer must stay as it is, since the header points into it
+			return c.receiveBody(io.MultiReader(bytes.NewReader(text[head:]), c), body)
+		}
+		if _, err := x.in.Peek(len(text) + 1); err == bufio.ErrBufferFull {
+			return errLongHead
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+func (c *conn) receiveUnusual() error {
+	x := c.x
+	c.headRoom = 1 + BufferBytes - x.in.Buffered()
+	request, err := http.ReadRequest(x.in)
+	if c.headRoom = 0; err != nil {
+		return err
+	}
+	x.last = request.Close || !request.ProtoAtLeast(1, 1)
+	x.Header.fields = append(x.Header.fields[:0], field{[]byte("host"), []byte(request.Host)})
+	for name, values := range request.Header {
+		if !httpguts.ValidHeaderFieldName(name) { // a proxy may have taken it for another
+			return errFieldName
+		}
+		x.Header.fields = append(x.Header.fields, field{[]byte(strings.ToLower(name)), []byte(values[0])})
+	}
+	if len(request.TransferEncoding) > 0 { // which it has taken out of the header
+		x.Header.fields = append(x.Header.fields, field{[]byte("transfer-encoding"), []byte(request.TransferEncoding[0])})
+	}
+	length := int(min(request.ContentLength, int64(c.server.Limits.Body)+1))
+	if strings.EqualFold(request.Header.Get("Expect"), "100-continue") && length <= c.server.Limits.Body {
+		if _, err := io.WriteString(c.stream, "HTTP/1.1 100 Continue\r\n\r\n"); err != nil {
+			return err
+		}
+	}
+	if err := c.receiveBody(request.Body, length); err != nil {
+		return err
+	}
+	if request.Method != http.MethodPost || request.URL.RequestURI() != "/" {
+		request.Body, request.RemoteAddr = io.NopCloser(bytes.NewReader(x.Body)), c.socket.RemoteAddr().String()
+		if secure, ok := c.stream.(*tls.Conn); ok {
+			request.TLS = new(secure.ConnectionState())
+		}
+		x.Page = request
+	}
+	return nil
+}
+
+// receiveBody reads so many bytes or, if the length is negative, all that there are. Its buffer
+// grows only as they arrive, so that a client must send memory to use it, and can't reserve it with a header.
+func (c *conn) receiveBody(from io.Reader, length int) error {
+	const growth = 4
+	x, limit, end := c.x, c.server.Limits.Body, length
+	if length > limit {
+		return ErrTooLarge
+	} else if length < 0 {
+		end = limit + 1
+	}
+	for len(x.Body) < end {
+		if len(x.Body) == cap(x.Body) {
+			c.growBody(min(growth*max(len(x.Body), BufferBytes), end))
+		}
+		n, err := from.Read(x.Body[len(x.Body):min(cap(x.Body), end)])
+		switch x.Body = x.Body[:len(x.Body)+n]; {
+		case len(x.Body) > limit:
+			return ErrTooLarge
+		case err == io.EOF && (length < 0 || len(x.Body) == length):
+			return nil
+		case err != nil:
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *conn) growBody(bytes int) {
+	x := c.x
+	larger := borrow(bytes)
+	x.Body = append(*larger, x.Body...)
+	if x.large != nil {
+		giveBack(x.large)
+	}
+	x.large = larger
+	c.server.roster.bodies.hold(c, cap(x.Body))
+}
+
+func (c *conn) releaseBody() {
+	if x := c.x; x.large != nil {
+		giveBack(x.large)
+		x.large, x.Body = nil, nil
+		c.server.roster.bodies.hold(c, 0)
+	}
+}

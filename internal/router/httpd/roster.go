@@ -1,0 +1,210 @@
+package httpd
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// spareFiles are kept from clients, for streams to nodes and calls to control; or a quarter of all, if that is fewer.
+	spareFiles = 4096
+	// evictedShare of a limit is freed at once, so that choosing whom to evict is rare.
+	evictedShare = 16
+	// patrols are made in the time allowed for a transfer. They stand in for a timer on every read and write.
+	patrols = 30
+)
+
+// A roster knows every connection, and what each holds.
+//
+// A limit that turned newcomers away would give the whole router to whoever reached it first. So
+// at a limit the roster evicts, and chooses so that a client that is being served has nothing to fear.
+type roster struct {
+	limits            Limits
+	slots             []atomic.Pointer[conn]
+	free              chan int32 // slots
+	bodies, responses budget
+
+	mu       sync.Mutex
+	byClient map[netip.Addr]int
+}
+
+func newRoster(limits Limits, files int) *roster {
+	room := min(limits.Connections, files-min(spareFiles, files/4))
+	slog.Debug("clients' connections are bounded", "files", files, "connections", room)
+	r := &roster{limits: limits, slots: make([]atomic.Pointer[conn], room), free: make(chan int32, room), byClient: map[netip.Addr]int{}}
+	r.bodies = budget{roster: r, most: limits.Bodies, during: reading}
+	r.responses = budget{roster: r, most: limits.Responses, during: writing}
+	for slot := range int32(room) {
+		r.free <- slot
+	}
+	return r
+}
+
+// add takes the slot that makeRoom found.
+func (r *roster) add(c *conn) {
+	c.slot = <-r.free
+	r.slots[c.slot].Store(c)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.byClient[c.client]++; r.limits.ConnectionsPerClient > 0 && r.byClient[c.client] > r.limits.ConnectionsPerClient {
+		c.evict(ErrGreedyClient)
+	}
+}
+
+func (r *roster) remove(c *conn) {
+	r.mu.Lock()
+	if r.byClient[c.client]--; r.byClient[c.client] == 0 {
+		delete(r.byClient, c.client)
+	}
+	r.mu.Unlock()
+	r.slots[c.slot].Store(nil)
+	r.free <- c.slot
+}
+
+func (r *roster) all(yield func(*conn) bool) {
+	for i := range r.slots {
+		if c := r.slots[i].Load(); c != nil && !yield(c) {
+			return
+		}
+	}
+}
+
+// worstFirst lists the connections that have any fault, by how great it is.
+func (r *roster) worstFirst(fault func(*conn) float64) []*conn {
+	type judged struct {
+		*conn
+		fault float64 // it changes, and must hold still to be sorted
+	}
+	var list []judged
+	for c := range r.all {
+		if f := fault(c); f > 0 {
+			list = append(list, judged{c, f})
+		}
+	}
+	slices.SortFunc(list, func(a, b judged) int { return cmp.Compare(b.fault, a.fault) })
+	conns := make([]*conn, len(list))
+	for i, j := range list {
+		conns[i] = j.conn
+	}
+	return conns
+}
+
+// makeRoom returns true once there is a slot for another connection, or false when the context ends.
+//
+// It evicts those that have been silent longest, and strangers rather than trusted connections.
+// But every connection begins as a stranger, so a few are always left to prove themselves.
+func (r *roster) makeRoom(ctx context.Context) bool {
+	few := max(1, len(r.slots)/evictedShare)
+	for len(r.free) == 0 && ctx.Err() == nil {
+		now := sinceStart()
+		victims := r.worstFirst(func(c *conn) float64 { return c.waited(now) })
+		if strangers := slices.DeleteFunc(slices.Clone(victims), func(c *conn) bool { return c.trusted.Load() }); len(strangers) >= 2*few {
+			victims = strangers
+		}
+		for _, c := range victims[:min(few, len(victims))] {
+			c.evict(ErrCrowded)
+		}
+		select {
+		case slot := <-r.free:
+			r.free <- slot
+		case <-time.After(lastWordsTimeout): // they are all being served
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// watch evicts the connections that are out of time, until the context ends.
+func (r *roster) watch(ctx context.Context) {
+	patrol := time.NewTicker(r.limits.Transfer / patrols)
+	defer patrol.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-patrol.C:
+		}
+		now := sinceStart()
+		for c := range r.all {
+			phase := c.phase.Load() // before since, which is stored first
+			waited := time.Duration(c.waited(now))
+			if phase == idle && waited > r.limits.Idle || (phase == reading || phase == writing) && waited > r.limits.Transfer {
+				c.evict(ErrTooSlow)
+			}
+		}
+	}
+}
+
+// drain closes every connection, once it has been answered.
+func (r *roster) drain() {
+	for c := range r.all {
+		c.evict(ErrStopping)
+	}
+	timeout := time.After(r.limits.Drain)
+	for open := len(r.slots); open > 0; open-- {
+		select {
+		case <-r.free:
+		case <-timeout:
+			slog.Warn("stopped with client connections still open", "connections", open)
+			return
+		}
+	}
+}
+
+// A budget bounds the memory of large bodies, or of large responses.
+//
+// When it is spent, it evicts by bytes held times the time for which the client has kept the router waiting.
+// A request that arrives at the speed of the network is the last to go, however many others are stalled.
+type budget struct {
+	roster *roster
+	most   int64
+	during int32 // the phase in which a holder waits for its client
+
+	mu   sync.Mutex
+	used int64
+	held map[*conn]int64
+}
+
+// hold sets how many bytes a connection holds. That may evict it, or others.
+func (b *budget) hold(c *conn, bytes int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.forget(c); bytes == 0 {
+		return
+	}
+	if b.held == nil {
+		b.held = map[*conn]int64{}
+	}
+	b.held[c] = int64(bytes)
+	if b.used += int64(bytes); b.used <= b.most {
+		return
+	}
+	now := sinceStart()
+	for _, victim := range b.roster.worstFirst(func(c *conn) float64 {
+		if c.phase.Load() != b.during {
+			return 0
+		}
+		return float64(b.held[c]) * c.waited(now)
+	}) {
+		if b.used <= b.most-b.most/evictedShare || victim == c && b.used <= b.most {
+			return // the newcomer isn't evicted for the sake of the margin
+		}
+		b.forget(victim) // it is about to let go
+		victim.evict(ErrNoMemory)
+	}
+}
+
+func (b *budget) forget(c *conn) {
+	b.used -= b.held[c]
+	delete(b.held, c)
+}
+
+var start = time.Now()
+
+// sinceStart is the monotonic clock, as a number that can be stored atomically.
+func sinceStart() int64 { return int64(time.Since(start)) }

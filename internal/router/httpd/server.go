@@ -1,0 +1,122 @@
+// Package httpd is the router's HTTP/1.1 server. It differs from a library's in two ways.
+//
+// It schedules. With a goroutine for each connection, an ordinary request waits behind every hot one that
+// came just before it. Here an event loop reads all the sockets that are ready and shows each request to the
+// handler, which sends the ordinary ones on. Those that it refuses are answered afterwards (loop_linux.go).
+//
+// And no client can use it up. When connections or memory run short, the clients that have kept the
+// router waiting longest are told so and cut off, and the newcomer is served (roster.go).
+//
+// A loop does only what is quick: a small request of the form that SDKs send (parse.go), from a connection
+// that has proved itself. For anything else the connection gets a goroutine, and package net/http reads what
+// is unusual (conn.go). Where there is no epoll, that is how every request is served.
+package httpd
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"runtime"
+	"time"
+
+	"heatsink/internal/sys/fdtable"
+	"heatsink/internal/sys/wait"
+)
+
+// A Handler is shown each request. It may be on an event loop, so it must neither wait nor compute for long.
+//
+// It returns true if it has filled in the response already. That needed nothing of the cluster, so it is a
+// refusal or a rejection, and is sent once other requests have been seen to. Otherwise it must call
+// [Exchange.Finish], once, from any goroutine.
+type Handler func(*Exchange) (answered bool)
+
+// Limits bound what clients can take.
+type Limits struct {
+	Connections          int // fewer, if the process may not open so many files
+	ConnectionsPerClient int // from one IP address; zero for no limit
+	Body                 int // bytes
+	// Bodies and Responses are the bytes that may be held for those too large for their connection's own buffer.
+	Bodies, Responses int64
+
+	Transfer time.Duration // to send a request, or to take a response
+	Idle     time.Duration // between requests
+	Drain    time.Duration // for requests in hand, once the server is to stop
+}
+
+// Why a request couldn't be read, besides that it isn't HTTP.
+var (
+	ErrTooLarge     = errors.New("the request's body is too large")
+	ErrTooSlow      = errors.New("the request took too long to arrive")
+	ErrNoMemory     = errors.New("the router is short of memory, and this request had held the most for the longest")
+	ErrCrowded      = errors.New("the router has too many connections, and this was among the least used")
+	ErrGreedyClient = errors.New("there are too many connections from this address")
+	ErrStopping     = errors.New("the router is stopping")
+)
+
+// acceptPause follows a failure to accept, which is most likely for want of files.
+const acceptPause = 20 * time.Millisecond
+
+// A Server answers HTTP requests.
+type Server struct {
+	Handler Handler
+	TLS     *tls.Config // nil for plain HTTP
+	Limits  Limits
+	// Loops is the most event loops that may run at once. With none, each connection has a goroutine.
+	Loops int
+
+	roster *roster
+}
+
+// DefaultLoops leaves half the cores for the replies, and for requests that are too costly for a loop.
+func DefaultLoops() int { return runtime.GOMAXPROCS(0) / 2 }
+
+// Serve answers clients until the context ends, and returns once their requests have been answered.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	defer listener.Close()
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	limitUnsent(listener)
+	s.roster = newRoster(s.Limits, fdtable.Reserve(s.Limits.Connections+spareFiles))
+	loops, err := startLoops(s.roster, s.Loops)
+	if err != nil {
+		return err
+	}
+	defer loops.stop()
+	defer s.roster.drain()
+	go s.roster.watch(ctx)
+	for s.roster.makeRoom(ctx) {
+		socket, err := listener.Accept()
+		if err == nil {
+			err = s.admit(socket, loops)
+		}
+		if errors.Is(err, net.ErrClosed) && ctx.Err() == nil {
+			return err
+		}
+		if err != nil {
+			slog.Debug("can't accept a connection", "err", err)
+			wait.For(ctx, acceptPause)
+		}
+	}
+	return nil
+}
+
+func (s *Server) admit(socket net.Conn, loops *loops) error {
+	c := &conn{server: s, socket: socket, finished: make(chan struct{}, 1)}
+	if address, ok := socket.RemoteAddr().(*net.TCPAddr); ok {
+		c.client = address.AddrPort().Addr()
+	}
+	if err := loops.adopt(c); err != nil {
+		return err
+	}
+	if c.stream = c.socket; s.TLS != nil {
+		c.stream = tls.Server(c.socket, s.TLS)
+	}
+	c.enter(reading)
+	s.roster.add(c)
+	if loops.watch(c) != nil {
+		c.evict(ErrCrowded) // the kernel's limit on watches is the only likely cause
+	}
+	go c.attend()
+	return nil
+}
