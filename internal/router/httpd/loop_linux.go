@@ -3,16 +3,12 @@ package httpd
 import (
 	"fmt"
 	"net"
-	"os"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
-
-var envYield = os.Getenv("DOOR_YIELD")
 
 const (
 	// readsPerRound and repliesPerRound bound how long a request that has just arrived waits for a loop
@@ -100,21 +96,13 @@ func (l *loops) run(first bool) {
 		if len(ready) == len(events) || len(answered)-next > len(events) {
 			l.recruit()
 		}
-		sent := false
 		for _, e := range ready {
 			if e.Fd == stopSlot {
 				return
 			}
-			if c := l.claim(e); c != nil {
-				if c.step() {
-					answered = append(answered, c)
-				} else {
-					sent = true
-				}
+			if c := l.claim(e); c != nil && c.step() {
+				answered = append(answered, c)
 			}
-		}
-		if sent && envYield != "" {
-			runtime.Gosched()
 		}
 		for end := min(next+repliesPerRound, len(answered)); next < end; next++ {
 			answered[next].reply()
