@@ -26,8 +26,10 @@ const roomyCeiling = 50_000
 func TestTorture(t *testing.T) {
 	t.Parallel()
 	runs := map[string][]string{
-		"crashes and pauses": {"kill-leader", "kill-everything", "pause-leader-and-router"},
-		"disks and cuts":     {"forgetful-majority", "control-old-disk", "cut-one-way"},
+		"crashes and pauses":  {"kill-leader", "kill-everything", "pause-leader-and-router"},
+		"disks and cuts":      {"forgetful-majority", "control-old-disk", "cut-one-way"},
+		"a member stays down": {"restarts-beside-the-dead", "power-cut-and-one-stays-down"},
+		"a zone stays dark":   {"rolling-restart-in-the-dark"},
 	}
 	if long {
 		runs = map[string][]string{"every fault": torture.Faults()}

@@ -23,6 +23,7 @@ import (
 	"heatsink/internal/control/controller"
 	"heatsink/internal/rpc/link"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/mark"
 	"heatsink/internal/sys/observe"
 	"heatsink/internal/sys/secrets"
 )
@@ -35,8 +36,9 @@ type Config struct {
 	Dir       string   `required:"" placeholder:"DIR" help:"Keep the catalog here."`
 	Control   []string `required:"" placeholder:"HOST:PORT" help:"The advertised addresses of all control processes: 1, 3 or 5."`
 	Backups   string   `placeholder:"URL" help:"Where backups go: file:///PATH, a folder that control and every node share, or s3://BUCKET/PREFIX?endpoint=URL&region=NAME."`
-	TrustDisk bool     `help:"If the catalog has lost its quorum, go on with a majority of the control processes instead of waiting for all. Only when the rest are gone for good, and no --dir is an old copy."`
+	TrustDisk bool     `help:"Vouch that no --dir is an old copy, as \"heatsink trust-disks\" does, so that a majority need not wait for the rest."`
 
+	Mark              mark.Config `embed:""`
 	controller.Policy `embed:""`
 	observe.Config    `embed:""`
 }
@@ -66,7 +68,7 @@ func Run(ctx context.Context, cfg Config) error {
 	server := link.NewServer(keys.TLS())
 	member, err := catalog.New(catalog.Config{
 		Dir: cfg.Dir, Listen: cfg.Listen, Advertise: cfg.Advertise, Controls: cfg.Control, Secrets: keys, TrustDisk: cfg.TrustDisk,
-		OutOfRoom: startAfresh,
+		Mark: cfg.Mark.Path(keys.ClusterID, cfg.Advertise), Remedy: wire.TrustAdvice(cfg.Secrets, cfg.Advertise), OutOfRoom: startAfresh,
 	}, server)
 	if err != nil {
 		return err
@@ -79,6 +81,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 	s := &service{cfg: cfg, secrets: keys, member: member, backups: store}
 	wire.RegisterControlServer(server, s)
+	wire.RegisterOperatorServer(server, s)
 	s.metrics = newMetrics(obs.Registry, s)
 	obs.SetReady(s.ready)
 	slog.Info("control is listening", "address", cfg.Advertise, "cluster", keys.ClusterID)
@@ -94,9 +97,9 @@ func Run(ctx context.Context, cfg Config) error {
 }
 
 // startAfresh replaces the process with a new run of itself, which waits for room and then
-// rejoins. To the catalog that is a crash and a restart, and those are safe at any moment.
+// resumes. To the catalog that is a crash and a restart, and those are safe at any moment.
 func startAfresh() {
-	slog.Error("the disk is full; starting afresh, to rejoin when there is room")
+	slog.Error("the disk is full; starting afresh, to resume when there is room")
 	time.Sleep(time.Second) // a disk can seem to have room and still refuse writes
 	program, err := os.Executable()
 	if err == nil {

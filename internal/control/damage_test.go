@@ -56,7 +56,7 @@ func TestACorruptCopyOfTheCatalogIsNeverUsed(t *testing.T) {
 			r.create()
 			r.wantAllTables()
 			r.damage(m, pattern)
-			cluster.Each(r.controls, (*cluster.Member).Kill)
+			r.cutPower(r.controls...)
 			for _, m := range r.controls {
 				r.must(m.Start())
 			}

@@ -133,6 +133,14 @@ func (r *rig) wantAllTables() {
 	})
 }
 
+// cutPower kills the members at once. They lose the marks that would prove their disks to be the latest.
+func (r *rig) cutPower(members ...*cluster.Member) {
+	cluster.Each(members, (*cluster.Member).Kill)
+	for _, m := range members {
+		r.must(m.LoseMark())
+	}
+}
+
 // copyDisk returns a copy of a running member's disk.
 func (r *rig) copyDisk(m *cluster.Member) string {
 	dir := r.t.TempDir()

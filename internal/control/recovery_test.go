@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"strings"
 	"sync"
 	"testing"
@@ -91,30 +92,100 @@ func TestTwoEmptyDisksDoNotFoundASecondCluster(t *testing.T) {
 	r.wantAllTables()
 }
 
-func TestWithOneMemberDeadTheOthersMayLoseTheirDisksInTurn(t *testing.T) {
+// Each case ends with two of three up, on disks that nobody has touched, and the third never returns.
+func TestTwoOfThreeServe(t *testing.T) {
+	t.Parallel()
+	for name, befall := range map[string]func(r *rig, elected, second, third *cluster.Member){
+		"one goes silent and another restarts": func(r *rig, elected, second, _ *cluster.Member) {
+			second.Pause()
+			r.must(elected.Restart())
+		},
+		"one dies while another is restarting": func(r *rig, elected, second, _ *cluster.Member) {
+			r.must(second.Stop())
+			r.create()
+			elected.Kill()
+			r.must(second.Start())
+		},
+		"one is dead and the others restart": func(r *rig, elected, second, third *cluster.Member) {
+			third.Kill()
+			for range 3 {
+				r.create()
+				elected.Kill()
+				r.must(errors.Join(second.Stop(), elected.Start(), second.Start()))
+			}
+		},
+		"one is dead and the others restart while they are restarting": func(r *rig, elected, second, third *cluster.Member) {
+			third.Kill()
+			for i := range 12 {
+				r.must([]*cluster.Member{elected, second}[i%2].Restart())
+				time.Sleep(time.Duration(i) * 10 * time.Millisecond)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := start(t, cluster.Config{Controls: 3})
+			r.create()
+			elected, others := r.elected()
+			befall(r, elected, others[0], others[1])
+			router := r.Members(cluster.Router)[0]
+			r.must(router.Restart())
+			r.awaitReady(router)
+			r.create()
+			r.wantAllTables()
+		})
+	}
+}
+
+// The one that is left can't know that the other two didn't write without it, just before.
+func TestWithOneMemberDeadAnotherThatLosesItsDiskWaitsForOneCommand(t *testing.T) {
 	t.Parallel()
 	r := start(t, cluster.Config{Controls: 3})
 	r.controls[0].Kill()
-	r.create()
-	r.await("the dead member is dropped", func() bool {
-		return strings.Contains(r.controls[1].LogTail(20)+r.controls[2].LogTail(20), "dropped")
-	})
 	for _, m := range r.controls[1:] {
 		r.create()
 		m.Kill()
 		r.must(errors.Join(m.Wipe(), m.Start()))
+		r.wantNoAnswer()
+		r.followAdvice(m)
 		r.awaitReady(r.controls[1:]...)
 	}
 	r.wantAllTables()
+}
+
+func TestOneCommandEndsTheWaitAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 3})
+	r.create()
+	r.cutPower(r.controls...)
+	r.must(errors.Join(r.controls[1].Start(), r.controls[2].Start()))
+	r.wantNoAnswer()
+	r.followAdvice(r.controls[2])
+	r.create()
+	r.must(r.controls[0].Start())
+	r.awaitReady(r.controls...)
+	r.wantAllTables()
+}
+
+// followAdvice runs the command that the member's /readyz gives, once.
+func (r *rig) followAdvice(m *cluster.Member) {
+	r.t.Helper()
+	var command string
+	r.await("it gives a command", func() (found bool) {
+		_, err := m.Get(r.ctx, "/readyz")
+		_, command, found = strings.Cut(fmt.Sprint(err), "this ends the wait: heatsink ")
+		return found
+	})
+	if out, err := exec.Command(m.Argv[0], strings.Fields(command)...).CombinedOutput(); err != nil {
+		r.t.Fatalf("%v: %s", err, out)
+	}
 }
 
 func TestTrustDiskDoesWithoutAMemberThatIsGone(t *testing.T) {
 	t.Parallel()
 	r := start(t, cluster.Config{Controls: 3})
 	r.create()
-	for _, m := range r.controls {
-		m.Kill()
-	}
+	r.cutPower(r.controls...)
 	r.must(errors.Join(r.controls[1].Start("--trust-disk"), r.controls[2].Start()))
 	r.create()
 	r.must(r.controls[0].Start())
@@ -128,7 +199,7 @@ func TestTrustDiskOnOneOfTwoThatAreLeft(t *testing.T) {
 	r := start(t, cluster.Config{Controls: 3})
 	r.create()
 	r.controls[0].Kill()
-	r.must(r.controls[1].Restart("--trust-disk"))
+	r.must(r.controls[1].Reboot("--trust-disk"))
 	r.create()
 	r.must(r.controls[0].Start())
 	r.awaitReady(r.controls...)
@@ -142,9 +213,7 @@ func TestAPowerCut(t *testing.T) {
 			r := start(t, cluster.Config{Controls: controls})
 			for range 2 {
 				r.create()
-				for _, m := range r.Members() {
-					m.Kill()
-				}
+				r.cutPower(r.Members()...)
 				for _, m := range r.Members() {
 					r.must(m.Start())
 				}
@@ -173,7 +242,8 @@ func TestADeposedProcessGivesNoStaleAnswer(t *testing.T) {
 }
 
 // Tables are created without a pause while control processes are killed at random, often in the
-// middle of recovering from the last blow. One disk at a time is emptied or rolled back.
+// middle of recovering from the last blow. Half come back with no proof of their disks, and one disk
+// at a time is emptied or rolled back.
 func TestNoTableIsLostWhileControlIsBattered(t *testing.T) {
 	t.Parallel()
 	blows := 12
@@ -200,7 +270,7 @@ func TestNoTableIsLostWhileControlIsBattered(t *testing.T) {
 	})
 	seed := rand.Uint64()
 	t.Log("seed", seed)
-	r.batter(rand.New(rand.NewPCG(seed, 0)), blows)
+	r.batter(rand.New(rand.NewPCG(seed, 0)), rand.New(rand.NewPCG(seed, 1)), blows)
 	close(calm)
 	creating.Wait()
 	r.awaitReady(r.controls...)
@@ -208,7 +278,7 @@ func TestNoTableIsLostWhileControlIsBattered(t *testing.T) {
 	t.Log(len(r.tables), "tables")
 }
 
-func (r *rig) batter(dice *rand.Rand, blows int) {
+func (r *rig) batter(dice, reboots *rand.Rand, blows int) {
 	old := map[*cluster.Member]string{}
 	for range blows {
 		time.Sleep(time.Duration(dice.IntN(900)) * time.Millisecond)
@@ -219,7 +289,9 @@ func (r *rig) batter(dice *rand.Rand, blows int) {
 			r.awaitReady(r.controls...) // the last disk that was lost has been refilled
 		}
 		for _, victim := range victims {
-			victim.Kill()
+			if victim.Kill(); reboots.IntN(2) == 0 {
+				r.must(victim.LoseMark())
+			}
 		}
 		switch {
 		case losesDisk && old[m] != "" && dice.IntN(2) == 0:

@@ -149,9 +149,7 @@ func BenchmarkControlAtScale(b *testing.B) {
 	timed("s-more-to-know-all", func() { r.await("known", func() bool { return r.status().LeaderlessPartitions == 0 }) })
 	timed("s-to-rejoin", func() { r.must(elected.Start()); r.awaitReady(elected) })
 	timed("s-after-power-cut", func() {
-		for _, m := range r.controls {
-			m.Kill()
-		}
+		r.cutPower(r.controls...)
 		for _, m := range r.controls {
 			r.must(m.Start())
 		}

@@ -47,6 +47,7 @@ var errDeposed = status.Error(codes.Unavailable, "no control process is elected"
 // service answers control.proto's calls from the present leader, if there is one.
 type service struct {
 	wire.UnimplementedControlServer
+	wire.UnimplementedOperatorServer
 	cfg     Config
 	secrets *secrets.Secrets
 	member  *catalog.Member
@@ -306,6 +307,20 @@ func (s *service) DescribeCluster(ctx context.Context, _ *wire.Empty) (*wire.Clu
 		cluster.Elected, cluster.Controls = s.cfg.Advertise, s.cfg.Control
 		return cluster, nil
 	})
+}
+
+// TrustDisk needs no elected process. One that is elected also names the nodes.
+func (s *service) TrustDisk(ctx context.Context, _ *wire.Empty) (*wire.DiskTrusted, error) {
+	answer := &wire.DiskTrusted{WasWaiting: s.member.Trust(), Others: slices.Clone(s.cfg.Control)}
+	if s.leader.Load() != nil {
+		cluster, _ := s.DescribeCluster(ctx, nil) // the nodes also name each other
+		for _, n := range cluster.GetNodes() {
+			if n.Up {
+				answer.Others = append(answer.Others, n.Node.Address)
+			}
+		}
+	}
+	return answer, nil
 }
 
 func (s *service) ChangeNode(ctx context.Context, change *wire.NodeChange) (*wire.NodeStatus, error) {

@@ -16,7 +16,7 @@ func TestTheFirstNodesToReportDoNotSetTheTime(t *testing.T) {
 	r.create()
 	nodes := r.status().Nodes
 	cluster.Each(r.Members(cluster.Node), (*cluster.Member).Kill)
-	r.must(r.controls[0].Restart())
+	r.must(r.controls[0].Reboot())
 
 	const wrong = 24 * time.Hour
 	// report has the first so many nodes report, and returns the time that the last is told.

@@ -63,6 +63,7 @@ func checkRoom(root string, old log) error {
 // lastRites sees the errors that etcd can't live with, before they end the process.
 type lastRites struct {
 	outOfRoom func()
+	marker    *marker
 	otherwise zapcore.CheckWriteHook
 }
 
@@ -72,6 +73,7 @@ func (l lastRites) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) 
 			l.outOfRoom()
 		}
 	}
+	l.marker.withdraw() // resuming would only meet the same error
 	l.otherwise.OnWrite(entry, fields)
 }
 
@@ -80,8 +82,8 @@ func isNoRoom(err error) bool {
 	return strings.Contains(err.Error(), syscall.ENOSPC.Error()) || strings.Contains(err.Error(), syscall.EDQUOT.Error())
 }
 
-func etcdLogger(cfg Config) *zap.Logger {
+func etcdLogger(cfg Config, marker *marker) *zap.Logger {
 	return zap.New(logBridge{},
-		zap.WithFatalHook(lastRites{cfg.OutOfRoom, zapcore.WriteThenFatal}),
-		zap.WithPanicHook(lastRites{cfg.OutOfRoom, zapcore.WriteThenPanic}))
+		zap.WithFatalHook(lastRites{cfg.OutOfRoom, marker, zapcore.WriteThenFatal}),
+		zap.WithPanicHook(lastRites{cfg.OutOfRoom, marker, zapcore.WriteThenPanic}))
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"net/url"
 	"os"
 	"slices"
@@ -39,48 +40,56 @@ const (
 // etcd is one run of one member. It has no client port: control calls it directly.
 type etcd struct {
 	*embed.Etcd
-	dir string
+	dir    string
+	marker *marker
+	peers  *http.Server
 }
 
-func startFounder(cfg Config, best log) (*etcd, error) {
+func startFounder(cfg Config, marker *marker, best log) (*etcd, error) {
 	dir := newLogDir(cfg.Dir)
 	if best.index > 0 {
 		if err := transplant(best, dir, peerURL(cfg.Advertise)); err != nil {
 			return nil, errors.Join(err, os.RemoveAll(dir))
 		}
 	}
-	return start(etcdConfig(cfg, dir))
+	return start(cfg, marker, etcdConfig(cfg, marker, dir))
 }
 
-func startLearner(cfg Config, roster *wire.CatalogRoster) (*etcd, error) {
-	c := etcdConfig(cfg, newLogDir(cfg.Dir))
+func startLearner(cfg Config, marker *marker, roster *wire.CatalogRoster) (*etcd, error) {
+	c := etcdConfig(cfg, marker, newLogDir(cfg.Dir))
 	c.ClusterState = embed.ClusterStateFlagExisting
 	for _, member := range roster.Members {
 		if member.PeerUrl != peerURL(cfg.Advertise) {
 			c.InitialCluster += fmt.Sprintf(",%x=%s", member.Id, member.PeerUrl)
 		}
 	}
-	return start(c)
+	return start(cfg, marker, c)
 }
 
-func start(c *embed.Config) (*etcd, error) {
-	e, err := embed.StartEtcd(c)
+func start(cfg Config, marker *marker, c *embed.Config) (*etcd, error) {
+	address, _ := peerAddress(cfg.Listen) // New has checked it
+	listener, err := listenForPeers(address, c)
 	if err != nil {
-		return nil, fmt.Errorf("starting etcd: %w", err)
-	}
-	if err := syncFolders(c.Dir); err != nil {
-		e.Close()
 		return nil, err
 	}
-	return &etcd{e, c.Dir}, nil
+	embedded, err := embed.StartEtcd(c)
+	if err != nil {
+		listener.Close()
+		return nil, fmt.Errorf("starting etcd: %w", err)
+	}
+	e := &etcd{embedded, c.Dir, marker, servePeers(listener, embedded, marker.advance)}
+	if err := syncFolders(c.Dir); err != nil {
+		e.stop()
+		return nil, err
+	}
+	return e, nil
 }
 
-func etcdConfig(cfg Config, dir string) *embed.Config {
-	listen, _ := listenAddress(cfg.Listen) // New has checked both
-	advertise, _ := peerAddress(cfg.Advertise)
+func etcdConfig(cfg Config, marker *marker, dir string) *embed.Config {
+	advertise, _ := peerAddress(cfg.Advertise) // New has checked it
 	c := embed.NewConfig()
 	c.Name, c.Dir = cfg.Advertise, dir
-	c.ListenPeerUrls = []url.URL{{Scheme: "https", Host: listen}}
+	c.ListenPeerUrls = nil // see servePeers
 	c.AdvertisePeerUrls = []url.URL{{Scheme: "https", Host: advertise}}
 	c.ListenClientUrls, c.AdvertiseClientUrls = nil, nil
 	c.InitialCluster, c.InitialClusterToken = c.Name+"="+peerURL(cfg.Advertise), cfg.Secrets.ClusterID
@@ -92,9 +101,9 @@ func etcdConfig(cfg Config, dir string) *embed.Config {
 	c.MaxRequestBytes, c.QuotaBackendBytes, c.SnapshotCount = maxRequestBytes, quotaBytes, snapshotEvery
 	c.AutoCompactionMode, c.AutoCompactionRetention = "revision", "100"
 	// That check refuses changes for seconds after any member connects. Ours need no such
-	// care: they remove only members that have stopped, and add only learners.
+	// care: they remove only members that have stopped for good, and add only learners.
 	c.StrictReconfigCheck = false
-	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(etcdLogger(cfg))
+	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(etcdLogger(cfg, marker))
 	return c
 }
 
@@ -103,6 +112,7 @@ func (e *etcd) stop() {
 	impatience := time.AfterFunc(electionMs*time.Millisecond, e.Server.HardStop)
 	defer impatience.Stop()
 	e.Close()
+	e.peers.Close()
 }
 
 func (e *etcd) awaitReady(ctx context.Context) error {
@@ -168,25 +178,9 @@ func peerURL(address string) string {
 	return "https://" + peer
 }
 
-// listenAddress resolves the host, since etcd listens only on IP addresses.
-func listenAddress(address string) (string, error) {
-	peer, err := peerAddress(address)
-	if err != nil {
-		return "", err
-	}
-	resolved, err := net.ResolveTCPAddr("tcp", peer)
-	if err != nil {
-		return "", err
-	}
-	if resolved.IP == nil {
-		resolved.IP = net.IPv4zero
-	}
-	return resolved.String(), nil
-}
-
 // checkPeerPort reports a taken port at the start, rather than when etcd first needs it.
 func checkPeerPort(listen string) error {
-	address, err := listenAddress(listen)
+	address, err := peerAddress(listen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}

@@ -9,12 +9,14 @@ import (
 	"path/filepath"
 	"strings"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
 )
 
 // Each etcd member that a process has run has a folder of its own.
@@ -23,6 +25,7 @@ const logPrefix = "etcd-"
 // A log is one member's write-ahead log. The zero log is an empty disk.
 type log struct {
 	dir         string
+	member      uint64
 	start       uint64          // the index of its latest snapshot
 	entries     []*raftpb.Entry // those after that
 	term, index uint64          // where it ends
@@ -98,9 +101,13 @@ func readLog(dir string) (log, error) {
 	}
 	defer w.Close()
 	l := log{dir: dir, start: start.GetIndex(), term: start.GetTerm(), index: start.GetIndex()}
-	if _, _, l.entries, err = w.ReadAll(); len(l.entries) > 0 {
+	var metadata []byte
+	if metadata, _, l.entries, err = w.ReadAll(); len(l.entries) > 0 {
 		last := l.entries[len(l.entries)-1]
 		l.term, l.index = last.GetTerm(), last.GetIndex()
 	}
+	var owner etcdserverpb.Metadata
+	err = errors.Join(err, proto.Unmarshal(metadata, &owner))
+	l.member = owner.GetNodeID()
 	return l, errors.Join(err, checkDatabase(l.database()))
 }

@@ -1,15 +1,15 @@
 // Package catalog is a small replicated store for control's records: etcd, embedded.
 //
 // etcd believes its disk. Started on an old copy it votes with promises forgotten, and
-// on an empty one it may found a second cluster. So here no member ever resumes. A
-// process starts out waiting, with etcd off, and leaves that state in one of two ways:
+// on an empty one it may found a second cluster. So a member resumes only if its disk
+// is proved to be the latest (proof.go). Any other process starts out waiting, with etcd
+// off, and leaves that state in one of two ways:
 //
 //   - Someone leads: it has its old member removed, and joins as an empty learner.
 //   - Everyone waits: the one with the best log founds the cluster anew, alone and
 //     with that whole log, and the others join it.
 //
-// A running member that can never again be part of a quorum goes back to waiting,
-// unless it was one of only two voters: then it holds every write, and founds at once.
+// A running member that can never again be part of a quorum gives up its proof, and waits too.
 // Nothing is written until a quorum of the voters is a majority of all the processes.
 //
 // A process's standing is whether it waits or runs, and a spell is one unbroken wait. A view is
@@ -53,6 +53,11 @@ const (
 	retryAfter = 200 * time.Millisecond
 )
 
+const (
+	tooFew   = "waiting for more control processes to join the catalog"
+	noLeader = "the catalog has no leader"
+)
+
 var errRemoved = errors.New("this member was removed")
 
 // Config says where a member lives. etcd uses the port after each address's.
@@ -62,8 +67,9 @@ type Config struct {
 	Advertise string
 	Controls  []string // every member's advertised address
 	Secrets   *secrets.Secrets
-	// TrustDisk lets a majority found the cluster anew without hearing from the rest.
-	// If one of that majority has an old disk, the latest changes may be lost.
+	Mark      string // the file for it
+	Remedy    string // tells an operator how to end a wait for a process that is down
+	// TrustDisk starts it as if Trust had been called, even on an empty disk.
 	TrustDisk bool
 	// OutOfRoom is called when a write of etcd's finds the disk full. etcd can neither
 	// go on nor be stopped, so if this is nil or returns, the process exits.
@@ -76,7 +82,11 @@ type Member struct {
 	self   int // in cfg.Controls
 	others []*grpc.ClientConn
 	lock   *fileutil.LockedFile
+	marker *marker
+	proven log // to resume; zero if there is none
 
+	id       atomic.Uint64 // of the etcd member that it runs, or is about to resume
+	trusted  atomic.Bool
 	etcd     atomic.Pointer[etcd]                 // nil while it waits
 	standing atomic.Pointer[wire.CatalogStanding] // nil between waiting and running
 	awaited  atomic.Pointer[string]               // what it waits for; empty once it is a voter
@@ -101,6 +111,10 @@ func New(cfg Config, server grpc.ServiceRegistrar) (*Member, error) {
 	if m.lock, err = fileutil.TryLockFile(filepath.Join(cfg.Dir, "lock"), os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
 		return nil, fmt.Errorf("%s can't be locked; is another process using it? %w", cfg.Dir, err)
 	}
+	if err := m.prove(); err != nil {
+		return nil, err
+	}
+	m.trusted.Store(cfg.TrustDisk)
 	for _, address := range cfg.Controls {
 		if _, err := peerAddress(address); err != nil {
 			return nil, fmt.Errorf("--control: %w", err)
@@ -116,25 +130,37 @@ func New(cfg Config, server grpc.ServiceRegistrar) (*Member, error) {
 	return m, nil
 }
 
+// prove comes before the others can ask. They would give up on a member that seemed to be gone.
+func (m *Member) prove() (err error) {
+	var dir string
+	if m.marker, dir, err = openMarker(m.cfg.Dir, m.cfg.Mark); err != nil || dir == "" {
+		return err
+	}
+	if last, err := readLog(dir); err == nil {
+		m.proven = last
+		m.id.Store(last.member)
+	} else {
+		m.marker.withdraw()
+	}
+	return nil
+}
+
+// Trust lets a majority found the cluster anew without hearing from the rest, and reports whether
+// that was needed. If one of that majority has an old disk, the latest changes may be lost.
+func (m *Member) Trust() (waiting bool) {
+	if s := m.standing.Load(); m.Elected() != "" || waits(s) && s.LastIndex == 0 { // nobody can vouch for an empty disk
+		return false
+	}
+	m.trusted.Store(true)
+	return true
+}
+
 // Run keeps the member in the cluster until the context ends.
 func (m *Member) Run(ctx context.Context) {
 	var watching sync.WaitGroup
 	watching.Go(func() { m.watchDisk(ctx) })
-	for err := error(nil); ctx.Err() == nil; {
-		var e *etcd
-		if whole, ok := wholeLog(err); ok {
-			e, err = m.found(ctx, whole)
-		} else {
-			e, err = m.enter(ctx)
-		}
-		if e != nil {
-			if err == nil {
-				m.waitsFor("")
-				err = m.stay(ctx, e)
-			}
-			m.etcd.Store(nil)
-			e.stop()
-		}
+	for ctx.Err() == nil {
+		err := m.live(ctx)
 		if ctx.Err() == nil {
 			m.waitsFor("rejoining the catalog: " + err.Error())
 			wait.For(ctx, retryAfter/2+rand.N(retryAfter))
@@ -144,7 +170,30 @@ func (m *Member) Run(ctx context.Context) {
 		conn.Close()
 	}
 	watching.Wait()
+	m.marker.file.Close()
 	m.lock.Close()
+}
+
+// live is the life of one etcd member in this process. Only if the process is stopping may that member ever resume.
+func (m *Member) live(ctx context.Context) (err error) {
+	var e *etcd
+	if last := m.proven; last.dir != "" {
+		m.proven = log{}
+		e, err = m.resume(ctx, last)
+	} else {
+		e, err = m.enter(ctx)
+	}
+	if err == nil {
+		err = m.stay(ctx, e)
+	}
+	if m.etcd.Store(nil); ctx.Err() == nil {
+		m.marker.withdraw()
+		defer m.id.Store(0)
+	}
+	if e != nil {
+		e.stop()
+	}
+	return err
 }
 
 // Ready returns nil if this member votes in a cluster that can take writes, or else what it waits for.
@@ -154,9 +203,9 @@ func (m *Member) Ready() error {
 	case awaited != "":
 		return errors.New(awaited)
 	case e == nil || e.Server.Lead() == 0:
-		return errors.New("the catalog has no leader")
+		return errors.New(noLeader)
 	case !redundant(len(e.voters()), len(m.cfg.Controls)):
-		return errors.New("waiting for more control processes to join the catalog")
+		return errors.New(tooFew)
 	}
 	return nil
 }
@@ -183,19 +232,34 @@ func (m *Member) waitsFor(what string) {
 	}
 }
 
+func (m *Member) waitsForAbsent(v view) {
+	if absent := v.absent(m.cfg.Controls); len(absent) > 0 {
+		m.waitsFor("waiting for " + strings.Join(absent, " and ") +
+			", which may hold the latest changes, or may have another --control or --secrets. " + m.cfg.Remedy)
+	}
+}
+
+func (m *Member) run(e *etcd) {
+	m.id.Store(uint64(e.Server.MemberID()))
+	m.etcd.Store(e)
+}
+
 // enter waits until it is safe to run etcd, and returns once this member votes.
 // If it fails after starting etcd, it returns that too.
 func (m *Member) enter(ctx context.Context) (*etcd, error) {
 	best, damaged := bestLog(m.cfg.Dir)
 	noRoom := checkRoom(m.cfg.Dir, best)
+	trusted := m.trusted.Load()
 	m.standing.Store(&wire.CatalogStanding{
 		Controls: m.cfg.Controls, Spell: rand.Uint64() | 1,
-		LastTerm: best.term, LastIndex: best.index, TrustDisk: m.cfg.TrustDisk, NoRoom: noRoom != nil,
+		LastTerm: best.term, LastIndex: best.index, TrustDisk: trusted, NoRoom: noRoom != nil,
 	})
 	defer m.standing.Store(nil)
 	for before := (view)(nil); wait.For(ctx, lookEvery); {
 		if full := checkRoom(m.cfg.Dir, best) != nil; full != (noRoom != nil) {
 			return nil, errors.New("the room on its disk has changed") // a standing is fixed for its spell
+		} else if m.trusted.Load() != trusted {
+			return nil, errors.New("an operator has vouched for its disk")
 		} else if full {
 			m.waitsFor(noRoom.Error())
 			continue
@@ -217,9 +281,8 @@ func (m *Member) enter(ctx context.Context) (*etcd, error) {
 				return nil, errors.New("another process has moved meanwhile")
 			}
 			return m.found(ctx, best)
-		} else if absent := now.absent(m.cfg.Controls); len(absent) > 0 {
-			m.waitsFor("waiting for " + strings.Join(absent, " and ") +
-				", which may hold the latest changes, or may have another --control or --secrets; if gone for good, restart with --trust-disk")
+		} else {
+			m.waitsForAbsent(now)
 		}
 		before = now
 	}
@@ -234,25 +297,25 @@ func (m *Member) knock(ctx context.Context, leader int) (*wire.CatalogRoster, er
 
 func (m *Member) found(ctx context.Context, best log) (*etcd, error) {
 	slog.Info("catalog: founding the cluster on this process's log", "term", best.term, "index", best.index)
-	e, err := startFounder(m.cfg, best)
+	e, err := startFounder(m.cfg, m.marker, best)
 	if err != nil {
 		return nil, err
 	}
 	if err := e.awaitReady(ctx); err != nil {
 		return e, err
 	}
-	m.etcd.Store(e)
+	m.run(e)
 	return e, discardLogs(m.cfg.Dir, e.dir)
 }
 
 // join keeps the older logs until the new one has caught up, since the leader may be alone.
 func (m *Member) join(ctx context.Context, roster *wire.CatalogRoster) (*etcd, error) {
 	m.waitsFor("copying the catalog from its leader")
-	e, err := startLearner(m.cfg, roster)
+	e, err := startLearner(m.cfg, m.marker, roster)
 	if err != nil {
 		return nil, err
 	}
-	m.etcd.Store(e)
+	m.run(e)
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
 	// Only the leader is asked how things stand. A learner's own list of members may
@@ -304,9 +367,9 @@ func (m *Member) ownStanding() *wire.CatalogStanding {
 	if s := m.standing.Load(); s != nil {
 		return s
 	}
-	s := &wire.CatalogStanding{Controls: m.cfg.Controls}
+	s := &wire.CatalogStanding{Controls: m.cfg.Controls, Member: m.id.Load(), TrustDisk: m.trusted.Load()}
 	if e := m.etcd.Load(); e != nil {
-		s.Member, s.Leading = uint64(e.Server.MemberID()), e.leading()
+		s.Leading = e.leading()
 	}
 	return s
 }

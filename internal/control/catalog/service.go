@@ -87,21 +87,6 @@ func (s service) Join(ctx context.Context, request *wire.CatalogJoin) (*wire.Cat
 	return roster, nil
 }
 
-// evict removes a voter, unless another process is joining or too few would be left.
-func (d *door) evict(ctx context.Context, e *etcd, id uint64, processes int) error {
-	if !d.TryLock() {
-		return errNotNow
-	}
-	defer d.Unlock()
-	if !redundant(len(e.voters())-1, processes) {
-		return errNotNow
-	}
-	ctx, cancel := e.whileLeading(ctx)
-	defer cancel()
-	_, err := e.Server.RemoveMember(ctx, id)
-	return err
-}
-
 func (s service) Promote(ctx context.Context, learner *wire.CatalogMember) (*wire.Empty, error) {
 	e := s.m.etcd.Load()
 	if e == nil || !e.leading() {

@@ -4,68 +4,75 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net"
 	"slices"
-	"syscall"
-	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 
 	"heatsink/internal/sys/wait"
 )
 
-const (
-	// stayEvery paces a running member's checks.
-	stayEvery = 4 * lookEvery
-	// evictAfter is how long a voter may be silent. One that is evicted while it is only
-	// cut off can't help to form a quorum when it returns, so this is long.
-	evictAfter = time.Minute
-)
+// stayEvery paces a running member's checks.
+const stayEvery = 4 * lookEvery
 
-// survived ends a member that was in every quorum, as of the entry that it had applied.
-type survived struct {
-	dir     string
-	applied uint64
-}
-
-func (survived) Error() string { return "the only other voter has restarted" }
-
-// wholeLog returns the stopped member's log, if that is sure to hold every write.
-func wholeLog(why error) (log, bool) {
-	s, ok := errors.AsType[survived](why)
-	if !ok {
-		return log{}, false
+// resume starts the member that the last process ran. To the others it has only been paused.
+func (m *Member) resume(ctx context.Context, last log) (_ *etcd, err error) {
+	for err := checkRoom(m.cfg.Dir, last); err != nil; err = checkRoom(m.cfg.Dir, last) {
+		if m.waitsFor(err.Error()); m.look(ctx).allOthersWait(m.self) || !wait.For(ctx, stayEvery) {
+			return nil, err
+		}
 	}
-	l, err := readLog(s.dir)
-	changedSince := func(e *raftpb.Entry) bool { return e.GetIndex() > s.applied && e.GetType() != raftpb.EntryNormal }
-	return l, err == nil && l.start <= s.applied && !slices.ContainsFunc(l.entries, changedSince)
+	slog.Info("catalog: the mark proves that the disk is the latest; resuming", "term", last.term, "index", last.index)
+	defer func() {
+		if cause := recover(); cause != nil { // the next process would meet it too
+			m.marker.withdraw()
+			panic(cause)
+		}
+	}()
+	e, err := start(m.cfg, m.marker, etcdConfig(m.cfg, m.marker, last.dir))
+	if err != nil {
+		return nil, err
+	}
+	m.run(e)
+	return e, discardLogs(m.cfg.Dir, e.dir)
 }
 
 // stay returns why the member has to stop.
 func (m *Member) stay(ctx context.Context, e *etcd) error {
-	silentSince := make([]time.Time, len(m.others))
-	for wait.For(ctx, stayEvery) {
+	for ok := true; ok; ok = wait.For(ctx, stayEvery) {
 		select {
 		case <-e.Server.StopNotify():
 			return errRemoved
 		default:
 		}
-		applied, voters := e.Server.AppliedIndex(), m.voters(e)
-		if e.leading() {
-			m.evictTheDead(ctx, e, voters, silentSince)
+		if e.Server.Lead() != 0 {
+			m.settle(e)
 			continue
 		}
-		if clear(silentSince); e.Server.Lead() != 0 {
-			continue
-		}
-		switch v := m.look(ctx); {
-		case v.soleSurvivor(m.self, voters):
-			return survived{e.dir, applied}
-		case v.doomed(voters):
-			return errors.New("too many voters have restarted")
+		v := m.look(ctx)
+		switch leader := v.leader(); {
+		case v.doomed(m.voters(e)):
+			return errors.New("too many voters have restarted with no proof of their disks")
+		case leader >= 0 && e.Server.Cluster().Member(types.ID(v[leader].Member)) == nil:
+			return errors.New("the leader is a member that this one has never heard of") // so it opens no stream to that
+		case slices.ContainsFunc(v, waits):
+			m.waitsForAbsent(v)
+		default:
+			m.waitsFor(noLeader)
 		}
 	}
 	return ctx.Err()
+}
+
+// settle is for a member that has a leader. A founder gets no mark while it is alone, or it could
+// resume as the leader of a second cluster, after the others had been told to do without it.
+func (m *Member) settle(e *etcd) {
+	if !redundant(len(e.voters()), len(m.cfg.Controls)) {
+		m.waitsFor(tooFew)
+		return
+	}
+	m.marker.follow(e.dir)
+	m.trusted.Store(false) // it was for one wait
+	m.waitsFor("")
 }
 
 // voters returns the member ID of each process, or zero if it has no vote.
@@ -77,31 +84,4 @@ func (m *Member) voters(e *etcd) []uint64 {
 		}
 	}
 	return voters
-}
-
-// evictTheDead costs no availability, since a member that has stopped never votes again.
-// It lets the two that remain of three restart in turn, each vouching for the other.
-func (m *Member) evictTheDead(ctx context.Context, e *etcd, voters []uint64, silentSince []time.Time) {
-	for i, s := range m.look(ctx) {
-		if s != nil && !waits(s) || voters[i] == 0 {
-			silentSince[i] = time.Time{}
-			continue
-		}
-		if silentSince[i].IsZero() {
-			silentSince[i] = time.Now()
-		}
-		dead := waits(s) || time.Since(silentSince[i]) > evictAfter || refuses(m.cfg.Controls[i])
-		if dead && m.door.evict(ctx, e, voters[i], len(voters)) == nil {
-			slog.Warn("catalog: dropped a member that is down; it will rejoin when it returns", "address", m.cfg.Controls[i])
-		}
-	}
-}
-
-// refuses reports whether the address's machine says that nothing listens there.
-func refuses(address string) bool {
-	conn, err := net.DialTimeout("tcp", address, askTimeout)
-	if err == nil {
-		conn.Close()
-	}
-	return errors.Is(err, syscall.ECONNREFUSED)
 }

@@ -57,6 +57,7 @@ func (e *etcd) beginTerm(ctx context.Context, processes int) (*Term, error) {
 	if err != nil {
 		return nil, err
 	}
+	e.marker.advance()
 	return &Term{etcd: e, processes: processes, revision: put.Header.Revision}, nil
 }
 
@@ -123,6 +124,9 @@ func (t *Term) Commit(ctx context.Context, records map[string][]byte) error {
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
 	response, err := t.etcd.Server.Txn(ctx, txn)
+	if len(records) > 0 {
+		t.etcd.marker.advance()
+	}
 	if err == nil && !response.Succeeded {
 		return ErrDeposed
 	}

@@ -62,22 +62,14 @@ func (v view) absent(addresses []string) (absent []string) {
 	return absent
 }
 
-// soleSurvivor reports whether a member that is doomed was in every quorum, and nobody has gone
-// on without it. It needs no one's word, and since it never waits, no one else can found meanwhile.
-func (v view) soleSurvivor(self int, voters []uint64) bool {
-	partners := 0
-	for i, id := range voters {
-		if id != 0 && i != self {
-			if partners++; !waits(v[i]) {
-				return false
-			}
-		}
-	}
-	return voters[self] != 0 && partners == 1 && v.leader() < 0
+// allOthersWait reports whether the cluster could be founded anew, but for one process.
+func (v view) allOthersWait(self int) bool {
+	others := slices.Delete(slices.Clone(v), self, self+1)
+	return len(others) > 0 && !slices.ContainsFunc(others, func(s *wire.CatalogStanding) bool { return !waits(s) })
 }
 
 // doomed reports whether these voters (one ID for each process, zero if it isn't one)
-// can never form a quorum again. A member that has stopped never comes back.
+// can never form a quorum again. A member whose process runs without it never comes back.
 func (v view) doomed(voters []uint64) bool {
 	all, possible := 0, 0
 	for i, id := range voters {

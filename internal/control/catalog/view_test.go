@@ -49,24 +49,6 @@ func TestWhoMayFound(t *testing.T) {
 	}
 }
 
-func TestWhoHoldsEveryWrite(t *testing.T) {
-	for name, c := range map[string]struct {
-		view   view
-		voters []uint64
-		want   bool
-	}{
-		"one of two voters":       {view{running(1), waiting(1, 1), nil}, []uint64{1, 2, 0}, true},
-		"one of three":            {view{running(1), waiting(1, 1), waiting(1, 1)}, []uint64{1, 2, 3}, false},
-		"a learner":               {view{running(1), waiting(1, 1), nil}, []uint64{0, 2, 0}, false},
-		"its partner is silent":   {view{running(1), nil, trusting(1, 1)}, []uint64{1, 2, 0}, false},
-		"its partner has founded": {view{running(1), running(8), nil}, []uint64{1, 2, 0}, false},
-	} {
-		if got := c.view.soleSurvivor(0, c.voters); got != c.want {
-			t.Errorf("%s: got %v", name, got)
-		}
-	}
-}
-
 func TestWhenARunningMemberGivesUp(t *testing.T) {
 	for name, c := range map[string]struct {
 		view   view

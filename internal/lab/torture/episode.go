@@ -17,9 +17,10 @@ import (
 // An episode is one fault, from its start until it has been undone.
 type episode struct {
 	*testbed.Machines
-	rig *Rig
-	ctx context.Context
-	rng *rand.Rand
+	rig     *Rig
+	ctx     context.Context
+	rng     *rand.Rand
+	reboots *rand.Rand
 
 	// The replicas of a busy partition, as they were when the episode began.
 	leader    member
@@ -33,7 +34,8 @@ func (r *Rig) Inflict(ctx context.Context, name string) error {
 	if i < 0 {
 		return fmt.Errorf("there is no fault called %q", name)
 	}
-	e := &episode{Machines: r.Machines, rig: r, ctx: ctx, rng: rand.New(rand.NewPCG(r.rng.Uint64(), 0))}
+	seed := r.rng.Uint64()
+	e := &episode{Machines: r.Machines, rig: r, ctx: ctx, rng: rand.New(rand.NewPCG(seed, 0)), reboots: rand.New(rand.NewPCG(seed, 1))}
 	if err := e.prepare(faults[i]); err != nil {
 		return fmt.Errorf("before %s: %w", name, err)
 	}
@@ -100,6 +102,16 @@ func (e *episode) excuse(members ...member) (over func()) {
 		return func() {}
 	}
 	return e.rig.Fault("router-out", routers...)
+}
+
+// Down kills the members. Each is as likely as not to lose its proof too, as if its machine had rebooted.
+func (e *episode) Down(members ...member) {
+	e.Machines.Down(members...)
+	for _, m := range members {
+		if e.reboots.IntN(2) == 0 {
+			_ = m.LoseMark() // if it can't, this is a plain kill
+		}
+	}
 }
 
 // crash kills the members, runs meanwhile, and starts them again.

@@ -20,7 +20,7 @@ type fault struct {
 	name    string
 	inflict func(*episode) error
 	// startsWhole makes a fault that takes a replica away for good wait until no other has failed.
-	// Nothing is promised if two lose their disks, and one that is just restarting waits for the dead.
+	// Nothing is promised if two lose their disks, and one that has just rebooted waits for the dead.
 	startsWhole bool
 	// onRequest keeps a fault that takes many minutes out of a run that doesn't name it.
 	onRequest bool
@@ -35,6 +35,10 @@ var faults = []fault{
 	{name: "kill-everything", inflict: func(e *episode) error { return e.crash(func() { e.wait(0, 1000) }, e.Members()...) }},
 	{name: "dead-until-replaced", startsWhole: true, inflict: deadUntilReplaced},
 	{name: "rolling-restart", inflict: rollingRestart},
+	{name: "power-cut", inflict: powerCut},
+	{name: "restarts-beside-the-dead", startsWhole: true, inflict: restartsBesideTheDead},
+	{name: "rolling-restart-in-the-dark", startsWhole: true, inflict: rollingRestartInTheDark},
+	{name: "power-cut-and-one-stays-down", startsWhole: true, inflict: powerCutAndOneStaysDown},
 	{name: "pause-leader", inflict: func(e *episode) error { e.freeze(e.hold, e.leader); return nil }},
 	{name: "pause-leader-and-router", inflict: pauseLeaderAndRouter},
 	{name: "cut-leader-off", inflict: func(e *episode) error { return isolate(e, e.leader) }},
@@ -131,7 +135,7 @@ func cutOneWay(e *episode) error {
 
 // swapDisk restarts the member after change has been at its disk, and waits until it has been refilled.
 func swapDisk(e *episode, m member, change func() error) error {
-	e.Down(m)
+	e.Machines.Down(m) // its mark stays, and mustn't be taken for that of the other disk
 	if err := errors.Join(change(), e.Up(m)); err != nil {
 		return err
 	}
@@ -188,7 +192,7 @@ func forgetfulMajority(e *episode) error {
 	}
 	e.freeze(func() {
 		e.wait(3000, 4000)
-		e.Down(e.leader, forgetful)
+		e.Machines.Down(e.leader, forgetful)
 	}, sleeper)
 	if err := errors.Join(forget(), e.Up(forgetful)); err != nil {
 		return err

@@ -78,14 +78,14 @@ func (BackupJob_Stage) EnumDescriptor() ([]byte, []int) {
 type CatalogStanding struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Controls []string               `protobuf:"bytes,1,rep,name=controls,proto3" json:"controls,omitempty"` // its --control, sorted
-	Member   uint64                 `protobuf:"fixed64,2,opt,name=member,proto3" json:"member,omitempty"`   // the etcd member that it runs, or zero while it waits
+	Member   uint64                 `protobuf:"fixed64,2,opt,name=member,proto3" json:"member,omitempty"`   // the etcd member that it runs or is about to resume, or zero while it waits
 	Leading  bool                   `protobuf:"varint,3,opt,name=leading,proto3" json:"leading,omitempty"`
 	// While it waits:
 	Spell         uint64 `protobuf:"fixed64,4,opt,name=spell,proto3" json:"spell,omitempty"`                      // drawn anew each time that it starts waiting
 	LastTerm      uint64 `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"` // of the best log on its disk
 	LastIndex     uint64 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	TrustDisk     bool   `protobuf:"varint,7,opt,name=trust_disk,json=trustDisk,proto3" json:"trust_disk,omitempty"`
-	NoRoom        bool   `protobuf:"varint,8,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"` // while it waits: its disk is too full to run a member
+	TrustDisk     bool   `protobuf:"varint,7,opt,name=trust_disk,json=trustDisk,proto3" json:"trust_disk,omitempty"` // also while it runs
+	NoRoom        bool   `protobuf:"varint,8,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`          // while it waits: its disk is too full to run a member
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -78,7 +78,7 @@ func claim(file *os.File) error {
 	return nil
 }
 
-// Set replaces the mark, with one of at most 128 bytes. Nil leaves none, and so does a failure.
+// Set replaces the mark, with one of at most 200 bytes. Nil leaves none, and so does a failure.
 func (f *File) Set(mark []byte) {
 	if f.file == nil {
 		return

@@ -1,0 +1,53 @@
+package catalog
+
+import (
+	"io"
+	stdlog "log"
+	"net"
+	"net/http"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+)
+
+// snapshotTimeout is etcd's own limit on reading one request from a peer.
+const snapshotTimeout = 5 * time.Minute
+
+func listenForPeers(address string, c *embed.Config) (net.Listener, error) {
+	return transport.NewListenerWithOpts(address, "https", transport.WithTLSInfo(&c.PeerTLSInfo),
+		transport.WithSocketOpts(&c.SocketOpts), transport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout))
+}
+
+// servePeers serves etcd's peer port in its place, so as to see each message before it leaves.
+//
+// A member sends Raft's messages in its responses to the streams that its peers have opened. While it has none
+// it would post them instead, unseen, so posts are turned away; Raft takes them for lost. Snapshots are
+// still posted, and promise nothing: they hold only what is committed, and their receiver keeps it too.
+func servePeers(listener net.Listener, e *embed.Etcd, beforeSending func()) *http.Server {
+	handler := etcdhttp.NewPeerHandler(e.GetLogger(), e.Server)
+	server := &http.Server{ReadTimeout: snapshotTimeout, ErrorLog: stdlog.New(io.Discard, "", 0)}
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == rafthttp.RaftPrefix {
+			http.Error(w, "use a stream", http.StatusServiceUnavailable)
+			return
+		}
+		handler.ServeHTTP(watchedWriter{w, beforeSending}, r)
+	})
+	go func() { _ = server.Serve(listener) }() // it returns only when it is closed
+	return server
+}
+
+type watchedWriter struct {
+	http.ResponseWriter
+	before func()
+}
+
+func (w watchedWriter) Write(p []byte) (int, error) {
+	w.before()
+	return w.ResponseWriter.Write(p)
+}
+
+func (w watchedWriter) Flush() { w.ResponseWriter.(http.Flusher).Flush() }

@@ -1,0 +1,145 @@
+package catalog
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+
+	"heatsink/internal/sys/mark"
+)
+
+// A logPosition is the end of a record in one member's write-ahead log. The checksum covers all the records before it.
+type logPosition struct {
+	Member, Segment string // the names of a folder and of a file
+	Offset          int64
+	Checksum        uint32
+}
+
+// A marker keeps the end of the running member's log in the mark, so that the next process can prove
+// that its disk holds every vote and entry that this one has acknowledged.
+//
+// etcd has no hook between a sync and what it then sends. But it writes its log before it promises
+// anything, and a promise can leave in only two ways: on a stream to a peer (peers.go), or as the
+// result of a call of ours (term.go). Each calls advance first, which reads whatever the log has gained.
+type marker struct {
+	root string
+	file *mark.File
+
+	mu     sync.Mutex
+	at     logPosition // with no Member while none may resume
+	marked bool        // the file says so too
+}
+
+// openMarker also returns the folder of the member that may resume, or "".
+func openMarker(root, path string) (*marker, string, error) {
+	file, last, err := mark.Open(path)
+	if err != nil {
+		return nil, "", err
+	}
+	m := &marker{root: root, file: file}
+	var want logPosition
+	if json.Unmarshal(last, &want) == nil {
+		start := logPosition{Member: want.Member, Segment: want.Segment}
+		if reached, _ := m.read(start, want.Offset); reached == want {
+			m.at, m.marked = want, true
+			return m, filepath.Join(root, want.Member), nil
+		}
+	}
+	m.withdraw()
+	return m, "", nil
+}
+
+// follow marks the member in the folder from now on.
+func (m *marker) follow(dir string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if member := filepath.Base(dir); m.at.Member != member {
+		m.at, m.marked = logPosition{Member: member}, false
+		m.advanceLocked()
+	}
+}
+
+// withdraw makes sure that the member never resumes.
+func (m *marker) withdraw() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.at, m.marked = logPosition{}, false
+	m.file.Set(nil)
+}
+
+func (m *marker) advance() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.at.Member != "" {
+		m.advanceLocked()
+	}
+}
+
+func (m *marker) advanceLocked() {
+	// A record that etcd is writing at this very moment can look damaged.
+	const tries = 3
+	for range tries {
+		if end, err := m.end(); err == nil {
+			if end != m.at || !m.marked {
+				text, _ := json.Marshal(end) // it can't fail
+				m.file.Set(text)
+			}
+			m.at, m.marked = end, true
+			return
+		}
+	}
+	m.marked = false
+	m.file.Set(nil)
+}
+
+func (m *marker) walDir(member string) string { return datadir.ToWALDir(filepath.Join(m.root, member)) }
+
+// end returns where the log ends now.
+func (m *marker) end() (logPosition, error) {
+	names, err := fileutil.ReadDir(m.walDir(m.at.Member))
+	if names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".wal") }); len(names) == 0 {
+		return m.at, errors.Join(err, errors.New("the log has no segment"))
+	}
+	from := m.at
+	if last := slices.Max(names); last != from.Segment {
+		from = logPosition{Member: from.Member, Segment: last}
+	}
+	return m.read(from, -1)
+}
+
+// read goes on from a position until it is at the offset, or has passed the last whole record.
+func (m *marker) read(from logPosition, offset int64) (at logPosition, err error) {
+	file, err := os.Open(filepath.Join(m.walDir(from.Member), from.Segment))
+	if err != nil {
+		return at, err
+	}
+	defer file.Close()
+	if _, err := file.Seek(from.Offset, io.SeekStart); err != nil {
+		return at, err
+	}
+	decoder := wal.NewDecoder(fileutil.NewFileReader(file))
+	decoder.UpdateCRC(from.Checksum)
+	for at = from; at.Offset != offset; {
+		var record walpb.Record
+		if err := decoder.Decode(&record); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			break
+		} else if err != nil {
+			return at, err
+		}
+		if record.GetType() == wal.CrcType { // a segment begins with the checksum of those before it
+			decoder.UpdateCRC(record.GetCrc())
+		}
+		at.Offset, at.Checksum = from.Offset+decoder.LastOffset(), decoder.LastCRC()
+	}
+	return at, nil
+}
