@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -27,7 +28,7 @@ func putBlob(ctx context.Context, rig *torture.Rig, n int) error {
 // While the snapshot is sent, more is written than a leader keeps of its log for a follower that is merely away.
 func TestALargePartitionIsRebuiltUnderWrites(t *testing.T) {
 	t.Parallel()
-	const writers, bytesPerSecond = 8, 6 << 20
+	const writers, bytesPerSecond = 8, 8 << 20
 	blobs, rate := size(8, 600)<<20/blobBytes, size("1", "32")
 	rig := start(t, cluster.Config{Ceiling: roomyCeiling, Flags: map[cluster.Role][]string{cluster.Node: {"--snapshot-rate", rate}}},
 		client.Table{ReadBudget: 10_000, WriteBudget: 40_000, Partitions: 1})
@@ -40,11 +41,15 @@ func TestALargePartitionIsRebuiltUnderWrites(t *testing.T) {
 		})
 	}
 	all.Wait()
+	var written atomic.Int64
 	overwrite := func(ctx context.Context) {
 		defer all.Wait()
-		for n := 0; ctx.Err() == nil; n++ {
-			all.Go(func() { _ = putBlob(ctx, rig, n%blobs) })
-			wait.For(ctx, time.Second*blobBytes/bytesPerSecond)
+		for n, began := 0, time.Now(); wait.For(ctx, time.Until(began.Add(time.Duration(n)*time.Second*blobBytes/bytesPerSecond))); n++ {
+			all.Go(func() {
+				if putBlob(ctx, rig, n%blobs) == nil {
+					written.Add(blobBytes)
+				}
+			})
 		}
 	}
 	_, followers := leaderOf(t, rig)
@@ -54,5 +59,6 @@ func TestALargePartitionIsRebuiltUnderWrites(t *testing.T) {
 		ms.Down(m)
 		return errors.Join(m.Wipe(), ms.Up(m), awaitAtLeast(patiently(t), m, "heatsink_node_snapshots_total", 1), rig.AwaitHealth(ctx))
 	}, overwrite)
+	t.Logf("%d MiB were written meanwhile", written.Load()>>20)
 	verdict(t, rig)
 }
