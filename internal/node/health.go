@@ -17,6 +17,8 @@ const (
 	// A node whose shards wait on one sync for this long falls silent. Peers then wait another
 	// second. Routers get later word, since they soon ask a follower to take over.
 	frozenToPeers, frozenToRouters = 600 * time.Millisecond, 1200 * time.Millisecond
+	// It warns them well before, or they would not wait that second.
+	frozenWarning = frozenToPeers / 3
 
 	// statsTimeout is how long a probe or a scrape waits for a busy shard.
 	statsTimeout = time.Second

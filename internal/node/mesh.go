@@ -142,7 +142,7 @@ func (m *mesh) Ping(address string, p *wire.Ping) {
 		l = m.openPings(address)
 		m.pings[address] = l
 	}
-	p.WallMs = m.node.date.Now().UnixMilli()
+	p.WallMs, p.Stalling = m.node.date.Now().UnixMilli(), m.node.disk.Frozen(frozenWarning)
 	l.outbox.Put(queue.Flow{}, p, 1)
 	m.sent.pings.Add(1)
 }

@@ -26,7 +26,7 @@ import (
 const (
 	// Interval is the time between pings.
 	Interval = 100 * time.Millisecond
-	// deadAfter is how long round trips may cease before a peer is given up.
+	// deadAfter is how long round trips may cease before a peer is given up, unless it is punctual.
 	deadAfter = time.Second
 	// restAfter is the time from a resting pair's last round trip to its next, which starts with a tick.
 	restAfter = 850 * time.Millisecond
@@ -85,6 +85,7 @@ type peer struct {
 	resting     bool
 	pacedAt     time.Duration // when that last changed; they know of it once they have echoed this
 	heardAt     time.Duration // when the latest new echo came
+	punctuality punctuality
 
 	ourBreaks, theirBreaks uint64
 	lost                   bool // a message to it, since the last ping
@@ -156,19 +157,19 @@ func (p *peer) pace(now time.Duration) {
 }
 
 // patience is how long round trips may cease.
-func (p *peer) patience() time.Duration {
+func (p *peer) patience(now time.Duration) time.Duration {
 	if p.resting {
 		return deadAfter + restGrace
 	}
-	return deadAfter
+	return p.punctuality.patience(now)
 }
 
 // fresh reports whether an echo came back soon enough to count. In a rest it waits for the next ping.
 func (p *peer) fresh(now, echo time.Duration) bool {
-	if p.Alive && echo < p.pacedAt {
+	if p.resting || p.Alive && echo < p.pacedAt {
 		return now-echo < deadAfter+restGrace
 	}
-	return now-echo < p.patience()
+	return now-echo < deadAfter
 }
 
 // Receive takes a ping.
@@ -203,12 +204,21 @@ func (t *Tracker) Receive(now time.Duration, from *wire.Identity, ping *wire.Pin
 
 func (t *Tracker) roundTrip(now time.Duration, p *peer, from *wire.Identity, ping *wire.Ping) {
 	echo := time.Duration(ping.Echo)
+	switch {
+	case from.Boot != p.Boot || p.resting || p.heardAt < p.pacedAt:
+		p.punctuality.doubt(now)
+	case echo > p.echoed: // also if it was given up meanwhile, and so wrongly
+		p.punctuality.observe(now, now-p.heardAt)
+	}
+	if ping.Stalling {
+		p.punctuality.doubt(now)
+	}
 	if from.Boot != p.Boot {
 		p.Store, p.Boot, p.Alive, p.since, p.lease = from.Store, from.Boot, false, now, 0
 		p.resting = false
 	}
 	if !p.Alive || echo > p.echoed {
-		p.echoed, p.heardAt, p.deadline = echo, now, now+p.patience()
+		p.echoed, p.heardAt, p.deadline = echo, now, now+p.patience(now)
 	} else if !p.resting && echo >= p.pacedAt {
 		// It runs, but has heard nothing new. So its last echo was old news too, and the
 		// wait counts from the stamp, as far as that breaks no promise.
@@ -265,7 +275,7 @@ func (t *Tracker) Tick(now time.Duration) time.Duration {
 		for _, p := range t.peers {
 			p.deadline = max(p.deadline+late, now+4*Interval)
 			if p.Alive {
-				p.deadline = min(p.deadline, now+p.patience())
+				p.deadline = min(p.deadline, now+p.patience(now))
 			}
 		}
 	}

@@ -31,10 +31,11 @@ type end struct {
 	deaths  int
 	sent    int
 
-	paused bool
-	cut    bool // what it sends is lost
-	delay  func() time.Duration
-	inbox  []letter
+	paused   bool
+	stalling bool
+	cut      bool // what it sends is lost
+	delay    func() time.Duration
+	inbox    []letter
 }
 
 type letter struct {
@@ -86,6 +87,7 @@ func (e *end) restart() {
 func (e *end) need(hold time.Duration) { e.tracker.Need(e.clock(), e.other().id.Address, hold) }
 
 func (e *end) Ping(_ string, ping *wire.Ping) {
+	ping.Stalling = e.stalling
 	if e.sent++; !e.cut {
 		e.other().inbox = append(e.other().inbox, letter{e.pair.now + e.delay(), e.id, ping})
 	}
@@ -396,6 +398,46 @@ func TestADeafPeerIsGivenUpASecondAfterTheCut(t *testing.T) {
 			if p.run(deadAfter + 5*ms); p.a.sees.Alive {
 				t.Fatalf("with ticks %v apart and a cut %v after one, b is taken for alive", offset, phase)
 			}
+		}
+	}
+}
+
+// timeToNotice pauses b, and returns how long a takes to give it up.
+func (p *pair) timeToNotice() (took time.Duration) {
+	for p.b.paused = true; p.a.sees.Alive; took += ms {
+		p.run(ms)
+	}
+	p.b.paused = false
+	return took
+}
+
+func TestAPunctualPeerIsGivenUpSoon(t *testing.T) {
+	for phase := time.Duration(0); phase < Interval; phase += 10 * ms {
+		p := newPair()
+		if p.run(5*time.Second + phase); p.timeToNotice() > 350*ms {
+			t.Fatalf("a pause %v after a tick was noticed late", phase)
+		}
+	}
+}
+
+func TestAPeerThatWasLatelyLateGetsTheFullSecond(t *testing.T) {
+	hiccup := func(d time.Duration) func(*pair) {
+		return func(p *pair) { p.b.paused = true; p.run(d); p.b.paused = false; p.run(4 * time.Second) }
+	}
+	for name, history := range map[string]func(*pair){
+		"a short hiccup":     hiccup(200 * ms),
+		"a mistaken death":   func(p *pair) { hiccup(600 * ms)(p); p.run(30 * time.Second) },
+		"our own starvation": func(p *pair) { p.a.paused = true; p.run(200 * ms); p.a.paused = false; p.run(time.Second) },
+		"a slow disk":        func(p *pair) { p.b.stalling = true; p.run(2 * Interval); p.b.stalling = false },
+	} {
+		p := newPair()
+		p.run(5 * time.Second)
+		history(p)
+		if took := p.timeToNotice(); took < deadAfter-Interval {
+			t.Errorf("after %s it was given up in %v", name, took)
+		}
+		if p.run(longestDoubt + time.Second); p.timeToNotice() > punctualDeadAfter {
+			t.Errorf("%s is never forgiven", name)
 		}
 	}
 }

@@ -24,8 +24,8 @@ const (
 	// shunAt: hold new requests here. Unlike those already sent, they can still be refused.
 	shunAt silence = 20
 	// recallAt: give up on the tries outstanding, which puts their writes in doubt. It is as late
-	// as can be while they are still waiting here when the followers elect, after about a second.
-	recallAt silence = 70
+	// as can be while they are still waiting here when the followers elect, after 350 ms at the soonest.
+	recallAt silence = 35
 	// hangUpAt: after a cut, a new connection recovers sooner than TCP's backed-off retransmissions.
 	hangUpAt silence = 200
 )
