@@ -40,7 +40,7 @@ func newMachine(w *world, index int) *machine {
 	m.rate = 1 + (w.rng.Float64()-0.5)/500
 	m.syncTime = pick(w, ms/5, 2*ms, 15*ms)
 	// Logs are cut hundreds of times sooner than in production, so that short outages need snapshots.
-	m.logLimits = replica.LogLimits{Cut: pick[uint64](w, 2, 16, 200), Spare: pick[uint64](w, 0, 4), Bytes: pick[uint64](w, 1, 4<<10, 1<<20)}
+	m.logLimits = replica.LogLimits{Cut: pick[uint64](w, 2, 16, 200), Spare: pick[uint64](w, 0, 4), Bytes: pick[uint64](w, 1, 4<<10, 1<<20), InFlight: 8 << 20}
 	m.start()
 	m.backUp()
 	return m

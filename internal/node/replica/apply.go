@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
-	"heatsink/internal/node/merge"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
 )
@@ -23,7 +23,7 @@ func (r *Replica) apply(now time.Duration, entries []*raftpb.Entry) {
 		case len(e.Data) > 0:
 			cmd := new(wire.Command)
 			must(cmd.UnmarshalVT(e.Data))
-			took := r.applyCommand(cmd)
+			took := r.applyCommand(r.host.Batch(), cmd)
 			if !took {
 				partition.Skipped(r.state, cmd)
 			}
@@ -31,8 +31,7 @@ func (r *Replica) apply(now time.Duration, entries []*raftpb.Entry) {
 				r.owner.Applied(cmd, took)
 			}
 		case own && !r.lead.established:
-			r.lead.established = true
-			r.lead.clock = partitionClock{reading: r.loggedClock(), at: now}
+			r.lead.establish(now)
 		}
 		if r.removal != nil {
 			return
@@ -40,55 +39,54 @@ func (r *Replica) apply(now time.Duration, entries []*raftpb.Entry) {
 	}
 	r.saveState(r.host.Batch())
 	r.log.release(r.state.Applied)
-	r.log.trim(r.state.Applied, r.logWanted())
+	wanted := uint64(math.MaxUint64)
+	if r.lead != nil {
+		wanted = r.lead.followers.logWanted()
+	}
+	r.log.trim(r.state.Applied, wanted)
 }
 
-// applyCommand checks a command against the state as it is now, which may not be as it was when proposed.
-func (r *Replica) applyCommand(cmd *wire.Command) (took bool) {
-	st := r.state
-	if merge.Frozen(st.Desc) {
-		return false
+func (r *Replica) applyMembership(now time.Duration, e *raftpb.Entry) {
+	cc := new(raftpb.ConfChangeV2)
+	must(proto.Unmarshal(e.Data, cc))
+	next := descriptorIn(cc)
+	if next.Generation != r.state.Desc.Generation+1 {
+		return // a split got in first
 	}
-	if cmd.GetMerge() != nil { // even in a deleted table, whose frozen side can learn of that in no other way
-		return r.applyMerge(cmd)
+	if r.Prove(next) {
+		return
 	}
-	if w := cmd.GetWrite(); w != nil && !st.Desc.Range().Contains(w.Hash) || st.Settings.Deleted {
-		return false
-	}
-	took = partition.Apply(r.host.Batch(), st, cmd)
-	switch kind := cmd.Kind.(type) {
-	case *wire.Command_Split:
-		return r.applySplit(kind.Split)
-	case *wire.Command_Settings:
-		if kind.Settings.Version > st.Settings.Version {
-			st.Settings = kind.Settings
+	for _, m := range r.state.Desc.Members {
+		if r.lead != nil && next.Member(m.Replica) == nil { // it will get no more entries, not even this one's commit
+			r.sendResponse(m.Replica, &wire.RecoveryResponse{Desc: next})
 		}
-	case *wire.Command_Credit:
-		if kind.Credit.Generation != st.Desc.Generation || st.Desc.Merge != nil {
-			return false
-		}
-		st.Desc = successor(st.Desc)
-		st.Desc.SplitCredit = kind.Credit.SplitCredit
 	}
-	return took
+	r.state.Desc = next
+	r.raft.ApplyConfChange(cc)
+	if r.lead == nil {
+		return
+	}
+	if next.Member(r.name.Replica).Votes() {
+		r.lead.followers.enrol(now)
+	} else {
+		r.stepDown()
+		r.election.leader = 0
+	}
 }
 
-func (r *Replica) applySplit(cmd *wire.SplitCommand) bool {
-	if cmd.Generation != r.state.Desc.Generation {
-		return false
+// learnEndOfMove takes the last entry that another replica has applied. That one may be the leaver, and alone
+// in knowing that the joint configuration has ended. It can't campaign, and if its log is the longest it
+// won't vote for those who still think that they need it.
+func (r *Replica) learnEndOfMove(applied *wire.LogPosition) {
+	index := min(applied.GetIndex(), r.log.last.index)
+	if index <= r.commit || r.state == nil || memberAs(r.state.Desc, wire.Member_OUTGOING) == nil {
+		return
 	}
-	applied, term := r.state.Applied, r.state.AppliedTerm
-	splits := append(slices.Clip(r.state.Desc.Splits), &wire.LogPosition{Term: term, Index: applied})
-	cmd.Pieces[0].Splits = splits[max(0, len(splits)-splitsRemembered):]
-	pieces := partition.Divide(r.state, cmd.Pieces)
-	r.state = pieces[0]
-	r.state.Applied, r.state.AppliedTerm = applied, term
-	r.owner.Divided(cmd, pieces[1:])
-	return true
+	// An entry of the same term, and no later, comes from the same leader's log, and so is committed too.
+	if term, err := r.log.Term(index); err == nil && term == applied.Term {
+		r.commitTo(index)
+	}
 }
-
-// splitsRemembered is more than a partition makes while one of its pieces is being copied to a follower.
-const splitsRemembered = 8
 
 // mustSplitFirst reports whether the log holds an unapplied split that a later descriptor shows to be
 // committed, and has it applied. Until then neither a snapshot nor a removal may delete the replica's
@@ -106,42 +104,4 @@ func (r *Replica) mustSplitFirst(later *wire.Descriptor) bool {
 		return true
 	}
 	return false
-}
-
-// commitTo commits, without a leader's word, an entry that has just been read from the log.
-// It does nothing if Raft's log may differ from that one: the question will come again.
-func (r *Replica) commitTo(index uint64) {
-	if !r.raft.HasReady() {
-		r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), To: &r.id, Term: new(r.term), Commit: &index})
-	}
-}
-
-// backlogLimit returns how many entries the leader keeps for a follower that is away.
-// The larger the partition, the more a snapshot would cost instead.
-func (r *Replica) backlogLimit() uint64 {
-	return r.log.entriesIn(max(r.host.LogLimits().Bytes, uint64(max(r.state.Bytes, 0))/4))
-}
-
-// logWanted returns the index after which the log must be kept for followers.
-func (r *Replica) logWanted() uint64 {
-	wanted := uint64(math.MaxUint64)
-	if r.lead == nil {
-		return wanted
-	}
-	limit := r.backlogLimit()
-	for _, f := range r.lead.followers {
-		if f.rebuild.underWay() && r.host.Fullness() == wire.Fullness_ROOMY {
-			wanted = min(wanted, f.rebuild.from)
-		} else if from := max(f.match, r.log.record.Truncated); from+limit >= r.log.last.index {
-			wanted = min(wanted, from)
-		}
-	}
-	return wanted
-}
-
-// successor returns a copy of the descriptor, of the next generation, for the caller to change.
-func successor(desc *wire.Descriptor) *wire.Descriptor {
-	next := desc.CloneVT()
-	next.Generation++
-	return next
 }

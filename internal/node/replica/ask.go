@@ -5,9 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
 	"heatsink/internal/rpc/wire"
 )
 
@@ -24,14 +21,14 @@ const maxAskers = 16
 // anything and then restart, it would know nobody to ask whether it is still a member.
 func (r *Replica) beginRecovery() {
 	if !r.remembersAll() {
-		r.recovery = newRecovery(r.id, r.host, r.host.Rand().Uint64()|1)
+		r.recovery = newRecovery(r.name.Replica, r.host, r.host.Rand().Uint64()|1)
 	}
 }
 
 // remembersAll reports whether the disk has forgotten nothing since the replica was conceived, or since it last recovered.
 func (r *Replica) remembersAll() bool {
 	desc := r.Descriptor()
-	return desc != nil && (r.host.Remembers(desc.Member(r.id).GetBoot()) || r.host.Remembers(r.log.record.RecoveredIn))
+	return desc != nil && (r.host.Remembers(desc.Member(r.name.Replica).GetBoot()) || r.host.Remembers(r.log.record.RecoveredIn))
 }
 
 // Wait says what keeps the replica from taking part.
@@ -41,7 +38,7 @@ func (r *Replica) Wait() Wait {
 	case w.For != "":
 	case r.state == nil:
 		w.For = "a snapshot"
-	case r.leader == 0 && r.log.last.before(r.recovery.floor(r.Descriptor())):
+	case r.election.leader == 0 && r.log.last.before(r.recovery.floor(r.Descriptor())):
 		w.For, w.Recovering = "a leader with the entries that another voter has told of, and that this disk may have lost", true
 	}
 	return w
@@ -51,7 +48,7 @@ func (r *Replica) Wait() Wait {
 func (r *Replica) HearControl(now time.Duration, desc *wire.Descriptor) {
 	if !r.Prove(desc) && r.recovery.blocks() {
 		r.recovery.recordControl(desc)
-		r.restartSearch(now, 0)
+		r.election.search.restart(now)
 	}
 }
 
@@ -60,7 +57,7 @@ func (r *Replica) ask(of uint64) {
 	if r.recovery != nil {
 		request.Nonce = r.recovery.nonce
 	}
-	r.send(of, &wire.PeerMessage{Kind: &wire.PeerMessage_RecoveryRequest{RecoveryRequest: request}})
+	r.contacts.send(of, &wire.PeerMessage{Kind: &wire.PeerMessage_RecoveryRequest{RecoveryRequest: request}})
 }
 
 // askAll asks even those who have answered. A later response is as good as an
@@ -76,8 +73,8 @@ func (r *Replica) askAll() {
 func (r *Replica) receiveRequest(now time.Duration, from uint64, q *wire.RecoveryRequest) {
 	if r.lead != nil && q.LaterTerm > r.term {
 		r.adoptTerm(q.LaterTerm)
-		r.restartSearch(now, candidateGrace) // the asker is about to vote for that term's candidate
-	} else if r.leader == 0 {
+		r.election.search.restart(now + candidateGrace) // the asker is about to vote for that term's candidate
+	} else if r.election.leader == 0 {
 		r.learnEndOfMove(q.Applied)
 	}
 	if slices.Contains(r.askers, asker{from, q.Nonce}) {
@@ -99,7 +96,7 @@ func (r *Replica) respond() {
 		response := &wire.RecoveryResponse{Nonce: a.nonce, Desc: r.Descriptor(), Term: r.term, Leading: r.lead != nil}
 		// A learner can't campaign, so a floor at its log might be one that nobody can reach.
 		// Until it knows itself a voter, the old voters hold whatever it helped to commit.
-		if r.state.GetDesc().Member(r.id).Votes() {
+		if r.state.GetDesc().Member(r.name.Replica).Votes() {
 			response.LastTerm, response.LastIndex = r.log.last.term, r.log.last.index
 		}
 		if f := r.lead.follower(a.from); f != nil {
@@ -112,12 +109,12 @@ func (r *Replica) respond() {
 }
 
 func (r *Replica) sendResponse(to uint64, response *wire.RecoveryResponse) {
-	r.send(to, &wire.PeerMessage{Kind: &wire.PeerMessage_RecoveryResponse{RecoveryResponse: response}})
+	r.contacts.send(to, &wire.PeerMessage{Kind: &wire.PeerMessage_RecoveryResponse{RecoveryResponse: response}})
 }
 
 func (r *Replica) receiveResponse(now time.Duration, from uint64, response *wire.RecoveryResponse) {
 	if r.Prove(response.Desc) {
-		r.forgetLeader() // if it must split first, it then asks again
+		r.election.forgetLeader() // if it must split first, it then asks again
 		return
 	}
 	if removes(response.Desc, from) {
@@ -126,7 +123,7 @@ func (r *Replica) receiveResponse(now time.Duration, from uint64, response *wire
 		r.hearNotLeading(now, from, response.Term)
 	}
 	known := r.Descriptor()
-	if r.state == nil && response.Desc.Member(r.id) != nil {
+	if r.state == nil && response.Desc.Member(r.name.Replica) != nil {
 		r.log.record.Heard = newer(r.log.record.Heard, response.Desc)
 	}
 	if r.recovery == nil || response.Nonce != r.recovery.nonce {
@@ -159,7 +156,7 @@ func (r *Replica) concludeRecovery(now time.Duration) {
 	default:
 		return
 	}
-	r.restartSearch(now, r.stagger())
+	r.election.searchInTurn(now)
 }
 
 // endRecovery is for a replica that has a leader, or is one. It syncs, so that the next run needn't recover again.
@@ -168,12 +165,5 @@ func (r *Replica) endRecovery() {
 		r.recovery, r.log.record.RecoveredIn = nil, r.host.Self().Boot
 		r.log.saveRecord(r.host.Batch())
 		r.host.Sync()
-	}
-}
-
-// adoptTerm moves the replica to a term, if that is later than its own, as a follower of nobody.
-func (r *Replica) adoptTerm(term uint64) {
-	if term > r.raft.BasicStatus().GetTerm() {
-		r.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(raft.LocalAppendThread), Term: &term})
 	}
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -12,223 +11,167 @@ import (
 const (
 	// Survivors campaign this far apart, so that the first has usually won before the second starts.
 	staggerStep = 25 * time.Millisecond
-	// A search that goes unanswered is repeated, less and less often.
-	firstRetry = 40 * time.Millisecond
-	lastRetry  = 2 * time.Second
-	// How long another candidate, or a new group's founder, is left to get on with it.
-	candidateGrace = 100 * time.Millisecond
-	founderGrace   = 500 * time.Millisecond
-	// How long a replica insists on its turn. It needs one round trip, but a busy node's can outlast several of a rival's polls.
-	insistFor = 500 * time.Millisecond
+	// How long a new group's founder is left to get on with it.
+	founderGrace = 500 * time.Millisecond
 	// A follower asks to lead, and a leader agrees, at most this often: one router that is
 	// cut off from some nodes must not keep a group changing hands.
 	transferRequestInterval = 2 * time.Second
 )
 
-// A search paces a replica that knows no leader.
-type search struct {
-	due                 time.Duration // zero while a leader is known
-	retry               time.Duration
+// An election decides whom a replica follows, when it campaigns, and which candidates Raft may see.
+// Some methods take the replica's recovery, which may forbid what they would allow.
+type election struct {
+	*core
+	contacts *contacts
+
+	leader uint64 // as of the last Flush; zero if none is known
+	grant  grant  // to the leader that it follows
+	search search // for one, while none is known
+
 	nextTransferRequest time.Duration
-	insisted            time.Duration // when it first did, on its turn; or zero
 }
 
-func (r *Replica) restartSearch(now, after time.Duration) {
-	r.search.due, r.search.retry, r.search.insisted = max(now+after, 1), firstRetry, 0
-}
+// searchInTurn starts a search, in which the live voters whose turns come first get to campaign first.
+func (e *election) searchInTurn(from time.Duration) { e.search.restart(from + e.stagger()) }
 
-// precedes reports whether one replica has its turn to lead before another. The order
-// differs by partition, so that a dead node's leaders land evenly on its peers.
-func (r *Replica) precedes(one, another uint64) bool {
-	const mix = 0x9e3779b97f4a7c15
-	place := func(replica uint64) uint64 { return (r.partition ^ replica*mix) * mix }
-	return place(one) < place(another)
-}
-
-// stagger is how long this replica lets others campaign first.
-func (r *Replica) stagger() time.Duration {
-	var wait time.Duration
-	for _, m := range r.state.GetDesc().GetMembers() {
-		if m.Votes() && r.alive(m) && r.precedes(m.Replica, r.id) {
+func (e *election) stagger() (wait time.Duration) {
+	for _, m := range e.state.GetDesc().GetMembers() {
+		if m.Votes() && e.alive(m) && precedes(e.name.Partition, m.Replica, e.name.Replica) {
 			wait += staggerStep
 		}
 	}
-	if !r.host.MayLead() {
+	if !e.host.MayLead() {
 		wait += founderGrace // only if nobody else will
 	}
 	return wait
 }
 
-// followUp settles what a replica does next, once Raft has had its say.
-func (r *Replica) followUp(now time.Duration) {
-	if r.strangers != nil {
-		desc := r.Descriptor()
-		r.strangers = slices.DeleteFunc(r.strangers, func(m *wire.Member) bool { return m.Replica < desc.GetNextReplica() })
+// forgetLeader does nothing to a replica that leads.
+func (e *election) forgetLeader() {
+	must(e.raft.ForgetLeader())
+	if e.leader != e.name.Replica {
+		e.leader = 0
 	}
-	if r.lead != nil {
-		r.search.due = 0
-		r.endRecovery()
-		for _, f := range r.lead.followers {
-			if f.rebuild.underWay() {
-				f.rebuild.review(now, f.match, r.log.last.index, r.backlogLimit())
-			}
+}
+
+// review gives up a leader that can't be followed any more, and keeps a search going just while there is none.
+// It follows every message, since a dead node's last ones can come after the news of its death.
+func (e *election) review(now time.Duration, v *recovery) {
+	if e.leader != 0 {
+		m := e.contacts.find(e.leader)
+		// If the recovery has been reopened, only a search asks the voters again.
+		if m == nil || e.host.Peer(m.Address).known() && !e.alive(m) || v.blocks() {
+			e.forgetLeader()
 		}
-		r.scheduleInspection(now)
-		r.lead.clock.observe(now, r.loggedClock(), r.state.Applied < r.lead.proposed || r.Stranded())
+	}
+	if e.leader != 0 {
+		e.search.stop()
+	} else if e.search.due == 0 {
+		e.searchInTurn(now)
+	}
+}
+
+// eligible reports whether the replica could lead.
+func (e *election) eligible(v *recovery) bool {
+	return !v.blocks() && e.state.GetDesc().Member(e.name.Replica).Votes() && !e.log.last.before(v.floor(e.contacts.descriptor()))
+}
+
+// mayCampaign reports whether the replica could lead, and no leader may be counting on it.
+func (e *election) mayCampaign(v *recovery) bool { return e.eligible(v) && !e.bound() }
+
+// campaign starts with a poll, which disturbs no leader that is well.
+func (e *election) campaign(now time.Duration) {
+	if until := e.grant.keptUntil(); now < until {
+		e.searchInTurn(until)
 		return
 	}
-	// Checked after every message, since a dead node's last ones can follow the news of its death.
-	if m := r.contact(r.leader); m != nil && r.host.Peer(m.Address).known() && !r.alive(m) {
-		r.forgetLeader()
-	}
-	if r.leader != 0 && r.contact(r.leader) == nil { // it has been removed
-		r.forgetLeader()
-	}
-	if r.leader != 0 && r.recovery.blocks() { // its recovery was reopened, and only a search asks the voters again
-		r.forgetLeader()
-	}
+	e.grant.offered = false
+	must(e.raft.Campaign())
+}
+
+// admitsCandidate reports whether Raft may see a poll, or a call for votes.
+func (e *election) admitsCandidate(now time.Duration, from uint64, m *wire.RaftMessage, v *recovery) bool {
+	poll, theirs := raftpb.MessageType(m.Type) == raftpb.MsgPreVote, position{m.LogTerm, m.Index}
 	switch {
-	case r.leader != 0:
-		r.search.due = 0
-		r.endRecovery()
-	case r.search.due == 0:
-		r.restartSearch(now, r.stagger())
-	}
-}
-
-func (r *Replica) forgetLeader() {
-	must(r.raft.ForgetLeader())
-	if r.lead == nil {
-		r.leader = 0
-	}
-}
-
-// seekLeader campaigns, or asks around if it can't. Neither disturbs a leader that is
-// well, since a campaign starts with a poll, and both make that leader show itself.
-func (r *Replica) seekLeader(now time.Duration) {
-	s := &r.search
-	s.due = now + s.retry + time.Duration(r.host.Rand().Int64N(int64(s.retry)))
-	s.retry = min(2*s.retry, lastRetry)
-	r.concludeRecovery(now)
-	switch {
-	case len(r.unsynced) > 0: // its last vote is still on its way to the disk
-	case !r.mayCampaign() || r.bound():
-		r.askAll()
-	case now < r.grant.keptUntil():
-		r.restartSearch(r.grant.keptUntil(), r.stagger())
-	default:
-		r.grant.offered = false
-		must(r.raft.Campaign())
-	}
-}
-
-func (r *Replica) mayCampaign() bool {
-	return !r.recovery.blocks() && r.state.GetDesc().Member(r.id).Votes() && !r.log.last.before(r.recovery.floor(r.Descriptor()))
-}
-
-// considerCandidate reports whether Raft may see a request for a vote.
-func (r *Replica) considerCandidate(now time.Duration, from uint64, m *wire.RaftMessage) bool {
-	poll := raftpb.MessageType(m.Type) == raftpb.MsgPreVote
-	if poll {
-		r.hearSeeker(now, from)
-	}
-	theirTerm := sendersTerm(m)
-	r.hearNotLeading(now, from, theirTerm)
-	if !r.grant.allowsCandidate(now, m) {
+	case !poll && !v.mayVoteIn(m.Term) || theirs.before(v.floor(e.contacts.descriptor())):
 		return false
-	}
-	if theirTerm > r.raft.BasicStatus().GetTerm() {
-		// Somebody has already left our leader's term, and so a majority was ready to. If we are
-		// that leader this may be the only sign: every member that we know of may be gone.
-		if r.forgetLeader(); r.lead != nil {
-			r.adoptTerm(theirTerm)
-		}
-	}
-	if !poll && !r.recovery.mayVoteIn(m.Term) || (position{m.LogTerm, m.Index}).before(r.recovery.floor(r.Descriptor())) {
-		return false
-	}
-	switch theirs := (position{m.LogTerm, m.Index}); {
-	case theirs.before(r.log.last):
-		if r.search.due != 0 { // it can't win, but has given up the leader too, and so would now vote for this one
-			r.search.due = min(r.search.due, max(now+r.stagger(), 1))
-		}
-	case !poll || r.precedes(from, r.id): // of two that poll each other at once, the later in turn gives way
-		r.search.due = max(r.search.due, now+candidateGrace)
-		r.search.retry = max(r.search.retry, firstRetry)
-	case theirs == r.log.last && theirTerm == r.term && r.mayInsist(now):
-		if r.search.insisted == 0 {
-			r.search.due, r.search.insisted = max(now, 1), max(now, 1)
-		}
-		return false
+	case theirs.before(e.log.last): // it can't win, but has given up the leader too, and so would now vote for this one
+		e.search.hasten(now + e.stagger())
+	case !poll || precedes(e.name.Partition, from, e.name.Replica): // of two that poll each other at once, the later in turn gives way
+		e.search.giveWay(now)
+	case theirs == e.log.last && sendersTerm(m) == e.term && len(e.unsynced) == 0 && e.mayCampaign(v) && e.host.MayLead():
+		return !e.search.insist(now)
 	}
 	return true
 }
 
-// mayInsist reports whether the replica may answer a poll that is out of turn with one of its own. Survivors never
-// give a leader up at the same moment. The first to do so is turned down and backs off, so the other would win every partition.
-func (r *Replica) mayInsist(now time.Duration) bool {
-	s := r.search
-	return s.due != 0 && (s.insisted == 0 || now < s.insisted+insistFor) && len(r.unsynced) == 0 && r.mayCampaign() && !r.bound() && r.host.MayLead()
-}
-
-// hearSeeker acts on the sign that another replica knows no leader.
-func (r *Replica) hearSeeker(now time.Duration, from uint64) {
-	if f := r.lead.follower(from); f != nil {
-		r.doubt(now, f)
-	} else if from == r.leader {
-		r.forgetLeader()
+// peerChanged takes news of the node of one of the replica's contacts.
+func (e *election) peerChanged(replica uint64, was, is Peer) {
+	if replica == e.grant.deferredFrom { // nothing may be heard from a run that has ended
+		e.grant.deferred = nil
+	}
+	restarted := was.Boot != 0 && was.Boot != is.Boot
+	if replica == e.grant.leader && (restarted || was.Boot != 0 && !is.Alive) {
+		e.grant.abandon()
+	}
+	if replica == e.leader && restarted {
+		e.forgetLeader()
 	}
 }
 
-// PeerChanged takes news of the node of one of the group's members.
-func (r *Replica) PeerChanged(now time.Duration, was, is Peer) {
-	for m := range r.Contacts {
-		if m.Address != is.Address {
-			continue
-		}
-		if m.Replica == r.grant.deferredFrom { // nothing may be heard from a run that has ended
-			r.grant.deferred = nil
-		}
-		if m.Replica == r.grant.leader && was.Boot != 0 && (!is.Alive || was.Boot != is.Boot) {
-			r.grant.abandon()
-		}
-		switch f := r.lead.follower(m.Replica); {
-		case f != nil:
-			r.doubt(now, f)
-		case m.Replica == r.leader && was.Boot != 0 && was.Boot != is.Boot:
-			r.forgetLeader()
-		case m.Replica == r.leader && was.Boot != 0 && is.Alive:
-			r.ask(m.Replica) // it may have stepped down, or removed us, unheard
-		}
-	}
-	// A new group's first connections are no reason to stop waiting for its founder.
-	if r.lead != nil || !is.Alive || r.recovery.blocks() || r.log.last.index != firstIndex {
-		r.Reconsider(now)
+func (e *election) requestTransfer(now time.Duration, v *recovery) {
+	if e.leader != 0 && now >= e.nextTransferRequest && e.eligible(v) && e.host.MayLead() {
+		e.nextTransferRequest = now + transferRequestInterval
+		e.raft.TransferLeader(e.name.Replica)
 	}
 }
 
-// Reconsider makes the replica look again at whatever it was waiting for.
-func (r *Replica) Reconsider(now time.Duration) {
-	switch {
-	case r.lead != nil:
-		r.advanceMembership(now)
-	case r.recovery.blocks():
-		r.restartSearch(now, 0)
-	case r.leader == 0:
-		r.restartSearch(now, r.stagger())
+// renewGrant notes a leader's message that Raft is about to accept.
+// An uninitialized replica grants nothing, since a split may put another in its place.
+func (e *election) renewGrant(now time.Duration, from uint64, m *wire.RaftMessage) {
+	if e.state == nil {
+		return
+	}
+	if !e.grant.covers(from, m) && m.Term >= e.raft.BasicStatus().GetTerm() {
+		e.grant.renew(now, from, m)
+	}
+	if raftpb.MessageType(m.Type) == raftpb.MsgTimeoutNow && e.grant.covers(from, m) {
+		e.grant.release()
+		e.grant.offered = true
 	}
 }
 
-// RequestTransfer asks the leader to hand over, on behalf of a router that can reach this replica and not that one.
-func (r *Replica) RequestTransfer(now time.Duration) {
-	if r.lead == nil && r.leader != 0 && now >= r.search.nextTransferRequest && r.mayCampaign() && r.host.MayLead() {
-		r.search.nextTransferRequest = now + transferRequestInterval
-		r.raft.TransferLeader(r.id)
-	}
+// bound reports whether a leader whose node is alive may be counting on this replica.
+func (e *election) bound() bool {
+	leader := e.contacts.find(e.grant.leader)
+	return leader != nil && e.alive(leader)
 }
 
-func (r *Replica) considerTransferRequest(now time.Duration, from uint64) {
-	if r.lead != nil && now >= r.lead.since+transferRequestInterval {
-		r.Transfer(now, from)
+// deferToLeader holds back a message that would make this replica desert a leader who may be
+// counting on it, and reports whether it did. The leader is told of the later term, and steps down.
+func (e *election) deferToLeader(from uint64, m *wire.RaftMessage) bool {
+	term := sendersTerm(m)
+	if term <= e.grant.term || fromLeader(raftpb.MessageType(m.Type)) || !e.bound() {
+		return false
 	}
+	if from == e.grant.leader || e.grant.namesTransferee(m) {
+		e.grant.release()
+		return false
+	}
+	e.grant.deferredFrom, e.grant.deferred = from, m
+	e.contacts.send(e.grant.leader, &wire.PeerMessage{Kind: &wire.PeerMessage_RecoveryRequest{RecoveryRequest: &wire.RecoveryRequest{LaterTerm: term}}})
+	return true
+}
+
+// hearNotLeading takes a replica's word that it doesn't lead, in that term or any earlier.
+// It returns the message that was deferred until then, if there is one.
+func (e *election) hearNotLeading(from, term uint64) (deferredFrom uint64, deferred *wire.RaftMessage) {
+	if from == e.leader && term >= e.term {
+		e.forgetLeader()
+	}
+	if from == e.grant.leader && term >= e.grant.term {
+		e.grant.release()
+		deferred, e.grant.deferred = e.grant.deferred, nil
+	}
+	return e.grant.deferredFrom, deferred
 }

@@ -3,6 +3,8 @@ package replica
 import (
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"heatsink/internal/rpc/wire"
 )
 
@@ -75,4 +77,16 @@ func (g *grant) takeover(now time.Duration, term uint64) time.Duration {
 		return g.since
 	}
 	return now
+}
+
+// roundOf returns the round that a follower's outgoing message names, or zero.
+func (g *grant) roundOf(m *raftpb.Message) uint64 {
+	switch t := m.GetType(); {
+	case isAnswer(t) && m.GetTerm() == g.term,
+		t == raftpb.MsgVote && len(m.Context) > 0 && m.GetTerm() == g.term+1: // only a transferee's has a context
+		return g.round
+	case isAnswer(t):
+		return ungranted
+	}
+	return 0
 }

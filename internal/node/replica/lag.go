@@ -13,19 +13,9 @@ type lag struct {
 	looks  int
 }
 
-// overtaken reports whether the followers have committed entries without the leader,
-// which can't apply them, and so answer for them, until it has synced them too.
-func (r *Replica) overtaken() bool { return r.commit > r.state.Applied && len(r.unsynced) > 0 }
-
-// diskHoldsUp reports, at an inspection, whether the partition would be better off under another leader.
+// holdsUp reports, at an inspection, whether the partition would be better off under another leader.
 // The followers must have shown themselves much faster: where all disks are slow, nothing moves.
-func (r *Replica) diskHoldsUp(now time.Duration) bool {
-	l := &r.lead.lag
-	if !r.overtaken() {
-		*l = lag{}
-		return false
-	}
-	oldest := r.unsynced[0]
+func (l *lag) holdsUp(now time.Duration, oldest awaitedSync) bool {
 	if l.ticket != oldest.ticket {
 		*l = lag{ticket: oldest.ticket, since: now}
 	}

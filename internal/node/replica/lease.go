@@ -1,13 +1,9 @@
 package replica
 
 import (
-	"math"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"heatsink/internal/fairness/budget"
-	"heatsink/internal/rpc/wire"
 )
 
 // LeaseTerm is the furthest ahead that a node promises not to give a peer up for dead. It breaks
@@ -39,135 +35,39 @@ const (
 	firstRound
 )
 
-// LeaseUntil returns until when the leader may mint.
-// Budgets rely on it. Reads and writes never do.
-func (r *Replica) LeaseUntil() time.Duration {
-	o := r.lead
-	if o == nil {
+// A lease is what bounds a leader's minting, besides its followers' promises.
+type lease struct {
+	takeover  budget.Takeover
+	split     uint64        // the index of the latest split proposed
+	wholeAt   time.Duration // when no follower could yet have applied that
+	inherited time.Duration // a founder's, from the partition that split
+}
+
+// LeaseUntil returns until when the leader may mint. Budgets rely on it. Reads and writes never do.
+func (l *Leader) LeaseUntil() time.Duration {
+	if l == nil {
 		return 0
 	}
-	until := max(o.inherited, Majority(r.state.Desc, func(m *wire.Member) time.Duration {
-		f := o.follower(m.Replica)
-		if f == nil {
-			return math.MaxInt64
-		}
-		if epoch, until := r.host.Lease(m.Address); f.confirmed && epoch == f.epoch {
-			return until
-		}
-		return 0
-	}))
-	if o.transferee != 0 { // followers vote for a transferee whatever their nodes have promised
-		until = min(until, o.transferSince)
+	until := max(l.lease.inherited, l.followers.leasedUntil())
+	if l.transferee != 0 { // followers vote for a transferee whatever their nodes have promised
+		until = min(until, l.transferSince)
 	}
-	if r.dividing() {
-		until = min(until, o.wholeAt)
+	if l.dividing() {
+		until = min(until, l.lease.wholeAt)
 	}
 	return until
 }
 
 // Takeover says which moments the leader must leave to its predecessor.
-func (r *Replica) Takeover() budget.Takeover { return r.lead.takeover }
+func (l *Leader) Takeover() budget.Takeover { return l.lease.takeover }
 
 // dividing reports whether the leader's split is committed, and waits to be applied: for its own disk, say.
 // So it is from the proposal of a FREEZE on.
-func (r *Replica) dividing() bool {
-	return r.state.Applied < r.lead.split && r.lead.split <= r.commit || r.freezing()
+func (l *Leader) dividing() bool {
+	return l.state.Applied < l.lease.split && l.lease.split <= l.commit || l.freezing()
 }
 
-// unconfirm stops counting on a follower until it has answered a message that has yet to be sent.
-func (o *leaderState) unconfirm(f *follower) {
-	o.round++
-	f.confirmed, f.round = false, o.round
-}
-
-// confirms reports whether the follower's answer shows that it has accepted the leader since it was last doubted.
-func (f *follower) confirms(answer *wire.RaftMessage) bool {
-	return answer.Round >= f.round || answer.Round == roundless
-}
-
-// roundOf returns the round that an outgoing message names, or zero.
-func (r *Replica) roundOf(m *raftpb.Message) uint64 {
-	switch t := m.GetType(); {
-	case fromLeader(t) && r.lead != nil && m.GetTerm() == r.term:
-		return r.lead.round
-	case isAnswer(t) && m.GetTerm() == r.grant.term,
-		t == raftpb.MsgVote && len(m.Context) > 0 && m.GetTerm() == r.grant.term+1: // only a transferee's has a context
-		return r.grant.round
-	case isAnswer(t):
-		return ungranted
-	}
-	return 0
-}
-
-func fromLeader(t raftpb.MessageType) bool {
-	return t == raftpb.MsgApp || t == raftpb.MsgHeartbeat || t == raftpb.MsgTimeoutNow
-}
-
-func isAnswer(t raftpb.MessageType) bool {
-	return t == raftpb.MsgAppResp || t == raftpb.MsgHeartbeatResp
-}
-
-// fromTransferee reports whether a message calls for votes at a leader's bidding. Only those have a context.
-func fromTransferee(m *wire.RaftMessage) bool {
-	return raftpb.MessageType(m.Type) == raftpb.MsgVote && len(m.Context) > 0
-}
-
-// renewGrant notes a leader's message that Raft is about to accept.
-// An uninitialized replica grants nothing, since a split may put another in its place.
-func (r *Replica) renewGrant(now time.Duration, from uint64, m *wire.RaftMessage) {
-	if r.state == nil {
-		return
-	}
-	if !r.grant.covers(from, m) && m.Term >= r.raft.BasicStatus().GetTerm() {
-		r.grant.renew(now, from, m)
-	}
-	if raftpb.MessageType(m.Type) == raftpb.MsgTimeoutNow && r.grant.covers(from, m) {
-		r.grant.release()
-		r.grant.offered = true
-	}
-}
-
-// bound reports whether a leader whose node is alive may be counting on this replica.
-func (r *Replica) bound() bool {
-	leader := r.contact(r.grant.leader)
-	return leader != nil && r.alive(leader)
-}
-
-// deferToLeader holds back a message that would make this replica desert a leader who may be
-// counting on it, and reports whether it did. The leader is told of the later term, and steps down.
-func (r *Replica) deferToLeader(from uint64, m *wire.RaftMessage) bool {
-	term := sendersTerm(m)
-	if term <= r.grant.term || fromLeader(raftpb.MessageType(m.Type)) || !r.bound() {
-		return false
-	}
-	if from == r.grant.leader || r.grant.namesTransferee(m) {
-		r.grant.release()
-		return false
-	}
-	r.grant.deferredFrom, r.grant.deferred = from, m
-	r.send(r.grant.leader, &wire.PeerMessage{Kind: &wire.PeerMessage_RecoveryRequest{RecoveryRequest: &wire.RecoveryRequest{LaterTerm: term}}})
-	return true
-}
-
-// hearNotLeading takes a replica's word that it doesn't lead, in that term or any earlier.
-func (r *Replica) hearNotLeading(now time.Duration, from, term uint64) {
-	if from == r.leader && term >= r.term {
-		r.forgetLeader()
-	}
-	if from != r.grant.leader || term < r.grant.term {
-		return
-	}
-	r.grant.release()
-	if m := r.grant.deferred; m != nil {
-		r.grant.deferred = nil
-		r.receiveRaft(now, r.grant.deferredFrom, m)
-	}
-}
-
-// sendersTerm returns a term that the sender is in, or has been. A poll, and a yes to one, name the term that would follow.
-func sendersTerm(m *wire.RaftMessage) uint64 {
-	if t := raftpb.MessageType(m.Type); t == raftpb.MsgPreVote || t == raftpb.MsgPreVoteResp && !m.Reject {
-		return m.Term - 1
-	}
-	return m.Term
+// bequeath returns the lease of a piece that the leader founds.
+func (l *Leader) bequeath() lease {
+	return lease{takeover: l.lease.takeover, inherited: min(l.LeaseUntil(), l.lease.wholeAt)}
 }

@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"heatsink/internal/fairness/budget"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
@@ -74,9 +73,9 @@ func Find(disk store.Reader, chosen func(table uint64) bool) []Stored {
 // Load resumes a stored replica. Unless it is sure to have forgotten nothing, it takes no part until it has recovered.
 func Load(now time.Duration, host Host, owner Owner, s Stored) *Replica {
 	r := start(host, owner, s.Name, s.record, s.state)
-	r.grant = forgottenGrant(now)
+	r.election.grant = forgottenGrant(now)
 	r.beginRecovery()
-	r.restartSearch(now, r.stagger())
+	r.election.searchInTurn(now)
 	return r
 }
 
@@ -84,7 +83,7 @@ func Load(now time.Duration, host Host, owner Owner, s Stored) *Replica {
 func Uninitialized(now time.Duration, host Host, owner Owner, name Name) *Replica {
 	r := start(host, owner, name, &wire.ReplicaRecord{Replica: name.Replica}, nil)
 	r.beginRecovery()
-	r.restartSearch(now, 0)
+	r.election.search.restart(now)
 	return r
 }
 
@@ -113,14 +112,14 @@ func Create(now time.Duration, host Host, owner Owner, state *wire.PartitionStat
 	r := start(host, owner, Name{state.Desc.Table, state.Desc.Id, me.Replica}, record, state)
 	r.saveState(host.Batch())
 	if me.Boot != host.Self().Boot { // an earlier run may have created it too, and crashed before that was synced
-		r.grant = forgottenGrant(now)
+		r.election.grant = forgottenGrant(now)
 	}
 	r.beginRecovery()
-	r.restartSearch(now, founderGrace)
+	r.election.search.restart(now + founderGrace)
 	if founder {
 		r.found(now, parent)
 	} else if !r.alive(state.Desc.Members[0]) && parent != nil {
-		r.restartSearch(now, r.stagger())
+		r.election.searchInTurn(now)
 	}
 	return r
 }
@@ -130,28 +129,23 @@ func (r *Replica) found(now time.Duration, parent *Replica) {
 	must(r.raft.Campaign())
 	for _, answer := range []raftpb.MessageType{raftpb.MsgPreVoteResp, raftpb.MsgVoteResp} {
 		for _, m := range r.state.Desc.Members {
-			r.step(&raftpb.Message{Type: &answer, From: new(m.Replica), To: new(r.id), Term: new(uint64(founderTerm))})
+			r.step(&raftpb.Message{Type: &answer, From: new(m.Replica), To: new(r.name.Replica), Term: new(uint64(founderTerm))})
 		}
 	}
-	r.term, r.leader = founderTerm, r.id
+	r.term, r.election.leader = founderTerm, r.name.Replica
 	r.becomeLeader(now)
 	if parent == nil { // a new table's has no predecessor
-		r.lead.takeover = budget.Takeover{}
+		r.lead.lease = lease{}
 	} else if parent.lead != nil {
-		r.lead.takeover = parent.lead.takeover
-		r.lead.inherited = min(parent.LeaseUntil(), parent.lead.wholeAt)
+		r.lead.lease = parent.lead.bequeath()
 	}
-}
-
-func (r *Replica) saveState(w store.Writer) {
-	w.Set(recordKey(r.table, r.partition, kindState), marshal(r.state))
 }
 
 // Prove tells the replica of a descriptor, and reports whether that shows it to have been removed.
 func (r *Replica) Prove(desc *wire.Descriptor) (removed bool) {
-	removed = desc.GetId() == r.partition && removes(desc, r.id)
+	removed = desc.GetId() == r.name.Partition && removes(desc, r.name.Replica)
 	if removed && !r.mustSplitFirst(desc) && r.owner.MayEnd(desc) {
-		r.removal = &wire.Tombstone{NextReplica: r.id + 1, Proof: desc}
+		r.removal = &wire.Tombstone{NextReplica: r.name.Replica + 1, Proof: desc}
 	}
 	return removed
 }
@@ -168,9 +162,9 @@ func (r *Replica) Dissolve(batch store.Writer, tombstone *wire.Tombstone) {
 		r.sendResponse(m.Replica, &wire.RecoveryResponse{Desc: tombstone.Proof})
 	}
 	batch.DeleteSpan(r.log.span(0, math.MaxUint64))
-	batch.Delete(recordKey(r.table, r.partition, kindRecord))
-	batch.Delete(recordKey(r.table, r.partition, kindState))
-	batch.Set(recordKey(r.table, r.partition, kindTombstone), marshal(tombstone))
+	batch.Delete(recordKey(r.name.Table, r.name.Partition, kindRecord))
+	batch.Delete(recordKey(r.name.Table, r.name.Partition, kindState))
+	batch.Set(recordKey(r.name.Table, r.name.Partition, kindTombstone), marshal(tombstone))
 	r.removal, r.lead = tombstone, nil
 }
 

@@ -11,7 +11,7 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// LogLimits say when a log is cut. Only a simulation has reason to differ from DefaultLogLimits.
+// LogLimits say when a log is cut, and how fast it is sent. Only a simulation has reason to differ from DefaultLogLimits.
 type LogLimits struct {
 	// A log is cut once this many entries, or cutBytes, are no longer needed. Each cut is a
 	// range deletion, which reads must step over until it is compacted, so cuts are few.
@@ -20,10 +20,12 @@ type LogLimits struct {
 	Spare uint64
 	// A leader keeps at least this much for a follower that is away, since a snapshot costs far more.
 	Bytes uint64
+	// A follower that doesn't answer is sent this many bytes and no more.
+	InFlight uint64
 }
 
 // DefaultLogLimits are those of a real node.
-var DefaultLogLimits = LogLimits{Cut: 1024, Spare: 128, Bytes: 32 << 20}
+var DefaultLogLimits = LogLimits{Cut: 1024, Spare: 128, Bytes: 32 << 20, InFlight: 8 << 20}
 
 const (
 	cutBytes = 4 << 20
@@ -40,10 +42,20 @@ func (p position) before(o position) bool {
 	return p.term < o.term || p.term == o.term && p.index < o.index
 }
 
-// raftLog is a replica's log on the disk, as the Raft library sees it. Only entries
+// A logDisk is the part of a Host that a log needs.
+type logDisk interface {
+	LogLimits() LogLimits
+	// Reader sees everything that has been written to Batch.
+	Reader() store.Reader
+	// Batch is committed once every replica with work to do has been flushed.
+	Batch() store.ReadWriter
+}
+
+// raftLog is a replica's log on the disk. Only entries
 // that have yet to be applied are kept in memory, so an idle replica holds none.
 type raftLog struct {
-	r      *Replica
+	disk   logDisk
+	name   Name
 	record *wire.ReplicaRecord
 	last   position
 	// Every entry from runStart to the last has the last one's term, which answers nearly every call of Term.
@@ -54,8 +66,8 @@ type raftLog struct {
 	lastMembership uint64
 }
 
-func openLog(r *Replica, record *wire.ReplicaRecord) *raftLog {
-	l := &raftLog{r: r, record: record, last: position{record.TruncatedTerm, record.Truncated}}
+func openLog(disk logDisk, name Name, record *wire.ReplicaRecord) *raftLog {
+	l := &raftLog{disk: disk, name: name, record: record, last: position{record.TruncatedTerm, record.Truncated}}
 	l.scan(record.Truncated+1, math.MaxUint64, true, func(e *raftpb.Entry) bool {
 		l.last = position{e.GetTerm(), e.GetIndex()}
 		return false
@@ -64,14 +76,16 @@ func openLog(r *Replica, record *wire.ReplicaRecord) *raftLog {
 	return l
 }
 
-func (l *raftLog) key(index uint64) []byte { return store.Log.Key(l.r.table, l.r.partition, index) }
+func (l *raftLog) key(index uint64) []byte {
+	return store.Log.Key(l.name.Table, l.name.Partition, index)
+}
 
 func (l *raftLog) span(from, to uint64) store.Span {
 	return store.Span{Start: l.key(from), End: l.key(to)}
 }
 
 func (l *raftLog) scan(from, to uint64, reverse bool, visit func(*raftpb.Entry) bool) {
-	l.r.host.Reader().Scan(l.span(from, to), reverse, func(key, value []byte) bool {
+	l.disk.Reader().Scan(l.span(from, to), reverse, func(key, value []byte) bool {
 		var e wire.LogEntry
 		must(e.UnmarshalVT(value))
 		return visit(entryFromWire(&e, numberAt(key, 2)))
@@ -83,7 +97,7 @@ func (l *raftLog) append(entries []*raftpb.Entry) {
 	if len(entries) == 0 {
 		return
 	}
-	batch := l.r.host.Batch()
+	batch := l.disk.Batch()
 	if first := entries[0].GetIndex(); first <= l.last.index {
 		batch.DeleteSpan(l.span(first, l.last.index+1))
 		for len(l.tail) > 0 && l.tail[len(l.tail)-1].GetIndex() >= first {
@@ -125,7 +139,7 @@ func (l *raftLog) entriesIn(bytes uint64) uint64 { return bytes / l.bytesPerEntr
 // trim cuts the log if that is worthwhile. It keeps the entries after wanted.
 // The cut goes into the batch after what was applied, so no crash can keep the one without the other.
 func (l *raftLog) trim(applied, wanted uint64) {
-	limits := l.r.host.LogLimits()
+	limits := l.disk.LogLimits()
 	length := l.last.index - l.record.Truncated
 	if length < limits.Cut && l.bytes < cutBytes {
 		return
@@ -149,7 +163,7 @@ func (l *raftLog) cut(to uint64) {
 	}
 	term, err := l.Term(to)
 	must(err)
-	batch := l.r.host.Batch()
+	batch := l.disk.Batch()
 	batch.DeleteSpan(l.span(l.record.Truncated+1, to+1))
 	perEntry := l.bytes/(l.last.index-l.record.Truncated) + 1
 	l.bytes -= min(l.bytes, (to-l.record.Truncated)*perEntry)
@@ -161,7 +175,7 @@ func (l *raftLog) cut(to uint64) {
 func (l *raftLog) restart(w store.Writer, at position) {
 	w.DeleteSpan(l.span(0, math.MaxUint64))
 	l.record.Truncated, l.record.TruncatedTerm, l.record.Heard = at.index, at.term, nil
-	*l = raftLog{r: l.r, record: l.record, last: at, runStart: at.index}
+	*l = raftLog{disk: l.disk, name: l.name, record: l.record, last: at, runStart: at.index}
 	l.saveRecord(w)
 }
 
@@ -171,15 +185,10 @@ func (l *raftLog) saveRecord(w store.Writer) {
 		record = record.CloneVT()
 		record.Commit = l.last.index
 	}
-	w.Set(recordKey(l.r.table, l.r.partition, kindRecord), marshal(record))
+	w.Set(recordKey(l.name.Table, l.name.Partition, kindRecord), marshal(record))
 }
 
-// The methods below are raft.Storage.
-
-func (l *raftLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	hard := &raftpb.HardState{Term: new(l.record.Term), Vote: new(l.record.Vote), Commit: new(l.record.Commit)}
-	return hard, confState(l.r.state.GetDesc()), nil
-}
+// The methods below are those of raft.Storage.
 
 func (l *raftLog) FirstIndex() (uint64, error) { return l.record.Truncated + 1, nil }
 func (l *raftLog) LastIndex() (uint64, error)  { return l.last.index, nil }
@@ -230,16 +239,7 @@ func (l *raftLog) Entries(from, to, maxBytes uint64) ([]*raftpb.Entry, error) {
 		l.scan(from, to, false, take)
 	}
 	if len(entries) == 0 {
-		return nil, fmt.Errorf("partition %016x: entry %d is missing from the log", l.r.partition, from)
+		return nil, fmt.Errorf("partition %016x: entry %d is missing from the log", l.name.Partition, from)
 	}
 	return entries, nil
-}
-
-// Snapshot only names the state. The data is read when there is room to send it, and may be newer by then.
-func (l *raftLog) Snapshot() (*raftpb.Snapshot, error) { return snapshotOf(l.r.state), nil }
-
-func snapshotOf(st *wire.PartitionState) *raftpb.Snapshot {
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
-		ConfState: confState(st.Desc), Index: new(st.Applied), Term: new(st.AppliedTerm),
-	}}
 }

@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"heatsink/internal/node/merge"
-	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 )
@@ -25,45 +24,21 @@ type Siblings interface {
 }
 
 // ProposeMerge proposes a step of a merge, and reports whether it could.
-func (r *Replica) ProposeMerge(now time.Duration, cmd *wire.Command) bool {
-	l, freeze := r.lead, cmd.GetMerge().Step == wire.MergeCommand_FREEZE
-	if !r.steady() || !merge.Applies(cmd.GetMerge(), r.state.Desc) || freeze && l.takeover.Moment(now) > now || !r.Propose(now, cmd) {
+func (l *Leader) ProposeMerge(now time.Duration, cmd *wire.Command) bool {
+	freeze := cmd.GetMerge().Step == wire.MergeCommand_FREEZE
+	if !l.steady() || !merge.Applies(cmd.GetMerge(), l.state.Desc) || freeze && l.lease.takeover.Moment(now) > now || !l.Propose(now, cmd) {
 		return false
 	}
 	l.changing, l.urgent = l.proposed, l.proposed
 	if freeze {
-		l.freeze, l.wholeAt = l.proposed, now
+		l.freeze, l.lease.wholeAt = l.proposed, now
 	}
 	return true
 }
 
 // freezing reports whether the leader's partition is frozen, or may be about to be.
-func (r *Replica) freezing() bool {
-	return r.state.Applied < r.lead.freeze || merge.Frozen(r.state.Desc)
-}
-
-// InStep reports whether the replica leads, and each follower that can be reached knows all that it does.
-func (r *Replica) InStep() bool {
-	return r.lead != nil && !slices.ContainsFunc(r.lead.followers, r.behind)
-}
-
-func (r *Replica) applyMerge(cmd *wire.Command) bool {
-	st, step := r.state, cmd.GetMerge()
-	if !merge.Applies(step, st.Desc) {
-		return false
-	}
-	partition.Apply(r.host.Batch(), st, cmd)
-	if step.Step != wire.MergeCommand_COMMIT {
-		st.Desc = merge.After(step, st.Desc, nil)
-		return true
-	}
-	right := r.owner.Frozen(step.Merge)
-	if right == nil {
-		panic("a merge has committed, and its frozen side is missing")
-	}
-	partition.Join(r.host.Batch(), st, right, merge.After(step, st.Desc, right.Desc))
-	r.owner.Merged(step.Merge)
-	return true
+func (l *Leader) freezing() bool {
+	return l.state.Applied < l.freeze || merge.Frozen(l.state.Desc)
 }
 
 // admitEntries cuts an append short before a COMMIT that the replica couldn't apply, and reports whether
@@ -79,7 +54,7 @@ func (r *Replica) admitEntries(m *raftpb.Message) bool {
 	if i < 0 {
 		return true
 	}
-	r.send(m.GetFrom(), &wire.PeerMessage{Kind: &wire.PeerMessage_CannotLog{CannotLog: m.Entries[i].GetIndex()}})
+	r.contacts.send(m.GetFrom(), &wire.PeerMessage{Kind: &wire.PeerMessage_CannotLog{CannotLog: m.Entries[i].GetIndex()}})
 	m.Entries = m.Entries[:i]
 	// To accept nothing would only bring the same entry again at once. To reject it tells the leader where to go back to.
 	term, err := r.log.Term(m.GetIndex())

@@ -33,15 +33,6 @@ type Neighbourhood interface {
 	Lost(store uint64) bool
 }
 
-// alive reports whether the member's node can be talked to.
-func (r *Replica) alive(m *wire.Member) bool {
-	if m.Replica == r.id {
-		return true
-	}
-	p := r.host.Peer(m.Address)
-	return p.Alive && p.Store == m.Store
-}
-
 // Majority returns the highest value that a majority of the voters has reached.
 // During a change of membership that must hold among both the old and the new voters.
 func Majority[T ~int64](desc *wire.Descriptor, value func(*wire.Member) T) T {
@@ -62,14 +53,4 @@ func Majority[T ~int64](desc *wire.Descriptor, value func(*wire.Member) T) T {
 	slices.Sort(before)
 	slices.Sort(after)
 	return min(before[(len(before)-1)/2], after[(len(after)-1)/2])
-}
-
-// quorum reports whether the test holds for a majority of the voters.
-func quorum(desc *wire.Descriptor, test func(*wire.Member) bool) bool {
-	return Majority(desc, func(m *wire.Member) int64 {
-		if test(m) {
-			return 1
-		}
-		return 0
-	}) == 1
 }

@@ -29,36 +29,50 @@ func (q *reads) stuck() bool {
 	return stuck
 }
 
-// ReadRound returns the round that a strong read arriving now must wait for. The leader must be Serving.
-func (r *Replica) ReadRound() uint64 {
-	r.lead.reads.wanted = true
-	return r.lead.reads.started + 1
+// join returns the round that a read arriving now must wait for.
+func (q *reads) join() uint64 {
+	q.wanted = true
+	return q.started + 1
 }
 
-func (r *Replica) startReadRound() {
-	if q := &r.lead.reads; q.wanted {
-		q.wanted = false
-		q.started++
-		// The term tells this round from one of an earlier term that Raft still remembers.
-		r.raft.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), r.term), q.started))
+// start begins a round if one is wanted, and returns the context for Raft's ReadIndex, or nil.
+// The term tells the round from one of an earlier term that Raft still remembers.
+func (q *reads) start(term uint64) []byte {
+	if !q.wanted {
+		return nil
 	}
+	q.wanted = false
+	q.started++
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), term), q.started)
 }
 
-func (r *Replica) confirmReads(states []raft.ReadState) {
-	q := &r.lead.reads
+// confirm takes what Raft has confirmed, and returns the latest round whose reads may now be answered, or zero.
+func (q *reads) confirm(term, applied uint64, states []raft.ReadState) (round uint64) {
 	for _, s := range states {
-		if binary.BigEndian.Uint64(s.RequestCtx) == r.term {
+		if binary.BigEndian.Uint64(s.RequestCtx) == term {
 			q.confirmed = binary.BigEndian.Uint64(s.RequestCtx[8:])
 			q.unapplied = append(q.unapplied, readRound{q.confirmed, s.Index})
 		}
 	}
 	ready := 0
-	for ready < len(q.unapplied) && q.unapplied[ready].index <= r.state.Applied {
-		ready++
+	for ; ready < len(q.unapplied) && q.unapplied[ready].index <= applied; ready++ {
+		round = q.unapplied[ready].round
 	}
-	if ready > 0 {
-		round := q.unapplied[ready-1].round
-		q.unapplied = append(q.unapplied[:0], q.unapplied[ready:]...)
-		r.owner.Confirmed(round)
+	q.unapplied = append(q.unapplied[:0], q.unapplied[ready:]...)
+	return round
+}
+
+// ReadRound returns the round that a strong read arriving now must wait for. The leader must be Serving.
+func (l *Leader) ReadRound() uint64 { return l.reads.join() }
+
+func (l *Leader) startReadRound() {
+	if context := l.reads.start(l.term); context != nil {
+		l.raft.ReadIndex(context)
+	}
+}
+
+func (l *Leader) confirmReads(states []raft.ReadState) {
+	if round := l.reads.confirm(l.term, l.state.Applied, states); round != 0 {
+		l.owner.Confirmed(round)
 	}
 }

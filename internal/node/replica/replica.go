@@ -1,43 +1,26 @@
 package replica
 
 import (
-	"io"
-	"log"
-	"math"
 	"math/rand/v2"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
-)
-
-const (
-	maxAppendBytes = 1 << 20 // in one message; an entry that is larger goes alone
-	// A follower that doesn't answer is sent this much and no more.
-	maxInflightAppends = 512
-	maxInflightBytes   = 8 << 20
-	// One partition's backlog is applied in steps of this size, with others served between.
-	maxApplyBytes = 1 << 20
 )
 
 // A Host is what the replicas of one shard share.
 type Host interface {
 	Neighbourhood
+	logDisk
 	// Remembers reports whether the disk is known to hold all that was synced since that run of the node began.
 	Remembers(boot uint64) bool
 	Rand() *rand.Rand
 	// MayLead is false while the node is stopping, or otherwise unfit.
 	MayLead() bool
 	Fullness() wire.Fullness
-	LogLimits() LogLimits
 	Send(address string, m *wire.PeerMessage)
-	// Reader sees everything that has been written to Batch.
-	Reader() store.Reader
-	// Batch is committed once every replica with work to do has been flushed.
-	Batch() store.ReadWriter
 	// Sync asks for the batch to be made durable, and returns the ticket that Synced will reach.
 	Sync() uint64
 }
@@ -62,80 +45,26 @@ type Name struct{ Table, Partition, Replica uint64 }
 // A Replica is one member of a partition's Raft group. Its methods only record what
 // is to be done; nothing is written or sent for certain until Flush.
 type Replica struct {
-	host             Host
-	owner            Owner
-	table, partition uint64
-	id               uint64
+	*core
+	contacts contacts
+	election election
+	recovery *recovery // nil once nothing that it may have forgotten can matter
+	lead     *Leader   // nil unless it leads
 
-	// state is nil while the replica is uninitialized: it knows that it is a member, and
-	// may vote, but waits for a snapshot or a split to give it data.
-	state *wire.PartitionState
-	log   *raftLog
-	raft  *raft.RawNode
-
-	term, leader, commit uint64 // as of the last Flush
-
-	recovery *recovery    // nil once nothing that it may have forgotten can matter
-	grant    grant        // to the leader that it follows
-	search   search       // for a leader, while none is known
-	lead     *leaderState // nil unless it leads
-
-	unsynced  []unsynced
-	askers    []asker        // to answer at the next Flush
-	strangers []*wire.Member // replicas that wrote to it and that its descriptor doesn't name
-	incoming  *incoming      // the snapshot being installed
-	removal   *wire.Tombstone
+	askers   []asker   // to answer at the next Flush
+	incoming *incoming // the snapshot being installed
+	removal  *wire.Tombstone
 }
-
-// unsynced holds messages that vouch for a write until that write is durable.
-type unsynced struct {
-	ticket   uint64
-	since    time.Duration
-	messages []*raftpb.Message
-}
-
-// silent drops the library's commentary, and still panics when it does.
-var silent = quietLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}}
-
-type quietLogger struct{ raft.Logger }
-
-func (quietLogger) Debugf(string, ...any)   {}
-func (quietLogger) Infof(string, ...any)    {}
-func (quietLogger) Warningf(string, ...any) {}
 
 func start(host Host, owner Owner, name Name, record *wire.ReplicaRecord, state *wire.PartitionState) *Replica {
-	r := &Replica{host: host, owner: owner, table: name.Table, partition: name.Partition, id: name.Replica, state: state}
-	// The commit index is saved only along with entries, so it may trail what has been applied.
-	record.Commit = max(record.Commit, state.GetApplied())
-	r.term, r.commit = record.Term, record.Commit
-	r.log = openLog(r, record)
-	var err error
-	r.raft, err = raft.NewRawNode(&raft.Config{
-		ID:      r.id,
-		Storage: r.log,
-		Applied: state.GetApplied(),
-		// A tick means "send a heartbeat now", and no number of them means anything else.
-		// CheckQuorum is on for its other half: followers refuse votes while they have a leader.
-		HeartbeatTick:             1,
-		ElectionTick:              math.MaxInt32 / 2,
-		CheckQuorum:               true,
-		PreVote:                   true,
-		StepDownOnRemoval:         true,
-		DisableProposalForwarding: true,
-		ReadOnlyOption:            raft.ReadOnlySafe,
-		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             maxAppendBytes,
-		MaxInflightMsgs:           maxInflightAppends,
-		MaxInflightBytes:          maxInflightBytes,
-		MaxCommittedSizePerReady:  maxApplyBytes,
-		Logger:                    silent,
-	})
-	must(err)
+	r := &Replica{core: newCore(host, owner, name, record, state)}
+	r.contacts = contacts{self: name, descriptor: r.Descriptor, post: host.Send}
+	r.election = election{core: r.core, contacts: &r.contacts}
 	return r
 }
 
 // Name returns the replica's name.
-func (r *Replica) Name() Name { return Name{r.table, r.partition, r.id} }
+func (r *Replica) Name() Name { return r.name }
 
 // State returns the applied state, or nil while the replica is uninitialized. It changes in place.
 func (r *Replica) State() *wire.PartitionState { return r.state }
@@ -153,7 +82,13 @@ func (r *Replica) Descriptor() *wire.Descriptor {
 }
 
 // Leader returns the replica that is believed to lead, or zero, and the term.
-func (r *Replica) Leader() (replica, term uint64) { return r.leader, r.term }
+func (r *Replica) Leader() (replica, term uint64) { return r.election.leader, r.term }
+
+// AsLeader returns nil unless the replica believes that it leads.
+func (r *Replica) AsLeader() *Leader { return r.lead }
+
+// Contacts yields the other replicas that this one knows of. It must be told of changes to their nodes.
+func (r *Replica) Contacts(yield func(*wire.Member) bool) { r.contacts.all(yield) }
 
 // Removal returns a tombstone once the replica has learned that it is no longer a member.
 // It must then be destroyed.
@@ -166,7 +101,7 @@ func (r *Replica) Flush(now time.Duration) (more bool) {
 		r.wake(now)
 	}
 	if r.lead != nil {
-		r.startReadRound()
+		r.lead.startReadRound()
 	}
 	// The first pass takes in what arrived; the others, what was proposed on applying it.
 	const passes = 3
@@ -176,7 +111,7 @@ func (r *Replica) Flush(now time.Duration) (more bool) {
 		}
 		r.handleReady(now, r.raft.Ready())
 		if r.lead != nil {
-			r.advanceMembership(now)
+			r.lead.advanceMembership(now)
 		}
 	}
 	if r.removal != nil {
@@ -192,35 +127,100 @@ func (r *Replica) Due() time.Duration {
 	if r.lead != nil {
 		return r.lead.due
 	}
-	return r.search.due
+	return r.election.search.due
 }
 
 func (r *Replica) wake(now time.Duration) {
 	if r.lead != nil {
-		r.inspect(now)
+		r.lead.inspect(now)
 	} else if r.raft.BasicStatus().Lead == raft.None { // one accepted since the last Flush is about to count on this replica
 		r.seekLeader(now)
 	}
 }
 
+// seekLeader campaigns, or asks around if it can't. Both make a leader that is well show itself.
+func (r *Replica) seekLeader(now time.Duration) {
+	r.election.search.backOff(now, r.host.Rand())
+	r.concludeRecovery(now)
+	switch {
+	case len(r.unsynced) > 0: // its last vote is still on its way to the disk
+	case r.election.mayCampaign(r.recovery):
+		r.election.campaign(now)
+	default:
+		r.askAll()
+	}
+}
+
+// followUp settles what a replica does next, once Raft has had its say.
+func (r *Replica) followUp(now time.Duration) {
+	r.contacts.prune()
+	if r.lead != nil {
+		r.election.search.stop()
+		r.lead.followUp(now)
+	} else {
+		r.election.review(now, r.recovery)
+	}
+	if r.election.leader != 0 {
+		r.endRecovery()
+	}
+}
+
+// PeerChanged takes news of the node of one of the group's members.
+func (r *Replica) PeerChanged(now time.Duration, was, is Peer) {
+	for m := range r.Contacts {
+		if m.Address != is.Address {
+			continue
+		}
+		r.election.peerChanged(m.Replica, was, is)
+		if f := r.lead.follower(m.Replica); f != nil {
+			r.lead.doubt(now, f)
+		} else if m.Replica == r.election.leader && was.Boot != 0 && is.Alive {
+			r.ask(m.Replica) // it may have stepped down, or removed us, unheard
+		}
+	}
+	// A new group's first connections are no reason to stop waiting for its founder.
+	if r.lead != nil || !is.Alive || r.recovery.blocks() || r.log.last.index != firstIndex {
+		r.Reconsider(now)
+	}
+}
+
+// Reconsider makes the replica look again at whatever it was waiting for.
+func (r *Replica) Reconsider(now time.Duration) {
+	switch {
+	case r.lead != nil:
+		r.lead.advanceMembership(now)
+	case r.recovery.blocks():
+		r.election.search.restart(now)
+	case r.election.leader == 0:
+		r.election.searchInTurn(now)
+	}
+}
+
+// RequestTransfer asks the leader to hand over, on behalf of a router that can reach this replica and not that one.
+func (r *Replica) RequestTransfer(now time.Duration) {
+	if r.lead == nil {
+		r.election.requestTransfer(now, r.recovery)
+	}
+}
+
 func (r *Replica) handleReady(now time.Duration, rd raft.Ready) {
 	term := r.term
-	if r.lead != nil && !r.dividing() {
-		r.lead.wholeAt = now
+	if r.lead != nil && !r.lead.dividing() {
+		r.lead.lease.wholeAt = now
 	}
 	if rd.HardState != nil {
 		r.term, r.commit = rd.GetTerm(), rd.GetCommit()
 	}
 	if rd.SoftState != nil {
-		r.leader = rd.Lead
-	} else if r.term != term || r.leader == 0 {
+		r.election.leader = rd.Lead
+	} else if r.term != term || r.election.leader == 0 {
 		// A Ready shows no change if a founder is deposed before its first, or a leader is forgotten and accepted again between two.
-		r.leader = r.raft.BasicStatus().Lead
+		r.election.leader = r.raft.BasicStatus().Lead
 	}
-	if r.lead != nil && (r.leader != r.id || r.term != term) {
+	if r.lead != nil && (r.election.leader != r.name.Replica || r.term != term) {
 		r.stepDown()
 	}
-	if r.lead == nil && r.leader == r.id {
+	if r.lead == nil && r.election.leader == r.name.Replica {
 		r.becomeLeader(now)
 	}
 	for _, m := range rd.Messages {
@@ -231,14 +231,28 @@ func (r *Replica) handleReady(now time.Duration, rd raft.Ready) {
 			r.apply(now, m.Entries)
 			r.deliver(m.Responses)
 		case raftpb.MsgSnap:
-			r.requestSnapshot(now, m)
+			r.lead.requestSnapshot(now, m)
 		default:
 			r.sendRaft(m)
 		}
 	}
 	if r.lead != nil {
-		r.confirmReads(rd.ReadStates)
+		r.lead.confirmReads(rd.ReadStates)
 	}
+}
+
+func (r *Replica) becomeLeader(now time.Duration) {
+	r.lead = newLeader(now, r.election.grant.takeover(now, r.term), r.core)
+	r.election.grant.release()
+}
+
+// stepDown tells the followers. One that the successor can't reach would otherwise
+// sleep on in the belief that this replica leads, and never learn even of its own removal.
+func (r *Replica) stepDown() {
+	for _, f := range r.lead.followers.list {
+		r.askers = append(r.askers, asker{from: f.id})
+	}
+	r.lead = nil
 }
 
 // persist writes entries and votes, and holds back the messages that vouch for them.
@@ -250,50 +264,30 @@ func (r *Replica) persist(now time.Duration, m *raftpb.Message, mustSync bool) {
 		r.install()
 		mustSync = true
 	}
-	switch {
-	case mustSync:
+	if mustSync {
 		r.log.append(m.Entries)
 		r.log.saveRecord(r.host.Batch())
-		r.unsynced = append(r.unsynced, unsynced{r.host.Sync(), now, m.Responses})
-	case len(r.unsynced) > 0:
-		last := &r.unsynced[len(r.unsynced)-1]
-		last.messages = append(last.messages, m.Responses...)
-	default:
+		r.unsynced.await(now, r.host.Sync(), m.Responses)
+	} else if !r.unsynced.join(m.Responses) {
 		r.deliver(m.Responses)
 	}
 }
 
 // Synced releases what waited for this ticket or an earlier one.
-func (r *Replica) Synced(ticket uint64) {
-	for len(r.unsynced) > 0 && r.unsynced[0].ticket <= ticket {
-		r.deliver(r.unsynced[0].messages)
-		r.unsynced = r.unsynced[1:]
-	}
-	if len(r.unsynced) == 0 {
-		r.unsynced = nil
-	}
-}
+func (r *Replica) Synced(ticket uint64) { r.unsynced.release(ticket, r.deliver) }
 
 // Unsynced returns the latest ticket that the replica waits for, or zero.
-func (r *Replica) Unsynced() uint64 {
-	if len(r.unsynced) == 0 {
-		return 0
-	}
-	return r.unsynced[len(r.unsynced)-1].ticket
-}
+func (r *Replica) Unsynced() uint64 { return r.unsynced.latest() }
 
 func (r *Replica) deliver(messages []*raftpb.Message) {
 	for _, m := range messages {
-		if m.GetTo() == r.id {
+		if m.GetTo() == r.name.Replica {
 			r.step(m)
 		} else {
 			r.sendRaft(m)
 		}
 	}
 }
-
-// step ignores errors: they only say that a message came from a former member, or too late.
-func (r *Replica) step(m *raftpb.Message) { _ = r.raft.Step(m) }
 
 func newer(a, b *wire.Descriptor) *wire.Descriptor {
 	if a == nil || b.GetGeneration() > a.Generation {

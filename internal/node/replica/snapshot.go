@@ -18,59 +18,59 @@ type incoming struct {
 	data  store.Installable
 }
 
-func (r *Replica) requestSnapshot(now time.Duration, m *raftpb.Message) {
-	switch f := r.lead.follower(m.GetTo()); {
+func (l *Leader) requestSnapshot(now time.Duration, m *raftpb.Message) {
+	switch f := l.follower(m.GetTo()); {
 	case f == nil || f.rebuild.snapshotting():
 	case f.rebuild.request(now, m.Snapshot.Metadata.GetIndex()):
-		r.owner.Lagging(f.id)
+		l.owner.Lagging(f.id)
 	default:
-		r.raft.ReportSnapshot(f.id, raft.SnapshotFailure)
+		l.raft.ReportSnapshot(f.id, raft.SnapshotFailure)
 	}
 }
 
 // SnapshotFor returns the header of a snapshot of the present state, and where to send it,
 // or nil if the follower no longer wants one. The caller must Flush.
-func (r *Replica) SnapshotFor(follower uint64) (h *wire.SnapshotHeader, address string) {
-	f := r.lead.follower(follower)
+func (l *Leader) SnapshotFor(follower uint64) (h *wire.SnapshotHeader, address string) {
+	f := l.follower(follower)
 	if f == nil || f.rebuild.phase != snapshotQueued {
 		return nil, ""
 	}
-	if f.rebuild.begin(); f.rebuild.from < r.log.record.Truncated {
+	if f.rebuild.begin(); f.rebuild.from < l.log.record.Truncated {
 		// Raft would go on from where it asked for the snapshot, find that cut off, and ask for another. It must ask now.
-		f.rebuild.from = r.state.Applied
-		r.raft.ReportSnapshot(f.id, raft.SnapshotFailure)
-		r.raft.Tick()
+		f.rebuild.from = l.state.Applied
+		l.raft.ReportSnapshot(f.id, raft.SnapshotFailure)
+		l.raft.Tick()
 	}
-	to := r.state.Desc.Member(follower)
+	to := l.state.Desc.Member(follower)
 	return &wire.SnapshotHeader{
-		Sender: r.host.Self(), ToStore: to.Store, From: r.id, To: follower, Term: r.term, State: r.state.CloneVT(),
+		Sender: l.host.Self(), ToStore: to.Store, From: l.name.Replica, To: follower, Term: l.term, State: l.state.CloneVT(),
 	}, to.Address
 }
 
 // SnapshotSent ends what Owner.Lagging began.
-func (r *Replica) SnapshotSent(now time.Duration, h *wire.SnapshotHeader, ok bool) {
-	f := r.lead.follower(h.To)
-	if f == nil || h.Term != r.term {
+func (l *Leader) SnapshotSent(now time.Duration, h *wire.SnapshotHeader, ok bool) {
+	f := l.follower(h.To)
+	if f == nil || h.Term != l.term {
 		return
 	}
 	if ok {
-		f.rebuild.sent(now, r.log.last.index)
-		r.raft.ReportSnapshot(f.id, raft.SnapshotFinish)
+		f.rebuild.sent(now, l.log.last.index)
+		l.raft.ReportSnapshot(f.id, raft.SnapshotFinish)
 	} else {
 		f.rebuild.fail(now)
-		r.raft.ReportSnapshot(f.id, raft.SnapshotFailure)
+		l.raft.ReportSnapshot(f.id, raft.SnapshotFailure)
 	}
 }
 
 // Rebuilding reports whether the leader is rebuilding a follower. Another leader would have to start again.
-func (r *Replica) Rebuilding() bool {
-	return slices.ContainsFunc(r.lead.followers, func(f *follower) bool { return f.rebuild.underWay() })
+func (l *Leader) Rebuilding() bool {
+	return slices.ContainsFunc(l.followers.list, func(f *follower) bool { return f.rebuild.underWay() })
 }
 
 // SlowsHotKeys reports whether a rebuild can't keep up with hot keys' writes, which must be refused for now.
-func (r *Replica) SlowsHotKeys(now time.Duration) bool {
-	return slices.ContainsFunc(r.lead.followers, func(f *follower) bool {
-		return f.rebuild.underWay() && f.rebuild.slowsHotKeys(now, r.log.last.index, r.log.entriesIn(max(snapshotLogBytes, uint64(r.state.Bytes))))
+func (l *Leader) SlowsHotKeys(now time.Duration) bool {
+	return slices.ContainsFunc(l.followers.list, func(f *follower) bool {
+		return f.rebuild.underWay() && f.rebuild.slowsHotKeys(now, l.log.last.index, l.log.entriesIn(max(snapshotLogBytes, uint64(l.state.Bytes))))
 	})
 }
 
@@ -91,8 +91,8 @@ func (r *Replica) WantsSnapshot(h *wire.SnapshotHeader) error {
 // host's batch. The caller must Flush next, and then call EndSnapshot.
 func (r *Replica) ReceiveSnapshot(h *wire.SnapshotHeader, data store.Installable) {
 	r.incoming = &incoming{h.State, data}
-	r.meet(h.From, h.Sender)
-	r.step(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: &h.From, To: &r.id, Term: &h.Term, Snapshot: snapshotOf(h.State)})
+	r.contacts.meet(h.From, h.Sender)
+	r.step(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: &h.From, To: &r.name.Replica, Term: &h.Term, Snapshot: snapshotOf(h.State)})
 }
 
 // EndSnapshot reports whether the snapshot was installed. It isn't if the log had caught up meanwhile.

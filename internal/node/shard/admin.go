@@ -117,7 +117,7 @@ func (c adminCall) onLeader(now time.Duration) {
 	case *wire.AdminOp_Merge:
 		c.conclude(g.merger.begin(kind.Merge))
 	case *wire.AdminOp_Move:
-		c.conclude(g.replica.Move(now, kind.Move.FromStore, kind.Move.To))
+		c.conclude(g.replica.AsLeader().Move(kind.Move.FromStore, kind.Move.To))
 	case *wire.AdminOp_TransferToStore:
 		c.conclude(g.transfer(kind.TransferToStore))
 	default:
@@ -127,10 +127,10 @@ func (c adminCall) onLeader(now time.Duration) {
 
 func (g *group) transfer(toStore uint64) error {
 	to := g.replica.State().Desc.MemberOn(toStore)
-	if to != nil && to.Replica != g.name.Replica && g.replica.Rebuilding() {
+	if to != nil && to.Replica != g.name.Replica && g.replica.AsLeader().Rebuilding() {
 		return errors.New("the leader is rebuilding a replica, and another would have to start again")
 	}
-	if to == nil || to.Replica != g.name.Replica && !g.replica.Transfer(g.s.now, to.Replica) {
+	if to == nil || to.Replica != g.name.Replica && !g.replica.AsLeader().Transfer(g.s.now, to.Replica) {
 		return errors.New("that store has no voter that is up and caught up")
 	}
 	return nil

@@ -352,11 +352,11 @@ func TestALeaderElectedOnAStalledDiskHandsBack(t *testing.T) {
 	st.run(3 * time.Second)
 	st.actors["b"].stuck = true
 	a, b := st.holder("a", 1), st.holder("b", 1)
-	st.actors["a"].do(func() { a.replica.Transfer(st.now, b.name.Replica); a.s.runQueue.add(a) })
-	if !st.runUntil(time.Second, b.replica.Leading) {
+	st.actors["a"].do(func() { a.replica.AsLeader().Transfer(st.now, b.name.Replica); a.s.runQueue.add(a) })
+	if !st.runUntil(time.Second, func() bool { return b.replica.AsLeader() != nil }) {
 		t.Fatal("the votes of the other two did not elect it")
 	}
-	if st.run(time.Second); b.replica.Leading() {
+	if st.run(time.Second); b.replica.AsLeader() != nil {
 		t.Fatal("it keeps the leadership")
 	}
 	st.do(st.increment(1))

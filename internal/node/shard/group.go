@@ -106,10 +106,10 @@ func (g *group) track() {
 	g.watchContacts()
 	g.countWaiting(g.replica.Wait().Recovering)
 	_, term := g.replica.Leader()
-	if g.lead != nil && (!g.replica.Leading() || g.lead.term != term) {
+	if g.lead != nil && (g.replica.AsLeader() == nil || g.lead.term != term) {
 		g.resign()
 	}
-	if g.lead == nil && g.replica.Leading() {
+	if g.lead == nil && g.replica.AsLeader() != nil {
 		g.lead = newLeadership(g, term)
 		g.s.stats.Leaders++
 		g.s.stats.Elections++

@@ -64,7 +64,7 @@ func newLeadership(g *group, term uint64) *leadership {
 	return l
 }
 
-func (l *leadership) open() bool { return l.admitting && l.g.replica.Serving() }
+func (l *leadership) open() bool { return l.admitting && l.g.replica.AsLeader().Serving() }
 
 func (l *leadership) hold(c *call) {
 	if len(l.held) >= maxHeld || c.req.Heat > 0 && len(l.held) >= maxHeldHot {
@@ -76,14 +76,14 @@ func (l *leadership) hold(c *call) {
 
 func (l *leadership) confirm(c *call) {
 	c.watch.enter(l.s.now, phaseLog)
-	l.reads = append(l.reads, pendingRead{l.g.replica.ReadRound(), c})
+	l.reads = append(l.reads, pendingRead{l.g.replica.AsLeader().ReadRound(), c})
 	l.s.runQueue.add(l.g)
 }
 
 // command logs anything but a write. Done may be nil.
 func (l *leadership) command(cmd *wire.Command, done func(took bool)) bool {
 	cmd.Proposal = l.s.nextProposal()
-	if !l.g.replica.Propose(l.s.now, cmd) {
+	if !l.g.replica.AsLeader().Propose(l.s.now, cmd) {
 		return false
 	}
 	l.await(cmd.Proposal, done)
@@ -92,7 +92,7 @@ func (l *leadership) command(cmd *wire.Command, done func(took bool)) bool {
 
 func (l *leadership) split(plan split.Plan, done func(took bool)) error {
 	id := l.s.nextProposal()
-	if err := l.g.replica.Split(l.s.now, id, plan); err != nil {
+	if err := l.g.replica.AsLeader().Split(l.s.now, id, plan); err != nil {
 		return err
 	}
 	l.await(id, done)
@@ -101,7 +101,7 @@ func (l *leadership) split(plan split.Plan, done func(took bool)) error {
 
 // merge proposes a step of a merge, if the group is ready for it.
 func (l *leadership) merge(step *wire.MergeCommand) bool {
-	if !l.g.replica.ProposeMerge(l.s.now, &wire.Command{Kind: &wire.Command_Merge{Merge: step}}) {
+	if !l.g.replica.AsLeader().ProposeMerge(l.s.now, &wire.Command{Kind: &wire.Command_Merge{Merge: step}}) {
 		return false
 	}
 	l.s.runQueue.add(l.g)
@@ -180,7 +180,7 @@ func (l *leadership) merged(right *group) {
 
 // review follows each turn of the group, and acts on what has changed.
 func (l *leadership) review() {
-	r, admission := l.g.replica, l.g.table.admission
+	r, admission := l.g.replica.AsLeader(), l.g.table.admission
 	was := l.stranded
 	if l.stranded = r.Stranded() || l.g.ended != nil; l.stranded {
 		l.abandon()
@@ -191,7 +191,7 @@ func (l *leadership) review() {
 		admission.Forfeit(l.s.now, l.g.name.Partition)
 		l.maintainAt(l.s.now)
 	}
-	switch st := r.State(); {
+	switch st := l.g.replica.State(); {
 	case !l.admitting && r.Established():
 		l.admitting, l.generation = true, st.Desc.Generation
 		admission.Configure(l.s.now, st.Settings)
@@ -259,14 +259,14 @@ func (l *leadership) maintainAt(at time.Duration) {
 func (l *leadership) transferToAny(again time.Duration) bool {
 	l.s.runQueue.add(l.g)
 	l.maintainAt(l.s.now + again)
-	return l.g.replica.TransferToAny(l.s.now)
+	return l.g.replica.AsLeader().TransferToAny(l.s.now)
 }
 
 // maintain does what no request asks for.
 func (l *leadership) maintain() {
-	r, now := l.g.replica, l.s.now
+	r, now := l.g.replica.AsLeader(), l.s.now
 	l.maintenanceDue = 0
-	st := r.State()
+	st := l.g.replica.State()
 	switch {
 	case !r.Serving():
 		l.maintainAt(now + maintenanceRetry)

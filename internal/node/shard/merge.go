@@ -42,7 +42,7 @@ func (m *merger) begin(order *wire.MergeOrder) error {
 		return err
 	case order.GetRightGeneration() != 0 && order.RightGeneration != next.applied().Generation:
 		return errors.New("the next partition has changed")
-	case !g.replica.Healthy():
+	case !g.replica.AsLeader().Healthy():
 		return errors.New("one of the partition's replicas is down or behind")
 	case !g.lead.merge(&wire.MergeCommand{Step: wire.MergeCommand_PREPARE, Merge: plan}):
 		return errors.New("the partition is in the middle of another change")
@@ -91,7 +91,7 @@ func (m *merger) drive(plan *wire.Merge) {
 	case m.step == wire.MergeCommand_ABORT:
 		g.lead.merge(cmd)
 	case m.step == wire.MergeCommand_COMMIT && m.Frozen(plan) != nil:
-		if right.replica.InStep() || now >= m.since+freezePatience {
+		if right.replica.AsLeader().InStep() || now >= m.since+freezePatience {
 			g.lead.merge(cmd)
 		}
 	case now >= max(m.since, g.lead.since)+mergePatience:

@@ -11,7 +11,7 @@ import (
 // newRebuild returns a stage on which a is in the middle of a slow snapshot to d, which is to replace c.
 func newRebuild(t *testing.T) *stage {
 	st := newStage(t, "a", "b", "c", "d", "e")
-	st.actors["a"].shard.cfg.LogLimits = replica.LogLimits{Cut: 16, Spare: 4, Bytes: 4 << 10}
+	st.actors["a"].shard.cfg.LogLimits = replica.LogLimits{Cut: 16, Spare: 4, Bytes: 4 << 10, InFlight: 8 << 20}
 	st.actors["a"].slow = true
 	st.admin(1, st.moveOp("c", "d"))
 	if !st.runUntil(time.Second, func() bool { return len(st.actors["a"].sending) > 0 }) {

@@ -143,7 +143,7 @@ func (g *group) status() *wire.PartitionStatus {
 	}
 	if status.Leading {
 		admission := g.table.admission.Status(g.name.Partition)
-		status.Healthy, status.Load, status.WantsCredit = g.replica.Healthy(), float32(admission.Load), admission.WantsCredit
+		status.Healthy, status.Load, status.WantsCredit = g.replica.AsLeader().Healthy(), float32(admission.Load), admission.WantsCredit
 		if status.SplitReason = admission.SplitReason; status.SplitReason == "" {
 			status.SplitReason = g.lead.splitReason
 		}

@@ -290,7 +290,7 @@ func TestAFounderDeposedBeforeItsFirstTurnKnowsIt(t *testing.T) {
 	create := &wire.AdminOp_Create{Create: &wire.CreateReplica{Desc: state.Desc, Settings: state.Settings}}
 	a.shard.Admin(st.now, &wire.AdminOp{Table: table, Kind: create}, func(*wire.AdminResult) {})
 	a.flush()
-	if a.shard.tables.holder(table, 1).replica.Leading() {
+	if a.shard.tables.holder(table, 1).replica.AsLeader() != nil {
 		t.Error("it believes that it leads a term that it never won, and so will never campaign")
 	}
 }

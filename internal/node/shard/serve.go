@@ -130,7 +130,7 @@ func (s *server) admit(g *group, c *call) {
 		s.recall(g, c)
 		return
 	}
-	if c.req.Kind == wire.Request_WRITE && !hasRoom(g.replica, c.req) {
+	if c.req.Kind == wire.Request_WRITE && !hasRoom(g.replica.AsLeader(), c.req) {
 		s.refuseForRoom(c)
 		return
 	}
@@ -141,9 +141,9 @@ func (s *server) admit(g *group, c *call) {
 }
 
 func (s *server) write(g *group, c *call) {
-	if !hasRoom(g.replica, c.req) { // the disks have filled while it waited
+	if !hasRoom(g.replica.AsLeader(), c.req) { // the disks have filled while it waited
 		s.refuseForRoom(c)
-	} else if c.ticket.Hot && g.replica.SlowsHotKeys(s.now) {
+	} else if c.ticket.Hot && g.replica.AsLeader().SlowsHotKeys(s.now) {
 		s.refuse(c, wire.Refusal_HOT_KEY, busyRetry)
 	} else if s.bulk.admits(s.now, c, g.replica.State()) {
 		g.lead.writes.add(c)
@@ -156,7 +156,7 @@ func (s *server) refuseForRoom(c *call) {
 }
 
 // hasRoom lets a delete use the disks' reserves, since that is how room is made.
-func hasRoom(r *replica.Replica, req *wire.Request) bool {
+func hasRoom(r *replica.Leader, req *wire.Request) bool {
 	if r.HasRoom(wire.Fullness_FULL) {
 		return true
 	}
@@ -259,7 +259,7 @@ type gatekeeper struct{ s *server }
 
 func (k gatekeeper) MintUntil(table, partition uint64) time.Duration {
 	if g := k.s.tables.group(table, partition); g.leads() {
-		return g.replica.LeaseUntil()
+		return g.replica.AsLeader().LeaseUntil()
 	}
 	return 0
 }

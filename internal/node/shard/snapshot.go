@@ -34,7 +34,7 @@ func (s *Shard) startSnapshots() {
 	for q.out < maxSnapshotsOut && len(q.wanted) > 0 {
 		w := q.wanted[0]
 		q.wanted = q.wanted[1:]
-		header, address := w.group.replica.SnapshotFor(w.follower)
+		header, address := w.group.replica.AsLeader().SnapshotFor(w.follower)
 		if header == nil || w.group.retired {
 			continue
 		}
@@ -54,7 +54,7 @@ func (s *Shard) SnapshotSent(now time.Duration, snap *Snapshot, err error) {
 		if err != nil {
 			s.cfg.Log.Debug("snapshot not taken", append(g.logAttrs(), "to", snap.Address, "error", err)...)
 		}
-		g.replica.SnapshotSent(now, snap.Header, err == nil)
+		g.replica.AsLeader().SnapshotSent(now, snap.Header, err == nil)
 		s.runQueue.add(g)
 	}
 }

@@ -410,7 +410,7 @@ func (st *stage) wantSettled(hash uint64, names ...string) {
 	st.t.Helper()
 	st.run(15 * time.Second)
 	leader := st.leader(hash)
-	if leader == "" || !st.holder(leader, hash).replica.Healthy() {
+	if leader == "" || !st.holder(leader, hash).replica.AsLeader().Healthy() {
 		st.t.Fatalf("hash %x has no healthy leader (%q)", hash, leader)
 	}
 	want := st.holder(leader, hash).replica.State()

@@ -193,7 +193,7 @@ func (w *writeQueues) propose() {
 			}
 		}
 	}
-	proposed := len(commands) == 0 || l.g.replica.Propose(l.s.now, commands...)
+	proposed := len(commands) == 0 || l.g.replica.AsLeader().Propose(l.s.now, commands...)
 	for _, j := range jobs {
 		if proposed {
 			commands = j.logged(commands)

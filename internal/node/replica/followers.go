@@ -1,0 +1,206 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	// A follower whose node is alive but which leaves heartbeats unanswered this long is no
+	// longer counted on. It is recovering, or its node is hopelessly behind.
+	silenceLimit = 3 * time.Second
+	// A follower is caught up if it trails by no more than this.
+	nearEntries = 256
+	// A follower whose disk is spent is not brought up to date if it trails by more bytes than this.
+	maxSpentBacklog = 16 << 10
+)
+
+// followers is what a leader knows of the other members, beyond what Raft does.
+type followers struct {
+	*core
+	list  []*follower
+	round uint64 // of doubt (lease.go)
+}
+
+type follower struct {
+	id            uint64
+	since         time.Duration // when this leader first had it
+	match, commit uint64
+	// It is confirmed once it has accepted this leader during its node's present epoch, by answering in this round or later.
+	confirmed    bool
+	epoch, round uint64
+	// It has caught up only when it reaches where the log ended when it was last doubted.
+	catchUpTo  uint64
+	progressed bool          // since the last inspection
+	stalled    bool          // it is being prodded, so no message to it may be held back
+	unanswered time.Duration // since when heartbeats to it have been, or zero
+	silent     bool
+	nextOffer  time.Duration // of leadership: not before, since it left the last one untaken
+	rebuild    rebuild
+	fullness   wire.Fullness
+	lastSeen   time.Duration // alive, and with room on its disk
+}
+
+func (f *follower) full() bool { return f.fullness != wire.Fullness_ROOMY }
+
+// enrol makes the list match the descriptor.
+func (fs *followers) enrol(now time.Duration) {
+	var list []*follower
+	for _, m := range fs.state.Desc.Members {
+		if f := fs.find(m.Replica); f != nil {
+			list = append(list, f)
+		} else if m.Replica != fs.name.Replica {
+			list = append(list, &follower{id: m.Replica, since: now, round: fs.round, catchUpTo: fs.log.last.index, progressed: true, lastSeen: now})
+		}
+	}
+	fs.list = list
+}
+
+// find returns nil if there is no such follower.
+func (fs *followers) find(id uint64) *follower {
+	for _, f := range fs.list {
+		if f.id == id {
+			return f
+		}
+	}
+	return nil
+}
+
+func (fs *followers) member(f *follower) *wire.Member { return fs.state.Desc.Member(f.id) }
+
+// hear takes an answer of this term, and reports whether the follower has logged more.
+func (fs *followers) hear(f *follower, m *wire.RaftMessage) (logged bool) {
+	if !f.confirmed && (m.Round >= f.round || m.Round == roundless) {
+		f.confirmed, f.epoch = true, fs.host.Peer(fs.member(f).Address).Epoch
+	}
+	f.unanswered, f.silent, f.fullness = 0, false, m.Fullness
+	if logged = raftpb.MessageType(m.Type) == raftpb.MsgAppResp && !m.Reject && m.Index > f.match; logged {
+		f.match, f.progressed, f.stalled = m.Index, true, false
+	}
+	if m.Commit > f.commit {
+		f.commit, f.progressed = m.Commit, true
+	}
+	return logged
+}
+
+// unconfirm stops counting on a follower until it has answered a message that has yet to be sent.
+func (fs *followers) unconfirm(f *follower) {
+	fs.round++
+	f.confirmed, f.round = false, fs.round
+}
+
+// doubt is for a follower that may have missed messages, restarted, or given the leader up.
+func (fs *followers) doubt(now time.Duration, f *follower) {
+	fs.unconfirm(f)
+	f.stalled, f.catchUpTo, f.lastSeen = true, fs.log.last.index, now
+	f.commit = 0 // it is not saved with every change, so a restart may have lowered it
+	fs.raft.ReportUnreachable(f.id)
+}
+
+// inspect reports whether anyone who is behind has made no progress since the last time: a message may have been lost.
+func (fs *followers) inspect(now time.Duration) (stalled bool) {
+	for _, f := range fs.list {
+		if fs.behind(f) && !f.progressed {
+			stalled, f.stalled = true, true
+			if f.unanswered == 0 {
+				f.unanswered = now
+			}
+			f.silent = now-f.unanswered >= silenceLimit
+		} else if f.match == fs.log.last.index {
+			f.stalled = false
+		}
+		f.progressed = false
+	}
+	return stalled
+}
+
+// behind reports whether a follower that can be reached has anything left to learn.
+func (fs *followers) behind(f *follower) bool {
+	return (!f.confirmed || f.full() || f.match < fs.log.last.index || f.commit < fs.commit) &&
+		!f.rebuild.snapshotting() && fs.alive(fs.member(f))
+}
+
+func (fs *followers) anyBehind() bool { return slices.ContainsFunc(fs.list, fs.behind) }
+
+func (fs *followers) caughtUp(f *follower) bool {
+	return f.confirmed && !f.full() && f.match > 0 && f.match >= f.catchUpTo && f.match+nearEntries >= fs.commit && fs.alive(fs.member(f))
+}
+
+// quorum reports whether the leader and the live followers that pass the test are a majority.
+func (fs *followers) quorum(test func(*follower) bool) bool {
+	return Majority(fs.state.Desc, func(m *wire.Member) int64 {
+		if f := fs.find(m.Replica); f == nil || test(f) && fs.alive(m) {
+			return 1
+		}
+		return 0
+	}) == 1
+}
+
+// haveRoom reports whether the leader and enough live followers to make a majority have disks less full than the limit.
+func (fs *followers) haveRoom(limit wire.Fullness) bool {
+	roomy := func(f *follower) bool { return f.fullness < limit }
+	return fs.host.Fullness() < limit &&
+		(!slices.ContainsFunc(fs.list, func(f *follower) bool { return !roomy(f) }) || fs.quorum(roomy))
+}
+
+// spares reports whether a follower's disk is better off without an append.
+// A full disk's reserve is for what can't be committed without it.
+func (fs *followers) spares(f *follower, m *raftpb.Message) bool {
+	return f.full() && fs.haveRoom(f.fullness) || f.fullness == wire.Fullness_SPENT && committedBytes(m) > maxSpentBacklog
+}
+
+// committedBytes returns how many of an append's bytes have been committed without its receiver.
+func committedBytes(m *raftpb.Message) (bytes int) {
+	for _, e := range m.Entries {
+		if e.GetIndex() <= m.GetCommit() {
+			bytes += len(e.Data)
+		}
+	}
+	return bytes
+}
+
+// leasedUntil returns until when a majority has promised not to give the leader up.
+func (fs *followers) leasedUntil() time.Duration {
+	return Majority(fs.state.Desc, func(m *wire.Member) time.Duration {
+		f := fs.find(m.Replica)
+		if f == nil {
+			return math.MaxInt64
+		}
+		if epoch, until := fs.host.Lease(m.Address); f.confirmed && epoch == f.epoch {
+			return until
+		}
+		return 0
+	})
+}
+
+// backlogLimit returns how many entries are kept for a follower that is away.
+// The larger the partition, the more a snapshot would cost instead.
+func (fs *followers) backlogLimit() uint64 {
+	return fs.log.entriesIn(max(fs.host.LogLimits().Bytes, uint64(max(fs.state.Bytes, 0))/4))
+}
+
+// logWanted returns the index after which the log must be kept for them.
+func (fs *followers) logWanted() uint64 {
+	wanted, limit := uint64(math.MaxUint64), fs.backlogLimit()
+	for _, f := range fs.list {
+		if f.rebuild.underWay() && fs.host.Fullness() == wire.Fullness_ROOMY {
+			wanted = min(wanted, f.rebuild.from)
+		} else if from := max(f.match, fs.log.record.Truncated); from+limit >= fs.log.last.index {
+			wanted = min(wanted, from)
+		}
+	}
+	return wanted
+}
+
+func (fs *followers) reviewRebuilds(now time.Duration) {
+	for _, f := range fs.list {
+		if f.rebuild.underWay() {
+			f.rebuild.review(now, f.match, fs.log.last.index, fs.backlogLimit())
+		}
+	}
+}
