@@ -41,7 +41,7 @@ func (s *Shard) SnapshotItems(now time.Duration, table uint64, hashes keyspace.R
 func (s *Shard) LoadItems(now time.Duration, table uint64, load *wire.LoadCommand, done func(error)) {
 	s.now = now
 	g := s.tables.holder(table, load.First)
-	if g.leads() && !g.replica.HasRoom(wire.Fullness_FULL) {
+	if g.leads() && !g.replica.AsLeader().HasRoom(wire.Fullness_FULL) {
 		done(errNoRoom)
 		return
 	}

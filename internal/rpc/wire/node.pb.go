@@ -143,9 +143,10 @@ type Ping struct {
 	Lease         int64                  `protobuf:"varint,4,opt,name=lease,proto3" json:"lease,omitempty"`   // for so long after the echoed ping arrived, the sender won't give its sender up
 	Breaks        uint64                 `protobuf:"varint,5,opt,name=breaks,proto3" json:"breaks,omitempty"` // changes when the sender gives the receiver up, takes it back, or loses a message to it
 	WallMs        int64                  `protobuf:"varint,6,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`
-	Watching      bool                   `protobuf:"varint,7,opt,name=watching,proto3" json:"watching,omitempty"` // the sender shares a group with the receiver
-	Urgent        bool                   `protobuf:"varint,8,opt,name=urgent,proto3" json:"urgent,omitempty"`     // answer at once
-	Needless      bool                   `protobuf:"varint,9,opt,name=needless,proto3" json:"needless,omitempty"` // the sender has no traffic that depends on the receiver; if neither has, they ping less often
+	Watching      bool                   `protobuf:"varint,7,opt,name=watching,proto3" json:"watching,omitempty"`  // the sender shares a group with the receiver
+	Urgent        bool                   `protobuf:"varint,8,opt,name=urgent,proto3" json:"urgent,omitempty"`      // answer at once
+	Needless      bool                   `protobuf:"varint,9,opt,name=needless,proto3" json:"needless,omitempty"`  // the sender has no traffic that depends on the receiver; if neither has, they ping less often
+	Stalling      bool                   `protobuf:"varint,30,opt,name=stalling,proto3" json:"stalling,omitempty"` // its disk is slow, and if that lasts it will fall silent on purpose
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +240,13 @@ func (x *Ping) GetUrgent() bool {
 func (x *Ping) GetNeedless() bool {
 	if x != nil {
 		return x.Needless
+	}
+	return false
+}
+
+func (x *Ping) GetStalling() bool {
+	if x != nil {
+		return x.Stalling
 	}
 	return false
 }
@@ -1818,7 +1826,7 @@ const file_node_proto_rawDesc = "" +
 	"\bIdentity\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x06R\x05store\x12\x12\n" +
-	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xe4\x01\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\x80\x02\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12\x1b\n" +
 	"\techo_boot\x18\x02 \x01(\x06R\bechoBoot\x12\x12\n" +
@@ -1828,7 +1836,8 @@ const file_node_proto_rawDesc = "" +
 	"\awall_ms\x18\x06 \x01(\x03R\x06wallMs\x12\x1a\n" +
 	"\bwatching\x18\a \x01(\bR\bwatching\x12\x16\n" +
 	"\x06urgent\x18\b \x01(\bR\x06urgent\x12\x1a\n" +
-	"\bneedless\x18\t \x01(\bR\bneedless\"\xc8\x01\n" +
+	"\bneedless\x18\t \x01(\bR\bneedless\x12\x1a\n" +
+	"\bstalling\x18\x1e \x01(\bR\bstalling\"\xc8\x01\n" +
 	"\tPeerBatch\x12-\n" +
 	"\x06sender\x18\x02 \x01(\v2\x15.heatsink.v1.IdentityR\x06sender\x12\x18\n" +
 	"\adialled\x18\x03 \x01(\x03R\adialled\x12%\n" +

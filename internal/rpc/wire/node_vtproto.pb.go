@@ -54,6 +54,7 @@ func (m *Ping) CloneVT() *Ping {
 	r.Watching = m.Watching
 	r.Urgent = m.Urgent
 	r.Needless = m.Needless
+	r.Stalling = m.Stalling
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -717,6 +718,9 @@ func (this *Ping) EqualVT(that *Ping) bool {
 		return false
 	}
 	if this.Needless != that.Needless {
+		return false
+	}
+	if this.Stalling != that.Stalling {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1899,6 +1903,18 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Stalling {
+		i--
+		if m.Stalling {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Needless {
 		i--
@@ -3560,6 +3576,9 @@ func (m *Ping) SizeVT() (n int) {
 	if m.Needless {
 		n += 2
 	}
+	if m.Stalling {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4528,6 +4547,26 @@ func (m *Ping) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Needless = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stalling", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stalling = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
