@@ -42,8 +42,10 @@ func (k *keys) replace(list []*wire.AccessKey) {
 	close(k.current.Swap(ring).replaced)
 }
 
-func (k *keys) ready() error {
-	if k.current.Load().byID == nil {
+func (k *keys) ready() error { return k.current.Load().ready() }
+
+func (ring *keyring) ready() error {
+	if ring.byID == nil {
 		return errNoKeys
 	}
 	return nil
@@ -68,7 +70,8 @@ func (k *keys) AccessKey(id string) (*wire.AccessKey, error) {
 		case <-ring.replaced:
 			ring = k.current.Load()
 		case <-timeout:
-			return nil, k.ready()
+			ring = k.current.Load()
+			return ring.byID[id], ring.ready()
 		}
 	}
 	return ring.byID[id], nil

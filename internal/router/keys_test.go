@@ -1,0 +1,21 @@
+package router
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+)
+
+// A rejection tells the client not to retry, so a router that has just started must never give one for a valid key.
+func TestAKeyThatArrivesAsTheWaitEndsIsNotRejected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := newKeys()
+		// This is replace, held up before it wakes those who wait.
+		time.AfterFunc(time.Second, func() { k.current.Store(&keyring{byID: map[string]*wire.AccessKey{"valid": {}}}) })
+		if key, err := k.AccessKey("valid"); key == nil && err == nil {
+			t.Error("there is no such key")
+		}
+	})
+}
