@@ -30,6 +30,7 @@ wrong answers don't suffer from that. Latencies do.
 - [full-disks](full-disks.md): a compaction that waited for its own room, bursts, and ballast
 - [clocks](clocks.md): the time that most nodes agree on
 - [request-ids](request-ids.md): remembering every write for ten minutes
+- [backups](backups.md): accounts kept by hash, a catalog that picks the attempt, and restores through the log
 - [items](items.md), [time-to-live](time-to-live.md)
 
 **Around it**
@@ -37,6 +38,7 @@ wrong answers don't suffer from that. Latencies do.
 - [protocol](protocol.md), [routing](routing.md)
 - [catalog](catalog.md), [control-recovery](control-recovery.md), [placement](placement.md)
 - [console](console.md)
+- [tree](tree.md): the controller in parts, a second binary, and tests side by side
 
 **Speed and size**
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path"
 	"path/filepath"
 	"slices"
@@ -19,7 +18,6 @@ import (
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
-	"heatsink/internal/lab/clustertest"
 )
 
 func scores(n int) (items []attributes) {
@@ -125,17 +123,10 @@ func TestADamagedBackupIsNeverRestoredAsIfWhole(t *testing.T) {
 		_, err := s.restore(arn, table)
 		check(t, err)
 		s.await("the table says what is wrong", func() bool {
-			var out struct {
-				Table struct {
-					TableStatus    string
-					RestoreSummary struct{ Problem string }
-				}
+			if status := s.describe(table).TableStatus; status != types.TableStatusCreating {
+				t.Fatalf("the table is %s", status)
 			}
-			check(t, s.operator.Call(s.ctx, client.Dynamo+"DescribeTable", map[string]string{"TableName": table}, &out))
-			if out.Table.TableStatus != "CREATING" {
-				t.Fatalf("the table is %s", out.Table.TableStatus)
-			}
-			return strings.Contains(out.Table.RestoreSummary.Problem, filepath.Base(largest)+" doesn't match its checksum")
+			return strings.Contains(s.command("backups", table), filepath.Base(largest)+" doesn't match its checksum")
 		})
 	}
 	s.fails("ResourceNotFoundException")(s.db.Scan(s.ctx, &dynamodb.ScanInput{TableName: new("copy")}))
@@ -157,13 +148,7 @@ func TestABackupThatCannotBeWrittenSaysWhyAndCanBeGivenUp(t *testing.T) {
 	s := start(t, cfg)
 	s.createTable("scores", 1)
 	abandoned, kept := s.startBackup("scores"), s.startBackup("scores")
-	s.await("the backup says what is wrong", func() bool {
-		var out struct {
-			BackupDescription struct{ BackupDetails struct{ Problem string } }
-		}
-		check(t, s.operator.Call(s.ctx, client.Dynamo+"DescribeBackup", map[string]*string{"BackupArn": kept}, &out))
-		return strings.Contains(out.BackupDescription.BackupDetails.Problem, "not a directory")
-	})
+	s.await("the backup says what is wrong", func() bool { return strings.Count(s.command("backups"), "not a directory") == 2 })
 	_, err := s.db.DeleteBackup(s.ctx, &dynamodb.DeleteBackupInput{BackupArn: abandoned})
 	check(t, errors.Join(err, os.Remove(filepath.Join(dir, "data"))))
 	s.await("the other is available", func() bool { return s.available(kept) })
@@ -186,10 +171,8 @@ func TestImportingAnExport(t *testing.T) {
 	check(t, errors.Join(lines.Close(), os.WriteFile(filepath.Join(dir, "items.json.gz"), stored.Bytes(), 0o600)))
 
 	for _, says := range []string{"Imported 1000 items", "after 1000 from earlier runs"} {
-		cmd := exec.CommandContext(s.ctx, clustertest.Binary(t), "import", "scores", ".", "--cluster", filepath.Join(s.Dir(), cluster.ManifestName))
-		cmd.Dir = dir
-		if out, err := cmd.CombinedOutput(); err != nil || !bytes.Contains(out, []byte(says)) {
-			t.Fatalf("%v: %s", err, out)
+		if out := s.command("import", "scores", dir); !strings.Contains(out, says) {
+			t.Fatal(out)
 		}
 	}
 	sameItems(t, s.scan("scores"), want)

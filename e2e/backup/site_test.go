@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os/exec"
 	"slices"
 	"strconv"
 	"testing"
@@ -94,6 +95,18 @@ func (s site) fails(want string) func(any, error) {
 			s.t.Errorf("got %v, want a %s", err, want)
 		}
 	}
+}
+
+// command runs one of the operator's, and returns what it printed.
+func (s site) command(args ...string) string {
+	s.t.Helper()
+	cmd := exec.CommandContext(s.ctx, clustertest.Binary(s.t), append(args, "--cluster", cluster.ManifestName)...)
+	cmd.Dir = s.Dir()
+	out, err := cmd.CombinedOutput()
+	if err != nil {
+		s.t.Fatalf("%v: %s", err, out)
+	}
+	return string(out)
 }
 
 func (s site) await(what string, done func() bool) {

@@ -56,21 +56,21 @@ func TestAMajorityThatMayHaveForgottenWaits(t *testing.T) {
 	for _, disk := range []string{"old", "empty"} {
 		t.Run(disk, func(t *testing.T) {
 			r := start(t, cluster.Config{Controls: 3})
-			witness, others := r.elected()
+			informed, others := r.elected()
 			lagging, forgetful := others[0], others[1]
 			old := r.copyDisk(forgetful)
 			lagging.Kill()
 			r.create()
-			witness.Kill()
+			informed.Kill()
 			forgetful.Kill()
 			if r.must(forgetful.Wipe()); disk == "old" {
 				r.must(forgetful.RestoreDisk(old))
 			}
 			r.must(errors.Join(lagging.Start(), forgetful.Start()))
 			r.wantNoAnswer()
-			r.await("the wait is explained", func() bool { return strings.Contains(lagging.LogTail(1), "waiting for "+witness.Address+",") })
+			r.await("the wait is explained", func() bool { return strings.Contains(lagging.LogTail(1), "waiting for "+informed.Address+",") })
 
-			r.must(witness.Start())
+			r.must(informed.Start())
 			r.wantAllTables()
 		})
 	}

@@ -37,6 +37,7 @@ type Commands struct {
 	DeclareLost DeclareLost `cmd:"" help:"Declare that a node's disk will never return."`
 	TrustDisks  TrustDisks  `cmd:"" help:"Vouch that no disk is an old copy, so that nothing waits for a process that is down."`
 	Keys        Keys        `cmd:"" help:"Create, list and revoke access keys."`
+	Backups     Backups     `cmd:"" help:"List backups, and what holds up one that is being made or restored."`
 	Import      Import      `cmd:"" help:"Load the files of a DynamoDB export into a table."`
 }
 

@@ -79,7 +79,7 @@ func (m *Manager) unsettled(ctx context.Context) (map[string]*wire.BackupJob, er
 // find returns a backup, given the job that is under way on it, if any.
 func (m *Manager) find(ctx context.Context, name *wire.BackupName, job *wire.BackupJob) (*wire.Backup, error) {
 	switch {
-	case m.store == nil || !archive.ValidID(name.GetId()):
+	case job == nil && m.store == nil || !archive.ValidID(name.GetId()):
 		return nil, errNotFound
 	case job == nil:
 		backup, err := m.store.Summary(ctx, name)

@@ -34,7 +34,8 @@ func (m *merger) consider(t *table) { m.surplus[t] = struct{}{} }
 
 func (m *merger) review(now time.Duration) {
 	for t := range m.surplus {
-		if m.tables.deleted(t.Table.Id) || t.Settings.ReshapeOff || t.Table.Status == wire.Table_ACTIVE && !m.tidy(now, t) {
+		open := t.Table.Status == wire.Table_ACTIVE && !t.Table.Restoring() // partitions that wait to be filled only look small
+		if m.tables.deleted(t.Table.Id) || t.Settings.ReshapeOff || open && !m.tidy(now, t) {
 			delete(m.surplus, t)
 		}
 	}

@@ -53,7 +53,7 @@ func (pl *plan) relieve(n *node) {
 	}
 }
 
-// bestRelief prefers a busy partition, and an heir with a short queue.
+// bestRelief prefers a busy partition, and a transferee with a short queue.
 func (pl *plan) bestRelief(n *node, room float64) (best choice) {
 	pl.search(n, func(p *partition) {
 		heat := p.ledWeight().heat

@@ -292,13 +292,13 @@ func (f *faults) betray(*machine) func() {
 	_, route := w.control.somePartition()
 	members := slices.Clone(route.Desc.Members)
 	w.rng.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
-	ignorant, traitor, witness := w.machine(members[0].Address), w.machine(members[1].Address), w.machine(members[2].Address)
+	ignorant, traitor, informed := w.machine(members[0].Address), w.machine(members[1].Address), w.machine(members[2].Address)
 	backup, heal := pick(w, pick(w, traitor.backups...), traitor.backUp()), f.isolate(ignorant)
 	return func() {
 		defer heal()
 		if restart := f.swap(traitor, backup); restart != nil {
-			w.log("FAULT %s is rolled back, %s is cut off and %s returns", traitor.address, witness.address, ignorant.address)
-			f.later(w.between(time.Second, 3*time.Second), f.isolate(witness))
+			w.log("FAULT %s is rolled back, %s is cut off and %s returns", traitor.address, informed.address, ignorant.address)
+			f.later(w.between(time.Second, 3*time.Second), f.isolate(informed))
 			restart()
 		}
 	}

@@ -576,7 +576,7 @@ func TestAReplicaWhoseRecoveryIsReopenedGoesOnAsking(t *testing.T) {
 	st.restart("b", nil)
 	st.run(time.Second) // it follows a, but is short of its floor
 
-	// One witness once knew nothing, and the other tells of a newer descriptor.
+	// One voter once knew nothing, and the other tells of a newer descriptor.
 	blank, news, b := response.CloneVT(), response.CloneVT(), st.actors["b"]
 	blank.GetRecoveryResponse().Desc = nil
 	news.From, news.GetRecoveryResponse().Leading = 1, true

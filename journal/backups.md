@@ -1,0 +1,60 @@
+# Backups
+
+The only way to copy a table was a `Scan`, which spends the table's budget, competes with its players, and has nowhere to go.
+We wanted a copy that nodes write side by side, that survives whatever the cluster does meanwhile, and that a new cluster can read.
+
+One design was built. The alternatives below were reasoned about and not run, except where a figure is given.
+
+## What is copied
+
+| | for | against |
+|---|---|---|
+| Pebble's checkpoints | No reading: files are linked | A node's files mix all its tables, three times over, and restore only onto the same layout |
+| Raft snapshots, as for a rebuild | The code exists | They carry request IDs and expiry entries, and tie the archive to the disk's format, which changed on the day that this was written |
+| **Items, in hash order** | Restores into any layout | Everything is read and written once more |
+
+The promise is for each key, not for the table, so no timestamp or barrier across partitions is needed. But a key is a *partition* key, and its items must be of one
+moment. So the unit is a *segment*: a range of hashes read from one engine snapshot, ended only between two hashes. It ends after 64 MiB, which bounds both what a failure
+costs and how long a snapshot pins old versions. A segment is cut into files of 4 MiB wherever they fall. That makes every transfer a single `PUT` or `GET`,
+with no multipart uploads to clean up, and lets a reader check a whole file before any of it reaches a log.
+
+A leader that has been replaced without knowing it would copy stale items. So it first logs an empty entry, and looks once that is applied. A round of heartbeats, as for
+a strong read, would save one write for each segment, but would put a second kind of waiter into the path of reads.
+
+## Accounts are kept by hash
+
+The first sketch tracked partitions, and needed a case each for a split, a merge and a move. Tracking the *hashes still to do* needs none: ask whoever leads the first of them,
+and subtract what it says that it did. Merges landed after this was written, and it took no change. The same loop drives restores.
+
+A paused node never answers, and the connection's keepalive takes 50 s to say so. So a call is cancelled once its partition has another leader.
+
+## Where the state lives
+
+A finished backup is known only to the bucket, since it must outlive the catalog. A job under way is in the catalog, since that is the only place with fencing.
+Keeping jobs in the bucket too was tempting, and fails: a deposed control process could finish its own attempt, and then sweep away the files of its successor's.
+So files get random names, each attempt writes its own manifest, and one commit to the catalog picks the manifest that counts. Only then is the summary written, and the rest swept.
+
+Progress is not saved, so an election in control starts the job over. That is the cost of simplicity that we are least sure of: at the default pace, a terabyte on six nodes takes three hours.
+
+No job fails for good. A store that is down, a folder that isn't shared and a damaged file all look alike: the job waits and says why, and deleting it gives up.
+DynamoDB makes a table whose restore fails vanish. That would leave an operator nothing to read, and would throw away hours of loading for one file that can be put back.
+
+## Restoring
+
+| | against |
+|---|---|
+| Ordinary puts | They are bound by the ceiling, so a partition of 1 GiB takes 35 minutes, and each leaves a request ID behind |
+| Each replica ingests the files itself | Three downloads, and replicas that agree only if all three read the same bytes |
+| **The leader logs the items, 64 KiB at a time** | Everything is written twice, to the log and to the store |
+
+The danger is a late loader: a node that wakes after the table has opened, and puts an old item over a client's write. Loads apply only while the partition's logged settings say
+`restoring`, and routers can't find the table until every partition has logged that it no longer is. That reuses the wait that a change of budget already has.
+
+The first version read each item's old row while applying, to keep the counts exact when a piece is loaded twice. Applying then stopped reading the disk altogether, so loads now
+write blind, and a census corrects the counts afterwards.
+
+## The library
+
+The AWS SDK for Go, which the tests already use, finds credentials wherever operators keep them. `gocloud.dev` would have brought folders too, but we need their files and
+directories synced, which takes a hundred lines of our own.
+Tests run against `gofakes3`, which checks no signature. Nothing has been run against Amazon's own service.
