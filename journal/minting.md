@@ -117,7 +117,7 @@ These are from the first three causes. All were only reasoned.
 - An earlier fix had each follower write to its last leader on learning of a new one. That only shortened the third kind of overlap, and is gone.
 - Rounds broke rolling upgrades, which a reader noticed and no test could have. An earlier build names no round, so an upgraded leader never confirmed its followers:
   it had no support, and with real programs the upgrade waited 90 s for a healthy partition and failed. Zero now means only "a build without rounds", and such an answer
-  confirms as it used to. `TestAnUpgradeRefusesNothing` runs two builds together; it passes from `a707217` and back.
+  confirms as it used to. `TestAnUpgradeRefusesNothing` runs two builds together; it passes from `a707217` and back. (Such builds can no longer connect, so the exception has gone.)
 - The fixes sent seed 405 down a new path, to [a group that stayed dead](simulation.md#bugs-found) for a reason that had nothing to do with tokens.
 
 ## Result

@@ -10,10 +10,10 @@ const (
 	// A punctual peer is given up as soon as the lease that it was promised allows. One lost packet costs less.
 	punctualDeadAfter = replica.LeaseTerm
 	// An echo is late if it comes this much more than an Interval after the last.
-	tardiness = 50 * time.Millisecond
+	lateAfter = 50 * time.Millisecond
 	// Lateness is held against a peer for a hundred times its length, within these bounds.
-	grudge                      = 100
-	shortestDoubt, longestDoubt = 3 * time.Second, time.Minute
+	distrustFactor                    = 100
+	shortestDistrust, longestDistrust = 3 * time.Second, time.Minute
 )
 
 // punctuality decides how soon a silence means death. A pause can't be told from a hiccup while it lasts, but
@@ -25,13 +25,13 @@ type punctuality struct {
 
 // observe takes the time between two echoes of a pair that doesn't rest.
 func (p *punctuality) observe(now, gap time.Duration) {
-	if late := gap - Interval; late > tardiness {
-		p.from = max(p.from, now+min(grudge*late, longestDoubt))
+	if late := gap - Interval; late > lateAfter {
+		p.from = max(p.from, now+min(distrustFactor*late, longestDistrust))
 	}
 }
 
-// doubt is for when echoes can't tell: at first, in a rest, and if the peer warns that it may fall silent.
-func (p *punctuality) doubt(now time.Duration) { p.from = max(p.from, now+shortestDoubt) }
+// distrust is for when echoes can't tell: at first, in a rest, and if the peer warns that it may fall silent.
+func (p *punctuality) distrust(now time.Duration) { p.from = max(p.from, now+shortestDistrust) }
 
 // patience returns how long round trips may cease.
 func (p *punctuality) patience(now time.Duration) time.Duration {

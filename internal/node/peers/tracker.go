@@ -206,12 +206,12 @@ func (t *Tracker) roundTrip(now time.Duration, p *peer, from *wire.Identity, pin
 	echo := time.Duration(ping.Echo)
 	switch {
 	case from.Boot != p.Boot || p.resting || p.heardAt < p.pacedAt:
-		p.punctuality.doubt(now)
+		p.punctuality.distrust(now)
 	case echo > p.echoed: // also if it was given up meanwhile, and so wrongly
 		p.punctuality.observe(now, now-p.heardAt)
 	}
 	if ping.Stalling {
-		p.punctuality.doubt(now)
+		p.punctuality.distrust(now)
 	}
 	if from.Boot != p.Boot {
 		p.Store, p.Boot, p.Alive, p.since, p.lease = from.Store, from.Boot, false, now, 0

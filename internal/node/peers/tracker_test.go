@@ -436,7 +436,7 @@ func TestAPeerThatWasLatelyLateGetsTheFullSecond(t *testing.T) {
 		if took := p.timeToNotice(); took < deadAfter-Interval {
 			t.Errorf("after %s it was given up in %v", name, took)
 		}
-		if p.run(longestDoubt + time.Second); p.timeToNotice() > punctualDeadAfter {
+		if p.run(longestDistrust + time.Second); p.timeToNotice() > punctualDeadAfter {
 			t.Errorf("%s is never forgiven", name)
 		}
 	}

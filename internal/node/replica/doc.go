@@ -2,13 +2,34 @@
 //
 // It drives the Raft library without that library's clock. A node holds thousands
 // of replicas, nearly all idle, so nodes watch each other and replicas stay silent:
-// a follower campaigns only when its leader's node is found dead or restarted
-// (election.go), and a leader sends heartbeats only to a follower that has fallen
-// behind (leader.go). A busy node is therefore never mistaken for a dead one.
+// a follower campaigns only when its leader's node is found dead or restarted, and a leader
+// sends heartbeats only to a follower that has fallen behind. A busy node is therefore
+// never mistaken for a dead one.
 //
 // A disk may be an old copy of itself. Unless the node can prove otherwise (package
 // incarnation), a replica takes no part until the other voters have told it what it may
-// have forgotten (recovery.go).
+// have forgotten.
+//
+// # Parts
+//
+// Begin with Flush (replica.go), which drives everything else. A Replica hands each event to
+// the part that it concerns, and no part knows the Replica.
+//
+//	core              Raft itself, which the roles below share
+//	  raftLog           the entries
+//	  stateMachine      what they have made of the partition
+//	  syncQueue         messages that wait for the disk
+//	contacts          whom it can write to
+//	recovery          what it may have forgotten
+//	election          whom it follows or votes for
+//	  search            when it next campaigns
+//	  grant             what it has promised its leader
+//	Leader            one term as the leader: proposals, transfers, moves (confchange.go)
+//	  followers         how far each has got, and the rebuild of one that needs a snapshot
+//	  lease             until when it may mint tokens
+//	  reads             the rounds that confirm strong reads
+//	  partitionClock    the time by which request IDs are forgotten
+//	  lag               whether its own disk holds the group up
 //
 // # Terms
 //
@@ -26,6 +47,4 @@
 //   - A tombstone is what a removed replica leaves, and its proof is the descriptor that removed it.
 //     A store keeps one for each partition that has left it, until the table is deleted. None can
 //     go sooner: an old disk may come asking at any time, and the proof may be all that stops it.
-//
-// Begin with Flush (replica.go), which drives everything else.
 package replica

@@ -75,7 +75,7 @@ func (fs *followers) member(f *follower) *wire.Member { return fs.state.Desc.Mem
 
 // hear takes an answer of this term, and reports whether the follower has logged more.
 func (fs *followers) hear(f *follower, m *wire.RaftMessage) (logged bool) {
-	if !f.confirmed && (m.Round >= f.round || m.Round == roundless) {
+	if !f.confirmed && m.Round >= f.round {
 		f.confirmed, f.epoch = true, fs.host.Peer(fs.member(f).Address).Epoch
 	}
 	f.unanswered, f.silent, f.fullness = 0, false, m.Fullness

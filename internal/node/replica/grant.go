@@ -81,12 +81,9 @@ func (g *grant) takeover(now time.Duration, term uint64) time.Duration {
 
 // roundOf returns the round that a follower's outgoing message names, or zero.
 func (g *grant) roundOf(m *raftpb.Message) uint64 {
-	switch t := m.GetType(); {
-	case isAnswer(t) && m.GetTerm() == g.term,
-		t == raftpb.MsgVote && len(m.Context) > 0 && m.GetTerm() == g.term+1: // only a transferee's has a context
+	asTransferee := m.GetType() == raftpb.MsgVote && len(m.Context) > 0
+	if isAnswer(m.GetType()) && m.GetTerm() == g.term || asTransferee && m.GetTerm() == g.term+1 {
 		return g.round
-	case isAnswer(t):
-		return ungranted
 	}
 	return 0
 }

@@ -26,14 +26,8 @@ const LeaseTerm = 350 * time.Millisecond
 //
 // journal/minting.md has the argument, and the cases that it doesn't cover.
 
-// A leader numbers its rounds from firstRound. The numbers below that mean something else.
-const (
-	// roundless is all that builds from before rounds send. In a rolling upgrade their word is taken as it was then.
-	roundless = iota
-	// ungranted is the answer of a follower that has heard no round of this term.
-	ungranted
-	firstRound
-)
+// A leader numbers its rounds from firstRound. A follower that has heard none of this term answers with zero.
+const firstRound = 1
 
 // A lease is what bounds a leader's minting, besides its followers' promises.
 type lease struct {
@@ -67,7 +61,7 @@ func (l *Leader) dividing() bool {
 	return l.state.Applied < l.lease.split && l.lease.split <= l.commit || l.freezing()
 }
 
-// bequeath returns the lease of a piece that the leader founds.
-func (l *Leader) bequeath() lease {
+// leaseOfPiece returns the lease of a piece that the leader founds.
+func (l *Leader) leaseOfPiece() lease {
 	return lease{takeover: l.lease.takeover, inherited: min(l.LeaseUntil(), l.lease.wholeAt)}
 }

@@ -137,7 +137,7 @@ func (r *Replica) found(now time.Duration, parent *Replica) {
 	if parent == nil { // a new table's has no predecessor
 		r.lead.lease = lease{}
 	} else if parent.lead != nil {
-		r.lead.lease = parent.lead.bequeath()
+		r.lead.lease = parent.lead.leaseOfPiece()
 	}
 }
 

@@ -139,20 +139,6 @@ func TestASplitCostsNoTokens(t *testing.T) {
 	}
 }
 
-// In a rolling upgrade, the first node to be upgraded may lead two that haven't been.
-func TestALeaderCountsOnFollowersOfABuildWithoutRounds(t *testing.T) {
-	st := newStage(t, "a", "b", "c")
-	st.drop = func(_, _ string, m *wire.PeerMessage) bool {
-		if raft := m.GetRaft(); raft != nil {
-			raft.Round = 0
-		}
-		return false
-	}
-	st.heal("a", "b", "c") // so it doubts them
-	st.wantSettled(1, "a", "b", "c")
-	st.wantOneMinter(0)
-}
-
 // A follower drops its leader when that one asks it for its state. The leader isn't told, and goes on counting on it.
 func TestAFollowerThatHasOnlyForgottenItsLeaderElectsNoOther(t *testing.T) {
 	st := newStage(t, "a", "b", "c")
