@@ -111,7 +111,7 @@ func TestNoTypeCollectsEveryFeature(t *testing.T) {
 		}
 	})
 	for name, n := range methods {
-		if n >= tooManyMethods && name != "node/shard.Shard" {
+		if n >= tooManyMethods {
 			t.Errorf("%s has %d methods: give part of its state a type of its own", name, n)
 		}
 	}

@@ -69,21 +69,21 @@ func mayGain(from, to weight) bool {
 	return gain(weight{1, 0}, from, to) > 0 || gain(weight{1, 1}, from, to) > 0
 }
 
-// An urge is a node's wish to shed something, which is acted on only once it has lasted.
-type urge struct {
-	felt      bool
+// An imbalance is a step that a node could take, which is acted on only once it has lasted.
+type imbalance struct {
+	seen      bool
 	since     time.Duration
 	restUntil time.Duration
 }
 
-// ripe notes whether a search of n found a step, and reports whether to take it.
-func (u *urge) ripe(found bool, n *node, now, patience time.Duration) bool {
+// persists notes whether a search of n found a step, and reports whether to take it.
+func (b *imbalance) persists(found bool, n *node, now, patience time.Duration) bool {
 	if !found {
-		*u = urge{restUntil: now + time.Duration(len(n.partitions))*searchRest}
-	} else if !u.felt {
-		*u = urge{felt: true, since: now}
+		*b = imbalance{restUntil: now + time.Duration(len(n.partitions))*searchRest}
+	} else if !b.seen {
+		*b = imbalance{seen: true, since: now}
 	}
-	return found && now-u.since >= patience
+	return found && now-b.since >= patience
 }
 
 // A choice is the best step that a search has found so far.
@@ -123,23 +123,23 @@ func (pl *plan) balance() {
 func (pl *plan) search(n *node, visit func(*partition)) {
 	start := pl.rand.IntN(len(n.partitions) + 1)
 	for i := range n.partitions {
-		if p := n.partitions[(start+i)%len(n.partitions)]; pl.now >= p.restUntil && p.steerable() && (p.Healthy || p.bereft()) {
+		if p := n.partitions[(start+i)%len(n.partitions)]; pl.now >= p.restUntil && p.steerable() && (p.Healthy || p.degraded()) {
 			visit(p)
 		}
 	}
 }
 
-// bereft reports whether one of the partition's nodes is down. Its leadership may move all the same:
+// degraded reports whether one of the partition's nodes is down. Its leadership may move all the same:
 // repair takes minutes, and the survivor with the longer logs may have won every election.
-func (p *partition) bereft() bool { return running(p.seats) < len(p.seats) }
+func (p *partition) degraded() bool { return running(p.seats) < len(p.seats) }
 
 func (pl *plan) shedLeaders(n *node) {
-	if pl.now < n.leaderUrge.restUntil {
+	if pl.now < n.leaderImbalance.restUntil {
 		return
 	}
 	for shed := 0.0; shed < transfersPerPlan; {
 		c := pl.bestTransfer(n)
-		if !n.leaderUrge.ripe(c.p != nil, n, pl.now, leaderPatience) {
+		if !n.leaderImbalance.persists(c.p != nil, n, pl.now, leaderPatience) {
 			return
 		}
 		pl.transfer(n, c)
@@ -177,12 +177,12 @@ func (pl *plan) bestTransfer(n *node) (best choice) {
 }
 
 func (pl *plan) shedReplicas(n *node, targets []*node) {
-	if pl.now < n.replicaUrge.restUntil {
+	if pl.now < n.replicaImbalance.restUntil {
 		return
 	}
 	for shed := 0; shed < balanceTraffic && pl.moves < maxMoves/2; {
 		c, blocked := pl.bestMove(n, targets)
-		if !n.replicaUrge.ripe(c.p != nil || blocked, n, pl.now, replicaPatience) || c.p == nil {
+		if !n.replicaImbalance.persists(c.p != nil || blocked, n, pl.now, replicaPatience) || c.p == nil {
 			return
 		}
 		pl.take(Move, c.p, n, c.to, c.reason)

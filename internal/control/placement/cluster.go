@@ -65,17 +65,17 @@ type Cluster struct {
 }
 
 type node struct {
-	address, zone string
-	condition     Condition
-	partitions    []*partition
-	peers         map[*node]int // how many partitions they share
-	leaders       int
-	bytes         int64
-	held, led     weight
-	traffic       int // of the moves that it sends or receives
-	congestion    congestion
-	leaderUrge    urge
-	replicaUrge   urge
+	address, zone    string
+	condition        Condition
+	partitions       []*partition
+	peers            map[*node]int // how many partitions they share
+	leaders          int
+	bytes            int64
+	held, led        weight
+	traffic          int // of the moves that it sends or receives
+	congestion       congestion
+	leaderImbalance  imbalance
+	replicaImbalance imbalance
 }
 
 type partition struct {

@@ -30,7 +30,7 @@ func (c *Cluster) Gather(id, with ID, now time.Duration) (steps []Step, arrived 
 	const reason = "it is to merge with a neighbour"
 	p, host := c.partitions[id], c.partitions[with]
 	p.restUntil, host.restUntil = max(p.restUntil, now+gatherRest), max(host.restUntil, now+gatherRest)
-	if !p.steerable() || !host.steerable() || p.bereft() || slices.ContainsFunc(host.seats, func(n *node) bool { return n.condition != Up }) {
+	if !p.steerable() || !host.steerable() || p.degraded() || slices.ContainsFunc(host.seats, func(n *node) bool { return n.condition != Up }) {
 		return nil, false
 	}
 	pl := &plan{Cluster: c, now: now}

@@ -141,9 +141,9 @@ type evacuee struct {
 	danger int
 }
 
-// peril is what a replica on a node in each condition adds to its partition's danger. One that is being drained
+// risk is what a replica on a node in each condition adds to its partition's danger. One that is being drained
 // works until it is gone. One that is closed may take no more writes, and beside a dead one it stops them all.
-var peril = [...]int{Draining: 1, Closed: 3, Silent: 9, Dead: 9, unlisted: 9}
+var risk = [...]int{Draining: 1, Closed: 3, Silent: 9, Dead: 9, unlisted: 9}
 
 // evacuees returns the replicas that must leave their nodes: first those whose partitions
 // are nearest to losing their quorum, and among equals the busiest.
@@ -158,7 +158,7 @@ func (pl *plan) evacuees() (list []evacuee) {
 			}
 			danger, worst := 0, Up
 			for _, seat := range p.seats {
-				danger += peril[seat.condition]
+				danger += risk[seat.condition]
 				worst = max(worst, seat.condition)
 			}
 			if n.condition == worst { // a running replica stays while another is down

@@ -21,14 +21,14 @@ const (
 type congestion struct {
 	queueing    time.Duration
 	reports     int  // in a row that were congested
-	heeded      bool // the last of them
+	handled     bool // the last of them
 	sparedUntil time.Duration
 }
 
 // SetQueueing takes a node's report of how long requests wait for it.
 func (c *Cluster) SetQueueing(address string, queueing time.Duration) {
 	g := &c.node(address).congestion
-	g.queueing, g.heeded = queueing, false
+	g.queueing, g.handled = queueing, false
 	if g.reports++; queueing < congestedQueueing {
 		g.reports = 0
 	}
@@ -37,10 +37,10 @@ func (c *Cluster) SetQueueing(address string, queueing time.Duration) {
 // relieve gives some of a congested node's leaders to nodes that keep up.
 func (pl *plan) relieve(n *node) {
 	g := &n.congestion
-	if g.reports < congestedReports || g.heeded {
+	if g.reports < congestedReports || g.handled {
 		return
 	}
-	g.heeded = true
+	g.handled = true
 	room := reliefShare * n.led.heat
 	for range reliefSteps {
 		c := pl.bestRelief(n, room)

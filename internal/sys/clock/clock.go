@@ -44,13 +44,13 @@ func (i Instant) longAfter(earlier Instant, long time.Duration) bool {
 	return i.Mono-earlier.Mono > long || i.jumpedSince(earlier)
 }
 
-// A word is a date that somebody gave, and when it was heard.
-type word struct {
+// A sample is a date that somebody gave, and when it was heard.
+type sample struct {
 	said  time.Time
 	heard Instant
 }
 
-func (w word) carriedTo(now Instant) time.Time { return w.said.Add(now.Mono - w.heard.Mono) }
+func (s sample) carriedTo(now Instant) time.Time { return s.said.Add(now.Mono - s.heard.Mono) }
 
 // A Clock is one process's idea of the date. The zero Clock has heard nothing yet.
 // One goroutine may call Hear, and any may read.
@@ -60,7 +60,7 @@ func (w word) carriedTo(now Instant) time.Time { return w.said.Add(now.Mono - w.
 type Clock struct{ last atomic.Pointer[check] }
 
 type check struct {
-	word
+	sample
 	ownIsWrong bool
 }
 
@@ -70,7 +70,7 @@ func (c *Clock) Hear(asked, now Instant, clusterMs int64) {
 	if clusterMs == 0 || now.longAfter(asked, tolerance/2) {
 		return
 	}
-	next, last := &check{word: word{time.UnixMilli(clusterMs), now}}, c.last.Load()
+	next, last := &check{sample: sample{time.UnixMilli(clusterMs), now}}, c.last.Load()
 	wasWrong := last != nil && last.ownIsWrong
 	next.ownIsWrong = !agree(now.Wall, next.said) && (last == nil || wasWrong || now.jumpedSince(last.heard))
 	c.last.Store(next)

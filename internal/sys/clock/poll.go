@@ -20,17 +20,17 @@ type Poll struct {
 	// would be a majority, and they may all be on the one machine whose clock is wrong.
 	Voters int
 
-	votes  map[string]word
-	result *word // of the latest count, if that found a majority
+	votes  map[string]sample
+	result *sample // of the latest count, if that found a majority
 }
 
 // Vote takes what a node's wall clock says, in Unix milliseconds. Zero abstains.
 func (p *Poll) Vote(now Instant, node string, wallMs int64) {
 	if p.votes == nil {
-		p.votes = map[string]word{}
+		p.votes = map[string]sample{}
 	}
 	if wallMs != 0 {
-		p.votes[node] = word{time.UnixMilli(wallMs), now}
+		p.votes[node] = sample{time.UnixMilli(wallMs), now}
 	}
 }
 
@@ -46,8 +46,8 @@ func (p *Poll) Result(now Instant) int64 {
 	return p.result.carriedTo(now).UnixMilli()
 }
 
-func (p *Poll) count(now Instant) *word {
-	maps.DeleteFunc(p.votes, func(_ string, w word) bool { return now.longAfter(w.heard, voteLife) })
+func (p *Poll) count(now Instant) *sample {
+	maps.DeleteFunc(p.votes, func(_ string, s sample) bool { return now.longAfter(s.heard, voteLife) })
 	majority := max(2, max(p.Voters, len(p.votes))/2+1)
 	if len(p.votes) < majority {
 		return nil
@@ -61,5 +61,5 @@ func (p *Poll) count(now Instant) *word {
 	if near := slices.DeleteFunc(times, func(t time.Time) bool { return !agree(t, median) }); len(near) < majority {
 		return nil
 	}
-	return &word{median, now}
+	return &sample{median, now}
 }
