@@ -18,9 +18,9 @@ import (
 	"github.com/valyala/fasthttp"
 	"golang.org/x/sys/unix"
 
-	"heatsink/internal/lab/cluster"
+	"heatsink/internal/cli/cluster"
+	"heatsink/internal/cli/process"
 	"heatsink/internal/lab/load"
-	"heatsink/internal/lab/process"
 )
 
 const phase = 4 * time.Second
