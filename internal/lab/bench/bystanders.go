@@ -121,7 +121,7 @@ func (o *Opening) judgeBystanders(r *report.Report, runs []*outcome) {
 	wait, quietWait := checkWait(r, "No bystander waits over 50 ms", allReads, allWrites), checkWait(r, "Nor does the quiet table", quietReads, quietWrites)
 
 	r.Headline("refused", report.MetIf(refused+rest.count(isRefused) == 0), "%v", refused+rest.count(isRefused))
-	r.Headline("calm-p99", report.Met, "%.1f", report.Number(allReads.calm.p99()))
+	r.Headline("calm-p99", report.Met, "%.1f", report.Number(allReads.before.median()))
 	all.whole.headlineInterval(r, "ratio", slowdownLimit)
 	all.onset.headline(r, "first-2s", slowdownLimit)
 	allQuiet.whole.headline(r, "quiet", slowdownLimit)
@@ -141,8 +141,8 @@ func (o *Opening) judgeBystanders(r *report.Report, runs []*outcome) {
 }
 
 func (c comparison) kindFigures(r *report.Report, kind string) {
-	r.Figure(kind+"_calm_p99_ms", c.calm.p99())
-	r.Figure(kind+"_surge_p99_ms", c.disturbed.p99())
+	r.Figure(kind+"_calm_p99_ms", c.before.median())
+	r.Figure(kind+"_surge_p99_ms", c.after.median())
 	r.Figure(kind+"_ratio", c.whole.ratio)
 	r.Figure(kind+"_ratio_worst", c.ratios.most())
 	r.Figure(kind+"_ratio_first_2s", c.onset.ratio)

@@ -12,39 +12,34 @@ import (
 // onset is the start of a disturbance, which is also judged alone: in a longer window it would be diluted.
 const onset = 2 * time.Second
 
-// A comparison sets one group's p99 in a disturbance against its p99 in calm, over several runs pooled.
-// The calm includes both windows of the baseline runs, in which nothing happened.
+// A comparison sets one group's p99 in a disturbance against its p99 in the calm before, over several runs.
 type comparison struct {
-	name            string
-	calm, disturbed samples
-	whole, onset    estimate
-	noise           estimate // the baselines' second windows against their first
-	ratios          spread   // of each disturbed run alone
+	name                  string
+	calm, disturbed       samples // a baseline is calm throughout
+	before, after, ratios spread  // of each disturbed run alone
+	whole, onset          estimate
+	noise                 estimate // as whole, but of the baselines
 }
 
 // compare takes each run's samples, and its windows before and during the disturbance.
 func compare[T interface{ isBaseline() bool }](name string, runs []T, of func(T) (ss samples, before, after window)) comparison {
 	c := comparison{name: name}
-	var calm, disturbed, onsets, baselineBefore, baselineAfter blocks
+	var wholes, onsets, baselines, baselineOnsets []pair
 	for _, run := range runs {
 		ss, before, after := of(run)
-		calm.add(ss, before)
+		whole, start := pair{ss, before, after}, pair{ss, before, window{after.From, min(after.To, after.From+onset)}}
 		c.calm = append(c.calm, ss.during(before)...)
 		if run.isBaseline() {
-			calm.add(ss, after)
+			baselines, baselineOnsets = append(baselines, whole), append(baselineOnsets, start)
 			c.calm = append(c.calm, ss.during(after)...)
-			baselineBefore.add(ss, before)
-			baselineAfter.add(ss, after)
 			continue
 		}
-		disturbed.add(ss, after)
+		wholes, onsets = append(wholes, whole), append(onsets, start)
 		c.disturbed = append(c.disturbed, ss.during(after)...)
-		onsets.add(ss, window{after.From, min(after.To, after.From+onset)})
-		c.ratios = append(c.ratios, ss.during(after).p99()/ss.during(before).p99())
+		was, is := whole.p99s()
+		c.before, c.after, c.ratios = append(c.before, was), append(c.after, is), append(c.ratios, is/was)
 	}
-	reference := calm.resample()
-	c.whole, c.onset = disturbed.resample().over(reference), onsets.resample().over(reference)
-	c.noise = baselineAfter.resample().over(baselineBefore.resample())
+	c.whole, c.onset, c.noise = estimateRatio(wholes, baselines), estimateRatio(onsets, baselineOnsets), estimateRatio(baselines, nil)
 	return c
 }
 
@@ -73,12 +68,12 @@ func compareKinds(whose string, group func(name string, pick func(samples) sampl
 }
 
 func comparisonTable(r *report.Report, title, before, after string, comparisons ...comparison) {
-	r.Table(title+" (ms, and ratios of p99s with their 90% intervals; runs are pooled)",
+	r.Table(title+" (the median run's ms; ratios are of all runs pooled, with 90% intervals)",
 		"requests", "refused", before+" p99", after+" p99", "ratio", "worst run", "first 2 s", "with no "+after)
 	for _, c := range comparisons {
 		if !c.empty() {
 			r.Row(c.name, len(c.calm)+len(c.disturbed), c.calm.count(isRefused)+c.disturbed.count(isRefused),
-				c.calm.p99(), c.disturbed.p99(), c.whole, c.ratios.most(), c.onset, c.noise)
+				c.before.median(), c.after.median(), c.whole, c.ratios.most(), c.onset, c.noise)
 		}
 	}
 }
@@ -89,7 +84,7 @@ func (c comparison) checkSlowdown(r *report.Report, limit float64) {
 		return
 	}
 	target := fmt.Sprintf("The p99 of %v rises at most %.1f times", c.name, limit)
-	r.Judge(c.whole.atMost(limit), target, "%v, from %v to %v ms, of %v requests", c.whole, c.calm.p99(), c.disturbed.p99(), c.whole.requests)
+	r.Judge(c.whole.atMost(limit), target, "%v, from %v to %v ms, of %v requests", c.whole, c.before.median(), c.after.median(), c.whole.requests)
 	r.Judge(c.onset.atMost(limit), target+" in the first 2 s", "%v, of %v requests", c.onset, c.onset.requests)
 	r.Ratios = append(r.Ratios, c.whole.plot(c.name, limit), c.onset.plot("first 2 s", limit))
 }

@@ -158,14 +158,14 @@ func (b *Neighbour) judge(r *report.Report, trials []*trial) {
 	wait := pool(reads.disturbed, writes.disturbed).longestWait()
 
 	r.Headline("refused", report.MetIf(refused == 0), "%v", refused)
-	r.Headline("calm-p99", report.Met, "%.1f", report.Number(reads.calm.p99()))
+	r.Headline("calm-p99", report.Met, "%.1f", report.Number(reads.before.median()))
 	both.whole.headlineInterval(r, "ratio", neighbourLimit)
 	both.onset.headline(r, "first-2s", neighbourLimit)
 	r.Headline("wait", report.Met, "%v", math.Round(wait))
 	r.Headline("where", report.Met, "%v", culprit(reads, writes))
 	r.Figure("quiet_refused", refused)
-	r.Figure("read_calm_p99_ms", reads.calm.p99())
-	r.Figure("read_surge_p99_ms", reads.disturbed.p99())
+	r.Figure("read_calm_p99_ms", reads.before.median())
+	r.Figure("read_surge_p99_ms", reads.after.median())
 	r.Figure("read_ratio", reads.whole.ratio)
 	r.Figure("write_ratio", writes.whole.ratio)
 	both.figures(r)
@@ -200,13 +200,13 @@ func (b *Neighbour) judgeNoise(r *report.Report, trials []*trial) {
 		percent, refusal := 100*rate/float64(b.Budget), during(settled).where(isRefused).longestHold()
 		servedVerdict, speedVerdict = report.MetIf(percent >= budgetFloor), own.whole.atMost(neighbourLimit)
 		r.Judge(servedVerdict, "A table over its budget is served 95% of it", "%v%%", percent)
-		r.Judge(speedVerdict, fmt.Sprintf("At its usual speed: a p99 at most %.1f times calm", neighbourLimit), "%v, from %v to %v ms", own.whole, own.calm.p99(), own.disturbed.p99())
+		r.Judge(speedVerdict, fmt.Sprintf("At its usual speed: a p99 at most %.1f times calm", neighbourLimit), "%v, from %v to %v ms", own.whole, own.before.median(), own.after.median())
 		r.Check(refusal <= waitLimit, "The rest is refused within 50 ms", "%v ms at most", refusal)
 	}
 	r.Headline("noisy-served", servedVerdict, "%v", math.Round(rate))
-	r.Headline("noisy-p99", speedVerdict, "%v", own.disturbed.p99())
+	r.Headline("noisy-p99", speedVerdict, "%v", own.after.median())
 	r.Figure("noisy_served_per_s", rate)
-	r.Figure("noisy_p99_ms", own.disturbed.p99())
+	r.Figure("noisy_p99_ms", own.after.median())
 }
 
 func (b *Neighbour) timeline(t *trial) report.Section {
