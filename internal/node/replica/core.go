@@ -26,6 +26,7 @@ type core struct {
 	log      *raftLog
 	raft     *raft.RawNode
 	unsynced syncQueue
+	catchUp  catchUp
 
 	term, commit uint64 // as of the last Flush
 }
@@ -49,7 +50,7 @@ func newCore(host Host, owner Owner, name Name, record *wire.ReplicaRecord, stat
 	var err error
 	c.raft, err = raft.NewRawNode(&raft.Config{
 		ID:      name.Replica,
-		Storage: storage{c.log, &c.stateMachine},
+		Storage: storage{c.log, &c.stateMachine, &c.catchUp},
 		Applied: state.GetApplied(),
 		// A tick means "send a heartbeat now", and no number of them means anything else.
 		// CheckQuorum is on for its other half: followers refuse votes while they have a leader.
@@ -102,6 +103,7 @@ func (c *core) commitTo(index uint64) {
 type storage struct {
 	*raftLog
 	machine *stateMachine
+	catchUp *catchUp
 }
 
 func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
@@ -109,8 +111,21 @@ func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	return hard, confState(s.machine.state.GetDesc()), nil
 }
 
+// Entries is asked for applied ones only by a leader, for a follower.
+func (s storage) Entries(from, to, maxBytes uint64) ([]*raftpb.Entry, error) {
+	if applied := s.machine.state.GetApplied(); s.record.Truncated < from && from <= applied {
+		return s.catchUp.entries(s.raftLog, from, min(to, applied+1), maxBytes)
+	}
+	return s.raftLog.Entries(from, to, maxBytes)
+}
+
 // Snapshot only names the state. The data is read when there is room to send it, and may be newer by then.
-func (s storage) Snapshot() (*raftpb.Snapshot, error) { return snapshotOf(s.machine.state), nil }
+func (s storage) Snapshot() (*raftpb.Snapshot, error) {
+	if s.catchUp.read != nil {
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
+	return snapshotOf(s.machine.state), nil
+}
 
 func snapshotOf(st *wire.PartitionState) *raftpb.Snapshot {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{

@@ -170,6 +170,9 @@ func (l *Leader) followUp(now time.Duration) {
 	if l.due == 0 && (l.transferee != 0 || l.reads.waiting() || l.overtaken() || moving(l.state.Desc) || l.followers.anyBehind()) {
 		l.due = now + l.interval
 	}
+	if l.due == 0 {
+		l.catchUp.fetched = nil // its follower has gone
+	}
 	l.clock.observe(now, l.loggedClock(), l.state.Applied < l.proposed || l.Stranded())
 }
 

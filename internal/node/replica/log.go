@@ -68,7 +68,7 @@ type raftLog struct {
 
 func openLog(disk logDisk, name Name, record *wire.ReplicaRecord) *raftLog {
 	l := &raftLog{disk: disk, name: name, record: record, last: position{record.TruncatedTerm, record.Truncated}}
-	l.scan(record.Truncated+1, math.MaxUint64, true, func(e *raftpb.Entry) bool {
+	scanLog(disk.Reader(), l.span(record.Truncated+1, math.MaxUint64), true, func(e *raftpb.Entry) bool {
 		l.last = position{e.GetTerm(), e.GetIndex()}
 		return false
 	})
@@ -84,8 +84,8 @@ func (l *raftLog) span(from, to uint64) store.Span {
 	return store.Span{Start: l.key(from), End: l.key(to)}
 }
 
-func (l *raftLog) scan(from, to uint64, reverse bool, visit func(*raftpb.Entry) bool) {
-	l.disk.Reader().Scan(l.span(from, to), reverse, func(key, value []byte) bool {
+func scanLog(disk store.Reader, span store.Span, reverse bool, visit func(*raftpb.Entry) bool) {
+	disk.Scan(span, reverse, func(key, value []byte) bool {
 		var e wire.LogEntry
 		must(e.UnmarshalVT(value))
 		return visit(entryFromWire(&e, numberAt(key, 2)))
@@ -164,7 +164,7 @@ func (l *raftLog) cut(to uint64) {
 	term, err := l.Term(to)
 	must(err)
 	batch := l.disk.Batch()
-	batch.DeleteSpan(l.span(l.record.Truncated+1, to+1))
+	batch.DeleteLongSpan(l.span(l.record.Truncated+1, to+1))
 	perEntry := l.bytes/(l.last.index-l.record.Truncated) + 1
 	l.bytes -= min(l.bytes, (to-l.record.Truncated)*perEntry)
 	l.record.Truncated, l.record.TruncatedTerm = to, term
@@ -215,20 +215,8 @@ func (l *raftLog) Entries(from, to, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if from <= l.record.Truncated {
 		return nil, raft.ErrCompacted
 	}
-	var entries []*raftpb.Entry
-	var bytes uint64
-	next := from
-	take := func(e *raftpb.Entry) bool {
-		// An upper bound on the entry's coded size: the library expects its own measure to be kept.
-		const framing = 32
-		bytes += uint64(len(e.Data)) + framing
-		if e.GetIndex() != next || len(entries) > 0 && bytes > maxBytes {
-			return false
-		}
-		entries = append(entries, e)
-		next++
-		return next < to
-	}
+	run := entryRun{next: from, maxBytes: maxBytes}
+	take := func(e *raftpb.Entry) bool { return run.take(e) && run.next < to }
 	if len(l.tail) > 0 && from >= l.tail[0].GetIndex() {
 		for _, e := range l.tail[from-l.tail[0].GetIndex():] {
 			if !take(e) {
@@ -236,10 +224,29 @@ func (l *raftLog) Entries(from, to, maxBytes uint64) ([]*raftpb.Entry, error) {
 			}
 		}
 	} else {
-		l.scan(from, to, false, take)
+		scanLog(l.disk.Reader(), l.span(from, to), false, take)
 	}
-	if len(entries) == 0 {
+	if len(run.entries) == 0 {
 		return nil, fmt.Errorf("partition %016x: entry %d is missing from the log", l.name.Partition, from)
 	}
-	return entries, nil
+	return run.entries, nil
+}
+
+// An entryRun gathers consecutive entries, up to so many bytes unless the first alone is more.
+type entryRun struct {
+	next, maxBytes uint64
+	entries        []*raftpb.Entry
+	bytes          uint64
+}
+
+func (r *entryRun) take(e *raftpb.Entry) bool {
+	// An upper bound on the entry's coded size: the library expects its own measure to be kept.
+	const framing = 32
+	bytes := r.bytes + uint64(len(e.Data)) + framing
+	if e.GetIndex() != r.next || len(r.entries) > 0 && bytes > r.maxBytes {
+		return false
+	}
+	r.entries, r.bytes = append(r.entries, e), bytes
+	r.next++
+	return true
 }

@@ -84,6 +84,9 @@ func (g *group) flush() {
 	if more {
 		g.s.runQueue.add(g)
 	}
+	if read := g.replica.TakeLogRead(); read != nil {
+		g.s.server.readLog(g, read)
+	}
 	if ticket := g.replica.Unsynced(); ticket > g.ticket {
 		g.ticket = ticket
 		g.s.host.waiters = append(g.s.host.waiters, syncWaiter{ticket: ticket, group: g})

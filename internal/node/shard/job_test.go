@@ -186,3 +186,23 @@ func TestASweepAndAWriteToItsItemTakeEffectInSomeOrder(t *testing.T) {
 		st.wantCount(1, 1000)
 	})
 }
+
+func TestAFollowerCatchesUpFromEntriesThatAJobHasRead(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.sever("c", "a", "b")
+	for range 5 {
+		st.do(st.increment(1))
+	}
+	st.heal("c", "a", "b")
+	a, job := st.actors["a"], holdJob[logJob](st, "a")
+	behind := st.holder("c", 1).replica.State().Applied
+	st.do(st.increment(1))
+	if st.run(time.Second); st.holder("c", 1).replica.State().Applied != behind {
+		t.Fatal("the follower got entries that nobody had read")
+	}
+	a.runJob(job)
+	a.giveBack(job)
+	if st.wantSettled(1, "a", "b", "c"); st.actors["c"].shard.Stats().Snapshots != 0 {
+		t.Error("it was sent a snapshot")
+	}
+}

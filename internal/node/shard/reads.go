@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"heatsink/internal/fairness/queue"
 	"heatsink/internal/node/partition"
+	"heatsink/internal/node/replica"
 	"heatsink/internal/node/store"
 	"heatsink/internal/node/store/cached"
 	"heatsink/internal/rpc/wire"
@@ -109,4 +111,24 @@ func (j *recallJob) finish() {
 		j.call.recalled = true
 		j.s.route(j.call)
 	}
+}
+
+// readLog fetches old entries for a follower that is behind.
+func (s *server) readLog(g *group, read *replica.LogRead) {
+	s.jobs = append(s.jobs, &Job{Flow: queue.Flow{ID: g.name.Table}, task: logJob{g, read}})
+}
+
+type logJob struct {
+	g    *group
+	read *replica.LogRead
+}
+
+func (j logJob) run(disk store.Reader, effort int) bool {
+	const bytesPerStep = 8 // entries are mostly small, and each is decoded
+	return j.read.Run(disk, uint64(effort)*bytesPerStep)
+}
+
+func (j logJob) finish() {
+	j.g.replica.LogWasRead()
+	j.g.s.runQueue.add(j.g)
 }

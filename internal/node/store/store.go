@@ -21,7 +21,10 @@ type Reader interface {
 type Writer interface {
 	Set(key, value []byte)
 	Delete(key []byte)
+	// DeleteSpan may read the span, since a short one is better deleted key by key.
 	DeleteSpan(span Span)
+	// DeleteLongSpan reads nothing. Until each is compacted away it slows all reads a little, so they must be few.
+	DeleteLongSpan(span Span)
 }
 
 // A ReadWriter reads its own writes.

@@ -136,6 +136,13 @@ func (d *Disk) DeleteSpan(span store.Span) {
 	}
 }
 
+// DeleteLongSpan implements store.Writer, likewise.
+func (d *Disk) DeleteLongSpan(span store.Span) {
+	if d.writer().DeleteLongSpan(span); isItem(span.Start) {
+		d.Forget()
+	}
+}
+
 // Commit makes the writes so far visible to others. It doesn't wait for the disk.
 func (d *Disk) Commit() {
 	if d.batch != nil {

@@ -158,12 +158,16 @@ func (b *batch) DeleteSpan(span store.Span) {
 		return len(keys) <= maxPointDeletes
 	})
 	if len(keys) > maxPointDeletes {
-		b.engine.check(b.writes.DeleteRange(span.Start, span.End, nil))
+		b.DeleteLongSpan(span)
 		return
 	}
 	for _, key := range keys {
 		b.Delete(key)
 	}
+}
+
+func (b *batch) DeleteLongSpan(span store.Span) {
+	b.engine.check(b.writes.DeleteRange(span.Start, span.End, nil))
 }
 
 func (b *batch) Commit() {

@@ -132,6 +132,8 @@ func (b *batch) DeleteSpan(span store.Span) {
 	b.writes = append(b.writes, write{pair: pair{key: bytes.Clone(span.Start)}, delete: true, end: bytes.Clone(span.End)})
 }
 
+func (b *batch) DeleteLongSpan(span store.Span) { b.DeleteSpan(span) }
+
 func (b *batch) Get(key []byte) ([]byte, bool) {
 	for _, w := range slices.Backward(b.writes) {
 		if w.end == nil && bytes.Equal(w.key, key) || (store.Span{Start: w.key, End: w.end}).Contains(key) {

@@ -43,6 +43,8 @@ func (m model) DeleteSpan(span store.Span) {
 	maps.DeleteFunc(m, func(key, _ string) bool { return span.Contains([]byte(key)) })
 }
 
+func (m model) DeleteLongSpan(span store.Span) { m.DeleteSpan(span) }
+
 func (m model) pairs(spans ...store.Span) (pairs []string) {
 	for _, key := range slices.Sorted(maps.Keys(m)) {
 		if slices.ContainsFunc(spans, func(s store.Span) bool { return s.Contains([]byte(key)) }) {
