@@ -35,6 +35,7 @@ func gauge(name, help string, labels ...string) *prometheus.Desc {
 
 var (
 	electedGauge    = gauge("elected", "1 on the elected control process, which alone has the gauges of the cluster.")
+	catalogGauge    = gauge("catalog_bytes", "Size of this process's copy of the catalog, with about five minutes of its history.")
 	nodesGauge      = gauge("nodes", "Storage nodes, by state: up, down, draining or disk_full.", "state")
 	tablesGauge     = gauge("tables", "Tables.")
 	partitionsGauge = gauge("partitions", "Partitions.")
@@ -52,6 +53,7 @@ func (g clusterGauges) Collect(out chan<- prometheus.Metric) {
 	emit := func(desc *prometheus.Desc, value uint32, labels ...string) {
 		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(value), labels...)
 	}
+	out <- prometheus.MustNewConstMetric(catalogGauge, prometheus.GaugeValue, float64(g.service.member.Bytes()))
 	l := g.service.leader.Load()
 	if l == nil {
 		emit(electedGauge, 0)

@@ -113,6 +113,7 @@ func (n *node) stats(ctx context.Context) (sum shard.Stats) {
 		sum.Leaders += s.Leaders
 		sum.Waiting += s.Waiting
 		sum.Leaderless += s.Leaderless
+		sum.Tombstones += s.Tombstones
 		sum.InFlight += s.InFlight
 		sum.Served += s.Served
 		sum.Misaddressed += s.Misaddressed
@@ -121,6 +122,7 @@ func (n *node) stats(ctx context.Context) (sum shard.Stats) {
 		sum.Shared.Readers += s.Shared.Readers
 		sum.Elections += s.Elections
 		sum.Splits += s.Splits
+		sum.Merges += s.Merges
 		sum.Snapshots += s.Snapshots
 		sum.Admission.Units += s.Admission.Units
 		sum.Admission.Waited += s.Admission.Waited

@@ -61,6 +61,7 @@ func (c collector) shards(e emitter) {
 	e.gauge("leaders", "Partitions led.", float64(s.Leaders))
 	e.gauge("replicas_waiting", "Replicas that can't take part yet.", float64(s.Waiting))
 	e.gauge("replicas_leaderless", "Replicas that know of no leader.", float64(s.Leaderless))
+	e.gauge("tombstones", "Records of replicas that have left or been merged away, counted once a minute.", float64(s.Tombstones))
 	e.gauge("requests_in_flight", "Requests admitted or waiting.", float64(s.InFlight))
 	e.counter("elections", "Elections won.", float64(s.Elections))
 	e.counter("splits", "Splits led.", float64(s.Splits))

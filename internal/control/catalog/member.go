@@ -222,6 +222,14 @@ func (m *Member) Elected() string {
 	return ""
 }
 
+// Bytes returns the size of the member's copy of the catalog, with the history that has yet to be compacted.
+func (m *Member) Bytes() int64 {
+	if e := m.etcd.Load(); e != nil {
+		return e.Server.Backend().SizeInUse()
+	}
+	return 0
+}
+
 func (m *Member) indexOf(url string) int {
 	return slices.IndexFunc(m.cfg.Controls, func(address string) bool { return peerURL(address) == url })
 }

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"heatsink/internal/lab/load"
@@ -10,12 +11,13 @@ import (
 
 // The targets of an opening.
 const (
-	slowdownLimit = 1.1 // of the calm p99
-	budgetLimit   = 110 // percent of the budget, in any 10 s
-	roomTarget    = 95  // percent of the room, for hot keys
-	fairTarget    = 0.9 // Jain's index; shares of 2 and 1 among equal numbers of keys give this
-	waitLimit     = 50  // ms
-	splitLimit    = 5 * time.Second
+	slowdownLimit  = 1.1 // of the calm p99
+	budgetLimit    = 110 // percent of the budget, in any 10 s
+	roomTarget     = 95  // percent of the room, for hot keys
+	fairTarget     = 0.9 // Jain's index; shares of 2 and 1 among equal numbers of keys give this
+	waitLimit      = 50  // ms
+	splitLimit     = 5 * time.Second
+	roomDelayLimit = time.Second
 )
 
 // An outcome is one opening's attempts, sorted by whose they were.
@@ -168,12 +170,52 @@ func checkHotAnswers(r *report.Report, target string, attempts samples) {
 	r.Figure("hot_longest_answer_ms", longest)
 }
 
+// settled is the surge's height, once splits have had their time. From then on the hot keys are held to a ceiling each.
+func (o *Opening) settled() window {
+	w := o.plateau()
+	if o.Surge > splitLimit {
+		w.From = max(w.From, o.surgeAt()+splitLimit)
+	}
+	return w
+}
+
+// timeToRoom returns how many seconds lay between a partition's passing its ceiling, and the hot keys' having 95%
+// of their room for good. It is NaN if no ceiling was passed.
+func (o *Opening) timeToRoom(run *outcome) float64 {
+	const step, span = 50 * time.Millisecond, 400 * time.Millisecond
+	m, passed, short := run.mapAt(o.surgeAt()), time.Duration(0), time.Duration(0)
+	located, crowds := run.of(ordinary, bursts, steady, hot), run.of(crowd)
+	for at := o.surgeAt() - span/2; passed == 0 && at+span <= o.end(); at += step {
+		w, demand := window{at, at + span}, make([]float64, len(m.Partitions))
+		for _, s := range located.during(w) {
+			demand[m.find(run.Hashes[s.Key])] += float64(asked(&s))
+		}
+		if slices.Max(demand)+crowds.during(w).sum(asked)/float64(len(demand)) > float64(run.Ceiling)*w.seconds() {
+			passed = at + span/2
+		}
+	}
+	if passed == 0 {
+		return math.NaN()
+	}
+	for at := passed; at+span <= min(o.end(), passed+splitLimit); at += step {
+		if serveHot(run.trial, window{at, at + span}).percentOfRoom() < roomTarget {
+			short = at + step - passed
+		}
+	}
+	return short.Seconds()
+}
+
+func (o *Opening) checkTimeToRoom(r *report.Report, runs []*outcome) {
+	if delays := slices.DeleteFunc(spreadOf(runs, o.timeToRoom), math.IsNaN); len(delays) > 0 {
+		r.Check(delays.most() <= roomDelayLimit.Seconds(), "Hot keys have that room within 1 s of a partition's passing its ceiling", "after %v s", delays)
+		r.Figure("time_to_room_s", delays.most())
+	}
+}
+
 func (o *Opening) judgeHotKeys(r *report.Report, runs []*outcome) {
-	// Splits are given their time before the hot keys are held to a ceiling each.
-	settled := o.plateau()
-	splits := o.Reshape == "on" && runs[0].Ceiling > 0
-	if splits && o.Surge > splitLimit {
-		settled.From = max(settled.From, o.surgeAt()+splitLimit)
+	settled, splits := o.plateau(), o.Reshape == "on" && runs[0].Ceiling > 0
+	if splits {
+		settled = o.settled()
 	}
 	r.Table(report.Sprintf("Each run (rates are a second; hot keys' units are from %v into the surge)", settled.From-o.surgeAt()),
 		"served: calm", "surge", "hot: attempts", "asked", "room", "served", "% of room", "fairness", "p99 ms", "% of budget", "partitions", "last split s", "cores", "lag p99 ms")
@@ -199,6 +241,7 @@ func (o *Opening) judgeHotKeys(r *report.Report, runs []*outcome) {
 	}
 	if splits && o.Shift == 0 {
 		r.Check(lastSplits.most() <= splitLimit.Seconds(), "Splits are over within 5 s", "the last at %v s, leaving %v partitions", lastSplits, partitions)
+		o.checkTimeToRoom(r, runs)
 	}
 	r.Headline("room", roomy, "%v", math.Floor(ofRoom.least()))
 	r.Headline("jain", fair, "%v", fairness.least())

@@ -36,11 +36,11 @@ const (
 
 // An Opening is the shape of a tournament's traffic.
 type Opening struct {
-	Budget     int     `group:"The table" help:"Units a second, divided between reads and writes as calm traffic uses them." default:"10000"`
+	Budget     int     `group:"The table" help:"Units a second, divided between reads and writes as calm traffic uses them." default:"${budget=10000}"`
 	Partitions int     `group:"The table" help:"Partitions to start with (default: as the budget calls for)." placeholder:"N"`
 	Reshape    string  `group:"The table" help:"Whether partitions may split: on or off." enum:"on,off" default:"${reshape=on}"`
 	Load       float64 `group:"Calm traffic" help:"Its share of the budget." default:"0.8"`
-	Players    uint32  `group:"Calm traffic" help:"Keys that it is spread over." default:"12000000"`
+	Players    uint32  `group:"Calm traffic" help:"Keys that it is spread over." default:"${players=12000000}"`
 	Reads      float64 `group:"Calm traffic" help:"Its share of strong reads; the rest are puts." default:"0.7"`
 	ItemSizes  []int   `group:"Calm traffic" help:"Sizes in bytes, of which each player's item has one." default:"128,256,256,256,512,512,900,900,2000,6000"`
 	Burst      int     `group:"Calm traffic" help:"Requests in a player's burst, 10 ms apart." default:"8"`
@@ -65,6 +65,8 @@ type Opening struct {
 
 	Phases `embed:""`
 	Ramp   time.Duration `group:"Timing" help:"Time in which the surge reaches its height." default:"2s"`
+
+	firstPlayer uint32 // openings that share a table need different keys
 }
 
 func isShare(f float64) bool { return 0 <= f && f <= 1 }
@@ -156,7 +158,7 @@ func (o *Opening) prepare(ctx context.Context, r *rig, name string) (*trial, err
 
 // plan picks the hot keys, from the first partitions in the order given if they are packed, and adds the streams.
 func (o *Opening) plan(ctx context.Context, r *rig, t *trial, order []int) error {
-	finder := keyFinder{rig: r, trial: t, next: o.Players}
+	finder := keyFinder{rig: r, trial: t, next: o.firstPlayer + o.Players}
 	packed := order[:min(o.Pack, len(order))]
 	hotKeys, err := finder.find(ctx, o.HotKeys*len(o.shifts(o.surge())), func(rank, partition int) bool {
 		return len(packed) == 0 || partition == packed[rank%len(packed)]
@@ -190,7 +192,7 @@ func heatedBy(t *trial, m partitionMap, hotKeys []uint32) []bool {
 func (o *Opening) addStreams(t *trial, hotKeys, steadyKeys []uint32) {
 	rates := o.rates()
 	players := func(name string, rate load.Ramp) load.Stream {
-		return load.Stream{Name: name, Protected: name != crowd, Players: o.Players, Sizes: o.ItemSizes, Reads: o.Reads, Rate: rate}
+		return load.Stream{Name: name, Protected: name != crowd, FirstPlayer: o.firstPlayer, Players: o.Players, Sizes: o.ItemSizes, Reads: o.Reads, Rate: rate}
 	}
 	t.addStream(players(ordinary, load.Level(rates.players*(1-o.BurstShare))))
 	inBursts := players(bursts, load.Level(rates.players*o.BurstShare))

@@ -88,6 +88,7 @@ type Stats struct {
 	Replicas, Leaders int
 	Waiting           int // replicas that can't take part yet; ready means none
 	Leaderless        int
+	Tombstones        int // as last counted
 
 	RequestStats
 	Elections, Snapshots uint64 // won and installed here
@@ -223,7 +224,7 @@ func earliest(a, b time.Duration) time.Duration {
 func (s *Shard) Stats() Stats {
 	stats := s.stats
 	stats.RequestStats = s.server.stats
-	stats.Leaderless = len(s.reports.leaderless)
+	stats.Leaderless, stats.Tombstones = len(s.reports.leaderless), s.collector.count
 	stats.Admission = s.server.gate.Counters()
 	return stats
 }

@@ -39,7 +39,8 @@ type table struct {
 	traffic   traffic
 	shared    SharedStats
 
-	hasTombstones bool // it is in the collector's queue
+	watched    bool // it is in the collector's queue
+	tombstones int  // as of its last turn there
 }
 
 // A tableSet finds a shard's tables and their groups, and keeps what is stored of a table as a whole.

@@ -30,6 +30,7 @@ const (
 type collector struct {
 	host  *host
 	queue []dueTable // in order of time; each table at most once
+	count int        // of tombstones, as of each table's last turn
 }
 
 type dueTable struct {
@@ -39,8 +40,8 @@ type dueTable struct {
 
 // watch is for a table that has, or may have, tombstones.
 func (c *collector) watch(now time.Duration, t *table) {
-	if !t.hasTombstones {
-		t.hasTombstones = true
+	if !t.watched {
+		t.watched = true
 		c.queue = append(c.queue, dueTable{t, now + cmp.Or(c.host.cfg.TombstoneReview, tombstoneReview)})
 	}
 }
@@ -49,9 +50,9 @@ func (c *collector) watch(now time.Duration, t *table) {
 func (c *collector) report(now time.Duration, rng *rand.Rand) (proofs []*wire.Descriptor) {
 	for looked := 0; looked+len(proofs) < maxTombstonesReported && len(c.queue) > 0 && c.queue[0].at <= now; looked++ {
 		t := c.queue[0].table
-		c.queue, t.hasTombstones = c.queue[1:], false
+		c.queue, t.watched = c.queue[1:], false
 		found := replica.Tombstones(c.host.Reader(), t.id)
-		if len(found) > 0 {
+		if c.count, t.tombstones = c.count+len(found)-t.tombstones, len(found); len(found) > 0 {
 			c.watch(now, t)
 		}
 		rng.Shuffle(len(found), func(i, j int) { found[i], found[j] = found[j], found[i] })
