@@ -66,8 +66,10 @@ func Frozen(d *wire.Descriptor) bool { return d.GetMerge() != nil && d.Merge.Rig
 func Next(m *wire.Merge, right *wire.Descriptor) *wire.MergeCommand {
 	cmd := &wire.MergeCommand{Merge: m}
 	switch generation := right.GetGeneration(); {
-	case generation < m.RightGeneration-1, HasEnded(right): // if it has, the left has gone on too, and its replica here is behind
+	case generation < m.RightGeneration-1 && !HasEnded(right):
 		return nil
+	case HasEnded(right): // if by this merge, the ABORT will find the COMMIT ahead of it in the log
+		cmd.Step = wire.MergeCommand_ABORT
 	case generation == m.RightGeneration-1:
 		cmd.Step = wire.MergeCommand_FREEZE
 	case FrozenFor(right, m):
@@ -118,7 +120,7 @@ func Ended(frozen *wire.Descriptor) *wire.Descriptor {
 }
 
 // HasEnded reports whether the descriptor is a last one.
-func HasEnded(d *wire.Descriptor) bool { return len(d.Members) == 0 }
+func HasEnded(d *wire.Descriptor) bool { return d != nil && len(d.Members) == 0 }
 
 // EndedBy returns a last descriptor for a partition that a later one has replaced, or nil if it hasn't.
 // It is for when no store is left that has the one which Ended made.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -76,11 +77,7 @@ func (m *merger) review() (due time.Duration) {
 func (m *merger) drive(plan *wire.Merge) {
 	g, now := m.g, m.g.s.now
 	right := g.table.groups[plan.Right]
-	known := right.applied()
-	if known == nil { // it may have moved away
-		known = replica.FindTombstone(g.s.host.Reader(), replica.Name{Table: g.name.Table, Partition: plan.Right}).GetProof()
-	}
-	cmd := merge.Next(plan, known)
+	cmd := merge.Next(plan, m.latestOfRight(plan))
 	if m.since == 0 || m.step != cmd.GetStep() {
 		m.step, m.since = cmd.GetStep(), now
 	}
@@ -98,6 +95,18 @@ func (m *merger) drive(plan *wire.Merge) {
 		m.since = now
 		g.lead.transferToAny(maintenanceDelay)
 	}
+}
+
+// latestOfRight returns what this store knows of the merge's right side, or nil. That may have moved away since
+// the merge was planned. It may even have been dead by then, if the plan was made beside a replica that didn't know.
+func (m *merger) latestOfRight(plan *wire.Merge) *wire.Descriptor {
+	g := m.g
+	if desc := g.table.groups[plan.Right].applied(); desc != nil {
+		return desc
+	}
+	planned := &wire.Descriptor{Table: g.name.Table, Id: plan.Right, First: g.applied().Last + 1, Generation: plan.RightGeneration - 1}
+	tombstone := replica.FindTombstone(g.s.host.Reader(), replica.Name{Table: g.name.Table, Partition: plan.Right})
+	return cmp.Or(g.s.collector.proofAgainst(planned), tombstone.GetProof())
 }
 
 // needed reports whether a left side on this store may yet take in the replica.
