@@ -42,12 +42,13 @@ type group struct {
 	created      map[string]bool
 	leader, term uint64
 	wants        bool
+	load         float32
 	reported     *wire.PartitionStatus
 }
 
 func newWorld(t testing.TB, nodes int) *world {
 	w := &world{t: t, catalog: map[string][]byte{}, cfg: Config{
-		Policy:   Policy{Ceiling: 500, DefaultBudget: 2000, SplitBytes: 1 << 30, Grace: 20 * time.Second, MergeAfter: time.Minute},
+		Policy:   Policy{Ceiling: 500, DefaultBudget: 2000, SplitBytes: 1 << 30, Grace: 20 * time.Second, MergeAfter: 5 * time.Minute},
 		FirstKey: &wire.AccessKey{Id: "first", Secret: "s", Tables: []string{"*"}, Admin: true},
 		Rand:     rand.New(rand.NewPCG(1, 2)), Log: slog.New(slog.DiscardHandler),
 	}}
@@ -152,7 +153,7 @@ func (w *world) status(g *group, address string) *wire.PartitionStatus {
 	leader := w.leader(g)
 	return &wire.PartitionStatus{
 		Route:   &wire.Route{Desc: g.desc, Leader: leader.GetReplica(), Term: g.term},
-		Leading: leader.GetAddress() == address, Healthy: len(w.working(g)) == 3, SettingsVersion: g.settings.Version, WantsCredit: g.wants,
+		Leading: leader.GetAddress() == address, Healthy: len(w.working(g)) == 3, SettingsVersion: g.settings.Version, WantsCredit: g.wants, Load: g.load,
 	}
 }
 
@@ -213,6 +214,8 @@ func (w *world) lead(g *group, op *wire.AdminOp) {
 		}
 	case *wire.AdminOp_SetSplitCredit:
 		g.amend().SplitCredit, g.wants = kind.SetSplitCredit, false
+	case *wire.AdminOp_Merge:
+		w.merge(g)
 	case *wire.AdminOp_TransferToStore:
 		g.leader, g.term = g.desc.MemberOn(kind.TransferToStore).Replica, g.term+1
 	case *wire.AdminOp_Move:

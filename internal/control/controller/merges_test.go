@@ -1,0 +1,160 @@
+package controller
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/node/merge"
+	"heatsink/internal/rpc/wire"
+)
+
+// merge does at once what a leader would, if the two sides are on the same nodes.
+func (w *world) merge(left *group) {
+	right := w.group(left.desc.Table, left.desc.Last+1)
+	plan, err := merge.Plan(left.desc, right.desc, "")
+	if err != nil {
+		w.t.Errorf("a merge was ordered, but %v", err)
+		return
+	}
+	left.desc = merge.After(&wire.MergeCommand{Step: wire.MergeCommand_COMMIT, Merge: plan}, left.desc, right.desc)
+	left.load += right.load
+	w.groups = slices.DeleteFunc(w.groups, func(g *group) bool { return g == right })
+}
+
+// scatter splits the table's first partition in eight, and has balancing spread the pieces while they are hot.
+func (w *world) scatter(table *wire.Table) (pieces []*group) {
+	pieces = []*group{w.group(table.Id, 0)}
+	for range 3 {
+		for _, g := range pieces {
+			pieces = append(pieces, w.split(g))
+		}
+	}
+	for _, g := range pieces {
+		g.load = 300
+	}
+	w.run(30 * time.Second)
+	if !slices.ContainsFunc(pieces, func(g *group) bool { return !sameMembers(g.desc, pieces[0].desc) }) {
+		w.t.Fatal("no piece has moved")
+	}
+	return pieces
+}
+
+func (w *world) wantPartitions(name string, want int) {
+	w.t.Helper()
+	records := 0
+	for key := range w.catalog {
+		if strings.HasPrefix(key, partitionPrefix) {
+			records++
+		}
+	}
+	if known := int(w.must(w.DescribeTable(name)).Partitions); len(w.groups) != want || known != want || records != want {
+		w.t.Fatalf("there are %d partitions, control knows %d and has records of %d; want %d", len(w.groups), known, records, want)
+	}
+}
+
+func TestPiecesThatHaveCooledComeTogetherAndMerge(t *testing.T) {
+	w := newWorld(t, 9)
+	pieces := w.scatter(w.activeTable("scores", 500))
+	w.run(2 * w.cfg.MergeAfter)
+	w.wantPartitions("scores", 11)
+	for _, g := range pieces {
+		g.load = 10
+	}
+	w.run(w.cfg.MergeAfter - time.Second)
+	w.wantPartitions("scores", 11)
+	w.run(20 * time.Second)
+	w.wantPartitions("scores", 4)
+
+	sent := w.sent
+	w.run(10 * time.Minute)
+	if len(w.merger.surplus) > 0 || w.sent > sent+20 {
+		t.Errorf("control went on to send %d commands, and still looks at %d tables", w.sent-sent, len(w.merger.surplus))
+	}
+}
+
+// At no moment is the sum of the loads high, but each piece has its turn, and they might have theirs together.
+func TestPiecesThatAreHotNowAndThenStayApart(t *testing.T) {
+	w := newWorld(t, 9)
+	pieces := w.scatter(w.activeTable("scores", 500))
+	for turn := range 80 {
+		for i, g := range pieces {
+			if g.load = 0; i == turn%len(pieces) {
+				g.load = 300
+			}
+		}
+		w.run(w.cfg.MergeAfter / 10)
+	}
+	w.wantPartitions("scores", 11)
+}
+
+func TestASuccessorWaitsItsOwnTimeAndThenMerges(t *testing.T) {
+	w := newWorld(t, 9)
+	for _, g := range w.scatter(w.activeTable("scores", 500)) {
+		g.load = 0
+	}
+	w.failOver()
+	w.run(w.cfg.MergeAfter - time.Second)
+	w.wantPartitions("scores", 11)
+	w.run(20 * time.Second)
+	w.wantPartitions("scores", 4)
+}
+
+func TestTagsStopMerges(t *testing.T) {
+	w := newWorld(t, 3)
+	table := w.must(w.CreateTable(w.clock, w.call(), 0, spec("scores", 10, partitionsTag, "3", reshapeTag, "off")))
+	w.run(time.Second)
+	w.split(w.group(table.Id, 0))
+	w.run(2 * w.cfg.MergeAfter)
+	w.wantPartitions("scores", 4)
+	w.must(w.UpdateTable(&wire.TableUpdate{Name: "scores", RemoveTags: []string{reshapeTag}}))
+	w.run(2 * w.cfg.MergeAfter)
+	w.wantPartitions("scores", 3)
+}
+
+func TestAnOperatorsMergeMayNotPassALimit(t *testing.T) {
+	w := newWorld(t, 9)
+	table := w.activeTable("scores", 500)
+	second := w.group(table.Id, 0).desc.Last + 1
+	for _, hash := range []uint64{0, second} {
+		if err := w.MergePartitions(w.clock, &wire.PartitionBoundary{Table: "scores", Hash: hash}); status.Code(err) != codes.InvalidArgument {
+			t.Errorf("a merge at %x: %v", hash, err)
+		}
+	}
+	w.must(w.UpdateTable(&wire.TableUpdate{Name: "scores", SetTags: map[string]string{reshapeTag: "off"}}))
+	for range 10 {
+		if err := w.MergePartitions(w.clock, &wire.PartitionBoundary{Table: "scores", Hash: second}); err != nil {
+			t.Fatal(err)
+		}
+		w.run(time.Second)
+	}
+	w.wantPartitions("scores", 3)
+}
+
+func TestANodeIsShownWhatHasReplacedItsDeadReplicas(t *testing.T) {
+	w := newWorld(t, 3)
+	table := w.activeTable("scores", 10)
+	left := w.group(table.Id, 0)
+	dead := w.split(left).desc
+	report := func(r *wire.NodeReport) []uint64 {
+		h := w.hosts[0]
+		h.collected, r.Node = nil, h.id
+		w.Report(w.clock, r)
+		w.round()
+		return h.collected
+	}
+	w.run(time.Second)
+	if told := report(&wire.NodeReport{Tombstones: []*wire.Descriptor{dead}}); told != nil {
+		t.Errorf("a tombstone of a live partition brought %x", told)
+	}
+	w.run(2 * w.cfg.MergeAfter)
+	for _, r := range []*wire.NodeReport{{Tombstones: []*wire.Descriptor{dead}}, {Leaderless: []*wire.PartitionStatus{{Route: &wire.Route{Desc: dead}}}}} {
+		if told := report(r); !slices.Equal(told, []uint64{left.desc.Id}) {
+			t.Errorf("%v brought %x", r, told)
+		}
+	}
+}
