@@ -200,8 +200,8 @@ func (b *Season) judgeOpeningsOverTime(r *report.Report, parts [][]*outcome) {
 	}
 	var was, is blocks
 	for i := range min(len(first), len(last)) {
-		was.add(first[i].bystanders, b.surge())
-		is.add(last[len(last)-1-i].bystanders, b.surge())
+		was.add(first[i].bystanders, b.surge(), 1)
+		is.add(last[len(last)-1-i].bystanders, b.surge(), 1)
 	}
 	aging := is.resample().over(was.resample())
 	r.Judge(aging.atMost(slowdownLimit), "Bystanders' p99 in the last openings is at most 1.1 times that in the first", "%v", aging)

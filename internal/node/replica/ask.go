@@ -117,7 +117,7 @@ func (r *Replica) receiveResponse(now time.Duration, from uint64, response *wire
 		r.election.forgetLeader() // if it must split first, it then asks again
 		return
 	}
-	if removes(response.Desc, from) {
+	if response.Desc == nil || removes(response.Desc, from) { // it has no descriptor if even its tombstone has gone
 		r.hearNotLeading(now, from, math.MaxUint64)
 	} else if !response.Leading {
 		r.hearNotLeading(now, from, response.Term)

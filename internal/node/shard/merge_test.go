@@ -266,3 +266,37 @@ func TestACollectedPartitionStaysDead(t *testing.T) {
 	st.wantMerged("d", "e", "f")
 	st.wantCount(200, 3)
 }
+
+// c hears nothing of the merge, and then only that its leader's store has never heard of the partition.
+func TestAFollowerOfACollectedPartitionLearnsOfItsEnd(t *testing.T) {
+	st := missMerge(t, "a", "b", "c")
+	st.run(tombstoneReview)
+	st.collectTombstones("a")
+	st.collectTombstones("b")
+	st.drop = nil
+	st.heal("c", "a", "b")
+	st.wantMerged("a", "b", "c")
+}
+
+// a's replica of the right side has yet to hear that it was merged, and split off again under a new ID.
+func TestAMergeWithADeadNeighbourIsAborted(t *testing.T) {
+	st := newSplitStage(t, "a", "b", "c")
+	st.handOver(1, "b")
+	st.handOver(200, "b")
+	dead := st.holder("a", 200).name.Partition
+	st.drop = func(from, to string, m *wire.PeerMessage) bool {
+		return m.Partition == dead && (from == "a" || to == "a")
+	}
+	st.admin(1, mergeOp())
+	st.run(time.Second)
+	st.admin(100, splitOp())
+	st.run(5 * time.Second)
+	st.handOver(1, "a")
+	st.admin(1, mergeOp())
+	st.drop = nil
+	st.heal("a", "b", "c")
+	st.wantSettled(200, "a", "b", "c")
+	if desc := st.holder("a", 1).applied(); desc.Merge != nil {
+		t.Fatalf("the left side is still %v", desc)
+	}
+}
