@@ -45,6 +45,6 @@
 //     in the responses is the floor of a replica that is recovering.
 //   - A stranger is a replica that has written to this one, and that its descriptor doesn't name.
 //   - A tombstone is what a removed replica leaves, and its proof is the descriptor that removed it.
-//     A store keeps one for each partition that has left it, until the table is deleted. None can
-//     go sooner: an old disk may come asking at any time, and the proof may be all that stops it.
+//     A store keeps one for each partition that has left it, for as long as that exists: an old disk may
+//     come asking at any time, and the proof may be all that stops it. The shard collects the others.
 package replica
