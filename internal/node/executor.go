@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -32,13 +31,14 @@ type executor struct {
 	short, long jobQueue
 }
 
-// A pendingJob is a job, and whom to give it back to.
+// A pendingJob is a shard's job, and the way to give it back.
 type pendingJob struct {
-	*shard.Job
-	owner jobOwner
+	*shard.Terms
+	job interface {
+		Run(store.Reader) (done bool)
+	}
+	done func()
 }
-
-type jobOwner interface{ jobDone(*shard.Job) }
 
 // A jobQueue shares some goroutines among tables, by the time that their jobs take.
 //
@@ -59,10 +59,10 @@ type runner struct {
 	busy stall.Activity
 }
 
-func newExecutor(disk store.Reader, now func() time.Duration) *executor {
+func newExecutor(disk store.Reader, now func() time.Duration, cores int) *executor {
 	e := &executor{disk: disk, now: now}
 	e.short.init(shortRunners, shortJobTime)
-	e.long.init(max(1, runtime.GOMAXPROCS(0)/2), longJobTime)
+	e.long.init(max(1, cores/2), longJobTime)
 	return e
 }
 
@@ -144,11 +144,11 @@ func (q *jobQueue) next(r *runner, woken bool, last queue.Flow, took time.Durati
 func (e *executor) do(r *runner, j pendingJob) (took time.Duration) {
 	began := e.now()
 	r.busy.Begin()
-	done := j.Deadline != 0 && began > j.Deadline || j.Run(e.disk)
+	done := j.Deadline != 0 && began > j.Deadline || j.job.Run(e.disk)
 	r.busy.End()
 	took = e.now() - began
 	if done {
-		j.owner.jobDone(j.Job)
+		j.done()
 	} else {
 		e.submit(j)
 	}

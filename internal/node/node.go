@@ -49,7 +49,7 @@ type Config struct {
 	Reserve      int  `help:"Refuse writes when the disk has fewer MiB free than this (default: ${default})." default:"256" placeholder:"MIB"`
 	SnapshotRate int  `help:"MiB a second for rebuilding replicas, each way (default: ${default})." default:"32" placeholder:"MIB"`
 	BackupRate   int  `help:"MiB a second for writing backups and restoring them, together (default: ${default})." default:"16" placeholder:"MIB"`
-	Shards       int  `help:"Threads that serve tables (default: one for each core, up to 4)." placeholder:"N"`
+	Shards       int  `help:"Threads that admit and replicate requests (default: one for each core, up to 4)." placeholder:"N"`
 	TrustDisk    bool `help:"Vouch that --dir is not an old copy, as \"heatsink trust-disks\" does. If it is one, acknowledged writes can be lost."`
 
 	Mark           mark.Config `embed:""`
@@ -217,7 +217,7 @@ func (n *node) start(life context.Context) {
 		n.workers = append(n.workers, newWorker(n))
 	}
 	n.syncer = newSyncer(n.marked, n.workers)
-	n.executor = newExecutor(n.disk, n.now)
+	n.executor = newExecutor(n.disk, n.now, runtime.GOMAXPROCS(0))
 	var loading sync.WaitGroup
 	for i, w := range n.workers {
 		loading.Go(func() { w.load(i, count) })

@@ -166,12 +166,10 @@ func (w *worker) Sync(ticket uint64) {
 
 func (w *worker) Run(jobs []*shard.Job) {
 	for _, j := range jobs {
-		w.node.executor.submit(pendingJob{j, w})
+		w.node.executor.submit(pendingJob{&j.Terms, j, func() {
+			w.inbox.post(func(now time.Duration) { w.shard.JobDone(now, j) })
+		}})
 	}
-}
-
-func (w *worker) jobDone(j *shard.Job) {
-	w.inbox.post(func(now time.Duration) { w.shard.JobDone(now, j) })
 }
 
 func (w *worker) Progress() { w.busy.Advance() }

@@ -19,11 +19,15 @@ const shortEffort = 10_000
 // Every job starts short. It may then wait for the disk, but does little else, so many can run at once.
 // One that finds more to do becomes long, and has to share a few cores with the other long ones.
 type Job struct {
+	Terms
+	task task
+}
+
+// Terms say where a job waits, and for how long.
+type Terms struct {
 	Flow     queue.Flow    // its table
 	Deadline time.Duration // after which it need not be run; zero for never
 	Long     bool
-
-	task task
 }
 
 // A task is a kind of job.
@@ -45,7 +49,7 @@ func (j *Job) Run(disk store.Reader) (done bool) {
 
 // jobFor returns a job that does a task for a call.
 func jobFor(c *call, t task) Job {
-	j := Job{Flow: queue.Flow{ID: c.req.Table, Hot: c.ticket.Hot}, task: t}
+	j := Job{Terms{Flow: queue.Flow{ID: c.req.Table, Hot: c.ticket.Hot}}, t}
 	if c.req.TimeoutMs != 0 {
 		j.Deadline = c.deadline
 	}

@@ -115,7 +115,7 @@ func (j *recallJob) finish() {
 
 // readLog fetches old entries for a follower that is behind.
 func (s *server) readLog(g *group, read *replica.LogRead) {
-	s.jobs = append(s.jobs, &Job{Flow: queue.Flow{ID: g.name.Table}, task: logJob{g, read}})
+	s.jobs = append(s.jobs, &Job{Terms{Flow: queue.Flow{ID: g.name.Table}}, logJob{g, read}})
 }
 
 type logJob struct {

@@ -37,7 +37,7 @@ func (s *sweep) start() (again time.Duration) {
 			s.step.Wrote(w)
 		}
 	}
-	s.job = Job{Flow: queue.Flow{ID: l.g.name.Table, Hot: true}, Long: true, task: s} // no client waits for it
+	s.job = Job{Terms{Flow: queue.Flow{ID: l.g.name.Table, Hot: true}, Long: true}, s} // no client waits for it
 	l.s.jobs = append(l.s.jobs, &s.job)
 	return again
 }
