@@ -126,7 +126,7 @@ func forgetOldRecords(w store.Writer, st *wire.PartitionState) {
 			w.DeleteSpan(volumeSpan(st.Desc, uint32(i)))
 			st.Dedup.ForgottenUuidMs = max(st.Dedup.ForgottenUuidMs, volume.NewestUuidMs)
 			volume.KeepUntilMs, volume.NewestUuidMs = 0, 0
-			st.Epoch++ // a search that began before now may miss its record, and not know that its date is barred
+			st.Fence++ // a search that began before now may miss its record, and not know that its date is barred
 		}
 	}
 }

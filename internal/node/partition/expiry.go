@@ -32,7 +32,7 @@ func followTTLSetting(w store.Writer, st *wire.PartitionState) {
 	if !ttlSettingChanged(st) {
 		return
 	}
-	st.Epoch++ // evaluations have been taking dates from the old attribute
+	st.Fence++ // evaluations have been taking dates from the old attribute
 	if st.Expiry != nil {
 		w.DeleteSpan(familySpan(store.Expiries, st.Desc))
 		st.Expiry = nil

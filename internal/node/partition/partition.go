@@ -6,7 +6,7 @@
 // effects. So [Apply] is quick, reads nothing, and gives every replica the same bytes.
 //
 // An evaluation assumes that the leader's earlier writes take effect, and that nothing else changes
-// what it read. Whatever breaks that raises the state's epoch, which voids every command evaluated
+// what it read. Whatever breaks that raises the state's fence, a counter, which voids every command evaluated
 // before. The leader then evaluates them again.
 //
 // Apply depends only on its arguments. Time reaches it through the log, in two kinds. The partition's
@@ -62,8 +62,8 @@ func Apply(w store.Writer, st *wire.PartitionState, cmd *wire.Command) (took boo
 // Skipped must follow each command that had no effect, for whatever reason.
 // The writes behind a write may have been evaluated on the item that it would have left.
 func Skipped(st *wire.PartitionState, cmd *wire.Command) {
-	if w := cmd.GetWrite(); w != nil && w.Epoch == st.Epoch {
-		st.Epoch++
+	if w := cmd.GetWrite(); w != nil && w.Fence == st.Fence {
+		st.Fence++
 	}
 }
 

@@ -95,7 +95,7 @@ func (s *Step) Read(disk store.Reader) {
 // Wrote must be told, in order, of each write that was unapplied when the step began, or is logged
 // before its command. Read may or may not see those, so what it finds of their items doesn't count.
 func (s *Step) Wrote(w *wire.WriteCommand) {
-	if w.Change != nil && w.Epoch == s.state.Epoch {
+	if w.Change != nil && w.Fence == s.state.Fence {
 		at := placeOf(s.state.Desc.Table, w.Hash, w.Key)
 		s.written[string(at)] = &wire.SweptItem{Place: at, Size: uint32(decodeRow(w.Change.Row).size), Expiry: w.Change.Expiry}
 	}
@@ -104,7 +104,7 @@ func (s *Step) Wrote(w *wire.WriteCommand) {
 // Command returns what to log, after Read. It deletes an item only if claim agrees, which
 // promises that no write to the item is under way, or will be evaluated before the command has applied.
 func (s *Step) Command(claim func(place []byte) bool) *wire.SweepCommand {
-	cmd := &wire.SweepCommand{Epoch: s.state.Epoch, Generation: s.state.Desc.Generation}
+	cmd := &wire.SweepCommand{Fence: s.state.Fence, Generation: s.state.Desc.Generation}
 	if s.census != nil {
 		cmd.Census = s.census.command(s.written)
 	}
@@ -115,7 +115,7 @@ func (s *Step) Command(claim func(place []byte) bool) *wire.SweepCommand {
 }
 
 func applySweep(w store.Writer, st *wire.PartitionState, cmd *wire.SweepCommand) (took bool) {
-	if cmd.Epoch != st.Epoch || cmd.Generation != st.Desc.Generation {
+	if cmd.Fence != st.Fence || cmd.Generation != st.Desc.Generation {
 		return false
 	}
 	// The pass goes second, since it may delete what the census has counted. It can't have

@@ -13,7 +13,7 @@ import (
 
 // A Basis is what evaluating a write needs of the state. It is a copy, so any goroutine may use it.
 type Basis struct {
-	Epoch uint64
+	Fence uint64
 
 	table           uint64
 	inUse           [volumes]bool
@@ -25,7 +25,7 @@ type Basis struct {
 // BasisOf takes the state as it is now. The wall time serves only to judge a UUIDv7's date.
 func BasisOf(st *wire.PartitionState, wallMs int64) Basis {
 	b := Basis{
-		Epoch: st.Epoch, table: st.Desc.Table, forgottenUUIDMs: st.Dedup.GetForgottenUuidMs(),
+		Fence: st.Fence, table: st.Desc.Table, forgottenUUIDMs: st.Dedup.GetForgottenUuidMs(),
 		ttlAttribute: st.Expiry.GetAttribute(), wallMs: wallMs,
 	}
 	for i, volume := range st.Dedup.GetVolumes() {
@@ -79,7 +79,7 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 	// A rejection is logged and recorded like any result. Otherwise a second copy of the
 	// request could succeed on a changed item, after the client was told that nothing happened.
 	cmd := &wire.WriteCommand{
-		Hash: req.Hash, Key: req.Key, Epoch: b.Epoch, RequestId: req.RequestId, Digest: q.digest, Units: units, Result: marshal(result),
+		Hash: req.Hash, Key: req.Key, Fence: b.Fence, RequestId: req.RequestId, Digest: q.digest, Units: units, Result: marshal(result),
 	}
 	if result.Status == wire.WriteResult_OK && (old.exists() || next.exists()) {
 		cmd.Change = &wire.Change{
@@ -91,7 +91,7 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 }
 
 func applyWrite(w store.Writer, st *wire.PartitionState, cmd *wire.WriteCommand) (took bool) {
-	if cmd.Epoch != st.Epoch {
+	if cmd.Fence != st.Fence {
 		return false
 	}
 	st.Debt = cmd.Debt

@@ -56,15 +56,15 @@ func jobFor(c *call, t task) Job {
 	return j
 }
 
-// A tenure is a group while its descriptor stays the same. For that long its hashes' data can't have left the disk.
-type tenure struct {
+// A holding is a group's hold on its range, while its descriptor stays the same. For that long its hashes' data can't have left the disk.
+type holding struct {
 	g          *group
 	generation uint64
 }
 
-func tenureOf(g *group) tenure { return tenure{g, g.replica.State().Desc.Generation} }
+func holdingOf(g *group) holding { return holding{g, g.replica.State().Desc.Generation} }
 
-func (t tenure) lasts() bool { return !t.g.retired && t == tenureOf(t.g) }
+func (t holding) lasts() bool { return !t.g.retired && t == holdingOf(t.g) }
 
 // handOutJobs runs after the batch is committed, when the engine holds all that has been applied.
 func (s *server) handOutJobs() {

@@ -20,17 +20,21 @@ func (s *server) read(c *call) {
 		s.route(c)
 		return
 	}
-	j := &readJob{s: s, call: c, tenure: tenureOf(g), desc: g.replica.State().Desc}
+	var place []byte
 	if c.req.Kind == wire.Request_GET {
-		j.item.Key = partition.Place(c.req.Table, c.req.Hash, c.req.Key)
-		if s.host.disk.Begin(&j.item); j.item.Known {
-			s.wasRead(c, result{g.name.Partition, partition.Get(j.item.Value)})
+		place = partition.Place(c.req.Table, c.req.Hash, c.req.Key)
+		if row, kept := s.host.disk.Kept(place); kept {
+			s.wasRead(c, result{g.name.Partition, partition.Get(row)})
 			return
 		}
+	}
+	j := &readJob{s: s, call: c, holding: holdingOf(g), desc: g.replica.State().Desc}
+	if j.item.Key = place; place != nil {
+		s.host.disk.Begin(&j.item)
 	} else {
 		j.maxUnits = c.admitter.PageUnits()
 	}
-	c.watch.enter(s.now, phaseDisk)
+	c.watch.enter(s.now, phaseExecute)
 	j.Job = jobFor(c, j)
 	s.jobs = append(s.jobs, &j.Job)
 }
@@ -49,7 +53,7 @@ type readJob struct {
 	Job
 	s    *server
 	call *call
-	tenure
+	holding
 
 	desc     *wire.Descriptor
 	item     cached.Lookup

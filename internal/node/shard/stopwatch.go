@@ -14,6 +14,7 @@ const (
 	phaseTokens
 	phaseDisk
 	phaseLog
+	phaseExecute // with a job, or waiting for one. The node works it out, as what the others leave
 	phases
 )
 

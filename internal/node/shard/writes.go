@@ -54,6 +54,7 @@ func (w *writeQueues) sorted() []*itemQueue {
 
 func (w *writeQueues) add(c *call) {
 	q := w.queue(partition.Place(c.req.Table, c.req.Hash, c.req.Key))
+	c.watch.enter(w.l.s.now, phaseExecute)
 	q.waiting = append(q.waiting, c)
 	q.advance()
 }
@@ -104,18 +105,18 @@ func (q *itemQueue) evaluate() {
 		return
 	}
 	st := l.g.replica.State()
-	j.Job, j.tenure, j.basis = jobFor(j.calls[0], j), tenureOf(l.g), partition.BasisOf(st, l.s.host.wallClock(st.Desc))
+	j.Job, j.holding, j.basis = jobFor(j.calls[0], j), holdingOf(l.g), partition.BasisOf(st, l.s.host.wallClock(st.Desc))
 	j.item.Key = q.place
-	if j.item.Value, j.item.Known = q.logged(st.Epoch); !j.item.Known {
+	if j.item.Value, j.item.Known = q.logged(st.Fence); !j.item.Known {
 		l.s.host.disk.Begin(&j.item)
 	}
 	l.s.jobs = append(l.s.jobs, &j.Job)
 }
 
-// logged returns the item's row as the unapplied writes leave it, if they change it. Those of an earlier epoch won't.
-func (q *itemQueue) logged(epoch uint64) (row []byte, changed bool) {
+// logged returns the item's row as the unapplied writes leave it, if they change it. Those of an earlier fence won't.
+func (q *itemQueue) logged(fence uint64) (row []byte, changed bool) {
 	for _, w := range slices.Backward(q.unapplied) {
-		if w.Change != nil && w.Epoch == epoch {
+		if w.Change != nil && w.Fence == fence {
 			return w.Change.Row, true
 		}
 	}
@@ -126,7 +127,7 @@ func (q *itemQueue) logged(epoch uint64) (row []byte, changed bool) {
 type writeJob struct {
 	Job
 	queue *itemQueue
-	tenure
+	holding
 
 	basis partition.Basis
 	item  cached.Lookup
@@ -168,10 +169,10 @@ func (j *writeJob) finish() {
 	}
 }
 
-// holds reports whether the job's results may be used. A change of epoch after this is caught when they apply.
+// holds reports whether the job's results may be used. A change of fence after this is caught when they apply.
 func (j *writeJob) holds() bool {
 	l := j.queue.w.l
-	return l.g.lead == l && !l.stranded && l.open() && j.lasts() && j.basis.Epoch == l.g.replica.State().Epoch
+	return l.g.lead == l && !l.stranded && l.open() && j.lasts() && j.basis.Fence == l.g.replica.State().Fence
 }
 
 // discard sends the job's calls back to the start.

@@ -276,3 +276,10 @@ func TestAnUpdateMakesOnlyNamesThatAPutCould(t *testing.T) {
 		set(strings.Repeat("x", 1<<16)).fails(400, "ValidationException", "name is too large")
 	}
 }
+
+func TestAWriteCostsAtLeastItsOwnRequest(t *testing.T) {
+	d := openDoor(t)
+	d.call("DeleteItem", `{`+ann+`,'ReturnConsumedCapacity':'TOTAL','ConditionExpression':'gold <> :v',
+		'ExpressionAttributeValues':{':v':{'S':'`+strings.Repeat("x", 10<<10)+`'}}}`).
+		is(`{'ConsumedCapacity':{'TableName':'players','CapacityUnits':11}}`)
+}

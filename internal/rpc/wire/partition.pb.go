@@ -666,7 +666,7 @@ type PartitionState struct {
 	Dedup         *Dedup                 `protobuf:"bytes,21,opt,name=dedup,proto3" json:"dedup,omitempty"`
 	Census        *Census                `protobuf:"bytes,22,opt,name=census,proto3" json:"census,omitempty"` // absent when none is under way
 	Expiry        *Expiry                `protobuf:"bytes,23,opt,name=expiry,proto3" json:"expiry,omitempty"` // absent when items never expire
-	Epoch         uint64                 `protobuf:"varint,24,opt,name=epoch,proto3" json:"epoch,omitempty"`  // raised by whatever voids the evaluations under way
+	Fence         uint64                 `protobuf:"varint,24,opt,name=fence,proto3" json:"fence,omitempty"`  // raised by whatever voids the evaluations under way
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -778,9 +778,9 @@ func (x *PartitionState) GetExpiry() *Expiry {
 	return nil
 }
 
-func (x *PartitionState) GetEpoch() uint64 {
+func (x *PartitionState) GetFence() uint64 {
 	if x != nil {
-		return x.Epoch
+		return x.Fence
 	}
 	return 0
 }
@@ -1193,7 +1193,7 @@ type WriteCommand struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Hash   uint64                 `protobuf:"fixed64,1,opt,name=hash,proto3" json:"hash,omitempty"`
 	Key    []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	Epoch  uint64                 `protobuf:"varint,9,opt,name=epoch,proto3" json:"epoch,omitempty"`   // in which it was evaluated; in any other, nothing happens
+	Fence  uint64                 `protobuf:"varint,9,opt,name=fence,proto3" json:"fence,omitempty"`   // under which it was evaluated; under any other, nothing happens
 	Change *Change                `protobuf:"bytes,10,opt,name=change,proto3" json:"change,omitempty"` // absent if the item stays as it is
 	Debt   uint32                 `protobuf:"varint,6,opt,name=debt,proto3" json:"debt,omitempty"`     // all the units that the leader has admitted and no token has yet covered
 	// For the record of its ID:
@@ -1249,9 +1249,9 @@ func (x *WriteCommand) GetKey() []byte {
 	return nil
 }
 
-func (x *WriteCommand) GetEpoch() uint64 {
+func (x *WriteCommand) GetFence() uint64 {
 	if x != nil {
-		return x.Epoch
+		return x.Fence
 	}
 	return 0
 }
@@ -1596,8 +1596,8 @@ func (x *CreditCommand) GetSplitCredit() uint32 {
 // Even an empty one advances the clock, by which old request IDs are forgotten.
 type SweepCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In any other epoch or generation, nothing happens.
-	Epoch         uint64      `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Under any other fence or generation, nothing happens.
+	Fence         uint64      `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
 	Generation    uint64      `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	Census        *CensusStep `protobuf:"bytes,4,opt,name=census,proto3" json:"census,omitempty"`
 	Pass          *PassStep   `protobuf:"bytes,5,opt,name=pass,proto3" json:"pass,omitempty"`
@@ -1635,9 +1635,9 @@ func (*SweepCommand) Descriptor() ([]byte, []int) {
 	return file_partition_proto_rawDescGZIP(), []int{17}
 }
 
-func (x *SweepCommand) GetEpoch() uint64 {
+func (x *SweepCommand) GetFence() uint64 {
 	if x != nil {
-		return x.Epoch
+		return x.Fence
 	}
 	return 0
 }
@@ -1985,7 +1985,7 @@ const file_partition_proto_rawDesc = "" +
 	"\x05dedup\x18\x15 \x01(\v2\x12.heatsink.v1.DedupR\x05dedup\x12+\n" +
 	"\x06census\x18\x16 \x01(\v2\x13.heatsink.v1.CensusR\x06census\x12+\n" +
 	"\x06expiry\x18\x17 \x01(\v2\x13.heatsink.v1.ExpiryR\x06expiry\x12\x14\n" +
-	"\x05epoch\x18\x18 \x01(\x04R\x05epochJ\x04\b\b\x10\t\"\xed\x01\n" +
+	"\x05fence\x18\x18 \x01(\x04R\x05fenceJ\x04\b\b\x10\t\"\xed\x01\n" +
 	"\x05Dedup\x123\n" +
 	"\avolumes\x18\x01 \x03(\v2\x19.heatsink.v1.Dedup.VolumeR\avolumes\x12\x12\n" +
 	"\x04open\x18\x02 \x01(\rR\x04open\x12\x1b\n" +
@@ -2020,7 +2020,7 @@ const file_partition_proto_rawDesc = "" +
 	"\fWriteCommand\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
-	"\x05epoch\x18\t \x01(\x04R\x05epoch\x12+\n" +
+	"\x05fence\x18\t \x01(\x04R\x05fence\x12+\n" +
 	"\x06change\x18\n" +
 	" \x01(\v2\x13.heatsink.v1.ChangeR\x06change\x12\x12\n" +
 	"\x04debt\x18\x06 \x01(\rR\x04debt\x12\x1d\n" +
@@ -2061,7 +2061,7 @@ const file_partition_proto_rawDesc = "" +
 	"generation\x12!\n" +
 	"\fsplit_credit\x18\x02 \x01(\rR\vsplitCredit\"\xa6\x01\n" +
 	"\fSweepCommand\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
+	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12/\n" +

@@ -189,7 +189,7 @@ func (m *PartitionState) CloneVT() *PartitionState {
 	r.Dedup = m.Dedup.CloneVT()
 	r.Census = m.Census.CloneVT()
 	r.Expiry = m.Expiry.CloneVT()
-	r.Epoch = m.Epoch
+	r.Fence = m.Fence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -385,7 +385,7 @@ func (m *WriteCommand) CloneVT() *WriteCommand {
 	}
 	r := new(WriteCommand)
 	r.Hash = m.Hash
-	r.Epoch = m.Epoch
+	r.Fence = m.Fence
 	r.Change = m.Change.CloneVT()
 	r.Debt = m.Debt
 	r.Digest = m.Digest
@@ -529,7 +529,7 @@ func (m *SweepCommand) CloneVT() *SweepCommand {
 		return (*SweepCommand)(nil)
 	}
 	r := new(SweepCommand)
-	r.Epoch = m.Epoch
+	r.Fence = m.Fence
 	r.Generation = m.Generation
 	r.Census = m.Census.CloneVT()
 	r.Pass = m.Pass.CloneVT()
@@ -913,7 +913,7 @@ func (this *PartitionState) EqualVT(that *PartitionState) bool {
 	if !this.Expiry.EqualVT(that.Expiry) {
 		return false
 	}
-	if this.Epoch != that.Epoch {
+	if this.Fence != that.Fence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1277,7 +1277,7 @@ func (this *WriteCommand) EqualVT(that *WriteCommand) bool {
 	if this.Debt != that.Debt {
 		return false
 	}
-	if this.Epoch != that.Epoch {
+	if this.Fence != that.Fence {
 		return false
 	}
 	if !this.Change.EqualVT(that.Change) {
@@ -1444,7 +1444,7 @@ func (this *SweepCommand) EqualVT(that *SweepCommand) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.Epoch != that.Epoch {
+	if this.Fence != that.Fence {
 		return false
 	}
 	if this.Generation != that.Generation {
@@ -2056,8 +2056,8 @@ func (m *PartitionState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Epoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
+	if m.Fence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Fence))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -2626,8 +2626,8 @@ func (m *WriteCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x52
 	}
-	if m.Epoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
+	if m.Fence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Fence))
 		i--
 		dAtA[i] = 0x48
 	}
@@ -2969,8 +2969,8 @@ func (m *SweepCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.Epoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
+	if m.Fence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Fence))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -3382,8 +3382,8 @@ func (m *PartitionState) SizeVT() (n int) {
 		l = m.Expiry.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Epoch != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	if m.Fence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Fence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3606,8 +3606,8 @@ func (m *WriteCommand) SizeVT() (n int) {
 	if m.Debt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Debt))
 	}
-	if m.Epoch != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	if m.Fence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Fence))
 	}
 	if m.Change != nil {
 		l = m.Change.SizeVT()
@@ -3732,8 +3732,8 @@ func (m *SweepCommand) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Epoch != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	if m.Fence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Fence))
 	}
 	if m.Generation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
@@ -5191,9 +5191,9 @@ func (m *PartitionState) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 24:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Fence", wireType)
 			}
-			m.Epoch = 0
+			m.Fence = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5203,7 +5203,7 @@ func (m *PartitionState) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Epoch |= uint64(b&0x7F) << shift
+				m.Fence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6300,9 +6300,9 @@ func (m *WriteCommand) UnmarshalVT(dAtA []byte) error {
 			}
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Fence", wireType)
 			}
-			m.Epoch = 0
+			m.Fence = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6312,7 +6312,7 @@ func (m *WriteCommand) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Epoch |= uint64(b&0x7F) << shift
+				m.Fence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7047,9 +7047,9 @@ func (m *SweepCommand) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Fence", wireType)
 			}
-			m.Epoch = 0
+			m.Fence = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7059,7 +7059,7 @@ func (m *SweepCommand) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Epoch |= uint64(b&0x7F) << shift
+				m.Fence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -73,14 +73,19 @@ func (l *Lookup) From(engine store.Reader) []byte {
 	return l.Value
 }
 
-// Begin looks for an item among those kept, and never waits. Unless it is then Known, End must follow.
-func (d *Disk) Begin(l *Lookup) {
-	if l.Value, l.Known = d.young[string(l.Key)]; l.Known {
-		return
+// Kept returns an item's value if there is a copy here. It never waits.
+func (d *Disk) Kept(key []byte) (value []byte, kept bool) {
+	if value, kept = d.young[string(key)]; !kept {
+		if value, kept = d.old[string(key)]; kept {
+			d.keep(key, value)
+		}
 	}
-	if l.Value, l.Known = d.old[string(l.Key)]; l.Known {
-		d.keep(l.Key, l.Value)
-	} else if d.lookups[string(l.Key)] == nil {
+	return value, kept
+}
+
+// Begin starts a lookup, which is Known at once if the item is kept. End must follow.
+func (d *Disk) Begin(l *Lookup) {
+	if l.Value, l.Known = d.Kept(l.Key); !l.Known && d.lookups[string(l.Key)] == nil {
 		d.lookups[string(l.Key)] = l
 	}
 }
