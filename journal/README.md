@@ -27,6 +27,7 @@ wrong answers don't suffer from that. Latencies do.
 - [minting](minting.md): one minter at a time, and the three ways in which there were two
 - [old-disks](old-disks.md): suspect every restart
 - [storage](storage.md): one Pebble, and a disk that misbehaves
+- [execution](execution.md): evaluate at the leader and log the effect, so that nothing slow is on a shard's thread
 - [bad-disks](bad-disks.md): syncs that fail or hang, full disks and flipped bits, on real processes
 - [full-disks](full-disks.md): a compaction that waited for its own room, bursts, and ballast
 - [clocks](clocks.md): the time that most nodes agree on

@@ -1,0 +1,96 @@
+# Execution: nothing slow on the shard's thread
+
+Every figure here is from a 32-core virtual machine that was shared, with a load average of 60 to 170, and is of one run unless more are given.
+It can show a factor of five. It can't show a factor of 1.2.
+
+## The problem
+
+A shard did everything on its one thread, and the log held requests: each replica read the item and evaluated the write as the entry applied. So
+
+- one key's costly updates took another table's p99 from 6 to 922 ms. Each took 25 to 45 ms on all three replicas, and cost one unit if it then turned out invalid;
+- 2 MB of condition values went through Raft for one unit;
+- every cache miss stopped a quarter of the node. With a disk that takes 1 ms a read, three nodes served one table 1,445 requests a second.
+
+## The options
+
+| design | what is wrong with it |
+|---|---|
+| Log requests, and apply on other threads (*reasoned*) | A log applies in order, so a costly entry holds up its partition's bystanders. Applying out of order needs more than one applied index on disk. Three replicas still read and evaluate |
+| Log requests, but evaluate ahead and remember the result (*reasoned*) | It is only a cache, so it can't be wrong. But each replica needs a slow path for a miss, which is the first design again |
+| **Evaluate at the leader, and log the effect**, as CockroachDB and TiKV do | A small update of a large item logs the whole item. And the evaluation must still hold when its entry applies |
+
+We built the third, and measured it against what it replaced (`9a9013a`). Followers now read nothing and evaluate nothing, and a write that hasn't paid enough never
+reaches the log. An expression's meaning is no longer part of the replicated state machine, so changing it can't make two versions' replicas differ.
+
+The log's format changed, so this release can't run beside the last or open its folders. Carrying the old one along would have meant freezing its evaluator and its prices.
+
+### Why an evaluation still holds
+
+Each item has a queue at the leader, and one job at a time. A job starts from the item as the last logged write leaves it, so a hot key doesn't wait for the log between writes.
+It assumes that those writes take effect, and that nothing else changes the item. What could break that:
+
+| what happens meanwhile | what catches it |
+|---|---|
+| Another replica leads | The job comes back to a leadership that has ended, and is thrown away |
+| The range splits, merges or moves away | The descriptor's generation has changed. Reads check the same, since their data may have been deleted under them |
+| An earlier write has no effect | That raises the partition's *fence*, and a command from under an older fence has none either. A command that fails for this reason doesn't raise it again, or a busy partition would never recover |
+| Old request IDs are forgotten, or the time-to-live attribute changes | The same. Otherwise a search could miss a record as it is deleted, and not yet know that the ID's date is barred |
+| A second copy of the request arrives | It waits until the first has applied, and finds its record |
+| A sweep expires the item | A sweep deletes only items whose queues are empty, and holds those queues until it has applied |
+
+Sweeps are worked out at the leader too. Their job reads the live disk while writes go on, and what it saw of any item that was written meanwhile is replaced by that write's effect.
+Raising the fence for each expiry would have been shorter, but would have sent some of the bystanders' writes round twice, twenty times a second.
+
+The simulation delays each job before it reads and again before it returns, by up to 20 ms and rarely by a second.
+
+### Two kinds of job
+
+A wait for the disk needs many threads, and a costly evaluation must have few, since Go takes a core from a busy goroutine only every 10 ms. Which a job is can't be known before its item has been read.
+So each starts as a short one, counts its effort before it spends it, and moves to the queue of long ones if that passes about 0.1 ms. Pebble can't be asked for "only if it is cached", so
+every write is a job, if only for the search for its ID. A read of a small item that the shard has cached is not.
+
+A long scan waits for the disk while it holds one of the few threads, so on a slow disk scans wait for each other, by turns. They hold up no single item.
+
+### Cheaper evaluation
+
+Each path into a list stepped over every element before its own, and changing one element unpacked them all. Now one walk serves all paths. For 36 paths into
+100,000 elements and one change (`BenchmarkLongList`): 78 ms and 19 MB before, 7.9 ms and 0.9 MB after.
+
+## Results
+
+With a disk that takes 1 ms a read, the same three nodes now serve 12,479 a second.
+
+## The rest of the slow work
+
+**Snapshots.** Ingesting files takes several syncs. Where no replica holds the range, as in every move and rebuild, the range is reserved and the files go in from the snapshot's own goroutine,
+with a mark that has a restart delete them. The shard then only writes the replica's records. Pausing a replica that *has* data would need its splits, merges, removal and votes all to wait, and wasn't built.
+
+**A follower that is behind.** Raft asks for old entries and expects them at once, up to 8 MB in one turn. It is now told that they are gone and that no snapshot is ready, which makes it send nothing,
+and a heartbeat makes it ask again once a job has read them. That costs a round trip for each megabyte.
+
+**Large messages.** A second connection would be simplest, but a group's messages must keep their order. So a stream has a second sender for items over 32 KiB, the two write pieces by turns, and
+the kernel may hold only two pieces unsent. In simulated time, on a link of 1 MB/s, a small message waits for one piece and not for the megabyte (`TestASmallItemWaitsForOnePieceOfALargeOne`).
+We didn't measure it on a real network. Between nodes, a table's small messages still follow its own large ones.
+
+## What is still on the shard's thread
+
+- Copying a large entry into the batch and the memtable, twice: as an entry and as an item.
+- The commit that fills a memtable waits for Pebble to close its log. A probe saw 1 to 2.3 ms. Pebble also publishes commits in order, so by our reading of it they wait for the last step of an ingestion.
+- A snapshot for a replica that has data, or that displaces others.
+- Entries to apply that aren't in memory, after a restart; the term of an entry from before the last election.
+- Tombstones, the log of splits, and the first keys of a span that is deleted when a replica or a volume of request IDs goes.
+
+## CPU for each request
+
+Not improved. We expected followers' savings to show, but `bench peak` writes puts whose items are mostly cached, and the jobs cost about what was saved. A profile of three nodes at the peak is flat:
+
+| | share |
+|---|--:|
+| inserting into the memtable: an entry, an item and a record, on each replica | 14% |
+| Raft and applying | 14% |
+| flushes and compactions | 10% |
+| system calls | 9% |
+| searching for request IDs | 8% |
+| reading items | 7% |
+
+Halving it would take a log outside Pebble, and fewer writes to it for each request (*reasoned*).
