@@ -26,6 +26,7 @@ wrong answers don't suffer from that. Latencies do.
 - [liveness](liveness.md): nodes ping, groups sleep
 - [minting](minting.md): one minter at a time, and the three ways in which there were two
 - [old-disks](old-disks.md): suspect every restart
+- [proof-of-the-latest-disk](proof-of-the-latest-disk.md): a mark outside the disk, so that a restart needn't wait for the dead
 - [storage](storage.md): one Pebble, and a disk that misbehaves
 - [execution](execution.md): evaluate at the leader and log the effect, so that nothing slow is on a shard's thread
 - [bad-disks](bad-disks.md): syncs that fail or hang, full disks and flipped bits, on real processes

@@ -1,5 +1,7 @@
 # Control's own disk: no member of etcd ever resumes
 
+*Since [the mark](proof-of-the-latest-disk.md#control), a member with proof does resume, and none is dropped for being down. The rest still describes a start with no proof.*
+
 ## The problem
 
 The same command line must restart a control process whatever became of its folder. etcd believes its

@@ -1,5 +1,7 @@
 # Old disks: suspect every restart
 
+*Since [the mark](proof-of-the-latest-disk.md), only a restart with no proof is suspected. Vetting and testimony are now recovery and recovery response.*
+
 ## The problem
 
 A node may come back with an earlier copy of its disk, even one taken during its last run. Raft

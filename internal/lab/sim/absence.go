@@ -35,14 +35,22 @@ func (w *world) absence() {
 	}
 	w.runFor(time.Second)
 
+	late := w.machines[len(w.machines)-1] // it misses splits and moves, and returns only when it is needed
+	if w.oneIn(2) {
+		late.crash(false)
+		w.runFor(w.between(time.Second, 4*time.Second))
+	}
 	dead := pick(w, w.machines[:1], w.machines[:1], w.machines[:2])
 	for _, m := range dead {
 		w.log("FAULT %s stays down", m.address)
 		m.crash(w.oneIn(2))
 		m.staysDown = true
 	}
+	late.start()
 	w.faults = &faults{w: w}
-	w.faults.schedule(slices.DeleteFunc(slices.Clone(allFaults), func(k fault) bool { return !slices.Contains(restarts, k.name) || w.oneIn(3) && k.name != "kill" }))
+	w.faults.schedule(slices.DeleteFunc(slices.Clone(allFaults), func(k fault) bool {
+		return k.name != "kill" && (!slices.Contains(restarts, k.name) || w.oneIn(3))
+	}))
 	w.runFor(w.between(2*time.Second, 8*time.Second))
 	w.faults.end()
 	w.awaitService(MajorityServes)
