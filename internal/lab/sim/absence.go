@@ -41,6 +41,11 @@ func (w *world) absence() {
 		w.runFor(w.between(time.Second, 4*time.Second))
 	}
 	dead := pick(w, w.machines[:1], w.machines[:1], w.machines[:2])
+	for _, t := range w.control.tables { // the dead may be the only ones who know
+		for _, status := range w.leaders(t) {
+			w.lastKnown = append(w.lastKnown, status.Route.Desc)
+		}
+	}
 	for _, m := range dead {
 		w.log("FAULT %s stays down", m.address)
 		m.crash(w.oneIn(2))
@@ -152,9 +157,15 @@ func (w *world) descriptors(t *table, hash uint64) (all []*wire.Descriptor) {
 	return all
 }
 
-// hasMajority gives the benefit of the doubt to a partition that anybody believes to have two members down.
+// hasMajority is false if the hash's partition has two members down, in anybody's belief. It is also false if a node
+// has missed the split that made that partition, and the partition that split has two members down: until that one
+// has a leader to bring the node up to date, the old replica holds the range there. See docs/promises.md.
 func (w *world) hasMajority(t *table, hash uint64) bool {
-	return !slices.ContainsFunc(w.descriptors(t, hash), func(desc *wire.Descriptor) bool {
+	held := w.descriptors(t, hash)
+	related := slices.DeleteFunc(slices.Clone(w.lastKnown), func(known *wire.Descriptor) bool {
+		return known.Table != t.id || !known.Range().Contains(hash) && !slices.ContainsFunc(held, func(d *wire.Descriptor) bool { return d.Id == known.Id })
+	})
+	return !slices.ContainsFunc(append(held, related...), func(desc *wire.Descriptor) bool {
 		up := func(m *wire.Member) bool { return !w.machine(m.Address).staysDown }
 		return len(slices.DeleteFunc(slices.Clone(desc.Members), up)) > 1
 	})

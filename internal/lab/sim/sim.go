@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"heatsink/internal/lab/history"
+	"heatsink/internal/rpc/wire"
 )
 
 const (
@@ -70,6 +71,8 @@ type world struct {
 	control  *control
 	clients  *clients
 	faults   *faults
+
+	lastKnown []*wire.Descriptor // when the machines that stay down went down
 
 	history   history.History
 	counts    map[string]int
