@@ -6,6 +6,7 @@ import (
 
 	"heatsink/internal/fairness/budget"
 	"heatsink/internal/fairness/heat"
+	"heatsink/internal/fairness/queue"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -15,22 +16,13 @@ const (
 	// quiet to have a throughput may have up to flightUnits.
 	flightSeconds = 0.2
 	flightUnits   = 64
-	// A hot key may have hotFlightSeconds of the ceiling in flight. Units stand for both
-	// requests and bytes, so this bounds what can be ahead of a bystander in the log.
-	hotFlightSeconds = 0.1
 
-	// scanGrade ranks a scan like a key that is very hot.
-	scanGrade = 0.75
-
-	// loneGrade is the most of its ceiling that a key leaves in a range of its own.
-	loneGrade = 0.3
+	// More busy keys than fewKeys are a crowd: see spares.
+	fewKeys = 24
 
 	// A shared read is granted at most grantSeconds of the budget, and the rest of its readers
 	// are left out. It then never needs a debt, or more tokens than one node can soon gather.
 	grantSeconds = 0.05
-
-	// newLeader is for how long a leader takes routers' word for the heat of a key.
-	newLeader = 3 * time.Second
 )
 
 // A Verdict is what became of a request for admission.
@@ -55,7 +47,7 @@ type Decision struct {
 type Ticket struct {
 	Handle any // the caller's
 
-	Hot   bool   // queue it behind requests that aren't
+	Hot   bool   // it is a hot key's, or a scan, and yields to others in every queue
 	Units uint32 // paid so far; more than the request asked, if its key is known to be dear
 	Debt  uint32 // to be logged with a write: what the next leader must still repay
 	// Readers is how many clients the request may answer: one, unless it is a shared read.
@@ -65,16 +57,20 @@ type Ticket struct {
 	hash      uint64
 	kind      heat.Kind
 	scan      bool
-	cold      bool      // its key's first request
 	key       *heat.Key // nil for a cold key, and for a scan
+	class     heat.Class
 	partition *partition
 	receipt   budget.Receipt
 	paidAt    time.Duration
 	inFlight  bool
+	spared    bool    // see spares
 	heavy     bool    // see crowded
 	weight    float64 // requests that it stands for, counting those that were shed
 	asked     uint32  // the request's own estimate of its price
-	wait      wait
+
+	arrived time.Duration // here
+	waited  time.Duration // before that, at its router
+	giveUp  time.Duration // by when its router must have the answer
 }
 
 // An obstacle is the limit that stands in a request's way.
@@ -82,58 +78,57 @@ type obstacle uint8
 
 const (
 	none      obstacle = iota
-	atNode             // the node's own capacity
-	atLevel            // the table's budget, as a whole
 	atCeiling          // the level of the partition's ceiling
-	atRefill           // the tokens of that ceiling, which time will bring
-	atFlight           // too much is admitted and unfinished
-	atAccount          // this node's tokens; a loan may bring more
+	atLevel            // the level of the table's budget
+	// The levels let it by, so these should soon pass:
+	atRefill  // the ceiling's tokens, which time will bring
+	atFlight  // too much is admitted and unfinished
+	atAccount // this node's tokens, which a loan may bring
 )
 
-// Admit decides a request, without reading its body. Pressure is how near
-// the node is to its own capacity, from 0 to 1: the higher, the cooler a key must be.
-func (t *Table) Admit(now time.Duration, tk *Ticket, req *wire.Request, pressure float64) Decision {
+func (o obstacle) ofBudget() bool { return o == atLevel || o == atAccount }
+
+// Admit decides a request, without reading its body.
+func (t *Table) Admit(now time.Duration, tk *Ticket, req *wire.Request) Decision {
 	p, ok := t.partitions.Get(req.Hash)
 	if !ok || t.settings == nil {
 		return Decision{Verdict: NotLed}
 	}
 	t.wake(now)
 	*tk = Ticket{
-		Handle: tk.Handle, Units: max(1, req.Units), asked: req.Units, weight: 1 + float64(req.Shed),
+		Handle: tk.Handle, Units: max(1, req.Units), Readers: max(1, req.Readers), asked: req.Units, weight: 1 + float64(req.Shed),
 		hash: req.Hash, scan: req.Kind == wire.Request_SCAN, partition: p,
-		wait: waitOf(now, req), Readers: max(1, req.Readers),
+		arrived: now, waited: time.Duration(req.WaitedMs) * time.Millisecond, giveUp: now + patience,
+	}
+	if req.TimeoutMs != 0 { // leave it time to be served after it is admitted
+		tk.giveUp = min(tk.giveUp, now+time.Duration(req.TimeoutMs)*time.Millisecond*3/4)
 	}
 	if req.Kind == wire.Request_WRITE {
 		tk.kind = heat.Write
 	}
-	if !tk.scan {
-		t.observe(now, tk, req)
-	}
+	t.observe(now, tk, req)
 	if tk.Readers > 1 {
 		t.share(now, tk)
 	}
 	p.load[tk.kind].offered += float64(tk.Units) * tk.weight
 	if tk.key == nil {
-		tk.cold = !tk.scan
 		p.load[tk.kind].offeredCold += float64(tk.Units)
-	}
-	if rank := tk.rank(); pressure >= 1 || rank.Hot && rank.Grade > 1-pressure {
-		return t.refuse(now, tk, atNode)
 	}
 	return t.decide(now, tk)
 }
 
 func (t *Table) observe(now time.Duration, tk *Ticket, req *wire.Request) {
+	ceiling, account := &tk.partition.pressure, &t.live.pressure[tk.kind]
+	ceiling.feel(now, tk.partition.ceiling.Level(now))
+	account.feel(now, t.live.accounts[tk.kind].Level(now))
+	if tk.scan {
+		return
+	}
 	offer := heat.Offer{
-		Hash: req.Hash, Kind: tk.kind, Units: tk.Units, Waited: waited(req), Watched: now - max(t.live.woke, tk.partition.since),
-		Shed: float64(req.Shed), Usual: float64(req.Usual),
+		Hash: req.Hash, Kind: tk.kind, Units: tk.Units, Shed: float64(req.Shed), Waited: tk.waited,
+		Calm: min(ceiling.calm(now), t.live.pressure[heat.Read].calm(now), t.live.pressure[heat.Write].calm(now)), Baseline: float64(req.Usual),
 	}
-	if calm := &tk.partition.load[tk.kind].calmUntil; t.contended(now, tk) {
-		offer.Contended = max(1, now-*calm)
-	} else {
-		*calm = now
-	}
-	if now-tk.partition.since < newLeader {
+	if now-tk.partition.since < budget.Youth {
 		offer.NewLeader, offer.Heat = true, float64(req.Heat)
 	}
 	if tk.key = t.live.keys.Observe(now, offer); tk.key != nil {
@@ -162,36 +157,38 @@ func (t *Table) grant(tk *Ticket) {
 // cost is what the budget pays when each reader pays this much.
 func (tk *Ticket) cost(units uint32) float64 { return float64(units) * float64(tk.Readers) }
 
-// contended reports whether the ticket's ceiling or budget has lately been a limit, or is about to be.
-func (t *Table) contended(now time.Duration, tk *Ticket) bool {
-	const low = 0.75 // above the grade of any key that could pass for steady
-	return now < max(tk.partition.contendedUntil, t.live.spentUntil[tk.kind]) ||
-		min(tk.partition.ceiling.Level(now), t.live.accounts[tk.kind].Level(now)) < low
-}
-
-// rank is that of the key's latest request, so a request that waits
-// loses its place if its key turns out to be hot.
-func (tk *Ticket) rank() heat.Rank {
-	if tk.scan {
-		return heat.Rank{Hot: true, Grade: scanGrade, Budget: [heat.Kinds]float64{scanGrade}}
+// classify gives the ticket its key's class as of now. So one that waits loses its
+// place if its key turns out to be hot, and gains if its key goes quiet.
+func (t *Table) classify(now time.Duration, tk *Ticket) {
+	if tk.spared {
+		tk.class = heat.Class{}
+	} else if tk.scan { // it yields to every ordinary key, and competes with the hot ones
+		tk.class = heat.Class{Ceiling: heat.HotWatermark, Budget: heat.HotWatermark}
+	} else {
+		tk.class = t.live.keys.Classify(now, tk.key, tk.kind, tk.Units, tk.arrived)
 	}
-	var rank heat.Rank
-	if tk.key != nil && !tk.wait.reprieved {
-		rank = tk.key.Rank
+	if d := tk.partition.desc; d.First == d.Last { // it has no neighbours to save up for
+		tk.class.Ceiling = min(tk.class.Ceiling, heat.HotWatermark/2)
 	}
-	return rank.For(tk.Units).Aged(tk.wait.seniority)
+	tk.Hot = tk.class.Hot || tk.scan
 }
 
 func (tk *Ticket) claims() (onCeiling, onBudget budget.Claim) {
-	rank, units := tk.rank(), float64(tk.Units)
-	return budget.Claim{Units: units, Grade: rank.Grade, Hot: rank.Hot},
-		budget.Claim{Units: tk.cost(tk.Units), Grade: rank.Budget[tk.kind], Hot: rank.Hot}
+	return budget.Claim{Units: float64(tk.Units), Watermark: tk.class.Ceiling},
+		budget.Claim{Units: tk.cost(tk.Units), Watermark: tk.class.Budget}
 }
 
 func (t *Table) decide(now time.Duration, tk *Ticket) Decision {
 	var d Decision
 	t.grant(tk)
-	if in := t.plead(now, tk); in != none {
+	tk.spared = false
+	t.classify(now, tk)
+	in := t.try(now, tk)
+	if tk.spared = t.spares(now, tk, in); tk.spared {
+		t.classify(now, tk)
+		in = t.try(now, tk)
+	}
+	if in != none {
 		d = t.hold(now, tk, in)
 	}
 	t.schedule(t.live.accounts[tk.kind].Tick(now))
@@ -199,29 +196,40 @@ func (t *Table) decide(now time.Duration, tk *Ticket) Decision {
 	return d
 }
 
-// try admits the ticket if every limit allows it, and otherwise takes nothing.
+// spares reports whether to treat a request that a level has stopped as an ordinary one.
+//
+// Watermarks alone would shut busy keys out for as long as others keep a level low. So at a limit, as in
+// every queue, they have a small part whatever happens. They take turns at it.
+// Among a crowd of them it would keep none alive, and then bystanders need every token.
+func (t *Table) spares(now time.Duration, tk *Ticket, in obstacle) bool {
+	level, rate := tk.partition.ceiling.Level(now), float64(t.settings.Ceiling)
+	switch account := &t.live.accounts[tk.kind]; {
+	case in == none || in >= atRefill || !tk.class.Busy || t.live.keys.Busy() > fewKeys || tk.cost(tk.Units) > budget.ModestUnits:
+		return false
+	case in == atLevel:
+		level, rate = account.Level(now), max(account.Slice, 1)
+	}
+	turn := time.Duration(queue.HotWeight * tk.cost(tk.Units) / rate * float64(time.Second))
+	round := turn * time.Duration(t.live.keys.Busy())
+	return level < heat.HotWatermark && now-tk.key.ServedAt(tk.kind) >= round && t.pressureOf(tk, in).spare(now, turn)
+}
+
+// try admits the ticket if every limit has room for it, and otherwise takes nothing.
 func (t *Table) try(now time.Duration, tk *Ticket) obstacle {
 	p, account := tk.partition, &t.live.accounts[tk.kind]
 	onCeiling, onBudget := tk.claims()
-	tk.Hot = onCeiling.Hot
-	if p.desc.First == p.desc.Last { // it has no neighbours to save up for
-		onCeiling.Grade = min(onCeiling.Grade, loneGrade)
-	}
-	switch {
-	case tk.Hot && !tk.wait.cleared && account.Level(now) < onBudget.Grade:
-		return atLevel
-	case tk.Hot && !tk.wait.refill && p.ceiling.Level(now) < onCeiling.Grade:
+	switch suspect := tk.class.Suspect(); {
+	case suspect && p.ceiling.Level(now) < onCeiling.Watermark:
 		return atCeiling
+	case suspect && account.Level(now) < onBudget.Watermark:
+		return atLevel
 	case !p.ceiling.Allows(now, onCeiling):
-		tk.wait.refill = tk.Hot
 		return atRefill
 	case t.crowded(tk):
 		return atFlight
 	}
 	receipt, ok := account.Pay(now, onBudget)
 	if !ok {
-		// From here on it is part of the backlog, which itself lowers the level.
-		tk.wait.cleared = tk.Hot
 		return atAccount
 	}
 	p.ceiling.Take(onCeiling)
@@ -229,38 +237,31 @@ func (t *Table) try(now time.Duration, tk *Ticket) obstacle {
 	if tk.kind == heat.Write {
 		tk.Debt = uint32(math.Ceil(account.Owed()))
 	}
-	if tk.key != nil {
-		tk.key.Turn[tk.kind] = now
-	}
 	tk.fly(+1)
 	t.count(tk, float64(tk.Units))
 	t.gate.counters.Admitted++
 	return none
 }
 
-// crowded reports whether too much is in flight. Heavy work, which is a hot key's
+// crowded reports whether too much is in flight. Heavy work, which is a suspect's
 // or a large item's, never counts against light work.
 func (t *Table) crowded(tk *Ticket) bool {
 	load, whole := &tk.partition.load[tk.kind], t.live.terms[tk.kind].Budget
-	limit := max(flightSeconds*max(whole*tk.partition.share, load.spent, load.allowance), min(flightUnits, whole/20))
-	if tk.heavy = tk.Hot || tk.cost(tk.Units) > max(1, limit/4); !tk.heavy {
+	rate := max(min(whole*tk.partition.share, float64(t.settings.Ceiling)), load.spent)
+	limit := max(flightSeconds*rate, min(flightUnits, whole/20))
+	if tk.heavy = tk.class.Suspect() || tk.cost(tk.Units) > max(1, limit/4); !tk.heavy {
 		return load.lightInFlight >= limit
 	}
-	return load.lightInFlight+load.heavyInFlight >= limit ||
-		tk.Hot && tk.key != nil && tk.key.InFlight >= hotFlightSeconds*float64(t.settings.Ceiling)
+	return load.lightInFlight+load.heavyInFlight >= limit
 }
 
 // fly counts the ticket into flight (+1) or out of it (-1).
 func (tk *Ticket) fly(sign float64) {
 	tk.inFlight = sign > 0
-	load, units := &tk.partition.load[tk.kind], sign*float64(tk.Units)
-	if tk.heavy {
+	if load := &tk.partition.load[tk.kind]; tk.heavy {
 		load.heavyInFlight += sign * tk.cost(tk.Units)
 	} else {
 		load.lightInFlight += sign * tk.cost(tk.Units)
-	}
-	if tk.key != nil {
-		tk.key.InFlight += units
 	}
 }
 
@@ -274,20 +275,23 @@ func (t *Table) count(tk *Ticket, units float64) {
 }
 
 func (t *Table) refuse(now time.Duration, tk *Ticket, in obstacle) Decision {
-	d := Decision{Verdict: Refused, Cause: wire.Refusal_TABLE_BUDGET, RetryAfter: retryAfter}
+	d := Decision{Verdict: Refused, Cause: wire.Refusal_TABLE_BUDGET, RetryAfter: heat.RetryAfter}
 	switch {
-	case tk.key != nil && tk.key.Rank.Hot:
-		d.Cause, d.RetryAfter = wire.Refusal_HOT_KEY, heat.RetryAfter
+	case tk.class.Hot:
+		d.Cause = wire.Refusal_HOT_KEY
 	case in == atCeiling || in == atRefill:
 		d.Cause = wire.Refusal_PARTITION_CEILING
-	case in == atNode || in == atFlight:
+	case in == atFlight:
 		d.Cause = wire.Refusal_BUSY
 	}
 	// Shedding some of a shared read's readers spares only the budget.
-	if tk.key != nil && (tk.Readers == 1 || in == atLevel || in == atAccount) {
+	if tk.key != nil && (tk.Readers == 1 || in.ofBudget()) {
 		tk.key.Refuse(tk.kind)
 	}
-	t.live.contendedUntil, tk.partition.contendedUntil = now+contention, now+contention
+	t.live.contendedUntil = now + idleAfter
+	if in < atRefill || in != atFlight && !tk.class.Hot { // a hitch that a hot key couldn't wait out is no pressure
+		t.pressureOf(tk, in).refused = now
+	}
 	t.gate.counters.Refused[d.Cause]++
 	return d
 }
@@ -313,7 +317,7 @@ func (t *Table) Reprice(now time.Duration, tk *Ticket, units uint32) Decision {
 		tk.key.Want(tk.kind, more*float64(tk.Readers))
 		tk.key.Price[tk.kind] = units
 	}
-	tk.Units, tk.partition, tk.wait = units, p, wait{giveUp: tk.wait.giveUp, seniority: tk.wait.seniority}
+	tk.Units, tk.partition = units, p
 	return t.decide(now, tk)
 }
 
@@ -344,10 +348,10 @@ func (t *Table) Finish(now time.Duration, tk *Ticket, used uint32) {
 	// A stall holds every partition's work in flight while the tokens pile up, and then lets both go.
 	// So work that has outlived its tokens is paid for again, from what ordinary keys leave.
 	if now-tk.paidAt > budget.Life {
-		t.live.accounts[tk.kind].Surcharge(tk.cost(used))
+		t.live.accounts[tk.kind].Surcharge(now, tk.cost(used))
 		t.schedule(now)
 	}
-	if t.live.queue.crowded {
+	if t.live.waiting.crowded {
 		t.retry(now)
 	}
 }

@@ -1,10 +1,9 @@
 // Package admission decides which requests a leader serves, so that a hot key costs only itself.
 //
-// A request must pass four limits: the node's capacity, its partition's ceiling, the work
-// already in flight, and its table's budget. At each, it must leave more for others the
-// hotter its key is (package heat). A hot key that finds a limit's level below
-// its grade is refused. An ordinary key rarely meets a limit, and then waits, ahead of every
-// hot key. journal/admission.md has the reasons.
+// A request must pass three limits: its partition's ceiling, the work already in flight, and its
+// table's budget. Each only says whether it has room for a request of this class (package heat).
+// If one hasn't, a hot key is refused. Any other key waits, unless that limit has a standing queue.
+// docs/fairness.md tells the whole story.
 //
 // A Gate belongs to one single-threaded shard. It has no clock, goroutine or socket, and
 // a table without traffic costs it no ticks, no messages and next to no memory.

@@ -46,9 +46,9 @@ func (n *lone) pass(d time.Duration) {
 	n.now = end
 }
 
-func (n *lone) offer(req *wire.Request, pressure float64) (*admission.Ticket, admission.Decision) {
+func (n *lone) offer(req *wire.Request) (*admission.Ticket, admission.Decision) {
 	tk := new(admission.Ticket)
-	return tk, n.Admit(n.now, tk, req, pressure)
+	return tk, n.Admit(n.now, tk, req)
 }
 
 func write(hash uint64, units uint32) *wire.Request {
@@ -58,7 +58,7 @@ func write(hash uint64, units uint32) *wire.Request {
 // cold writes to a key never seen before.
 func (n *lone) cold(units uint32) (*admission.Ticket, admission.Decision) {
 	n.fresh++
-	return n.offer(write(n.fresh, units), 0)
+	return n.offer(write(n.fresh, units))
 }
 
 // drain serves cold writes until one has to wait, and counts them.
@@ -76,7 +76,7 @@ func (n *lone) drain(used uint32, limit int) (admitted int) {
 // flood serves one key until it is refused.
 func (n *lone) flood(hash uint64) admission.Decision {
 	for {
-		tk, d := n.offer(write(hash, 1), 0)
+		tk, d := n.offer(write(hash, 1))
 		switch d.Verdict {
 		case admission.Refused:
 			return d
@@ -126,20 +126,6 @@ func TestRefusalsNameTheirCause(t *testing.T) {
 		}
 		want(t, "the last of too many cold keys", n.resolved[last].Cause, c.cause)
 	}
-}
-
-func TestPressureRefusesTheHottestFirst(t *testing.T) {
-	n := newLone(10000, 10000)
-	for range 100 {
-		tk, _ := n.offer(write(7, 1), 0)
-		n.Finish(n.now, tk, 1)
-	}
-	_, hot := n.offer(write(7, 1), 0.8)
-	_, cold := n.offer(write(8, 1), 0.8)
-	_, full := n.offer(write(9, 1), 1)
-	want(t, "hot", hot.Cause, wire.Refusal_HOT_KEY)
-	want(t, "cold", cold.Verdict, admission.Admitted)
-	want(t, "cold, with no capacity left", full.Cause, wire.Refusal_BUSY)
 }
 
 func TestAReplayCostsTheCeilingButNotTheBudget(t *testing.T) {
@@ -195,11 +181,11 @@ func TestASuccessorStartsEmptyAndInDebt(t *testing.T) {
 
 func TestATruePriceIsPaidAndRemembered(t *testing.T) {
 	n := newLone(100, 10000)
-	tk, _ := n.offer(write(7, 1), 0)
+	tk, _ := n.offer(write(7, 1))
 	want(t, "repriced", n.Reprice(n.now, tk, 30).Verdict, admission.Admitted)
 	n.Finish(n.now, tk, 30)
 
-	tk, _ = n.offer(write(7, 1), 0)
+	tk, _ = n.offer(write(7, 1))
 	want(t, "paid up front the next time", tk.Units, 30)
 	n.Finish(n.now, tk, 2) // the item has shrunk
 	if left := n.drain(1, 1000); left < 80-32-5 || left > 80-32 {
@@ -222,12 +208,15 @@ func TestAStallCannotStoreUpABurst(t *testing.T) {
 func TestAHotKeyHasBoundedWorkInFlight(t *testing.T) {
 	n := newLone(10000, 500)
 	admitted := 0
-	for range 100 {
-		if _, d := n.offer(write(7, 1), 0); d.Verdict == admission.Admitted {
+	for range 1000 {
+		if _, d := n.offer(write(7, 1)); d.Verdict == admission.Admitted {
 			admitted++
 		}
+		n.pass(time.Millisecond)
 	}
-	want(t, "in flight, besides its first request, which left only a glimpse", admitted-1, 50)
+	if admitted < 50 || admitted > 100 { // at most a fifth of a second of the ceiling
+		t.Errorf("%d in flight", admitted)
+	}
 	_, d := n.cold(1)
 	want(t, "its neighbour", d.Verdict, admission.Admitted)
 }
@@ -235,7 +224,7 @@ func TestAHotKeyHasBoundedWorkInFlight(t *testing.T) {
 func TestScansYield(t *testing.T) {
 	n := newLone(10000, 100)
 	n.flood(7)
-	tk, d := n.offer(&wire.Request{Kind: wire.Request_SCAN, Units: 1}, 0)
+	tk, d := n.offer(&wire.Request{Kind: wire.Request_SCAN, Units: 1})
 	want(t, "while a key is being refused", d.Verdict, admission.Waiting)
 	n.pass(time.Second)
 	d, resolved := n.resolved[tk]
@@ -245,8 +234,8 @@ func TestScansYield(t *testing.T) {
 func TestWaitingRequestsFollowASplitAndLeaveWithTheLeadership(t *testing.T) {
 	n := newLone(10000, 2)
 	n.drain(1, 1000)
-	low, _ := n.offer(write(1, 1), 0)
-	high, _ := n.offer(write(1<<63, 1), 0)
+	low, _ := n.offer(write(1, 1))
+	high, _ := n.offer(write(1<<63, 1))
 	n.Reshape(n.now, &wire.Descriptor{Id: 1, Last: 1<<63 - 1}, &wire.Descriptor{Id: 2, First: 1 << 63, Last: keyspace.All.Last})
 	n.Resign(n.now, 1)
 	n.pass(time.Second)
@@ -261,7 +250,7 @@ func TestANewLeaderTakesTheRoutersWord(t *testing.T) {
 	n.pass(50 * time.Millisecond)
 	req := write(7, 1)
 	req.Heat = 500
-	hot, _ := n.offer(req, 0)
+	hot, _ := n.offer(req)
 	cold, _ := n.cold(1)
 	want(t, "the hot key's first request is hot", hot.Hot, true)
 	want(t, "a cold key's is", cold.Hot, false)
@@ -277,7 +266,7 @@ func TestABacklogIsServedOldestFirstAndIsNoFlood(t *testing.T) {
 		for range 100 {
 			n.cold(1)
 		}
-		tk, _ := n.offer(req, 0)
+		tk, _ := n.offer(req)
 		n.pass(40 * time.Millisecond)
 		d, decided := n.resolved[tk]
 		want(t, "an old request went ahead of the fresh ones", decided && d.Verdict == admission.Admitted, true)
@@ -295,7 +284,7 @@ func TestANewLeaderServesAHotKeyBelowTheCeilingAtOnce(t *testing.T) {
 		n.pass(3 * time.Millisecond)
 		req := write(7, 1)
 		req.Heat = 1600
-		tk, d := n.offer(req, 0)
+		tk, d := n.offer(req)
 		if d.Verdict != admission.Admitted {
 			t.Fatalf("request %d: %+v", i, d)
 		}
@@ -311,7 +300,7 @@ func BenchmarkAdmit(b *testing.B) {
 			for i := uint64(0); b.Loop(); i++ {
 				n.now += 10 * time.Microsecond
 				req.Hash = i % keys * 0x9e3779b97f4a7c15
-				n.Admit(n.now, &tk, req, 0)
+				n.Admit(n.now, &tk, req)
 				n.Finish(n.now, &tk, 1)
 				n.gate.Tick(n.now)
 			}
@@ -333,7 +322,7 @@ func TestAStallOfManyPartitionsIsMadeUpFor(t *testing.T) {
 	step := func(stalled bool) (done int) {
 		for range 2 {
 			n.fresh += 0x9e3779b97f4a7c15
-			if tk, d := n.offer(write(n.fresh, 1), 0); d.Verdict == admission.Admitted {
+			if tk, d := n.offer(write(n.fresh, 1)); d.Verdict == admission.Admitted {
 				flying = append(flying, tk)
 			}
 		}
@@ -369,7 +358,7 @@ func TestSmallRequestsDoNotOvertakeAnOlderOneOfSeveralUnits(t *testing.T) {
 		n.Lead(n.now, whole, n.now, 0)
 		req := write(7, 3)
 		req.WaitedMs = 1000
-		tk, _ := n.offer(req, 0)
+		tk, _ := n.offer(req)
 		for range 10 {
 			n.cold(1)
 		}

@@ -138,6 +138,73 @@ func TestOverloadIsRefusedPromptly(t *testing.T) {
 	}
 }
 
+// Keys come once, now and then, nearly often enough to be hot, and often enough.
+func TestATableSteadilyOverItsBudgetIsServedAtItsUsualSpeed(t *testing.T) {
+	t.Parallel()
+	for _, keys := range []int{100_000, 4000, 2000, 500} {
+		s := even(1000, 4, 4, 0, 15*second)
+		s.Routers, s.Traffic.Hot, s.Traffic.HotKeys = 4, 3000, keys
+		r, answers, slow := model.Run(s), 0, 0
+		for _, o := range r.Outcomes {
+			if o.At > 6*second {
+				if answers++; o.Waited > 5*time.Millisecond {
+					slow++
+				}
+			}
+		}
+		if served := r.Served(6 * second); slow*300 > answers || served < 950 {
+			t.Errorf("%d keys: %.0f were served a second, and %d of %d answers were slow", keys, served, slow, answers)
+		}
+	}
+}
+
+func TestAPassingBurstOnASmallBudgetWaitsAndIsServed(t *testing.T) {
+	t.Parallel()
+	for _, lasting := range []time.Duration{10 * time.Millisecond, 500 * time.Millisecond} {
+		for _, partitions := range []int{1, 4} {
+			s := even(50, partitions, 3, 0.1, 5*second)
+			s.Traffic.SurgeAt, s.Traffic.SurgeFor, s.Traffic.Hot, s.Traffic.HotKeys = second, lasting, 80/lasting.Seconds(), 100_000
+			r := model.Run(s)
+			if i := slices.IndexFunc(r.Outcomes, func(o model.Outcome) bool { return !o.Admitted }); i >= 0 {
+				t.Errorf("80 requests in %v to %d partitions: %+v", lasting, partitions, r.Outcomes[i])
+			}
+		}
+	}
+}
+
+// In the first seconds, a few returning players and steady keys can't yet be told from the hot keys.
+func TestHardlyAnyBystanderWaitsInAnyPreset(t *testing.T) {
+	mayWait := map[string]float64{
+		"packed": 0.002, "warm": 0.004, "fixed": 0.002, "large-items": 0.001, "large-items, packed": 0.004, "300 KB": 0.002,
+		"300 KB, packed": 0.004, "sudden, packed": 0.002, "changing": 0.001, "one partition": 0.015, "small-table": 0.04,
+	}
+	for _, o := range model.Presets() {
+		if mayWait[o.Name] == 0 {
+			continue
+		}
+		t.Run(o.Name, func(t *testing.T) {
+			t.Parallel()
+			o.Traffic.Duration = 16 * second
+			r, requests, waited := model.Run(o.Scenario), 0.0, 0.0
+			for _, each := range r.Outcomes {
+				switch {
+				case each.Class == model.Hot || each.At < o.Traffic.SurgeAt || !o.Traffic.Heated(each.Hash):
+				case !each.Admitted:
+					t.Fatalf("refused: %+v", each)
+				case each.Waited > time.Millisecond:
+					waited++
+					fallthrough
+				default:
+					requests++
+				}
+			}
+			if waited > mayWait[o.Name]*requests {
+				t.Errorf("%v of %v waited", waited, requests)
+			}
+		})
+	}
+}
+
 func TestEvenLoadWithinBudgetIsNeverRefused(t *testing.T) {
 	t.Parallel()
 	for _, partitions := range []int{1, 4, 16} {
@@ -239,8 +306,8 @@ func TestAKeyThatHasBeenSteadyForFiveSecondsIsABystander(t *testing.T) {
 	}
 }
 
-// Keys that were warm before, or that heat up slowly, have habits too. Those must not excuse more than there is.
-func TestHabitsDoNotCrowdOutColdKeys(t *testing.T) {
+// Keys that were warm before, or that heat up slowly, have baselines too. Those must not excuse more than there is.
+func TestBaselinesDoNotCrowdOutColdKeys(t *testing.T) {
 	for _, name := range []string{"small table, twice, hot keys were warm", "small table, twice, over 12 s"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

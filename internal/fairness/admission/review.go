@@ -17,11 +17,6 @@ const (
 	reviewGrid = reviewGap / 5
 	// loadSmoothing is the weight of the latest review in a partition's rates.
 	loadSmoothing = 0.5
-	// A table counts as contended for this long after a refusal.
-	contention = 5 * time.Second
-	// A budget counts as spent for spentFor after its level was seen below spentLevel.
-	spentLevel = heat.MaxGrade
-	spentFor   = 2 * reviewGap
 	// idleAfter is how long a table stays live without traffic. It must exceed
 	// budget.Life, or tokens would be dropped with it.
 	idleAfter = 5 * budget.Life
@@ -33,9 +28,7 @@ type load struct {
 	offeredCold, demandCold      float64 // the parts that belong to no tracked key
 	demand, served               float64 // a second
 	paid, spent                  float64 // like admitted and served, but to the budget, which counts each reader of a shared read
-	allowance                    float64 // its parent's served, which stands in for its own at first
 	lightInFlight, heavyInFlight float64
-	calmUntil                    time.Duration // the last request that found no limit near
 }
 
 // Status is what a leader's admission knows of its partition.
@@ -54,13 +47,13 @@ func (t *Table) Status(partition uint64) Status {
 	return Status{}
 }
 
-// Hot reports whether the key is known to be hot, and not merely suspected.
-func (t *Table) Hot(hash uint64) bool {
+// Hot reports whether the key is hot.
+func (t *Table) Hot(now time.Duration, hash uint64) bool {
 	if t.live == nil {
 		return false
 	}
 	k := t.live.keys.Find(hash)
-	return k != nil && k.Rank.Hot && !k.Rank.Suspect
+	return k != nil && k.Hot(now)
 }
 
 // A KeyStatus describes a busy key. Rates are in units a second.
@@ -78,7 +71,7 @@ func (t *Table) TopKeys(n int) []KeyStatus {
 	var keys []KeyStatus
 	for k := range t.live.keys.Keys() {
 		keys = append(keys, KeyStatus{
-			Hash: k.Hash, Hot: k.Rank.Hot,
+			Hash: k.Hash, Hot: k.Hot(t.live.reviewed),
 			Demand: k.Demand(heat.Read) + k.Demand(heat.Write), Served: k.Served(heat.Read) + k.Served(heat.Write),
 		})
 	}
@@ -92,11 +85,6 @@ func (t *Table) review(now time.Duration) {
 	l := t.live
 	period := now - l.reviewed
 	l.reviewed = now
-	for kind := range heat.Kinds {
-		if l.accounts[kind].Level(now) < spentLevel {
-			l.spentUntil[kind], l.contendedUntil = now+spentFor, now+contention
-		}
-	}
 	l.keys.Age(now)
 	t.advise(now)
 	for _, p := range t.led {
@@ -132,7 +120,6 @@ func (p *partition) measure(period time.Duration) (demand float64) {
 		l.spent += loadSmoothing * (max(0, l.paid)/period.Seconds() - l.spent)
 		l.demandCold += loadSmoothing * (l.offeredCold/period.Seconds() - l.demandCold)
 		l.offered, l.offeredCold, l.admitted, l.paid = 0, 0, 0, 0
-		l.allowance *= 1 - loadSmoothing
 		if l.demand < 0.01 {
 			l.demand, l.demandCold, l.served, l.spent = 0, 0, 0, 0
 		}
@@ -162,7 +149,7 @@ func (t *Table) demand(now time.Duration, p *partition) split.Demand {
 	for kind := range heat.Kinds {
 		l := p.load[kind]
 		payable := l.served
-		if now >= t.live.spentUntil[kind] {
+		if !t.live.pressure[kind].refusing(now) {
 			payable = min(l.demand, t.live.terms[kind].Budget)
 			unspent += payable
 		}
@@ -185,6 +172,6 @@ func (t *Table) demand(now time.Duration, p *partition) split.Demand {
 
 func (t *Table) idle(now time.Duration) bool {
 	l := t.live
-	return now-l.touched >= idleAfter && l.keys.Empty() && len(l.queue.tickets) == 0 &&
+	return now-l.touched >= idleAfter && l.keys.Empty() && l.waiting.Len() == 0 &&
 		(len(t.led) == 0 || l.accounts[heat.Read].Owed()+l.accounts[heat.Write].Owed() == 0)
 }

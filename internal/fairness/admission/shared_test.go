@@ -36,7 +36,7 @@ func watch(rate, ceiling uint64, gap time.Duration, readers, units uint32) (a au
 	}
 	for range 10 * time.Second / gap {
 		a.asked += int(readers)
-		settle(n.offer(&wire.Request{Hash: sharedKey, Units: 1, Readers: readers}, 0))
+		settle(n.offer(&wire.Request{Hash: sharedKey, Units: 1, Readers: readers}))
 		n.pass(gap)
 		for tk, d := range n.resolved {
 			delete(n.resolved, tk)
@@ -82,14 +82,14 @@ func TestReadersAreNotShedForTheCeiling(t *testing.T) {
 func TestOnlyAKeyThatKeepsComingIsHot(t *testing.T) {
 	n := newLone(10_000, 100)
 	for range 10 {
-		tk, _ := n.offer(write(1, 1), 0)
+		tk, _ := n.offer(write(1, 1))
 		n.Finish(n.now, tk, 1)
 	}
 	for range 200 {
-		tk, _ := n.offer(write(2, 1), 0)
+		tk, _ := n.offer(write(2, 1))
 		n.Finish(n.now, tk, 1)
 	}
-	want(t, "a burst is hot", n.Hot(1), false)
-	want(t, "a flood is hot", n.Hot(2), true)
-	want(t, "an unknown key is hot", n.Hot(3), false)
+	want(t, "a burst is hot", n.Hot(n.now, 1), false)
+	want(t, "a flood is hot", n.Hot(n.now, 2), true)
+	want(t, "an unknown key is hot", n.Hot(n.now, 3), false)
 }

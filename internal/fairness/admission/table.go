@@ -40,8 +40,7 @@ type partition struct {
 	load     [heat.Kinds]load
 	watch    split.Watch
 	status   Status
-
-	contendedUntil time.Duration
+	pressure pressure // on its ceiling
 }
 
 // live is what a table needs only while it has traffic. Nothing is lost by dropping it:
@@ -51,13 +50,12 @@ type live struct {
 	accounts [heat.Kinds]budget.Account
 	pools    [heat.Kinds]*budget.Pool // if this node leads the lowest range and somebody has asked
 	keys     heat.Tracker
-	queue    queue
+	waiting  waiting
+	pressure [heat.Kinds]pressure     // on its budgets
 	inbox    []*wire.AdmissionMessage // from this node to itself
 
 	woke, minted, touched, reviewed time.Duration
 	contendedUntil                  time.Duration
-	spentUntil                      [heat.Kinds]time.Duration
-	rationedUntil                   time.Duration // when the ration will have paid for the reprieves so far
 }
 
 // Configure takes settings that one of the table's partitions has applied. Older ones are ignored.
@@ -154,9 +152,9 @@ func (t *Table) Reshape(now time.Duration, pieces ...*wire.Descriptor) {
 	}
 	t.remove(parent)
 	for _, d := range pieces {
-		p := &partition{desc: d, since: parent.since, mintedTo: parent.mintedTo, takeover: parent.takeover, ceiling: parent.ceiling, contendedUntil: parent.contendedUntil}
+		p := &partition{desc: d, since: parent.since, mintedTo: parent.mintedTo, takeover: parent.takeover, ceiling: parent.ceiling, pressure: pressure{felt: parent.pressure.felt}}
 		for kind, l := range parent.load {
-			p.load[kind].allowance, p.load[kind].calmUntil = max(l.spent, l.allowance), l.calmUntil
+			p.load[kind].spent = l.spent // until it has a throughput of its own
 		}
 		p.ceiling.Backlog, p.status.SplitReason = budget.Backlog{}, parent.status.SplitReason
 		t.add(p)
@@ -193,6 +191,7 @@ func (t *Table) Merge(now time.Duration, joined *wire.Descriptor, debt uint32) {
 func (t *Table) wake(now time.Duration) {
 	if t.live == nil {
 		t.live = &live{woke: now, reviewed: now, minted: now - mintGap}
+		t.live.waiting.MaxLen = maxWaiting
 		for kind := range heat.Kinds {
 			t.live.accounts[kind].Terms = &t.live.terms[kind]
 		}
@@ -286,11 +285,11 @@ func (t *Table) tick(now time.Duration) {
 		return
 	}
 	t.mint(now)
-	if len(l.queue.tickets) > 0 && now >= l.queue.retryAt {
+	if l.waiting.Len() > 0 && now >= l.waiting.retryAt {
 		t.serve(now)
 	}
-	if len(l.queue.tickets) > 0 {
-		t.schedule(l.queue.retryAt)
+	if l.waiting.Len() > 0 {
+		t.schedule(l.waiting.retryAt)
 	}
 	if now >= l.nextReview() {
 		if t.review(now); t.idle(now) {

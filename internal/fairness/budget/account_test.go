@@ -34,15 +34,14 @@ func TestACallRightBehindALoanDoesNotTakeItBack(t *testing.T) {
 	}
 }
 
-func TestSmallClaimsLeaveTokensForALargeOneAheadOfThem(t *testing.T) {
+func TestClaimsLeaveTokensForAnOrdinaryOneThatWaits(t *testing.T) {
 	const now = time.Minute
-	a := borrowing()
-	a.Await(Claim{Units: 20, Grade: 0.01})
-	a.Receive(now, "b", loanOf(now, 15, false))
-	if _, paid := a.Pay(now, Claim{Units: 1, Grade: 0.02}); paid {
-		t.Error("one that is behind it was paid")
-	}
-	if _, paid := a.Pay(now, Claim{Units: 1}); !paid {
-		t.Error("one that is ahead of it was not")
+	for waiting, left := range map[Claim]bool{{Units: 6}: true, {Units: 20}: false, {Units: 6, Watermark: 0.1}: false} {
+		a := borrowing()
+		a.Await(waiting)
+		a.Receive(now, "b", loanOf(now, 5, false))
+		if _, paid := a.Pay(now, Claim{Units: 1}); paid == left {
+			t.Errorf("behind %+v, paid is %v", waiting, paid)
+		}
 	}
 }

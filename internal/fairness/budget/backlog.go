@@ -1,34 +1,34 @@
 package budget
 
-// A Backlog is what requests are waiting for a limit to pay.
-type Backlog struct {
-	ordinary, hot float64
-	least         float64 // what the first in line needs
-	grade         float64 // and its grade
-	credit        bool    // one of them can only be paid by going into debt
+// ModestUnits is the most for which other requests leave tokens. A dearer one would keep them waiting.
+const ModestUnits = 8
+
+// A Claim is what a request asks of a limit.
+type Claim struct {
+	Units     float64
+	Watermark float64 // how full the limit must be for it
 }
 
-// add counts a claim that needs so much at once. Claims are added in the order that they are to be served.
+// A Backlog is what requests are waiting for a limit to pay. Its owner rebuilds it: set
+// to zero, then Await for each request that waits, in the order that they are to be served.
+type Backlog struct {
+	// Every claim leaves tokens for the ordinary ones that wait. Or else small claims would
+	// take each token as it came, and a larger one would starve.
+	ordinary, others float64
+	least            float64 // what the first in line needs
+	credit           bool    // one of them can only be paid by going into debt
+}
+
+// add counts a claim that needs so much at once.
 func (b *Backlog) add(claim Claim, down float64) {
-	if b.least == 0 || b.ordinary == 0 && !claim.Hot {
-		b.least, b.grade = down, claim.Grade
+	ordinary := claim.Watermark == 0 && claim.Units <= ModestUnits
+	if b.least == 0 || b.ordinary == 0 && ordinary {
+		b.least = down
 	}
 	b.credit = b.credit || down < claim.Units
-	if claim.Hot {
-		b.hot += down
-	} else {
+	if ordinary {
 		b.ordinary += down
+	} else {
+		b.others += down
 	}
-}
-
-func (b *Backlog) total() float64 { return b.ordinary + b.hot }
-
-// ahead is what an ordinary claim must leave for the first in line. Or else small claims would take each token as
-// it came, and a larger one would starve. Its equals wait only for a modest one, which doesn't keep them long.
-func (b *Backlog) ahead(of Claim) float64 {
-	const modest = 8
-	if b.ordinary > 0 && (of.Grade > b.grade || of.Grade == b.grade && b.least <= modest) {
-		return b.least
-	}
-	return 0
 }

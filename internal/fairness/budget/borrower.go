@@ -3,6 +3,7 @@ package budget
 import (
 	"time"
 
+	"heatsink/internal/fairness/heat"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -41,7 +42,7 @@ func (a *Account) CanBorrow(now time.Duration) bool {
 // Tick asks for a loan if one is needed, ahead of need, and says when to call again.
 // Call it after payments too.
 func (a *Account) Tick(now time.Duration) time.Duration {
-	waiting := a.Backlog.least > 0 || a.owed > 0
+	waiting := a.unmet(now).least > 0 || a.owed > 0
 	if !waiting && (a.Terms.Alone || a.used == 0 || now-a.used > keepWarm) {
 		return Never
 	}
@@ -52,28 +53,27 @@ func (a *Account) Tick(now time.Duration) time.Duration {
 	if a.Terms.Alone {
 		return now + 5*slot // soon enough to repay before tokens expire
 	}
-	reserve, level := a.reserve(), a.Level(now)
-	target := reserve * (1 + 1.5*level)
+	target, reserve := a.full()*max(a.Level(now), heat.HotWatermark), a.full()*reserveLevel
 	if target < 1 {
 		// Part of a token would spare no request its wait, and would have to be replaced as it expired.
 		if !waiting {
 			return Never
 		}
-		target = reserve / 2
+		target = reserve
 	}
-	if !waiting && a.purse.lasting(now+2*slot) >= reserve*(1+0.6*level) {
-		if a.Slice*Life.Seconds() >= 4*reserve {
+	if !waiting && a.bucket.lasting(now+2*slot) >= target*(1+floorShare)/2 {
+		if a.Slice*Life.Seconds() >= target/floorShare {
 			return Never // only payments and calls can bring it low
 		}
 		return now + 2*slot
 	}
-	a.ask(now, target, reserve/2)
+	a.ask(now, target, reserve)
 	return a.loans.nextAsk
 }
 
 // ask wants enough to bring the account up to target, and needs enough for floor.
 func (a *Account) ask(now time.Duration, target, floor float64) {
-	l, b, have := &a.loans, a.Backlog, a.purse.lasting(now+2*slot)
+	l, b, have := &a.loans, a.unmet(now), a.bucket.lasting(now+2*slot)
 	m := &wire.AdmissionMessage{
 		Kind: wire.AdmissionMessage_ASK, Write: a.Terms.Write, Boot: a.Terms.Boot, StampNs: int64(now),
 		Need:   max(0, floor+b.ordinary-have),
@@ -85,8 +85,8 @@ func (a *Account) ask(now time.Duration, target, floor float64) {
 	if b.ordinary > 0 {
 		m.Need = max(m.Need, b.least)
 	}
-	repayment := min(a.owed, downPaymentShared*a.Terms.Budget)
-	m.Want = max(m.Least, m.Need, target+b.ordinary+b.hot+repayment-have)
+	repayment := min(a.owed, downPaymentSeconds*a.Terms.Budget)
+	m.Want = max(m.Least, m.Need, target+b.ordinary+b.others+repayment-have)
 
 	homes := a.Terms.Homes
 	if !l.unanswered {
@@ -103,11 +103,11 @@ func (a *Account) ask(now time.Duration, target, floor float64) {
 
 func (a *Account) borrow(now time.Duration, from string, loan *wire.AdmissionMessage) float64 {
 	l, asked := &a.loans, time.Duration(loan.StampNs)
-	got := a.purse.accept(loan)
+	got := a.bucket.accept(loan)
 	l.keeper, l.unanswered = from, false
 	l.wanted -= got
 	l.nextAsk = asked + askGap
-	if l.wanted > epsilon || a.Backlog.credit {
+	if l.wanted > epsilon || a.unmet(now).credit {
 		l.nextAsk = asked + roundGap
 	}
 	if loan.Credit {

@@ -6,6 +6,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"heatsink/internal/fairness/heat"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -20,7 +21,7 @@ func TestNoJourneyLengthensATokensLife(t *testing.T) {
 		// True time is now. Each holder's clock is ahead of it by some amount.
 		minted := duration(t, "minted", time.Second)
 		now, ahead := minted+time.Millisecond, time.Duration(0)
-		holder := new(purse)
+		holder := new(bucket)
 		holder.expire(now)
 		holder.mint(minted, now, 1000)
 		for range rapid.IntRange(0, 3).Draw(t, "hops") {
@@ -35,7 +36,7 @@ func TestNoJourneyLengthensATokensLife(t *testing.T) {
 				t.Fatalf("the giver kept %v", holder.total)
 			}
 			now += duration(t, "the answer's delay", time.Second)
-			holder, ahead = new(purse), nextAhead
+			holder, ahead = new(bucket), nextAhead
 			holder.expire(now + ahead)
 			holder.accept(answer)
 		}
@@ -71,9 +72,7 @@ func TestACeilingOvershootsByOneItemAtMost(t *testing.T) {
 		for range 100 {
 			now += duration(t, "gap", 600*time.Millisecond)
 			claim := Claim{Units: float64(rapid.IntRange(1, largest).Draw(t, "units"))}
-			if claim.Hot = rapid.Bool().Draw(t, "hot"); claim.Hot {
-				claim.Grade = 0.5
-			}
+			claim.Watermark = rapid.SampledFrom([]float64{0, 0.3, 0.8}).Draw(t, "watermark")
 			for c.Allows(now, claim) && len(taken) < 2000 {
 				c.Take(claim)
 				taken = append(taken, taking{now, claim.Units})
@@ -96,12 +95,12 @@ func TestACeilingOvershootsByOneItemAtMost(t *testing.T) {
 }
 
 func TestAHotKeysDebtLeavesColdKeysTheirReserve(t *testing.T) {
-	c, large := NewCeiling(0, 500), Claim{Units: 400, Grade: 0.5, Hot: true}
+	c, large := NewCeiling(0, 500), Claim{Units: 400, Watermark: 0.7}
 	if !c.Allows(time.Minute, large) {
 		t.Fatal("a full ceiling must admit an item of any size")
 	}
 	c.Take(large)
-	if !c.Allows(time.Minute, Claim{Units: 50}) || c.Allows(time.Minute+400*time.Millisecond, Claim{Units: 1, Grade: 0.3, Hot: true}) {
+	if !c.Allows(time.Minute, Claim{Units: 100}) || c.Level(time.Minute+400*time.Millisecond) > heat.HotWatermark {
 		t.Error("until the debt is repaid, cold keys must be served and hot keys must not")
 	}
 }

@@ -6,38 +6,26 @@ import (
 	"heatsink/internal/fairness/heat"
 )
 
-// ceilingDepth is how much of its rate a Ceiling can save up.
-const ceilingDepth = 500 * time.Millisecond
-
-// queueWeight makes waiting requests lower a ceiling's level by more than their units, so that
-// a hot key which a new leader has let by waits for under a tenth of a second.
-const queueWeight = 5
+const (
+	// ceilingDepth is how much of its rate a Ceiling can save up.
+	ceilingDepth = 500 * time.Millisecond
+	// Youth is for how long a leader counts as new.
+	Youth = 3 * time.Second
+)
 
 // Unsaved is the part of its savings that a leader of this age isn't yet expected to have.
 //
 // A new leader starts with no tokens, since its predecessor may have spent all of its own.
-// Hot keys would be refused until the levels had risen to their grades, even far below
+// Hot keys would be refused until the levels had risen to their watermarks, even far below
 // any limit. So levels are counted as full at first, and made good little by little.
 // This moves no token: a request that a level lets by must still wait for real ones.
-func Unsaved(age time.Duration) float64 {
-	const youth = 3 * time.Second
-	return max(0, 1-float64(age)/float64(youth))
-}
+func Unsaved(age time.Duration) float64 { return max(0, 1-float64(age)/float64(Youth)) }
 
-// A Claim is what a request asks of a limit.
-type Claim struct {
-	Units float64
-	Grade float64 // the share of the limit that it must leave to cooler keys
-	Hot   bool
-}
-
-// A Ceiling is the hard limit of one partition: a token bucket, graded by heat.
+// A Ceiling is the hard limit of one partition: a token bucket with watermarks.
 //
-// An item too large for the bucket pays what it can and owes the rest. There is one
-// debt at a time. It is repaid only from above the ordinary keys' reserve, and hot keys
-// get nothing until it is.
+// An item that costs more than half the bucket pays that much and owes the rest. There is
+// one debt at a time. It is repaid from what hot keys would have had, and they get nothing until it is.
 type Ceiling struct {
-	// Backlog is rebuilt by its owner: set to zero, then Await for each request that waits.
 	Backlog Backlog
 
 	rate, tokens, owed float64
@@ -62,49 +50,37 @@ func (c *Ceiling) fill(now time.Duration) {
 		c.tokens += c.rate * (now - c.at).Seconds()
 		c.at = now
 	}
-	repaid := max(0, min(c.owed, c.tokens-heat.OrdinaryGrade*c.depth()))
+	repaid := max(0, min(c.owed, c.tokens-heat.HotWatermark*c.depth()))
 	c.owed -= repaid
 	c.tokens = min(c.tokens-repaid, c.depth())
 }
 
 // grown is how much of its depth the ceiling is expected to have filled by now.
-func (c *Ceiling) grown() float64 {
-	return c.depth() * (1 - Unsaved(c.at-c.born))
-}
+func (c *Ceiling) grown() float64 { return c.depth() * (1 - Unsaved(c.at-c.born)) }
 
-// Level says how full the ceiling is, from 0 to 1. A hot key must not take unless this is at least its grade.
+// Level says how full the ceiling is, from 0 to 1.
 func (c *Ceiling) Level(now time.Duration) float64 {
 	c.fill(now)
-	return max(0, min(1, 1+(c.tokens-c.owed-queueWeight*c.Backlog.total()-c.grown())/c.depth()))
+	return max(0, min(1, 1+(c.tokens-c.Backlog.ordinary-c.grown())/c.depth()))
 }
 
-// floor is what a claim must leave behind. A hot key's grade decides whether it may
-// take at all, not how much: otherwise keys with small items would starve the rest.
-func (c *Ceiling) floor(claim Claim) float64 {
-	if claim.Hot {
-		return heat.OrdinaryGrade*c.grown() + c.Backlog.total()
-	}
-	return claim.Grade*c.grown() + c.Backlog.ahead(claim)
-}
+func (c *Ceiling) downPayment(claim Claim) float64 { return min(claim.Units, c.depth()/2) }
 
-// Allows reports whether Take would keep the partition under its ceiling. It doesn't look at the level.
+// Allows reports whether Take would keep the partition under its ceiling, and leave enough for cooler keys.
 func (c *Ceiling) Allows(now time.Duration, claim Claim) bool {
 	c.fill(now)
-	if claim.Hot && c.owed > 0 {
-		return false
-	}
-	room := c.tokens - c.floor(claim) + epsilon
-	return room >= claim.Units || c.owed == 0 && room >= c.depth()/2
+	down := c.downPayment(claim)
+	floor := min(claim.Watermark, 0.5)*c.grown() + c.Backlog.ordinary // which leaves room for any down payment
+	return c.tokens-floor+epsilon >= down && (c.owed == 0 || down == claim.Units)
 }
 
 // Await adds a claim that Allows has just turned down to the backlog.
-func (c *Ceiling) Await(claim Claim) { c.Backlog.add(claim, min(claim.Units, c.depth()/2)) }
+func (c *Ceiling) Await(claim Claim) { c.Backlog.add(claim, c.downPayment(claim)) }
 
 // Take charges a claim that Allows has just allowed.
 func (c *Ceiling) Take(claim Claim) {
-	paid := min(claim.Units, c.tokens-c.floor(claim)+epsilon)
-	c.tokens -= paid
-	c.owed += claim.Units - paid
+	down := c.downPayment(claim)
+	c.tokens, c.owed = c.tokens-down, c.owed+claim.Units-down
 }
 
 // Refund returns units that were taken and not used.

@@ -45,10 +45,10 @@ const (
 // memory of the leader of the table's lowest range, and holds nothing that can't be lost.
 // While nobody borrows, it does nothing.
 type Pool struct {
-	terms *Terms
-	purse purse
-	lent  meter
-	asks  []*ask // unmet, oldest first, one for each borrower at most
+	terms  *Terms
+	bucket bucket
+	lent   meter
+	asks   []*ask // unmet, oldest first, one for each borrower at most
 
 	spare map[string]float64 // what each host last had to lend
 	fan   int
@@ -95,7 +95,7 @@ func NewPool(terms *Terms, since time.Duration) *Pool {
 
 // Receive takes an ASK or a SPILL. Call Tick after it.
 func (p *Pool) Receive(now time.Duration, from string, m *wire.AdmissionMessage) {
-	p.purse.expire(now)
+	p.bucket.expire(now)
 	if m.InDebt {
 		p.noCredit = max(p.noCredit, now+levelLife+p.soonestRepaid(m.Owed))
 	}
@@ -124,7 +124,7 @@ func (p *Pool) enqueue(a *ask) {
 }
 
 func (p *Pool) collect(now time.Duration, from string, spill *wire.AdmissionMessage) {
-	p.spare[from] = max(0, spill.Spare-p.purse.accept(spill)) + spill.Slice*roundGap.Seconds()
+	p.spare[from] = max(0, spill.Spare-p.bucket.accept(spill)) + spill.Slice*roundGap.Seconds()
 	p.round.heard = now
 	p.round.stock += spill.Stock
 	p.round.slice += spill.Slice
@@ -136,7 +136,7 @@ func (p *Pool) collect(now time.Duration, from string, spill *wire.AdmissionMess
 // tally measures the level against the slices of those who answered, so a dead node doesn't lower it.
 func (p *Pool) tally(now time.Duration) {
 	if r := &p.round; r.census && r.slice > 0 {
-		p.level = max(0, min(1, r.stock/(fullShared*r.slice)))
+		p.level = max(0, min(1, r.stock/(fullSeconds*r.slice)))
 		p.levelUntil = now + levelLife
 		r.census = false
 	}
@@ -156,7 +156,7 @@ func (p *Pool) serve(now time.Duration) {
 	if len(p.asks) == 0 {
 		return
 	}
-	grants, left := make([]float64, len(p.asks)), p.purse.lasting(now+loanLife)
+	grants, left := make([]float64, len(p.asks)), p.bucket.lasting(now+loanLife)
 	allot := func(amount func(*ask) float64) {
 		for i, a := range p.asks {
 			n := min(left, amount(a)-grants[i])
@@ -201,7 +201,7 @@ func (p *Pool) answer(now time.Duration, a *ask, n float64) {
 		Level: float32(p.levelAt(now)),
 	}
 	if n > 0 {
-		n = p.purse.give(loan, a.at, now+loanLife, n)
+		n = p.bucket.give(loan, a.at, now+loanLife, n)
 		p.lent.add(n)
 		a.want, a.need, a.least = a.want-n, a.need-n, 0
 		if a.m.Credit && now >= p.noCredit {
@@ -214,18 +214,20 @@ func (p *Pool) answer(now time.Duration, a *ask, n float64) {
 
 // Tick calls on lenders if the pool is short or the table is contended, and says when to call again.
 func (p *Pool) Tick(now time.Duration) time.Duration {
-	p.purse.expire(now)
+	p.bucket.expire(now)
 	p.lent.fade(now)
 	p.asks = slices.DeleteFunc(p.asks, func(a *ask) bool { return now-a.at > askLife })
 	target, unmet, needed := poolSeconds*p.lent.rate, 0.0, 0.0
 	for _, a := range p.asks {
 		unmet, needed = unmet+a.want, needed+a.needed()
 	}
-	have, contended := p.purse.lasting(now+loanLife+slot), p.levelAt(now) < 1
+	have, contended := p.bucket.lasting(now+loanLife+slot), p.levelAt(now) < 1
 	if !contended && have >= unmet+target/2-epsilon || unmet == 0 && target < 1 && !contended {
 		return Never
 	}
-	end := p.round.end(contended)
+	// A contended table is called on at a steady pace, unless an ordinary request is waiting.
+	urgent := slices.ContainsFunc(p.asks, func(a *ask) bool { return a.need > 0 && a.m.Least > 0 })
+	end := p.round.end(contended && !urgent)
 	if now < end {
 		return end
 	}
@@ -279,7 +281,7 @@ func (p *Pool) call(now time.Duration, shortfall, needed float64) {
 	hosts := p.terms.Hosts
 	enough := float64(len(hosts)) * min(1, shortfall/max(epsilon, p.terms.Budget*idleYield.Seconds()))
 	n := min(max(p.fan, int(math.Ceil(enough))), len(hosts))
-	p.round = round{at: now, heard: now, census: n == len(hosts), called: n, awaited: n, stock: p.purse.total}
+	p.round = round{at: now, heard: now, census: n == len(hosts), called: n, awaited: n, stock: p.bucket.total}
 	var known float64
 	for i := range n {
 		known += p.spare[p.host(p.next+i)]

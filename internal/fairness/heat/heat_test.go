@@ -21,16 +21,24 @@ func newScene() *scene {
 	return s
 }
 
-// send offers n requests at this rate, and returns the rank of the last.
-func (s *scene) send(hash uint64, n int, rate float64) (rank Rank) {
+// offer returns the class of one request.
+func (s *scene) offer(o Offer) Class {
+	o.Units = max(1, o.Units)
+	k := s.Observe(s.now, o)
+	class := s.Classify(s.now, k, o.Kind, o.Units, s.now)
+	if k != nil {
+		k.Admit(o.Kind, float64(o.Units))
+	}
+	return class
+}
+
+// send offers n reads in calm, at this rate, and returns the class of the last.
+func (s *scene) send(hash uint64, n int, rate float64) (class Class) {
 	for range n {
 		s.now += time.Duration(float64(time.Second) / rate)
-		if k := s.Observe(s.now, Offer{Hash: hash, Units: 1}); k != nil {
-			k.Admit(Read, 1)
-			rank = k.Rank
-		}
+		class = s.offer(Offer{Hash: hash, Calm: time.Hour})
 	}
-	return rank
+	return class
 }
 
 func TestWhoIsHot(t *testing.T) {
@@ -46,6 +54,7 @@ func TestWhoIsHot(t *testing.T) {
 		{"a first request", []phase{{1, 1}}, false},
 		{"a few requests", []phase{{3, 1}}, false},
 		{"a burst of eight", []phase{{8, 100}}, false},
+		{"a batch of 25", []phase{{25, 1000}}, false},
 		{"three bursts in two seconds", []phase{{8, 100}, {1, 2}, {7, 100}, {1, 1}, {7, 100}}, false},
 		{"a burst that doesn't end", []phase{{50, 100}}, true},
 		{"a newcomer at 5 a second", []phase{{10, 5}}, true},
@@ -56,55 +65,127 @@ func TestWhoIsHot(t *testing.T) {
 		{"a flood, a minute later", []phase{{500, 100}, {1, 1.0 / 60}}, false},
 	} {
 		s := newScene()
-		var rank Rank
+		var rank Class
 		for _, p := range c.phases {
 			rank = s.send(7, p.n, p.rate)
 		}
-		if rank.Hot != c.hot || rank.Hot != (rank.Grade >= HotGrade) || rank.Grade > MaxGrade {
+		if rank.Hot != c.hot || rank.Hot != (rank.Ceiling >= HotWatermark) || rank.Ceiling > MaxWatermark {
 			t.Errorf("%s: %+v", c.name, rank)
 		}
 	}
 }
 
-func TestAKeyNeedsOnlyTwoSecondsOfCalmToHaveAHabit(t *testing.T) {
-	for calm, hot := range map[time.Duration]bool{time.Second: true, 2100 * time.Millisecond: false} {
+func TestABaselineIsLearnedOnlyInCalm(t *testing.T) {
+	for calm, hot := range map[int]bool{0: true, 1: true, 4: false} { // seconds
 		s := newScene()
-		limit := s.now + calm + 500*time.Millisecond
-		s.send(7, 2, 2) // and no request comes between the end of its epoch and the surge
-		var k *Key
-		for s.now = limit; s.now < limit+time.Minute; s.now += 500 * time.Millisecond {
-			k = s.Observe(s.now, Offer{Hash: 7, Units: 1, Contended: s.now - limit + 1})
+		s.send(7, 5*calm, 5)
+		var class Class
+		for range 300 {
+			s.now += 200 * time.Millisecond
+			class = s.offer(Offer{Hash: 7})
 		}
-		if k.Rank.Hot != hot {
-			t.Errorf("first seen %v before the limit was reached: %+v", calm, k.Rank)
+		if class.Hot != hot || !class.Busy {
+			t.Errorf("after %d s of calm, and a minute at a limit: %+v", calm, class)
 		}
 	}
 }
 
-func TestANewLeaderPutsAKeyThatNobodyCalledHotAheadOfThoseThatAre(t *testing.T) {
+func TestASteadyKeyGoesAheadOfANewcomersSecondVisitAndOfAYoungerSteadyKey(t *testing.T) {
+	steady, young, newcomer := newScene().send(7, 100, 5), newScene().send(7, 20, 5), newScene().send(7, 2, 5)
+	if steady.Suspect() || !young.Suspect() || !newcomer.Suspect() {
+		t.Errorf("%+v, %+v, %+v", steady, young, newcomer)
+	}
+}
+
+func TestABaselineFollowsTheLastMinute(t *testing.T) {
 	s := newScene()
-	s.send(7, 15, 10) // too briefly for a habit
-	doubtful := s.Observe(s.now, Offer{Hash: 7, Units: 1, NewLeader: true, Contended: time.Second}).Rank
-	known := s.Observe(s.now, Offer{Hash: 8, Units: 1, NewLeader: true, Heat: 1}).Rank
-	if doubtful.Grade >= known.Grade || doubtful.Hot && !doubtful.Suspect {
-		t.Errorf("%+v, beside a hot key's %+v", doubtful, known)
+	s.send(7, 12_000, 20)
+	s.send(7, 300, 1)
+	if class := s.send(7, 40, 20); !class.Hot {
+		t.Errorf("a key that was as busy five minutes ago: %+v", class)
+	}
+}
+
+func TestALargeItemYieldsFromItsFirstRequestButIsNotHot(t *testing.T) {
+	s, last := newScene(), 0.0
+	if class := s.offer(Offer{Hash: 1, Kind: Write, Units: 6}); class.Suspect() {
+		t.Errorf("6 KiB: %+v", class)
+	}
+	for _, o := range []Offer{{Hash: 2, Kind: Write, Units: 16}, {Hash: 3, Kind: Read, Units: 8}, {Hash: 4, Kind: Write, Units: 400}} {
+		class := s.offer(o)
+		if class.Ceiling <= last || class.Hot {
+			t.Errorf("%+v: %+v", o, class)
+		}
+		last = class.Ceiling
+	}
+	s.now += 100 * time.Millisecond
+	if class := s.offer(Offer{Hash: 4, Kind: Write, Units: 400}); class.Hot {
+		t.Errorf("its second request: %+v", class)
+	}
+}
+
+func TestASuspectThatGoesQuietIsCleared(t *testing.T) {
+	s := newScene()
+	if !s.send(7, 3, 10).Suspect() || s.Classify(s.now+2*time.Second, s.Find(7), Read, 1, s.now).Suspect() {
+		t.Error("want it suspect at its third visit, and ordinary two seconds later")
+	}
+}
+
+func TestANewLeaderCallsHotOnlyWhatRoutersDoOrWhatFloods(t *testing.T) {
+	s := newScene()
+	send := func(n int, o Offer) (class Class) {
+		for o.NewLeader = true; n > 0; n-- {
+			s.now += 40 * time.Millisecond
+			class = s.offer(o)
+		}
+		return class
+	}
+	doubtful, steady, known := send(30, Offer{Hash: 7}), send(30, Offer{Hash: 8, Baseline: 25}), send(1, Offer{Hash: 9, Heat: 1})
+	if flood := send(200, Offer{Hash: 7}); doubtful.Hot || steady.Suspect() || !known.Hot || doubtful.Ceiling >= known.Ceiling || !flood.Hot {
+		t.Errorf("doubtful %+v, steady %+v, known %+v, flood %+v", doubtful, steady, known, flood)
+	}
+}
+
+func TestRequestsThatAnOutagePiledUpAreNoEvidence(t *testing.T) {
+	s := newScene()
+	for range 12 {
+		s.now += 40 * time.Millisecond
+		if class := s.offer(Offer{Hash: 7, Waited: time.Second}); class.Suspect() {
+			t.Fatalf("%+v", class)
+		}
 	}
 }
 
 func TestHotterKeysRankHigher(t *testing.T) {
 	last := -1.0
 	for _, n := range []int{1, 20, 60, 300, 1000} {
-		rank := newScene().send(7, n, 500)
-		if rank.Grade <= last {
-			t.Errorf("%d requests: grade %v, after %v", n, rank.Grade, last)
+		class := newScene().send(7, n, 500)
+		if class.Ceiling <= last {
+			t.Errorf("%d requests: watermark %v, after %v", n, class.Ceiling, last)
 		}
-		last = rank.Grade
+		last = class.Ceiling
 	}
 }
 
 func TestReadsDoNotCostAKeyItsWrites(t *testing.T) {
-	if rank := newScene().send(7, 1000, 500); rank.Budget[Write] != HotGrade || rank.Budget[Read] != rank.Grade {
-		t.Errorf("%+v", rank)
+	s := newScene()
+	read := s.send(7, 1000, 500)
+	if write := s.offer(Offer{Hash: 7, Kind: Write}); write.Budget != HotWatermark || read.Budget != read.Ceiling {
+		t.Errorf("%+v, and then %+v", read, write)
+	}
+}
+
+func TestAKeyThatIsBeingStarvedSoonHasItsPastForgiven(t *testing.T) {
+	s := newScene()
+	s.send(7, 1000, 500)
+	k := s.Find(7)
+	for range 20 {
+		k.Refuse(Read)
+		s.now += 250 * time.Millisecond
+		s.Age(s.now)
+	}
+	if k.attained() > 50 {
+		t.Errorf("after five seconds of refusals, %v units still count against it", k.attained())
 	}
 }
 
@@ -116,7 +197,7 @@ func TestMemoryIsBoundedAndHotKeysSurviveAFlood(t *testing.T) {
 			s.send(7, 1, 1e6)
 		}
 	}
-	if keys, glimpses := len(s.byHash), len(s.glimpses)+len(s.older); keys > MaxKeys || glimpses > 2*maxGlimpses {
+	if keys, glimpses := len(s.byHash), len(s.glimpses)+len(s.older); keys > MaxKeys || glimpses > 4*MaxKeys {
 		t.Errorf("%d keys and %d glimpses", keys, glimpses)
 	}
 	if k := s.Track(s.now, 7); k.requests < 900 {

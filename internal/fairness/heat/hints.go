@@ -7,18 +7,11 @@ import (
 )
 
 const (
-	// Routers let through surplus times what a key is being served, plus trickle
-	// requests a second. The leader must go on refusing some: that is how it knows
-	// that shedding isn't what limits the key.
+	// Routers let through surplus times what a key is being served, plus trickle requests a second. The leader
+	// must go on refusing some: that is how it knows that shedding isn't what limits the key. The same
+	// margin covers small changes, so they aren't told.
 	surplus = 1.3
 	trickle = 2
-	// Shedding less than this share saves less than the hints cost.
-	minShare = 0.2
-	// A hint is repeated early when the share to let through has changed by this factor.
-	worthTelling = 1.3
-	// Above this many requests a second, a hot key is announced even if nothing is
-	// refused, so that a failover doesn't find routers and successor unprepared.
-	announceRate = 50
 )
 
 // told is what routers last heard of a key.
@@ -27,33 +20,30 @@ type told struct {
 	share [Kinds]float64
 }
 
-// Hint returns what routers should now be told of the key, or nil. Call it a few times a
-// second, after Age. Steady keys are named only if the table is contended: only then
-// would a new leader, which doesn't know their habits, take them for hot.
+// Hint returns what routers should now be told of the key, or nil. Call it a few times a second, after Age.
+//
+// Routers shed by hints, and pass them on to the next leader. So a flood is always named, and any
+// other busy key while its table is contended, when a new leader could harm it or be harmed by it.
 func (k *Key) Hint(now time.Duration, table uint64, contended bool) *wire.HeatHint {
-	hot, changed := k.Rank.Hot && k.hot(k.lasting()), false
+	hot, changed := k.Hot(now), false
 	var share [Kinds]float64
 	for kind := range Kinds {
-		share[kind] = k.flows[kind].steer(hot, k.units/max(k.requests, forgetBelow))
+		share[kind] = k.flows[kind].steer(hot, float64(max(1, k.Price[kind])))
 		ratio := (1 - share[kind]) / (1 - k.told.share[kind])
-		changed = changed || ratio > worthTelling || ratio < 1/worthTelling || share[kind] == 0 && ratio != 1
+		changed = changed || ratio > surplus || ratio < 1/surplus || share[kind] == 0 && ratio != 1
 	}
-	age := now - k.told.at
-	switch {
-	case changed:
-	case hot && age >= hintRepeat && (k.refusals >= 1 || k.requests >= announceRate*memory.Seconds()):
-	case !hot && age >= 2*hintRepeat && contended && k.habit.usual() > 0 && k.visits >= fewRequests/2:
-	default:
+	rate := k.requests / memory.Seconds()
+	notable := hot && rate > Flood || contended && (hot || min(rate, k.visits.baseline()) > 2*coldRate)
+	if !changed && (!notable || now-k.told.at < hintRepeat) {
 		return nil
 	}
 	k.told = told{now, share}
-	k.informed = true // what routers repeat from now on is this leader's own word
 	hint := &wire.HeatHint{
-		Table: table, Hash: k.Hash, Usual: float32(k.habit.usual()),
+		Table: table, Hash: k.Hash, Usual: float32(k.visits.baseline()),
 		ShedReads: float32(share[Read]), ShedWrites: float32(share[Write]),
 	}
 	if hot {
-		hint.Heat = float32(max(1, k.heat()))
+		hint.Heat = float32(max(1, k.attained()))
 	}
 	return hint
 }
@@ -61,24 +51,24 @@ func (k *Key) Hint(now time.Duration, table uint64, contended bool) *wire.HeatHi
 // steer returns the share of the flow that routers should shed. What they let through
 // follows what is served while the leader refuses some, and doubles while it doesn't.
 func (f *flow) steer(hot bool, price float64) float64 {
-	if f.balked {
-		f.allowed = surplus*max(f.served, f.admitted/memory.Seconds()) + trickle*price
+	if f.refused {
+		f.allowed = surplus*max(f.served, f.attained/memory.Seconds()) + trickle*price
 	} else {
 		f.allowed *= 2
 	}
-	f.balked = false
-	if !hot || f.allowed >= f.demand*(1-minShare) {
+	f.refused = false
+	if !hot || f.allowed*surplus >= f.demand {
 		f.allowed = 0
 	}
 	if f.allowed == 0 {
 		return 0
 	}
-	return min(1-f.allowed/f.demand, maxShare)
+	return 1 - f.allowed/f.demand
 }
 
 // Unshed forgets how little the key was served, because it has just been given more room.
 func (k *Key) Unshed() {
 	for i := range k.flows {
-		k.flows[i].allowed, k.flows[i].balked = 0, false
+		k.flows[i].allowed, k.flows[i].refused = 0, false
 	}
 }

@@ -21,8 +21,8 @@ const (
 	stripes    = 1024
 	stripeSize = 64
 
-	// Flood is more requests than a steady key sends in the longest failover.
-	Flood = 2 * usualLimit
+	// Flood is more requests than a steady key sends in a second, or in the longest failover.
+	Flood = 2 * maxBaseline
 
 	// RetryAfter is what a hot key's client is told to wait.
 	RetryAfter = 250 * time.Millisecond

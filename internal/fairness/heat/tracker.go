@@ -1,6 +1,7 @@
 package heat
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -9,28 +10,21 @@ import (
 
 const (
 	// MaxKeys bounds the keys tracked for one table on one node, at about 1 MiB.
-	// When it is reached, a new key replaces the coolest of evictionSample.
-	MaxKeys        = 4096
-	evictionSample = 8
+	// When it is reached, the cooler half are forgotten.
+	MaxKeys = 4096
 
-	// A key's first request leaves only a glimpse, kept for one to two generations.
-	// A generation ends after glimpseTime, or at maxGlimpses under a flood of
-	// distinct keys, when a key must come back sooner to be noticed.
+	// A key's first request leaves only a glimpse, kept for one to two generations. A generation ends after
+	// glimpseTime, or at twice MaxKeys under a flood of distinct keys, when a key must come back sooner to be noticed.
 	glimpseTime = 2 * time.Second
-	maxGlimpses = 8192
-
-	// A key is forgotten when its recent requests have faded to this.
-	forgetBelow = 0.5
 )
 
 // A Tracker follows the keys of one table on one node. Its counts are exact, so
 // no cold key is ever mistaken for a hot one; its memory is bounded by forgetting
 // the coolest. The zero Tracker is empty, and needs SetCeiling.
 type Tracker struct {
-	octaves float64
+	octaves float64 // doublings of attained service that hot keys' watermarks span
 	keys    []*Key
 	byHash  map[uint64]*Key
-	hand    int // where the next search for a key to evict starts
 	busy    int // keys, at the last Age
 
 	glimpses, older map[uint64]glimpse
@@ -38,10 +32,9 @@ type Tracker struct {
 }
 
 type glimpse struct {
-	at       time.Duration
-	units    uint32
-	waitedMs uint16
-	write    bool
+	at    time.Duration
+	units uint32
+	write bool
 }
 
 // An Offer is a request as heat sees it.
@@ -51,64 +44,45 @@ type Offer struct {
 	Units  uint32        // the least that it can cost
 	Shed   float64       // requests that a router refused for this one
 	Waited time.Duration // at its router
-	// Contended is for how long its partition or its budget has been at the limit, or zero.
-	Contended time.Duration
-	// Watched is for how long this node has been seeing its partition's traffic.
-	Watched time.Duration
-	// NewLeader says that the key's past was seen by another node, which said this of it.
-	NewLeader   bool
-	Heat, Usual float64
+	// Calm is for how long its partition and its budget have been far from their limits.
+	Calm time.Duration
+	// NewLeader says that the key's past was seen by another node, which may have told routers of its Heat or its
+	// Baseline. If not, the key gets the benefit of the doubt for as long as any baseline could explain it.
+	NewLeader      bool
+	Heat, Baseline float64
 }
 
-// SetCeiling scales grades so that a key which is served at the ceiling is near MaxGrade.
-func (t *Tracker) SetCeiling(ceiling float64) {
-	t.octaves = max(8, math.Log2(1+ceiling*memory.Seconds()))
-}
+// SetCeiling scales watermarks so that a key which is served at the ceiling has the highest.
+func (t *Tracker) SetCeiling(ceiling float64) { t.octaves = math.Log2(2 + ceiling*memory.Seconds()) }
 
-// Observe counts a request and ranks it. It returns nil for a cold key's first request.
+// Observe counts a request. It returns nil for a cold key's first.
 func (t *Tracker) Observe(now time.Duration, o Offer) *Key {
 	k := t.byHash[o.Hash]
 	if k == nil {
-		if _, seen := t.glimpse(o.Hash); !seen && o.Heat == 0 && o.Usual == 0 && o.Shed == 0 {
+		if _, seen := t.glimpse(o.Hash); !seen && o.Heat == 0 && o.Baseline == 0 && o.Shed == 0 {
 			t.note(now, o)
 			return nil
 		}
 		k = t.Track(now, o.Hash)
 	}
 	k.fade(now)
+	k.visits.add(now, o)
+	k.requests += 1 + o.Shed
+	k.Want(o.Kind, float64(max(o.Units, k.Price[o.Kind]))*(1+o.Shed))
 	k.inherit(o)
-	if k.refusals >= usualRefusals && k.lasting() >= losingSurprise {
-		k.habit = newHabit(now)
-	} else if o.Contended > 0 {
-		k.habit.interrupt(now, now-o.Contended)
-	}
-	k.habit.date(now-o.Contended, o.Watched-o.Contended)
-	k.Rank = k.rank(now, t.octaves)
-	// It may be a steady key, whose requests piled up while there was no leader.
-	doubted := o.NewLeader && o.Heat == 0 && k.refusals < 1 && k.requests < usualLimit*usualEpoch.Seconds()
-	if doubted && k.Rank.Hot && !k.Rank.Suspect {
-		k.Rank = suspect(1)
-	}
-	if visits := k.offer(now, o); o.Contended == 0 {
-		k.habit.count(now, visits)
-	}
 	return k
 }
 
-// inherit takes an earlier leader's word for a key, once.
+// inherit takes an earlier leader's word for a key, until this one has given its own.
 func (k *Key) inherit(o Offer) {
-	if k.informed || o.Heat == 0 && o.Usual == 0 {
-		return
-	}
-	k.informed = true
-	if o.Usual > 0 && o.Heat == 0 {
-		k.habit.inherit(o.Usual)
-	}
-	if missing := o.Heat - k.heat(); missing > 0 {
-		k.requests, k.visits, k.run = max(k.requests, 2*manyVisits), max(k.visits, 2*manyVisits), 0
-		for i := range k.flows {
-			k.flows[i].admitted += missing / float64(Kinds)
-		}
+	k.doubted = o.NewLeader && o.Heat == 0 && k.requests < Flood
+	switch v := &k.visits; {
+	case k.told.at != 0:
+	case o.Heat > 0 && v.asCold < certainty:
+		v.asCold, v.asUsual = certainty, certainty
+		k.flows[Read].attained, k.flows[Write].attained = o.Heat/2, o.Heat/2
+	case o.Heat == 0 && o.Baseline > 0 && v.baseline() == 0:
+		v.past, v.asUsual = span{o.Baseline, 1}.times(longPast.Seconds()/4), 0
 	}
 }
 
@@ -120,40 +94,40 @@ func (t *Tracker) Track(now time.Duration, hash uint64) *Key {
 	if k := t.byHash[hash]; k != nil {
 		return k
 	}
-	k := &Key{Hash: hash, at: now, habit: newHabit(now)}
+	if len(t.keys) >= MaxKeys {
+		t.Age(now)
+		slices.SortStableFunc(t.keys, func(a, b *Key) int { return cmp.Compare(b.requests, a.requests) })
+		place := 0
+		t.forget(func(*Key) bool { place++; return place > MaxKeys/2 })
+	}
+	k := &Key{Hash: hash, at: now, visits: visits{visited: now, seen: now}}
 	if g, seen := t.glimpse(hash); seen {
-		first := Offer{Kind: Read, Units: g.units, Waited: time.Duration(g.waitedMs) * time.Millisecond}
+		kind := Read
 		if g.write {
-			first.Kind = Write
+			kind = Write
 		}
-		k.at, k.habit, k.Turn[first.Kind] = g.at, newHabit(g.at), g.at
-		k.habit.visits = k.offer(g.at, first)
-		k.Admit(first.Kind, float64(g.units))
+		k.at, k.requests, k.visits = g.at, 1, visits{visited: g.at, seen: g.at, run: 1}
+		k.Want(kind, float64(g.units))
+		k.Admit(kind, float64(g.units))
 	}
 	if t.byHash == nil {
 		t.byHash = map[uint64]*Key{}
 	}
-	t.byHash[hash] = k
-	if len(t.keys) < MaxKeys {
-		t.keys = append(t.keys, k)
-	} else {
-		i := t.coolest(now)
-		delete(t.byHash, t.keys[i].Hash)
-		t.keys[i] = k
-	}
+	t.keys, t.byHash[hash] = append(t.keys, k), k
 	return k
 }
 
-func (t *Tracker) coolest(now time.Duration) int {
-	best := t.hand
-	for range evictionSample {
-		t.keys[t.hand].fade(now)
-		if t.keys[t.hand].requests < t.keys[best].requests {
-			best = t.hand
+func (t *Tracker) forget(cool func(*Key) bool) {
+	kept := t.keys[:0]
+	for _, k := range t.keys {
+		if cool(k) {
+			delete(t.byHash, k.Hash)
+		} else {
+			kept = append(kept, k)
 		}
-		t.hand = (t.hand + 1) % MaxKeys
 	}
-	return best
+	clear(t.keys[len(kept):])
+	t.keys = kept
 }
 
 func (t *Tracker) glimpse(hash uint64) (glimpse, bool) {
@@ -165,37 +139,31 @@ func (t *Tracker) glimpse(hash uint64) (glimpse, bool) {
 }
 
 func (t *Tracker) note(now time.Duration, o Offer) {
-	if len(t.glimpses) >= maxGlimpses {
+	if len(t.glimpses) >= 2*MaxKeys {
 		t.rotate(now)
 	}
 	if t.glimpses == nil {
 		t.glimpses = make(map[uint64]glimpse, len(t.older))
 	}
-	t.glimpses[o.Hash] = glimpse{now, o.Units, uint16(min(o.Waited, recent).Milliseconds()), o.Kind == Write}
+	t.glimpses[o.Hash] = glimpse{now, o.Units, o.Kind == Write}
 }
 
 func (t *Tracker) rotate(now time.Duration) {
 	t.older, t.glimpses, t.generation = t.glimpses, nil, now
 }
 
-// Age brings every key's counts up to date, and forgets the keys that have cooled.
-// Call it a few times a second.
+// Age brings every key's counts up to date, and forgets the keys that have faded to
+// less than half a request. Call it a few times a second.
 func (t *Tracker) Age(now time.Duration) {
 	if now-t.generation >= glimpseTime {
 		t.rotate(now)
 	}
 	t.busy = 0
-	t.keys = slices.DeleteFunc(t.keys, func(k *Key) bool {
-		k.fade(now)
-		k.flows[Read].relent()
-		k.flows[Write].relent()
-		cooled := k.requests < forgetBelow && k.InFlight == 0
-		if cooled {
-			delete(t.byHash, k.Hash)
-		} else if k.Busy() {
+	t.forget(func(k *Key) bool {
+		if k.fade(now); k.busy(now) {
 			t.busy++
 		}
-		return cooled
+		return k.requests < 0.5
 	})
 }
 

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// hotWeight is how many times its cost a hot key's request counts for.
-	hotWeight = 16
+	// HotWeight is how many times its cost a hot key's request counts for.
+	HotWeight = 16
 
 	// HotPatience is the longest that a hot key's request waits in any queue. Each holds one of its
 	// client's connections, which that client's other keys need.
@@ -74,7 +74,7 @@ func (a entry[T]) before(b entry[T]) bool {
 
 func (f Flow) weigh(cost int64) int64 {
 	if f.Hot {
-		return cost * hotWeight
+		return cost * HotWeight
 	}
 	return cost
 }

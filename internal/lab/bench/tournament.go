@@ -22,7 +22,7 @@ var tournamentPresets = presets{
 	{"fixed", "--reshape=off", "No splits: admission alone must protect the bystanders."},
 	{"twice", "--overload=2", "Traffic grows to twice the budget."},
 	{"retries", "--overload=2 --retries=9", "The same, and hot keys' clients try ten times."},
-	{"warm", "--warm=0.1", "The hot keys were busy before, and so have habits of their own."},
+	{"warm", "--warm=0.1", "The hot keys were busy before, and so have baselines of their own."},
 	{"slow", "--ramp=12s --surge=22s", "They heat up slowly, and so acquire some."},
 	{"hot-reads", "--hot-reads=1", "The hot keys are only read."},
 	{"hot-writes", "--hot-reads=0", "The hot keys are only written."},

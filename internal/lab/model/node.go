@@ -108,7 +108,7 @@ func (n *node) resign(id uint64) {
 
 func (n *node) admit(call *call) {
 	call.arrived, call.table, call.ticket.Handle = n.c.now, n.table(), call
-	n.Resolve(&call.ticket, call.table.Admit(n.clock(), &call.ticket, call.request, 0))
+	n.Resolve(&call.ticket, call.table.Admit(n.clock(), &call.ticket, call.request))
 }
 
 // Resolve carries a request on from any verdict.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"heatsink/internal/data/item"
+	"heatsink/internal/fairness/queue"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -19,9 +20,10 @@ const (
 // bulk bounds the large writes that a shard has in its logs. What is logged must be applied by every replica, however long
 // ago its client gave up, and an entry of a hundred bytes can rewrite an item of 400 KB. Budgets don't bound that work,
 // since together they may be many times what the node can do. So the rest waits here, where it can still be refused.
+// Admission bounds how many do.
 type bulk struct {
 	units, limit uint32
-	cold, hot    []bulkWaiter
+	waiting      queue.Queue[bulkWaiter]
 }
 
 type bulkWaiter struct {
@@ -36,19 +38,16 @@ func (s *Shard) LimitWriting(bytes int64) {
 	s.server.bulk.limit = uint32(min(max(bytes/item.WriteUnitBytes, 1), maxBulk))
 }
 
-// admits reports whether the write may be proposed. If not, it is kept for releaseBulk.
-func (b *bulk) admits(now time.Duration, c *call, st *wire.PartitionState) bool {
+// admitBulk reports whether the write may be proposed. If not, it is kept for releaseBulk.
+func (s *server) admitBulk(c *call, st *wire.PartitionState) bool {
 	// An update may have paid for one unit, and read a large item only to find that it owes more.
 	units := max(c.ticket.Units, item.WriteUnits(int(st.Bytes/max(st.Items, 1))))
-	switch {
+	switch b := &s.bulk; {
 	case units < bulkyUnits*b.limit/maxBulk:
-	case c.bulk > 0 || b.units < b.limit && len(b.cold)+len(b.hot) == 0:
+	case c.bulk > 0 || b.units < b.limit && b.waiting.Len() == 0:
 		b.count(c, units)
-	case c.ticket.Hot:
-		b.hot = append(b.hot, bulkWaiter{c, units, now})
-		return false
 	default:
-		b.cold = append(b.cold, bulkWaiter{c, units, now})
+		b.waiting.Push(c.wait(s.now, units), bulkWaiter{c, units, s.now})
 		return false
 	}
 	return true
@@ -56,19 +55,15 @@ func (b *bulk) admits(now time.Duration, c *call, st *wire.PartitionState) bool 
 
 func (b *bulk) count(c *call, units uint32) { b.units, c.bulk = b.units-c.bulk+units, units }
 
-// releaseBulk sends on the writes for which there is room, cold keys first, and refuses those that have waited too long.
+// releaseBulk refuses the writes that have waited too long, and sends on those for which there is room.
 func (s *server) releaseBulk() {
 	b := &s.bulk
-	for _, lane := range [...]*[]bulkWaiter{&b.cold, &b.hot} {
-		for len(*lane) > 0 && (b.units < b.limit || s.now-(*lane)[0].since > bulkPatience) {
-			w := (*lane)[0]
-			(*lane)[0], *lane = bulkWaiter{}, (*lane)[1:]
-			if b.units < b.limit {
-				b.count(w.call, w.units)
-				s.route(w.call)
-			} else {
-				s.refuse(w.call, wire.Refusal_BUSY, busyRetry)
-			}
-		}
+	for _, w := range b.waiting.Sweep(func(w bulkWaiter) bool { return w.call.expired(s.now) || s.now-w.since > bulkPatience }) {
+		s.turnAway(w.call)
+	}
+	for b.units < b.limit && b.waiting.Len() > 0 {
+		w, _ := b.waiting.Pop()
+		b.count(w.call, w.units)
+		s.route(w.call)
 	}
 }

@@ -49,11 +49,7 @@ func (j *Job) Run(disk store.Reader) (done bool) {
 
 // jobFor returns a job that does a task for a call.
 func jobFor(c *call, t task) Job {
-	j := Job{Terms{Flow: queue.Flow{ID: c.req.Table, Hot: c.ticket.Hot}}, t}
-	if c.req.TimeoutMs != 0 {
-		j.Deadline = c.deadline
-	}
-	return j
+	return Job{Terms{Flow: c.flow(), Deadline: c.giveUp()}, t}
 }
 
 // A holding is a group's hold on its range, while its descriptor stays the same. For that long its hashes' data can't have left the disk.

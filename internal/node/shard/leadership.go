@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"heatsink/internal/fairness/queue"
 	"heatsink/internal/fairness/share"
 	"heatsink/internal/fairness/split"
 	"heatsink/internal/node/merge"
@@ -12,9 +13,7 @@ import (
 
 const (
 	// Requests wait here only for the round trip that starts a leadership or hands it over.
-	// Hot keys may fill a quarter of the room, so they can't crowd out their neighbours.
-	maxHeld    = 4096
-	maxHeldHot = maxHeld / 4
+	maxHeld = 4096
 	// Maintenance follows a write by this long, so that a busy partition does it rarely and an idle one never.
 	maintenanceDelay = time.Second
 	maintenanceRetry = 50 * time.Millisecond
@@ -34,7 +33,7 @@ type leadership struct {
 	generation uint64 // of the descriptor that admission knows
 	stranded   bool
 
-	held     []*call
+	held     queue.Queue[*call]
 	writes   writeQueues
 	proposed []proposal // in log order
 	reads    []pendingRead
@@ -67,11 +66,11 @@ func newLeadership(g *group, term uint64) *leadership {
 func (l *leadership) open() bool { return l.admitting && l.g.replica.AsLeader().Serving() }
 
 func (l *leadership) hold(c *call) {
-	if len(l.held) >= maxHeld || c.req.Heat > 0 && len(l.held) >= maxHeldHot {
-		l.s.refuse(c, wire.Refusal_BUSY, busyRetry)
-		return
+	l.held.MaxLen = maxHeld
+	l.s.turnAway(l.held.Push(c.wait(l.s.now, 1), c)...)
+	if hot := (queue.Flow{ID: c.req.Table, Hot: true}); l.held.Queued(hot) > 0 {
+		l.s.turnAway(l.held.Sweep(func(c *call) bool { return c.expired(l.s.now) })...)
 	}
-	l.held = append(l.held, c)
 }
 
 func (l *leadership) confirm(c *call) {
@@ -143,7 +142,7 @@ func (l *leadership) confirmed(round uint64) {
 		l.reads[0] = pendingRead{}
 		l.reads = l.reads[1:]
 		if l.g.held.Contains(c.req.Hash) && !merge.Frozen(l.g.applied()) {
-			l.s.readSoon(c)
+			l.s.read(c)
 		} else { // it has gone to another partition, which may have taken writes by now
 			l.s.route(c)
 		}
@@ -204,24 +203,14 @@ func (l *leadership) review() {
 	if l.maintenanceDue != 0 && l.maintenanceDue <= l.s.now {
 		l.maintain()
 	}
-	if len(l.held) > 0 && l.open() {
-		held := l.held
-		l.held = nil
-		l.reroute(held)
+	if l.held.Len() > 0 && l.open() {
+		l.reroute(l.held.Drain())
 	}
 }
 
-// reroute sends calls back to the start, the cold ones first.
+// reroute sends calls back to the start.
 func (l *leadership) reroute(calls []*call) {
-	var hot []*call
 	for _, c := range calls {
-		if c.req.Heat > 0 {
-			hot = append(hot, c)
-		} else {
-			l.s.route(c)
-		}
-	}
-	for _, c := range hot {
 		l.s.route(c)
 	}
 }
@@ -236,11 +225,11 @@ func (l *leadership) abandon() {
 		l.s.stats.Unknown++
 		l.s.reply(p.call, &wire.Reply{Status: wire.Reply_UNKNOWN}, p.call.ticket.Units)
 	}
-	calls := append(l.held, l.writes.takeWaiting()...)
+	calls := append(l.held.Drain(), l.writes.takeWaiting()...)
 	for _, r := range l.reads {
 		calls = append(calls, r.call)
 	}
-	l.proposed, l.held, l.reads = nil, nil, nil
+	l.proposed, l.reads = nil, nil
 	l.reroute(calls)
 }
 

@@ -35,6 +35,7 @@ func (s *server) read(c *call) {
 		j.maxUnits = c.admitter.PageUnits()
 	}
 	c.watch.enter(s.now, phaseExecute)
+	c.wait(s.now, 0)
 	j.Job = jobFor(c, j)
 	s.jobs = append(s.jobs, &j.Job)
 }

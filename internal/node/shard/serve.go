@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/admission"
+	"heatsink/internal/fairness/heat"
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/fairness/split"
 	"heatsink/internal/node/partition"
@@ -27,6 +28,7 @@ type call struct {
 	req      *wire.Request
 	client   Client
 	deadline time.Duration
+	patience time.Duration // when a hot key's call gives up on the queue that it is in, or zero
 	// The table that admitted it, while it holds a ticket that must be finished.
 	admitter *admission.Table
 	ticket   admission.Ticket
@@ -36,8 +38,28 @@ type call struct {
 	watch    *stopwatch // nil unless the request is timed
 }
 
-// expired reports whether nobody waits for the call any more.
-func (c *call) expired(now time.Duration) bool { return c.req.TimeoutMs != 0 && now > c.deadline }
+// expired reports whether the call may wait no longer.
+func (c *call) expired(now time.Duration) bool { return c.giveUp() != 0 && now > c.giveUp() }
+
+func (c *call) giveUp() time.Duration {
+	if c.req.TimeoutMs == 0 {
+		return c.patience
+	}
+	return earliest(c.deadline, c.patience)
+}
+
+// flow is that of the call in a queue that tables share. Until admission has seen it, the router's word counts.
+func (c *call) flow() queue.Flow {
+	return queue.Flow{ID: c.req.Table, Hot: c.ticket.Hot || c.admitter == nil && c.req.Heat > 0}
+}
+
+// wait starts the call's wait in a queue, and returns its place there.
+func (c *call) wait(now time.Duration, cost uint32) queue.Request {
+	if c.flow().Hot && c.req.Kind != wire.Request_SCAN {
+		c.patience = now + queue.HotPatience
+	}
+	return queue.Request{Flow: c.flow(), Cost: int64(cost)}
+}
 
 type result struct {
 	partition uint64
@@ -55,7 +77,6 @@ type server struct {
 	gate         *admission.Gate
 	sharing      sharing
 	bulk         bulk
-	hotReads     []*call      // confirmed, and left until the cold ones have been answered
 	jobs         []*Job       // to be handed out at the end of this Flush
 	runnable     []*itemQueue // likewise, once they have been given one
 	recalls      int          // jobs for calls that admission has yet to see
@@ -110,7 +131,7 @@ func (s *server) route(c *call) {
 	case c.req.Kind == wire.Request_PROBE:
 		s.reply(c, &wire.Reply{Status: wire.Reply_DONE}, 0)
 	case c.expired(s.now):
-		s.refuse(c, wire.Refusal_BUSY, busyRetry)
+		s.turnAway(c)
 	case !g.lead.open():
 		g.lead.hold(c)
 	case c.admitter == nil:
@@ -120,7 +141,7 @@ func (s *server) route(c *call) {
 	case c.req.Strong:
 		g.lead.confirm(c)
 	default:
-		s.readSoon(c)
+		s.read(c)
 	}
 }
 
@@ -135,7 +156,7 @@ func (s *server) admit(g *group, c *call) {
 		return
 	}
 	c.admitter = g.table.admission
-	d := c.admitter.Admit(s.now, &c.ticket, c.req, 0)
+	d := c.admitter.Admit(s.now, &c.ticket, c.req)
 	s.sharing.offered(g, c)
 	s.decided(c, d)
 }
@@ -145,7 +166,8 @@ func (s *server) write(g *group, c *call) {
 		s.refuseForRoom(c)
 	} else if c.ticket.Hot && g.replica.AsLeader().SlowsHotKeys(s.now) {
 		s.refuse(c, wire.Refusal_HOT_KEY, busyRetry)
-	} else if s.bulk.admits(s.now, c, g.replica.State()) {
+	} else if s.admitBulk(c, g.replica.State()) {
+		c.wait(s.now, 0)
 		g.lead.writes.add(c)
 	}
 }
@@ -185,23 +207,6 @@ func (s *server) decided(c *call, d admission.Decision) {
 	}
 }
 
-// readSoon reads now, or for a hot key once this Flush has done everything else.
-func (s *server) readSoon(c *call) {
-	if c.ticket.Hot {
-		s.hotReads = append(s.hotReads, c)
-	} else {
-		s.read(c)
-	}
-}
-
-func (s *server) answerHotReads() {
-	for i, c := range s.hotReads {
-		s.hotReads[i] = nil
-		s.read(c)
-	}
-	s.hotReads = s.hotReads[:0]
-}
-
 // written carries on a write whose entry has been applied, or that needs none.
 func (s *server) written(c *call, took bool, r result) {
 	switch {
@@ -225,6 +230,17 @@ func (s *server) answer(c *call, r result) {
 		reply.Readers = c.ticket.Readers
 	}
 	s.reply(c, reply, used)
+}
+
+// turnAway refuses calls that have waited too long, or have no room to wait.
+func (s *server) turnAway(calls ...*call) {
+	for _, c := range calls {
+		if c.patience != 0 {
+			s.refuse(c, wire.Refusal_HOT_KEY, heat.RetryAfter)
+		} else {
+			s.refuse(c, wire.Refusal_BUSY, busyRetry)
+		}
+	}
 }
 
 func (s *server) refuse(c *call, cause wire.Refusal, retryAfter time.Duration) {
@@ -251,7 +267,7 @@ func (s *server) reply(c *call, r *wire.Reply, used uint32) {
 	}
 	r.Id, r.Timing = c.req.Id, c.watch.stop(s.now)
 	s.stats.InFlight--
-	c.client.Reply(r, queue.Flow{ID: c.req.Table, Hot: c.ticket.Hot})
+	c.client.Reply(r, c.flow())
 }
 
 // gatekeeper is the server as its admission.Gate sees it.

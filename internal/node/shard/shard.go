@@ -201,7 +201,6 @@ func (s *Shard) Flush(now time.Duration) (next time.Duration) {
 	s.runQueue.takeTurns(now, (*group).flush)
 	s.host.commit()
 	s.server.releaseBulk()
-	s.server.answerHotReads()
 	s.server.handOutJobs()
 	s.startSnapshots()
 

@@ -34,7 +34,7 @@ func (h *sharing) gathers(g *group, c *call) bool {
 		c.req.Readers = 0 // the router will send the others by themselves
 		return false
 	}
-	hot := c.req.Readers > 1 || g.table.admission.Hot(c.req.Hash)
+	hot := c.req.Readers > 1 || g.table.admission.Hot(h.s.now, c.req.Hash)
 	return hot && h.groups.Join(h.s.now, c.req, c)
 }
 

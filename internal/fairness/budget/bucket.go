@@ -12,7 +12,7 @@
 // is the table's level, which tells every node how hot a key may be and still be served.
 //
 // A token pays for one unit, and a slice is the budget times a partition's share of the hashes.
-// A grade is how full a limit must be for a key to take from it: the hotter, the higher.
+// A watermark is how full a limit must be for a key to take from it: the hotter, the higher.
 //
 // The one exception is an item dearer than the tokens that can be gathered. It pays what it
 // can and leaves a debt, and a table may have only one debt at a time.
@@ -39,48 +39,48 @@ const (
 	epsilon = 1e-9
 )
 
-// A purse holds tokens by when they expire, and parts with the oldest first.
-type purse struct {
+// A bucket holds tokens by when they expire, and parts with the oldest first.
+type bucket struct {
 	tokens [slots]float64 // those of slot s are at s % slots, and expire at s × slot
 	first  int64          // the earliest slot that hasn't expired
 	total  float64
 }
 
 // expire must precede every other use at a later time.
-func (p *purse) expire(now time.Duration) {
+func (b *bucket) expire(now time.Duration) {
 	first := int64(now/slot) + 1
-	if first <= p.first {
+	if first <= b.first {
 		return
 	}
-	for s := p.first; s < min(first, p.first+slots); s++ {
-		p.tokens[s%slots] = 0
+	for s := b.first; s < min(first, b.first+slots); s++ {
+		b.tokens[s%slots] = 0
 	}
-	p.first, p.total = first, 0
-	for _, n := range p.tokens {
-		p.total += n
+	b.first, b.total = first, 0
+	for _, n := range b.tokens {
+		b.total += n
 	}
 }
 
-func (p *purse) add(expiry time.Duration, n float64) {
-	if s := min(int64(expiry/slot), p.first+slots-1); s >= p.first && n > 0 {
-		p.tokens[s%slots] += n
-		p.total += n
+func (b *bucket) add(expiry time.Duration, n float64) {
+	if s := min(int64(expiry/slot), b.first+slots-1); s >= b.first && n > 0 {
+		b.tokens[s%slots] += n
+		b.total += n
 	}
 }
 
 // mint adds the tokens that accrue at this rate between two times.
-func (p *purse) mint(from, to time.Duration, rate float64) {
+func (b *bucket) mint(from, to time.Duration, rate float64) {
 	for from < to {
 		end := min(to, from-from%slot+slot)
-		p.add(from+Life, rate*(end-from).Seconds())
+		b.add(from+Life, rate*(end-from).Seconds())
 		from = end
 	}
 }
 
 // take removes up to n tokens, and says when the first of them would have expired.
-func (p *purse) take(n float64) (expiry time.Duration) {
-	for s := p.first; s < p.first+slots && n > 0; s++ {
-		if taken := p.takeFrom(s, n); taken > 0 {
+func (b *bucket) take(n float64) (expiry time.Duration) {
+	for s := b.first; s < b.first+slots && n > 0; s++ {
+		if taken := b.takeFrom(s, n); taken > 0 {
 			n -= taken
 			if expiry == 0 {
 				expiry = time.Duration(s) * slot
@@ -90,17 +90,17 @@ func (p *purse) take(n float64) (expiry time.Duration) {
 	return expiry
 }
 
-func (p *purse) takeFrom(s int64, n float64) float64 {
-	n = min(n, p.tokens[s%slots])
-	p.tokens[s%slots] -= n
-	p.total = max(0, p.total-n)
+func (b *bucket) takeFrom(s int64, n float64) float64 {
+	n = min(n, b.tokens[s%slots])
+	b.tokens[s%slots] -= n
+	b.total = max(0, b.total-n)
 	return n
 }
 
 // lasting counts the tokens that will outlive this time.
-func (p *purse) lasting(until time.Duration) (n float64) {
-	for s := max(p.first, int64(until/slot)+1); s < p.first+slots; s++ {
-		n += p.tokens[s%slots]
+func (b *bucket) lasting(until time.Duration) (n float64) {
+	for s := max(b.first, int64(until/slot)+1); s < b.first+slots; s++ {
+		n += b.tokens[s%slots]
 	}
 	return n
 }
@@ -110,9 +110,9 @@ func (p *purse) lasting(until time.Duration) (n float64) {
 // Their life is stated from when the question arrived, and the receiver counts it from
 // when the question left, which was earlier. So no delay or pause can freshen a token,
 // and the two clocks need agree only in rate.
-func (p *purse) give(m *wire.AdmissionMessage, asked, until time.Duration, n float64) (given float64) {
-	for s := max(p.first, int64(until/slot)+1); s < p.first+slots && given < n; s++ {
-		taken := p.takeFrom(s, n-given)
+func (b *bucket) give(m *wire.AdmissionMessage, asked, until time.Duration, n float64) (given float64) {
+	for s := max(b.first, int64(until/slot)+1); s < b.first+slots && given < n; s++ {
+		taken := b.takeFrom(s, n-given)
 		if len(m.Tokens) == 0 {
 			if taken == 0 {
 				continue
@@ -126,10 +126,10 @@ func (p *purse) give(m *wire.AdmissionMessage, asked, until time.Duration, n flo
 }
 
 // accept takes the tokens of an answer to a question that this run of the process asked.
-func (p *purse) accept(m *wire.AdmissionMessage) (accepted float64) {
-	before := p.total
+func (b *bucket) accept(m *wire.AdmissionMessage) (accepted float64) {
+	before := b.total
 	for i, n := range m.Tokens {
-		p.add(time.Duration(m.StampNs+m.LifeNs)+time.Duration(i)*slot, n)
+		b.add(time.Duration(m.StampNs+m.LifeNs)+time.Duration(i)*slot, n)
 	}
-	return p.total - before
+	return b.total - before
 }

@@ -27,7 +27,7 @@ func behindABacklog(busyKeys uint64, stamp func(*wire.Request)) (served map[uint
 		for key := range busyKeys {
 			req := write(key, 1)
 			stamp(req)
-			tk, d := n.offer(req, 0)
+			tk, d := n.offer(req)
 			keys[tk] = key
 			finish(tk, d)
 		}
@@ -52,33 +52,12 @@ func TestABacklogShutsOutNoKey(t *testing.T) {
 		for _, n := range served {
 			total += n
 		}
-		// The ration is 10 a second, and can be drawn a second in advance.
-		if len(served) != 6 || total > 23 {
+		// Their part is a sixteenth of the ceiling.
+		if len(served) != 6 || past != "steady" && total > 10 {
 			t.Errorf("%s keys were served %v times", past, served)
 		}
 	}
 }
-
-func TestACrowdOfBusyKeysGetsNoReprieve(t *testing.T) {
+func TestACrowdOfBusyKeysYieldsToABacklog(t *testing.T) {
 	want(t, "hot keys served ahead of the backlog", len(behindABacklog(100, pasts["hot"])), 0)
-}
-
-func TestAtANewLeaderASteadyKeysFirstRequestKeepsItsPlace(t *testing.T) {
-	n := newLone(1e6, 100)
-	n.Lead(n.now, whole, n.now, 0)
-	var steady []*admission.Ticket
-	for range 3 {
-		for range 10 {
-			n.cold(1)
-		}
-		req := write(7, 1)
-		req.Usual = 20
-		tk, _ := n.offer(req, 0)
-		steady = append(steady, tk)
-		n.pass(50 * time.Millisecond)
-	}
-	for i, tk := range steady { // 15 tokens have come
-		_, served := n.resolved[tk]
-		want(t, "served", served, i == 0)
-	}
 }

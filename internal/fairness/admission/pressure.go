@@ -1,0 +1,115 @@
+package admission
+
+import (
+	"time"
+
+	"heatsink/internal/fairness/heat"
+)
+
+const (
+	// A queue is looked at every lookGap. It stands if it has held more than stragglers for as long as
+	// a request may wait, or if its ordinary requests have grown twice in a row to more than passingBurst.
+	lookGap      = 100 * time.Millisecond
+	stragglers   = 8
+	passingBurst = 64
+	// Below roomyLevel a surge may have begun, and no key's traffic counts as usual.
+	roomyLevel = 0.85
+	// A limit is under pressure for this long after it has last had to refuse.
+	recovery = time.Second
+)
+
+// pressure is what one limit has lately been up against.
+//
+// A queue is of use against a burst or a backlog, which arrives and then drains. One that stands only makes every
+// request late, and ties up its client's connections. So a limit with a standing queue has none: it serves what
+// it has room for, and refuses the rest at once, until it has had room for all for a while.
+type pressure struct {
+	felt    time.Duration // when its level was last below roomyLevel, or it had a queue
+	refused time.Duration // when it last refused
+	spared  time.Duration // until when busy keys have had their guaranteed part
+	// Busy keys are judged apart, so that their queue can't cost other keys theirs.
+	quiet, busy line
+}
+
+// A line is the requests that wait for one limit.
+type line struct {
+	waiting, ordinary int           // counted since the last judgement
+	since, looked     time.Duration // when it was last short, and last looked at
+	before, grown     int           // ordinary requests then, and for how many looks they have grown
+	standsUntil       time.Duration
+}
+
+func (p *pressure) feel(now time.Duration, level float64) {
+	if level < roomyLevel {
+		p.felt = now
+	}
+}
+
+// calm is for how long the limit has had room to spare.
+func (p *pressure) calm(now time.Duration) time.Duration { return now - max(p.felt, p.refused) }
+
+func (p *pressure) refusing(now time.Duration) bool {
+	return p.refused != 0 && now-p.refused < recovery
+}
+
+// spare reports whether busy keys' guaranteed part has room for a request that takes so long of it.
+func (p *pressure) spare(now, turn time.Duration) bool {
+	if now < p.spared {
+		return false
+	}
+	p.spared = max(p.spared, now-turn) + turn
+	return true
+}
+
+func (p *pressure) line(c heat.Class) *line {
+	if c.Busy {
+		return &p.busy
+	}
+	return &p.quiet
+}
+
+// count notes a request that is still waiting. Suspects don't count toward growth: in the
+// first second of a surge they wait in great numbers, until they have proved hot.
+func (p *pressure) count(c heat.Class) {
+	l := p.line(c)
+	if l.waiting++; !c.Suspect() {
+		l.ordinary++
+	}
+}
+
+// stands is asked for each request that finds no room.
+func (p *pressure) stands(now time.Duration, c heat.Class) bool {
+	l := p.line(c)
+	if now >= max(l.standsUntil, p.quiet.standsUntil) {
+		return false
+	}
+	l.standsUntil = now + recovery
+	return true
+}
+
+// judge follows a count of all who wait. During an outage their number says nothing of the demand.
+func (p *pressure) judge(now time.Duration, outage bool) {
+	if p.quiet.waiting+p.busy.waiting > stragglers { // a level that is new or unknown counts as full
+		p.felt = now
+	}
+	p.quiet.judge(now, outage)
+	p.busy.judge(now, outage)
+}
+
+func (l *line) judge(now time.Duration, outage bool) {
+	switch {
+	case l.waiting <= stragglers || outage:
+		*l = line{standsUntil: l.standsUntil}
+	case l.since == 0:
+		l.since, l.looked, l.before = now, now, l.ordinary
+	case now-l.looked >= lookGap:
+		if l.grown++; l.ordinary <= l.before {
+			l.grown = 0
+		}
+		l.looked, l.before = now, l.ordinary
+		if now-l.since > patience || l.grown >= 2 && l.ordinary > passingBurst {
+			l.standsUntil = now + recovery
+		}
+	}
+	l.waiting, l.ordinary = 0, 0
+}

@@ -1,0 +1,147 @@
+package admission
+
+import (
+	"time"
+
+	"heatsink/internal/fairness/budget"
+	"heatsink/internal/fairness/heat"
+	"heatsink/internal/fairness/queue"
+)
+
+const (
+	// A key that isn't hot would rather wait than be refused, for long enough to outlast the loss of the pool.
+	patience = 2500 * time.Millisecond
+	// maxWaiting bounds the queue of one table on one node.
+	maxWaiting = 4096
+	// Waiting requests are tried again this often, and at once when something changes.
+	retryGap = 2 * time.Millisecond
+)
+
+// waiting holds the requests for which some limit has no room.
+type waiting struct {
+	queue.Queue[*Ticket]
+	retryAt time.Duration
+	crowded bool // somebody waits for work in flight to finish
+}
+
+// hold queues a new ticket that met an obstacle, or refuses it.
+//
+// Ordinary requests wait in order of age, and all others leave tokens for them. Suspects take turns behind them, by key.
+func (t *Table) hold(now time.Duration, tk *Ticket, in obstacle) Decision {
+	if !t.mayWait(now, tk, in) {
+		return t.refuse(now, tk, in)
+	}
+	w := &t.live.waiting
+	if w.Len() == 0 {
+		w.retryAt = now + retryGap
+		t.schedule(w.retryAt)
+	}
+	place := queue.Request{Since: tk.arrived - tk.waited}
+	if tk.spared {
+		place.Since = 0
+	} else if tk.class.Suspect() {
+		place.Flow, place.Cost = queue.Flow{ID: tk.hash, Hot: true}, int64(tk.Units)
+	}
+	for _, last := range w.Push(place, tk) {
+		if last == tk {
+			return t.refuse(now, tk, in)
+		}
+		t.resolve(last, t.refuse(now, last, in))
+		t.schedule(now)
+	}
+	t.await(tk, in)
+	t.gate.counters.Waited++
+	return Decision{Verdict: Waiting}
+}
+
+// mayWait is the rule for waiting.
+func (t *Table) mayWait(now time.Duration, tk *Ticket, in obstacle) bool {
+	switch p := t.pressureOf(tk, in); {
+	case tk.class.Hot: // it waits only for a hitch to pass, such as a loan on its way
+		return (in == atFlight || in >= atRefill && !p.refusing(now)) && now-tk.arrived+tk.waited < queue.HotPatience
+	case in != atFlight && !tk.spared && p.stands(now, tk.class):
+		return false
+	default:
+		return now < tk.giveUp
+	}
+}
+
+func (t *Table) pressureOf(tk *Ticket, in obstacle) *pressure {
+	if in.ofBudget() {
+		return &t.live.pressure[tk.kind]
+	}
+	return &tk.partition.pressure
+}
+
+// await tells the limit that the ticket is waiting for it.
+func (t *Table) await(tk *Ticket, in obstacle) {
+	switch onCeiling, onBudget := tk.claims(); in {
+	case atFlight:
+		t.live.waiting.crowded = true
+	case atAccount:
+		t.live.accounts[tk.kind].Await(onBudget)
+	case atRefill:
+		tk.partition.ceiling.Await(onCeiling)
+	}
+}
+
+// retry has the queue served at the next tick, because something has changed.
+func (t *Table) retry(now time.Duration) {
+	if t.live != nil && t.live.waiting.Len() > 0 {
+		t.live.waiting.retryAt = now
+		t.schedule(now)
+	}
+}
+
+// serve tries every waiting ticket again. A long queue is tried less often, so that its cost stays small.
+func (t *Table) serve(now time.Duration) {
+	l := t.live
+	l.waiting.crowded = false
+	for kind := range heat.Kinds {
+		l.accounts[kind].Backlog = budget.Backlog{}
+	}
+	for _, p := range t.led {
+		p.ceiling.Backlog = budget.Backlog{}
+	}
+	l.waiting.Sweep(func(tk *Ticket) bool { return t.revisit(now, tk) })
+	l.waiting.retryAt = now + retryGap*time.Duration(1+4*l.waiting.Len()/maxWaiting)
+
+	// It is an outage while a new leader catches up, or the pool is out of reach.
+	outage := !l.accounts[heat.Read].CanBorrow(now) || !l.accounts[heat.Write].CanBorrow(now)
+	for _, p := range t.led {
+		young := now-p.since < budget.Youth
+		p.pressure.judge(now, young)
+		outage = outage || young
+	}
+	for kind := range heat.Kinds {
+		l.pressure[kind].judge(now, outage)
+	}
+}
+
+// revisit reports whether the ticket's wait is over.
+func (t *Table) revisit(now time.Duration, tk *Ticket) bool {
+	p, ok := t.partitions.Get(tk.hash)
+	if !ok {
+		t.resolve(tk, Decision{Verdict: NotLed})
+		return true
+	}
+	tk.partition = p
+	t.classify(now, tk)
+	switch in := t.try(now, tk); {
+	case in == none:
+		t.resolve(tk, Decision{Verdict: Admitted})
+	case !t.mayWait(now, tk, in):
+		t.resolve(tk, t.refuse(now, tk, in))
+	default:
+		t.await(tk, in)
+		if in != atFlight && !tk.class.Hot {
+			t.pressureOf(tk, in).count(tk.class)
+		}
+		return false
+	}
+	return true
+}
+
+func (t *Table) resolve(tk *Ticket, d Decision) {
+	t.gate.owed = append(t.gate.owed, func() { t.gate.host.Resolve(tk, d) })
+}

@@ -1,0 +1,86 @@
+// Package heat knows which keys are busy, and classifies their requests.
+//
+// A leader's Tracker follows its keys, and gives each request a Class. Every limit then applies one
+// rule: a request may take from it only while it is fuller than the request's watermark. So cold keys
+// can reach the bottom, hot keys share what is left on top, and no surge has to be detected first.
+//
+// The rest carries a leader's knowledge to routers: the Tracker writes hints, a
+// node's Bulletin hands them out, and a router's Shedder acts on them.
+// docs/fairness.md tells the whole story.
+package heat
+
+import (
+	"math"
+	"time"
+
+	"heatsink/internal/data/item"
+)
+
+// A Kind names one of a table's two budgets.
+type Kind int
+
+// The kinds, and how many there are.
+const (
+	Read Kind = iota
+	Write
+	Kinds
+)
+
+const (
+	// Watermarks run from 0, for a key against which there is no evidence, to MaxWatermark. Up to HotWatermark
+	// they rise with the evidence that a key is hot, and from there on with what it has been served.
+	HotWatermark = 0.6
+	MaxWatermark = 0.9
+
+	// A key is hot when the odds against its being ordinary reach e to the power of conviction.
+	conviction = 11
+	// Each doubling of an item beyond modestKiB is sizeEvidence. A key with large items does
+	// its harm within its first few requests, before their number says anything.
+	modestKiB    = 8
+	sizeEvidence = 2.5
+)
+
+// A Class says how a request is treated wherever it has to compete. The zero Class is an ordinary key's.
+type Class struct {
+	// Hot requests are refused when a limit is reached. Others wait.
+	Hot bool
+	// A Busy key comes often enough to be hot, or nearly, though its baseline may excuse it.
+	Busy bool
+	// Ceiling and Budget are its watermarks. A hot key has one for each
+	// budget, so that its reads don't cost it its writes.
+	Ceiling, Budget float64
+}
+
+// Suspect reports whether there is any evidence that the request's key is hot.
+func (c Class) Suspect() bool { return c.Budget > 0 }
+
+// Classify returns the class of a request of this price, which came at the given time. A nil key is a cold one.
+func (t *Tracker) Classify(now time.Duration, k *Key, kind Kind, units uint32, came time.Duration) Class {
+	evidence := cusum(largeness(kind, units), 0, now-came, coldRate)
+	if k != nil {
+		evidence = max(evidence, k.evidence(now))
+	}
+	if k == nil || !k.Hot(now) {
+		mark := HotWatermark * min(1, evidence/conviction)
+		return Class{Busy: k != nil && k.busy(now), Ceiling: mark, Budget: mark}
+	}
+	return Class{Hot: true, Busy: true, Ceiling: t.watermark(k.attained()), Budget: t.watermark(k.flows[kind].attained)}
+}
+
+// largeness is the evidence that lies in a price. It is never enough by itself: an item may be large and cold.
+func largeness(kind Kind, units uint32) float64 {
+	size := float64(units) * item.ReadUnitBytes
+	if kind == Write {
+		size = float64(units) * item.WriteUnitBytes
+	}
+	if size <= modestKiB<<10 {
+		return 0
+	}
+	return min(sizeEvidence*math.Log2(size/(modestKiB<<10)), HotWatermark*conviction)
+}
+
+// watermark is that of a hot key which has lately been served so many units. Keys that are
+// held to one level are thereby held to one amount, which is what makes their shares equal.
+func (t *Tracker) watermark(attained float64) float64 {
+	return HotWatermark + (MaxWatermark-HotWatermark)*min(1, math.Log2(1+attained)/t.octaves)
+}

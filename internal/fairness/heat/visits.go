@@ -1,0 +1,122 @@
+package heat
+
+import (
+	"math"
+	"time"
+
+	"heatsink/internal/fairness/queue"
+)
+
+const (
+	// A player's burst can be larger than a hot key's share, but then it ends. So what counts is how often
+	// a key comes back: up to burstRequests, each within burstGap of the last, are one visit.
+	burstRequests = 16
+	burstGap      = 30 * time.Millisecond
+
+	// A key of which nothing is known is expected to make coldRate visits a second.
+	// A key is hot if it comes twice as often as expected, and hotRate more.
+	coldRate = 0.2
+	hotRate  = 2.5
+
+	// A baseline covers from shortPast to longPast, and excuses at most maxBaseline visits a second.
+	shortPast   = 1200 * time.Millisecond
+	longPast    = time.Minute
+	maxBaseline = 25
+	// It is taken to be leeway standard deviations higher than it was counted.
+	leeway = 0.8
+	// In a surge, a key that was there before is less likely to be hot than a newcomer, by this much evidence.
+	familiarity = 1.5
+)
+
+// visits weighs the evidence that a key is hot, with Page's cumulative sum: the logarithm of the odds that
+// its visits come at a hot rate rather than at the expected one, over whichever recent stretch makes them highest.
+// No test is quicker for the same number of false alarms, and a sum of x befalls an innocent key about once in e^x.
+//
+// It keeps two sums, and believes the kinder. One expects a cold key. The other expects the key's own baseline,
+// without which a key that has always sent 5 a second would look hotter than those that have just begun to flood.
+type visits struct {
+	asCold, asUsual float64       // as of the latest visit, which they don't include
+	visited, seen   time.Duration // its latest visit, and its latest request
+	run             int           // requests in that visit
+
+	// The baseline is the past's visits a second. Nothing is learned at a limit,
+	// so the baselines of all keys add up to no more than can be served.
+	// The latest moments of calm may be the start of a surge, so visits join it gradually, over shortPast.
+	past, latest span
+}
+
+// A span is some visits, and the time that they took.
+type span struct{ visits, seconds float64 }
+
+func (s span) plus(t span) span     { return span{s.visits + t.visits, s.seconds + t.seconds} }
+func (s span) times(f float64) span { return span{s.visits * f, s.seconds * f} }
+
+// add counts a request, and those that routers shed in its place.
+func (v *visits) add(now time.Duration, o Offer) {
+	n := o.Shed
+	// Requests that an outage has piled up at a router didn't come as they now seem to.
+	if now-v.seen >= burstGap && o.Waited <= queue.HotPatience {
+		n, v.run = n+1, 0
+	} else if v.run >= burstRequests {
+		n += min(1, float64(v.run-burstRequests)/(2*burstRequests)) // at first it may only be a long burst
+	}
+	v.run, v.seen = v.run+1, now
+	if n == 0 {
+		return
+	}
+	since := now - v.visited
+	v.asCold, v.asUsual = cusum(v.asCold, n, since, coldRate), cusum(v.asUsual, n, since, v.expected())
+	if v.visited = now; since < o.Calm && since > 0 {
+		v.learn(n, since)
+	}
+}
+
+// certainty caps a sum, so that a key is ordinary again within seconds of a flood's end.
+const certainty = 2 * conviction
+
+// cusum returns a sum after n more visits in so much time.
+func cusum(sum, n float64, in time.Duration, expected float64) float64 {
+	hot := 2*expected + hotRate
+	if n > 0 {
+		sum += n * math.Log(hot/expected)
+	}
+	return min(max(0, sum-(hot-expected)*in.Seconds()), certainty)
+}
+
+func (v *visits) learn(n float64, in time.Duration) {
+	young := math.Exp(-in.Seconds() / shortPast.Seconds())
+	quiet := shortPast.Seconds() * (1 - young) // of the time since the last visit, what is still too young to count
+	v.past = v.past.plus(v.latest.times(1 - young)).plus(span{0, in.Seconds() - quiet})
+	v.latest = v.latest.times(young).plus(span{n, quiet})
+	v.past = v.past.times(min(1, longPast.Seconds()/v.past.seconds))
+}
+
+// baseline is the key's visits a second, or zero if it has too short a past.
+func (v *visits) baseline() float64 {
+	if v.past.seconds < shortPast.Seconds() {
+		return 0
+	}
+	return v.past.visits / v.past.seconds
+}
+
+// expected is the baseline, and as much more as a count of that size may be too low by chance.
+func (v *visits) expected() float64 {
+	if v.past.seconds <= 0 {
+		return coldRate
+	}
+	root := math.Sqrt(v.past.visits) + leeway/2 // the root of a Poisson count has a standard deviation of a half
+	return min(max(coldRate, root*root/v.past.seconds), maxBaseline)
+}
+
+// evidence is the sum at this time, which falls while the key is quiet.
+//
+// Keys that heat up slowly acquire baselines on the way. What gives them away is that they
+// weren't there a little earlier, so a baseline counts for less the shorter its past.
+func (v *visits) evidence(now time.Duration) float64 {
+	cold := cusum(v.asCold, 0, now-v.visited, coldRate)
+	if cold == 0 || v.past.seconds <= 0 {
+		return cold
+	}
+	youth := shortPast.Seconds() / v.past.seconds
+	return min(cold, max(0, cusum(v.asUsual, 0, now-v.visited, v.expected())+conviction*youth*youth-familiarity))
+}
