@@ -255,7 +255,7 @@ func (k *worker) Run(jobs []*shard.Job) {
 func (k *worker) jobDelay() time.Duration {
 	limit := 200 * time.Microsecond
 	switch luck := k.w.id() % 1000; {
-	case luck == 0:
+	case luck == 0 && (k.w.faults == nil || !k.w.faults.single): // a stall is a fault, and could fall beside another
 		limit = time.Second
 	case luck < 50:
 		limit = 20 * ms
