@@ -161,7 +161,7 @@ func (tk *Ticket) cost(units uint32) float64 { return float64(units) * float64(t
 // place if its key turns out to be hot, and gains if its key goes quiet.
 func (t *Table) classify(now time.Duration, tk *Ticket) {
 	if tk.spared {
-		tk.class = heat.Class{}
+		tk.class.Ceiling, tk.class.Budget = 0, 0
 	} else if tk.scan { // it yields to every ordinary key, and competes with the hot ones
 		tk.class = heat.Class{Ceiling: heat.HotWatermark, Budget: heat.HotWatermark}
 	} else {
@@ -196,22 +196,26 @@ func (t *Table) decide(now time.Duration, tk *Ticket) Decision {
 	return d
 }
 
-// spares reports whether to treat a request that a level has stopped as an ordinary one.
+// spares reports whether a request that has found no room may go to the head of the line.
 //
-// Watermarks alone would shut busy keys out for as long as others keep a level low. So at a limit, as in
-// every queue, they have a small part whatever happens. They take turns at it.
+// Watermarks alone would shut busy keys out for as long as others keep a limit low. So at a limit, as in
+// every queue, they have a small part whatever happens, and take turns at it.
 // Among a crowd of them it would keep none alive, and then bystanders need every token.
 func (t *Table) spares(now time.Duration, tk *Ticket, in obstacle) bool {
-	level, rate := tk.partition.ceiling.Level(now), float64(t.settings.Ceiling)
-	switch account := &t.live.accounts[tk.kind]; {
-	case in == none || in >= atRefill || !tk.class.Busy || t.live.keys.Busy() > fewKeys || tk.cost(tk.Units) > budget.ModestUnits:
+	busy, rate := t.live.keys.Busy(), float64(t.settings.Ceiling)
+	if in == none || in == atFlight || !tk.class.Busy || !tk.class.Suspect() || busy > fewKeys || tk.cost(tk.Units) > budget.ModestUnits {
 		return false
-	case in == atLevel:
-		level, rate = account.Level(now), max(account.Slice, 1)
+	} else if in.ofBudget() {
+		rate = max(t.live.accounts[tk.kind].Slice, 1)
 	}
 	turn := time.Duration(queue.HotWeight * tk.cost(tk.Units) / rate * float64(time.Second))
-	round := turn * time.Duration(t.live.keys.Busy())
-	return level < heat.HotWatermark && now-tk.key.ServedAt(tk.kind) >= round && t.pressureOf(tk, in).spare(now, turn)
+	if now-tk.key.ServedAt(tk.kind) < turn*time.Duration(busy+1) || !t.pressureOf(tk, in).spare(now, turn) {
+		return false
+	}
+	if tk.class.Hot {
+		tk.giveUp = min(tk.giveUp, now+max(turn, queue.HotPatience))
+	}
+	return true
 }
 
 // try admits the ticket if every limit has room for it, and otherwise takes nothing.

@@ -57,9 +57,11 @@ func (t *Table) hold(now time.Duration, tk *Ticket, in obstacle) Decision {
 // mayWait is the rule for waiting.
 func (t *Table) mayWait(now time.Duration, tk *Ticket, in obstacle) bool {
 	switch p := t.pressureOf(tk, in); {
+	case tk.spared:
+		return now < tk.giveUp
 	case tk.class.Hot: // it waits only for a hitch to pass, such as a loan on its way
 		return (in == atFlight || in >= atRefill && !p.refusing(now)) && now-tk.arrived+tk.waited < queue.HotPatience
-	case in != atFlight && !tk.spared && p.stands(now, tk.class):
+	case in != atFlight && p.stands(now, tk.class):
 		return false
 	default:
 		return now < tk.giveUp
