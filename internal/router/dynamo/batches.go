@@ -16,7 +16,7 @@ const (
 	maxBatchBytes = 16 << 20
 	// So does what follows this much JSON, which can be 45 times the size that DynamoDB counts.
 	maxBatchJSON = 2 * maxBatchBytes
-	// entryBytes is the JSON that takes as long as sending an entry, or as hearing its reply.
+	// entryBytes is the JSON that takes as long as decoding and sending an entry.
 	entryBytes = 512
 	// A repeated BatchWriteItem sends a refused item this many times more, this far apart: see batchWrite.
 	insistence, insistencePause = 10, 100 * time.Millisecond
@@ -57,7 +57,7 @@ func (c *call) prepare(batch request.Batch, right Right, id []byte) ([]*part, er
 		}
 		parts = append(parts, p)
 	}
-	return parts, c.enterLane(parts[0].table.flow(), work(parts, func(e *entry) int { return len(e.text) }))
+	return parts, nil
 }
 
 // sendAll sends the entries side by side, so that none waits for another. Those
@@ -88,17 +88,29 @@ func (e *entry) send(t *table, retries int, deadline time.Time, done func()) {
 	})
 }
 
-// work adds up a measure of the entries, and what it takes to handle one at all.
-func work(parts []*part, bytes func(*entry) int) (total int) {
+// enterBatch waits until a batch may be decoded and sent. It takes the turn of the first table that it names.
+func (c *call) enterBatch() error {
+	firstTable, entries := c.params.BatchOutline()
+	var t table
+	if found := c.server.backend.KnownTable(firstTable); found != nil {
+		t = tableOf(found)
+	}
+	return c.enterLane(t.flow(), len(c.body)+entries*entryBytes)
+}
+
+func replyBytes(parts []*part) (total int) {
 	for _, p := range parts {
 		for _, e := range p.entries {
-			total += entryBytes + bytes(e)
+			total += len(e.reply.Body)
 		}
 	}
 	return total
 }
 
 func (c *call) batchGet() error {
+	if err := c.enterBatch(); err != nil {
+		return err
+	}
 	batch, err := c.params.BatchGet()
 	if err != nil {
 		return err
@@ -108,7 +120,7 @@ func (c *call) batchGet() error {
 		return err
 	}
 	c.sendAll(parts, 0)
-	c.prepareResponse(&parts[0].table, work(parts, func(e *entry) int { return len(e.reply.Body) }))
+	c.prepareResponse(&parts[0].table, replyBytes(parts))
 
 	var returned uint32
 	c.put(`{"Responses":{`)
@@ -145,6 +157,9 @@ func (c *call) batchGet() error {
 // If any item's outcome is unknown, so is the call's. And when an SDK says that this
 // is a retry, a refusal isn't enough: the earlier attempt may have written the item.
 func (c *call) batchWrite() error {
+	if err := c.enterBatch(); err != nil {
+		return err
+	}
 	batch, err := c.params.BatchWrite()
 	if err != nil {
 		return err

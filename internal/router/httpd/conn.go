@@ -125,15 +125,15 @@ func (c *conn) serve() bool {
 		c.releaseBody()
 		x.Page = nil
 	}
-	if !c.handle() {
+	if x.Arrived = time.Now(); !c.handle() {
 		<-c.finished
 	}
 	c.beginResponse()
 	return true
 }
 
+// handle shows the request to the handler. Unless that answers it, the caller no longer owns the exchange.
 func (c *conn) handle() (answered bool) {
-	c.x.Arrived = time.Now()
 	c.phase.Store(serving)
 	return c.server.Handler(c.x)
 }
@@ -183,9 +183,9 @@ func (c *conn) linger() {
 
 // The rest is what the event loops do. None of it waits.
 
-// step reads what has arrived, and shows it to the handler if it is a whole, plain request.
-// If that is answered at once, the caller is to call reply. Otherwise it no longer owns the connection.
-func (c *conn) step() (answered bool) {
+// step reads what has arrived, and reports whether that is a whole, plain request, which the caller is to handle.
+// Otherwise the caller no longer owns the connection.
+func (c *conn) step() (whole bool) {
 	x := c.exchange()
 	c.polled.allowRead()
 	var err error
@@ -197,7 +197,8 @@ func (c *conn) step() (answered bool) {
 	switch {
 	case f == plain && head+body <= len(text):
 		x.Body, x.taken = text[head:head+body], head+body
-		return c.handle()
+		x.Arrived = time.Now()
+		return true
 	case f != unusual && head+body <= BufferBytes && err == errWouldWait:
 		c.park()
 	default:
@@ -250,7 +251,7 @@ func (c *conn) park() {
 
 // stepAside takes a step that no loop will, since none will be told of more to read.
 func (c *conn) stepAside() {
-	if c.step() {
+	if c.step() && c.handle() {
 		c.reply()
 	}
 }

@@ -3,6 +3,7 @@ package httpd
 import (
 	"fmt"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -11,9 +12,8 @@ import (
 )
 
 const (
-	// readsPerRound and repliesPerRound bound how long a request that has just arrived waits for a loop
-	// to look again. Reading gets more of the time, so in a storm it is refusals that queue, not requests.
-	readsPerRound, repliesPerRound = 32, 8
+	// readsPerRound is how many sockets a loop reads before it turns to its backlog.
+	readsPerRound = 32
 	// stopSlot stands for the event that ends the loops.
 	stopSlot = -1
 )
@@ -87,30 +87,34 @@ func (l *loops) watch(c *conn) error {
 
 func (l *loops) run(first bool) {
 	var events [readsPerRound]unix.EpollEvent
-	var answered []*conn // oldest first, from next on; at most every connection
-	for next := 0; ; {
-		ready := l.poll(&events, first && len(answered) == 0)
-		if len(ready) == 0 && len(answered) == 0 && !first {
+	var later backlog
+	for {
+		ready := l.poll(&events, first && later.Len() == 0)
+		if len(ready)+later.Len() == 0 && !first {
 			return
 		}
-		if len(ready) == len(events) || len(answered)-next > len(events) {
+		if len(ready)+later.Len() >= readsPerRound {
 			l.recruit()
 		}
+		sent := false
 		for _, e := range ready {
 			if e.Fd == stopSlot {
 				return
 			}
 			if c := l.claim(e); c != nil && c.step() {
-				answered = append(answered, c)
+				sent = later.arrive(c) || sent
 			}
 		}
-		for end := min(next+repliesPerRound, len(answered)); next < end; next++ {
-			answered[next].reply()
-			answered[next] = nil
-		}
-		if next >= len(answered)-next {
-			answered, next = answered[:copy(answered, answered[next:])], 0
-		}
+		yieldIf(sent)
+		yieldIf(later.work())
+	}
+}
+
+// yieldIf lets the goroutines that write to nodes run here and now, if requests have just been sent on.
+// Otherwise they would wait for another thread to wake and take them, which is much the longer.
+func yieldIf(sent bool) {
+	if sent {
+		runtime.Gosched()
 	}
 }
 

@@ -131,9 +131,11 @@ func (r *roster) watch(ctx context.Context) {
 		}
 		now := sinceStart()
 		for c := range r.all {
-			phase := c.phase.Load() // before since, which is stored first
-			waited := time.Duration(c.waited(now))
-			if phase == idle && waited > r.limits.Idle || (phase == reading || phase == writing) && waited > r.limits.Transfer {
+			phase, allowed := c.phase.Load(), r.limits.Transfer // before since, which is stored first
+			if phase == idle && c.trusted.Load() {
+				allowed = r.limits.Idle
+			}
+			if phase != serving && c.waited(now) > float64(allowed) {
 				c.evict(ErrTooSlow)
 			}
 		}

@@ -41,7 +41,7 @@ type Limits struct {
 	Bodies, Responses int64
 
 	Transfer time.Duration // to send a request, or to take a response
-	Idle     time.Duration // between requests
+	Idle     time.Duration // between requests, for a trusted connection
 	Drain    time.Duration // for requests in hand, once the server is to stop
 }
 
@@ -112,7 +112,7 @@ func (s *Server) admit(socket net.Conn, loops *loops) error {
 	if c.stream = c.socket; s.TLS != nil {
 		c.stream = tls.Server(c.socket, s.TLS)
 	}
-	c.enter(reading)
+	c.enter(idle)
 	s.roster.add(c)
 	if loops.watch(c) != nil {
 		c.evict(ErrCrowded) // the kernel's limit on watches is the only likely cause

@@ -315,10 +315,10 @@ func TestClientsThatTakeTooLongAreCutOff(t *testing.T) {
 		deaf := s.trusted().send(post("x", fmt.Sprint("X-Times: ", response)))
 		deaf.in.Peek(1)
 		small, large := s.trusted().send(post("small")[:20]), s.trusted().send(post(strings.Repeat("x", 1<<20))[:1<<16])
-		for _, c := range []*client{silent, small, large} {
+		for _, c := range []*client{small, large} {
 			c.expect(503, ErrTooSlow.Error()).Close()
 		}
-		if s.trusted().expectEnd()+idler.expectEnd() > 0 {
+		if s.trusted().expectEnd()+silent.expectEnd()+idler.expectEnd() > 0 {
 			t.Error("an idle connection was sent something")
 		}
 		if deaf.expectEnd() > response {

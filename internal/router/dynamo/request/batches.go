@@ -1,6 +1,7 @@
 package request
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 
@@ -29,6 +30,15 @@ type Part struct {
 
 	keys   []item.Item
 	writes []Write
+}
+
+// BatchOutline returns the first table that a batch names, unchecked, and no fewer than its entries. It decodes nothing.
+func (p *Params) BatchOutline() (firstTable []byte, entries int) {
+	tables := p.raw("RequestItems")
+	_, firstTable, _ = bytes.Cut(tables, []byte(`"`))
+	firstTable, _, _ = bytes.Cut(firstTable, []byte(`"`))
+	const objectsPerEntry = 2 // at least: a key, and a value in it
+	return firstTable, min(bytes.Count(tables, []byte("{"))/objectsPerEntry, maxBatchGets)
 }
 
 // BatchGet decodes a BatchGetItem.
