@@ -66,7 +66,8 @@ With a disk that takes 1 ms a read, the same three nodes now serve 12,479 a seco
 with a mark that has a restart delete them. The shard then only writes the replica's records. Pausing a replica that *has* data would need its splits, merges, removal and votes all to wait, and wasn't built.
 
 **A follower that is behind.** Raft asks for old entries and expects them at once, up to 8 MB in one turn. It is now told that they are gone and that no snapshot is ready, which makes it send nothing,
-and a heartbeat makes it ask again once a job has read them. That costs a round trip for each megabyte.
+and a heartbeat makes it ask again once a job has read them. Our first version read a megabyte at a time, which the follower then logged and applied in one turn.
+Now it is 64 KiB, the next is read while the last is on its way, and a backlog is applied 32 KiB at a time.
 
 **Large messages.** A second connection would be simplest, but a group's messages must keep their order. So a stream has a second sender for items over 32 KiB, the two write pieces by turns, and
 the kernel may hold only two pieces unsent. In simulated time, on a link of 1 MB/s, a small message waits for one piece and not for the megabyte (`TestASmallItemWaitsForOnePieceOfALargeOne`).

@@ -1,65 +1,81 @@
 package replica
 
 import (
-	"go.etcd.io/raft/v3"
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"heatsink/internal/node/store"
 )
 
-// A catchUp fetches, for a follower that is behind, entries that the leader has applied and no longer has in memory.
+const (
+	// catchUpBytes of entries are read and sent at a time. That is a short job here, and a short turn for the follower.
+	catchUpBytes = 64 << 10
+	// maxLogReads is more than a leader has followers.
+	maxLogReads = 4
+)
+
+// A catchUp fetches, for followers that are behind, entries that the leader has applied and no longer has in memory.
 //
 // Raft asks for entries and expects them at once. Where they would have to be read, it is told instead that they are gone,
-// and that there is no snapshot just now, which makes it send nothing. Once they have been read, a heartbeat makes it ask again.
+// and then that there is no snapshot just now, which makes it send nothing. Once they have been read, a heartbeat makes it ask again.
 type catchUp struct {
-	read    *LogRead // wanted or under way; one at a time
-	started bool
-	fetched []*raftpb.Entry
+	reads     []*LogRead // oldest first
+	postponed bool       // the last answer to Raft was of that kind
 }
 
 // A LogRead reads applied entries, which never change, on any goroutine.
 type LogRead struct {
-	span           store.Span
-	from, maxBytes uint64
-	entries        []*raftpb.Entry
+	from          uint64
+	started, done bool
+
+	span store.Span
+	run  entryRun
 }
 
-// entries returns those that have been fetched, or has them fetched.
-func (c *catchUp) entries(l *raftLog, from, to, maxBytes uint64) ([]*raftpb.Entry, error) {
-	if fetched := c.fetched; len(fetched) > 0 && fetched[0].GetIndex() == from {
-		c.fetched = nil
-		return fetched, nil
+// Run is the only method that any goroutine may call.
+func (r *LogRead) Run(disk store.Reader) { scanLog(disk, r.span, false, r.run.take) }
+
+// take returns entries from an index on if they have been read, and then has the next ones read. Otherwise it has these read.
+func (c *catchUp) take(l *raftLog, from, applied, maxBytes uint64) (entries []*raftpb.Entry) {
+	if i := c.find(from); i >= 0 && c.reads[i].done {
+		entries = c.reads[i].run.entries
+		c.reads = slices.Delete(c.reads, i, i+1)
+		from += uint64(len(entries))
 	}
-	if c.read == nil {
-		c.read = &LogRead{span: l.span(from, to), from: from, maxBytes: maxBytes}
+	if from <= applied && c.find(from) < 0 && c.makeRoom() {
+		run := entryRun{next: from, maxBytes: min(maxBytes, catchUpBytes)}
+		c.reads = append(c.reads, &LogRead{from: from, span: l.span(from, applied+1), run: run})
 	}
-	return nil, raft.ErrCompacted
+	c.postponed = entries == nil
+	return entries
 }
 
-// Run reads as many entries as fit a message. It gives up, and returns false, if those are more than the limit's bytes.
-func (r *LogRead) Run(disk store.Reader, limit uint64) (done bool) {
-	run := entryRun{next: r.from, maxBytes: r.maxBytes}
-	scanLog(disk, r.span, false, func(e *raftpb.Entry) bool { return run.take(e) && run.bytes <= limit })
-	r.entries = run.entries
-	return run.bytes <= limit
+func (c *catchUp) find(from uint64) int {
+	return slices.IndexFunc(c.reads, func(r *LogRead) bool { return r.from == from })
+}
+
+// makeRoom drops the oldest read if there are too many, unless that is still under way.
+func (c *catchUp) makeRoom() bool {
+	if len(c.reads) == maxLogReads && c.reads[0].done {
+		c.reads = slices.Delete(c.reads, 0, 1)
+	}
+	return len(c.reads) < maxLogReads
 }
 
 // TakeLogRead returns a read to be run once the batch has been committed, or nil. LogWasRead must follow.
-func (r *Replica) TakeLogRead() *LogRead {
-	c := &r.catchUp
-	if c.read == nil || c.started {
-		return nil
+func (l *Leader) TakeLogRead() *LogRead {
+	for _, read := range l.catchUp.reads {
+		if !read.started {
+			read.started = true
+			return read
+		}
 	}
-	c.started = true
-	return c.read
+	return nil
 }
 
 // LogWasRead ends what TakeLogRead began. The caller must Flush.
-func (r *Replica) LogWasRead() {
-	if read := r.catchUp.read; r.lead != nil {
-		r.catchUp = catchUp{fetched: read.entries}
-		r.raft.Tick()
-	} else {
-		r.catchUp = catchUp{}
-	}
+func (l *Leader) LogWasRead(read *LogRead) {
+	read.done = true
+	l.raft.Tick()
 }

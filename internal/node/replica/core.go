@@ -15,7 +15,7 @@ const (
 	// A follower that doesn't answer is sent this many appends and no more.
 	maxInflightAppends = 512
 	// One partition's backlog is applied in steps of this size, with others served between.
-	maxApplyBytes = 1 << 20
+	maxApplyBytes = 32 << 10
 )
 
 // A core is a replica's part in Raft itself, whatever its role. The roles are built on it, and can't reach each other.
@@ -111,17 +111,26 @@ func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	return hard, confState(s.machine.state.GetDesc()), nil
 }
 
+// FirstIndex is what Raft asks first, whenever it looks for something to send.
+func (s storage) FirstIndex() (uint64, error) {
+	s.catchUp.postponed = false
+	return s.raftLog.FirstIndex()
+}
+
 // Entries is asked for applied ones only by a leader, for a follower.
 func (s storage) Entries(from, to, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if applied := s.machine.state.GetApplied(); s.record.Truncated < from && from <= applied {
-		return s.catchUp.entries(s.raftLog, from, min(to, applied+1), maxBytes)
+		if entries := s.catchUp.take(s.raftLog, from, applied, maxBytes); entries != nil {
+			return entries, nil
+		}
+		return nil, raft.ErrCompacted
 	}
 	return s.raftLog.Entries(from, to, maxBytes)
 }
 
 // Snapshot only names the state. The data is read when there is room to send it, and may be newer by then.
 func (s storage) Snapshot() (*raftpb.Snapshot, error) {
-	if s.catchUp.read != nil {
+	if s.catchUp.postponed {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
 	return snapshotOf(s.machine.state), nil

@@ -171,7 +171,7 @@ func (l *Leader) followUp(now time.Duration) {
 		l.due = now + l.interval
 	}
 	if l.due == 0 {
-		l.catchUp.fetched = nil // its follower has gone
+		l.catchUp.reads = nil // no follower wants them any more
 	}
 	l.clock.observe(now, l.loggedClock(), l.state.Applied < l.proposed || l.Stranded())
 }

@@ -252,7 +252,7 @@ func (r *Replica) stepDown() {
 	for _, f := range r.lead.followers.list {
 		r.askers = append(r.askers, asker{from: f.id})
 	}
-	r.lead, r.catchUp.fetched = nil, nil
+	r.lead, r.catchUp = nil, catchUp{}
 }
 
 // persist writes entries and votes, and holds back the messages that vouch for them.

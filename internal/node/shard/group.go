@@ -84,9 +84,6 @@ func (g *group) flush() {
 	if more {
 		g.s.runQueue.add(g)
 	}
-	if read := g.replica.TakeLogRead(); read != nil {
-		g.s.server.readLog(g, read)
-	}
 	if ticket := g.replica.Unsynced(); ticket > g.ticket {
 		g.ticket = ticket
 		g.s.host.waiters = append(g.s.host.waiters, syncWaiter{ticket: ticket, group: g})
@@ -95,6 +92,7 @@ func (g *group) flush() {
 	due := g.replica.Due()
 	if g.lead != nil {
 		g.lead.review()
+		g.lead.readLog()
 		due = earliest(due, g.lead.maintenanceDue)
 	}
 	g.s.runQueue.schedule(g, earliest(due, g.merger.review()))

@@ -118,22 +118,27 @@ func (j *recallJob) finish() {
 	}
 }
 
-// readLog fetches old entries for a follower that is behind.
-func (s *server) readLog(g *group, read *replica.LogRead) {
-	s.jobs = append(s.jobs, &Job{Terms{Flow: queue.Flow{ID: g.name.Table}}, logJob{g, read}})
+// readLog starts the reads of old entries that followers need.
+func (l *leadership) readLog() {
+	leader := l.g.replica.AsLeader()
+	for read := leader.TakeLogRead(); read != nil; read = leader.TakeLogRead() {
+		l.s.jobs = append(l.s.jobs, &Job{Terms{Flow: queue.Flow{ID: l.g.name.Table}}, logJob{l, read}})
+	}
 }
 
 type logJob struct {
-	g    *group
+	l    *leadership
 	read *replica.LogRead
 }
 
-func (j logJob) run(disk store.Reader, effort int) bool {
-	const bytesPerStep = 8 // entries are mostly small, and each is decoded
-	return j.read.Run(disk, uint64(effort)*bytesPerStep)
+func (j logJob) run(disk store.Reader, _ int) bool {
+	j.read.Run(disk)
+	return true
 }
 
 func (j logJob) finish() {
-	j.g.replica.LogWasRead()
-	j.g.s.runQueue.add(j.g)
+	if g := j.l.g; g.lead == j.l {
+		g.replica.AsLeader().LogWasRead(j.read)
+		g.s.runQueue.add(g)
+	}
 }
