@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"heatsink/internal/cli/cluster"
+	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/relay"
 	"heatsink/internal/sys/wait"
 )
@@ -18,7 +19,7 @@ func TestNoCutLeavesAUselessLeader(t *testing.T) {
 		t.Skip("links can't be cut here")
 	}
 	type members = []*cluster.Member
-	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
+	rig := Start(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
 	ms, routers := rig.Machines, rig.Machines.Members(cluster.Router)
 	both := func(these, those members) { ms.Silence(these, those); ms.Silence(those, these) }
 	for name, cut := range map[string]func(leader, followers members){
@@ -32,18 +33,18 @@ func TestNoCutLeavesAUselessLeader(t *testing.T) {
 		"the routers can't hear it":     func(l, _ members) { ms.Silence(l, routers) },
 		"from routers and one follower": func(l, f members) { both(l, routers); both(l, f[:1]) },
 	} {
-		leader, followers := leaderOf(t, rig)
-		rig.Under(t.Context(), players(), func(context.Context) error {
+		leader, followers := LeaderOf(t, rig)
+		rig.Under(t.Context(), Players(), func(context.Context) error {
 			over := rig.Fault("cut " + name)
 			wait.For(t.Context(), 300*time.Millisecond)
 			cut(members{leader}, followers)
 			began := time.Now()
-			err := everyRouterWrites(patiently(t), rig)
+			err := EveryRouterWrites(Patiently(t), rig)
 			t.Logf("%s: served after %v", name, time.Since(began).Round(10*time.Millisecond))
 			ms.Heal()
 			over()
 			return errors.Join(err, rig.AwaitHealth(t.Context()))
 		})
 	}
-	verdict(t, rig)
+	Verdict(t, rig)
 }

@@ -20,6 +20,7 @@ A test reads the production binary's dependencies.
 
 The package `e2e` ran one cluster at a time, for seven minutes. Timed one by one, most of its tests used under one core: they wait for a fault to play out, and that wait is the test.
 So no wait was shortened, and they run side by side instead. Go's default, a test for each core, would let clusters starve each other, and a starved node looks like a fault that nobody inflicted.
-`clustertest` allows one for every three cores, every four under the race detector, and every eight at full size.
 
-On 20 cores of a shared machine, with a load average of 50 to 70, the package then took 115 s and 450 s of CPU.
+The first try kept one package, with a test for every three cores and at least two. On 20 cores of a shared machine, with a load average of 50 to 70, it took 115 s.
+But two at a time took 328 s and 570 s of CPU, with more than two cores to run on, which is too near the limit of ten minutes for a laptop. And the rule knew nothing of other packages, so two cores
+could have had four clusters. Now `e2e` is several packages of at most four minutes each when run alone, and each runs one test for every eight cores. On two cores that is two clusters at most, as before.

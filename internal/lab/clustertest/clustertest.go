@@ -42,19 +42,10 @@ func Main(m *testing.M) {
 	m.Run()
 }
 
-// sideBySide is how many tests may run at once. Go's own rule, one for each core, would let
+// sideBySide is how many of one package's tests may run at once. Go's own rule, one for each core, would let
 // clusters starve each other, and a starved node looks like a fault that the test didn't inflict.
-func sideBySide() int {
-	cores := runtime.GOMAXPROCS(0)
-	switch {
-	case Long():
-		return max(1, cores/8)
-	case Raced():
-		return max(1, cores/4)
-	default: // a light test mostly waits for a fault to play out, and uses less than one core
-		return max(2, cores/3)
-	}
-}
+// A light test needs about one core, and go test runs up to eight such packages at once.
+func sideBySide() int { return max(1, runtime.GOMAXPROCS(0)/8) }
 
 // Long reports whether the tests are to run at full size.
 func Long() bool { return os.Getenv("HEATSINK_LONG_TESTS") != "" }

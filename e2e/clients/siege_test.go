@@ -1,4 +1,4 @@
-package e2e
+package clients
 
 import (
 	"bufio"
@@ -14,6 +14,7 @@ import (
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/clustertest"
+	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/workload"
 	"heatsink/internal/rpc/sigv4"
 )
@@ -23,37 +24,37 @@ import (
 func TestOneClientCannotStopARouter(t *testing.T) {
 	t.Parallel()
 	const files = 512
-	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
+	rig := Start(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
 	manifest, router := rig.Machines.Manifest(), rig.Machines.Members(cluster.Router)[0]
 	router.Argv = append([]string{"/bin/sh", "-c", fmt.Sprint("ulimit -n ", files, ` && exec "$@"`), "sh"}, router.Argv...)
-	check(t, router.Restart())
-	check(t, router.WaitReady(patiently(t)))
+	Check(t, router.Restart())
+	Check(t, router.WaitReady(Patiently(t)))
 	rig.Operator.Close() // its connections were to the old process
 
 	// besiege opens connections that send so much of a signed call, and read nothing.
 	besiege := func(t *testing.T, connections int, secret, call, body string, bytes int) []net.Conn {
 		header, head := http.Header{"Host": {router.Address}, "Content-Length": {fmt.Sprint(len(body))}}, new(strings.Builder)
 		sigv4.NewSigner(manifest.AccessKey, secret).Sign(header, router.Address, client.Dynamo+call, []byte(body), time.Now())
-		check(t, header.Write(head))
+		Check(t, header.Write(head))
 		request := "POST / HTTP/1.1\r\n" + head.String() + "\r\n" + body
 		conns := make([]net.Conn, connections)
 		for i := range conns {
 			conn, err := net.Dial("tcp", router.Address)
-			check(t, err)
+			Check(t, err)
 			t.Cleanup(func() { conn.Close() })
-			check(t, conn.SetDeadline(time.Now().Add(patience)))
+			Check(t, conn.SetDeadline(time.Now().Add(Patience)))
 			_, _ = io.WriteString(conn, request[:min(bytes, len(request))]) // it may be cut off meanwhile
 			conns[i] = conn
 		}
 		newcomer := client.New([]string{router.Address}, manifest.AccessKey, manifest.SecretKey)
 		defer newcomer.Close()
 		var answer client.Answer
-		if newcomer.Send(client.Request{Target: client.Dynamo + "PutItem", Body: []byte(put(t.Name(), text(70<<10)))}, &answer); answer.Outcome != client.Done {
+		if newcomer.Send(client.Request{Target: client.Dynamo + "PutItem", Body: []byte(Put(t.Name(), text(70<<10)))}, &answer); answer.Outcome != client.Done {
 			t.Errorf("a newcomer's write was %v: %v", answer.Outcome, answer.Err())
 		}
 		return conns
 	}
-	rig.Under(t.Context(), crowd(workload.Keys("player", 50), 50, workload.Sessions), func(context.Context) error {
+	rig.Under(t.Context(), Crowd(workload.Keys("player", 50), 50, workload.Sessions), func(context.Context) error {
 		t.Run("a body that decodes to far more", func(t *testing.T) {
 			body := `{"TableName":"new","AttributeDefinitions":[` + strings.Repeat("{},", 5<<20) + `{}]}`
 			told(t, besiege(t, 2, manifest.SecretKey, "CreateTable", body, 2*len(body))[0], "too many entries")
@@ -67,11 +68,11 @@ func TestOneClientCannotStopARouter(t *testing.T) {
 		t.Run("unread responses", func(t *testing.T) {
 			// This item is 30 KB, and its JSON 2 MB.
 			numbers := `{"L":[` + strings.Repeat(`{"N":"1e125"},`, 15_000) + `{"N":"1"}]}`
-			check(t, send(rig.Operator, 0, "PutItem", "", put("wide", numbers)).Err())
-			get := fmt.Sprintf(`{"TableName":%q,"Key":{"pk":{"S":"wide"}}}`, table)
+			Check(t, Send(rig.Operator, 0, "PutItem", "", Put("wide", numbers)).Err())
+			get := fmt.Sprintf(`{"TableName":%q,"Key":{"pk":{"S":"wide"}}}`, Table)
 			first := besiege(t, 1, manifest.SecretKey, "GetItem", get, 1<<20)
 			response, err := http.ReadResponse(bufio.NewReader(first[0]), nil)
-			check(t, err)
+			Check(t, err)
 			for _, conn := range besiege(t, 200, manifest.SecretKey, "GetItem", get, 1<<20) {
 				_, _ = conn.Read(make([]byte, 1)) // its response has been made
 			}
@@ -82,7 +83,7 @@ func TestOneClientCannotStopARouter(t *testing.T) {
 		})
 		return nil
 	})
-	servedThroughout(t, verdict(t, rig))
+	ServedThroughout(t, Verdict(t, rig))
 	if peak, err := router.Metric(t.Context(), "process_resident_memory_bytes"); err == nil && peak > 2<<30 && !clustertest.Raced() {
 		t.Errorf("the router holds %.0f MB", peak/1e6)
 	}
@@ -93,7 +94,7 @@ func text(bytes int) string { return `{"S":"` + strings.Repeat("x", bytes) + `"}
 func told(t *testing.T, conn net.Conn, mention string) {
 	t.Helper()
 	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
-	check(t, err)
+	Check(t, err)
 	if body, _ := io.ReadAll(response.Body); !strings.Contains(string(body), mention) {
 		t.Errorf("got %s %.300s, which doesn't mention %q", response.Status, body, mention)
 	}

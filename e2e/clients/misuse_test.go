@@ -1,4 +1,4 @@
-package e2e
+package clients
 
 import (
 	"context"
@@ -17,6 +17,7 @@ import (
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
+	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/lab/workload"
@@ -26,18 +27,18 @@ import (
 // TestMisuse does its worst beside an honest client, which must notice nothing.
 func TestMisuse(t *testing.T) {
 	t.Parallel()
-	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
+	rig := Start(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
 	foreign := filepath.Join(t.TempDir(), "secrets")
 	_, err := secrets.Init(foreign, "FOREIGNKEY", "the secret of another cluster")
-	check(t, err)
-	rig.Under(t.Context(), crowd(workload.Keys("player", 50), 50, workload.Sessions), func(context.Context) error {
+	Check(t, err)
+	rig.Under(t.Context(), Crowd(workload.Keys("player", 50), 50, workload.Sessions), func(context.Context) error {
 		t.Run("bad starts", func(t *testing.T) { badStarts(t, rig, foreign) })
 		t.Run("strangers", func(t *testing.T) { strangers(t, rig, foreign) })
 		t.Run("bad requests", func(t *testing.T) { badRequests(t, rig) })
 		t.Run("request IDs", func(t *testing.T) { requestIDs(t, rig) })
 		return nil
 	})
-	for outcome, n := range verdict(t, rig).Outcomes {
+	for outcome, n := range Verdict(t, rig).Outcomes {
 		if outcome == history.Throttled || outcome == history.Unanswered {
 			t.Errorf("%d of the honest client's attempts were %s", n, outcome)
 		}
@@ -59,11 +60,11 @@ func with(m *cluster.Member, changes ...string) []string {
 
 func badStarts(t *testing.T, rig *torture.Rig, foreign string) {
 	ports, err := cluster.ClaimPorts()
-	check(t, err)
+	Check(t, err)
 	defer ports.Release()
 	fails := func(says string, argv []string) {
 		t.Helper()
-		ctx, cancel := context.WithTimeout(t.Context(), patience/3)
+		ctx, cancel := context.WithTimeout(t.Context(), Patience/3)
 		defer cancel()
 		out, err := exec.CommandContext(ctx, argv[0], argv[1:]...).CombinedOutput()
 		if err == nil || ctx.Err() != nil || !strings.Contains(string(out), says) || strings.Contains(string(out), "goroutine ") {
@@ -90,9 +91,9 @@ func badStarts(t *testing.T, rig *torture.Rig, foreign string) {
 // strangers tries every port between processes in plain text, with no certificate, and with another cluster's.
 func strangers(t *testing.T, rig *torture.Rig, foreign string) {
 	theirs, err := secrets.Load(foreign)
-	check(t, err)
+	Check(t, err)
 	ours, err := secrets.Load(rig.Machines.Secrets())
-	check(t, err)
+	Check(t, err)
 	for _, m := range rig.Machines.Members(cluster.Control, cluster.Node) {
 		if !answers(m.Listen, ours.TLS().Certificates) {
 			t.Errorf("%s doesn't answer its own cluster, so this test proves nothing", m.Name)
@@ -103,7 +104,7 @@ func strangers(t *testing.T, rig *torture.Rig, foreign string) {
 			if answers(address, nil) || answers(address, theirs.TLS().Certificates) {
 				t.Errorf("%s talks to strangers on %s", m.Name, address)
 			}
-			plain := http.Client{Timeout: patience}
+			plain := http.Client{Timeout: Patience}
 			if response, err := plain.Get("http://" + address + "/version"); err == nil {
 				if response.Body.Close(); response.StatusCode != http.StatusBadRequest {
 					t.Errorf("%s answers plain HTTP on %s with %s", m.Name, address, response.Status)
@@ -125,25 +126,10 @@ func answers(address string, certificates []tls.Certificate) bool {
 		return false
 	}
 	defer conn.Close()
-	_ = conn.SetDeadline(time.Now().Add(patience))
+	_ = conn.SetDeadline(time.Now().Add(Patience))
 	_, _ = io.WriteString(conn, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n") // a refusal shows in the read
 	_, err = conn.Read(make([]byte, 1))
 	return err == nil
-}
-
-func put(key, attribute string) string {
-	return fmt.Sprintf(`{"TableName":%q,"ReturnValues":"ALL_OLD","Item":{"pk":{"S":%q},"a":%s}}`, table, key, attribute)
-}
-
-func send(c *client.Client, router int, call, id, body string) *client.Answer {
-	var answer client.Answer
-	r := client.Request{Router: router, Target: client.Dynamo + call, ID: []byte(id), Body: []byte(body)}
-	for range 10 {
-		if c.Send(r, &answer); !answer.Outcome.Retryable() {
-			break
-		}
-	}
-	return &answer
 }
 
 func badRequests(t *testing.T, rig *torture.Rig) {
@@ -151,38 +137,38 @@ func badRequests(t *testing.T, rig *torture.Rig) {
 	for _, router := range manifest.Endpoints() {
 		for range 50 {
 			slow, err := net.Dial("tcp", router)
-			check(t, err)
+			Check(t, err)
 			defer slow.Close()
 			_, err = io.WriteString(slow, "POST / HTTP/1.1\r\nHost: x\r\nContent-Length: 1000\r\n\r\n{")
-			check(t, err)
+			Check(t, err)
 		}
 	}
 	for name, body := range map[string]string{
 		"malformed JSON":   `{"TableName":`,
-		"item over 400 KB": put("bad", `{"S":"`+strings.Repeat("x", 401<<10)+`"}`),
-		"deep nesting":     put("bad", strings.Repeat(`{"L":[`, 50_000)+strings.Repeat(`]}`, 50_000)),
-		"bad expression":   strings.Replace(put("bad", `{"N":"1"}`), "{", `{"ConditionExpression":"((a = ",`, 1),
-		"no such table":    strings.Replace(put("bad", `{"N":"1"}`), table, "missing", 1),
+		"item over 400 KB": Put("bad", `{"S":"`+strings.Repeat("x", 401<<10)+`"}`),
+		"deep nesting":     Put("bad", strings.Repeat(`{"L":[`, 50_000)+strings.Repeat(`]}`, 50_000)),
+		"bad expression":   strings.Replace(Put("bad", `{"N":"1"}`), "{", `{"ConditionExpression":"((a = ",`, 1),
+		"no such table":    strings.Replace(Put("bad", `{"N":"1"}`), Table, "missing", 1),
 	} {
-		if a := send(rig.Operator, 0, "PutItem", "", body); a.Outcome != client.Rejected {
+		if a := Send(rig.Operator, 0, "PutItem", "", body); a.Outcome != client.Rejected {
 			t.Errorf("%s: %v, %v", name, a.Outcome, a.Err())
 		}
 	}
 	// The router may hang up before it has read all of this one.
-	if a := send(rig.Operator, 0, "PutItem", "", put("bad", `{"S":"`+strings.Repeat("x", 40<<20)+`"}`)); a.Outcome == client.Done {
+	if a := Send(rig.Operator, 0, "PutItem", "", Put("bad", `{"S":"`+strings.Repeat("x", 40<<20)+`"}`)); a.Outcome == client.Done {
 		t.Error("a huge body was accepted")
 	}
 	for _, key := range [][2]string{{manifest.AccessKey, "a wrong secret"}, {"NOSUCHKEY", manifest.SecretKey}} {
 		forger := client.New(manifest.Endpoints(), key[0], key[1])
 		defer forger.Close()
-		if a := send(forger, 0, "PutItem", "", put("bad", `{"N":"1"}`)); a.Outcome != client.Rejected {
+		if a := Send(forger, 0, "PutItem", "", Put("bad", `{"N":"1"}`)); a.Outcome != client.Rejected {
 			t.Errorf("a write signed with a wrong key: %v", a.Outcome)
 		}
-		if _, err := forger.Partitions(t.Context(), table); err == nil {
+		if _, err := forger.Partitions(t.Context(), Table); err == nil {
 			t.Error("an operator's call signed with a wrong key was answered")
 		}
 	}
-	if a := rig.Insist(patiently(t), rig.NewRequest(history.StrongRead, table, "bad"), 0); a.Outcome != history.Done || a.Saw.Last() != 0 {
+	if a := rig.Insist(Patiently(t), rig.NewRequest(history.StrongRead, Table, "bad"), 0); a.Outcome != history.Done || a.Saw.Last() != 0 {
 		t.Errorf("a rejected write had an effect: %v %s", &a, a.Detail)
 	}
 }
@@ -192,17 +178,17 @@ func requestIDs(t *testing.T, rig *torture.Rig) {
 	expect := func(want, id, body string) {
 		t.Helper()
 		router++
-		if got := string(send(rig.Operator, router, "PutItem", id, body).Body()); !strings.Contains(got, want) {
+		if got := string(Send(rig.Operator, router, "PutItem", id, body).Body()); !strings.Contains(got, want) {
 			t.Errorf("%s under the ID %s: want %s, got %s", body, id, want, got)
 		}
 	}
-	expect(`{}`, "one", put("ids", `{"N":"1"}`))
-	expect(`{"N":"1"}`, "two", put("ids", `{"N":"2"}`))
-	expect(`{}`, "one", put("ids", `{"N":"1"}`))
-	expect("IdempotentParameterMismatchException", "one", put("ids", `{"N":"3"}`))
-	expect(`{}`, "two", put("other ids", `{"N":"4"}`))
+	expect(`{}`, "one", Put("ids", `{"N":"1"}`))
+	expect(`{"N":"1"}`, "two", Put("ids", `{"N":"2"}`))
+	expect(`{}`, "one", Put("ids", `{"N":"1"}`))
+	expect("IdempotentParameterMismatchException", "one", Put("ids", `{"N":"3"}`))
+	expect(`{}`, "two", Put("other ids", `{"N":"4"}`))
 	ahead := time.Now().Add(time.Hour).UnixMilli()
-	expect("ValidationException", fmt.Sprintf("%08x-%04x-7000-8000-000000000000", ahead>>16, ahead&0xffff), put("ids", `{"N":"5"}`))
-	expect(`{"N":"2"}`, "three", put("ids", `{"N":"6"}`))
-	expect(`{"N":"4"}`, "three", put("other ids", `{"N":"7"}`))
+	expect("ValidationException", fmt.Sprintf("%08x-%04x-7000-8000-000000000000", ahead>>16, ahead&0xffff), Put("ids", `{"N":"5"}`))
+	expect(`{"N":"2"}`, "three", Put("ids", `{"N":"6"}`))
+	expect(`{"N":"4"}`, "three", Put("other ids", `{"N":"7"}`))
 }

@@ -1,4 +1,4 @@
-package e2e
+package disks
 
 import (
 	"context"
@@ -13,6 +13,7 @@ import (
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
+	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/testbed"
 	"heatsink/internal/lab/torture"
@@ -20,19 +21,15 @@ import (
 	"heatsink/internal/sys/wait"
 )
 
-func players() []workload.Crowd {
-	return crowd(workload.Keys("player", 200), size(200.0, 2000), workload.Sessions)
-}
-
 func TestANodeWhoseSyncFailsLeavesAndIsRefilled(t *testing.T) {
 	t.Parallel()
-	rig, traps := startTrapped(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
-	ms, ctx := rig.Machines, patiently(t)
+	rig, traps := StartTrapped(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
+	ms, ctx := rig.Machines, Patiently(t)
 	fail := func(m *cluster.Member, errno syscall.Errno, setAside int) error {
 		defer rig.Fault("failed-sync")()
 		wait.For(ctx, time.Second)
 		traps[m].FailSyncs(errno)
-		err := errors.Join(awaitExit(ctx, ms, m), everyRouterWrites(ctx, rig))
+		err := errors.Join(awaitExit(ctx, ms, m), EveryRouterWrites(ctx, rig))
 		err = errors.Join(err, ms.Up(m), awaitExit(ctx, ms, m)) // nor does it serve if restarted on that disk
 		traps[m].MendSyncs()
 		err = errors.Join(err, ms.Up(m), ms.AwaitReady(ctx, m), rig.AwaitHealth(ctx))
@@ -42,49 +39,49 @@ func TestANodeWhoseSyncFailsLeavesAndIsRefilled(t *testing.T) {
 		}
 		return err
 	}
-	leader, followers := leaderOf(t, rig)
-	rig.Under(t.Context(), players(), func(context.Context) error {
+	leader, followers := LeaderOf(t, rig)
+	rig.Under(t.Context(), Players(), func(context.Context) error {
 		// A lack of room can strike every node at once, so it must not cost the store.
 		return errors.Join(fail(leader, syscall.EIO, 1), fail(followers[0], syscall.EIO, 1), fail(followers[1], syscall.ENOSPC, 0))
 	})
-	verdict(t, rig)
+	Verdict(t, rig)
 }
 
 // The leader's disk works, so only its followers' acknowledgements could make a majority.
 func TestNoWriteIsAcknowledgedWhileAMajorityCannotSync(t *testing.T) {
 	t.Parallel()
-	rig, traps := startTrapped(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
-	_, followers := leaderOf(t, rig)
-	rig.Under(t.Context(), players(), func(ctx context.Context) error {
+	rig, traps := StartTrapped(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
+	_, followers := LeaderOf(t, rig)
+	rig.Under(t.Context(), Players(), func(ctx context.Context) error {
 		defer rig.Fault("stalled-disks")()
 		wait.For(ctx, time.Second)
 		for _, m := range followers {
 			traps[m].HangSyncs()
 			defer traps[m].MendSyncs()
 		}
-		if a := rig.Send(rig.NewRequest(history.Append, table, "unsynced"), 0); a.Outcome.Decided() {
+		if a := rig.Send(rig.NewRequest(history.Append, Table, "unsynced"), 0); a.Outcome.Decided() {
 			return fmt.Errorf("with one disk of three: %v", &a)
 		}
 		return nil
 	})
-	verdict(t, rig)
+	Verdict(t, rig)
 }
 
 func TestANodeWhoseDiskStallsLeavesAndComesBack(t *testing.T) {
 	t.Parallel()
-	rig, traps := startTrapped(t, cluster.Config{Ceiling: roomyCeiling}, client.Table{ReadBudget: 10_000, WriteBudget: 10_000, Partitions: 6})
-	ms, ctx := rig.Machines, patiently(t)
-	leader, _ := leaderOf(t, rig)
-	rig.Under(t.Context(), players(), func(context.Context) error {
+	rig, traps := StartTrapped(t, cluster.Config{Ceiling: RoomyCeiling}, client.Table{ReadBudget: 10_000, WriteBudget: 10_000, Partitions: 6})
+	ms, ctx := rig.Machines, Patiently(t)
+	leader, _ := LeaderOf(t, rig)
+	rig.Under(t.Context(), Players(), func(context.Context) error {
 		defer rig.Fault("stalled-disk")()
 		wait.For(ctx, time.Second)
 		traps[leader].HangSyncs()
-		err := errors.Join(everyRouterWrites(ctx, rig), awaitComplaint(ctx, leader, "stalled"))
+		err := errors.Join(EveryRouterWrites(ctx, rig), awaitComplaint(ctx, leader, "stalled"))
 		wait.For(ctx, 2*time.Second)
 		traps[leader].MendSyncs()
 		return errors.Join(err, ms.AwaitReady(ctx, leader), rig.AwaitHealth(ctx))
 	})
-	verdict(t, rig)
+	Verdict(t, rig)
 	t.Logf("the slowest attempt took %v", slowest(rig))
 }
 
@@ -92,9 +89,9 @@ func TestANodeWhoseDiskStallsLeavesAndComesBack(t *testing.T) {
 func TestANodeThatIsStuckInItsDiskIsGivenUp(t *testing.T) {
 	t.Parallel()
 	small := map[cluster.Role][]string{cluster.Node: {"--cache", "8"}}
-	rig, traps := startTrapped(t, cluster.Config{Ceiling: roomyCeiling, Flags: small}, client.Table{ReadBudget: 20_000, WriteBudget: 20_000, Partitions: 6})
-	leader, _ := leaderOf(t, rig)
-	heavy := crowd(workload.Keys("player", 200), size(200.0, 400), workload.Sessions)
+	rig, traps := StartTrapped(t, cluster.Config{Ceiling: RoomyCeiling, Flags: small}, client.Table{ReadBudget: 20_000, WriteBudget: 20_000, Partitions: 6})
+	leader, _ := LeaderOf(t, rig)
+	heavy := Crowd(workload.Keys("player", 200), Size(200.0, 400), workload.Sessions)
 	heavy[0].Padding = 20_000
 	rig.Under(t.Context(), heavy, func(ctx context.Context) error {
 		defer rig.Fault("stalled-disk")()
@@ -102,30 +99,30 @@ func TestANodeThatIsStuckInItsDiskIsGivenUp(t *testing.T) {
 		traps[leader].HangSyncs()
 		defer traps[leader].MendSyncs()
 		wait.For(ctx, 5*time.Second)
-		return everyRouterWrites(patiently(t), rig)
+		return EveryRouterWrites(Patiently(t), rig)
 	})
-	verdict(t, rig)
+	Verdict(t, rig)
 	t.Logf("the slowest attempt took %v", slowest(rig))
 }
 
 func TestSlowDisksCauseNoElection(t *testing.T) {
 	t.Parallel()
-	slowDisks(t, players())
+	slowDisks(t, Players())
 }
 
 // The first memtables are small, so these writes fill one while every sync takes a second.
 func TestSlowDisksCauseNoElectionThoughAMemtableFills(t *testing.T) {
 	t.Parallel()
-	heavy := crowd(workload.Keys("player", 200), 100, workload.Sessions)
+	heavy := Crowd(workload.Keys("player", 200), 100, workload.Sessions)
 	heavy[0].Padding, heavy[0].After = 10_000, 4*time.Second
 	slowDisks(t, heavy)
 }
 
 func slowDisks(t *testing.T, crowds []workload.Crowd) {
-	rig, traps := startTrapped(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
-	nodes, ctx := rig.Machines.Members(cluster.Node), patiently(t)
-	leader, _ := leaderOf(t, rig)
-	before := elections(t, rig)
+	rig, traps := StartTrapped(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
+	nodes, ctx := rig.Machines.Members(cluster.Node), Patiently(t)
+	leader, _ := LeaderOf(t, rig)
+	before := Elections(t, rig)
 	rig.Under(t.Context(), crowds, func(context.Context) error {
 		defer rig.Fault("slow-disks")()
 		slow := func(delay time.Duration, members ...*cluster.Member) {
@@ -139,22 +136,22 @@ func slowDisks(t *testing.T, crowds []workload.Crowd) {
 		slow(time.Second, nodes...)
 		return nil
 	})
-	if after := elections(t, rig); after != before || traps[leader].Upset() == 0 {
+	if after := Elections(t, rig); after != before || traps[leader].Upset() == 0 {
 		t.Errorf("%v elections, after %d slow syncs on the leader", after-before, traps[leader].Upset())
 	}
-	verdict(t, rig)
+	Verdict(t, rig)
 }
 
 func TestControlOutlivesABadDisk(t *testing.T) {
 	t.Parallel()
-	rig, traps := startTrapped(t, cluster.Config{Controls: 3, Ceiling: roomyCeiling}, roomy)
-	ms, ctx := rig.Machines, patiently(t)
+	rig, traps := StartTrapped(t, cluster.Config{Controls: 3, Ceiling: RoomyCeiling}, Roomy)
+	ms, ctx := rig.Machines, Patiently(t)
 	// The rig holds the cluster to every table that it has added.
 	addTable := func(name string) error {
 		return rig.AddTable(ctx, client.Table{Name: name, ReadBudget: 10, WriteBudget: 10})
 	}
-	check(t, everyRouterWrites(ctx, rig))
-	rig.Under(t.Context(), players(), func(context.Context) error {
+	Check(t, EveryRouterWrites(ctx, rig))
+	rig.Under(t.Context(), Players(), func(context.Context) error {
 		defer rig.Fault("control-disk")()
 		m, err := elected(ctx, rig)
 		if err != nil {
@@ -175,20 +172,20 @@ func TestControlOutlivesABadDisk(t *testing.T) {
 		defer ms.Pardon(m)
 		return errors.Join(err, ms.Up(m), ms.AwaitReady(ctx, m))
 	})
-	servedThroughout(t, verdict(t, rig))
+	ServedThroughout(t, Verdict(t, rig))
 }
 
 // Whoever supervises a process must find out about a disk that never answers.
 func TestProcessesExitIfTheirDisksStayStalled(t *testing.T) {
 	t.Parallel()
-	if !long {
+	if !Long {
 		t.Skip("it takes over half a minute")
 	}
-	rig, traps := startTrapped(t, cluster.Config{Controls: 3, Ceiling: roomyCeiling}, roomy)
-	ms, ctx := rig.Machines, patiently(t)
-	leader, _ := leaderOf(t, rig)
+	rig, traps := StartTrapped(t, cluster.Config{Controls: 3, Ceiling: RoomyCeiling}, Roomy)
+	ms, ctx := rig.Machines, Patiently(t)
+	leader, _ := LeaderOf(t, rig)
 	machine := []*cluster.Member{leader, ms.Members(cluster.Control)[0]}
-	rig.Under(t.Context(), players(), func(context.Context) (err error) {
+	rig.Under(t.Context(), Players(), func(context.Context) (err error) {
 		defer rig.Fault("stalled-disk")()
 		for _, m := range machine {
 			traps[m].HangSyncs()
@@ -200,12 +197,12 @@ func TestProcessesExitIfTheirDisksStayStalled(t *testing.T) {
 		}
 		return errors.Join(err, ms.Up(machine...), ms.AwaitReady(ctx, machine...))
 	})
-	verdict(t, rig)
+	Verdict(t, rig)
 }
 
 func elected(ctx context.Context, rig *torture.Rig) (*cluster.Member, error) {
 	var status struct{ Elected string }
-	err := rig.Operator.Call(ctx, client.Operator+"DescribeCluster", fields{}, &status)
+	err := rig.Operator.Call(ctx, client.Operator+"DescribeCluster", Fields{}, &status)
 	return rig.Machines.MemberAt(status.Elected), err
 }
 

@@ -1,4 +1,4 @@
-package e2e
+package clients
 
 import (
 	"context"
@@ -14,13 +14,14 @@ import (
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/clustertest"
+	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/router/inspect"
 )
 
 func TestSharedReadsAreEachClientsOwn(t *testing.T) {
 	t.Parallel()
 	manifest := clustertest.Start(t, cluster.Config{Routers: 2}).Manifest()
-	a := application{t: t, ctx: patiently(t), routers: manifest.Endpoints(), operator: client.New(manifest.Endpoints(), manifest.AccessKey, manifest.SecretKey)}
+	a := application{t: t, ctx: Patiently(t), routers: manifest.Endpoints(), operator: client.New(manifest.Endpoints(), manifest.AccessKey, manifest.SecretKey)}
 	defer a.operator.Close()
 	a.db, a.other = a.connect(0, manifest.AccessKey, manifest.SecretKey), a.connect(1, manifest.AccessKey, manifest.SecretKey)
 	a.sharesReads()
@@ -38,7 +39,7 @@ func (a application) sharesReads() {
 	a.put(table.TableName, item)
 	shared := func() uint64 {
 		var heat inspect.Heat
-		check(a.t, a.operator.Call(a.ctx, inspect.DescribeHeat, map[string]any{"TableName": table.TableName}, &heat))
+		Check(a.t, a.operator.Call(a.ctx, inspect.DescribeHeat, map[string]any{"TableName": table.TableName}, &heat))
 		return heat.SharedReaders
 	}
 
@@ -70,12 +71,12 @@ func (a application) sharesReads() {
 
 	tag := "heatsink:share-reads"
 	_, err := a.db.TagResource(a.ctx, &dynamodb.TagResourceInput{ResourceArn: table.TableArn, Tags: []types.Tag{{Key: &tag, Value: new("on")}}})
-	check(a.t, err)
+	Check(a.t, err)
 	a.await("reads are shared", func() bool { return shared() >= enough })
 	a.cannotRideAlong(table.TableName, slot("final", 1))
 
 	_, err = a.db.UntagResource(a.ctx, &dynamodb.UntagResourceInput{ResourceArn: table.TableArn, TagKeys: []string{tag}})
-	check(a.t, err)
+	Check(a.t, err)
 	a.active(table.TableName)
 	serveMore() // which outlasts the groups that had gathered
 	before := shared()
@@ -88,7 +89,7 @@ func (a application) cannotRideAlong(table *string, key attributes) {
 	var made struct {
 		AccessKey struct{ AccessKeyId, SecretAccessKey string }
 	}
-	check(a.t, a.operator.Call(a.ctx, client.Operator+"CreateAccessKey", map[string][]string{"Tables": {*table}, "Rights": {"write"}}, &made))
+	Check(a.t, a.operator.Call(a.ctx, client.Operator+"CreateAccessKey", map[string][]string{"Tables": {*table}, "Rights": {"write"}}, &made))
 	writer := a.connect(0, made.AccessKey.AccessKeyId, made.AccessKey.SecretAccessKey)
 	var err error
 	a.await("the key is known", func() bool {

@@ -1,4 +1,4 @@
-package e2e
+package clients
 
 import (
 	"context"
@@ -14,6 +14,7 @@ import (
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/clustertest"
+	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/lab/trap"
 	"heatsink/internal/lab/workload"
@@ -23,16 +24,16 @@ import (
 const fiftyYears = 50 * 365 * 24 * time.Hour
 
 // startWithClocks starts a cluster whose members' wall clocks can be set.
-func startWithClocks(t *testing.T) (*torture.Rig, traps) {
+func startWithClocks(t *testing.T) (*torture.Rig, Traps) {
 	if err := trap.Supported(); err != nil {
 		t.Skip(err)
 	}
 	binary := filepath.Join(t.TempDir(), "heatsink")
-	check(t, trap.WithoutVDSO(clustertest.Binary(t), binary))
-	rig, traps := startTrapped(t, cluster.Config{Binary: binary, Ceiling: roomyCeiling}, roomy)
-	check(t, rig.Operator.Call(t.Context(), client.Dynamo+"UpdateTimeToLive",
-		fields{"TableName": table, "TimeToLiveSpecification": fields{"AttributeName": "a", "Enabled": true}}, nil))
-	check(t, everyRouterWrites(patiently(t), rig))
+	Check(t, trap.WithoutVDSO(clustertest.Binary(t), binary))
+	rig, traps := StartTrapped(t, cluster.Config{Binary: binary, Ceiling: RoomyCeiling}, Roomy)
+	Check(t, rig.Operator.Call(t.Context(), client.Dynamo+"UpdateTimeToLive",
+		Fields{"TableName": Table, "TimeToLiveSpecification": Fields{"AttributeName": "a", "Enabled": true}}, nil))
+	Check(t, EveryRouterWrites(Patiently(t), rig))
 	return rig, traps
 }
 
@@ -40,16 +41,16 @@ func startWithClocks(t *testing.T) (*torture.Rig, traps) {
 func TestOneMachinesClockJumps(t *testing.T) {
 	t.Parallel()
 	rig, traps := startWithClocks(t)
-	ms, ctx := rig.Machines, patiently(t)
+	ms, ctx := rig.Machines, Patiently(t)
 	control, router := ms.Members(cluster.Control)[0], ms.Members(cluster.Router)[0]
-	leader, _ := leaderOf(t, rig)
+	leader, _ := LeaderOf(t, rig)
 	jump := func(ahead time.Duration) error {
 		for _, m := range []*cluster.Member{control, router, leader} {
 			traps[m].SetClock(ahead)
 		}
 		return errors.Join(awaitSkew(ctx, ahead, router, leader), datesAreRight(ctx, rig))
 	}
-	rig.Under(t.Context(), crowd(workload.Keys("player", 200), size(100.0, 1000), workload.Sessions), func(context.Context) (err error) {
+	rig.Under(t.Context(), Crowd(workload.Keys("player", 200), Size(100.0, 1000), workload.Sessions), func(context.Context) (err error) {
 		// The first two once cost requests: an SDK learned the first error, and was rejected for it after the second.
 		for _, ahead := range []time.Duration{10 * time.Minute, -10 * time.Minute, fiftyYears, -fiftyYears, 0} {
 			err = errors.Join(err, jump(ahead))
@@ -58,16 +59,16 @@ func TestOneMachinesClockJumps(t *testing.T) {
 		err = errors.Join(err, jump(-time.Hour), jump(fiftyYears))
 		return errors.Join(err, ms.Up(control), ms.AwaitReady(ctx, control), jump(fiftyYears))
 	})
-	servedThroughout(t, verdict(t, rig))
+	ServedThroughout(t, Verdict(t, rig))
 }
 
 func TestAMachineStartsWithAWrongClock(t *testing.T) {
 	t.Parallel()
 	rig, traps := startWithClocks(t)
-	ms, ctx := rig.Machines, patiently(t)
+	ms, ctx := rig.Machines, Patiently(t)
 	router, node := ms.Members(cluster.Router)[0], ms.Members(cluster.Node)[0]
 	machine := []*cluster.Member{ms.Members(cluster.Control)[0], router, node}
-	rig.Under(t.Context(), crowd(workload.Keys("player", 200), size(100.0, 1000), workload.Sessions), func(context.Context) (err error) {
+	rig.Under(t.Context(), Crowd(workload.Keys("player", 200), Size(100.0, 1000), workload.Sessions), func(context.Context) (err error) {
 		for _, ahead := range []time.Duration{-fiftyYears, time.Hour} {
 			over := rig.Fault("router-out", router.Address)
 			err = errors.Join(err, ms.PowerOff(machine...))
@@ -80,24 +81,24 @@ func TestAMachineStartsWithAWrongClock(t *testing.T) {
 		}
 		return err
 	})
-	verdict(t, rig)
+	Verdict(t, rig)
 }
 
 // The cluster's time is then wrong, but the routers' own clocks have not moved.
 func TestEveryNodesClockJumps(t *testing.T) {
 	t.Parallel()
 	rig, traps := startWithClocks(t)
-	ms, ctx := rig.Machines, patiently(t)
-	rig.Under(t.Context(), players(), func(context.Context) (err error) {
+	ms, ctx := rig.Machines, Patiently(t)
+	rig.Under(t.Context(), Players(), func(context.Context) (err error) {
 		for _, ahead := range []time.Duration{fiftyYears, 0} {
 			for _, m := range ms.Members(cluster.Node) {
 				traps[m].SetClock(ahead)
 			}
-			err = errors.Join(err, awaitSkew(ctx, -ahead, ms.Members(cluster.Router)...), everyRouterWrites(ctx, rig))
+			err = errors.Join(err, awaitSkew(ctx, -ahead, ms.Members(cluster.Router)...), EveryRouterWrites(ctx, rig))
 		}
 		return err
 	})
-	servedThroughout(t, verdict(t, rig))
+	ServedThroughout(t, Verdict(t, rig))
 }
 
 // awaitSkew waits until each member says how wrong its clock is, which also proves that it is.
@@ -117,11 +118,11 @@ func datesAreRight(ctx context.Context, rig *torture.Rig) error {
 	now := time.Now()
 	expiring := func(key string, at time.Time, id time.Time) *client.Answer {
 		uuid := fmt.Sprintf("%08x-%04x-7000-8000-000000000000", id.UnixMilli()>>16, id.UnixMilli()&0xffff)
-		return send(rig.Operator, 0, "PutItem", uuid, put(key, fmt.Sprintf(`{"N":"%d"}`, at.Unix())))
+		return Send(rig.Operator, 0, "PutItem", uuid, Put(key, fmt.Sprintf(`{"N":"%d"}`, at.Unix())))
 	}
 	exists := func(key string) bool {
-		get := fmt.Sprintf(`{"TableName":%q,"ConsistentRead":true,"Key":{"pk":{"S":%q}}}`, table, key)
-		return string(send(rig.Operator, 0, "GetItem", "", get).Body()) != "{}"
+		get := fmt.Sprintf(`{"TableName":%q,"ConsistentRead":true,"Key":{"pk":{"S":%q}}}`, Table, key)
+		return string(Send(rig.Operator, 0, "GetItem", "", get).Body()) != "{}"
 	}
 	err := errors.Join(expiring("lasting", now.Add(5*time.Minute), now).Err(), expiring("passing", now.Add(2*time.Second), now).Err())
 	if a := expiring("early", now, now.Add(8*time.Minute)); a.Outcome != client.Rejected {

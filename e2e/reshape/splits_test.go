@@ -1,4 +1,4 @@
-package e2e
+package reshape
 
 import (
 	"cmp"
@@ -12,6 +12,7 @@ import (
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
+	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/lab/workload"
@@ -21,8 +22,8 @@ import (
 // neighbours returns n keys that lie side by side in the middle of the table, in order, and their hashes.
 func neighbours(t *testing.T, rig *torture.Rig, n int) (keys []string, hashes []client.Hash) {
 	all := workload.Keys("match", 20*n)
-	places, err := rig.Operator.Hashes(t.Context(), table, all)
-	check(t, err)
+	places, err := rig.Operator.Hashes(t.Context(), Table, all)
+	Check(t, err)
 	hashOf := map[string]client.Hash{}
 	for i, key := range all {
 		hashOf[key] = places[i]
@@ -48,13 +49,13 @@ func closingIn(hashes []client.Hash, n int) (points []client.Hash) {
 
 // split insists on a split, and on seeing it.
 func split(ctx context.Context, rig *torture.Rig, at client.Hash) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, Patience)
 	defer cancel()
-	if err := workload.Until(ctx, func() error { return rig.Operator.Split(ctx, table, at) }); err != nil {
+	if err := workload.Until(ctx, func() error { return rig.Operator.Split(ctx, Table, at) }); err != nil {
 		return err
 	}
 	return workload.Until(ctx, func() error {
-		p, err := rig.Locate(ctx, table, at)
+		p, err := rig.Locate(ctx, Table, at)
 		if err == nil && p.FirstHash != at {
 			err = fmt.Errorf("the split at %016x was acknowledged, but the partition there is %+v", at, p)
 		}
@@ -64,15 +65,15 @@ func split(ctx context.Context, rig *torture.Rig, at client.Hash) error {
 
 func TestSplitsUnderHeavyWrites(t *testing.T) {
 	t.Parallel()
-	rate := size(500.0, 5000)
-	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
+	rate := Size(500.0, 5000)
+	rig := Start(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
 	keys, hashes := neighbours(t, rig, 100)
-	points := closingIn(hashes, size(8, 40))
+	points := closingIn(hashes, Size(8, 40))
 	for i := 10; i < len(hashes); i += 10 {
 		points = append(points, hashes[i])
 	}
 	began := time.Now()
-	rig.Under(t.Context(), append(crowd(keys, rate, workload.Increments), crowd(keys, rate/5, []history.Kind{history.StrongRead})...),
+	rig.Under(t.Context(), append(Crowd(keys, rate, workload.Increments), Crowd(keys, rate/5, []history.Kind{history.StrongRead})...),
 		func(ctx context.Context) (err error) {
 			for _, at := range points {
 				wait.For(ctx, 400*time.Millisecond)
@@ -87,7 +88,7 @@ func TestSplitsUnderHeavyWrites(t *testing.T) {
 		}
 	}
 	t.Logf("%.0f writes a second, of %.0f offered", float64(len(written))/elapsed.Seconds(), rate)
-	if verdict(t, rig).Replays == 0 {
+	if Verdict(t, rig).Replays == 0 {
 		t.Error("no write was sent twice")
 	}
 }
@@ -95,17 +96,17 @@ func TestSplitsUnderHeavyWrites(t *testing.T) {
 // A split takes a few milliseconds, so the blows fall at every stage of one. Moves go on throughout.
 func TestTheLeaderFailsDuringSplitsAndMoves(t *testing.T) {
 	t.Parallel()
-	blows := size(8, 60)
-	rig := start(t, cluster.Config{Nodes: 6, Ceiling: roomyCeiling}, roomy)
+	blows := Size(8, 60)
+	rig := Start(t, cluster.Config{Nodes: 6, Ceiling: RoomyCeiling}, Roomy)
 	keys, hashes := neighbours(t, rig, 50)
-	rig.Under(t.Context(), crowd(keys, size(150.0, 2000), workload.Scores), func(ctx context.Context) error {
+	rig.Under(t.Context(), Crowd(keys, Size(150.0, 2000), workload.Scores), func(ctx context.Context) error {
 		for i, at := range closingIn(hashes, blows) {
 			delay := 6 * time.Millisecond * time.Duration(i) / time.Duration(blows)
 			if err := splitAndStrike(ctx, rig, at, delay, i/2%2 == 0); err != nil {
 				return err
 			}
 		}
-		ctx, cancel := context.WithTimeout(ctx, patience)
+		ctx, cancel := context.WithTimeout(ctx, Patience)
 		defer cancel()
 		return workload.Until(ctx, func() error {
 			if rig.Reshaped().Moves == 0 {
@@ -114,11 +115,11 @@ func TestTheLeaderFailsDuringSplitsAndMoves(t *testing.T) {
 			return nil
 		})
 	}, rig.Mover(2*time.Second))
-	verdict(t, rig)
+	Verdict(t, rig)
 }
 
 func splitAndStrike(ctx context.Context, rig *torture.Rig, at client.Hash, delay time.Duration, kill bool) error {
-	partition, err := rig.Locate(ctx, table, at)
+	partition, err := rig.Locate(ctx, Table, at)
 	if err != nil {
 		return err
 	}
@@ -142,17 +143,17 @@ func splitAndStrike(ctx context.Context, rig *torture.Rig, at client.Hash, delay
 
 func TestAFollowerMissesSeveralSplits(t *testing.T) {
 	t.Parallel()
-	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
+	rig := Start(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
 	keys, hashes := neighbours(t, rig, 50)
 	ms := rig.Machines
-	partition, err := rig.Locate(t.Context(), table, 0)
-	check(t, err)
+	partition, err := rig.Locate(t.Context(), Table, 0)
+	Check(t, err)
 	leader, followers := ms.Group(partition)
-	rig.Under(t.Context(), crowd(keys, size(200.0, 3000), workload.Scores), func(ctx context.Context) (err error) {
+	rig.Under(t.Context(), Crowd(keys, Size(200.0, 3000), workload.Scores), func(ctx context.Context) (err error) {
 		defer rig.Fault("kill-each-replica")()
 		ms.Down(followers[0])
 		for _, at := range append(closingIn(hashes, 4), hashes[10], hashes[30], hashes[20]) {
-			wait.For(ctx, size(300*time.Millisecond, 3*time.Second))
+			wait.For(ctx, Size(300*time.Millisecond, 3*time.Second))
 			err = errors.Join(err, split(ctx, rig, at))
 		}
 		if err = errors.Join(err, ms.Up(followers[0]), rig.AwaitHealth(ctx)); err != nil {
@@ -161,25 +162,25 @@ func TestAFollowerMissesSeveralSplits(t *testing.T) {
 		// With each of the others gone in turn, nothing can be served without the one that caught up.
 		for _, other := range []*cluster.Member{leader, followers[1]} {
 			ms.Down(other)
-			err = errors.Join(err, everyRouterWrites(patiently(t), rig), rig.ReadBack(patiently(t)), ms.Up(other), rig.AwaitHealth(ctx))
+			err = errors.Join(err, EveryRouterWrites(Patiently(t), rig), rig.ReadBack(Patiently(t)), ms.Up(other), rig.AwaitHealth(ctx))
 		}
 		return err
 	})
-	verdict(t, rig)
+	Verdict(t, rig)
 }
 
 func TestOneKeyAtTenTimesTheCeilingSettles(t *testing.T) {
 	t.Parallel()
-	ceiling, watch := size(30, 500), size(10*time.Second, 2*time.Minute)
-	rig := start(t, cluster.Config{Ceiling: ceiling}, client.Table{ReadBudget: 3 * ceiling, WriteBudget: 3 * ceiling})
-	hash, err := rig.Hash(t.Context(), table, "final")
-	check(t, err)
-	crowds := append(crowd([]string{"final"}, float64(10*ceiling), workload.Scores),
-		workload.Crowd{Table: table, Keys: workload.Keys("player", 10*ceiling), Rate: float64(ceiling), Mix: workload.Sessions, Bystander: true})
+	ceiling, watch := Size(30, 500), Size(10*time.Second, 2*time.Minute)
+	rig := Start(t, cluster.Config{Ceiling: ceiling}, client.Table{ReadBudget: 3 * ceiling, WriteBudget: 3 * ceiling})
+	hash, err := rig.Hash(t.Context(), Table, "final")
+	Check(t, err)
+	crowds := append(Crowd([]string{"final"}, float64(10*ceiling), workload.Scores),
+		workload.Crowd{Table: Table, Keys: workload.Keys("player", 10*ceiling), Rate: float64(ceiling), Mix: workload.Sessions, Bystander: true})
 	var splitsWhenAlone int
 	rig.Under(t.Context(), crowds, func(ctx context.Context) error {
-		err := workload.Until(patiently(t), func() error {
-			p, err := rig.Locate(ctx, table, hash)
+		err := workload.Until(Patiently(t), func() error {
+			p, err := rig.Locate(ctx, Table, hash)
 			if err == nil && p.FirstHash != p.LastHash {
 				err = fmt.Errorf("the key still shares the partition %+v", p)
 			}
@@ -189,11 +190,11 @@ func TestOneKeyAtTenTimesTheCeilingSettles(t *testing.T) {
 		wait.For(ctx, watch)
 		return err
 	})
-	verdict(t, rig)
+	Verdict(t, rig)
 	if splits := rig.Reshaped().Splits; splits != splitsWhenAlone {
 		t.Errorf("the table grew by %d partitions after the key was alone", splits-splitsWhenAlone)
 	}
-	if partitions := servedBy(rig, "final"); len(partitions) > 2 {
+	if partitions := ServedBy(rig, "final"); len(partitions) > 2 {
 		t.Errorf("it took more than one step to cut the key out: it was served by %v", partitions)
 	}
 	// Any piece but the key and its two sides would let nothing more be served.

@@ -1,4 +1,4 @@
-package e2e
+package disks
 
 import (
 	"bytes"
@@ -15,6 +15,7 @@ import (
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/clustertest"
+	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/lab/workload"
 	"heatsink/internal/sys/wait"
@@ -66,27 +67,27 @@ func flood(ctx context.Context, rig *torture.Rig, clients, kib int, pause time.D
 func startWithReserve(t *testing.T, mib string) *torture.Rig {
 	rig := startOnSmallDisks(t)
 	for _, m := range rig.Machines.Members(cluster.Node) {
-		check(t, m.Restart("--reserve", mib))
+		Check(t, m.Restart("--reserve", mib))
 	}
-	check(t, rig.AwaitHealth(patiently(t)))
-	check(t, rig.Operator.CreateTable(t.Context(), client.Table{Name: "hoard", ReadBudget: 100, WriteBudget: 160_000, Partitions: 8}))
+	Check(t, rig.AwaitHealth(Patiently(t)))
+	Check(t, rig.Operator.CreateTable(t.Context(), client.Table{Name: "hoard", ReadBudget: 100, WriteBudget: 160_000, Partitions: 8}))
 	return rig
 }
 
 func deleteHoard(ctx context.Context, rig *torture.Rig) error {
-	return errors.Join(rig.Operator.DeleteTable(ctx, "hoard"), everyRouterWrites(ctx, rig), rig.AwaitHealth(ctx))
+	return errors.Join(rig.Operator.DeleteTable(ctx, "hoard"), EveryRouterWrites(ctx, rig), rig.AwaitHealth(ctx))
 }
 
 // The reserve is less than a second's writes, and less than a compaction of the store needs.
 func TestNodesRecoverFromAFloodThatFillsTheirDisks(t *testing.T) {
 	t.Parallel()
 	rig := startWithReserve(t, "24")
-	ctx := patiently(t)
-	rig.Under(t.Context(), players(), func(context.Context) error {
+	ctx := Patiently(t)
+	rig.Under(t.Context(), Players(), func(context.Context) error {
 		defer rig.Fault("full-disks")()
 		return errors.Join(flood(ctx, rig, 32, 100, 50*time.Millisecond), deleteHoard(ctx, rig))
 	})
-	verdict(t, rig)
+	Verdict(t, rig)
 }
 
 // More is sent at one moment than a disk holds.
@@ -99,13 +100,13 @@ func TestNodesRecoverFromABurstThatWouldFillTheirDisks(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			rig := startOnDisks(t, sizes, "--reserve", "48", "--shards", "1")
-			ctx := patiently(t)
-			check(t, rig.Operator.CreateTable(ctx, client.Table{Name: "hoard", ReadBudget: 100, WriteBudget: 700_000, Partitions: 32}))
-			rig.Under(t.Context(), players(), func(context.Context) error {
+			ctx := Patiently(t)
+			Check(t, rig.Operator.CreateTable(ctx, client.Table{Name: "hoard", ReadBudget: 100, WriteBudget: 700_000, Partitions: 32}))
+			rig.Under(t.Context(), Players(), func(context.Context) error {
 				defer rig.Fault("full-disks")()
 				return errors.Join(flood(ctx, rig, 200, 390, 400*time.Millisecond), deleteHoard(ctx, rig))
 			})
-			verdict(t, rig)
+			Verdict(t, rig)
 		})
 	}
 }
@@ -113,25 +114,25 @@ func TestNodesRecoverFromABurstThatWouldFillTheirDisks(t *testing.T) {
 func TestDeletingATableMakesRoomAfterOthersTookTheLastByte(t *testing.T) {
 	t.Parallel()
 	rig := startWithReserve(t, "24")
-	ctx := patiently(t)
+	ctx := Patiently(t)
 	for range 300 {
-		check(t, workload.Until(ctx, hoarder(rig, 100)))
+		Check(t, workload.Until(ctx, hoarder(rig, 100)))
 	}
-	rig.Under(t.Context(), players(), func(context.Context) error {
+	rig.Under(t.Context(), Players(), func(context.Context) error {
 		defer rig.Fault("no-room")()
 		nodes := rig.Machines.Members(cluster.Node)
 		_, err := fillUp(nodes...)
 		return errors.Join(err, awaitComplaint(ctx, nodes[0], "full"), deleteHoard(ctx, rig))
 	})
-	verdict(t, rig)
+	Verdict(t, rig)
 }
 
 // So small a reserve has no ballast, as if whoever filled the disk had taken that too.
 func TestNodesWaitForRoomOnceTheBallastIsGone(t *testing.T) {
 	t.Parallel()
 	rig := startOnDisks(t, []int{96, 96, 96}, "--reserve", "4")
-	ctx, nodes := patiently(t), rig.Machines.Members(cluster.Node)
-	rig.Under(t.Context(), players(), func(context.Context) error {
+	ctx, nodes := Patiently(t), rig.Machines.Members(cluster.Node)
+	rig.Under(t.Context(), Players(), func(context.Context) error {
 		defer rig.Fault("no-room")()
 		free, err := fillUp(nodes...)
 		if err != nil {
@@ -144,7 +145,7 @@ func TestNodesWaitForRoomOnceTheBallastIsGone(t *testing.T) {
 			return nil
 		}))
 		wait.For(ctx, 4*time.Second)
-		return errors.Join(err, free(), rig.Machines.AwaitReady(ctx, nodes...), everyRouterWrites(ctx, rig))
+		return errors.Join(err, free(), rig.Machines.AwaitReady(ctx, nodes...), EveryRouterWrites(ctx, rig))
 	})
-	verdict(t, rig)
+	Verdict(t, rig)
 }

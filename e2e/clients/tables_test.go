@@ -1,4 +1,4 @@
-package e2e
+package clients
 
 import (
 	"context"
@@ -12,25 +12,24 @@ import (
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
+	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/lab/workload"
 	"heatsink/internal/sys/wait"
 )
 
-type fields = map[string]any
-
 func TestAScanSeesEachItemOnceThroughSplitsAndCrashes(t *testing.T) {
 	t.Parallel()
-	rig := start(t, cluster.Config{Nodes: 6, Ceiling: roomyCeiling}, roomy)
+	rig := Start(t, cluster.Config{Nodes: 6, Ceiling: RoomyCeiling}, Roomy)
 	keys := workload.Keys("player", 300)
 	for i, key := range keys {
-		rig.Insist(patiently(t), rig.NewRequest(history.Put, table, key), i)
+		rig.Insist(Patiently(t), rig.NewRequest(history.Put, Table, key), i)
 	}
 	scans := 0
 	scanner := func(ctx context.Context) {
 		for ; ctx.Err() == nil; scans++ {
-			seen, err := scan(patiently(t), rig, 1+scans%3)
+			seen, err := scan(Patiently(t), rig, 1+scans%3)
 			for _, key := range keys {
 				if err != nil || seen[key] != 1 {
 					t.Errorf("scan %d saw %s %d times (%v)", scans, key, seen[key], err)
@@ -39,21 +38,21 @@ func TestAScanSeesEachItemOnceThroughSplitsAndCrashes(t *testing.T) {
 			}
 		}
 	}
-	rig.Under(t.Context(), crowd(keys, 100, workload.Scores), func(ctx context.Context) (err error) {
-		for range size(1, 5) {
+	rig.Under(t.Context(), Crowd(keys, 100, workload.Scores), func(ctx context.Context) (err error) {
+		for range Size(1, 5) {
 			err = errors.Join(err, rig.Inflict(ctx, "kill-leader"), rig.Inflict(ctx, "pause-leader"))
 		}
 		return err
 	}, scanner, rig.Splitter(200*time.Millisecond), rig.Mover(2*time.Second))
 	t.Logf("%d scans", scans)
-	verdict(t, rig)
+	Verdict(t, rig)
 }
 
 // scan counts how often each key comes up in a scan of small pages.
 func scan(ctx context.Context, rig *torture.Rig, segments int) (map[string]int, error) {
 	seen := map[string]int{}
 	for segment := range segments {
-		in := fields{"TableName": table, "Limit": 1 + rand.IntN(20), "ConsistentRead": true, "Segment": segment, "TotalSegments": segments}
+		in := Fields{"TableName": Table, "Limit": 1 + rand.IntN(20), "ConsistentRead": true, "Segment": segment, "TotalSegments": segments}
 		for more := true; more; {
 			var page struct {
 				Items            []struct{ PK struct{ S string } }
@@ -75,13 +74,13 @@ func scan(ctx context.Context, rig *torture.Rig, segments int) (map[string]int, 
 func TestALoweredBudgetBindsOnceTheTableIsActive(t *testing.T) {
 	t.Parallel()
 	const before, after = 400, 40
-	rig := start(t, cluster.Config{}, client.Table{ReadBudget: before, WriteBudget: before, Partitions: 6})
+	rig := Start(t, cluster.Config{}, client.Table{ReadBudget: before, WriteBudget: before, Partitions: 6})
 	var earlier int
-	rig.Under(t.Context(), crowd(workload.Keys("match", 20), 5*after, workload.Scores), func(ctx context.Context) error {
+	rig.Under(t.Context(), Crowd(workload.Keys("match", 20), 5*after, workload.Scores), func(ctx context.Context) error {
 		wait.For(ctx, time.Second)
-		update := fields{"TableName": table, "ProvisionedThroughput": fields{"ReadCapacityUnits": after, "WriteCapacityUnits": after}}
-		err := errors.Join(rig.Operator.Call(ctx, client.Dynamo+"UpdateTable", update, nil), workload.Until(patiently(t), func() error {
-			if status, err := rig.Operator.TableStatus(ctx, table); status != "ACTIVE" {
+		update := Fields{"TableName": Table, "ProvisionedThroughput": Fields{"ReadCapacityUnits": after, "WriteCapacityUnits": after}}
+		err := errors.Join(rig.Operator.Call(ctx, client.Dynamo+"UpdateTable", update, nil), workload.Until(Patiently(t), func() error {
+			if status, err := rig.Operator.TableStatus(ctx, Table); status != "ACTIVE" {
 				return errors.Join(err, fmt.Errorf("the table is %s", status))
 			}
 			return nil
@@ -90,7 +89,7 @@ func TestALoweredBudgetBindsOnceTheTableIsActive(t *testing.T) {
 		wait.For(ctx, 11*time.Second)
 		return err
 	})
-	verdict(t, rig)
+	Verdict(t, rig)
 
 	// Only the requests that were first sent under the new budget.
 	all := rig.History().Attempts
@@ -98,7 +97,7 @@ func TestALoweredBudgetBindsOnceTheTableIsActive(t *testing.T) {
 	for _, a := range all {
 		old[a.Op] = old[a.Op] || a.Sent <= all[earlier].Ended
 	}
-	later := &history.History{Budgets: map[string]history.Budget{table: {Read: after, Write: after}}}
+	later := &history.History{Budgets: map[string]history.Budget{Table: {Read: after, Write: after}}}
 	for _, a := range all {
 		if !old[a.Op] {
 			later.Attempts = append(later.Attempts, a)

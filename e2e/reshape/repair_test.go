@@ -1,4 +1,4 @@
-package e2e
+package reshape
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
+	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/relay"
 	"heatsink/internal/lab/torture"
@@ -27,27 +28,27 @@ func startJustSplit(t *testing.T) (rig *torture.Rig, leader *cluster.Member, fol
 	if !relay.Supported {
 		t.Skip("links can't be cut here")
 	}
-	rig = start(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
-	leader, followers = leaderOf(t, rig)
-	check(t, everyRouterWrites(patiently(t), rig))
+	rig = Start(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
+	leader, followers = LeaderOf(t, rig)
+	Check(t, EveryRouterWrites(Patiently(t), rig))
 	rig.Machines.Down(rig.Machines.Members(cluster.Control)...)
 	for i := range client.Hash(pieces - 1) {
-		check(t, split(t.Context(), rig, math.MaxUint64/pieces*(i+1)))
+		Check(t, split(t.Context(), rig, math.MaxUint64/pieces*(i+1)))
 	}
-	check(t, rig.AwaitHealth(t.Context()))
+	Check(t, rig.AwaitHealth(t.Context()))
 	return rig, leader, followers
 }
 
 // cutOff cuts the link between two nodes, and waits until the second has given the first up.
 func cutOff(ctx context.Context, rig *torture.Rig, node, from *cluster.Member) error {
 	rig.Machines.Silence([]*cluster.Member{node}, []*cluster.Member{from})
-	return awaitAtLeast(ctx, from, "heatsink_node_peers_dead", 1)
+	return AwaitAtLeast(ctx, from, "heatsink_node_peers_dead", 1)
 }
 
 // sharedBy waits until the survivors lead every partition, and each at least a quarter.
 func sharedBy(ctx context.Context, rig *torture.Rig, survivors []*cluster.Member) error {
 	return workload.Until(ctx, func() error {
-		partitions, err := rig.Describe(ctx, table)
+		partitions, err := rig.Describe(ctx, Table)
 		led := map[string]int{}
 		for _, p := range partitions {
 			led[p.Leader]++
@@ -89,8 +90,8 @@ func TestALostNodesLeadersLandOnBothSurvivors(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			rig, leader, followers := startJustSplit(t)
-			ms, ctx := rig.Machines, patiently(t)
-			rig.Under(ctx, crowd(workload.Keys("player", 2000), size(300.0, 2000), c.mix), func(context.Context) error {
+			ms, ctx := rig.Machines, Patiently(t)
+			rig.Under(ctx, Crowd(workload.Keys("player", 2000), Size(300.0, 2000), c.mix), func(context.Context) error {
 				wait.For(ctx, 300*time.Millisecond)
 				defer rig.Fault("lost-leader")()
 				err := errors.Join(c.fail(ctx, rig, leader, followers[0]), sharedBy(ctx, rig, followers))
@@ -98,7 +99,7 @@ func TestALostNodesLeadersLandOnBothSurvivors(t *testing.T) {
 				ms.Heal()
 				return errors.Join(err, ms.Up(leader))
 			})
-			verdict(t, rig)
+			Verdict(t, rig)
 		})
 	}
 }
@@ -109,11 +110,11 @@ func TestTheMostEndangeredAreRebuiltFirst(t *testing.T) {
 	t.Parallel()
 	const atOnce = 16 // small replicas that one node takes
 	flags := map[cluster.Role][]string{cluster.Control: {"--grace", "4s"}}
-	rig := start(t, cluster.Config{Nodes: 6, Ceiling: roomyCeiling, Flags: flags}, client.Table{ReadBudget: 10_000, WriteBudget: 10_000, Partitions: 192})
-	ms, ctx := rig.Machines, patiently(t)
+	rig := Start(t, cluster.Config{Nodes: 6, Ceiling: RoomyCeiling, Flags: flags}, client.Table{ReadBudget: 10_000, WriteBudget: 10_000, Partitions: 192})
+	ms, ctx := rig.Machines, Patiently(t)
 	dead, full := ms.Members(cluster.Node)[0], ms.Members(cluster.Node)[1]
-	check(t, full.Restart("--reserve", "1000000000")) // more than any disk has free
-	check(t, workload.Until(ctx, func() error {       // or it would wait for the dead one
+	Check(t, full.Restart("--reserve", "1000000000")) // more than any disk has free
+	Check(t, workload.Until(ctx, func() error {       // or it would wait for the dead one
 		waiting, err := full.Metric(ctx, "heatsink_node_replicas_waiting")
 		if waiting > 0 {
 			return errors.New("its replicas have not recovered")
@@ -122,7 +123,7 @@ func TestTheMostEndangeredAreRebuiltFirst(t *testing.T) {
 	}))
 
 	left := func() (endangered, others int, err error) {
-		partitions, err := rig.Describe(ctx, table)
+		partitions, err := rig.Describe(ctx, Table)
 		for _, p := range partitions {
 			if slices.Contains(p.Replicas, dead.Address) && slices.Contains(p.Replicas, full.Address) {
 				endangered++
@@ -133,9 +134,9 @@ func TestTheMostEndangeredAreRebuiltFirst(t *testing.T) {
 		return endangered, others, err
 	}
 	endangeredAtFirst, othersAtFirst, err := left()
-	check(t, err)
+	Check(t, err)
 	t.Logf("the node holds %d endangered replicas, and %d others", endangeredAtFirst, othersAtFirst)
-	rig.Under(ctx, players(), func(context.Context) error {
+	rig.Under(ctx, Players(), func(context.Context) error {
 		defer rig.Fault("dead-until-replaced")()
 		ms.Down(dead)
 		err := workload.Until(ctx, func() error {
@@ -151,5 +152,5 @@ func TestTheMostEndangeredAreRebuiltFirst(t *testing.T) {
 		})
 		return errors.Join(err, full.Restart(), ms.Up(dead))
 	})
-	verdict(t, rig)
+	Verdict(t, rig)
 }

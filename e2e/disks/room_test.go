@@ -1,4 +1,4 @@
-package e2e
+package disks
 
 import (
 	"bufio"
@@ -19,6 +19,7 @@ import (
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/cli/process"
+	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/lab/workload"
@@ -32,7 +33,7 @@ func smallDisk(t *testing.T, mib int) string {
 	script := fmt.Sprintf(`mount -t tmpfs -o size=%dm small "$0" && echo mounted && exec sleep 3600`, mib)
 	cmd := exec.Command("unshare", "--user", "--map-root-user", "--mount", "sh", "-c", script, dir)
 	out, err := cmd.StdoutPipe()
-	check(t, err)
+	Check(t, err)
 	holder, err := process.Start(cmd, nil)
 	if err != nil {
 		t.Skip("no file system can be mounted here: ", err)
@@ -71,31 +72,31 @@ func startOnSmallDisks(t *testing.T) *torture.Rig {
 
 // startOnDisks starts a node on a disk of each size, in MiB.
 func startOnDisks(t *testing.T, sizes []int, flags ...string) *torture.Rig {
-	return start(t, cluster.Config{
-		Ceiling: roomyCeiling, Flags: map[cluster.Role][]string{cluster.Node: append(flags, "--cache", "16")},
+	return Start(t, cluster.Config{
+		Ceiling: RoomyCeiling, Flags: map[cluster.Role][]string{cluster.Node: append(flags, "--cache", "16")},
 		Customize: func(m *cluster.Member) error {
 			if m.Role == cluster.Node {
 				m.Dir, sizes = filepath.Join(smallDisk(t, sizes[0]), m.Name), sizes[1:]
 			}
 			return nil
 		},
-	}, roomy)
+	}, Roomy)
 }
 
 func TestDeletingMakesRoomOnFullDisks(t *testing.T) {
 	t.Parallel()
 	rig := startOnSmallDisks(t)
-	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*Patience)
 	defer cancel()
 	h := hoard{rig: rig, table: "hoard"}
-	check(t, rig.Operator.CreateTable(ctx, client.Table{Name: h.table, ReadBudget: 20_000, WriteBudget: 20_000, Partitions: 1}))
-	rig.Under(t.Context(), players(), func(context.Context) error {
+	Check(t, rig.Operator.CreateTable(ctx, client.Table{Name: h.table, ReadBudget: 20_000, WriteBudget: 20_000, Partitions: 1}))
+	rig.Under(t.Context(), Players(), func(context.Context) error {
 		defer rig.Fault("full-disks")()
 		held, err := h.fill(ctx, 0)
 		if err != nil {
 			return err
 		}
-		if a := rig.Insist(ctx, rig.NewRequest(history.StrongRead, table, "player-0"), 0); !a.Outcome.Decided() {
+		if a := rig.Insist(ctx, rig.NewRequest(history.StrongRead, Table, "player-0"), 0); !a.Outcome.Decided() {
 			return fmt.Errorf("full disks stopped a read: %v", &a)
 		}
 		if err := h.remove(ctx, held); err != nil {
@@ -103,9 +104,9 @@ func TestDeletingMakesRoomOnFullDisks(t *testing.T) {
 		}
 		again, err := h.fill(ctx, held/2)
 		t.Logf("the disks took %d items, and %d once those had been deleted", held, again)
-		return errors.Join(err, rig.Operator.DeleteTable(ctx, h.table), everyRouterWrites(ctx, rig))
+		return errors.Join(err, rig.Operator.DeleteTable(ctx, h.table), EveryRouterWrites(ctx, rig))
 	})
-	verdict(t, rig)
+	Verdict(t, rig)
 }
 
 // A hoard is a table of large items that don't compress.
@@ -137,7 +138,7 @@ func (h hoard) fill(ctx context.Context, atLeast int) (items int, err error) {
 func (h hoard) remove(ctx context.Context, items int) error {
 	for i := range items {
 		if err := workload.Until(ctx, func() error {
-			return h.rig.Operator.Call(ctx, client.Dynamo+"DeleteItem", fields{"TableName": h.table, "Key": fields{"pk": fields{"S": fmt.Sprint(i)}}}, nil)
+			return h.rig.Operator.Call(ctx, client.Dynamo+"DeleteItem", Fields{"TableName": h.table, "Key": Fields{"pk": Fields{"S": fmt.Sprint(i)}}}, nil)
 		}); err != nil {
 			return fmt.Errorf("deleting item %d of %d: %w", i, items, err)
 		}
@@ -148,8 +149,8 @@ func (h hoard) remove(ctx context.Context, items int) error {
 func TestNodesOutliveDisksWithNoRoomAtAll(t *testing.T) {
 	t.Parallel()
 	rig := startOnSmallDisks(t)
-	ms, ctx := rig.Machines, patiently(t)
-	leader, _ := leaderOf(t, rig)
+	ms, ctx := rig.Machines, Patiently(t)
+	leader, _ := LeaderOf(t, rig)
 	without := func(meanwhile func() error, members ...*cluster.Member) error {
 		defer rig.Fault("no-room")()
 		wait.For(ctx, time.Second)
@@ -159,14 +160,14 @@ func TestNodesOutliveDisksWithNoRoomAtAll(t *testing.T) {
 		}
 		err = errors.Join(awaitComplaint(ctx, members[0], "full"), meanwhile())
 		wait.For(ctx, 4*time.Second)
-		return errors.Join(err, free(), ms.AwaitReady(ctx, members...), everyRouterWrites(ctx, rig), rig.AwaitHealth(ctx))
+		return errors.Join(err, free(), ms.AwaitReady(ctx, members...), EveryRouterWrites(ctx, rig), rig.AwaitHealth(ctx))
 	}
-	rig.Under(t.Context(), players(), func(context.Context) error {
+	rig.Under(t.Context(), Players(), func(context.Context) error {
 		return errors.Join(
-			without(func() error { return everyRouterWrites(ctx, rig) }, leader),
+			without(func() error { return EveryRouterWrites(ctx, rig) }, leader),
 			without(func() error { return leader.Restart() }, ms.Members(cluster.Node)...))
 	})
-	verdict(t, rig)
+	Verdict(t, rig)
 }
 
 func TestControlWaitsForRoomAndRejoins(t *testing.T) {
@@ -181,16 +182,16 @@ func TestControlWaitsForRoomAndRejoins(t *testing.T) {
 
 func controlRunsOutOfRoom(t *testing.T, controls int) {
 	disk := smallDisk(t, 320)
-	rig := start(t, cluster.Config{Controls: controls, Ceiling: roomyCeiling, Customize: func(m *cluster.Member) error {
+	rig := Start(t, cluster.Config{Controls: controls, Ceiling: RoomyCeiling, Customize: func(m *cluster.Member) error {
 		if m.Name == "control-0" {
 			m.Dir = filepath.Join(disk, m.Name)
 		}
 		return nil
-	}}, roomy)
-	ms, ctx := rig.Machines, patiently(t)
+	}}, Roomy)
+	ms, ctx := rig.Machines, Patiently(t)
 	all := ms.Members(cluster.Control)
-	check(t, everyRouterWrites(ctx, rig))
-	rig.Under(t.Context(), players(), func(context.Context) error {
+	Check(t, EveryRouterWrites(ctx, rig))
+	rig.Under(t.Context(), Players(), func(context.Context) error {
 		defer rig.Fault("control-no-room")()
 		free, err := fillUp(all[0])
 		if err != nil {
@@ -207,7 +208,7 @@ func controlRunsOutOfRoom(t *testing.T, controls int) {
 		}
 		return errors.Join(err, free(), ms.AwaitReady(ctx, all...), <-added)
 	})
-	servedThroughout(t, verdict(t, rig))
+	ServedThroughout(t, Verdict(t, rig))
 }
 
 func addTablesUntil(ctx context.Context, rig *torture.Rig, enough <-chan struct{}) error {

@@ -1,4 +1,4 @@
-package e2e
+package clients
 
 import (
 	"context"
@@ -15,6 +15,7 @@ import (
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/fairness/heat"
+	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/lab/workload"
@@ -43,21 +44,21 @@ func openLoop(rig *torture.Rig, interval, length time.Duration, request func(i i
 // They cost the nodes much more than they do clients and routers, and they cost no disk anything.
 func searches(t *testing.T, rig *torture.Rig) func(i int) client.Request {
 	const items, moves = 4, 40_000
-	key := func(i int) fields { return fields{"S": fmt.Sprint("replay-", i%items)} }
+	key := func(i int) Fields { return Fields{"S": fmt.Sprint("replay-", i%items)} }
 	for i := range items {
-		item := fields{
-			"pk": key(i), "moves": fields{"L": slices.Repeat([]fields{{"NULL": true}}, moves)},
-			"film": fields{"S": strings.Repeat("x", 300_000)},
+		item := Fields{
+			"pk": key(i), "moves": Fields{"L": slices.Repeat([]Fields{{"NULL": true}}, moves)},
+			"film": Fields{"S": strings.Repeat("x", 300_000)},
 		}
-		check(t, rig.Operator.Call(t.Context(), client.Dynamo+"PutItem", fields{"TableName": table, "Item": item}, nil))
+		Check(t, rig.Operator.Call(t.Context(), client.Dynamo+"PutItem", Fields{"TableName": Table, "Item": item}, nil))
 	}
 	last := fmt.Sprintf("moves[%d] = :mate", moves-1)
 	condition := last + strings.Repeat(" OR "+last, 5)
 	return func(i int) client.Request {
-		values := fields{":mate": fields{"S": "mate"}}
-		call, in := "DeleteItem", fields{"TableName": table, "ExpressionAttributeValues": values}
+		values := Fields{":mate": Fields{"S": "mate"}}
+		call, in := "DeleteItem", Fields{"TableName": Table, "ExpressionAttributeValues": values}
 		if i%2 == 0 {
-			in["Key"], in["ConditionExpression"] = fields{"pk": key(i / 2)}, condition
+			in["Key"], in["ConditionExpression"] = Fields{"pk": key(i / 2)}, condition
 		} else {
 			call, in["KeyConditionExpression"], in["FilterExpression"], values[":pk"] = "Query", "pk = :pk", condition, key(i/2)
 		}
@@ -70,19 +71,19 @@ func searches(t *testing.T, rig *torture.Rig) func(i int) client.Request {
 func TestOverloadCausesNoElectionAndEndsWithTheStorm(t *testing.T) {
 	t.Parallel()
 	const unlimited, overload = 100_000_000, 5
-	rig := start(t, cluster.Config{Ceiling: unlimited}, client.Table{ReadBudget: unlimited, WriteBudget: unlimited, Partitions: 1, Fixed: true})
-	search, cost := searches(t, rig), patience
+	rig := Start(t, cluster.Config{Ceiling: unlimited}, client.Table{ReadBudget: unlimited, WriteBudget: unlimited, Partitions: 1, Fixed: true})
+	search, cost := searches(t, rig), Patience
 	for i := range 10 {
 		began := time.Now()
 		rig.Operator.Send(search(2*i+1), new(client.Answer))
 		cost = min(cost, time.Since(began))
 	}
 
-	before := elections(t, rig)
+	before := Elections(t, rig)
 	var outcomes []client.Outcome
-	rig.Under(t.Context(), crowd(workload.Keys("player", 200), 50, workload.Sessions), func(context.Context) error {
+	rig.Under(t.Context(), Crowd(workload.Keys("player", 200), 50, workload.Sessions), func(context.Context) error {
 		defer rig.Fault("overload")()
-		outcomes = openLoop(rig, cost/overload, size(6*time.Second, 20*time.Second), search)
+		outcomes = openLoop(rig, cost/overload, Size(6*time.Second, 20*time.Second), search)
 		return nil
 	})
 	count := map[client.Outcome]int{}
@@ -91,14 +92,14 @@ func TestOverloadCausesNoElectionAndEndsWithTheStorm(t *testing.T) {
 	}
 	t.Logf("one every %v; in the last third of the storm: %v", cost/overload, count)
 	// A small machine has no cores to spare for the followers, and may serve next to nothing.
-	if long && (count[client.Busy] == 0 || count[client.Done] == 0) {
+	if Long && (count[client.Busy] == 0 || count[client.Done] == 0) {
 		t.Error("want some refused as busy, and some still served")
 	}
 	if i := slices.IndexFunc(outcomes, func(o client.Outcome) bool { return o > client.Unknown }); i >= 0 {
 		t.Errorf("request %d was %v", i, outcomes[i])
 	}
-	verdict(t, rig)
-	if after := elections(t, rig); after != before {
+	Verdict(t, rig)
+	if after := Elections(t, rig); after != before {
 		t.Errorf("%v elections", after-before)
 	}
 }
@@ -107,11 +108,11 @@ func TestOverloadCausesNoElectionAndEndsWithTheStorm(t *testing.T) {
 func TestARouterRefusesAStormAndHoldsItsBystanders(t *testing.T) {
 	t.Parallel()
 	const storm, bystanders, copies = 1200, 10, 10
-	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
-	ms, ctx := rig.Machines, patiently(t)
+	rig := Start(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
+	ms, ctx := rig.Machines, Patiently(t)
 	router := ms.Members(cluster.Router)[0]
-	leader, followers := leaderOf(t, rig)
-	check(t, everyRouterWrites(ctx, rig))
+	leader, followers := LeaderOf(t, rig)
+	Check(t, EveryRouterWrites(ctx, rig))
 	over := rig.Fault("kill-leader")
 	followers[0].Pause()
 	ms.Down(leader)
@@ -120,27 +121,27 @@ func TestARouterRefusesAStormAndHoldsItsBystanders(t *testing.T) {
 	var answered atomic.Int64
 	send := func(r workload.Request) { sending.Go(func() { rig.Send(r, 0); answered.Add(1) }) }
 	for range storm {
-		send(rig.NewRequest(history.EventualRead, table, "final"))
+		send(rig.NewRequest(history.EventualRead, Table, "final"))
 	}
-	check(t, workload.Until(ctx, func() error {
+	Check(t, workload.Until(ctx, func() error {
 		if n := answered.Load(); n < storm-heat.Flood {
 			return fmt.Errorf("only %d of the storm have been answered", n)
 		}
 		return nil
 	}))
 	held, err := router.Metric(ctx, "heatsink_router_held_total")
-	check(t, err)
+	Check(t, err)
 	for _, key := range workload.Keys("player", bystanders) {
-		r := rig.NewRequest(history.EventualRead, table, key)
+		r := rig.NewRequest(history.EventualRead, Table, key)
 		r.Bystander = true
 		send(r)
 	}
-	write := rig.NewRequest(history.Append, table, "retried")
+	write := rig.NewRequest(history.Append, Table, "retried")
 	for range copies {
 		send(write)
 		time.Sleep(5 * time.Millisecond)
 	}
-	check(t, awaitAtLeast(ctx, router, "heatsink_router_held_total", held+bystanders+copies))
+	Check(t, AwaitAtLeast(ctx, router, "heatsink_router_held_total", held+bystanders+copies))
 	followers[0].Resume()
 	sending.Wait()
 
@@ -160,37 +161,37 @@ func TestARouterRefusesAStormAndHoldsItsBystanders(t *testing.T) {
 	if served != heat.Flood {
 		t.Errorf("%d of the storm were held and then served, want %d", served, heat.Flood)
 	}
-	check(t, ms.Up(leader))
+	Check(t, ms.Up(leader))
 	over()
-	verdict(t, rig)
+	Verdict(t, rig)
 }
 
 // The storm stops with the leader, so the next one has only a router's word to go by.
 func TestANewLeaderKnowsAHotKeyFromItsFirstRequest(t *testing.T) {
 	t.Parallel()
 	const ceiling = 30
-	rig := start(t, cluster.Config{Ceiling: ceiling}, client.Table{ReadBudget: 10 * ceiling, WriteBudget: 10 * ceiling, Partitions: 1, Fixed: true})
-	ms, ctx := rig.Machines, patiently(t)
-	leader, _ := leaderOf(t, rig)
+	rig := Start(t, cluster.Config{Ceiling: ceiling}, client.Table{ReadBudget: 10 * ceiling, WriteBudget: 10 * ceiling, Partitions: 1, Fixed: true})
+	ms, ctx := rig.Machines, Patiently(t)
+	leader, _ := LeaderOf(t, rig)
 	isHot := func() error {
 		var heat inspect.Heat
-		err := rig.Operator.Call(ctx, inspect.DescribeHeat, fields{"TableName": table}, &heat)
+		err := rig.Operator.Call(ctx, inspect.DescribeHeat, Fields{"TableName": Table}, &heat)
 		if err == nil && (len(heat.Keys) == 0 || !heat.Keys[0].Hot) {
 			err = fmt.Errorf("the key is not known to be hot: %+v", heat.Keys)
 		}
 		return err
 	}
-	rig.Under(ctx, crowd([]string{"final"}, 10*ceiling, []history.Kind{history.StrongRead}), func(context.Context) error {
+	rig.Under(ctx, Crowd([]string{"final"}, 10*ceiling, []history.Kind{history.StrongRead}), func(context.Context) error {
 		wait.For(ctx, time.Second)
 		return workload.Until(ctx, isHot)
 	})
 	over := rig.Fault("kill-leader")
 	ms.Down(leader)
-	leaderOf(t, rig)
+	LeaderOf(t, rig)
 	// The router sheds only reads of this key, so one write is sure to arrive.
-	rig.Send(rig.NewRequest(history.Append, table, "final"), 0)
-	check(t, errors.Join(isHot(), ms.Up(leader)))
+	rig.Send(rig.NewRequest(history.Append, Table, "final"), 0)
+	Check(t, errors.Join(isHot(), ms.Up(leader)))
 	over()
-	rig.Insist(ctx, rig.NewRequest(history.Append, table, "player"), 0)
-	verdict(t, rig)
+	rig.Insist(ctx, rig.NewRequest(history.Append, Table, "player"), 0)
+	Verdict(t, rig)
 }

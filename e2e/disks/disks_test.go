@@ -1,4 +1,4 @@
-package e2e
+package disks
 
 import (
 	"context"
@@ -13,6 +13,7 @@ import (
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
+	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/workload"
 	"heatsink/internal/sys/wait"
@@ -21,13 +22,13 @@ import (
 // A node with a damaged file may exit, or repair itself. Either way no client may be told a wrong thing.
 func TestACorruptFileGivesNoWrongAnswer(t *testing.T) {
 	t.Parallel()
-	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
+	rig := Start(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
 	ms := rig.Machines
-	rig.Under(t.Context(), crowd(workload.Keys("player", 200), 200, workload.Sessions), func(ctx context.Context) error {
+	rig.Under(t.Context(), Crowd(workload.Keys("player", 200), 200, workload.Sessions), func(ctx context.Context) error {
 		defer rig.Fault("corrupt-file")()
 		// The first restart turns the write-ahead log into sorted tables.
 		for _, kind := range []string{".log", ".sst"} {
-			partition, err := rig.Locate(ctx, table, 0)
+			partition, err := rig.Locate(ctx, Table, 0)
 			if err != nil {
 				return err
 			}
@@ -42,7 +43,7 @@ func TestACorruptFileGivesNoWrongAnswer(t *testing.T) {
 				return err
 			}
 			wait.For(ctx, time.Second)
-			err = rig.ReadBack(patiently(t))
+			err = rig.ReadBack(Patiently(t))
 			t.Logf("with a corrupt %s file, running is %v; the log ends: %s", kind, leader.Running(), leader.LogTail(1))
 			ms.Down(leader)
 			if err = errors.Join(err, leader.Wipe(), ms.Up(leader), rig.AwaitHealth(ctx)); err != nil {
@@ -52,18 +53,18 @@ func TestACorruptFileGivesNoWrongAnswer(t *testing.T) {
 		}
 		return nil
 	})
-	verdict(t, rig)
+	Verdict(t, rig)
 }
 
 // Nobody wipes this node. It is only started again whenever it exits, as systemd would do.
 func TestANodeWithACorruptFileIsRefilledByItself(t *testing.T) {
 	t.Parallel()
-	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
-	ms, ctx := rig.Machines, patiently(t)
-	leader, _ := leaderOf(t, rig)
-	check(t, everyRouterWrites(ctx, rig))
-	check(t, errors.Join(leader.Restart(), ms.AwaitReady(ctx, leader), rig.AwaitHealth(ctx))) // makes sorted tables
-	rig.Under(t.Context(), players(), func(context.Context) error {
+	rig := Start(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
+	ms, ctx := rig.Machines, Patiently(t)
+	leader, _ := LeaderOf(t, rig)
+	Check(t, EveryRouterWrites(ctx, rig))
+	Check(t, errors.Join(leader.Restart(), ms.AwaitReady(ctx, leader), rig.AwaitHealth(ctx))) // makes sorted tables
+	rig.Under(t.Context(), Players(), func(context.Context) error {
 		defer rig.Fault("corrupt-file")()
 		defer ms.Pardon(leader)
 		ms.Down(leader)
@@ -78,21 +79,21 @@ func TestANodeWithACorruptFileIsRefilledByItself(t *testing.T) {
 			return ms.AwaitReady(ctx, leader)
 		}))
 	})
-	verdict(t, rig)
+	Verdict(t, rig)
 }
 
 func TestARebuildKeepsToItsPace(t *testing.T) {
 	t.Parallel()
 	const mib = 4
-	rig := start(t, cluster.Config{Ceiling: roomyCeiling, Flags: map[cluster.Role][]string{cluster.Node: {"--snapshot-rate", "1"}}}, roomy)
-	ms, ctx := rig.Machines, patiently(t)
+	rig := Start(t, cluster.Config{Ceiling: RoomyCeiling, Flags: map[cluster.Role][]string{cluster.Node: {"--snapshot-rate", "1"}}}, Roomy)
+	ms, ctx := rig.Machines, Patiently(t)
 	for _, key := range workload.Keys("ballast", 16*mib) {
-		r := rig.NewRequest(history.Put, table, key)
+		r := rig.NewRequest(history.Put, Table, key)
 		r.Padding = 64 << 10
 		rig.Insist(ctx, r, 0)
 	}
-	_, followers := leaderOf(t, rig)
-	rig.Under(t.Context(), players(), func(context.Context) error {
+	_, followers := LeaderOf(t, rig)
+	rig.Under(t.Context(), Players(), func(context.Context) error {
 		defer rig.Fault("empty-disk")()
 		m, began := followers[0], time.Now()
 		ms.Down(m)
@@ -110,7 +111,7 @@ func TestARebuildKeepsToItsPace(t *testing.T) {
 		}
 		return err
 	})
-	servedThroughout(t, verdict(t, rig))
+	ServedThroughout(t, Verdict(t, rig))
 }
 
 // corrupt flips a byte near the start of every file of a kind.
@@ -137,20 +138,20 @@ func corrupt(dir, extension string) error {
 
 func TestFullDisksRefuseWritesUntilThereIsRoom(t *testing.T) {
 	t.Parallel()
-	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
-	ms, ctx := rig.Machines, patiently(t)
+	rig := Start(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
+	ms, ctx := rig.Machines, Patiently(t)
 	restartNodes := func(flags ...string) {
 		for _, m := range ms.Members(cluster.Node) {
-			check(t, m.Restart(flags...))
+			Check(t, m.Restart(flags...))
 		}
 	}
-	rig.Insist(ctx, rig.NewRequest(history.Append, table, "kept"), 0)
+	rig.Insist(ctx, rig.NewRequest(history.Append, Table, "kept"), 0)
 
 	restartNodes("--reserve", "1000000000") // more than any disk has free
-	if a := rig.Insist(ctx, rig.NewRequest(history.StrongRead, table, "kept"), 0); !a.Outcome.Decided() {
+	if a := rig.Insist(ctx, rig.NewRequest(history.StrongRead, Table, "kept"), 0); !a.Outcome.Decided() {
 		t.Errorf("a full disk stopped a read: %v", &a)
 	}
-	write := rig.NewRequest(history.Append, table, "kept")
+	write := rig.NewRequest(history.Append, Table, "kept")
 	if a := rig.Send(write, 0); a.Outcome != history.Unavailable {
 		t.Errorf("a write to full disks was not refused: %v", &a)
 	}
@@ -159,28 +160,28 @@ func TestFullDisksRefuseWritesUntilThereIsRoom(t *testing.T) {
 	if a := rig.Insist(ctx, write, 0); a.Outcome != history.Done {
 		t.Errorf("with room again: %v", &a)
 	}
-	verdict(t, rig)
+	Verdict(t, rig)
 }
 
 func TestANodeThatMustWaitSaysForWhomAndCanBeOverridden(t *testing.T) {
 	t.Parallel()
-	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
-	ms, ctx := rig.Machines, patiently(t)
-	rig.Insist(ctx, rig.NewRequest(history.Append, table, "kept"), 0)
+	rig := Start(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
+	ms, ctx := rig.Machines, Patiently(t)
+	rig.Insist(ctx, rig.NewRequest(history.Append, Table, "kept"), 0)
 	nodes := ms.Members(cluster.Node)
 	dead, restarted := nodes[0], nodes[1]
 	ms.Down(dead)
-	check(t, restarted.Reboot())
-	check(t, workload.Until(ctx, func() error {
+	Check(t, restarted.Reboot())
+	Check(t, workload.Until(ctx, func() error {
 		var status struct{ Waiting []string }
-		err := rig.Operator.Call(ctx, client.Operator+"DescribeCluster", fields{}, &status)
+		err := rig.Operator.Call(ctx, client.Operator+"DescribeCluster", Fields{}, &status)
 		if said := strings.Join(status.Waiting, "\n"); !strings.Contains(said, restarted.Address) || !strings.Contains(said, dead.Address) {
 			return errors.Join(err, fmt.Errorf("the status doesn't say who waits for whom: %q", said))
 		}
 		return nil
 	}))
-	check(t, restarted.Reboot("--trust-disk"))
-	check(t, everyRouterWrites(ctx, rig))
-	check(t, ms.Up(dead))
-	verdict(t, rig)
+	Check(t, restarted.Reboot("--trust-disk"))
+	Check(t, EveryRouterWrites(ctx, rig))
+	Check(t, ms.Up(dead))
+	Verdict(t, rig)
 }

@@ -1,4 +1,4 @@
-package e2e
+package clients
 
 import (
 	"context"
@@ -21,6 +21,7 @@ import (
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/clustertest"
+	. "heatsink/internal/lab/e2etest"
 )
 
 // TestTheSDKForGo uses a cluster as an application would, through two routers.
@@ -38,7 +39,7 @@ func TestTheSDKForGo(t *testing.T) {
 		"access keys":  application.usesALimitedKey,
 	} {
 		t.Run(name, func(t *testing.T) {
-			a := application{t: t, ctx: patiently(t), routers: manifest.Endpoints(), operator: operator}
+			a := application{t: t, ctx: Patiently(t), routers: manifest.Endpoints(), operator: operator}
 			a.db, a.other = a.connect(0, manifest.AccessKey, manifest.SecretKey), a.connect(1, manifest.AccessKey, manifest.SecretKey)
 			test(a)
 		})
@@ -113,14 +114,14 @@ func tableInput(name string, units int64) *dynamodb.CreateTableInput {
 
 func (a application) create(name string, units int64) *types.TableDescription {
 	_, err := a.db.CreateTable(a.ctx, tableInput(name, units))
-	check(a.t, err)
+	Check(a.t, err)
 	return a.active(&name)
 }
 
 func (a application) active(name *string) (table *types.TableDescription) {
 	a.await("the table is active", func() bool {
 		out, err := a.other.DescribeTable(a.ctx, &dynamodb.DescribeTableInput{TableName: name})
-		check(a.t, err)
+		Check(a.t, err)
 		table = out.Table
 		return table.TableStatus == types.TableStatusActive
 	})
@@ -130,20 +131,20 @@ func (a application) active(name *string) (table *types.TableDescription) {
 func (a application) put(table *string, item attributes) {
 	a.t.Helper()
 	_, err := a.db.PutItem(a.ctx, &dynamodb.PutItemInput{TableName: table, Item: item})
-	check(a.t, err)
+	Check(a.t, err)
 }
 
 func (a application) get(table *string, key attributes) attributes {
 	a.t.Helper()
 	out, err := a.other.GetItem(a.ctx, &dynamodb.GetItemInput{TableName: table, Key: key, ConsistentRead: new(true)})
-	check(a.t, err)
+	Check(a.t, err)
 	return out.Item
 }
 
 func (a application) listTables(db *dynamodb.Client) (names []string) {
 	for pages := dynamodb.NewListTablesPaginator(db, &dynamodb.ListTablesInput{Limit: new(int32(1))}); pages.HasMorePages(); {
 		page, err := pages.NextPage(a.ctx)
-		check(a.t, err)
+		Check(a.t, err)
 		names = append(names, page.TableNames...)
 	}
 	return names
@@ -159,7 +160,7 @@ func (a application) managesTables() {
 	update := func(in dynamodb.UpdateTableInput) *types.TableDescription {
 		in.TableName = name
 		_, err := a.db.UpdateTable(a.ctx, &in)
-		check(a.t, err)
+		Check(a.t, err)
 		return a.active(name)
 	}
 	a.equal(*update(dynamodb.UpdateTableInput{ProvisionedThroughput: throughput(120)}).ProvisionedThroughput.WriteCapacityUnits, int64(120))
@@ -169,11 +170,11 @@ func (a application) managesTables() {
 
 	tags := []types.Tag{{Key: new("heatsink:reshape"), Value: new("off")}, {Key: new("team"), Value: new("blue")}}
 	_, err = a.db.TagResource(a.ctx, &dynamodb.TagResourceInput{ResourceArn: arn, Tags: tags})
-	check(a.t, err)
+	Check(a.t, err)
 	_, err = a.db.UntagResource(a.ctx, &dynamodb.UntagResourceInput{ResourceArn: arn, TagKeys: []string{"team"}})
-	check(a.t, err)
+	Check(a.t, err)
 	listed, err := a.other.ListTagsOfResource(a.ctx, &dynamodb.ListTagsOfResourceInput{ResourceArn: arn})
-	check(a.t, err)
+	Check(a.t, err)
 	a.equal(listed.Tags, tags[:1])
 
 	a.put(name, slot("ann", 1))
@@ -182,7 +183,7 @@ func (a application) managesTables() {
 	a.equal(errorCode(err), "ValidationException")
 	update(dynamodb.UpdateTableInput{DeletionProtectionEnabled: new(false)})
 	_, err = a.db.DeleteTable(a.ctx, &dynamodb.DeleteTableInput{TableName: name})
-	check(a.t, err)
+	Check(a.t, err)
 	a.await("the name is free", func() bool { return !slices.Contains(a.listTables(a.other), *name) })
 
 	// The second router knew the old table of this name.
@@ -214,7 +215,7 @@ func (a application) keepsEveryType() {
 		ReturnValues: "ALL_NEW", ReturnValuesOnConditionCheckFailure: "ALL_OLD", ReturnConsumedCapacity: "TOTAL",
 	}
 	out, err := a.db.UpdateItem(a.ctx, increment)
-	check(a.t, err)
+	Check(a.t, err)
 	item["exact"] = &types.AttributeValueMemberN{Value: "99999999999999999999999999999999999999"}
 	delete(item, "flag")
 	a.equal(out.Attributes, item)
@@ -237,7 +238,7 @@ func (a application) pagesAcrossSplits() {
 		left := map[string][]types.WriteRequest{*name: puts}
 		a.await("the batch is written", func() bool {
 			out, err := a.db.BatchWriteItem(a.ctx, &dynamodb.BatchWriteItemInput{RequestItems: left})
-			check(a.t, err)
+			Check(a.t, err)
 			left = out.UnprocessedItems
 			return len(left) == 0
 		})
@@ -248,15 +249,15 @@ func (a application) pagesAcrossSplits() {
 		scan := &dynamodb.ScanInput{TableName: name, Limit: new(int32(20)), Segment: &segment, TotalSegments: new(int32(segments)), ConsistentRead: new(true)}
 		for pages := dynamodb.NewScanPaginator(a.other, scan); pages.HasMorePages(); {
 			page, err := pages.NextPage(a.ctx)
-			check(a.t, err)
+			Check(a.t, err)
 			for _, item := range page.Items {
 				seen[fmt.Sprint(item["pk"], item["sk"])]++
 			}
 			// Start a partition exactly where the scan has stopped.
 			if last, ok := page.LastEvaluatedKey["pk"].(*types.AttributeValueMemberS); ok {
 				hashes, err := a.operator.Hashes(a.ctx, *name, []string{last.Value})
-				check(a.t, err)
-				check(a.t, a.operator.Split(a.ctx, *name, hashes[0]))
+				Check(a.t, err)
+				Check(a.t, a.operator.Split(a.ctx, *name, hashes[0]))
 			}
 		}
 	}
@@ -269,7 +270,7 @@ func (a application) pagesAcrossSplits() {
 	}
 	for pages := dynamodb.NewQueryPaginator(a.db, query); pages.HasMorePages(); {
 		page, err := pages.NextPage(a.ctx)
-		check(a.t, err)
+		Check(a.t, err)
 		found = append(found, page.Items...)
 	}
 	a.equal(found, []attributes{slot("p3", 11), slot("p3", 10), slot("p3", 9)})
@@ -278,7 +279,7 @@ func (a application) pagesAcrossSplits() {
 	left := map[string]types.KeysAndAttributes{*name: {Keys: []attributes{slot("p0", 0), slot("nobody", 0)}, ConsistentRead: new(true)}}
 	a.await("the batch is read", func() bool {
 		out, err := a.other.BatchGetItem(a.ctx, &dynamodb.BatchGetItemInput{RequestItems: left})
-		check(a.t, err)
+		Check(a.t, err)
 		found, left = append(found, out.Responses[*name]...), out.UnprocessedKeys
 		return len(left) == 0
 	})
@@ -320,9 +321,9 @@ func (a application) letsItemsExpire() {
 	_, err := a.db.UpdateTimeToLive(a.ctx, &dynamodb.UpdateTimeToLiveInput{
 		TableName: name, TimeToLiveSpecification: &types.TimeToLiveSpecification{AttributeName: new("expires"), Enabled: new(true)},
 	})
-	check(a.t, err)
+	Check(a.t, err)
 	out, err := a.other.DescribeTimeToLive(a.ctx, &dynamodb.DescribeTimeToLiveInput{TableName: name})
-	check(a.t, err)
+	Check(a.t, err)
 	a.equal(out.TimeToLiveDescription.TimeToLiveStatus, types.TimeToLiveStatusEnabled)
 	a.await("the item has expired", func() bool { return a.get(name, slot("gone", 1)) == nil })
 	a.equal(len(a.get(name, slot("here", 1))), 3)
@@ -333,7 +334,7 @@ func (a application) usesALimitedKey() {
 	var made struct {
 		AccessKey struct{ AccessKeyId, SecretAccessKey string }
 	}
-	check(a.t, a.operator.Call(a.ctx, client.Operator+"CreateAccessKey", map[string][]string{"Tables": {"game.*"}, "Rights": {"read"}}, &made))
+	Check(a.t, a.operator.Call(a.ctx, client.Operator+"CreateAccessKey", map[string][]string{"Tables": {"game.*"}, "Rights": {"read"}}, &made))
 	limited := a.connect(1, made.AccessKey.AccessKeyId, made.AccessKey.SecretAccessKey)
 	read := func(table *string) error {
 		_, err := limited.GetItem(a.ctx, &dynamodb.GetItemInput{TableName: table, Key: slot("ann", 1)})
@@ -346,11 +347,11 @@ func (a application) usesALimitedKey() {
 	a.equal(a.listTables(limited), []string{*ours})
 
 	var listed struct{ AccessKeys []map[string]any }
-	check(a.t, a.operator.Call(a.ctx, client.Operator+"ListAccessKeys", struct{}{}, &listed))
+	Check(a.t, a.operator.Call(a.ctx, client.Operator+"ListAccessKeys", struct{}{}, &listed))
 	a.equal(len(listed.AccessKeys), 2)
 	for _, key := range listed.AccessKeys {
 		a.equal(key["SecretAccessKey"], nil)
 	}
-	check(a.t, a.operator.Call(a.ctx, client.Operator+"RevokeAccessKey", map[string]string{"AccessKeyId": made.AccessKey.AccessKeyId}, nil))
+	Check(a.t, a.operator.Call(a.ctx, client.Operator+"RevokeAccessKey", map[string]string{"AccessKeyId": made.AccessKey.AccessKeyId}, nil))
 	a.await("the key is revoked", func() bool { return errorCode(read(ours)) == "UnrecognizedClientException" })
 }

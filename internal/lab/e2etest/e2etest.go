@@ -1,0 +1,225 @@
+// Package e2etest is what the tests under e2e are written in: clusters that record their
+// clients' attempts, the traffic to send them, and the verdict. The tests import it with a dot.
+package e2etest
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strconv"
+	"testing"
+	"time"
+
+	"heatsink/internal/cli/client"
+	"heatsink/internal/cli/cluster"
+	"heatsink/internal/lab/clustertest"
+	"heatsink/internal/lab/history"
+	"heatsink/internal/lab/torture"
+	"heatsink/internal/lab/trap"
+	"heatsink/internal/lab/workload"
+)
+
+// Patience bounds the wait for something that must happen, on however slow a machine.
+const Patience = 90 * time.Second
+
+// Table is the name of the table that Start creates.
+const Table = "scores"
+
+// Long is whether the tests run at full size.
+var Long = clustertest.Long()
+
+// Size picks between the light and the full size of a test.
+func Size[T any](light, full T) T {
+	if Long {
+		return full
+	}
+	return light
+}
+
+// Seed is new in each run, unless HEATSINK_SEED repeats an earlier one.
+func Seed() uint64 {
+	if n, err := strconv.ParseUint(os.Getenv("HEATSINK_SEED"), 10, 64); err == nil {
+		return n
+	}
+	return uint64(rand.Uint32()) + 1
+}
+
+// Evidence returns a folder that is kept if the test fails, or HEATSINK_KEEP is set.
+func Evidence(t *testing.T) string {
+	dir, err := os.MkdirTemp("", "heatsink-e2e-")
+	Check(t, err)
+	t.Cleanup(func() {
+		if t.Failed() || os.Getenv("HEATSINK_KEEP") != "" {
+			t.Logf("the history and the logs are in %s", dir)
+		} else {
+			os.RemoveAll(dir)
+		}
+	})
+	return dir
+}
+
+// Start starts a cluster with three routers and one table.
+func Start(t *testing.T, cfg cluster.Config, shape client.Table) *torture.Rig {
+	t.Helper()
+	cfg.Binary, cfg.Dir, cfg.Routers, shape.Name = cmp.Or(cfg.Binary, clustertest.Binary(t)), Evidence(t), 3, Table
+	rig, err := torture.Start(Patiently(t), cfg, Seed())
+	Check(t, err)
+	t.Cleanup(rig.Close)
+	Check(t, rig.AddTable(t.Context(), shape))
+	Check(t, rig.AwaitHealth(t.Context()))
+	return rig
+}
+
+// Traps holds each member's.
+type Traps map[*cluster.Member]*trap.Trap
+
+// StartTrapped is Start, with every member under a trap.
+func StartTrapped(t *testing.T, cfg cluster.Config, shape client.Table) (*torture.Rig, Traps) {
+	t.Helper()
+	if err := trap.Supported(); err != nil {
+		t.Skip(err)
+	}
+	all := Traps{}
+	cfg.Customize = func(m *cluster.Member) error {
+		all[m] = new(trap.Trap)
+		m.Prepare = append(m.Prepare, all[m].Set)
+		t.Cleanup(all[m].MendSyncs)
+		return nil
+	}
+	return Start(t, cfg, shape), all
+}
+
+// LeaderOf returns the nodes of the table's first partition.
+func LeaderOf(t *testing.T, rig *torture.Rig) (leader *cluster.Member, followers []*cluster.Member) {
+	t.Helper()
+	partition, err := rig.Locate(Patiently(t), Table, 0)
+	Check(t, err)
+	return rig.Machines.Group(partition)
+}
+
+// AwaitAtLeast waits until one of a member's metrics has reached the value.
+func AwaitAtLeast(ctx context.Context, m *cluster.Member, series string, least float64) error {
+	return workload.Until(ctx, func() error {
+		got, err := m.Metric(ctx, series)
+		if err == nil && got < least {
+			err = fmt.Errorf("%s has %s at %v, not %v", m.Name, series, got, least)
+		}
+		return err
+	})
+}
+
+// Elections returns how many the nodes have won, handovers included.
+func Elections(t *testing.T, rig *torture.Rig) (sum float64) {
+	t.Helper()
+	for _, m := range rig.Machines.Members(cluster.Node) {
+		n, err := m.Metric(Patiently(t), "heatsink_node_elections_total")
+		Check(t, err)
+		sum += n
+	}
+	return sum
+}
+
+// ServedThroughout fails the test if any attempt was refused, or left undecided.
+func ServedThroughout(t *testing.T, report *history.Report) {
+	t.Helper()
+	for outcome, n := range report.Outcomes {
+		if !outcome.Decided() {
+			t.Errorf("%d attempts were %s", n, outcome)
+		}
+	}
+}
+
+// Verdict checks the rig's history against every promise.
+func Verdict(t *testing.T, rig *torture.Rig) *history.Report {
+	t.Helper()
+	report, err := rig.Verdict(t.Context())
+	t.Logf("%v\n%v", rig.Reshaped(), report)
+	Check(t, err)
+	Check(t, report.Err())
+	if report.Outcomes[history.Done] == 0 {
+		t.Fatal("nothing was served")
+	}
+	return report
+}
+
+// Crowd is steady traffic to Table, at so many requests a second.
+func Crowd(keys []string, rate float64, mix []history.Kind) []workload.Crowd {
+	return []workload.Crowd{{Table: Table, Keys: keys, Rate: rate, Mix: mix}}
+}
+
+// Patiently returns a context that ends after Patience.
+func Patiently(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), Patience)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// Check ends the test on an error.
+func Check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Roomy is a table of one partition whose limits are never reached, on a cluster with RoomyCeiling.
+var Roomy = client.Table{ReadBudget: 10_000, WriteBudget: 10_000, Partitions: 1}
+
+// RoomyCeiling is never reached.
+const RoomyCeiling = 50_000
+
+// Players is ordinary traffic, with no hot key.
+func Players() []workload.Crowd {
+	return Crowd(workload.Keys("player", 200), Size(200.0, 2000), workload.Sessions)
+}
+
+// Fields is a JSON object.
+type Fields = map[string]any
+
+// EveryRouterWrites waits until each router has written to keys all over the table.
+func EveryRouterWrites(ctx context.Context, rig *torture.Rig) error {
+	for router := range rig.Machines.Members(cluster.Router) {
+		for _, key := range workload.Keys("probe", 20) {
+			r := rig.NewRequest(history.Append, Table, key)
+			if err := workload.Until(ctx, func() error {
+				if a := rig.Send(r, router); a.Outcome != history.Done {
+					return fmt.Errorf("%v: %s", &a, a.Detail)
+				}
+				return nil
+			}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// ServedBy returns the partitions that have served the key.
+func ServedBy(rig *torture.Rig, key string) map[string]bool {
+	partitions := map[string]bool{}
+	for _, a := range rig.History().Attempts {
+		if a.Key == key && a.Outcome.Decided() {
+			partitions[a.Partition] = true
+		}
+	}
+	return partitions
+}
+
+// Put returns the body of a PutItem.
+func Put(key, attribute string) string {
+	return fmt.Sprintf(`{"TableName":%q,"ReturnValues":"ALL_OLD","Item":{"pk":{"S":%q},"a":%s}}`, Table, key, attribute)
+}
+
+// Send makes a call that stays out of the history, and repeats it a few times if it is refused.
+func Send(c *client.Client, router int, call, id, body string) *client.Answer {
+	var answer client.Answer
+	r := client.Request{Router: router, Target: client.Dynamo + call, ID: []byte(id), Body: []byte(body)}
+	for range 10 {
+		if c.Send(r, &answer); !answer.Outcome.Retryable() {
+			break
+		}
+	}
+	return &answer
+}
