@@ -14,6 +14,7 @@ import (
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
+	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/lab/workload"
@@ -22,15 +23,15 @@ import (
 // Every partition is on all three nodes. One of those never returns while the others restart, and control is down too.
 func TestTwoNodesOfThreeServeAfterEveryRestart(t *testing.T) {
 	t.Parallel()
-	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, client.Table{ReadBudget: 10_000, WriteBudget: 10_000, Partitions: 48})
-	ms, ctx := rig.Machines, patiently(t)
+	rig := Start(t, cluster.Config{Ceiling: RoomyCeiling}, client.Table{ReadBudget: 10_000, WriteBudget: 10_000, Partitions: 48})
+	ms, ctx := rig.Machines, Patiently(t)
 	nodes, keys := ms.Members(cluster.Node), keyForEachPartition(t, rig)
 	absent := append(ms.Members(cluster.Control), nodes[0])
 	for _, m := range nodes { // so that the proofs don't go back to when the disks were formatted
-		check(t, errors.Join(m.Reboot(), ms.AwaitReady(ctx, m), rig.AwaitHealth(ctx)))
+		Check(t, errors.Join(m.Reboot(), ms.AwaitReady(ctx, m), rig.AwaitHealth(ctx)))
 	}
-	check(t, everyRouterWrites(ctx, rig))
-	rig.Under(t.Context(), players(), func(context.Context) error {
+	Check(t, EveryRouterWrites(ctx, rig))
+	rig.Under(t.Context(), Players(), func(context.Context) error {
 		defer rig.Fault("restarts-beside-the-dead")()
 		err := ms.PowerOff(absent...)
 		for _, restarted := range [][]*cluster.Member{nodes[1:2], nodes[2:], nodes[1:]} {
@@ -46,25 +47,25 @@ func TestTwoNodesOfThreeServeAfterEveryRestart(t *testing.T) {
 		}
 		return errors.Join(err, ms.Up(absent...))
 	})
-	verdict(t, rig)
+	Verdict(t, rig)
 }
 
 func TestOneCommandEndsTheWaitWithoutControlAndAfterMissedSplits(t *testing.T) {
 	t.Parallel()
-	rig := start(t, cluster.Config{Ceiling: roomyCeiling}, roomy)
-	ms, ctx := rig.Machines, patiently(t)
-	keys, hashes := neighbours(t, rig, 50)
-	leader, followers := leaderOf(t, rig)
+	rig := Start(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
+	ms, ctx := rig.Machines, Patiently(t)
+	keys, hashes := Neighbours(t, rig, 50)
+	leader, followers := LeaderOf(t, rig)
 	absent := append(ms.Members(cluster.Control), followers[1])
-	check(t, everyRouterWrites(ctx, rig))
-	rig.Under(t.Context(), crowd(keys, size(100.0, 2000), workload.Scores), func(context.Context) error {
+	Check(t, EveryRouterWrites(ctx, rig))
+	rig.Under(t.Context(), Crowd(keys, Size(100.0, 2000), workload.Scores), func(context.Context) error {
 		defer rig.Fault("power-cut-and-one-stays-down")()
 		err := ms.PowerOff(followers[0])
-		for _, at := range append(closingIn(hashes, 4), hashes[10], hashes[30], hashes[20], hashes[40]) {
-			err = errors.Join(err, split(ctx, rig, at), writeAll(ctx, rig, keys[:1]))
+		for _, at := range append(ClosingIn(hashes, 4), hashes[10], hashes[30], hashes[20], hashes[40]) {
+			err = errors.Join(err, Split(ctx, rig, at), writeAll(ctx, rig, keys[:1]))
 		}
-		err = errors.Join(err, ms.PowerOff(append(absent, leader)...), ms.Up(leader, followers[0]), awaitAtLeast(ctx, leader, "heatsink_node_peers_alive", 1))
-		if a := rig.Send(rig.NewRequest(history.StrongRead, table, keys[0]), 0); a.Outcome.Decided() {
+		err = errors.Join(err, ms.PowerOff(append(absent, leader)...), ms.Up(leader, followers[0]), AwaitAtLeast(ctx, leader, "heatsink_node_peers_alive", 1))
+		if a := rig.Send(rig.NewRequest(history.StrongRead, Table, keys[0]), 0); a.Outcome.Decided() {
 			t.Errorf("two disks with no proof answered: %v", &a)
 		}
 		_, notReady := followers[0].Get(ctx, "/readyz")
@@ -74,15 +75,15 @@ func TestOneCommandEndsTheWaitWithoutControlAndAfterMissedSplits(t *testing.T) {
 		}
 		return errors.Join(err, writeAll(ctx, rig, keys), ms.Up(absent...))
 	})
-	verdict(t, rig)
+	Verdict(t, rig)
 }
 
 func keyForEachPartition(t *testing.T, rig *torture.Rig) (chosen []string) {
 	keys := workload.Keys("quiet", 1000)
-	hashes, err := rig.Operator.Hashes(t.Context(), table, keys)
-	check(t, err)
-	partitions, err := rig.Describe(t.Context(), table)
-	check(t, err)
+	hashes, err := rig.Operator.Hashes(t.Context(), Table, keys)
+	Check(t, err)
+	partitions, err := rig.Describe(t.Context(), Table)
+	Check(t, err)
 	for _, p := range partitions {
 		if i := slices.IndexFunc(hashes, func(h client.Hash) bool { return p.FirstHash <= h && h <= p.LastHash }); i >= 0 {
 			chosen = append(chosen, keys[i])
@@ -96,7 +97,7 @@ func writeAll(ctx context.Context, rig *torture.Rig, keys []string) error {
 	var all errgroup.Group
 	for i, key := range keys {
 		all.Go(func() error {
-			if a := rig.Insist(ctx, rig.NewRequest(history.Append, table, key), i); !a.Outcome.Decided() {
+			if a := rig.Insist(ctx, rig.NewRequest(history.Append, Table, key), i); !a.Outcome.Decided() {
 				return fmt.Errorf("%v: %s", &a, a.Detail)
 			}
 			return nil

@@ -39,7 +39,7 @@ func TestMergesUnderHeavyWritesRefuseNothing(t *testing.T) {
 	shape := Roomy
 	shape.Partitions = 4
 	rig := Start(t, cluster.Config{Nodes: 6, Ceiling: RoomyCeiling}, shape)
-	keys, hashes := neighbours(t, rig, 100)
+	keys, hashes := Neighbours(t, rig, 100)
 	partitions, err := rig.Describe(t.Context(), Table)
 	Check(t, err)
 	if !slices.ContainsFunc(partitions, func(p client.Partition) bool { return !slices.Contains(p.Replicas, partitions[0].Leader) }) {
@@ -51,7 +51,7 @@ func TestMergesUnderHeavyWritesRefuseNothing(t *testing.T) {
 		}
 		for i := range Size(8, 40) {
 			at := hashes[(1+i*37)%len(hashes)]
-			err = errors.Join(err, split(ctx, rig, at))
+			err = errors.Join(err, Split(ctx, rig, at))
 			wait.For(ctx, 200*time.Millisecond)
 			err = errors.Join(err, merge(ctx, rig, at))
 		}
@@ -65,11 +65,11 @@ func TestTheLeaderDiesDuringMerges(t *testing.T) {
 	t.Parallel()
 	blows := Size(6, 40)
 	rig := Start(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
-	keys, hashes := neighbours(t, rig, 20)
+	keys, hashes := Neighbours(t, rig, 20)
 	at := hashes[len(hashes)/2]
 	rig.Under(t.Context(), Crowd(keys, Size(150.0, 2000), workload.Scores), func(ctx context.Context) error {
 		for i := range blows {
-			if err := errors.Join(split(ctx, rig, at), rig.AwaitHealth(ctx)); err != nil {
+			if err := errors.Join(Split(ctx, rig, at), rig.AwaitHealth(ctx)); err != nil {
 				return err
 			}
 			leader, _ := LeaderOf(t, rig)
@@ -111,7 +111,7 @@ func TestATableComesOutOfASurgeAsItWentIn(t *testing.T) {
 		}
 	}
 	players := workload.Crowd{Table: Table, Keys: workload.Keys("player", 10*ceiling), Rate: float64(ceiling), Mix: workload.Sessions, Bystander: true}
-	hot, _ := neighbours(t, rig, 10)
+	hot, _ := Neighbours(t, rig, 10)
 	rig.Under(t.Context(), append(Crowd(hot, float64(3*ceiling), workload.Scores), players), await(true))
 	rig.Under(t.Context(), []workload.Crowd{players}, await(false))
 	Verdict(t, rig)

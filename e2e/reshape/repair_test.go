@@ -33,7 +33,7 @@ func startJustSplit(t *testing.T) (rig *torture.Rig, leader *cluster.Member, fol
 	Check(t, EveryRouterWrites(Patiently(t), rig))
 	rig.Machines.Down(rig.Machines.Members(cluster.Control)...)
 	for i := range client.Hash(pieces - 1) {
-		Check(t, split(t.Context(), rig, math.MaxUint64/pieces*(i+1)))
+		Check(t, Split(t.Context(), rig, math.MaxUint64/pieces*(i+1)))
 	}
 	Check(t, rig.AwaitHealth(t.Context()))
 	return rig, leader, followers

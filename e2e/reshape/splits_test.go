@@ -1,12 +1,9 @@
 package reshape
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math"
-	"slices"
 	"testing"
 	"time"
 
@@ -19,56 +16,12 @@ import (
 	"heatsink/internal/sys/wait"
 )
 
-// neighbours returns n keys that lie side by side in the middle of the table, in order, and their hashes.
-func neighbours(t *testing.T, rig *torture.Rig, n int) (keys []string, hashes []client.Hash) {
-	all := workload.Keys("match", 20*n)
-	places, err := rig.Operator.Hashes(t.Context(), Table, all)
-	Check(t, err)
-	hashOf := map[string]client.Hash{}
-	for i, key := range all {
-		hashOf[key] = places[i]
-	}
-	slices.SortFunc(all, func(a, b string) int { return cmp.Compare(hashOf[a], hashOf[b]) })
-	slices.Sort(places)
-	return all[10*n : 11*n], places[10*n : 11*n]
-}
-
-// closingIn returns n split points that approach the hashes from either side in turn. So
-// one partition keeps all their load, and is now the lower piece, now the upper.
-func closingIn(hashes []client.Hash, n int) (points []client.Hash) {
-	below, above := hashes[0], math.MaxUint64-hashes[len(hashes)-1]
-	for i := range client.Hash(n) {
-		if steps := client.Hash(n + 1); i%2 == 0 {
-			points = append(points, below/steps*(i+1))
-		} else {
-			points = append(points, math.MaxUint64-above/steps*(i+1))
-		}
-	}
-	return points
-}
-
-// split insists on a split, and on seeing it.
-func split(ctx context.Context, rig *torture.Rig, at client.Hash) error {
-	ctx, cancel := context.WithTimeout(ctx, Patience)
-	defer cancel()
-	if err := workload.Until(ctx, func() error { return rig.Operator.Split(ctx, Table, at) }); err != nil {
-		return err
-	}
-	return workload.Until(ctx, func() error {
-		p, err := rig.Locate(ctx, Table, at)
-		if err == nil && p.FirstHash != at {
-			err = fmt.Errorf("the split at %016x was acknowledged, but the partition there is %+v", at, p)
-		}
-		return err
-	})
-}
-
 func TestSplitsUnderHeavyWrites(t *testing.T) {
 	t.Parallel()
 	rate := Size(500.0, 5000)
 	rig := Start(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
-	keys, hashes := neighbours(t, rig, 100)
-	points := closingIn(hashes, Size(8, 40))
+	keys, hashes := Neighbours(t, rig, 100)
+	points := ClosingIn(hashes, Size(8, 40))
 	for i := 10; i < len(hashes); i += 10 {
 		points = append(points, hashes[i])
 	}
@@ -77,7 +30,7 @@ func TestSplitsUnderHeavyWrites(t *testing.T) {
 		func(ctx context.Context) (err error) {
 			for _, at := range points {
 				wait.For(ctx, 400*time.Millisecond)
-				err = errors.Join(err, split(ctx, rig, at))
+				err = errors.Join(err, Split(ctx, rig, at))
 			}
 			return err
 		})
@@ -98,9 +51,9 @@ func TestTheLeaderFailsDuringSplitsAndMoves(t *testing.T) {
 	t.Parallel()
 	blows := Size(8, 60)
 	rig := Start(t, cluster.Config{Nodes: 6, Ceiling: RoomyCeiling}, Roomy)
-	keys, hashes := neighbours(t, rig, 50)
+	keys, hashes := Neighbours(t, rig, 50)
 	rig.Under(t.Context(), Crowd(keys, Size(150.0, 2000), workload.Scores), func(ctx context.Context) error {
-		for i, at := range closingIn(hashes, blows) {
+		for i, at := range ClosingIn(hashes, blows) {
 			delay := 6 * time.Millisecond * time.Duration(i) / time.Duration(blows)
 			if err := splitAndStrike(ctx, rig, at, delay, i/2%2 == 0); err != nil {
 				return err
@@ -125,7 +78,7 @@ func splitAndStrike(ctx context.Context, rig *torture.Rig, at client.Hash, delay
 	}
 	leader, _ := rig.Machines.Group(partition)
 	done := make(chan error, 1)
-	go func() { done <- split(ctx, rig, at) }()
+	go func() { done <- Split(ctx, rig, at) }()
 	time.Sleep(delay)
 	if kill {
 		defer rig.Fault("kill-leader")()
@@ -144,7 +97,7 @@ func splitAndStrike(ctx context.Context, rig *torture.Rig, at client.Hash, delay
 func TestAFollowerMissesSeveralSplits(t *testing.T) {
 	t.Parallel()
 	rig := Start(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
-	keys, hashes := neighbours(t, rig, 50)
+	keys, hashes := Neighbours(t, rig, 50)
 	ms := rig.Machines
 	partition, err := rig.Locate(t.Context(), Table, 0)
 	Check(t, err)
@@ -152,9 +105,9 @@ func TestAFollowerMissesSeveralSplits(t *testing.T) {
 	rig.Under(t.Context(), Crowd(keys, Size(200.0, 3000), workload.Scores), func(ctx context.Context) (err error) {
 		defer rig.Fault("kill-each-replica")()
 		ms.Down(followers[0])
-		for _, at := range append(closingIn(hashes, 4), hashes[10], hashes[30], hashes[20]) {
+		for _, at := range append(ClosingIn(hashes, 4), hashes[10], hashes[30], hashes[20]) {
 			wait.For(ctx, Size(300*time.Millisecond, 3*time.Second))
-			err = errors.Join(err, split(ctx, rig, at))
+			err = errors.Join(err, Split(ctx, rig, at))
 		}
 		if err = errors.Join(err, ms.Up(followers[0]), rig.AwaitHealth(ctx)); err != nil {
 			return err

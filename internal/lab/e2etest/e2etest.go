@@ -6,8 +6,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -222,4 +224,48 @@ func Send(c *client.Client, router int, call, id, body string) *client.Answer {
 		}
 	}
 	return &answer
+}
+
+// Neighbours returns n keys that lie side by side in the middle of the table, in order, and their hashes.
+func Neighbours(t *testing.T, rig *torture.Rig, n int) (keys []string, hashes []client.Hash) {
+	all := workload.Keys("match", 20*n)
+	places, err := rig.Operator.Hashes(t.Context(), Table, all)
+	Check(t, err)
+	hashOf := map[string]client.Hash{}
+	for i, key := range all {
+		hashOf[key] = places[i]
+	}
+	slices.SortFunc(all, func(a, b string) int { return cmp.Compare(hashOf[a], hashOf[b]) })
+	slices.Sort(places)
+	return all[10*n : 11*n], places[10*n : 11*n]
+}
+
+// Split insists on a split, and on seeing it.
+func Split(ctx context.Context, rig *torture.Rig, at client.Hash) error {
+	ctx, cancel := context.WithTimeout(ctx, Patience)
+	defer cancel()
+	if err := workload.Until(ctx, func() error { return rig.Operator.Split(ctx, Table, at) }); err != nil {
+		return err
+	}
+	return workload.Until(ctx, func() error {
+		p, err := rig.Locate(ctx, Table, at)
+		if err == nil && p.FirstHash != at {
+			err = fmt.Errorf("the split at %016x was acknowledged, but the partition there is %+v", at, p)
+		}
+		return err
+	})
+}
+
+// ClosingIn returns n split points that approach the hashes from either side in turn. So
+// one partition keeps all their load, and is now the lower piece, now the upper.
+func ClosingIn(hashes []client.Hash, n int) (points []client.Hash) {
+	below, above := hashes[0], math.MaxUint64-hashes[len(hashes)-1]
+	for i := range client.Hash(n) {
+		if steps := client.Hash(n + 1); i%2 == 0 {
+			points = append(points, below/steps*(i+1))
+		} else {
+			points = append(points, math.MaxUint64-above/steps*(i+1))
+		}
+	}
+	return points
 }
