@@ -26,7 +26,7 @@ var mayImport = map[string][]string{
 	"node":     {"sys", "data", "rpc", "fairness", "backup", "control/client"},
 	"router":   {"sys", "data", "rpc", "fairness", "control/client"},
 	"cli":      {"sys", "data", "rpc", "fairness", "backup/bucket", "router"},
-	"lab":      {"sys", "data", "rpc", "fairness", "control", "node", "router", "cli"},
+	"lab":      {"sys", "data", "rpc", "fairness", "backup", "control", "node", "router", "cli"},
 }
 
 // pure lists the packages that only decide, in layers. Each may import its own layer and those before it.

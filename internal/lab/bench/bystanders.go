@@ -59,7 +59,12 @@ func checkBudget(r *report.Report, trials []*trial) {
 	r.Figure("budget_pct", used)
 }
 
-func (b *Tournament) judge(r *report.Report, trials []*trial) { b.judgeOpenings(r, trials) }
+func (b *Tournament) judge(r *report.Report, trials []*trial) {
+	b.judgeOpenings(r, trials)
+	if b.Backup > 0 {
+		checkBackups(r, trials)
+	}
+}
 
 func (o *Opening) judgeOpenings(r *report.Report, trials []*trial) {
 	runs := make([]*outcome, len(trials))

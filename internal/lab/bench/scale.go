@@ -126,7 +126,7 @@ func (b *Scale) play(ctx context.Context, r *rig) error {
 			return err
 		}
 	}
-	if err := b.hold(ctx, r, Baselines{}.interleave("opening", b.Openings), addBackground); err != nil {
+	if err := b.hold(ctx, r, Baselines{}.interleave("opening", b.Openings), func(t *trial) []script { addBackground(t); return nil }); err != nil {
 		return err
 	}
 	if err := b.upset(ctx, r, addBackground); err != nil || b.Flood == 0 {

@@ -12,6 +12,7 @@ import (
 // Tournament is the main benchmark: a surge onto a few keys, and what it does to their neighbours.
 type Tournament struct {
 	Openings  int `help:"How many openings to run, each on fresh tables." default:"5" aliases:"runs"`
+	Backup    int `help:"Keep backing up another table, of so many MB, during each surge." placeholder:"MB"`
 	Opening   `embed:""`
 	Baselines `embed:""`
 	Flags     `embed:"" json:"-"`
@@ -34,6 +35,7 @@ var tournamentPresets = presets{
 	{"crammed", "--pack=1 --reshape=off", "All 300 hot keys are in one partition, which may not split."},
 	{"small-table", "--budget=1000 --overload=2 --skew=0 --burst-share=1 --steady=0", "A hot key's fair share looks like one player's burst."},
 	{"one-key", "--hot-keys=1 --budget=11200 --surge=2m --openings=1", "One key at ten times the ceiling: the splits must stop."},
+	{"backup", "--backup=300", "Backups start with the surge, and run until it ends."},
 	{"no-surge", "--hot-keys=0", "Nothing happens, so the ratios show the machine's noise."},
 	sdkPreset,
 	{"quick", "--warm-up=2s --calm=5s --surge=10s", "The same loads in 17 seconds."},
@@ -56,14 +58,35 @@ func (b *Tournament) check() error {
 }
 
 func (b *Tournament) play(ctx context.Context, r *rig) error {
+	if b.Backup > 0 {
+		return b.playWithBackups(ctx, r)
+	}
 	if err := r.start(ctx, false); err != nil {
 		return err
 	}
-	return b.hold(ctx, r, b.interleave("opening", b.Openings), func(*trial) {})
+	return b.hold(ctx, r, b.interleave("opening", b.Openings), func(*trial) []script { return nil })
 }
 
-// hold runs openings, each with whatever traffic is added to it.
-func (o *Opening) hold(ctx context.Context, r *rig, rounds []round, add func(*trial)) error {
+func (b *Tournament) playWithBackups(ctx context.Context, r *rig) error {
+	remove, err := r.lendBackupFolder()
+	defer remove()
+	if err != nil {
+		return err
+	}
+	if err := r.start(ctx, false); err != nil {
+		return err
+	}
+	table, err := r.fillArchived(ctx, b.Backup)
+	if err != nil {
+		return err
+	}
+	err = b.hold(ctx, r, b.interleave("opening", b.Openings), func(t *trial) []script { return []script{r.backUp(t, table.Name, b.surgeAt())} })
+	return cmp.Or(err, r.deleteTables(ctx, []client.Table{table}))
+}
+
+// hold runs openings, each with whatever traffic is added to it, and the scripts that come with that.
+func (o *Opening) hold(ctx context.Context, r *rig, rounds []round, add func(*trial) []script) error {
+	scripts := map[*trial][]script{}
 	prepare := func(round round) (*trial, []client.Table, error) {
 		t, err := o.prepare(ctx, r, round.name)
 		if err != nil {
@@ -72,8 +95,8 @@ func (o *Opening) hold(ctx context.Context, r *rig, rounds []round, add func(*tr
 		t.Baseline = round.baseline
 		own := t.Tables
 		err = o.plan(ctx, r, t, shuffled(t))
-		add(t)
+		scripts[t] = add(t)
 		return t, own, err
 	}
-	return r.playSeries(ctx, rounds, prepare, func(t *trial) error { return o.play(ctx, r, t) })
+	return r.playSeries(ctx, rounds, prepare, func(t *trial) error { return o.play(ctx, r, t, scripts[t]...) })
 }
