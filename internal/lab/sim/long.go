@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"heatsink/internal/lab/history"
+	"heatsink/internal/node/replica"
+	"heatsink/internal/rpc/wire"
 )
 
 // Most runs hold twenty seconds, snapshots that take a moment, and a recovery without load.
@@ -20,6 +22,24 @@ const Rebuilds history.Promise = "replicas are rebuilt while writes go on"
 
 // rebuildLimit leaves time for every partition to need two snapshots, one after the other.
 const rebuildLimit = 2 * time.Minute
+
+// largeLogLimits make what is logged during a snapshot more than is usually kept, and more than is sent at once.
+var largeLogLimits = replica.LogLimits{Cut: 2, Spare: 4, Bytes: 2 << 10, InFlight: 1 << 10}
+
+// A rebuild is one leader's effort for one follower.
+type rebuild struct{ partition, generation, term, follower uint64 }
+
+func rebuildOf(h *wire.SnapshotHeader) rebuild {
+	return rebuild{h.State.Desc.Id, h.State.Desc.Generation, h.Term, h.To}
+}
+
+// snapshotBegun wants no snapshot to follow straight on one that succeeded, once the faults are over.
+// At these rates a follower would soon be lucky, and catch up between two writes. At real ones it never would.
+func (w *world) snapshotBegun(h *wire.SnapshotHeader) {
+	if at := w.rebuilt[rebuildOf(h)]; among(w.history.Seed, firstLargeSeed) && at > faultsEnd+time.Second && w.now-at < time.Second {
+		w.breach(Rebuilds, "replica %d of %s needs another snapshot, %v after the last", h.To, describe(h.State.Desc), w.now-at)
+	}
+}
 
 // snapshotTime is what the size of a partition adds to a snapshot.
 func (w *world) snapshotTime() time.Duration {

@@ -41,8 +41,8 @@ func newMachine(w *world, index int) *machine {
 	m.syncTime = pick(w, ms/5, 2*ms, 15*ms)
 	// Logs are cut hundreds of times sooner than in production, so that short outages need snapshots.
 	m.logLimits = replica.LogLimits{Cut: pick[uint64](w, 2, 16, 200), Spare: pick[uint64](w, 0, 4), Bytes: pick[uint64](w, 1, 4<<10, 1<<20), InFlight: 8 << 20}
-	if among(w.history.Seed, firstLargeSeed) { // what is logged during a snapshot must take many round trips to send
-		m.logLimits.InFlight = 2 << 10
+	if among(w.history.Seed, firstLargeSeed) {
+		m.logLimits = largeLogLimits
 	}
 	m.start()
 	m.backUp()

@@ -288,11 +288,14 @@ func (k *worker) SendSnapshot(snap *shard.Snapshot) {
 	w, header, finished := k.w, snap.Header.CloneVT(), false
 	finish := func(err error) {
 		if !finished {
-			finished = true
+			if finished = true; err == nil {
+				w.rebuilt[rebuildOf(header)] = w.now
+			}
 			w.log("%s -> %s snapshot of %s at %d: %v", k.self.Address, snap.Address, describe(header.State.Desc), header.State.Applied, err)
 			k.post(func() { k.shard.SnapshotSent(k.now(), snap, err) })
 		}
 	}
+	w.snapshotBegun(header)
 	takes := w.snapshotTime()
 	k.after(takes+pick(w, 5*ms, 2*time.Second, 3*time.Second, 3*time.Second), func() { finish(errSnapshotLost) })
 	w.network.send(k.process, snap.Address, snapshots, func(to *process) {

@@ -77,6 +77,7 @@ type world struct {
 	history   history.History
 	counts    map[string]int
 	stretches []stretch
+	rebuilt   map[rebuild]time.Duration // when a snapshot last succeeded
 	breaches  []breach
 }
 
@@ -89,6 +90,7 @@ type breach struct {
 func Run(seed uint64, trace io.Writer) Result {
 	w := &world{rng: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: map[string]int{}, sharesReads: seed >= firstSharingSeed}
 	w.history = history.History{Seed: seed, Ceiling: ceiling, Budgets: map[string]history.Budget{}}
+	w.rebuilt = map[rebuild]time.Duration{}
 	w.play()
 	w.clients.abandon()
 	w.checkMinting()
