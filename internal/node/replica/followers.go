@@ -128,7 +128,8 @@ func (fs *followers) behind(f *follower) bool {
 func (fs *followers) anyBehind() bool { return slices.ContainsFunc(fs.list, fs.behind) }
 
 func (fs *followers) caughtUp(f *follower) bool {
-	return f.confirmed && !f.full() && f.match > 0 && f.match >= f.catchUpTo && f.match+nearEntries >= fs.commit && fs.alive(fs.member(f))
+	near := f.match >= max(f.catchUpTo, fs.log.record.Truncated) && f.match+nearEntries >= fs.commit
+	return near && f.confirmed && !f.full() && fs.alive(fs.member(f))
 }
 
 // quorum reports whether the leader and the live followers that pass the test are a majority.

@@ -96,3 +96,14 @@ func TestForWhomTheLogIsKept(t *testing.T) {
 	h.fullness = wire.Fullness_FULL
 	want("on a full disk", c.match)
 }
+
+func TestAFollowerThatNeedsASnapshotHasNotCaughtUpHoweverLittleItLacks(t *testing.T) {
+	fs, b, _ := newFollowers(newHost())
+	fs.log.append(entries(founderTerm, firstIndex, 2, 1))
+	if !fs.caughtUp(b) {
+		t.Error("it lacks only two entries")
+	}
+	if fs.log.cut(firstIndex + 1); fs.caughtUp(b) {
+		t.Error("one of them is gone")
+	}
+}

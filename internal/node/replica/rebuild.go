@@ -79,7 +79,7 @@ func (b *rebuild) review(now time.Duration, match, last, limit uint64) {
 		b.from, b.loggedAt = match, now
 	}
 	switch backlog := last - b.from; {
-	case match == b.from && backlog <= min(nearEntries, limit):
+	case match == b.from && backlog <= min(nearEntries, limit/4): // so far inside the limit that the next burst won't pass it
 		*b = rebuild{}
 	case backlog < b.least:
 		b.least, b.gainedAt = backlog, now
