@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"heatsink/internal/rpc/wire"
@@ -81,6 +82,9 @@ func (fs *followers) hear(f *follower, m *wire.RaftMessage) (logged bool) {
 	f.unanswered, f.silent, f.fullness = 0, false, m.Fullness
 	if logged = raftpb.MessageType(m.Type) == raftpb.MsgAppResp && !m.Reject && m.Index > f.match; logged {
 		f.match, f.progressed, f.stalled = m.Index, true, false
+		if f.rebuild.phase == snapshotQueued && f.match >= fs.log.record.Truncated { // the log reaches it after all
+			f.rebuild = rebuild{}
+		}
 	}
 	if m.Commit > f.commit {
 		f.commit, f.progressed = m.Commit, true
@@ -100,7 +104,12 @@ func (fs *followers) doubt(now time.Duration, f *follower) {
 	f.stalled, f.catchUpTo, f.lastSeen = true, fs.log.last.index, now
 	f.commit = 0 // it is not saved with every change, so a restart may have lowered it
 	fs.raft.ReportUnreachable(f.id)
+	fs.probe(f)
 }
+
+// probe ends Raft's wait for a snapshot, whatever became of that. Raft then finds out what the follower holds, and asks
+// for a snapshot again only if it must. One that was late for a split has all the data as soon as it has applied that.
+func (fs *followers) probe(f *follower) { fs.raft.ReportSnapshot(f.id, raft.SnapshotFinish) }
 
 // inspect reports whether anyone who is behind has made no progress since the last time: a message may have been lost.
 func (fs *followers) inspect(now time.Duration) (stalled bool) {
@@ -122,7 +131,7 @@ func (fs *followers) inspect(now time.Duration) (stalled bool) {
 // behind reports whether a follower that can be reached has anything left to learn.
 func (fs *followers) behind(f *follower) bool {
 	return (!f.confirmed || f.full() || f.match < fs.log.last.index || f.commit < fs.commit) &&
-		!f.rebuild.snapshotting() && fs.alive(fs.member(f))
+		!(f.rebuild.snapshotting() && f.match < fs.log.record.Truncated) && fs.alive(fs.member(f))
 }
 
 func (fs *followers) anyBehind() bool { return slices.ContainsFunc(fs.list, fs.behind) }

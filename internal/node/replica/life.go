@@ -121,6 +121,9 @@ func Create(now time.Duration, host Host, owner Owner, state *wire.PartitionStat
 	} else if !r.alive(state.Desc.Members[0]) && parent != nil {
 		r.election.searchInTurn(now)
 	}
+	if uninitialized != nil && !founder { // its leader may be waiting to send a snapshot, which it no longer needs
+		r.ask(uninitialized.election.leader)
+	}
 	return r
 }
 

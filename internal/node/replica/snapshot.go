@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"heatsink/internal/node/store"
@@ -24,7 +23,7 @@ func (l *Leader) requestSnapshot(now time.Duration, m *raftpb.Message) {
 	case f.rebuild.request(now, m.Snapshot.Metadata.GetIndex()):
 		l.owner.Lagging(f.id)
 	default:
-		l.raft.ReportSnapshot(f.id, raft.SnapshotFailure)
+		l.followers.probe(f)
 	}
 }
 
@@ -38,7 +37,7 @@ func (l *Leader) SnapshotFor(follower uint64) (h *wire.SnapshotHeader, address s
 	if f.rebuild.begin(); f.rebuild.from < l.log.record.Truncated {
 		// Raft would go on from where it asked for the snapshot, find that cut off, and ask for another. It must ask now.
 		f.rebuild.from = l.state.Applied
-		l.raft.ReportSnapshot(f.id, raft.SnapshotFailure)
+		l.followers.probe(f)
 		l.raft.Tick()
 	}
 	to := l.state.Desc.Member(follower)
@@ -50,16 +49,15 @@ func (l *Leader) SnapshotFor(follower uint64) (h *wire.SnapshotHeader, address s
 // SnapshotSent ends what Owner.Lagging began.
 func (l *Leader) SnapshotSent(now time.Duration, h *wire.SnapshotHeader, ok bool) {
 	f := l.follower(h.To)
-	if f == nil || h.Term != l.term {
+	if f == nil || h.Term != l.term || f.rebuild.phase != snapshotSending {
 		return
 	}
 	if ok {
 		f.rebuild.sent(now, l.log.last.index)
-		l.raft.ReportSnapshot(f.id, raft.SnapshotFinish)
 	} else {
 		f.rebuild.fail(now)
-		l.raft.ReportSnapshot(f.id, raft.SnapshotFailure)
 	}
+	l.followers.probe(f)
 }
 
 // Rebuilding reports whether the leader is rebuilding a follower. Another leader would have to start again.

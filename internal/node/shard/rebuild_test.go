@@ -61,3 +61,19 @@ func TestALongRepairIsNotGivenUp(t *testing.T) {
 	st.actors["a"].finishSnapshots()
 	st.wantSettled(1, "a", "b", "d")
 }
+
+// Both followers are late for a split, so the piece's leader wants to send them snapshots, which would wait behind long ones.
+func TestAPieceDoesNotWaitForSnapshotsThatItNoLongerNeeds(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.actors["a"].slow = true
+	st.drop = func(from, _ string, m *wire.PeerMessage) bool {
+		return from == "a" && m.Partition == firstPartition && m.GetRaft() != nil && len(m.GetRaft().Entries) == 0
+	}
+	st.admin(100, splitOp())
+	if st.run(time.Second); len(st.actors["a"].sending) != 2 {
+		t.Fatal("the followers should not have heard that the split is committed")
+	}
+	st.drop = nil
+	st.run(time.Second)
+	st.do(st.increment(200))
+}
