@@ -24,7 +24,7 @@ wrong answers don't suffer from that. Latencies do.
 
 - [consensus](consensus.md): Raft without its clock, one thread for a table, splits without elections
 - [liveness](liveness.md): nodes ping, groups sleep
-- [minting](minting.md): one minter at a time, and the three ways in which there were two
+- [minting](minting.md): no token is minted twice, even behind a firewall
 - [old-disks](old-disks.md): suspect every restart
 - [proof-of-the-latest-disk](proof-of-the-latest-disk.md): a mark outside the disk, so that a restart needn't wait for the dead
 - [storage](storage.md): one Pebble, and a disk that misbehaves
@@ -32,6 +32,8 @@ wrong answers don't suffer from that. Latencies do.
 - [bad-disks](bad-disks.md): syncs that fail or hang, full disks and flipped bits, on real processes
 - [full-disks](full-disks.md): a compaction that waited for its own room, bursts, and ballast
 - [clocks](clocks.md): the time that most nodes agree on
+- [rebuilding](rebuilding.md): why a large partition under writes was never rebuilt, and why no test saw it
+- [replica-parts](replica-parts.md): one type of 120 methods becomes a dozen
 - [request-ids](request-ids.md): remembering every write for ten minutes
 - [backups](backups.md): accounts kept by hash, a catalog that picks the attempt, and restores through the log
 - [items](items.md), [time-to-live](time-to-live.md)
