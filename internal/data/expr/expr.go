@@ -137,8 +137,20 @@ func (e Expr) Compile() []byte {
 	if e.IsZero() {
 		return nil
 	}
-	const usualBytes = 64
-	return e.appendCompiled(make([]byte, 0, usualBytes))
+	return e.appendCompiled(make([]byte, 0, e.compiledBytes()))
+}
+
+// compiledBytes is a little over the truth. Growing the result instead would leave several times its size as garbage.
+func (e Expr) compiledBytes() int {
+	const framing = 2 + binary.MaxVarintLen32
+	bytes := framing + len(e.value.Bytes())
+	for _, s := range e.path {
+		bytes += framing + len(s.name)
+	}
+	for _, a := range e.args {
+		bytes += a.compiledBytes()
+	}
+	return bytes
 }
 
 func (e Expr) appendCompiled(dst []byte) []byte {

@@ -52,15 +52,16 @@ type conn struct {
 	cancel context.CancelFunc
 	gap    atomic.Int64 // what the node last asked for between batches
 
-	pending map[uint64]*call
-	lastID  uint64
-	ping    bool // one is to be sent
-	open    bool
-	heard   bool // since the last beat
-	silence silence
-	roused  time.Time
-	timer   *time.Timer
-	beating bool // otherwise the timer runs to idleAfter
+	pending  map[uint64]*call
+	lastID   uint64
+	ping     bool // one is to be sent
+	open     bool
+	heard    bool // since the last beat
+	silence  silence
+	roused   time.Time
+	reviewAt time.Time // no pending call is due before this
+	timer    *time.Timer
+	beating  bool // otherwise the timer runs to idleAfter
 }
 
 // exchange makes one try on this node, and returns by the beat after the call's deadline.
@@ -90,6 +91,7 @@ func (n *node) enqueue(c *call) (failure *wire.Reply) {
 	s.lastID++
 	req.Id, c.sent = s.lastID, false
 	s.pending[req.Id] = c
+	s.reviewBy(c)
 	for _, id := range s.outbox.Put(queue.Flow{ID: req.Table, Hot: c.hot()}, req.Id, size(req)) {
 		s.end(id, busy)
 	}
@@ -227,20 +229,45 @@ func (n *node) look(s *conn) {
 		n.hangUpLocked(s, errSilent)
 		return
 	}
-	now := time.Now()
-	for id, c := range s.pending {
-		if s.silence >= recallAt || c.hot() && s.silence >= hotRecallAt || !now.Before(c.deadline) {
-			s.recall(id, c)
-		} else if c.table != nil && now.Sub(c.began) >= overdue && now.Sub(s.roused) >= rouseGap {
-			s.roused = now
-			go c.table.rouse(c.req.Hash)
-		}
+	// No hot call joins once the silence has reached hotRecallAt.
+	if now := time.Now(); s.silence == hotRecallAt || s.silence >= recallAt || !now.Before(s.reviewAt) {
+		s.review(now)
 	}
 	if s.beating = len(s.pending) > 0 || s.silence > 0; s.beating {
 		s.timer.Reset(beat)
 	} else {
 		s.timer.Reset(idleAfter)
 	}
+}
+
+// review recalls the tries that have waited too long. There may be tens of thousands to go through,
+// while nothing can be sent to the node or heard from it, so it is done only when some may be due.
+func (s *conn) review(now time.Time) {
+	s.reviewAt = now.Add(idleAfter)
+	for id, c := range s.pending {
+		if s.silence >= recallAt || c.hot() && s.silence >= hotRecallAt || !now.Before(c.deadline) {
+			s.recall(id, c)
+			continue
+		}
+		if c.table != nil && !now.Before(s.rouseAt(c)) {
+			s.roused = now
+			go c.table.rouse(c.req.Hash)
+		}
+		s.reviewBy(c)
+	}
+}
+
+// reviewBy makes sure of a review by the time that the call needs one.
+func (s *conn) reviewBy(c *call) {
+	for _, due := range [...]time.Time{c.deadline, s.rouseAt(c)} {
+		if due.Before(s.reviewAt) {
+			s.reviewAt = due
+		}
+	}
+}
+
+func (s *conn) rouseAt(c *call) time.Time {
+	return c.began.Add(max(overdue, s.roused.Sub(c.began)+rouseGap))
 }
 
 // recall ends a try that has had no answer.
