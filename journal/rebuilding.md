@@ -41,7 +41,7 @@ The simulation found three more, once its snapshots took seconds:
 |---|---|---|
 | 7000000187 | Both followers were 100 ms late for a new partition, so its leader queued snapshots for them. They had the data a moment later, but Raft sends nothing to a follower that awaits a snapshot. Behind two long snapshots, a fresh piece of a split would have taken no write for minutes | A leader probes whenever it doubts a follower, and drops a snapshot that isn't needed |
 | 7000000003, with the fix half undone | A follower that needed a snapshot counted as healthy, since it lacked under 256 entries | It must be within the log |
-| 7000000125 | A follower slept on under a leader whose partition had been merged away and forgotten | "I have no such replica" means "I don't lead" |
+| 7000000365 | Only leaders kept the log for a follower that was behind. When the leader died, the next one had to send its only partner a snapshot, and had no majority until that ended. After any restart of a follower, one more failure would have stopped a large partition for minutes | Followers cut their logs no further than their leader has |
 
 ## Why no test saw it
 

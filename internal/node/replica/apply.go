@@ -39,11 +39,20 @@ func (r *Replica) apply(now time.Duration, entries []*raftpb.Entry) {
 	}
 	r.saveState(r.host.Batch())
 	r.log.release(r.state.Applied)
-	wanted := uint64(math.MaxUint64)
-	if r.lead != nil {
-		wanted = r.lead.followers.logWanted()
+	r.log.trim(r.state.Applied, r.logWanted())
+}
+
+// logWanted returns the index after which the log must be kept. A follower keeps what its leader does. Should it take
+// over, the other follower may be behind, and the group would have no majority until that one had been sent a snapshot.
+func (r *Replica) logWanted() uint64 {
+	switch {
+	case r.lead != nil:
+		return r.lead.followers.logWanted()
+	case r.host.Fullness() != wire.Fullness_ROOMY:
+		return math.MaxUint64
+	default:
+		return r.leaderTruncated
 	}
-	r.log.trim(r.state.Applied, wanted)
 }
 
 func (r *Replica) applyMembership(now time.Duration, e *raftpb.Entry) {

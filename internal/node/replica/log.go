@@ -16,7 +16,7 @@ type LogLimits struct {
 	// A log is cut once this many entries, or cutBytes, are no longer needed. Each cut is a
 	// range deletion, which reads must step over until it is compacted, so cuts are few.
 	Cut uint64
-	// This many applied entries stay, so that a new leader can bring a slower follower up to date.
+	// This many applied entries stay, for a follower whose progress a new leader has yet to learn.
 	Spare uint64
 	// A leader keeps at least this much for a follower that is away, since a snapshot costs far more.
 	Bytes uint64

@@ -84,6 +84,7 @@ func (r *Replica) receiveRaft(now time.Duration, from uint64, m *wire.RaftMessag
 	}
 	if fromLeader(raftpb.MessageType(m.Type)) {
 		r.election.renewGrant(now, from, m)
+		r.leaderTruncated = m.Truncated
 	}
 	in := messageFromWire(from, r.name.Replica, m)
 	if m.Fullness < r.host.Fullness() {
@@ -136,7 +137,7 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 	}
 	out := messageToWire(m)
 	if r.lead != nil && fromLeader(m.GetType()) && m.GetTerm() == r.term {
-		out.Round = r.lead.followers.round
+		out.Round, out.Truncated = r.lead.followers.round, r.log.record.Truncated
 	} else {
 		out.Round = r.election.grant.roundOf(m)
 	}

@@ -51,6 +51,8 @@ type Replica struct {
 	recovery *recovery // nil once nothing that it may have forgotten can matter
 	lead     *Leader   // nil unless it leads
 
+	leaderTruncated uint64 // how far its leader had cut the log, when last heard
+
 	askers   []asker   // to answer at the next Flush
 	incoming *incoming // the snapshot being installed
 	removal  *wire.Tombstone

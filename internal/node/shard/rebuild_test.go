@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"heatsink/internal/node/replica"
+	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -76,4 +77,25 @@ func TestAPieceDoesNotWaitForSnapshotsThatItNoLongerNeeds(t *testing.T) {
 	st.drop = nil
 	st.run(time.Second)
 	st.do(st.increment(200))
+}
+
+func TestANewLeaderNeedsNoSnapshotForAFollowerThatWasBehind(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	for _, a := range st.actors {
+		a.slow = true
+	}
+	st.sever("a", "c")
+	st.write(3000)
+	st.kill("a")
+	st.do(st.increment(1))
+}
+
+func TestAFollowersLogIsCutAsItsLeadersIs(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.write(4000)
+	entries := 0
+	st.actors["b"].disk.Scan(store.Under(store.Log.Key()), false, func(_, _ []byte) bool { entries++; return true })
+	if entries > 1500 {
+		t.Errorf("it holds %d entries", entries)
+	}
 }

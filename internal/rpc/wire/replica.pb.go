@@ -87,6 +87,7 @@ type RaftMessage struct {
 	Entries       []*LogEntry            `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`                               // from index + 1
 	Fullness      Fullness               `protobuf:"varint,10,opt,name=fullness,proto3,enum=heatsink.v1.Fullness" json:"fullness,omitempty"` // of the follower's disk: in an answer as it is, and otherwise as the leader believes
 	Round         uint64                 `protobuf:"varint,11,opt,name=round,proto3" json:"round,omitempty"`                                 // the leader's round of doubt; answers, and a transferee's call for votes, repeat the last one heard
+	Truncated     uint64                 `protobuf:"varint,12,opt,name=truncated,proto3" json:"truncated,omitempty"`                         // a leader's log is cut up to here; its followers cut theirs no further
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +195,13 @@ func (x *RaftMessage) GetFullness() Fullness {
 func (x *RaftMessage) GetRound() uint64 {
 	if x != nil {
 		return x.Round
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetTruncated() uint64 {
+	if x != nil {
+		return x.Truncated
 	}
 	return 0
 }
@@ -461,7 +469,7 @@ var File_replica_proto protoreflect.FileDescriptor
 
 const file_replica_proto_rawDesc = "" +
 	"\n" +
-	"\rreplica.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\"\xcb\x02\n" +
+	"\rreplica.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\"\xe9\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -475,7 +483,8 @@ const file_replica_proto_rawDesc = "" +
 	"\aentries\x18\t \x03(\v2\x15.heatsink.v1.LogEntryR\aentries\x121\n" +
 	"\bfullness\x18\n" +
 	" \x01(\x0e2\x15.heatsink.v1.FullnessR\bfullness\x12\x14\n" +
-	"\x05round\x18\v \x01(\x04R\x05round\"R\n" +
+	"\x05round\x18\v \x01(\x04R\x05round\x12\x1c\n" +
+	"\ttruncated\x18\f \x01(\x04R\ttruncated\"R\n" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1e\n" +
 	"\n" +

@@ -34,6 +34,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.RejectHint = m.RejectHint
 	r.Fullness = m.Fullness
 	r.Round = m.Round
+	r.Truncated = m.Truncated
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -198,6 +199,9 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 	if this.Round != that.Round {
 		return false
 	}
+	if this.Truncated != that.Truncated {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -357,6 +361,11 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Truncated != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Truncated))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.Round != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Round))
@@ -701,6 +710,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	}
 	if m.Round != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Round))
+	}
+	if m.Truncated != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Truncated))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1059,6 +1071,25 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Round |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Truncated", wireType)
+			}
+			m.Truncated = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Truncated |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
