@@ -9,7 +9,7 @@ import (
 const (
 	// A punctual peer is given up as soon as the lease that it was promised allows. One lost packet costs less.
 	punctualDeadAfter = replica.LeaseTerm
-	// An echo is late if it comes this much more than an Interval after the last.
+	// A ping is late if it comes this much more than an Interval after the last.
 	lateAfter = 50 * time.Millisecond
 	// Lateness is held against a peer for a hundred times its length, within these bounds.
 	distrustFactor                    = 100
@@ -18,19 +18,19 @@ const (
 
 // punctuality decides how soon a silence means death. A pause can't be told from a hiccup while it lasts, but
 // machines that are short of CPU, and networks that lose packets, have many small hiccups for each large one. So
-// only a peer whose echoes have lately all been on time is given up early. Others get as long as a busy node may need.
+// only a peer whose pings have lately all been on time is given up early. Others get as long as a busy node may need.
 type punctuality struct {
 	from time.Duration // it counts as punctual from then on
 }
 
-// observe takes the time between two echoes of a pair that doesn't rest.
+// observe takes the time between two pings of a pair that doesn't rest.
 func (p *punctuality) observe(now, gap time.Duration) {
 	if late := gap - Interval; late > lateAfter {
 		p.from = max(p.from, now+min(distrustFactor*late, longestDistrust))
 	}
 }
 
-// distrust is for when echoes can't tell: at first, in a rest, and if the peer warns that it may fall silent.
+// distrust is for when pings can't tell: at first, in a rest, and if the peer warns that it may fall silent.
 func (p *punctuality) distrust(now time.Duration) { p.from = max(p.from, now+shortestDistrust) }
 
 // patience returns how long round trips may cease.

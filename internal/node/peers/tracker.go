@@ -181,6 +181,11 @@ func (t *Tracker) Receive(now time.Duration, from *wire.Identity, ping *wire.Pin
 	if from.Boot == p.toEcho.boot && ping.Stamp < p.toEcho.stamp {
 		return // overtaken, on a connection that was replaced
 	}
+	if from.Boot != p.Boot || p.resting || p.toEcho.arrived <= p.pacedAt || ping.Stalling {
+		p.punctuality.distrust(now)
+	} else { // also if it was given up meanwhile, and so wrongly
+		p.punctuality.observe(now, now-p.toEcho.arrived)
+	}
 	p.toEcho.boot, p.toEcho.stamp, p.toEcho.arrived = from.Boot, ping.Stamp, now
 	if ping.Watching {
 		p.wantedAt = now
@@ -204,15 +209,6 @@ func (t *Tracker) Receive(now time.Duration, from *wire.Identity, ping *wire.Pin
 
 func (t *Tracker) roundTrip(now time.Duration, p *peer, from *wire.Identity, ping *wire.Ping) {
 	echo := time.Duration(ping.Echo)
-	switch {
-	case from.Boot != p.Boot || p.resting || p.heardAt < p.pacedAt:
-		p.punctuality.distrust(now)
-	case echo > p.echoed: // also if it was given up meanwhile, and so wrongly
-		p.punctuality.observe(now, now-p.heardAt)
-	}
-	if ping.Stalling {
-		p.punctuality.distrust(now)
-	}
 	if from.Boot != p.Boot {
 		p.Store, p.Boot, p.Alive, p.since, p.lease = from.Store, from.Boot, false, now, 0
 		p.resting = false

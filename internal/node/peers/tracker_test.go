@@ -441,3 +441,14 @@ func TestAPeerThatWasLatelyLateGetsTheFullSecond(t *testing.T) {
 		}
 	}
 }
+
+// When two nodes' ticks nearly coincide, a ping now and then leaves just before the one that it would have echoed arrives.
+func TestPingsThatCrossAreNotLate(t *testing.T) {
+	rng, p := rand.New(rand.NewPCG(1, 0)), newPair()
+	p.run(Interval - 8*ms)
+	p.b.restart()
+	p.a.delay = func() time.Duration { return time.Duration(rng.IntN(6)) * ms }
+	if p.run(time.Minute); p.timeToNotice() > punctualDeadAfter {
+		t.Error("it was not taken for punctual")
+	}
+}

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"heatsink/internal/node/replica"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 )
@@ -55,7 +56,10 @@ func TestFollowerMissesSeveralSplits(t *testing.T) {
 			for range writes {
 				st.do(st.increment(1))
 			}
-			// A leader keeps its log for an absent follower; one that was a follower has cut its own.
+			// The next leader keeps no log for an absent follower, once there is enough to cut.
+			limits := replica.DefaultLogLimits
+			limits.Bytes = 1
+			st.actors["b"].shard.cfg.LogLimits = limits
 			st.admin(1, &wire.AdminOp{Kind: &wire.AdminOp_TransferToStore{TransferToStore: st.actors["b"].self.Store}})
 			st.run(time.Second)
 			st.restart("c", nil)
