@@ -117,7 +117,8 @@ func (e *executor) serve(ctx context.Context, q *jobQueue, r *runner) {
 	for woken := false; ctx.Err() == nil; {
 		j, ok := q.next(r, woken, last, took)
 		if woken, took = !ok, 0; ok {
-			last, took = j.Flow, e.do(r, j)
+			last = j.Flow // before the job is its shard's again
+			took = e.do(r, j)
 		} else {
 			<-r.wake
 		}
