@@ -28,6 +28,7 @@ type load struct {
 	offeredCold, demandCold      float64 // the parts that belong to no tracked key
 	demand, served               float64 // a second
 	paid, spent                  float64 // like admitted and served, but to the budget, which counts each reader of a shared read
+	latest                       float64 // the demand of the last period alone, which a split must be planned for
 	lightInFlight, heavyInFlight float64
 }
 
@@ -114,7 +115,8 @@ func (p *partition) measure(period time.Duration) (demand float64) {
 	p.status.Load, p.status.Demand = 0, 0
 	for i := range p.load {
 		l := &p.load[i]
-		demand += l.offered / period.Seconds()
+		l.latest = l.offered / period.Seconds()
+		demand += l.latest
 		l.demand += loadSmoothing * (l.offered/period.Seconds() - l.demand)
 		l.served += loadSmoothing * (max(0, l.admitted)/period.Seconds() - l.served)
 		l.spent += loadSmoothing * (max(0, l.paid)/period.Seconds() - l.spent)
@@ -150,7 +152,7 @@ func (t *Table) demand(now time.Duration, p *partition) split.Demand {
 		l := p.load[kind]
 		payable := l.served
 		if !t.live.pressure[kind].refusing(now) {
-			payable = min(l.demand, t.live.terms[kind].Budget)
+			payable = min(l.latest, t.live.terms[kind].Budget)
 			unspent += payable
 		}
 		d.Total += payable

@@ -13,9 +13,10 @@ import (
 
 const (
 	// A partition is hot when its demand is above nearCeiling of the ceiling, and
-	// splits when it has been hot for sustained. Anything shorter is a passing spike.
+	// splits when it has been hot for sustained. Anything shorter is a passing spike. That is as short as
+	// lets half a second pass: a split that wasn't needed costs little, since its pieces merge again.
 	nearCeiling = 0.95
-	sustained   = 1500 * time.Millisecond
+	sustained   = 550 * time.Millisecond
 
 	// A key that wants aloneShare of the ceiling gets a range to itself.
 	aloneShare = 0.4
@@ -25,19 +26,34 @@ const (
 )
 
 // A Watch notices when a partition has stayed hot. The zero Watch is ready.
-type Watch struct{ hotFor time.Duration }
+//
+// It sees only whole periods, and a spike of half a second can touch three. So the first
+// and the last count for as much of themselves as their demand is of their neighbour's.
+type Watch struct {
+	hotFor  time.Duration
+	last    float64       // the demand of the last period, if that was hot
+	opening time.Duration // its length, if it was the first to be
+}
 
 // Observe takes the demand of a period that has just ended, in units a second, and
 // reports whether it is time to consult ForHeat. If so, it starts over.
 func (w *Watch) Observe(period time.Duration, demand, ceiling float64) bool {
 	if demand < nearCeiling*ceiling {
-		w.hotFor = max(0, w.hotFor-2*period)
+		*w = Watch{hotFor: max(0, w.hotFor-2*period)}
 		return false
 	}
-	if w.hotFor += period; w.hotFor < sustained {
+	missing := func(d time.Duration, demand, neighbour float64) time.Duration {
+		return time.Duration(float64(d) * max(0, 1-demand/neighbour))
+	}
+	before := *w
+	*w = Watch{hotFor: before.hotFor + period - missing(before.opening, before.last, demand), last: demand}
+	if before.last == 0 {
+		w.opening = period
+	}
+	if w.hotFor-missing(period, demand, before.last) < sustained {
 		return false
 	}
-	w.hotFor = 0
+	*w = Watch{}
 	return true
 }
 

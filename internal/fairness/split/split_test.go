@@ -116,20 +116,42 @@ func TestCapacity(t *testing.T) {
 	}
 }
 
-func TestAWatchIgnoresSpikes(t *testing.T) {
-	const period = 250 * time.Millisecond
+// watch plays a demand to a Watch, and returns when that first fires, or zero.
+func watch(demandAt func(time.Duration) float64) time.Duration {
+	const period, tick = 250 * time.Millisecond, 10 * time.Millisecond
 	var w Watch
-	for i := range 100 { // one second in three
-		if demand := float64(5000 * max(0, 1-i%12/4)); w.Observe(period, demand, 500) {
-			t.Fatalf("fired in period %d", i)
+	for at := time.Duration(0); at < 20*time.Second; {
+		var sum float64
+		for end := at + period; at < end; at += tick {
+			sum += demandAt(at)
+		}
+		if w.Observe(period, sum/float64(period/tick), 500) {
+			return at
 		}
 	}
-	w = Watch{}
-	periods := 1
-	for !w.Observe(period, 480, 500) && periods < 100 {
-		periods++
-	}
-	if time.Duration(periods)*period != sustained {
-		t.Errorf("fired after %d periods near the ceiling", periods)
+	return 0
+}
+
+func TestAWatchIgnoresSpikesAndFiresWithinASecond(t *testing.T) {
+	for start := time.Second; start < 1250*time.Millisecond; start += 10 * time.Millisecond {
+		for _, height := range []float64{500, 1000, 5000, 50000} {
+			surge := func(length, ramp time.Duration) func(time.Duration) float64 {
+				return func(at time.Duration) float64 {
+					if at -= start; at < 0 || at%(3*time.Second) >= length {
+						return 50
+					}
+					return height * min(1, float64(at+1)/float64(ramp+1))
+				}
+			}
+			if at := watch(surge(500*time.Millisecond, 0)); at != 0 {
+				t.Fatalf("spikes to %v from %v fired it at %v", height, start, at)
+			}
+			for _, ramp := range []time.Duration{0, 2 * time.Second} {
+				passes := start + time.Duration(float64(ramp)*500/height)
+				if at := watch(surge(time.Hour, ramp)); at == 0 || at-passes > time.Second {
+					t.Fatalf("a surge to %v passed the ceiling at %v, and fired it at %v", height, passes, at)
+				}
+			}
+		}
 	}
 }

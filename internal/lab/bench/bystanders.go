@@ -184,11 +184,11 @@ func (o *Opening) settled() window {
 	return w
 }
 
-// timeToRoom returns how many seconds lay between a partition's passing its ceiling, and the hot keys' having 95%
-// of their room for good. It is NaN if no ceiling was passed.
+// timeToRoom returns how many seconds lay between a partition's passing its ceiling, and the hot keys' beginning
+// to get 95% of their room: over any time from then on, from 0.4 s to 5 s. It is NaN if no ceiling was passed.
 func (o *Opening) timeToRoom(run *outcome) float64 {
 	const step, span = 50 * time.Millisecond, 400 * time.Millisecond
-	m, passed, short := run.mapAt(o.surgeAt()), time.Duration(0), time.Duration(0)
+	m, passed := run.mapAt(o.surgeAt()), time.Duration(0)
 	located, crowds := run.of(ordinary, bursts, steady, hot), run.of(crowd)
 	for at := o.surgeAt() - span/2; passed == 0 && at+span <= o.end(); at += step {
 		w, demand := window{at, at + span}, make([]float64, len(m.Partitions))
@@ -202,12 +202,13 @@ func (o *Opening) timeToRoom(run *outcome) float64 {
 	if passed == 0 {
 		return math.NaN()
 	}
-	for at := passed; at+span <= min(o.end(), passed+splitLimit); at += step {
-		if serveHot(run.trial, window{at, at + span}).percentOfRoom() < roomTarget {
-			short = at + step - passed
+	from := passed
+	for length := span; length <= splitLimit && from+length <= o.end(); length += span {
+		if serveHot(run.trial, window{from, from + length}).percentOfRoom() < roomTarget {
+			from, length = from+step, 0
 		}
 	}
-	return short.Seconds()
+	return (from - passed).Seconds()
 }
 
 func (o *Opening) checkTimeToRoom(r *report.Report, runs []*outcome) {

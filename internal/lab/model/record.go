@@ -1,8 +1,11 @@
 package model
 
 import (
+	"cmp"
 	"math"
+	"math/bits"
 	"slices"
+	"sort"
 	"time"
 
 	"heatsink/internal/data/keyspace"
@@ -174,4 +177,53 @@ func (r *Record) ShedShare(from time.Duration) float64 {
 		}
 	}
 	return shed / max(1, refused)
+}
+
+// TimeToRoom is how long after a partition first passed its ceiling the hot keys began to get 95% of their room: over any
+// time from then on, from 0.4 s to 5 s. The room is one ceiling for each, so the table must be free to split, and its budget ample.
+func (r *Record) TimeToRoom() time.Duration {
+	const step, least, most = 50 * time.Millisecond, 400 * time.Millisecond, 5 * time.Second
+	s := r.Scenario
+	outcomes := slices.SortedFunc(slices.Values(r.Outcomes), func(a, b Outcome) int { return cmp.Compare(a.At, b.At) })
+	during := func(from, length time.Duration) []Outcome {
+		index := func(at time.Duration) int {
+			return sort.Search(len(outcomes), func(i int) bool { return outcomes[i].At >= at })
+		}
+		return outcomes[index(from):index(from+length)]
+	}
+	passed := s.Traffic.SurgeAt
+	for passed < s.Traffic.Duration && busiest(during(passed-least/2, least), s.Partitions) <= s.Ceiling*least.Seconds() {
+		passed += step
+	}
+	from := passed
+	for length := least; length <= most && from < s.Traffic.Duration; length += least {
+		if hotShare(during(from, length), s.Ceiling*length.Seconds()) < 0.95 {
+			from, length = from+step, 0
+		}
+	}
+	return from - passed
+}
+
+// busiest returns the most units asked of any of so many equal partitions.
+func busiest(outcomes []Outcome, partitions int) float64 {
+	asked := make([]float64, partitions)
+	for _, o := range outcomes {
+		partition, _ := bits.Mul64(o.Hash, uint64(partitions))
+		asked[partition] += float64(o.Units)
+	}
+	return slices.Max(asked)
+}
+
+// hotShare returns what hot keys were served, out of what they asked for up to a limit for each.
+func hotShare(outcomes []Outcome, limit float64) float64 {
+	asked, served, room := map[uint64]float64{}, 0.0, 0.0
+	for _, o := range outcomes {
+		if units := float64(o.Units); o.Class == Hot {
+			room += max(0, min(units, limit-asked[o.Hash]))
+			if asked[o.Hash] += units; o.Admitted {
+				served += units
+			}
+		}
+	}
+	return served / room
 }
