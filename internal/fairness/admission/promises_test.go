@@ -337,7 +337,7 @@ func TestSplits(t *testing.T) {
 		reason     string
 	}{
 		{"one key at ten times the ceiling is cut out once", oneKey(2000, 5000, 0), 6, "a single key"},
-		{"not for a passing spike", oneKey(2000, 5000, second), 4, ""},
+		{"not for a passing spike", oneKey(2000, 5000, second/2), 4, ""},
 		{"not when the budget is the limit", oneKey(400, 5000, 0), 4, "budget is the limit"},
 		{"not below the ceiling", oneKey(2000, 300, 0), 4, ""},
 	} {
@@ -349,14 +349,23 @@ func TestSplits(t *testing.T) {
 			}
 		})
 	}
-	t.Run("an opening is split within 5 s", func(t *testing.T) {
-		t.Parallel()
-		s := opening(t, "within budget, packed, splitting")
-		r, settled := model.Run(s), s.Traffic.SurgeAt+5*second
-		if len(r.Splits) == 0 || slices.Max(r.Splits) > settled || r.HotShare(settled) < 0.95 {
-			t.Errorf("splits at %v; hot keys then got %.1f%%", r.Splits, 100*r.HotShare(settled))
+}
+
+func TestHotKeysHaveTheirRoomWithinASecond(t *testing.T) {
+	for _, o := range model.Presets() {
+		if !slices.Contains([]string{"packed", "warm", "sudden, packed", "one partition"}, o.Name) {
+			continue
 		}
-	})
+		t.Run(o.Name, func(t *testing.T) {
+			t.Parallel()
+			s := o.Scenario
+			s.Reshape, s.Traffic.Duration = true, s.Traffic.SurgeAt+8*second
+			r := model.Run(s)
+			if took, later := r.TimeToRoom(), r.HotShare(s.Traffic.SurgeAt+3*second); took > second || later < 0.95 {
+				t.Errorf("it took %v, with splits at %v; later they got %.1f%%", took, r.Splits, 100*later)
+			}
+		})
+	}
 }
 
 func TestWorkFollowsTraffic(t *testing.T) {

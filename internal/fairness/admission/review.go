@@ -147,7 +147,7 @@ func (t *Table) demand(now time.Duration, p *partition) split.Demand {
 			keys = append(keys, k)
 		}
 	}
-	d, unspent := split.Demand{Keys: make([]split.Key, len(keys))}, 0.0
+	d, unspent := split.Demand{Keys: make([]split.Key, len(keys)), Growth: p.watch.Growth()}, 0.0
 	for kind := range heat.Kinds {
 		l := p.load[kind]
 		payable := l.served
@@ -163,8 +163,8 @@ func (t *Table) demand(now time.Duration, p *partition) split.Demand {
 		}
 		for i, k := range keys {
 			d.Keys[i].Hash = k.Hash
-			if tracked > 0 && l.demand > 0 {
-				d.Keys[i].Rate += payable * (1 - l.demandCold/l.demand) * k.Demand(kind) / tracked
+			if tracked > 0 && l.latest > l.demandCold {
+				d.Keys[i].Rate += payable * (1 - l.demandCold/l.latest) * k.Demand(kind) / tracked
 			}
 		}
 	}

@@ -138,7 +138,8 @@ func (t *Table) Forfeit(now time.Duration, partition uint64) {
 // all led here too. Given one descriptor, it notes a change of split credit.
 //
 // Heat and tokens belong to the table, so there is nothing to divide. Each piece
-// has a ceiling of its own, which starts as full as its parent's was.
+// has a ceiling of its own. A new one starts full, or hot keys would wait for it to rise to their
+// watermarks. But the parent itself, and a key that is cut out, have already had their burst.
 func (t *Table) Reshape(now time.Duration, pieces ...*wire.Descriptor) {
 	parent := t.find(pieces[0].Id)
 	if parent == nil {
@@ -157,6 +158,9 @@ func (t *Table) Reshape(now time.Duration, pieces ...*wire.Descriptor) {
 			p.load[kind].spent = l.spent // until it has a throughput of its own
 		}
 		p.ceiling.Backlog, p.status.SplitReason = budget.Backlog{}, parent.status.SplitReason
+		if d.Id != parent.desc.Id && d.First < d.Last {
+			p.ceiling.Refund(float64(t.settings.Ceiling))
+		}
 		t.add(p)
 	}
 	t.restate()
@@ -164,9 +168,10 @@ func (t *Table) Reshape(now time.Duration, pieces ...*wire.Descriptor) {
 	if t.live != nil {
 		for k := range t.live.keys.Keys() {
 			if whole.Contains(k.Hash) {
-				k.Unshed()
+				k.Unshed(now, float64(t.settings.Ceiling))
 			}
 		}
+		t.advise(now)
 	}
 }
 

@@ -12,6 +12,8 @@ const (
 	// margin covers small changes, so they aren't told.
 	surplus = 1.3
 	trickle = 2
+	// roomTrial outlasts the first review after a split.
+	roomTrial = 400 * time.Millisecond
 )
 
 // told is what routers last heard of a key.
@@ -26,9 +28,12 @@ type told struct {
 // other busy key while its table is contended, when a new leader could harm it or be harmed by it.
 func (k *Key) Hint(now time.Duration, table uint64, contended bool) *wire.HeatHint {
 	hot, changed := k.Hot(now), false
+	if now >= k.roomUntil {
+		k.room = 0
+	}
 	var share [Kinds]float64
 	for kind := range Kinds {
-		share[kind] = k.flows[kind].steer(hot, float64(max(1, k.Price[kind])))
+		share[kind] = k.flows[kind].steer(hot, float64(max(1, k.Price[kind])), k.room)
 		ratio := (1 - share[kind]) / (1 - k.told.share[kind])
 		changed = changed || ratio > surplus || ratio < 1/surplus || share[kind] == 0 && ratio != 1
 	}
@@ -50,13 +55,15 @@ func (k *Key) Hint(now time.Duration, table uint64, contended bool) *wire.HeatHi
 
 // steer returns the share of the flow that routers should shed. What they let through
 // follows what is served while the leader refuses some, and doubles while it doesn't.
-func (f *flow) steer(hot bool, price float64) float64 {
+func (f *flow) steer(hot bool, price, room float64) float64 {
 	if f.refused {
 		f.allowed = surplus*max(f.served, f.attained/memory.Seconds()) + trickle*price
 	} else {
 		f.allowed *= 2
 	}
-	f.refused = false
+	if f.refused = false; f.allowed != 0 {
+		f.allowed = max(f.allowed, room)
+	}
 	if !hot || f.allowed*surplus >= f.demand {
 		f.allowed = 0
 	}
@@ -66,9 +73,6 @@ func (f *flow) steer(hot bool, price float64) float64 {
 	return 1 - f.allowed/f.demand
 }
 
-// Unshed forgets how little the key was served, because it has just been given more room.
-func (k *Key) Unshed() {
-	for i := range k.flows {
-		k.flows[i].allowed, k.flows[i].refused = 0, false
-	}
-}
+// Unshed has routers let so many units a second through, because the key has just been given that room.
+// It holds for a moment whatever is refused: until the new room has tokens, a refusal says nothing of its size.
+func (k *Key) Unshed(now time.Duration, room float64) { k.room, k.roomUntil = room, now+roomTrial }

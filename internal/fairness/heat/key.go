@@ -24,6 +24,9 @@ type Key struct {
 	requests float64       // within memory, with those that routers shed
 	flows    [Kinds]flow
 	told     told
+
+	room      float64 // see Unshed
+	roomUntil time.Duration
 }
 
 // A flow is a key's reads or its writes, in units.

@@ -20,9 +20,12 @@ const (
 
 	// A key that wants aloneShare of the ceiling gets a range to itself.
 	aloneShare = 0.4
-	// Other pieces are sized for pieceShare of the ceiling. The slack is for a surge
-	// that is still growing when it is measured: a second split would come too late.
+	// Other pieces are sized for pieceShare of the ceiling.
 	pieceShare = 0.4
+	// A surge is usually still growing when it is measured, and a second split would come late.
+	// So busy keys are taken as they will be after lookAhead, but at no more than maxGrowth times their rate.
+	lookAhead = time.Second
+	maxGrowth = 3
 )
 
 // A Watch notices when a partition has stayed hot. The zero Watch is ready.
@@ -33,6 +36,7 @@ type Watch struct {
 	hotFor  time.Duration
 	last    float64       // the demand of the last period, if that was hot
 	opening time.Duration // its length, if it was the first to be
+	growth  float64
 }
 
 // Observe takes the demand of a period that has just ended, in units a second, and
@@ -53,15 +57,20 @@ func (w *Watch) Observe(period time.Duration, demand, ceiling float64) bool {
 	if w.hotFor-missing(period, demand, before.last) < sustained {
 		return false
 	}
-	*w = Watch{}
+	*w = Watch{growth: min(maxGrowth, 1+(1-before.last/demand)*float64(lookAhead)/float64(period))}
 	return true
 }
+
+// Growth is by what factor the demand will soon have grown, if it goes on as it did when Observe returned true.
+func (w *Watch) Growth() float64 { return w.growth }
 
 // Demand is what is asked of a partition, in units a second. It includes refused
 // and shed requests, as far as the table's budget could have paid for them.
 type Demand struct {
 	Total float64
 	Keys  []Key // the busy ones, in any order; the rest of Total is taken to be spread evenly
+	// Growth is that of the busy keys, from a Watch. Less than 1 counts as none.
+	Growth float64
 	// BudgetSpent says that the table's budget has nothing left for more.
 	BudgetSpent bool
 }
@@ -114,7 +123,7 @@ func newProfile(r keyspace.Range, demand Demand) profile {
 	p, rest := profile{Range: r}, demand.Total
 	for _, k := range demand.Keys {
 		if r.Contains(k.Hash) {
-			p.keys = append(p.keys, k)
+			p.keys = append(p.keys, Key{k.Hash, k.Rate * max(1, demand.Growth)})
 			rest -= k.Rate
 		}
 	}
