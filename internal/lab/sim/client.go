@@ -32,6 +32,7 @@ type clients struct {
 	routers []*router
 	lastOp  uint64
 	stopped bool
+	cutOff  bool // every node is, on purpose, so there is no failover to time
 	pending map[*try]bool
 	inDoubt []*operation  // once for each try that ended unknown
 	probed  time.Duration // when the latest probe to get through was sent
@@ -186,6 +187,9 @@ func (c *clients) probe() {
 	w, t := c.w, c.w.control.tables[0]
 	var served time.Duration
 	w.every(func() time.Duration { return 100 * ms }, func() bool {
+		if c.cutOff {
+			return false
+		}
 		if t.uncreated > 0 {
 			served = w.now
 			return true

@@ -67,6 +67,7 @@ func (w *world) outlastIDs() {
 		heal = append(heal, w.faults.isolate(m))
 	}
 	w.log("FAULT a long outage")
+	w.clients.cutOff = true
 	w.faults.end()
 	w.runFor(time.Second)
 	w.clients.stop()
