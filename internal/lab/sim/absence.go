@@ -107,7 +107,9 @@ func (w *world) awaitService(promise history.Promise) {
 		for hash, last := uint64(0), uint64(0); last != math.MaxUint64; hash = last + 1 {
 			last = math.MaxUint64
 			for _, desc := range w.descriptors(t, hash) {
-				last = min(last, desc.Last)
+				if desc.Range().Contains(hash) { // a replica may have heard of a split that it has yet to apply
+					last = min(last, desc.Last)
+				}
 			}
 			probes = append(probes, &probe{table: t, hash: hash})
 		}
