@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -14,17 +15,20 @@ import (
 const (
 	// readsPerRound is how many sockets a loop reads before it turns to its backlog.
 	readsPerRound = 32
+	// behind is how many connections must be waiting for another loop to be started.
+	behind = 16
 	// stopSlot stands for the event that ends the loops.
 	stopSlot = -1
 )
 
-// loops are the event loops. They share one epoll, and any of them may take any connection.
+// loops are the event loops. They share one epoll and one backlog, and any of them may take any connection.
 //
 // Only the first ever sleeps. Others are started when it falls behind, and end when they find nothing to do,
 // so a router that isn't busy wakes one thread, however many cores it has.
 type loops struct {
 	roster      *roster
 	epoll, quit int
+	backlog     backlog
 	spare       atomic.Int32 // how many more may be started
 	running     sync.WaitGroup
 }
@@ -87,27 +91,49 @@ func (l *loops) watch(c *conn) error {
 
 func (l *loops) run(first bool) {
 	var events [readsPerRound]unix.EpollEvent
-	var later backlog
+	var later []*conn
 	for {
-		ready := l.poll(&events, first && later.Len() == 0)
-		if len(ready)+later.Len() == 0 && !first {
+		waiting := int(l.backlog.len.Load())
+		ready := l.poll(&events, first && waiting == 0)
+		if len(ready)+waiting == 0 && !first || slices.ContainsFunc(ready, isStop) {
 			return
 		}
-		if len(ready)+later.Len() >= readsPerRound {
+		if len(ready)+waiting >= behind {
 			l.recruit()
 		}
-		sent := false
-		for _, e := range ready {
-			if e.Fd == stopSlot {
-				return
-			}
-			if c := l.claim(e); c != nil && c.step() {
-				sent = later.arrive(c) || sent
-			}
-		}
-		yieldIf(sent)
-		yieldIf(later.work())
+		later = l.backlog.trade(l.read(ready, later[:0]))
+		work(later)
 	}
+}
+
+func isStop(e unix.EpollEvent) bool { return e.Fd == stopSlot }
+
+// read handles the small requests that have arrived, and appends the connections that have more to be done.
+func (l *loops) read(ready []unix.EpollEvent, later []*conn) []*conn {
+	sent := false
+	for _, e := range ready {
+		switch c := l.claim(e); {
+		case c == nil || !c.step():
+		case len(c.x.Body) > smallWork || c.handle():
+			later = append(later, c)
+		default:
+			sent = true
+		}
+	}
+	yieldIf(sent)
+	return later
+}
+
+func work(conns []*conn) {
+	sent := false
+	for _, c := range conns {
+		if c.answered() || c.handle() {
+			c.reply()
+		} else {
+			sent = true
+		}
+	}
+	yieldIf(sent)
 }
 
 // yieldIf lets the goroutines that write to nodes run here and now, if requests have just been sent on.

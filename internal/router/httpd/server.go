@@ -69,8 +69,11 @@ type Server struct {
 	roster *roster
 }
 
-// DefaultLoops leaves half the cores for the replies, and for requests that are too costly for a loop.
-func DefaultLoops() int { return runtime.GOMAXPROCS(0) / 2 }
+// DefaultLoops leaves about half the cores, and at least one, for the replies and for requests that are too costly for a loop.
+func DefaultLoops() int {
+	cores := runtime.GOMAXPROCS(0)
+	return min((cores+1)/2, cores-1)
+}
 
 // Serve answers clients until the context ends, and returns once their requests have been answered.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
