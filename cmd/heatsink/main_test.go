@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -179,5 +180,25 @@ func TestBenchmarkOnAClusterOfItsOwn(t *testing.T) {
 	}
 	if again := start(t, nil, "bench", "merge", record).mustSucceed(t); again != out {
 		t.Errorf("the record gave\n%s\nand the run\n%s", again, out)
+	}
+}
+
+// A request that the store rejects, or that the benchmark gets wrong, makes its case fail.
+func TestSuiteSendsEveryKindOfNoise(t *testing.T) {
+	t.Parallel()
+	for _, noise := range []string{"costly", "invalid", "huge", "batches", "scans"} {
+		t.Run(noise, func(t *testing.T) {
+			t.Parallel()
+			out := start(t, nil, "bench", "suite", "neighbour/"+noise, "--runs=1", "--clients=sdk",
+				"--with=--routers=1 --controls=1 --warm-up=0s --calm=1s --surge=2100ms --quiet-rate=200 --callers=1 --list=100").mustSucceed(t)
+			lines := strings.Split(strings.TrimSpace(out), "\n")
+			if !strings.HasPrefix(lines[len(lines)-1], noise+"+sdk ") {
+				t.Errorf("it ends with %s", lines[len(lines)-1])
+			}
+			// Only a timed request that reached a node has a stage as deep as the log.
+			if !regexp.MustCompile(`reads, slowest 1%: calm( +\S+){8} +\d*\.?\d*[1-9]`).MatchString(out) {
+				t.Errorf("no time was put down to the log:\n%s", out)
+			}
+		})
 	}
 }

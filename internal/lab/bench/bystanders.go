@@ -35,9 +35,7 @@ func (o *Opening) sort(t *trial) *outcome {
 	heated := heatedBy(t, m, t.stream(hot).Keys)
 	beside := func(s *load.Sample) bool { return heated[m.find(t.Hashes[s.Key])] }
 	bystanders := t.of(ordinary, bursts, steady).where(beside)
-	from := func(stream string) samples {
-		return bystanders.where(func(s *load.Sample) bool { return t.Plan.Streams[s.Stream].Name == stream })
-	}
+	from := func(stream string) samples { return bystanders.where(t.from(stream)) }
 	return &outcome{
 		trial: t, bystanders: bystanders, reads: from(ordinary).where(isRead), writes: from(ordinary).where(isWrite), bursts: from(bursts), steady: from(steady),
 		others: t.of(ordinary, bursts, steady).where(func(s *load.Sample) bool { return !beside(s) }),

@@ -218,3 +218,46 @@ func TestEveryPresetIsValidAndGivesWayToAFlag(t *testing.T) {
 		t.Errorf("got %+v", b.Opening)
 	}
 }
+
+func TestNeighbourMissesExactlyWhatWentWrong(t *testing.T) {
+	b := &parse(t, "neighbour --preset=over-budget --budget=500").Neighbour
+	imagine := func(spoil func(stream string, s *load.Sample)) *trial {
+		t := b.plan(&rig{System: new(System), flags: &b.Flags}, round{})
+		for i, at := 0, time.Duration(0); at < b.end(); i, at = i+1, at+time.Millisecond {
+			for index, stream := range t.Plan.Streams {
+				s := load.Sample{Due: at, Sent: at, Done: at + time.Millisecond, Outcome: client.Done, Stream: uint8(index), Kind: load.Kind(i % 2)}
+				if stream.Name == noisy && i%2 == 0 {
+					s.Outcome = client.TableBudget
+				}
+				if at >= b.surgeAt() {
+					spoil(stream.Name, &s)
+				}
+				t.Samples = append(t.Samples, s)
+			}
+		}
+		return t
+	}
+	delay := func(whose string, outcome client.Outcome) *trial {
+		return imagine(func(stream string, s *load.Sample) {
+			if stream == whose && s.Outcome == outcome {
+				s.Done += 60 * time.Millisecond
+			}
+		})
+	}
+	expectMissed(t, missed(b, delay("nobody", client.Done)), nil)
+	expectMissed(t, missed(b, delay(noisy, client.Done)), []string{"usual speed"})
+	expectMissed(t, missed(b, delay(noisy, client.TableBudget)), []string{"refused within 50 ms"})
+	expectMissed(t, missed(b, delay(quiet, client.Done)), slices.Repeat([]string{"the quiet tables'"}, 6))
+}
+
+func TestEveryListedCaseIsValid(t *testing.T) {
+	for name := range suites {
+		if cases, err := parse(t, "suite "+name).Suite.parse(); err != nil || len(cases) != 2*len(strings.Fields(suites[name])) {
+			t.Errorf("%s has %d cases: %v", name, len(cases), err)
+		}
+	}
+	cases, _ := parse(t, "suite twice+packed --clients=sdk --runs=7 --with=--calm=3s").Suite.parse()
+	if b := cases[0].benchmark.(*Tournament); b.Openings != 7 || b.Overload != 2 || b.Pack != 4 || b.GameServers == 0 || b.Calm != 3*time.Second || b.Surge != 10*time.Second {
+		t.Errorf("got %+v", b)
+	}
+}

@@ -40,6 +40,7 @@ type Neighbour struct {
 	Noise     string  `group:"The noisy table" help:"What it is sent: ${enum}." enum:"puts,bursts,costly-updates,invalid-updates,huge-deletes,batches,scans" default:"puts"`
 	Budget    int     `group:"The noisy table" help:"Its units a second, of the kind that the noise uses." default:"200"`
 	Overload  float64 `group:"The noisy table" help:"Puts come at so many times the budget; in the calm, at half of it." default:"3"`
+	Players   uint32  `group:"The noisy table" help:"Keys that puts are spread over." default:"12000000"`
 	Burst     float64 `group:"The noisy table" help:"A burst is worth so many seconds of the budget, and comes every 2 s." default:"0.5"`
 	Callers   int     `group:"The noisy table" help:"Other noise comes from so many callers, each sending as soon as it is answered." default:"32"`
 	Keys      int     `group:"The noisy table" help:"Updates go to so many items." default:"1"`
@@ -75,7 +76,7 @@ func (b *Neighbour) Run(ctx context.Context, cli *kong.Context, s Subject) error
 
 func (b *Neighbour) check() error {
 	return cmp.Or(
-		need(min(b.Runs, b.Budget, b.Callers, b.Keys, b.List) > 0 && min(b.Overload, b.Burst, b.QuietRate) > 0, "counts and rates must be positive"),
+		need(min(b.Runs, b.Budget, b.Callers, b.Keys, b.List) > 0 && min(b.Overload, b.Burst, b.QuietRate) > 0 && b.Players > 0, "counts and rates must be positive"),
 		need(b.WarmUp >= 0 && b.Calm > 0 && b.Surge > onset, "--calm must be positive, and --surge over 2 s"),
 		checkSizes(b.updatedSize()),
 	)
@@ -114,7 +115,7 @@ func (b *Neighbour) plan(r *rig, round round) *trial {
 }
 
 func (b *Neighbour) noise(baseline bool) load.Stream {
-	s := load.Stream{Name: noisy, Players: budgetPlayers, Sizes: []int{256}, Rest: costlyKinds[b.Noise]}
+	s := load.Stream{Name: noisy, Players: b.Players, Sizes: []int{256}, Rest: costlyKinds[b.Noise]}
 	budget := float64(b.Budget)
 	step := func(at time.Duration, rate float64) {
 		if !baseline {

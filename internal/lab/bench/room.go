@@ -42,7 +42,7 @@ func serveHot(t *trial, windows ...window) hotService {
 }
 
 func serveHotIn(t *trial, w window) (service hotService) {
-	portions := portionsOf(t.of(hot), w)
+	portions := portionsOf(t, w)
 	for _, p := range inOrder(portions) {
 		service.asked, service.served = service.asked+p.wanted.total(), service.served+p.got.total()
 	}
@@ -73,14 +73,14 @@ func serveHotIn(t *trial, w window) (service hotService) {
 	return service
 }
 
-func portionsOf(attempts samples, w window) map[uint32]portion {
+func portionsOf(t *trial, w window) map[uint32]portion {
 	portions := map[uint32]portion{}
-	for _, s := range attempts.during(w) {
+	for _, s := range t.Samples.during(w).where(t.from(hot)) {
 		p := portions[s.Key]
 		p.wanted[side(&s)] += float64(asked(&s)) / w.seconds()
 		portions[s.Key] = p
 	}
-	for _, s := range attempts.answeredIn(w) {
+	for _, s := range t.Samples.answeredIn(w).where(t.from(hot)) {
 		p := portions[s.Key]
 		p.got[side(&s)] += float64(s.Admitted()) / w.seconds()
 		p.answers[side(&s)] += float64(min(s.Admitted(), 1))
@@ -101,7 +101,7 @@ func claimsOf(t *trial, w window, portions map[uint32]portion, under func(key ui
 		wanted := claims[under(key)].wanted
 		claims[under(key)] = claim{sides{wanted[0] + p.wanted[0], wanted[1] + p.wanted[1]}, ceiling}
 	}
-	for _, s := range t.of(ordinary, bursts, steady, crowd).during(w) {
+	for _, s := range t.Samples.during(w).where(t.from(ordinary, bursts, steady, crowd)) {
 		wanted := float64(asked(&s)) / w.seconds()
 		budgets[side(&s)] = max(0, budgets[side(&s)]-wanted)
 		if _, located := t.Hashes[s.Key]; !located {

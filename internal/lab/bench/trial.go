@@ -72,12 +72,15 @@ func (t *trial) stream(name string) *load.Stream {
 }
 
 // of returns the samples of the streams with any of the names.
-func (t *trial) of(names ...string) samples {
+func (t *trial) of(names ...string) samples { return t.Samples.where(t.from(names...)) }
+
+// from returns a test of whether a sample is one of those.
+func (t *trial) from(names ...string) func(*load.Sample) bool {
 	wanted := make([]bool, len(t.Plan.Streams))
 	for i, s := range t.Plan.Streams {
 		wanted[i] = slices.Contains(names, s.Name)
 	}
-	return t.Samples.where(func(s *load.Sample) bool { return wanted[s.Stream] })
+	return func(s *load.Sample) bool { return wanted[s.Stream] }
 }
 
 // cores returns how many cores the roles kept busy while metered, or all of the store's if none is given.

@@ -184,6 +184,25 @@ func TestReadsFindItemsAndLeaveThemCold(t *testing.T) {
 	}
 }
 
+func TestHotKeysTakeTurns(t *testing.T) {
+	stream := Stream{Keys: []uint32{0, 1, 2, 3, 4, 5}, Window: 2, Shift: time.Second, Start: time.Second, Rate: Level(100)}
+	for s := range newDealer(&Plan{Streams: []Stream{stream}}, 0, 1, 1).schedule(4 * time.Second) {
+		if want := uint32(max(s.Due/time.Second-1, 0)); s.Key/2 != want {
+			t.Fatalf("key %d is used at %v", s.Key, s.Due)
+		}
+	}
+}
+
+func TestStagesAddUpToTheLatency(t *testing.T) {
+	s := Sample{Due: time.Second, Sent: time.Second + time.Millisecond, Done: 3 * time.Second}
+	s.Spent.readServerTiming([]byte("router;dur=0.020, novel;dur=5, tokens;dur=1500.000"))
+	for stage, want := range map[Stage]time.Duration{Generator: time.Millisecond, Router: 20 * time.Microsecond, Tokens: 1500 * time.Millisecond, Socket: 499 * time.Millisecond, Log: 0} {
+		if got := s.In(stage); (got - want).Abs() > want/50 {
+			t.Errorf("%v in %v, want %v", got, stage, want)
+		}
+	}
+}
+
 func TestItemsHaveTheSizeThatIsCharged(t *testing.T) {
 	value := appendValue(nil, &Sample{Key: MaxKey}, 1024)
 	if size := len("pk") + len(KeyName(MaxKey)) + len("data") + len(value); size != 1024 || Write.Units(size) != 1 || Write.Units(size+1) != 2 {

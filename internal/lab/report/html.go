@@ -6,13 +6,18 @@ import (
 	"html/template"
 	"io"
 	"math"
+	"slices"
 	"strings"
 )
 
 //go:embed page.html
 var pageSource string
 
-var page = template.Must(template.New("page").Funcs(template.FuncMap{"plot": newPlot}).Parse(pageSource))
+var page = template.Must(template.New("page").Funcs(template.FuncMap{
+	"plot": newPlot, "intervals": newIntervals,
+	"undecided": func() Verdict { return Undecided }, "missed": func() Verdict { return Missed },
+	"class": func(v Verdict) string { return [...]string{"met", "undecided", "missed"}[v] },
+}).Parse(pageSource))
 
 // WriteHTML writes the whole report as one page, which needs no script and no other file.
 func (r *Report) WriteHTML(w io.Writer) error { return page.Execute(w, r) }
@@ -72,6 +77,41 @@ func newPlot(c Chart, marks []Mark) plot {
 			command = 'L'
 		}
 		p.Lines = append(p.Lines, path.String())
+	}
+	return p
+}
+
+// The layout of the plot of ratios, in an SVG that is 1100 wide.
+const ratioLeft, ratioRight, ratioTop, ratioRow = 280, 920, 30, 19
+
+// intervals is that plot in the SVG's coordinates.
+type intervals struct {
+	Height float64
+	Across []tick
+	Rows   []interval
+}
+
+type interval struct {
+	Ratio
+	Y, X, From, To, LimitAt float64
+}
+
+// newIntervals lays the ratios out on a logarithmic axis, on which half is as far from 1 as twice.
+func newIntervals(ratios []Ratio) intervals {
+	least, most := 0.5, 2.0
+	ratios = slices.DeleteFunc(slices.Clone(ratios), func(r Ratio) bool { return !r.Low.known() || !r.High.known() })
+	for _, r := range ratios {
+		least, most = min(least, float64(r.Low)), max(most, float64(r.High))
+	}
+	x := func(ratio Number) float64 {
+		return math.Round(ratioLeft + math.Log(float64(ratio)/least)/math.Log(most/least)*(ratioRight-ratioLeft))
+	}
+	p := intervals{Height: float64(ratioTop + ratioRow*len(ratios))}
+	for at := roundStep(least); at <= most; at = roundStep(1.1 * at) {
+		p.Across = append(p.Across, tick{x(Number(at)), fmt.Sprintf("%.3g×", at)})
+	}
+	for i, r := range ratios {
+		p.Rows = append(p.Rows, interval{r, float64(ratioTop + ratioRow*i), x(r.Value), x(r.Low), x(r.High), x(Number(r.Limit))})
 	}
 	return p
 }

@@ -2,6 +2,7 @@ package report
 
 import (
 	"encoding/json"
+	"errors"
 	"math"
 	"strings"
 	"testing"
@@ -11,6 +12,10 @@ func example() *Report {
 	r := &Report{Name: "example"}
 	r.Describe("a table named <script>")
 	r.Check(false, "ratio at most 1.1", "%v", math.NaN())
+	r.Judge(Undecided, "onset at most 1.1", "%v", 1.05)
+	r.Ratios = []Ratio{{"reads", 1.05, 0.9, 1.2, 1.1, Undecided}, {"writes", Number(math.NaN()), Number(math.NaN()), Number(math.NaN()), 1.1, Undecided}}
+	r.Headline("ratio", Undecided, "%v±%v", 1.05, 0.15)
+	r.Headline("wait", Missed, "%v", 60.0)
 	r.Table("Latency", "p99")
 	r.Row("reads", 1.2345)
 	r.Figure("refused", 0)
@@ -38,6 +43,30 @@ func TestWhatWasNotMeasuredIsNullAndAGap(t *testing.T) {
 	}
 	if line := newPlot(example().Sections[0].Charts[0], nil).Lines[0]; strings.Count(line, "M") != 2 || strings.Contains(line, "NaN") {
 		t.Errorf("drew %s", line)
+	}
+}
+
+func TestPageLeadsWithItsVerdictAndItsPlots(t *testing.T) {
+	var out strings.Builder
+	if err := example().WriteHTML(&out); err != nil {
+		t.Fatal(err)
+	}
+	rest := out.String()
+	for _, next := range []string{"Missed 1 of 2 targets", "1.05, not enough data", "Rate", "<table", "a table named"} {
+		var found bool
+		if _, rest, found = strings.Cut(rest, next); !found {
+			t.Fatalf("%q is missing, or comes too early", next)
+		}
+	}
+}
+
+func TestSummaryHasALineForEachCase(t *testing.T) {
+	var s Summary
+	s.Add("one", example(), nil)
+	s.Add("two", nil, errors.New("no cluster"))
+	s.Add("three", example(), errors.New("a wrong answer"))
+	if want := "# example: ratio wait missed\none 1.05±.15? 60! 1\ntwo FAILED\nthree 1.05±.15? 60! 1 FAILED\n"; s.String() != want {
+		t.Errorf("got\n%s", s.String())
 	}
 }
 

@@ -52,6 +52,23 @@ func (r *Report) With(v Verdict) []Check {
 	return slices.DeleteFunc(slices.Clone(r.Checks), func(c Check) bool { return c.Verdict != v })
 }
 
+// WorstFirst returns all the checks, in order of verdict.
+func (r *Report) WorstFirst() []Check {
+	return slices.Concat(r.With(Missed), r.With(Undecided), r.With(Met))
+}
+
+// Conclusion sums up the checks in a line.
+func (r *Report) Conclusion() string {
+	met, undecided, missed := len(r.With(Met)), len(r.With(Undecided)), len(r.With(Missed))
+	switch {
+	case missed > 0:
+		return fmt.Sprintf("Missed %d of %d targets", missed, len(r.Checks))
+	case undecided > 0:
+		return fmt.Sprintf("Met %d of %d targets, with not enough data for the rest", met, len(r.Checks))
+	}
+	return "Met every target"
+}
+
 // A Ratio is a measurement with a confidence interval, and the limit that it is held to.
 type Ratio struct {
 	Name    string  `json:"name"`
