@@ -23,7 +23,8 @@ const (
 
 	// promisedMs is how long clients are told that an ID is remembered.
 	promisedMs = 10 * 60_000
-	// Records are kept longer than promised, so that a retry which arrives in time is also evaluated in time.
+	// Records are kept longer than promised. A write may take effect half a minute after its date, by the partition's clock,
+	// which then stops to wait for it. The rest is for clocks' rates, and for a retry that arrives in time to be evaluated.
 	keepMs = promisedMs + 60_000
 
 	// maxUUIDLeadMs is how far ahead a UUIDv7 may be dated. It is less than keepMs,

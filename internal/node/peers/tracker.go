@@ -10,6 +10,8 @@
 // the groups' cue to check on each other. Its lease is its promise not to give this node
 // up before a stated time. A node has one Tracker, and each of its shards has a View of it.
 //
+// A silent peer is given up after a second, or after a third of that if it has been punctual.
+//
 // While neither has traffic that depends on the other, the pair rests: it makes one
 // round trip a second, and waits that much longer before it gives up. Promises stay
 // as short as ever, so a leader's lease lapses between round trips, until it is needed.
