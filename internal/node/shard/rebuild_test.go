@@ -99,3 +99,34 @@ func TestAFollowersLogIsCutAsItsLeadersIs(t *testing.T) {
 		t.Errorf("it holds %d entries", entries)
 	}
 }
+
+func TestOnlyHotKeysWaitForAFollowerThatReplays(t *testing.T) {
+	st := newRebuild(t)
+	settings := st.holder("a", 1).replica.State().Settings.CloneVT()
+	settings.Version, settings.Ceiling = 2, 2000
+	st.admin(1, &wire.AdminOp{Kind: &wire.AdminOp_Configure{Configure: settings}})
+	play := func() (hotRefused int) { // a second, at a quarter of the ceiling
+		for i := range uint64(500) {
+			if st.ask("a", st.increment(1)).GetRefusal() == wire.Refusal_HOT_KEY {
+				hotRefused++
+			}
+			if i%10 == 0 && st.ask("a", st.increment(st.rand.Uint64())).GetStatus() != wire.Reply_DONE {
+				t.Fatal("a bystander was refused")
+			}
+			st.run(2 * time.Millisecond)
+		}
+		return hotRefused
+	}
+	if refused := play() + play(); refused > 0 {
+		t.Fatalf("%d writes were refused during the snapshot", refused)
+	}
+	st.actors["d"].stuck = true
+	st.actors["a"].finishSnapshots()
+	if refused := play(); refused < 100 {
+		t.Fatalf("only %d writes were refused while the follower took nothing", refused)
+	}
+	st.actors["d"].unstick()
+	if st.wantSettled(1, "a", "b", "d"); play() > 0 {
+		t.Error("writes are still refused")
+	}
+}
