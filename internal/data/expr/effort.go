@@ -3,7 +3,7 @@ package expr
 import "heatsink/internal/data/item"
 
 // MaxEffort bounds the evaluation of one write, or of one page's filter, in steps of about
-// 10 ns. Either holds up other keys' requests, and DynamoDB's own limits would allow
+// 10 ns. Either takes a core that others share, and DynamoDB's own limits would allow
 // seconds. This allows about 200 paths into an item of 20,000 values.
 const MaxEffort = 4_000_000
 

@@ -2,9 +2,8 @@
 // key conditions, updates and projections.
 //
 // A router parses and checks an expression, with its placeholders filled in, and
-// compiles it into the write. Each replica then evaluates it as the entry applies,
-// so evaluation is part of the replicated state machine: it depends on nothing but
-// the expression and the item, and no input can make it panic.
+// compiles it into the write. The partition's leader then evaluates it, and logs the result.
+// Evaluation depends on nothing but the expression and the item, and no input can make it panic.
 package expr
 
 import (

@@ -16,7 +16,7 @@ const (
 )
 
 // maxBytesHandled bounds the values that one update may copy. A short expression
-// can name a large attribute hundreds of times, and every replica would build
+// can name a large attribute hundreds of times, and the leader would build
 // the whole result only to find it too large.
 const maxBytesHandled = 16 * item.MaxSize
 

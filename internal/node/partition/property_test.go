@@ -86,7 +86,7 @@ func TestBoundariesNeverChangeAnAnswer(t *testing.T) {
 			},
 		})
 		if !divided.wait(time.Hour) || divided.stored(store.Requests) > 0 {
-			t.Fatal("the chores never ended")
+			t.Fatal("the sweeps never ended")
 		}
 		if err := divided.miscount(); err != nil {
 			t.Fatal(err)
@@ -122,7 +122,7 @@ func TestEveryItemExpiresAndNoneEarly(t *testing.T) {
 		})
 		tb.setTTL("ttl")
 		if !tb.wait(time.Hour) || tb.stored(store.Expiries) > 0 {
-			t.Fatal("the chores never ended")
+			t.Fatal("the sweeps never ended")
 		}
 		for key, date := range dates {
 			if (date == 0) != (len(tb.get(item.Key(key))) > 0) {
