@@ -16,6 +16,7 @@ import (
 
 type tally struct {
 	requests, refused, waited, onset, onsetWaited, slow float64
+	runsRefused                                         float64
 	hot, hotSlow                                        float64
 	longest                                             time.Duration
 	share, fairness, peak, held                         float64
@@ -23,6 +24,7 @@ type tally struct {
 
 func (t *tally) add(r *model.Record) {
 	s := r.Scenario.Traffic
+	t.runsRefused += one(r.Bystanders().Refused > 0)
 	held := map[time.Duration]float64{} // connections, by tenth of a second
 	for _, o := range r.Outcomes {
 		for at := o.At.Truncate(100*time.Millisecond) + 100*time.Millisecond; at < o.At+o.Waited; at += 100 * time.Millisecond {
@@ -79,9 +81,9 @@ func main() {
 		}
 	}
 	wg.Wait()
-	fmt.Println("opening                      bystanders refused waited% first2s% >50ms longest | hot>50ms% held room% jain peak%")
+	fmt.Println("opening                      bystanders refused in runs waited% first2s% >50ms longest | hot>50ms% held room% jain peak%")
 	for i, t := range tallies {
-		fmt.Printf("%-30.30s %8.0f %7.0f %7.2f %8.2f %5.0f %7d | %9.2f %4.0f %5.1f %4.2f %5.1f\n", openings[i].Name, t.requests, t.refused,
+		fmt.Printf("%-30.30s %8.0f %7.0f %7.0f %7.2f %8.2f %5.0f %7d | %9.2f %4.0f %5.1f %4.2f %5.1f\n", openings[i].Name, t.requests, t.refused, t.runsRefused,
 			100*t.waited/t.requests, 100*t.onsetWaited/t.onset, t.slow, t.longest.Milliseconds(), 100*t.hotSlow/t.hot, t.held, 100*t.share, t.fairness, 100*t.peak)
 	}
 }

@@ -45,8 +45,8 @@ func (p *pressure) feel(now time.Duration, level float64) {
 	}
 }
 
-// calm is for how long the limit has had room to spare.
-func (p *pressure) calm(now time.Duration) time.Duration { return now - max(p.felt, p.refused) }
+// calm reports whether the limit has lately had room to spare.
+func (p *pressure) calm(now time.Duration) bool { return now-max(p.felt, p.refused) > 2*lookGap }
 
 func (p *pressure) refusing(now time.Duration) bool {
 	return p.refused != 0 && now-p.refused < recovery

@@ -36,7 +36,7 @@ func (s *scene) offer(o Offer) Class {
 func (s *scene) send(hash uint64, n int, rate float64) (class Class) {
 	for range n {
 		s.now += time.Duration(float64(time.Second) / rate)
-		class = s.offer(Offer{Hash: hash, Calm: time.Hour})
+		class = s.offer(Offer{Hash: hash, Calm: true})
 	}
 	return class
 }

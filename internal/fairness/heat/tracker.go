@@ -32,9 +32,9 @@ type Tracker struct {
 }
 
 type glimpse struct {
-	at    time.Duration
-	units uint32
-	write bool
+	at          time.Duration
+	units       uint32
+	write, calm bool
 }
 
 // An Offer is a request as heat sees it.
@@ -44,8 +44,8 @@ type Offer struct {
 	Units  uint32        // the least that it can cost
 	Shed   float64       // requests that a router refused for this one
 	Waited time.Duration // at its router
-	// Calm is for how long its partition and its budget have been far from their limits.
-	Calm time.Duration
+	// Calm says that its partition and its table are far from their limits.
+	Calm bool
 	// NewLeader says that the key's past was seen by another node, which may have told routers of its Heat or its
 	// Baseline. If not, the key gets the benefit of the doubt for as long as any baseline could explain it.
 	NewLeader      bool
@@ -106,7 +106,7 @@ func (t *Tracker) Track(now time.Duration, hash uint64) *Key {
 		if g.write {
 			kind = Write
 		}
-		k.at, k.requests, k.visits = g.at, 1, visits{visited: g.at, seen: g.at, run: 1}
+		k.at, k.requests, k.visits = g.at, 1, visits{visited: g.at, seen: g.at, calm: g.calm, run: 1}
 		k.Want(kind, float64(g.units))
 		k.Admit(kind, float64(g.units))
 	}
@@ -145,7 +145,7 @@ func (t *Tracker) note(now time.Duration, o Offer) {
 	if t.glimpses == nil {
 		t.glimpses = make(map[uint64]glimpse, len(t.older))
 	}
-	t.glimpses[o.Hash] = glimpse{now, o.Units, o.Kind == Write}
+	t.glimpses[o.Hash] = glimpse{now, o.Units, o.Kind == Write, o.Calm}
 }
 
 func (t *Tracker) rotate(now time.Duration) {

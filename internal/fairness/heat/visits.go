@@ -37,6 +37,7 @@ const (
 type visits struct {
 	asCold, asUsual float64       // as of the latest visit, which they don't include
 	visited, seen   time.Duration // its latest visit, and its latest request
+	calm            bool          // at that visit
 	run             int           // requests in that visit
 
 	// The baseline is the past's visits a second. Nothing is learned at a limit,
@@ -66,9 +67,10 @@ func (v *visits) add(now time.Duration, o Offer) {
 	}
 	since := now - v.visited
 	v.asCold, v.asUsual = cusum(v.asCold, n, since, coldRate), cusum(v.asUsual, n, since, v.expected())
-	if v.visited = now; since < o.Calm && since > 0 {
+	if v.calm && since > 0 {
 		v.learn(n, since)
 	}
+	v.visited, v.calm = now, o.Calm
 }
 
 // certainty caps a sum, so that a key is ordinary again within seconds of a flood's end.

@@ -116,11 +116,9 @@ func Presets() []Opening {
 		preset("changing", twice, func(s *Scenario) { s.Traffic.Churn = 3 * time.Second }),
 		preset("one partition", pack(1), fixed),
 		preset("one partition, 5 s of calm", fixed, func(s *Scenario) {
-			s.Partitions, s.Nodes = 1, 3
-			s.Traffic = Traffic{
-				Duration: 12 * time.Second, Writes: 0.3, Cold: 48, SteadyKeys: 18,
-				SurgeAt: 5 * time.Second, Ramp: 2 * time.Second, Hot: 1500, HotKeys: 300, Skew: 1,
-			}
+			t := &s.Traffic
+			s.Partitions, s.Nodes, t.Cold, t.Crowd = 1, 3, t.Cold/40, t.Crowd/40
+			t.SurgeAt, t.Duration = 5*time.Second, 13*time.Second
 		}),
 	}
 }
