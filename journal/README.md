@@ -49,6 +49,8 @@ wrong answers don't suffer from that. Latencies do.
 **Speed and size**
 
 - [measuring](measuring.md): how not to flatter
+- [intervals](intervals.md): how many openings it takes to tell 1.1 from 1.2, and what the instrument first showed
+- [game-servers](game-servers.md): shared pools and the SDKs' retries, imitated and checked
 - [item-cache](item-cache.md), [transport](transport.md), [router-cpu](router-cpu.md), [wakeups](wakeups.md), [tail-latency](tail-latency.md)
 - [congestion](congestion.md): larger batches and fewer leaders for a node that is behind
 - [scale](scale.md)

@@ -166,7 +166,7 @@ func newRig(flags *Flags, subject Subject, path []string) (*rig, error) {
 }
 
 func (r *rig) describe() string {
-	text := r.Description + "." + r.cpus.describe()
+	text := r.Description + "." + r.cpus.describe(r.members != nil)
 	if r.flags.GameServers > 0 {
 		text += fmt.Sprintf(" The clients were %d game servers with %d connections each.", r.flags.GameServers, r.flags.PoolSize)
 	}

@@ -44,12 +44,12 @@ func (p *cpuPlan) divideStore() {
 	p.roles = map[cluster.Role][]int{cluster.Router: p.store[:routers], cluster.Node: nodes, cluster.Control: control}
 }
 
-func (p *cpuPlan) describe() string {
+func (p *cpuPlan) describe(hasRoles bool) string {
 	if len(p.store) == 0 {
 		return ""
 	}
 	divided := ""
-	if p.roles != nil {
+	if hasRoles && p.roles != nil {
 		divided = fmt.Sprintf(" (routers %d, nodes %d)", len(p.roles[cluster.Router]), len(p.roles[cluster.Node]))
 	}
 	return fmt.Sprintf(" It had %d cores%s, and the generators %d others.", len(p.store), divided, len(p.protected)+len(p.others))

@@ -53,6 +53,7 @@ type Neighbour struct {
 
 var neighbourPresets = presets{
 	{"over-budget", "--noise=puts --budget=2000", "Steadily three times its budget, over evenly spread keys."},
+	{"regulars", "--noise=puts --budget=1000 --players=5000", "The same, over so few keys that each comes back within seconds."},
 	{"burst", "--noise=bursts --budget=50", "Passing bursts on a small budget, which must wait and be served."},
 	{"costly", "--noise=costly-updates", "Updates whose conditions walk a list of 100,000 elements 36 times."},
 	{"invalid", "--noise=invalid-updates", "The same, but each then turns out to be invalid."},

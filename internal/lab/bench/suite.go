@@ -18,7 +18,7 @@ import (
 // suites name lists of cases.
 var suites = map[string]string{
 	"openings":   "no-surge packed twice retries warm+packed fixed+packed small-table large-items+packed huge-items sudden shifting crammed costly",
-	"neighbours": "neighbour/over-budget neighbour/burst neighbour/costly neighbour/costly+rich neighbour/invalid neighbour/huge neighbour/batches neighbour/scans neighbour/scans+rich",
+	"neighbours": "neighbour/over-budget neighbour/regulars neighbour/burst neighbour/costly neighbour/costly+rich neighbour/invalid neighbour/huge neighbour/batches neighbour/scans neighbour/scans+rich",
 	"failovers":  "failover/crash failover/pause failover/cut failover/pool failover/pool+pause",
 }
 
