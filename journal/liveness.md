@@ -193,3 +193,43 @@ Each stream does this at most once a second, which bounds it in an overload at t
 
 If two resting partitions are overdue on one stream at once, only one is roused. We also weighed probing only when the node is silent, which misses the cuts, and having the leader notice
 that it can't commit, which leaves the followers resting when they can't hear it (both only reasoned).
+
+## A punctual peer is given up sooner
+
+A paused or cut-off leader's bystanders waited a second, and the aim was 500 ms, with no more needless elections under overload or on slow disks.
+While it lasts, a pause can't be told from a hiccup. All that can tell them apart is what came before.
+
+| option | verdict |
+|---|---|
+| Give every peer up after 350 ms | Built and measured: four times the needless deaths, below |
+| An accrual detector, which fits a distribution to the gaps | Gaps here are 100 ms to the millisecond until a machine is starved, and then have no useful shape. Reasoned |
+| Have routers vote on the leader's silence | They hear only from its shards, which is just what overload delays. Reasoned |
+| **350 ms for a peer whose pings have all been on time, and a second for any other** | Built ([`punctuality.go`](../internal/node/peers/punctuality.go)) |
+
+A ping that is over 50 ms late counts against its sender for a hundred times as long, up to a minute. Our own starvation looks the same, and rightly so. A node whose sync
+has hung for 200 ms says so in its pings, so a slow disk has exactly the time that it had. 350 ms is the lease, which [had just been shortened](minting.md#the-firewall), and one lost packet costs less.
+Routers now take back what they have sent after 350 ms, not 700, so that it is waiting when the election ends.
+
+Three real nodes, 300 requests a second to one partition, and the longest that any of them waited, in ms. Six runs each, on a shared machine, all at once on its 12 quieter cores. None was refused.
+
+| | a second for all | punctual peers |
+|---|---|---|
+| paused | 979 to 1,047 | **372 to 377** |
+| cut off | 975 to 1,040 | **369 to 388** |
+| killed | not run again | 24 to 77 |
+
+On the other cores, with a load average of over 200, pauses took 1.1 to 1.6 s either way: nobody there was punctual. Four minutes beside that load caused no election under any of the three rules,
+so it couldn't tell them apart. We made the hiccups up instead: two trackers for three simulated hours, one of which stalls at random, for 30 ms times a Pareto variable of shape 1.5. Peers given up:
+
+| a hiccup every | a second for all | 350 ms for all | **chosen** |
+|---|--:|--:|--:|
+| 0.3 s | 118 | 514 | 118 |
+| 1 s | 42 | 175 | 46 |
+| 10 s | 7 | 22 | 18 |
+| 60 s | 2 | 7 | 5 |
+
+So a node that is in trouble is treated as before. A calm one whose first stall lasts between a quarter of a second and a second loses its leaders, which it used not to. No rule could meet the aim without that.
+A partition without traffic is still noticed in about a second.
+
+**What went wrong on the way.** The first version timed the gaps between new echoes, and only 5 of 12 real pauses and cuts were noticed early. When two nodes' ticks nearly coincide,
+their pings cross, and one brings no new echo. That passed for 100 ms of lateness. It now times the pings' arrivals (`TestPingsThatCrossAreNotLate`).

@@ -88,6 +88,9 @@ Three details took longer than the idea ([`grant.go`](../internal/node/replica/g
 **What it costs.** After an election, 0.35 s of that partition's slice is never minted. A table that uses under a third of its budget, or can borrow, doesn't notice.
 One of a single partition at 80% of its budget had a backlog of 0.23 s at most, which was gone after 1.8 s, and nobody was refused (`TestACrashRefusesNobodyOnATableNearItsBudget`).
 
+With no excuse in the check, seeds 1,000 to 2,999 passed, through 2,525 firewalls, and no table used over 104.6% of its budget. With the skipping taken out, 10 of 60 seeds fail.
+A failover after a crash is as quick as it was: 27 to 141 ms in six runs, against 25 to 126 before, on a shared machine.
+
 ## A follower that forgets
 
 Reading had found two more gaps. A follower forgets its leader if that one has to ask it for its state, or if its own recovery is reopened, and the leader isn't told.
@@ -97,7 +100,9 @@ The promise now has state of its own, which ends only when the leader says so, n
 
 ## What is left
 
-**Clocks whose rates differ by more than a tenth.**
+- **Clocks whose rates differ by more than a tenth.**
+- **Counted by when answers arrive**, and not by admission, up to 2% more can be in flight as a window opens. That used to fit in the 110%. With a table's full savings, a stall that ends just then,
+  and a firewall in the window's last third of a second, the sum is now 111.2%. This is arithmetic: no run has come near it.
 
 ## Options that lost
 

@@ -26,6 +26,15 @@ which no follower notices unless it is less than twice as fast as the writes. If
 
 That also deleted the second limit. The first now grows with the partition, to a quarter of its size, so a 16 s restart at 600 MB and 2.5 MB a second needs no snapshot at all.
 
+On real processes with the default snapshot rate, one run each, on a machine with a load average of 200. The items compress well, and the disks were in memory.
+
+| | before | after |
+|---|---|---|
+| 600 MB at 2.5 MB a second, and a follower down for 16 s | unhealthy after 6 minutes and 14 snapshots | healthy in 32 s, with no snapshot |
+| Four partitions of 950 MB at 400 KB a second each, and a node wiped | unhealthy after 6 minutes and 9 snapshots | healthy in 148 s, with four snapshots. The rate allows 119 s |
+
+No write was refused in either.
+
 ## What else only a slow snapshot shows
 
 - **Control moved leaders in the middle of rebuilds**, and the next leader starts again. A leader now declines, unless it is stopping or its disk is failing.

@@ -69,7 +69,8 @@ do harm: dates never go back in a log, so no entry before it is dated later.
 
 Since it is the dates in the log that stop, the rule holds for whoever commits them: the same leader, the next one, or a restarted one. Pieces of a split
 copy the clock, and wall clocks play no part. Records are kept for 11 minutes, which leaves 30 s for clocks that differ in rate.
-`TestAnIDLastsFromWhenItsWriteTakesEffect` has five outages, each of 9 minutes and of an hour. Every one of the hour-long ones counted twice before.
+`TestAnIDLastsFromWhenItsWriteTakesEffect` has five outages, each of 9 minutes and of an hour. Four of the five hour-long ones were seen to count twice before.
+On real processes, [an outage of 11.5 minutes](rebuilding.md#why-no-test-saw-it) left 18 of 48 counters at 2 before, and none after.
 
 ## UUIDv7
 
