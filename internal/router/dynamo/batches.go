@@ -67,35 +67,49 @@ func (c *call) sendAll(parts []*part, retries int) {
 	for _, p := range parts {
 		for _, e := range p.entries {
 			sending.Add(1)
-			e.send(&p.table, retries, c.deadline(), sending.Done)
+			c.sendEntry(&p.table, e, retries, sending.Done)
 		}
 	}
 	c.leaveLane()
 	sending.Wait()
 }
 
-func (e *entry) send(t *table, retries int, deadline time.Time, done func()) {
-	compiled := e.compiled
+func (c *call) sendEntry(t *table, e *entry, retries int, done func()) {
+	compiled, a := e.compiled, account{t.id, e.compiled.Kind == wire.Request_WRITE}
 	if retries > 0 {
 		compiled = compiled.CloneVT() // Send keeps what it is given
 	}
-	t.send(compiled, deadline, func(reply *wire.Reply) {
-		if e.reply = reply; retries > 0 && reply.Status == wire.Reply_REFUSED && time.Until(deadline) >= 2*insistencePause {
-			time.AfterFunc(insistencePause, func() { e.send(t, retries-1, deadline, done) })
+	answer := func(reply *wire.Reply) {
+		if c.costly() {
+			c.server.waste.note(time.Now(), a, reply, entryBytes+len(e.text))
+		}
+		if e.reply = reply; retries > 0 && reply.Status == wire.Reply_REFUSED && time.Until(c.deadline()) >= 2*insistencePause {
+			time.AfterFunc(insistencePause, func() { c.sendEntry(t, e, retries-1, done) })
 		} else {
 			done()
 		}
-	})
+	}
+	if c.wasteful(a) {
+		answer(overBudget)
+	} else {
+		t.send(compiled, c.deadline(), answer)
+	}
 }
 
-// enterBatch waits until a batch may be decoded and sent. It takes the turn of the first table that it names.
-func (c *call) enterBatch() error {
-	firstTable, entries := c.params.BatchOutline()
+// enterBatch returns once a batch may be decoded and sent. Those for several tables share one table's turns.
+func (c *call) enterBatch(right Right) error {
+	name, entries := c.params.BatchOutline()
 	var t table
-	if found := c.server.backend.KnownTable(firstTable); found != nil {
+	if found := c.server.backend.KnownTable(name); found != nil {
 		t = tableOf(found)
+		if err := authorize(c.caller, right, t.name); err != nil {
+			return err
+		}
 	}
-	return c.enterLane(t.flow(), len(c.body)+entries*entryBytes)
+	if err := c.weigh(&t, right == Write, len(c.body)+entries*entryBytes); err != nil || c.mayWait {
+		return err
+	}
+	return errMustWait
 }
 
 func replyBytes(parts []*part) (total int) {
@@ -108,7 +122,7 @@ func replyBytes(parts []*part) (total int) {
 }
 
 func (c *call) batchGet() error {
-	if err := c.enterBatch(); err != nil {
+	if err := c.enterBatch(Read); err != nil {
 		return err
 	}
 	batch, err := c.params.BatchGet()
@@ -157,7 +171,7 @@ func (c *call) batchGet() error {
 // If any item's outcome is unknown, so is the call's. And when an SDK says that this
 // is a retry, a refusal isn't enough: the earlier attempt may have written the item.
 func (c *call) batchWrite() error {
-	if err := c.enterBatch(); err != nil {
+	if err := c.enterBatch(Write); err != nil {
 		return err
 	}
 	batch, err := c.params.BatchWrite()

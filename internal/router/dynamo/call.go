@@ -31,6 +31,8 @@ type call struct {
 
 	mayWait bool    // it has a goroutine to itself
 	lanes   []*lane // that it holds
+	work    int     // that decoding and sending it takes
+	account account
 
 	// What a call that begins again needn't repeat, or mustn't.
 	auth      sigv4.Authorization
@@ -142,6 +144,9 @@ func (c *call) send(compiled *wire.Request, conclude func(*call) error) error {
 func (c *call) replied(reply *wire.Reply) {
 	c.reply = reply
 	c.tellTiming(reply.Timing)
+	if c.costly() {
+		c.server.waste.note(time.Now(), c.account, reply, c.work)
+	}
 	if len(reply.Body) <= quickBytes {
 		c.resume(c.conclude)
 		return

@@ -85,7 +85,7 @@ func (c *call) screen(right Right, keyParam string) error {
 			}
 		}
 	}
-	return c.enterLane(c.table.flow(), c.params.Work())
+	return c.weigh(&c.table, right == Write, c.params.Work())
 }
 
 // openNamed opens the table in TableName. As a rule that is its plain name, and takes no allocation.

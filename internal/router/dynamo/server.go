@@ -80,6 +80,7 @@ type Server struct {
 	http     httpd.Server
 	verifier sigv4.Verifier
 	lanes    *lanes
+	waste    waste
 	metrics  metrics
 	routes   map[string]*route            // by X-Amz-Target
 	unrouted *route                       // for every other target
@@ -119,8 +120,8 @@ func NewServer(config Config, backend Backend, registry prometheus.Registerer) (
 		"DeleteItem":     {answer: writing(wire.Write_DELETE), needs: Write, quick: true},
 		"Query":          {answer: paging(wire.Request_QUERY), needs: Read},
 		"Scan":           {answer: paging(wire.Request_SCAN), needs: Read},
-		"BatchGetItem":   {answer: (*call).batchGet, needs: Read},
-		"BatchWriteItem": {answer: (*call).batchWrite, needs: Write},
+		"BatchGetItem":   {answer: (*call).batchGet, needs: Read, quick: true},
+		"BatchWriteItem": {answer: (*call).batchWrite, needs: Write, quick: true},
 	} {
 		answer := r.answer
 		r.answer = func(c *call) error { return c.forItems(answer) }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/go-faster/jx"
+
 	"heatsink/internal/data/item"
 	"heatsink/internal/rpc/wire"
 )
@@ -32,13 +34,18 @@ type Part struct {
 	writes []Write
 }
 
-// BatchOutline returns the first table that a batch names, unchecked, and no fewer than its entries. It decodes nothing.
-func (p *Params) BatchOutline() (firstTable []byte, entries int) {
-	tables := p.raw("RequestItems")
-	_, firstTable, _ = bytes.Cut(tables, []byte(`"`))
-	firstTable, _, _ = bytes.Cut(firstTable, []byte(`"`))
+// BatchOutline returns the table that a batch names, unchecked, if there is only one; and no fewer than its entries. It decodes nothing.
+func (p *Params) BatchOutline() (table []byte, entries int) {
+	items, tables := p.raw("RequestItems"), 0
+	p.decoder.ResetBytes(items)
+	_ = p.decoder.ObjBytes(func(d *jx.Decoder, name []byte) error { // the decoding will find what is wrong
+		if table, tables = name, tables+1; tables > 1 {
+			table = nil
+		}
+		return d.Skip()
+	})
 	const objectsPerEntry = 2 // at least: a key, and a value in it
-	return firstTable, min(bytes.Count(tables, []byte("{"))/objectsPerEntry, maxBatchGets)
+	return table, min(bytes.Count(items, []byte("{"))/objectsPerEntry, maxBatchGets)
 }
 
 // BatchGet decodes a BatchGetItem.
