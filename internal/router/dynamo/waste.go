@@ -63,11 +63,14 @@ func (w *waste) exceeded(now time.Time, a account) bool {
 // weigh returns once the call may do so much work for a table, or else why it may not.
 func (c *call) weigh(t *table, write bool, work int) error {
 	c.work, c.account = work, account{t.id, write}
-	if c.wasteful(c.account) {
-		c.shed = t.refusal(overBudget, write)
-		return &c.shed
+	if !c.wasteful(c.account) {
+		// Ask again after the wait: all that were waiting with it passed too.
+		if err := c.enterLane(t.flow(), work); err != nil || !c.wasteful(c.account) {
+			return err
+		}
 	}
-	return c.enterLane(t.flow(), work)
+	c.shed = t.refusal(overBudget, write)
+	return &c.shed
 }
 
 func (c *call) costly() bool { return c.work > quickBytes }

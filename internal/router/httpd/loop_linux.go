@@ -16,7 +16,7 @@ const (
 	// readsPerRound is how many sockets a loop reads before it turns to its backlog.
 	readsPerRound = 32
 	// behind is how many connections must be waiting for another loop to be started.
-	behind = 16
+	behind = 8
 	// stopSlot stands for the event that ends the loops.
 	stopSlot = -1
 )
