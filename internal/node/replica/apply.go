@@ -22,7 +22,7 @@ func (r *Replica) apply(now time.Duration, entries []*raftpb.Entry) {
 			r.applyMembership(now, e)
 		case len(e.Data) > 0:
 			cmd := new(wire.Command)
-			must(cmd.UnmarshalVT(e.Data))
+			must(cmd.UnmarshalVTUnsafe(e.Data)) // it shares the entry's bytes, which never change
 			took := r.applyCommand(r.host.Batch(), cmd)
 			if !took {
 				partition.Skipped(r.state, cmd)

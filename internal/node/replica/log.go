@@ -3,6 +3,8 @@ package replica
 import (
 	"fmt"
 	"math"
+	"slices"
+	"sync"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -106,9 +108,7 @@ func (l *raftLog) append(entries []*raftpb.Entry) {
 		l.runStart = first
 	}
 	for _, e := range entries {
-		value := marshal(entryToWire(e))
-		batch.Set(l.key(e.GetIndex()), value)
-		l.bytes += uint64(len(value))
+		l.bytes += uint64(writeEntry(batch, l.key(e.GetIndex()), e))
 		if e.GetTerm() != l.last.term {
 			l.runStart = e.GetIndex()
 		}
@@ -119,6 +119,20 @@ func (l *raftLog) append(entries []*raftpb.Entry) {
 	}
 	l.tail = append(l.tail, entries...)
 	l.release(l.last.index - min(l.last.index, l.entriesIn(maxTailBytes)))
+}
+
+// scratch holds buffers for entries on their way into a batch. Large ones would otherwise set off many collections.
+var scratch = sync.Pool{New: func() any { return new([]byte) }}
+
+func writeEntry(w store.Writer, key []byte, e *raftpb.Entry) (size int) {
+	stored, buf := entryToWire(e), scratch.Get().(*[]byte)
+	defer scratch.Put(buf)
+	size = stored.SizeVT()
+	*buf = slices.Grow((*buf)[:0], size)[:size]
+	_, err := stored.MarshalToSizedBufferVT(*buf)
+	must(err)
+	w.Set(key, *buf)
+	return size
 }
 
 // release drops from memory the entries up to an index.
