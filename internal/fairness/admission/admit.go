@@ -47,9 +47,12 @@ type Decision struct {
 type Ticket struct {
 	Handle any // the caller's
 
-	Hot   bool   // it is a hot key's, or a scan, and yields to others in every queue
-	Units uint32 // paid so far; more than the request asked, if its key is known to be dear
-	Debt  uint32 // to be logged with a write: what the next leader must still repay
+	Hot bool // it is a hot key's, or a scan, and yields to others in every queue
+	// Impatient says that its key floods, or is being refused. It should then wait nowhere for longer than queue.HotPatience.
+	// A key that is only mildly hot ties up few connections, and is refused only at a limit.
+	Impatient bool
+	Units     uint32 // paid so far; more than the request asked, if its key is known to be dear
+	Debt      uint32 // to be logged with a write: what the next leader must still repay
 	// Readers is how many clients the request may answer: one, unless it is a shared read.
 	// The budget is paid Units for each of them, and the ceiling only once.
 	Readers uint32
@@ -63,6 +66,7 @@ type Ticket struct {
 	receipt   budget.Receipt
 	paidAt    time.Duration
 	inFlight  bool
+	announced bool    // routers have been told that its key is hot
 	spared    bool    // see spares
 	heavy     bool    // see crowded
 	weight    float64 // requests that it stands for, counting those that were shed
@@ -97,7 +101,7 @@ func (t *Table) Admit(now time.Duration, tk *Ticket, req *wire.Request) Decision
 	t.wake(now)
 	*tk = Ticket{
 		Handle: tk.Handle, Units: max(1, req.Units), Readers: max(1, req.Readers), asked: req.Units, weight: 1 + float64(req.Shed),
-		hash: req.Hash, scan: req.Kind == wire.Request_SCAN, partition: p,
+		hash: req.Hash, scan: req.Kind == wire.Request_SCAN, announced: req.Heat > 0, partition: p,
 		arrived: now, waited: time.Duration(req.WaitedMs) * time.Millisecond, giveUp: now + patience,
 	}
 	if req.TimeoutMs != 0 { // leave it time to be served after it is admitted
@@ -170,7 +174,7 @@ func (t *Table) classify(now time.Duration, tk *Ticket) {
 	if d := tk.partition.desc; d.First == d.Last { // it has no neighbours to save up for
 		tk.class.Ceiling = min(tk.class.Ceiling, heat.HotWatermark/2)
 	}
-	tk.Hot = tk.class.Hot || tk.scan
+	tk.Hot, tk.Impatient = tk.class.Hot || tk.scan, tk.class.Hot && (tk.announced || tk.key.Floods())
 }
 
 func (tk *Ticket) claims() (onCeiling, onBudget budget.Claim) {
@@ -293,7 +297,7 @@ func (t *Table) refuse(now time.Duration, tk *Ticket, in obstacle) Decision {
 		tk.key.Refuse(tk.kind)
 	}
 	t.live.contendedUntil = now + idleAfter
-	if in < atRefill || in != atFlight && !tk.class.Hot { // a hitch that a hot key couldn't wait out is no pressure
+	if in < atRefill || in != atFlight && !tk.Impatient { // a hitch that a hot key couldn't wait out is no pressure
 		t.pressureOf(tk, in).refused = now
 	}
 	t.gate.counters.Refused[d.Cause]++

@@ -367,3 +367,21 @@ func TestSmallRequestsDoNotOvertakeAnOlderOneOfSeveralUnits(t *testing.T) {
 		want(t, "the first three tokens of the "+limit+" went to it", served, true)
 	}
 }
+
+func TestOnlyAFloodGivesUpOnAStall(t *testing.T) {
+	for requests, impatient := range map[int]bool{8: false, 100: true} {
+		n := newLone(100_000, 1_000_000)
+		for range requests {
+			n.offer(write(7, 1))
+			n.pass(800 * time.Millisecond / time.Duration(requests))
+		}
+		for _, d := n.cold(100); d.Verdict == admission.Admitted; { // nothing finishes
+			_, d = n.cold(100)
+		}
+		last, d := n.offer(write(7, 1))
+		want(t, "at first", d.Verdict, admission.Waiting)
+		want(t, "hot", last.Hot, true)
+		n.pass(50 * time.Millisecond)
+		want(t, "refused", n.resolved[last].Verdict == admission.Refused, impatient)
+	}
+}

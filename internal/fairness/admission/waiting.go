@@ -59,8 +59,10 @@ func (t *Table) mayWait(now time.Duration, tk *Ticket, in obstacle) bool {
 	switch p := t.pressureOf(tk, in); {
 	case tk.spared:
 		return now < tk.giveUp
-	case tk.class.Hot: // it waits only for a hitch to pass, such as a loan on its way
-		return (in == atFlight || in >= atRefill && !p.refusing(now)) && now-tk.arrived+tk.waited < queue.HotPatience
+	case tk.class.Hot && in != atFlight && (in < atRefill || p.refusing(now)):
+		return false
+	case tk.Impatient: // it waits only for a hitch to pass, such as a loan on its way
+		return now-tk.arrived+tk.waited < queue.HotPatience
 	case in != atFlight && p.stands(now, tk.class):
 		return false
 	default:
@@ -136,7 +138,7 @@ func (t *Table) revisit(now time.Duration, tk *Ticket) bool {
 		t.resolve(tk, t.refuse(now, tk, in))
 	default:
 		t.await(tk, in)
-		if in != atFlight && !tk.class.Hot {
+		if in != atFlight && !tk.Impatient {
 			t.pressureOf(tk, in).count(tk.class)
 		}
 		return false

@@ -277,3 +277,26 @@ func BenchmarkShed(b *testing.B) {
 		})
 	}
 }
+
+func TestRoutersAreToldToLetThroughALittleMoreThanIsServed(t *testing.T) {
+	for served, passing := range map[int][2]float64{100: {115, 160}, 0: {1, 5}} { // of 1,000 a second
+		s := newScene()
+		var share float32
+		for i := range 30_000 {
+			s.now += time.Millisecond
+			if k := s.Observe(s.now, Offer{Hash: 7, Units: 1}); k != nil && i%1000*served%1000 < served {
+				k.Admit(Read, 1)
+			} else if k != nil {
+				k.Refuse(Read)
+			}
+			if i%250 == 249 {
+				if hint := s.Find(7).Hint(s.now, 1, true); hint != nil {
+					share = hint.ShedReads
+				}
+			}
+		}
+		if got := 1000 * float64(1-share); got < passing[0] || got > passing[1] {
+			t.Errorf("with %d served, %.1f are let through", served, got)
+		}
+	}
+}

@@ -84,6 +84,9 @@ func (k *Key) ServedAt(kind Kind) time.Duration { return k.flows[kind].servedAt 
 // Hot reports whether the key is hot at this time.
 func (k *Key) Hot(now time.Duration) bool { return !k.doubted && k.evidence(now) >= conviction }
 
+// Floods reports whether the key has lately sent more than Flood requests.
+func (k *Key) Floods() bool { return k.requests >= Flood }
+
 // evidence is that of its visits and of its items' size. Both wane while the key is quiet.
 func (k *Key) evidence(now time.Duration) float64 {
 	large := max(largeness(Read, k.Price[Read]), largeness(Write, k.Price[Write]))

@@ -75,7 +75,7 @@ func (t *Tracker) Observe(now time.Duration, o Offer) *Key {
 
 // inherit takes an earlier leader's word for a key, until this one has given its own.
 func (k *Key) inherit(o Offer) {
-	k.doubted = o.NewLeader && o.Heat == 0 && k.requests < Flood
+	k.doubted = o.NewLeader && o.Heat == 0 && !k.Floods()
 	switch v := &k.visits; {
 	case k.told.at != 0:
 	case o.Heat > 0 && v.asCold < certainty:

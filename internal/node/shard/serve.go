@@ -55,7 +55,7 @@ func (c *call) flow() queue.Flow {
 
 // wait starts the call's wait in a queue, and returns its place there.
 func (c *call) wait(now time.Duration, cost uint32) queue.Request {
-	if c.flow().Hot && c.req.Kind != wire.Request_SCAN {
+	if c.ticket.Impatient || c.admitter == nil && c.req.Heat > 0 {
 		c.patience = now + queue.HotPatience
 	}
 	return queue.Request{Flow: c.flow(), Cost: int64(cost)}
