@@ -31,7 +31,7 @@ the others had 2.0 to 2.6. Those were the first opening and the last, in both se
 
 - Each run's latencies are divided by its own calm p99 before they are pooled. A noisy calm then spoils one run, and can't hide the rest.
 - The interval is the wider of the bootstrap's and Student's t over the runs' ratios. Baselines, in which the surge never comes, add their distance from 1 to the scatter.
-- Three runs can agree by luck, and one has no scatter at all. So the scatter starts from two imagined runs of 15%, which is about what we measured (15%, and 18% without the 4.59).
+- Three runs can agree by luck, and one has no scatter at all. So the scatter starts from two imagined runs of 15%, which is about what we measured (16%, and 18% without the 4.59).
 - Baselines are not added to the calm, though that would use their time better. A hiccup in one would lower every ratio.
 
 It was then checked on 36 new openings (3 s and 3 s) at `7bedd5b`. Intervals held 1 for **36 of 36** single openings, **11 of 12** threes and **5 of 6** sixes. The two that didn't were too low.
