@@ -61,6 +61,11 @@ The test of the old behaviour was replaced by one that wants the wait, the comma
 | the same after a power cut, from the one command | 3.0 and 3.6 s |
 
 At 2a277fd the simulation's default seeds caught the planted bug `rolled-back-disk-votes` in 31 runs, and `old-copy-passes-for-the-latest` in 12.
+The torture caught both with `--faults forgetful-majority --duration 40s`, with 205 and 534 violations. One round of all the faults, on an overloaded machine, did not report the first; we didn't find out why.
+
+At fe8515e, 600 runs with machines that stay down (seeds 6,000,010,001 on) probed 15,842 partitions after 3,792 restarts with proof and 2,581 without, and all served within 5 s.
+With the proof switched off, 17 runs of 20 failed. These are not fresh seeds: the check itself was mended on them, three times. It didn't know of a move that only the dead had seen, it could loop
+for ever, and its probe retried one key. In a table far over its budget that key was then refused as hot for 5 s, in four runs, by a healthy leader. Each try now reads another key.
 
 ## What the wider tests found
 

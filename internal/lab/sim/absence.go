@@ -88,12 +88,14 @@ func (w *world) trustDisks() {
 	}
 }
 
-// A probe is a strong read of a hash that no client uses. Only a leader that has committed in its term can answer.
+// A probe is a strong read, which only a leader that has committed in its term can answer. Each try
+// is of another hash in the range: in a table that is over its budget, retrying would make one key hot.
 type probe struct {
-	table  *table
-	hash   uint64
-	served bool
-	last   *wire.Reply
+	table     *table
+	hash, end uint64 // the range
+	tries     uint64
+	served    bool
+	last      *wire.Reply
 }
 
 func (p *probe) Reply(r *wire.Reply, _ queue.Flow) {
@@ -111,7 +113,7 @@ func (w *world) awaitService(promise history.Promise) {
 					last = min(last, desc.Last)
 				}
 			}
-			probes = append(probes, &probe{table: t, hash: hash})
+			probes = append(probes, &probe{table: t, hash: hash, end: last})
 		}
 	}
 	w.counts["partitions probed"] += len(probes)
@@ -133,12 +135,13 @@ func (w *world) awaitService(promise history.Promise) {
 }
 
 func (w *world) sendProbe(p *probe) {
-	key := item.NewKey(item.String("probe"), item.Value{})
+	p.tries++
+	hash, key := p.hash+min(p.tries, p.end-p.hash), item.NewKey(item.String("probe"), item.Value{})
 	for _, m := range w.machines {
 		if m.process != nil {
 			k := m.process.workerOf(p.table.id)
 			k.post(func() {
-				k.shard.Request(k.now(), p, &wire.Request{Table: p.table.id, Hash: p.hash, Key: key, Strong: true, Units: 1, TimeoutMs: 1000})
+				k.shard.Request(k.now(), p, &wire.Request{Table: p.table.id, Hash: hash, Key: key, Strong: true, Units: 1, TimeoutMs: 1000})
 			})
 		}
 	}
