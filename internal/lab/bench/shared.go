@@ -54,7 +54,7 @@ type Shared struct {
 }
 
 var sharedPresets = presets{
-	{"many-routers", "--routers=200 --procs=2", "The readers come through 200 routers, so few of them meet at one."},
+	{"many-routers", "--routers=200 --procs=2 --pin=cluster", "The readers come through 200 routers, so few of them meet at one."},
 	{"thrice", "--budget=17000", "The readers want three times the budget."},
 	{"ten-keys", "--hot-keys=10", "Ten keys are watched, and start in one partition."},
 	{"laptop", "--readers=5000 --budget=6000 --other-rate=500 --nodes=3 --routers=2 --controls=1", "Small enough for a few cores."},
