@@ -60,6 +60,7 @@ type Ticket struct {
 	hash      uint64
 	kind      heat.Kind
 	scan      bool
+	shared    bool
 	key       *heat.Key // nil for a cold key, and for a scan
 	class     heat.Class
 	partition *partition
@@ -111,7 +112,7 @@ func (t *Table) Admit(now time.Duration, tk *Ticket, req *wire.Request) Decision
 		tk.kind = heat.Write
 	}
 	t.observe(now, tk, req)
-	if tk.Readers > 1 {
+	if tk.shared = req.Readers > 0; tk.shared {
 		t.share(now, tk)
 	}
 	p.load[tk.kind].offered += float64(tk.Units) * tk.weight
@@ -292,8 +293,8 @@ func (t *Table) refuse(now time.Duration, tk *Ticket, in obstacle) Decision {
 	case in == atFlight:
 		d.Cause = wire.Refusal_BUSY
 	}
-	// Shedding some of a shared read's readers spares only the budget.
-	if tk.key != nil && (tk.Readers == 1 || in.ofBudget()) {
+	// Shedding some of a shared read's readers spares only the budget. That goes for a lone reader too, whom shedding would keep alone.
+	if tk.key != nil && (!tk.shared || in.ofBudget()) {
 		tk.key.Refuse(tk.kind)
 	}
 	t.live.contendedUntil = now + idleAfter

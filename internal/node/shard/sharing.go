@@ -34,8 +34,11 @@ func (h *sharing) gathers(g *group, c *call) bool {
 		c.req.Readers = 0 // the router will send the others by themselves
 		return false
 	}
-	hot := c.req.Readers > 1 || g.table.admission.Hot(h.s.now, c.req.Hash)
-	return hot && h.groups.Join(h.s.now, c.req, c)
+	if c.req.Readers <= 1 && !g.table.admission.Hot(h.s.now, c.req.Hash) {
+		c.req.Readers = 0 // it has cooled
+		return false
+	}
+	return h.groups.Join(h.s.now, c.req, c)
 }
 
 // offered takes each call that admission has been shown.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"heatsink/internal/fairness/heat"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -144,5 +145,35 @@ func TestALateReaderDoesNotJoinAReadUnderWay(t *testing.T) {
 	}
 	if late.reply.GetStatus() == wire.Reply_DONE {
 		t.Error("a deposed leader answered a read that came after the new one's write")
+	}
+}
+
+// Twenty keys in one partition need more than its ceiling, however long their readers wait. Shedding some would only make the groups smaller.
+func TestReadersAreNotShedWhileTheBudgetHasRoom(t *testing.T) {
+	t.Parallel()
+	const keys = 20
+	st := newStage(t, "a", "b", "c")
+	st.shareReads(true, 60_000)
+	shedder, cursor := heat.NewShedder(st.rand.Float64), uint64(0)
+	var shed int
+	for tick := range 4000 {
+		shedder.Hear(st.now, st.actors["a"].shard.cfg.Hints.Since(st.now, &cursor))
+		for key := range uint64(keys) {
+			switch req := get(key + 1); {
+			case st.rand.IntN(10) != 0:
+			case !shedder.Shed(st.now, testTable, req.Hash, false):
+				shedder.Stamp(st.now, req)
+				st.send("a", req)
+			case tick >= 2000: // by when all are known to be hot
+				shed++
+			}
+		}
+		if tick%5 == 0 {
+			st.send("a", get(uint64(tick+100)))
+		}
+		st.run(time.Millisecond)
+	}
+	if shed > 0 {
+		t.Errorf("%d were shed in the last two seconds", shed)
 	}
 }

@@ -277,7 +277,7 @@ type Request struct {
 	Usual             float32                `protobuf:"fixed32,20,opt,name=usual,proto3" json:"usual,omitempty"`                                                 // likewise
 	Shed              float32                `protobuf:"fixed32,21,opt,name=shed,proto3" json:"shed,omitempty"`                                                   // how many requests like this the router refuses for each that it sends
 	LeaderUnreachable bool                   `protobuf:"varint,14,opt,name=leader_unreachable,json=leaderUnreachable,proto3" json:"leader_unreachable,omitempty"` // sent to a follower because the leader doesn't answer this router
-	Readers           uint32                 `protobuf:"varint,30,opt,name=readers,proto3" json:"readers,omitempty"`                                              // the clients that a shared GET is made for; zero means one. Units and shed are for each
+	Readers           uint32                 `protobuf:"varint,30,opt,name=readers,proto3" json:"readers,omitempty"`                                              // the clients that a shared GET is made for; zero if it isn't shared. Units and shed are for each
 	Timed             bool                   `protobuf:"varint,40,opt,name=timed,proto3" json:"timed,omitempty"`                                                  // the reply is to say where the time went
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
