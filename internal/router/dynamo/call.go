@@ -161,6 +161,12 @@ func (c *call) replied(reply *wire.Reply) {
 // been paid for, and may be all that tells of a write, so it goes ahead even if it gets none.
 func (c *call) prepareResponse(t *table, bytes int) {
 	_ = c.enterLane(t.flow(), bytes)
+	c.reserve(bytes)
+}
+
+// reserve makes room in the response for so many bytes of items, which take somewhat more as JSON.
+func (c *call) reserve(bytes int) {
+	c.http.Out = c.out
 	c.http.Reserve(bytes + bytes/4)
 	c.out = c.http.Out
 }

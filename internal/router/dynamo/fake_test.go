@@ -38,6 +38,7 @@ type fakeCluster struct {
 	tables map[string]*fakeTable
 
 	hot       map[uint64]bool                 // hashes to shed
+	asked     int                             // whether to
 	intercept func(*wire.Request) *wire.Reply // answers in place of the partition, unless it returns nil
 	pageUnits uint32
 	forgotten func(name string)
@@ -137,7 +138,7 @@ var hotKeyReply = &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_
 
 func (t *fakeTable) Shed(hash uint64, _ bool) (reply *wire.Reply) {
 	t.with(func() {
-		if t.hot[hash] {
+		if t.asked++; t.hot[hash] {
 			reply = hotKeyReply
 		}
 	})

@@ -76,16 +76,24 @@ func (c *call) screen(right Right, keyParam string) error {
 	if err := c.openNamed(right); err != nil {
 		return err
 	}
-	if t, write := &c.table, right == Write; t.Table != nil && !c.screened {
-		c.screened = true
+	if t := &c.table; t.Table != nil && !c.screened {
 		if key := c.params.PartitionKey(keyParam, t.schema.Partition.Name); key != nil {
-			if reply := t.Shed(t.hash(key), write); reply != nil {
-				c.shed = t.refusal(reply, write)
-				return &c.shed
+			if err := c.askToShed(t.hash(key), right == Write); err != nil {
+				return err
 			}
 		}
 	}
 	return c.weigh(&c.table, right == Write, c.params.Work())
+}
+
+// askToShed may be called only once, since each time is another chance to be refused.
+func (c *call) askToShed(hash uint64, write bool) error {
+	c.screened = true
+	if reply := c.table.Shed(hash, write); reply != nil {
+		c.shed = c.table.refusal(reply, write)
+		return &c.shed
+	}
+	return nil
 }
 
 // openNamed opens the table in TableName. As a rule that is its plain name, and takes no allocation.

@@ -188,6 +188,23 @@ func TestAHotKeyIsShedBeforeItsRequestIsDecoded(t *testing.T) {
 		has("X-Heatsink-Refusal", "hot-key")
 }
 
+func TestACallThatBeginsAgainIsNotShedAgain(t *testing.T) {
+	d := openDoor(t)
+	for call, body := range map[string]string{
+		"Query":      `{'TableName':'players','KeyConditionExpression':'pk = :p','ExpressionAttributeValues':{':p':{'S':'ann'}}}`,
+		"GetItem":    `{'TableName':'bags','Key':{'pk':{'S':'ann'},'sk':{'N':'1'}}}`,
+		"DeleteItem": `{` + ann + `,'ConditionExpression':'NOT a IN (:v` + strings.Repeat(",:v", 99) + `)','ExpressionAttributeValues':{':v':` + text(4<<10) + `}}`,
+	} {
+		status := d.call(call, body).status
+		d.with(func() {
+			if status != http.StatusOK || d.asked != 1 {
+				t.Errorf("%s got %d, having asked %d times", call, status, d.asked)
+			}
+			d.asked = 0
+		})
+	}
+}
+
 func TestANameThatPassedToAnotherTable(t *testing.T) {
 	d := openDoor(t)
 	d.with(func() {

@@ -48,6 +48,14 @@ func (c *call) readPage(kind wire.Request_Kind) error {
 	if p.cursor, err = p.page.Start(p.table.schema, p.table.seed); err != nil {
 		return err
 	}
+	if kind == wire.Request_QUERY && !c.screened {
+		if err := c.askToShed(p.cursor.Hash, false); err != nil {
+			return err
+		}
+	}
+	if !c.mayWait {
+		return errMustWait
+	}
 
 	c.put("{")
 	if !p.page.CountOnly {
@@ -83,15 +91,19 @@ func (p *pager) readOn() error {
 	if err != nil {
 		return err
 	}
-	p.leaveLane()
-	replies := make(chan *wire.Reply, 1)
-	p.table.send(compiled, p.deadline(), func(reply *wire.Reply) { replies <- reply })
-	reply := <-replies
-	_ = p.enterLane(p.table.flow(), len(reply.Body)) // what was read has been paid for
+	reply := p.await(compiled)
 	var result wire.ReadResult
 	if err := p.read(&p.table, reply, &result); err != nil {
 		return err
 	}
+	work := len(reply.Body)
+	for _, it := range result.Items {
+		work += p.page.Filter.Effort(it) // a step takes about as long as a byte
+	}
+	if err := p.enterLane(p.table.flow(), min(work, expr.MaxEffort)); err != nil {
+		return err
+	}
+	p.reserve(len(reply.Body))
 	taken, err := p.take(result.Items)
 	if err != nil {
 		return err
@@ -103,6 +115,16 @@ func (p *pager) readOn() error {
 	p.ended = result.Stop == wire.ReadResult_END && taken == len(result.Items) && !p.atLimit()
 	p.cursor.Advance(&result)
 	return nil
+}
+
+func (p *pager) await(compiled *wire.Request) *wire.Reply {
+	p.leaveLane()
+	replies, send := make(chan *wire.Reply, 1), p.table.send
+	if p.reads == 0 { // it has been screened
+		send = p.table.Send
+	}
+	send(compiled, p.deadline(), func(reply *wire.Reply) { replies <- reply })
+	return <-replies
 }
 
 // take filters items into the page for as long as the filter's effort allows, and returns how many.

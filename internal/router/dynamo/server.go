@@ -118,7 +118,7 @@ func NewServer(config Config, backend Backend, registry prometheus.Registerer) (
 		"PutItem":        {answer: writing(wire.Write_PUT), needs: Write, quick: true},
 		"UpdateItem":     {answer: writing(wire.Write_UPDATE), needs: Write, quick: true},
 		"DeleteItem":     {answer: writing(wire.Write_DELETE), needs: Write, quick: true},
-		"Query":          {answer: paging(wire.Request_QUERY), needs: Read},
+		"Query":          {answer: paging(wire.Request_QUERY), needs: Read, quick: true},
 		"Scan":           {answer: paging(wire.Request_SCAN), needs: Read},
 		"BatchGetItem":   {answer: (*call).batchGet, needs: Read, quick: true},
 		"BatchWriteItem": {answer: (*call).batchWrite, needs: Write, quick: true},

@@ -187,7 +187,7 @@ func (c *conn) linger() {
 // Otherwise the caller no longer owns the connection.
 func (c *conn) step() (whole bool) {
 	x := c.exchange()
-	c.polled.allowRead()
+	c.polled.mayRead = true
 	var err error
 	for err == nil {
 		_, err = x.in.Peek(x.in.Buffered() + 1)
@@ -211,11 +211,11 @@ func (c *conn) step() (whole bool) {
 func (c *conn) buffered() []byte {
 	in := c.x.in
 	text, _ := in.Peek(in.Buffered())
-	if len(text) > 0 && c.phase.Load() == idle {
-		c.enter(reading)
-	}
 	request := bytes.TrimLeft(text, "\r\n") // some clients end a body with these
 	_, _ = in.Discard(len(text) - len(request))
+	if len(request) > 0 && c.phase.Load() == idle {
+		c.enter(reading)
+	}
 	return request
 }
 

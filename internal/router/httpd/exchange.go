@@ -111,21 +111,26 @@ func (x *Exchange) format() {
 	x.outgoing, x.unsent = head, [2][]byte{head, body}
 }
 
-// Reserve makes room in Out, which must be empty, for about so many bytes. Unlike what append finds, it is no garbage afterwards.
+// Reserve makes room in Out for so many more bytes. Unlike what append finds, it is no garbage afterwards.
 func (x *Exchange) Reserve(bytes int) {
-	if bytes > cap(x.Out) && bytes > BufferBytes {
-		x.Out = *borrow(bytes)
+	if bytes += len(x.Out); bytes > max(cap(x.Out), BufferBytes) {
+		larger := append(*borrow(bytes), x.Out...)
+		x.releaseOut()
+		x.Out = larger
+	}
+}
+
+func (x *Exchange) releaseOut() {
+	if cap(x.Out) > BufferBytes {
+		giveBack(new(x.Out))
+		x.Out = nil
 	}
 }
 
 // reset readies the exchange for its connection's next request.
 func (x *Exchange) reset() {
 	_, _ = x.in.Discard(x.taken) // they are buffered
-	if cap(x.Out) > BufferBytes {
-		out := x.Out
-		giveBack(&out)
-		x.Out = nil
-	}
+	x.releaseOut()
 	clear(x.Header.fields)
 	*x = Exchange{conn: x.conn, in: x.in, Header: Header{x.Header.fields[:0]}, Out: x.Out[:0], fields: x.fields[:0], outgoing: x.outgoing}
 }

@@ -21,6 +21,9 @@ const (
 	signalled              // it is owned, and something has
 )
 
+// pieceBytes bounds one system call, since the collector can't stop the world until it returns.
+const pieceBytes = 128 << 10
+
 // A polled socket is one that the event loops watch. They report only changes, so it remembers whether
 // there can be anything to read. That saves the read that finds nothing, with which every request would end.
 //
@@ -56,9 +59,8 @@ func (p *polled) park() bool {
 	return !p.filled && !p.hungUp.Load() && !p.readDeadline.passed() && p.state.CompareAndSwap(owned, parked)
 }
 
-func (p *polled) allowRead() { p.mayRead = true }
-
 func (p *polled) Read(into []byte) (int, error) {
+	into = into[:min(len(into), pieceBytes)]
 	for !p.readDeadline.passed() {
 		if (p.waits || p.mayRead) && (p.state.Swap(owned) == signalled || p.filled || p.hungUp.Load()) {
 			n, err := transfer(false, p.fd, into)
@@ -98,7 +100,7 @@ func (p *polled) Write(data []byte) (int, error) {
 // write returns what it couldn't send.
 func (p *polled) write(data []byte) []byte {
 	for len(data) > 0 && p.broken == nil {
-		n, err := transfer(true, p.fd, data)
+		n, err := transfer(true, p.fd, data[:min(len(data), pieceBytes)])
 		switch data = data[n:]; {
 		case err == nil:
 		case err != unix.EAGAIN:
