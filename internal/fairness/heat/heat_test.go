@@ -36,7 +36,7 @@ func (s *scene) offer(o Offer) Class {
 func (s *scene) send(hash uint64, n int, rate float64) (class Class) {
 	for range n {
 		s.now += time.Duration(float64(time.Second) / rate)
-		class = s.offer(Offer{Hash: hash, Calm: true})
+		class = s.offer(Offer{Hash: hash, Calm: true, Watched: s.now - time.Minute})
 	}
 	return class
 }
@@ -91,7 +91,7 @@ func TestABaselineIsLearnedOnlyInCalm(t *testing.T) {
 }
 
 func TestASteadyKeyGoesAheadOfANewcomersSecondVisitAndOfAYoungerSteadyKey(t *testing.T) {
-	steady, young, newcomer := newScene().send(7, 100, 5), newScene().send(7, 20, 5), newScene().send(7, 2, 5)
+	steady, young, newcomer := newScene().send(7, 100, 5), newScene().send(7, 12, 5), newScene().send(7, 2, 5)
 	if steady.Suspect() || !young.Suspect() || !newcomer.Suspect() {
 		t.Errorf("%+v, %+v, %+v", steady, young, newcomer)
 	}
@@ -234,6 +234,14 @@ func TestAShedderShedsItsShareOfOneKeyForAWhile(t *testing.T) {
 	}
 }
 
+func TestSomethingAlwaysGetsThroughAShedder(t *testing.T) {
+	s, req := NewShedder(func() float64 { return 0.9999 }), &wire.Request{Hash: 7}
+	s.Hear(0, []*wire.HeatHint{{Hash: 7, ShedReads: 1}})
+	if s.Stamp(0, req); s.Shed(0, 0, 7, false) || req.Shed > 1e4 {
+		t.Errorf("it is shed, or stands for %v others", req.Shed)
+	}
+}
+
 func TestEachReaderOfABulletinGetsEachFreshHintOnce(t *testing.T) {
 	var b Bulletin
 	b.Post(0, &wire.HeatHint{Hash: 1 << 40}) // stale by the time it is read
@@ -298,5 +306,13 @@ func TestRoutersAreToldToLetThroughALittleMoreThanIsServed(t *testing.T) {
 		if got := 1000 * float64(1-share); got < passing[0] || got > passing[1] {
 			t.Errorf("with %d served, %.1f are let through", served, got)
 		}
+	}
+}
+
+func TestAShortPastCountsForLessWhereOthersCouldBeLonger(t *testing.T) {
+	fresh, old := newScene(), newScene()
+	old.now += time.Hour
+	if a, b := fresh.send(7, 20, 5), old.send(7, 20, 5); a.Ceiling >= b.Ceiling || b.Hot {
+		t.Errorf("four seconds of one key on a new table: %+v; on an old one: %+v", a, b)
 	}
 }

@@ -46,6 +46,8 @@ type Offer struct {
 	Waited time.Duration // at its router
 	// Calm says that its partition and its table are far from their limits.
 	Calm bool
+	// Watched is for how long this node has been seeing its partition's traffic.
+	Watched time.Duration
 	// NewLeader says that the key's past was seen by another node, which may have told routers of its Heat or its
 	// Baseline. If not, the key gets the benefit of the doubt for as long as any baseline could explain it.
 	NewLeader      bool

@@ -26,6 +26,8 @@ const (
 	leeway = 0.8
 	// In a surge, a key that was there before is less likely to be hot than a newcomer, by this much evidence.
 	familiarity = 1.5
+	// noveltyEvidence scales what a short past counts against a key.
+	noveltyEvidence = 1.7
 )
 
 // visits weighs the evidence that a key is hot, with Page's cumulative sum: the logarithm of the odds that
@@ -44,6 +46,7 @@ type visits struct {
 	// so the baselines of all keys add up to no more than can be served.
 	// The latest moments of calm may be the start of a surge, so visits join it gradually, over shortPast.
 	past, latest span
+	watched      time.Duration // see Offer; as of when it last learned
 }
 
 // A span is some visits, and the time that they took.
@@ -69,6 +72,7 @@ func (v *visits) add(now time.Duration, o Offer) {
 	v.asCold, v.asUsual = cusum(v.asCold, n, since, coldRate), cusum(v.asUsual, n, since, v.expected())
 	if v.calm && since > 0 {
 		v.learn(n, since)
+		v.watched = o.Watched
 	}
 	v.visited, v.calm = now, o.Calm
 }
@@ -113,12 +117,12 @@ func (v *visits) expected() float64 {
 // evidence is the sum at this time, which falls while the key is quiet.
 //
 // Keys that heat up slowly acquire baselines on the way. What gives them away is that they
-// weren't there a little earlier, so a baseline counts for less the shorter its past.
+// weren't there a little earlier, so a baseline counts for less the shorter its past, and the longer its leader has been watching.
 func (v *visits) evidence(now time.Duration) float64 {
 	cold := cusum(v.asCold, 0, now-v.visited, coldRate)
 	if cold == 0 || v.past.seconds <= 0 {
 		return cold
 	}
-	youth := shortPast.Seconds() / v.past.seconds
-	return min(cold, max(0, cusum(v.asUsual, 0, now-v.visited, v.expected())+conviction*youth*youth-familiarity))
+	novelty := min(max(v.watched, 3*shortPast), longPast/3).Seconds() * noveltyEvidence / (v.past.seconds * v.past.seconds)
+	return min(cold, max(0, cusum(v.asUsual, 0, now-v.visited, v.expected())+novelty-familiarity))
 }
