@@ -12,7 +12,7 @@ import (
 // A scene offers requests to a tracker, and admits them all.
 type scene struct {
 	Tracker
-	now time.Duration
+	now, woke time.Duration
 }
 
 func newScene() *scene {
@@ -36,7 +36,7 @@ func (s *scene) offer(o Offer) Class {
 func (s *scene) send(hash uint64, n int, rate float64) (class Class) {
 	for range n {
 		s.now += time.Duration(float64(time.Second) / rate)
-		class = s.offer(Offer{Hash: hash, Calm: true, Watched: s.now - time.Minute})
+		class = s.offer(Offer{Hash: hash, Calm: true, Watched: s.now - s.woke})
 	}
 	return class
 }
@@ -311,7 +311,7 @@ func TestRoutersAreToldToLetThroughALittleMoreThanIsServed(t *testing.T) {
 
 func TestAShortPastCountsForLessWhereOthersCouldBeLonger(t *testing.T) {
 	fresh, old := newScene(), newScene()
-	old.now += time.Hour
+	fresh.woke = fresh.now
 	if a, b := fresh.send(7, 20, 5), old.send(7, 20, 5); a.Ceiling >= b.Ceiling || b.Hot {
 		t.Errorf("four seconds of one key on a new table: %+v; on an old one: %+v", a, b)
 	}
