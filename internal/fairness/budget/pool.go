@@ -14,6 +14,9 @@ const (
 	freshLife = 600 * time.Millisecond // the same, if tokens are plentiful
 	loanLife  = 80 * time.Millisecond  // from the pool to a borrower
 
+	// A lender keeps this share of its fresh tokens, and lends older ones instead.
+	freshKept = 0.8
+
 	// The pool aims to hold this many seconds of its lending: a few rounds' worth.
 	// The table's other spare tokens stay where they were minted, at no cost.
 	poolSeconds = 0.1

@@ -11,8 +11,8 @@ import (
 const (
 	// Shared reads fill their partition up to fullShare of its ceiling. That keeps its bucket full, so
 	// that writes to the same keys find room, and stays under the demand at which it would be split.
-	// A range of one key can't be split, and has no neighbours to save up for.
-	fullShare, fullShareAlone = 0.85, 0.95
+	// A range of one key can't be split, and has no neighbours to save up for. But a new leader's bucket starts empty, and must fill.
+	fullShare, fullShareAlone = 0.85, 0.92
 	// Readers wait no longer than any hot request may. If even that many reads don't fit, admission refuses some.
 	longestGap = queue.HotPatience
 

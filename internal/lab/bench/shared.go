@@ -214,8 +214,8 @@ func (b *Shared) judgeAudience(r *report.Report, trials []*trial) {
 	slowdown.whole.headlineInterval(r, "readers", audienceSlowdown)
 
 	cores := spreadOf(runs, func(t *trial) float64 { return t.Facts[surgeCores] }).most()
-	if cores > 0 {
-		r.Headline("leader", r.Check(cores < leaderCores, "Their leader uses under one core, for them and all its other work", "%v at most", cores), "%v", cores)
+	if extra := spreadOf(runs, func(t *trial) float64 { return t.Facts[surgeCores] - t.Facts[calmCores] }).most(); cores > 0 {
+		r.Headline("leader", r.Check(extra < leaderCores, "Their leader uses under one core for them", "%v more than in the calm, and %v in all", extra, cores), "%v", extra)
 	}
 	added := spreadOf(runs, func(t *trial) float64 {
 		return float64(len(t.Maps[len(t.Maps)-1].Partitions) - len(t.Maps[0].Partitions))

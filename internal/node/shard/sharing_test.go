@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -72,6 +73,46 @@ func TestASharedKeyAsksForASplitOnlyIfItsNeighboursSlowIt(t *testing.T) {
 		leader := st.holder("a", 1)
 		if status := leader.table.admission.Status(leader.name.Partition); (status.SplitReason != "") != wanted {
 			t.Errorf("with a bystander in each %v: %+v", gap, status)
+		}
+	}
+}
+
+// The key is alone in its partition, and wants five sixths of the budget. Each of three nodes mints a third.
+func TestNoReaderIsRefusedWhileItsLeaderBorrowsOrChanges(t *testing.T) {
+	t.Parallel()
+	const third, key = math.MaxUint64 / 3, 2*(math.MaxUint64/3) + 100
+	st := newStage(t, "a", "b", "c")
+	st.shareReads(true, 60_000)
+	handOver := func(hash uint64, to string) {
+		st.order(hash, &wire.AdminOp{Kind: &wire.AdminOp_TransferToStore{TransferToStore: st.actors[to].self.Store}})
+	}
+	for _, hash := range []uint64{third, 2 * third, key, key + 1} {
+		st.admin(hash, splitOp())
+		st.run(time.Second)
+	}
+	handOver(third, "b")
+	for _, hash := range []uint64{2 * third, key, key + 1} {
+		handOver(hash, "c")
+	}
+	st.run(5 * time.Second)
+
+	var requests flow
+	for tick := range uint32(8000) {
+		leader, group := st.leader(key), get(key)
+		group.Readers, group.Heat = min(50, 2+tick/40), 1000
+		requests = append(requests, st.send(leader, group))
+		if st.rand.IntN(10) == 0 {
+			requests = append(requests, st.send(leader, st.increment(key)))
+		}
+		if tick == 3000 {
+			handOver(key, "b")
+		}
+		st.run(time.Millisecond)
+	}
+	st.run(time.Second)
+	for i, k := range requests {
+		if k.reply.Status == wire.Reply_REFUSED {
+			t.Fatalf("request %d of %d got %v", i, len(requests), k.reply)
 		}
 	}
 }
