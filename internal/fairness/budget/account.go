@@ -215,10 +215,8 @@ func (a *Account) lend(now time.Duration, to string, call *wire.AdmissionMessage
 	spill.InDebt, spill.Owed = a.inDebt(now), a.owed
 	spill.Spare = max(0, min(free-keep, a.bucket.lasting(now+lendLife)))
 	amount, life := max(min(call.Want, spill.Spare), min(call.Need, free-a.full()*reserveLevel)), lendLife
-	// Fresh tokens let the borrower ask less often. But older ones expire in their stead, so most must stay,
-	// or steady borrowing would lower the table's level though its budget has room.
-	if a.level == 1 && a.bucket.lasting(now+freshLife) >= amount+freshKept*a.Slice*(Life-freshLife).Seconds() {
-		life = freshLife
+	if call.Fresh && a.level == 1 && a.bucket.lasting(now+freshLife) >= 2*amount {
+		life = freshLife // there is plenty, and the borrower will have to ask less often
 	}
 	a.bucket.give(spill, now, now+life, amount)
 	a.Terms.Send(to, spill)

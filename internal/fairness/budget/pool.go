@@ -14,8 +14,9 @@ const (
 	freshLife = 600 * time.Millisecond // the same, if tokens are plentiful
 	loanLife  = 80 * time.Millisecond  // from the pool to a borrower
 
-	// A lender keeps this share of its fresh tokens, and lends older ones instead.
-	freshKept = 0.8
+	// Fresh tokens are asked for only while under this share of the budget is being lent. Older ones
+	// expire in their stead, so lending more of them would lower the table's level though its budget has room.
+	freshShare = 0.2
 
 	// The pool aims to hold this many seconds of its lending: a few rounds' worth.
 	// The table's other spare tokens stay where they were minted, at no cost.
@@ -299,6 +300,7 @@ func (p *Pool) call(now time.Duration, shortfall, needed float64) {
 		p.terms.Send(host, &wire.AdmissionMessage{
 			Kind: wire.AdmissionMessage_CALL, Write: p.terms.Write, Boot: p.terms.Boot, StampNs: int64(now),
 			Want: shortfall * min(1, 1.5*part), Need: needed * min(1, 2/float64(n)), Level: float32(p.levelAt(now)),
+			Fresh: p.lent.rate < freshShare*p.terms.Budget,
 		})
 	}
 }

@@ -235,6 +235,7 @@ type AdmissionMessage struct {
 	Credit  bool    `protobuf:"varint,9,opt,name=credit,proto3" json:"credit,omitempty"`                // ASK: may I go into debt? LOAN: you may
 	InDebt  bool    `protobuf:"varint,10,opt,name=in_debt,json=inDebt,proto3" json:"in_debt,omitempty"` // ASK, SPILL: it owes, or has leave to
 	Owed    float64 `protobuf:"fixed64,16,opt,name=owed,proto3" json:"owed,omitempty"`                  // ASK, SPILL
+	Fresh   bool    `protobuf:"varint,30,opt,name=fresh,proto3" json:"fresh,omitempty"`                 // CALL: lend the newest tokens, if there are plenty
 	// LOAN, SPILL: tokens[i] expire life_ns, and i slots, after the stamp.
 	Tokens []float64 `protobuf:"fixed64,11,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
 	LifeNs int64     `protobuf:"varint,12,opt,name=life_ns,json=lifeNs,proto3" json:"life_ns,omitempty"`
@@ -353,6 +354,13 @@ func (x *AdmissionMessage) GetOwed() float64 {
 	return 0
 }
 
+func (x *AdmissionMessage) GetFresh() bool {
+	if x != nil {
+		return x.Fresh
+	}
+	return false
+}
+
 func (x *AdmissionMessage) GetTokens() []float64 {
 	if x != nil {
 		return x.Tokens
@@ -401,7 +409,7 @@ const file_admission_proto_rawDesc = "" +
 	"\vshed_writes\x18\x04 \x01(\x02R\n" +
 	"shedWrites\x12\x12\n" +
 	"\x04heat\x18\x05 \x01(\x02R\x04heat\x12\x14\n" +
-	"\x05usual\x18\x06 \x01(\x02R\x05usual\"\xcb\x03\n" +
+	"\x05usual\x18\x06 \x01(\x02R\x05usual\"\xe1\x03\n" +
 	"\x10AdmissionMessage\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".heatsink.v1.AdmissionMessage.KindR\x04kind\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\bR\x05write\x12\x12\n" +
@@ -414,7 +422,8 @@ const file_admission_proto_rawDesc = "" +
 	"\x06credit\x18\t \x01(\bR\x06credit\x12\x17\n" +
 	"\ain_debt\x18\n" +
 	" \x01(\bR\x06inDebt\x12\x12\n" +
-	"\x04owed\x18\x10 \x01(\x01R\x04owed\x12\x16\n" +
+	"\x04owed\x18\x10 \x01(\x01R\x04owed\x12\x14\n" +
+	"\x05fresh\x18\x1e \x01(\bR\x05fresh\x12\x16\n" +
 	"\x06tokens\x18\v \x03(\x01R\x06tokens\x12\x17\n" +
 	"\alife_ns\x18\f \x01(\x03R\x06lifeNs\x12\x14\n" +
 	"\x05slice\x18\r \x01(\x01R\x05slice\x12\x14\n" +

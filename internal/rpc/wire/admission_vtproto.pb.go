@@ -59,6 +59,7 @@ func (m *AdmissionMessage) CloneVT() *AdmissionMessage {
 	r.Credit = m.Credit
 	r.InDebt = m.InDebt
 	r.Owed = m.Owed
+	r.Fresh = m.Fresh
 	r.LifeNs = m.LifeNs
 	r.Slice = m.Slice
 	r.Stock = m.Stock
@@ -173,6 +174,9 @@ func (this *AdmissionMessage) EqualVT(that *AdmissionMessage) bool {
 	if this.Owed != that.Owed {
 		return false
 	}
+	if this.Fresh != that.Fresh {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -281,6 +285,18 @@ func (m *AdmissionMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Fresh {
+		i--
+		if m.Fresh {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Owed != 0 {
 		i -= 8
@@ -477,6 +493,9 @@ func (m *AdmissionMessage) SizeVT() (n int) {
 	}
 	if m.Owed != 0 {
 		n += 10
+	}
+	if m.Fresh {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -895,6 +914,26 @@ func (m *AdmissionMessage) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Owed = float64(math.Float64frombits(v))
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fresh", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Fresh = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
