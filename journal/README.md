@@ -16,6 +16,7 @@ wrong answers don't suffer from that. Latencies do.
 - [split-boundaries](split-boundaries.md): where to cut, against a midpoint and a median
 - [bolder-splits](bolder-splits.md): room within a second, and the four things besides the wait that stood in the way
 - [merges](merges.md): undoing a split, with a freeze that is never undone; a hundred openings
+- [shared-reads](shared-reads.md): one read for a crowd, against a copy at the router
 - [failover-queue](failover-queue.md): who waits, and in what order, while there is no leader
 - [landing](landing.md): where a lost node's leaders go, and why they all went to one
 - [overload](overload.md): bound the work, not the number of requests
