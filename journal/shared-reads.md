@@ -44,7 +44,7 @@ The first row is of three runs, the second of two, and the rest of one. No answe
 
 - **The p99 misses by a sixth.** The ceiling sets the gap: 4.4 ms beside 100 bystanders a second, and 2.7 ms once the key is alone (2.8 since). The router adds a quarter.
   Three times calm was 5.1 ms, which leaves 3.4 for both. The ramp, in which the key isn't yet alone, is in these figures.
-- **Bystanders are slowed as much as the keys of other partitions** (1.49), and as much with the tag off (1.36). Their extra time is at the sockets and on the way to the node, and none is in the leader's queue or rounds.
+- **Bystanders are slowed as much as the keys of other partitions** (1.49), and as much with the tag off (1.36). Their extra time is at the sockets and on the way to the node, and next to none is at the leader.
   So it goes with 50,000 more requests through the same routers and machine, and not with sharing.
 - **200 routers did not fit the machine**, so that target is not shown. Each gets a request every 4 ms and wakes for it alone: together they took 17 of the 23 cores that they shared with the nodes, 15 at half the
   load, and requests waited hundreds of milliseconds at nodes that used under one core. This needs several machines. There, few readers meet at a router, and the leader should
@@ -93,6 +93,6 @@ It should become the default once 200 routers have been measured on machines of 
 
 ## Do the tests notice?
 
-[The planted bug](../experiments/planted-bugs/read-joins-one-under-way.patch) keeps a group open until its reply. Three stories fail on it, and so do the simulation and the torture ([figures](../docs/promises.md#does-the-check-catch-bugs)).
-The simulation's seeds from 1,000,000,000 have a third table, read at over three times its ceiling, whose tag comes and goes. The earlier seeds replay as they did.
+[The planted bug](../experiments/planted-bugs/read-joins-one-under-way.patch) keeps a group open until its reply. Tests of `share` and `shard` fail on it, and so do the simulation and the torture ([figures](../docs/promises.md#does-the-check-catch-bugs)).
+The simulation's seeds from 1,000,000,000 have a third table, read at over three times its ceiling, whose tag comes and goes. The seeds below have no such table.
 Of 1,000 such seeds at 5037d60, none gave a wrong answer or passed a budget. Two ended with a replica that a merge had left behind.
