@@ -79,13 +79,13 @@ All the options were reasoned, and the last was built.
 The two leaders together get ahead of the budget by a third of the lease. That has to fit in the 2% that savings leave, so the lease went from 0.6 s to 0.35 s, and the bound is 109.2%.
 A shorter lease needs pings every 100 ms between busy nodes. It can't be much shorter while idle nodes make a round trip a second, or a quiet table's tokens would all expire between two.
 
-Three details took longer than the idea ([`grant.go`](../internal/node/replica/grant.go)):
+Two details took longer than the idea ([`grant.go`](../internal/node/replica/grant.go)):
 
 - A leader that is replaced while it is still ahead would run into its successor's moments. So followers keep a new leader for 175 ms, even one that seems dead, and a restarted replica elects nobody for 350 ms.
-- Transfers are frequent, and the old leader stops minting when one begins. So a transferee skips nothing, and only carries on whatever its predecessor had yet to make up.
-- Then a transferee whose offer was called off must not win on it, with the votes of followers who take the leader for dead. It is refused, and campaigns again like any other.
+- Most successors need skip nothing: after a transfer, or a silence, the lease is over. At first every elected leader skipped the whole of it, and transferees had two rules of their own.
+  That wasted tokens just when a second's backlog was waiting, and 3 of 1,100 seeds then kept a key waiting for over 1.5 s. Now each vote says how much of its last grant is left, and the winner skips the most that it has heard of. Both rules went.
 
-**What it costs.** After an election, 0.35 s of that partition's slice is never minted. A table that uses under a third of its budget, or can borrow, doesn't notice.
+**What it costs.** After a crash, up to 0.35 s of that partition's slice is never minted. A table that uses under a third of its budget, or can borrow, doesn't notice.
 One of a single partition at 80% of its budget had a backlog of 0.23 s at most, which was gone after 1.8 s, and nobody was refused (`TestACrashRefusesNobodyOnATableNearItsBudget`).
 
 With no excuse in the check, seeds 1,000 to 2,999 passed, through 2,525 firewalls, and no table used over 104.6% of its budget. With the skipping taken out, 10 of 60 seeds fail.

@@ -80,6 +80,7 @@ type peer struct {
 	echoed   time.Duration // our latest stamp that came back
 	deadline time.Duration // when to give it up or, if that is done, to redial
 	lease    time.Duration // until when it has promised not to give us up
+	promised time.Duration // and we it
 	wallMs   int64
 
 	neededUntil time.Duration // by this side
@@ -259,7 +260,7 @@ func (t *Tracker) giveUp(now time.Duration, p *peer) {
 	p.deadline = now + redialEvery
 	t.env.HangUp(p.Address)
 	if p.Alive {
-		p.Alive, p.resting, p.lease = false, false, 0
+		p.Alive, p.resting, p.lease, p.LeaseEnds = false, false, 0, p.promised
 		t.breakOff(p)
 		t.env.Changed(p.Peer)
 	}
@@ -345,7 +346,8 @@ func (t *Tracker) ping(now time.Duration, p *peer, urgent bool) {
 	}
 	if acquainted {
 		// The peer counts from when it sent its ping, which was earlier, so its lease ends first.
-		ping.Lease = int64(min(p.deadline, now+replica.LeaseTerm) - p.toEcho.arrived)
+		until := min(p.deadline, now+replica.LeaseTerm)
+		ping.Lease, p.promised = int64(until-p.toEcho.arrived), max(p.promised, until)
 	}
 	t.env.Ping(p.Address, ping)
 }

@@ -78,7 +78,7 @@ func (r *Replica) applyMembership(now time.Duration, e *raftpb.Entry) {
 	if next.Member(r.name.Replica).Votes() {
 		r.lead.followers.enrol(now)
 	} else {
-		r.stepDown()
+		r.stepDown(now)
 		r.election.leader = 0
 	}
 }

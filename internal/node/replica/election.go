@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"heatsink/internal/fairness/budget"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -28,6 +29,7 @@ type election struct {
 	grant  grant  // to the leader that it follows
 	search search // for one, while none is known
 
+	firstMoment         time.Duration // that its voters have left it to mint for
 	nextTransferRequest time.Duration
 }
 
@@ -85,7 +87,6 @@ func (e *election) campaign(now time.Duration) {
 		e.searchInTurn(until)
 		return
 	}
-	e.grant.offered = false
 	must(e.raft.Campaign())
 }
 
@@ -105,14 +106,31 @@ func (e *election) admitsCandidate(now time.Duration, from uint64, m *wire.RaftM
 	return true
 }
 
+// hearVote notes what a voter's last leader must be left.
+func (e *election) hearVote(now, leaseLeft time.Duration) {
+	e.firstMoment = max(e.firstMoment, now+leaseLeft)
+}
+
+// win returns which moments the new leader may mint for. Any lease rests on one of those who voted for it.
+func (e *election) win(now time.Duration) budget.Takeover {
+	e.hearVote(now, e.grant.left(now))
+	e.grant.release(now)
+	return budget.Takeover{At: now, First: e.firstMoment}
+}
+
+// resign notes up to which moment the replica has minted as the leader.
+func (e *election) resign(minted time.Duration) {
+	e.grant.leader, e.grant.resigned, e.grant.ends = 0, true, minted
+}
+
 // peerChanged takes news of the node of one of the replica's contacts.
-func (e *election) peerChanged(replica uint64, was, is Peer) {
+func (e *election) peerChanged(now time.Duration, replica uint64, was, is Peer) {
 	if replica == e.grant.deferredFrom { // nothing may be heard from a run that has ended
 		e.grant.deferred = nil
 	}
 	restarted := was.Boot != 0 && was.Boot != is.Boot
 	if replica == e.grant.leader && (restarted || was.Boot != 0 && !is.Alive) {
-		e.grant.abandon()
+		e.grant.abandon(max(now, is.LeaseEnds))
 	}
 	if replica == e.leader && restarted {
 		e.forgetLeader()
@@ -136,8 +154,7 @@ func (e *election) renewGrant(now time.Duration, from uint64, m *wire.RaftMessag
 		e.grant.renew(now, from, m)
 	}
 	if raftpb.MessageType(m.Type) == raftpb.MsgTimeoutNow && e.grant.covers(from, m) {
-		e.grant.release()
-		e.grant.offered = true
+		e.grant.release(now)
 	}
 }
 
@@ -149,13 +166,13 @@ func (e *election) bound() bool {
 
 // deferToLeader holds back a message that would make this replica desert a leader who may be
 // counting on it, and reports whether it did. The leader is told of the later term, and steps down.
-func (e *election) deferToLeader(from uint64, m *wire.RaftMessage) bool {
+func (e *election) deferToLeader(now time.Duration, from uint64, m *wire.RaftMessage) bool {
 	term := sendersTerm(m)
 	if term <= e.grant.term || fromLeader(raftpb.MessageType(m.Type)) || !e.bound() {
 		return false
 	}
 	if from == e.grant.leader || e.grant.namesTransferee(m) {
-		e.grant.release()
+		e.grant.release(now)
 		return false
 	}
 	e.grant.deferredFrom, e.grant.deferred = from, m
@@ -165,12 +182,12 @@ func (e *election) deferToLeader(from uint64, m *wire.RaftMessage) bool {
 
 // hearNotLeading takes a replica's word that it doesn't lead, in that term or any earlier.
 // It returns the message that was deferred until then, if there is one.
-func (e *election) hearNotLeading(from, term uint64) (deferredFrom uint64, deferred *wire.RaftMessage) {
+func (e *election) hearNotLeading(now time.Duration, from, term uint64) (deferredFrom uint64, deferred *wire.RaftMessage) {
 	if from == e.leader && term >= e.term {
 		e.forgetLeader()
 	}
 	if from == e.grant.leader && term >= e.grant.term {
-		e.grant.release()
+		e.grant.release(now)
 		deferred, e.grant.deferred = e.grant.deferred, nil
 	}
 	return e.grant.deferredFrom, deferred

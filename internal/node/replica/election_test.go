@@ -36,13 +36,13 @@ func TestACallForVotesWaitsUntilTheLeaderHasSteppedDown(t *testing.T) {
 	h := newHost()
 	e := newTestElection(h)
 	call := &wire.RaftMessage{Type: int32(raftpb.MsgVote), Term: founderTerm + 1}
-	if e.forgetLeader(); !e.deferToLeader(3, call) || len(h.sent) != 1 || h.sent[0].GetRecoveryRequest().GetLaterTerm() != call.Term {
+	if e.forgetLeader(); !e.deferToLeader(0, 3, call) || len(h.sent) != 1 || h.sent[0].GetRecoveryRequest().GetLaterTerm() != call.Term {
 		t.Fatalf("it told its leader %v", h.sent)
 	}
-	if _, m := e.hearNotLeading(2, founderTerm-1); m != nil {
+	if _, m := e.hearNotLeading(time.Minute, 2, founderTerm-1); m != nil {
 		t.Error("word of an earlier term released it")
 	}
-	if from, m := e.hearNotLeading(2, call.Term); from != 3 || m != call || e.deferToLeader(3, call) {
+	if from, m := e.hearNotLeading(time.Minute, 2, call.Term); from != 3 || m != call || e.deferToLeader(0, 3, call) {
 		t.Errorf("it goes on with %v from %d", m, from)
 	}
 }

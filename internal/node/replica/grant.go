@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"heatsink/internal/fairness/budget"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -18,8 +19,8 @@ type grant struct {
 	leader      uint64 // who may be counting on this replica, or zero
 	term, round uint64 // of the latest message accepted from a leader
 	since       time.Duration
-	resigned    bool // that leader has stopped minting, by its own word
-	offered     bool // it has offered this replica the leadership, and no other campaign has begun since
+	resigned    bool          // that leader has stopped minting, by its own word
+	ends        time.Duration // once it is over: the last moment that the leader may have minted for; zero if there has been none
 
 	// The last message that would have broken the grant. It is heard once the leader has stepped down.
 	deferredFrom uint64
@@ -27,7 +28,9 @@ type grant struct {
 }
 
 // forgottenGrant stands for whatever a replica granted before it restarted. It elects nobody until that has run out.
-func forgottenGrant(now time.Duration) grant { return grant{since: now + LeaseTerm - minTenure} }
+func forgottenGrant(now time.Duration) grant {
+	return grant{since: now + LeaseTerm - minTenure, ends: now + LeaseTerm}
+}
 
 // covers reports whether a leader's message would change nothing.
 func (g *grant) covers(from uint64, m *wire.RaftMessage) bool {
@@ -39,14 +42,28 @@ func (g *grant) renew(now time.Duration, from uint64, m *wire.RaftMessage) {
 	if m.Term != g.term {
 		g.since = now
 	}
-	g.leader, g.term, g.round, g.resigned, g.offered = from, m.Term, m.Round, false, false
+	g.leader, g.term, g.round, g.resigned = from, m.Term, m.Round, false
 }
 
-// abandon ends the grant to a leader whose node has been given up. That one may mint until its lease runs out.
-func (g *grant) abandon() { g.leader = 0 }
+// abandon ends the grant to a leader whose node has been given up, and which may mint until then.
+// That leader may be ahead, but no more than if it had taken over when it was first heard.
+func (g *grant) abandon(until time.Duration) {
+	g.leader, g.ends = 0, budget.Takeover{At: g.since, First: g.since + LeaseTerm}.Moment(max(until, g.since))
+}
 
 // release ends the grant to a leader that has stopped minting.
-func (g *grant) release() { g.leader, g.resigned = 0, true }
+func (g *grant) release(now time.Duration) {
+	g.abandon(now)
+	g.resigned = true
+}
+
+// left returns how much a successor must leave to the leader, with a tenth added for clocks' rates. In doubt it is the most.
+func (g *grant) left(now time.Duration) time.Duration {
+	if g.leader != 0 || g.ends == 0 {
+		return LeaseTerm
+	}
+	return min(max(g.ends-now, 0)*11/10, LeaseTerm)
+}
 
 // keptUntil returns before when the replica helps to elect nobody.
 func (g *grant) keptUntil() time.Duration {
@@ -59,24 +76,6 @@ func (g *grant) keptUntil() time.Duration {
 // namesTransferee reports whether a call for votes rests on an offer that the leader hasn't been seen to call off.
 func (g *grant) namesTransferee(m *wire.RaftMessage) bool {
 	return fromTransferee(m) && m.Round >= g.round
-}
-
-// allowsCandidate reports whether the replica may answer a poll or a call for votes.
-// A transferee doesn't wait out its predecessor's lease, so one whose offer was called off must campaign again, like any other.
-func (g *grant) allowsCandidate(now time.Duration, m *wire.RaftMessage) bool {
-	if fromTransferee(m) && m.Term == g.term+1 {
-		return g.resigned || g.namesTransferee(m)
-	}
-	return now >= g.keptUntil()
-}
-
-// takeover returns when the leadership that this replica has just won is to count as begun.
-// A transferee carries on where its predecessor stopped, which began no later than when it was first heard.
-func (g *grant) takeover(now time.Duration, term uint64) time.Duration {
-	if g.offered && term == g.term+1 {
-		return g.since
-	}
-	return now
 }
 
 // roundOf returns the round that a follower's outgoing message names, or zero.

@@ -4,36 +4,33 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"heatsink/internal/fairness/budget"
 	"heatsink/internal/rpc/wire"
 )
 
-func TestWhomAGrantLetsItsReplicaElect(t *testing.T) {
-	const accepted = time.Minute
-	vote := func(round uint64, context string) *wire.RaftMessage {
-		return &wire.RaftMessage{Type: int32(raftpb.MsgVote), Term: 6, Round: round, Context: []byte(context)}
-	}
+func TestWhatASuccessorMustLeaveToTheLastLeader(t *testing.T) {
+	const accepted, ms = time.Minute, time.Millisecond
 	for _, c := range []struct {
-		name  string
-		end   func(*grant)
-		after time.Duration
-		call  *wire.RaftMessage
-		want  bool
+		name       string
+		end        func(g *grant, now time.Duration)
+		after      time.Duration
+		left, kept time.Duration
 	}{
-		{"a rival, just after a leader that seems dead", (*grant).abandon, minTenure - 1, vote(0, ""), false},
-		{"a rival, later", (*grant).abandon, minTenure, vote(0, ""), true},
-		{"a rival, just after a leader that resigned", (*grant).release, 0, vote(0, ""), true},
-		{"a transferee", (*grant).abandon, 0, vote(3, "transfer"), true},
-		{"one whose offer was called off by a leader that seems dead", (*grant).abandon, time.Hour, vote(2, "transfer"), false},
-		{"or by one that resigned", (*grant).release, 0, vote(2, "transfer"), true},
+		{"it fell silent", (*grant).abandon, time.Hour, 0, 0},
+		{"it refused a connection", func(g *grant, now time.Duration) { g.abandon(now + 100*ms) }, time.Hour, 110 * ms, 0},
+		{"it resigned", (*grant).release, time.Hour, 0, 0},
+		{"it resigned while it may have been ahead", (*grant).release, 375 * ms, 110 * ms, 0},
+		{"it resigned at once", (*grant).release, 0, LeaseTerm, 0},
+		{"it seemed to die at once", (*grant).abandon, 0, LeaseTerm, minTenure},
+		{"nothing is known", func(*grant, time.Duration) {}, time.Hour, LeaseTerm, 0},
+		{"the replica restarted", func(g *grant, now time.Duration) { *g = forgottenGrant(now) }, time.Hour, LeaseTerm, LeaseTerm},
 	} {
 		var g grant
 		g.renew(accepted, 1, &wire.RaftMessage{Term: 5, Round: 2})
-		g.renew(accepted+time.Second, 1, &wire.RaftMessage{Term: 5, Round: 3})
-		if c.end(&g); g.allowsCandidate(accepted+c.after, c.call) != c.want {
-			t.Errorf("%s: want %v", c.name, c.want)
+		now := accepted + c.after
+		g.renew(now, 1, &wire.RaftMessage{Term: 5, Round: 3})
+		if c.end(&g, now); g.left(now).Round(ms) != c.left || max(g.keptUntil()-now, 0) != c.kept {
+			t.Errorf("%s: %v is left, and nobody is elected for %v", c.name, g.left(now), max(g.keptUntil()-now, 0))
 		}
 	}
 }

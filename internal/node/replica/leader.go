@@ -50,12 +50,12 @@ type Leader struct {
 	due, interval time.Duration // of the next inspection
 }
 
-// newLeader is for a replica that Raft has just elected. Its lease counts as taken over at began.
-func newLeader(now, began time.Duration, c *core) *Leader {
+// newLeader is for a replica that Raft has just elected.
+func newLeader(now time.Duration, takeover budget.Takeover, c *core) *Leader {
 	l := &Leader{
 		core: c, since: now, interval: inspectionInterval, proposed: c.log.last.index + 1, urgent: c.log.last.index + 1,
 		followers: followers{core: c, round: firstRound},
-		lease:     lease{takeover: budget.Takeover{At: began, First: began + LeaseTerm}},
+		lease:     lease{takeover: takeover},
 	}
 	l.followers.enrol(now)
 	return l

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"heatsink/internal/fairness/budget"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -13,7 +14,7 @@ import (
 func newTestLeader() *Leader {
 	h := newHost()
 	h.leases = map[string]time.Duration{"b": time.Hour, "c": time.Hour}
-	l := newLeader(0, 0, newTestCore(h))
+	l := newLeader(0, budget.Takeover{First: LeaseTerm}, newTestCore(h))
 	l.establish(0)
 	l.followers.acknowledgeAll()
 	return l

@@ -10,8 +10,8 @@ import (
 // its word if the peer refuses a connection, which nearly always means a crash.
 const LeaseTerm = 350 * time.Millisecond
 
-// A leader mints tokens only under a lease, which its followers' nodes renew (package peers). No lease ends
-// more than LeaseTerm after a successor's election, and the successor leaves that time to it (budget.Takeover).
+// A leader mints tokens only under a lease, which its followers' nodes renew (package peers). A successor's
+// voters tell it what may be left of that lease, which is at most LeaseTerm, and it leaves that time alone (budget.Takeover).
 // Three rules make the nodes' promises the group's:
 //
 //   - Each time that a leader doubts a follower it begins a round, which its messages name and answers

@@ -54,7 +54,7 @@ func (r *Replica) receiveRaft(now time.Duration, from uint64, m *wire.RaftMessag
 		r.ask(from) // it may be a member that this replica has forgotten, and know of others
 		return
 	}
-	if r.recovery.blocks() || r.election.deferToLeader(from, m) {
+	if r.recovery.blocks() || r.election.deferToLeader(now, from, m) {
 		return
 	}
 	switch raftpb.MessageType(m.Type) {
@@ -78,7 +78,9 @@ func (r *Replica) receiveRaft(now time.Duration, from uint64, m *wire.RaftMessag
 			r.lead.Transfer(now, from)
 		}
 		return
-	case raftpb.MsgApp, raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+	case raftpb.MsgVoteResp:
+		r.election.hearVote(now, time.Duration(m.LeaseLeft))
+	case raftpb.MsgApp, raftpb.MsgPreVoteResp:
 	default: // a read from one that has just stopped leading; the router will bring it itself
 		return
 	}
@@ -103,7 +105,7 @@ func (r *Replica) considerCandidate(now time.Duration, from uint64, m *wire.Raft
 	}
 	theirTerm := sendersTerm(m)
 	r.hearNotLeading(now, from, theirTerm)
-	if !r.election.grant.allowsCandidate(now, m) {
+	if now < r.election.grant.keptUntil() {
 		return false
 	}
 	if theirTerm > r.raft.BasicStatus().GetTerm() {
@@ -126,12 +128,12 @@ func (r *Replica) hearSeeker(now time.Duration, from uint64) {
 }
 
 func (r *Replica) hearNotLeading(now time.Duration, from, term uint64) {
-	if sender, deferred := r.election.hearNotLeading(from, term); deferred != nil {
+	if sender, deferred := r.election.hearNotLeading(now, from, term); deferred != nil {
 		r.receiveRaft(now, sender, deferred)
 	}
 }
 
-func (r *Replica) sendRaft(m *raftpb.Message) {
+func (r *Replica) sendRaft(now time.Duration, m *raftpb.Message) {
 	if r.lead.withholds(m) {
 		return
 	}
@@ -141,7 +143,9 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 	} else {
 		out.Round = r.election.grant.roundOf(m)
 	}
-	if isAnswer(m.GetType()) {
+	if m.GetType() == raftpb.MsgVoteResp && !m.GetReject() {
+		out.LeaseLeft = int64(r.election.grant.left(now))
+	} else if isAnswer(m.GetType()) {
 		out.Commit, out.Fullness = r.commit, r.host.Fullness()
 	} else if f := r.lead.follower(m.GetTo()); f != nil {
 		out.Fullness = f.fullness

@@ -18,6 +18,8 @@ type Peer struct {
 	// message between them may have been lost. While it stays the same, a follower
 	// there that has accepted a leader here won't help to elect another.
 	Epoch uint64
+	// LeaseEnds is until when it had been promised otherwise, when it was last given up.
+	LeaseEnds time.Duration
 }
 
 func (p Peer) known() bool { return p.Address != "" }

@@ -173,7 +173,7 @@ func (r *Replica) PeerChanged(now time.Duration, was, is Peer) {
 		if m.Address != is.Address {
 			continue
 		}
-		r.election.peerChanged(m.Replica, was, is)
+		r.election.peerChanged(now, m.Replica, was, is)
 		if f := r.lead.follower(m.Replica); f != nil {
 			r.lead.doubt(now, f)
 		} else if m.Replica == r.election.leader && was.Boot != 0 && is.Alive {
@@ -220,7 +220,7 @@ func (r *Replica) handleReady(now time.Duration, rd raft.Ready) {
 		r.election.leader = r.raft.BasicStatus().Lead
 	}
 	if r.lead != nil && (r.election.leader != r.name.Replica || r.term != term) {
-		r.stepDown()
+		r.stepDown(now)
 	}
 	if r.lead == nil && r.election.leader == r.name.Replica {
 		r.becomeLeader(now)
@@ -231,11 +231,11 @@ func (r *Replica) handleReady(now time.Duration, rd raft.Ready) {
 			r.persist(now, m, rd.MustSync)
 		case raftpb.MsgStorageApply:
 			r.apply(now, m.Entries)
-			r.deliver(m.Responses)
+			r.deliver(now, m.Responses)
 		case raftpb.MsgSnap:
 			r.lead.requestSnapshot(now, m)
 		default:
-			r.sendRaft(m)
+			r.sendRaft(now, m)
 		}
 	}
 	if r.lead != nil {
@@ -244,13 +244,13 @@ func (r *Replica) handleReady(now time.Duration, rd raft.Ready) {
 }
 
 func (r *Replica) becomeLeader(now time.Duration) {
-	r.lead = newLeader(now, r.election.grant.takeover(now, r.term), r.core)
-	r.election.grant.release()
+	r.lead = newLeader(now, r.election.win(now), r.core)
 }
 
 // stepDown tells the followers. One that the successor can't reach would otherwise
 // sleep on in the belief that this replica leads, and never learn even of its own removal.
-func (r *Replica) stepDown() {
+func (r *Replica) stepDown(now time.Duration) {
+	r.election.resign(r.lead.Takeover().Moment(now))
 	for _, f := range r.lead.followers.list {
 		r.askers = append(r.askers, asker{from: f.id})
 	}
@@ -271,22 +271,24 @@ func (r *Replica) persist(now time.Duration, m *raftpb.Message, mustSync bool) {
 		r.log.saveRecord(r.host.Batch())
 		r.unsynced.await(now, r.host.Sync(), m.Responses)
 	} else if !r.unsynced.join(m.Responses) {
-		r.deliver(m.Responses)
+		r.deliver(now, m.Responses)
 	}
 }
 
 // Synced releases what waited for this ticket or an earlier one.
-func (r *Replica) Synced(ticket uint64) { r.unsynced.release(ticket, r.deliver) }
+func (r *Replica) Synced(now time.Duration, ticket uint64) {
+	r.unsynced.release(ticket, func(messages []*raftpb.Message) { r.deliver(now, messages) })
+}
 
 // Unsynced returns the latest ticket that the replica waits for, or zero.
 func (r *Replica) Unsynced() uint64 { return r.unsynced.latest() }
 
-func (r *Replica) deliver(messages []*raftpb.Message) {
+func (r *Replica) deliver(now time.Duration, messages []*raftpb.Message) {
 	for _, m := range messages {
 		if m.GetTo() == r.name.Replica {
 			r.step(m)
 		} else {
-			r.sendRaft(m)
+			r.sendRaft(now, m)
 		}
 	}
 }

@@ -176,3 +176,23 @@ func TestACrashRefusesNobodyOnATableNearItsBudget(t *testing.T) {
 		}
 	}
 }
+
+func TestASuccessorLeavesOnlyWhatALeaseMayStillCover(t *testing.T) {
+	for name, c := range map[string]struct {
+		fault func(*stage)
+		ahead bool
+	}{
+		"a refused connection": {func(st *stage) { st.kill("a") }, true},
+		"a silence":            {func(st *stage) { st.sever("a", "b", "c") }, false},
+		"a transfer": {func(st *stage) {
+			st.order(1, &wire.AdminOp{Kind: &wire.AdminOp_TransferToStore{TransferToStore: st.actors["b"].self.Store}})
+		}, false},
+	} {
+		st := newStage(t, "a", "b", "c")
+		c.fault(st)
+		st.runUntil(time.Second, func() bool { return st.leader(1) > "a" })
+		if first := st.holder(st.leader(1), 1).replica.AsLeader().Takeover().First; (first > st.now) != c.ahead {
+			t.Errorf("after %s, at %v, the successor mints from %v", name, st.now, first)
+		}
+	}
+}

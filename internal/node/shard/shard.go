@@ -166,7 +166,7 @@ func (s *Shard) Synced(now time.Duration, ticket uint64) {
 			w.then()
 			continue
 		}
-		w.group.replica.Synced(ticket)
+		w.group.replica.Synced(now, ticket)
 		s.runQueue.add(w.group)
 	}
 }

@@ -155,6 +155,9 @@ func (a *actor) learn(name string) {
 		p.Store, p.Boot = other.self.Store, other.self.Boot
 	} else if a.shard != nil {
 		p.Store, p.Boot = a.shard.host.Peer(name).Store, a.shard.host.Peer(name).Boot
+		if other.shard == nil { // as after a refused connection
+			p.LeaseEnds = st.now + replica.LeaseTerm
+		}
 	}
 	a.do(func() { a.shard.PeerChanged(st.now, p) })
 }

@@ -88,6 +88,7 @@ type RaftMessage struct {
 	Fullness      Fullness               `protobuf:"varint,10,opt,name=fullness,proto3,enum=heatsink.v1.Fullness" json:"fullness,omitempty"` // of the follower's disk: in an answer as it is, and otherwise as the leader believes
 	Round         uint64                 `protobuf:"varint,11,opt,name=round,proto3" json:"round,omitempty"`                                 // the leader's round of doubt; answers, and a transferee's call for votes, repeat the last one heard
 	Truncated     uint64                 `protobuf:"varint,12,opt,name=truncated,proto3" json:"truncated,omitempty"`                         // a leader's log is cut up to here; its followers cut theirs no further
+	LeaseLeft     int64                  `protobuf:"varint,13,opt,name=lease_left,json=leaseLeft,proto3" json:"lease_left,omitempty"`        // in a vote: how far ahead, in nanoseconds, the voter's last leader may have minted or yet mint
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -202,6 +203,13 @@ func (x *RaftMessage) GetRound() uint64 {
 func (x *RaftMessage) GetTruncated() uint64 {
 	if x != nil {
 		return x.Truncated
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetLeaseLeft() int64 {
+	if x != nil {
+		return x.LeaseLeft
 	}
 	return 0
 }
@@ -469,7 +477,7 @@ var File_replica_proto protoreflect.FileDescriptor
 
 const file_replica_proto_rawDesc = "" +
 	"\n" +
-	"\rreplica.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\"\xe9\x02\n" +
+	"\rreplica.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\"\x88\x03\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -484,7 +492,9 @@ const file_replica_proto_rawDesc = "" +
 	"\bfullness\x18\n" +
 	" \x01(\x0e2\x15.heatsink.v1.FullnessR\bfullness\x12\x14\n" +
 	"\x05round\x18\v \x01(\x04R\x05round\x12\x1c\n" +
-	"\ttruncated\x18\f \x01(\x04R\ttruncated\"R\n" +
+	"\ttruncated\x18\f \x01(\x04R\ttruncated\x12\x1d\n" +
+	"\n" +
+	"lease_left\x18\r \x01(\x03R\tleaseLeft\"R\n" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1e\n" +
 	"\n" +

@@ -35,6 +35,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.Fullness = m.Fullness
 	r.Round = m.Round
 	r.Truncated = m.Truncated
+	r.LeaseLeft = m.LeaseLeft
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -202,6 +203,9 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 	if this.Truncated != that.Truncated {
 		return false
 	}
+	if this.LeaseLeft != that.LeaseLeft {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -361,6 +365,11 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeaseLeft != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseLeft))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.Truncated != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Truncated))
@@ -713,6 +722,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	}
 	if m.Truncated != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Truncated))
+	}
+	if m.LeaseLeft != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaseLeft))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1090,6 +1102,25 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Truncated |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseLeft", wireType)
+			}
+			m.LeaseLeft = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseLeft |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
