@@ -218,6 +218,8 @@ Three real nodes, 300 requests a second to one partition, and the longest that a
 | cut off | 975 to 1,040 | **369 to 388** |
 | killed | not run again | 24 to 77 |
 
+In a tournament with retries (`bench failover`, one run each, with the generators up to half a second late) bystanders were served again 549 ms after a pause, and 52 ms after a crash. That needs a quiet machine.
+
 On the other cores, with a load average of over 200, pauses took 1.1 to 1.6 s either way: nobody there was punctual. Four minutes beside that load caused no election under any of the three rules,
 so it couldn't tell them apart. We made the hiccups up instead: two trackers for three simulated hours, one of which stalls at random, for 30 ms times a Pareto variable of shape 1.5. Peers given up:
 

@@ -83,7 +83,8 @@ Two details took longer than the idea ([`grant.go`](../internal/node/replica/gra
 
 - A leader that is replaced while it is still ahead would run into its successor's moments. So followers keep a new leader for 175 ms, even one that seems dead, and a restarted replica elects nobody for 350 ms.
 - Most successors need skip nothing: after a transfer, or a silence, the lease is over. At first every elected leader skipped the whole of it, and transferees had two rules of their own.
-  That wasted tokens just when a second's backlog was waiting, and 3 of 1,100 seeds then kept a key waiting for over 1.5 s. Now each vote says how much of its last grant is left, and the winner skips the most that it has heard of. Both rules went.
+  That wasted tokens just when a second's backlog was waiting, and 3 of seeds 1,900 to 2,999 kept a key waiting for over 1.5 s, each at a new leader after a silence. Now each vote says how much of its last grant is left, and the winner skips the most that it has heard of.
+  Both rules went, and those 1,100 seeds pass. They take other courses now, so that doesn't show that this was the only cause.
 
 **What it costs.** After a crash, up to 0.35 s of that partition's slice is never minted. A table that uses under a third of its budget, or can borrow, doesn't notice.
 One of a single partition at 80% of its budget had a backlog of 0.23 s at most, which was gone after 1.8 s, and nobody was refused (`TestACrashRefusesNobodyOnATableNearItsBudget`).
