@@ -53,6 +53,44 @@ The danger is a late loader: a node that wakes after the table has opened, and p
 The first version read each item's old row while applying, to keep the counts exact when a piece is loaded twice. Applying then stopped reading the disk altogether, so loads now
 write blind, and a census corrects the counts afterwards.
 
+## Speed
+
+All on a shared machine with a load average over 100: 12 cores of its own, six nodes, disks in memory, 400 MB in items of 1 KB, the mean of two copies (`BenchmarkCopying`, at `16a71c4`).
+
+| store | `--backup-rate` | backup, MB/s | restore, MB/s |
+|---|---|--:|--:|
+| folder | 16, the default | 85 | 79 |
+| `gofakes3` | 16 | 68 | 79 |
+| folder | no limit | 702 | 122 |
+
+Beside a tournament, backups ran at 37 to 62 MB/s. At the default pace a node spends 0.11 of a core: a third on compression, and an eighth each on reading, summing and writing.
+`heatsink import` wrote 8,500 items of 1 KB a second on busy cores, was interrupted, resumed, and left exactly its 400,000 items.
+
+## What it costs bystanders
+
+The target is a p99 within 1.1 times. **It is missed here, and we haven't found why.** No bystander was refused in any run.
+
+The first runs, of tournaments with and without a backup, told nothing: their ratios were 1.0 to 2.5 without and 0.6 to 4.5 with. So `heatsink bench tournament` got `--backup`,
+which starts backups at a known moment, and we ran it with no surge. Each row is three short runs pooled, with six nodes, the routers and control on eight cores while some 20 others were busy.
+
+| | calm p99, ms | with backups | ratio, and its 90% interval |
+|---|--:|--:|---|
+| no backup | 3.5 | 2.4 | 1.17 (0.68–2.00) |
+| as it is | 4.4 | 11.0 | 2.59 (1.93–3.49) |
+| the same, again | 5.5 | 9.2 | 2.16 (1.72–2.70) |
+| at `--backup-rate 4` | 2.2 | 3.4 | 1.45 (1.06–2.00) |
+| exports take turns | 3.2 | 6.4 | 2.16 (1.81–2.57) |
+| and files are written in pieces | 5.5 | 6.3 | 1.79 (1.15–2.78) |
+| the same, again | 3.2 | 6.1 | 2.68 (2.08–3.43) |
+
+The slow requests lost their time between processes, and not in a shard's queue or at the disk. Two guesses did not hold:
+
+- *Garbage from the compressor's buffers.* A node collected once in 15 s of backups.
+- *Bursts.* A node's four exports share one pace, so they end their files together, and each file is a write of 4 ms. Taking turns, and writing in pieces, left the ratio where it was, though
+  the p99 itself was lower. That is too little to keep them for, and they are in `experiments/backups`.
+
+What is left, and was not tested, is that six nodes on eight cores that were already half busy simply wait for a core. A run on separate machines would tell.
+
 ## The library
 
 The AWS SDK for Go, which the tests already use, finds credentials wherever operators keep them. `gocloud.dev` would have brought folders too, but we need their files and
