@@ -13,6 +13,7 @@ wrong answers don't suffer from that. Latencies do.
 - [habits](habits.md): steady keys, against hot ones that were warm before or heat up slowly
 - [starvation](starvation.md): a backlog must shut out no key, even a hot one
 - [admission](admission.md): leaders spend the budget, against routers that lease it
+- [scheduler](scheduler.md): one classifier, one queue and one rule for waiting, in place of much of the above
 - [split-boundaries](split-boundaries.md): where to cut, against a midpoint and a median
 - [bolder-splits](bolder-splits.md): room within a second, and the four things besides the wait that stood in the way
 - [merges](merges.md): undoing a split, with a freeze that is never undone; a hundred openings

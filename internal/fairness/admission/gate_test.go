@@ -385,3 +385,25 @@ func TestOnlyAFloodGivesUpOnAStall(t *testing.T) {
 		want(t, "refused", n.resolved[last].Verdict == admission.Refused, impatient)
 	}
 }
+
+func TestANarrowPartitionThatWasQuietCanHaveWorkInFlight(t *testing.T) {
+	n := newLone(10_000, 500)
+	n.Reshape(n.now, &wire.Descriptor{Id: 1, Last: 1 << 20}, &wire.Descriptor{Id: 2, First: 1<<20 + 1, Last: keyspace.All.Last})
+	for range 20 {
+		_, d := n.cold(1)
+		want(t, "with nothing finished", d.Verdict, admission.Admitted)
+	}
+}
+
+func TestAFullQueueTurnsOutASuspectFirst(t *testing.T) {
+	n := newLone(10, 1e6)
+	n.Lead(n.now, whole, n.now, 0)
+	large, _ := n.cold(100)
+	waiting := 0
+	for _, d := n.cold(1); d.Verdict == admission.Waiting && waiting < 100_000; _, d = n.cold(1) {
+		waiting++
+	}
+	n.pass(0)
+	want(t, "ordinary requests that may wait", waiting, 4096)
+	want(t, "the large one", n.resolved[large].Verdict, admission.Refused)
+}

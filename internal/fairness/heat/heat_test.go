@@ -316,3 +316,24 @@ func TestAShortPastCountsForLessWhereOthersCouldBeLonger(t *testing.T) {
 		t.Errorf("four seconds of one key on a new table: %+v; on an old one: %+v", a, b)
 	}
 }
+
+func TestAKeyIsOrdinaryAgainSecondsAfterALongFlood(t *testing.T) {
+	s := newScene()
+	for range 60_000 {
+		s.now += time.Millisecond
+		s.offer(Offer{Hash: 7})
+	}
+	if k := s.Find(7); !k.Hot(s.now+time.Second) || k.Hot(s.now+6*time.Second) {
+		t.Error("want it hot a second later, and not six")
+	}
+}
+
+func TestAShedderRemembersOnlySoManyKeys(t *testing.T) {
+	s := NewShedder(rand.Float64)
+	for i := range uint64(1000) {
+		s.Hear(0, []*wire.HeatHint{{Hash: i * stripes}})
+	}
+	if n := len(s.stripes[0].hints); n > 100 {
+		t.Errorf("%d in one stripe", n)
+	}
+}
