@@ -204,19 +204,20 @@ func (t *Table) decide(now time.Duration, tk *Ticket) Decision {
 // spares reports whether a request that has found no room may go to the head of the line.
 //
 // Watermarks alone would shut busy keys out for as long as others keep a limit low. So at a limit, as in
-// every queue, they have a small part whatever happens, and take turns at it.
+// every queue, they have a small part whatever happens.
 // Among a crowd of them it would keep none alive, and then bystanders need every token.
 func (t *Table) spares(now time.Duration, tk *Ticket, in obstacle) bool {
-	busy, rate := t.live.keys.Busy(), float64(t.settings.Ceiling)
-	if in == none || in == atFlight || !tk.class.Busy || !tk.class.Suspect() || busy > fewKeys || tk.cost(tk.Units) > budget.ModestUnits {
+	rate := float64(t.settings.Ceiling)
+	if in == none || in == atFlight || !tk.class.Busy || !tk.class.Suspect() || t.live.keys.Busy() > fewKeys || tk.cost(tk.Units) > budget.ModestUnits {
 		return false
 	} else if in.ofBudget() {
-		rate = max(t.live.accounts[tk.kind].Slice, 1)
+		rate = max(t.live.accounts[tk.kind].Slice, t.live.terms[tk.kind].Budget/float64(len(t.live.terms[tk.kind].Hosts)), 1)
 	}
 	turn := time.Duration(queue.HotWeight * tk.cost(tk.Units) / rate * float64(time.Second))
-	if now-tk.key.ServedAt(tk.kind) < turn*time.Duration(busy+1) || !t.pressureOf(tk, in).spare(now, turn) {
+	if !t.pressureOf(tk, in).spare(now, turn, now-tk.key.ServedAt(tk.kind)) {
 		return false
 	}
+	tk.key.Admit(tk.kind, 0) // it has had its turn
 	if tk.class.Hot {
 		tk.giveUp = min(tk.giveUp, now+max(turn, queue.HotPatience))
 	}

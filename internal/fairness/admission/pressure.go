@@ -52,12 +52,13 @@ func (p *pressure) refusing(now time.Duration) bool {
 	return p.refused != 0 && now-p.refused < recovery
 }
 
-// spare reports whether busy keys' guaranteed part has room for a request that takes so long of it.
-func (p *pressure) spare(now, turn time.Duration) bool {
-	if now < p.spared {
+// spare reports whether busy keys' guaranteed part has room for a request that takes a turn of it. The longer
+// its key has starved, the further ahead it may draw, so the hungriest are the last to be denied.
+func (p *pressure) spare(now, turn, starved time.Duration) bool {
+	if max(now, p.spared)-now > min(starved-2*lookGap, recovery) {
 		return false
 	}
-	p.spared = max(p.spared, now-turn) + turn
+	p.spared = max(now, p.spared) + turn
 	return true
 }
 

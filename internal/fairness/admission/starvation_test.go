@@ -52,8 +52,8 @@ func TestABacklogShutsOutNoKey(t *testing.T) {
 		for _, n := range served {
 			total += n
 		}
-		// Their part is a sixteenth of the ceiling.
-		if len(served) != 6 || past != "steady" && total > 10 {
+		// Their part is a sixteenth of the ceiling, and can be drawn a second in advance.
+		if len(served) != 6 || past != "steady" && total > 15 {
 			t.Errorf("%s keys were served %v times", past, served)
 		}
 	}

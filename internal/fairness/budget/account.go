@@ -103,7 +103,11 @@ func (a *Account) full() float64 {
 	if a.Terms.Alone {
 		return fullSeconds * max(0, a.Terms.Budget-a.Unsaved)
 	}
-	return fullSeconds * max((a.use.rate+a.Slice)/2, a.Terms.Budget/float64(2*len(a.Terms.Hosts)))
+	part := max((a.use.rate+a.Slice)/2, a.Terms.Budget/float64(2*len(a.Terms.Hosts)))
+	if a.Unsaved > 0 { // a new leader would otherwise serve no suspect until it had saved up
+		part *= max(0, 1-a.Unsaved/a.Slice)
+	}
+	return fullSeconds * part
 }
 
 // floor is what a claim with this watermark must leave in the account.

@@ -45,3 +45,18 @@ func TestClaimsLeaveTokensForAnOrdinaryOneThatWaits(t *testing.T) {
 		}
 	}
 }
+
+func TestALenderKeepsAReserveForItsOwnOrdinaryKeys(t *testing.T) {
+	const now = time.Minute
+	a := borrowing()
+	a.Slice = 500
+	a.Mint(now, now-Life/2, now, 0.5)
+	a.Receive(now, "b", &wire.AdmissionMessage{Kind: wire.AdmissionMessage_CALL, Want: 1000, Need: 1000})
+	left := 0
+	for _, paid := a.Pay(now, Claim{Units: 1}); paid; _, paid = a.Pay(now, Claim{Units: 1}) {
+		left++
+	}
+	if left < 10 || left > 50 {
+		t.Errorf("it kept %d of 200 tokens", left)
+	}
+}
