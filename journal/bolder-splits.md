@@ -31,4 +31,6 @@ We expected the shorter wait to be all of it. In the model, worst of five seeds,
 - **The refusals of the first moments restarted the shedding**, which then took four reviews to double its way out. For 0.4 s after a split a key is let through up to one ceiling, whatever is refused.
   Before, it was let through without limit for a quarter of a second, which was the worse deal in a flood.
 
+On real processes, on a shared machine, five packed openings each: 0.60 to 1.05 s with the ramp of 2 s, and 0.70 to 0.75 s without one.
+
 The price of planning for growth: beside one very hot key, steady keys are tracked too, and are taken to grow with it. That opening made up to 9 partitions, not 3, though still in one split.

@@ -48,7 +48,7 @@ One generation for the whole table would have been smaller, but would also have 
 
 ## What the simulation found
 
-It merges in every seed, about 13 times. No seed gave a wrong answer or minted twice. All five bugs left something stuck:
+It merges in every seed, about 13 times. No seed gave a wrong answer or minted twice. Five bugs left something stuck, and the last ended a process:
 
 | found in | what | the fix |
 |---|---|---|
@@ -57,6 +57,7 @@ It merges in every seed, about 13 times. No seed gave a wrong answer or minted t
 | 3 of 250 | A late message started an empty replica, and its sender then collected the tombstone that would have ended it | A replica that finds no descriptor in 10 s is dropped |
 | 1 of 3,000 | The left prepared a merge with a neighbour that was dead, and didn't know it. We had reasoned that a dead right side could only mean that this very merge had committed | Abort. If it has committed, the ABORT comes second in the log and does nothing |
 | 1 of 1,000 | A follower woke from a pause and went on following a leader whose store had forgotten the partition | A store that knows nothing of a partition doesn't lead it |
+| 1 of 300 that share reads | The right's leader was dissolved with a sync outstanding. Its end made Raft look for an entry in the deleted log | A retired replica hears of no sync |
 
 The planted bug, a COMMIT that doesn't wait for the FREEZE, lost an acknowledged write in 28 of 60 seeds, and 35 times in one torture with each fault once.
 
@@ -70,3 +71,19 @@ Control decides, since the moves are its to make, and it remembers no plan.
   tidies one that has a key which is always hot. So each partition has its peak over the window, and peaks add up. Both rivals were only reasoned about.
 - **How cool.** The first guess was 60% of the ceiling. But a table that uses all its budget evenly puts 50% on each partition, and the peaks of its pieces add up to more than that. It is 75%.
 - **Operators' splits merge too.** Keeping them would need a mark on each boundary, and `heatsink:reshape` already says to leave a table alone.
+
+## A hundred openings
+
+`bench season --calm 3s --cooling 8s --pin cluster` at the commit that made splits [bolder](bolder-splits.md), once, on a machine whose other work kept 27 of 32 cores busy. Counts can be trusted, and latencies can't: the calm p99 was 46 ms.
+
+| openings | most partitions | left afterwards | s from the surge's end to the last merge | hot keys' % of the room | tombstones | catalog, KB | MiB: control | routers | nodes |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1 to 20 | 27 | 20 | 6.3 | 99.8 | 115 | 418 | 393 | 421 | 1,916 |
+| 41 to 60 | 27 | 20 | 6.3 | 100.5 | 149 | 688 | 411 | 438 | 2,998 |
+| 81 to 100 | 27 | 20 | 6.6 | 99.8 | 169 | 616 | 412 | 438 | 3,496 |
+
+These are medians, but the table was back at its 20 partitions after every one of the hundred. All 6.8 million answers were right. Four of 2.8 million requests for keys that weren't hot went unserved, none of them while partitions merged.
+Bystanders' p99 through merges and moves was 1.07 times calm, with an interval of 0.91 to 1.21, so this run can't tell whether 1.1 is met. Time to room was 0.8 s in the median opening, and 1.25 s in the worst.
+
+The nodes' memory was still rising, more and more slowly. The table took some 2 million new items meanwhile, and six caches of 256 MiB were filling, but no season without surges was run to show that this is all of it.
+What was shown: 3,000 splits and merges on three shards in one process left their heap between 1.4 and 2.5 MiB, with no trend.

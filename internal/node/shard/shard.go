@@ -164,10 +164,10 @@ func (s *Shard) Synced(now time.Duration, ticket uint64) {
 	for _, w := range s.host.synced(ticket) {
 		if w.group == nil {
 			w.then()
-			continue
+		} else if !w.group.retired { // or else its log may have gone, and Raft would look for it
+			w.group.replica.Synced(now, ticket)
+			s.runQueue.add(w.group)
 		}
-		w.group.replica.Synced(now, ticket)
-		s.runQueue.add(w.group)
 	}
 }
 
