@@ -96,3 +96,6 @@ It should become the default once 200 routers have been measured on machines of 
 [The planted bug](../experiments/planted-bugs/read-joins-one-under-way.patch) keeps a group open until its reply. Tests of `share` and `shard` fail on it, and so do the simulation and the torture ([figures](../docs/promises.md#does-the-check-catch-bugs)).
 The simulation's seeds from 1,000,000,000 have a third table, read at over three times its ceiling, whose tag comes and goes. The seeds below have no such table.
 Of 1,000 such seeds at 5037d60, none gave a wrong answer or passed a budget. Two ended with a replica that a merge had left behind.
+
+One torture of all faults at d259c67 (seed 2, on 20 cores at a load of 150) gave no wrong answer either, but broke the five seconds 118 times. All were sent in the three seconds after
+routers came back from a power cut, to all three tables and all routers, refusals included. Whether the time went in the routers or in the starved client was not traced, and the run was not repeated.
