@@ -87,3 +87,11 @@ Bystanders' p99 through merges and moves was 1.07 times calm, with an interval o
 
 The nodes' memory was still rising, more and more slowly. The table took some 2 million new items meanwhile, and six caches of 256 MiB were filling, but no season without surges was run to show that this is all of it.
 What was shown: 3,000 splits and merges on three shards in one process left their heap between 1.4 and 2.5 MiB, with no trend.
+## A collected tombstone let an acknowledged write be lost
+
+Found by the simulation, in one seed of 24,000 (405178, before the fix). A partition was merged away by two of its stores, and one of them then collected the tombstone. The other came back with an old disk,
+asked the voters what it had forgotten, and was told "nothing" by the first. That answer is meant for a lost disk, and then control's word settles it, but control hadn't heard of the merge.
+The old disk elected the third replica, which had missed everything, and the two served a dead partition.
+
+The range tombstone had the proof, but a recovery request didn't say which range it meant. Now it does, and a store with range tombstones doesn't answer one that can't say.
+`TestAnOldDiskAndALaggardCannotReviveACollectedPartition` tells the story.

@@ -54,6 +54,9 @@ func (r *Replica) HearControl(now time.Duration, desc *wire.Descriptor) {
 
 func (r *Replica) ask(of uint64) {
 	request := &wire.RecoveryRequest{Applied: &wire.LogPosition{Term: r.state.GetAppliedTerm(), Index: r.state.GetApplied()}}
+	if d := r.Descriptor(); d != nil {
+		request.Desc = &wire.Descriptor{Table: d.Table, Id: d.Id, First: d.First, Last: d.Last, Generation: d.Generation}
+	}
 	if r.recovery != nil {
 		request.Nonce = r.recovery.nonce
 	}

@@ -300,3 +300,40 @@ func TestAMergeWithADeadNeighbourIsAborted(t *testing.T) {
 		t.Fatalf("the left side is still %v", desc)
 	}
 }
+
+// Only a knows what became of the right side, and it has collected the tombstone. Control's word is out of date.
+func TestAnOldDiskAndALaggardCannotReviveACollectedPartition(t *testing.T) {
+	st := newSplitStage(t, "a", "b", "c")
+	old, right := st.actors["b"].disk.Clone(), st.holder("a", 200).applied()
+	st.sever("c", "a", "b")
+	st.do(st.increment(200), "c")
+	st.heal("c", "a", "b")
+	st.drop = func(from, to string, m *wire.PeerMessage) bool {
+		return m.Partition == right.Id && (from == "c" || to == "c")
+	}
+	st.run(time.Second)
+	st.admin(1, mergeOp())
+	st.run(tombstoneReview + time.Second)
+	if st.collectTombstones("a"); len(replica.Tombstones(st.actors["a"].disk, testTable)) > 0 {
+		t.Fatal("a still has the tombstone")
+	}
+
+	st.drop = func(from, to string, m *wire.PeerMessage) bool {
+		return m.Partition != right.Id || to == "a" && m.GetRecoveryRequest() == nil
+	}
+	st.restart("b", old)
+	st.restart("c", nil)
+	st.run(time.Second)
+	for _, a := range []*actor{st.actors["b"], st.actors["c"]} {
+		a.do(func() {
+			a.shard.Admin(st.now, &wire.AdminOp{Table: testTable, Kind: &wire.AdminOp_Collect{Collect: right}}, func(*wire.AdminResult) {})
+		})
+	}
+	revived := func(name string) bool { g := st.holder(name, 200); return g.leads() && g.name.Partition == right.Id }
+	if st.runUntil(15*time.Second, func() bool { return revived("b") || revived("c") }) {
+		t.Fatal("the dead partition has a leader")
+	}
+	st.drop = nil
+	st.wantMerged("a", "b", "c")
+	st.wantCount(200, 2)
+}

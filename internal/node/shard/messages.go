@@ -22,6 +22,9 @@ func (s *Shard) Deliver(now time.Duration, from *wire.Identity, m *wire.PeerMess
 		s.server.gate.Receive(now, from.Address, m.Table, am)
 		return
 	}
+	if m.GetRecoveryRequest() != nil && s.newestDescriptor(m.Table, m.Partition) == nil && s.collector.answer(from, m) {
+		return
+	}
 	if m.ToStore != s.cfg.Self.Store {
 		if m.GetRecoveryRequest() != nil {
 			s.host.Send(from.Address, replica.RemovalNotice(from, m, s.newestDescriptor(m.Table, m.Partition)))

@@ -112,6 +112,23 @@ func (c *collector) dismiss(g *group) bool {
 	return g.retired
 }
 
+// answer takes a recovery request for a partition of which the store has no descriptor, and reports whether it has dealt with it.
+//
+// To say "I know nothing" is to say that this store has promised nothing, and the asker may then go on without it.
+// That is false of a partition whose tombstone has been collected. If the asker doesn't say
+// which range it means, there is no telling, so it must ask again once it knows.
+func (c *collector) answer(from *wire.Identity, m *wire.PeerMessage) bool {
+	asked := m.GetRecoveryRequest().Desc
+	if asked == nil {
+		return len(c.ranges(m.Table)) > 0
+	}
+	proof := c.proofAgainst(asked)
+	if proof != nil {
+		c.host.Send(from.Address, replica.RemovalNotice(from, m, proof))
+	}
+	return proof != nil
+}
+
 // proofAgainst returns the proof that a partition has ended, if a range tombstone gives one.
 func (c *collector) proofAgainst(desc *wire.Descriptor) *wire.Descriptor {
 	for _, later := range c.ranges(desc.Table) {

@@ -504,6 +504,7 @@ type RecoveryRequest struct {
 	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	LaterTerm     uint64                 `protobuf:"varint,2,opt,name=later_term,json=laterTerm,proto3" json:"later_term,omitempty"` // to a leader: some replica has reached this term, so step down
 	Applied       *LogPosition           `protobuf:"bytes,3,opt,name=applied,proto3" json:"applied,omitempty"`                       // the last entry that the sender has applied, and so knows to be committed
+	Desc          *Descriptor            `protobuf:"bytes,4,opt,name=desc,proto3" json:"desc,omitempty"`                             // the newest that the sender knows, if any, without its members
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -555,6 +556,13 @@ func (x *RecoveryRequest) GetLaterTerm() uint64 {
 func (x *RecoveryRequest) GetApplied() *LogPosition {
 	if x != nil {
 		return x.Applied
+	}
+	return nil
+}
+
+func (x *RecoveryRequest) GetDesc() *Descriptor {
+	if x != nil {
+		return x.Desc
 	}
 	return nil
 }
@@ -1856,12 +1864,13 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"cannot_log\x182 \x01(\x04H\x00R\tcannotLog\x12\x19\n" +
 	"\bto_store\x18\t \x01(\x06R\atoStoreB\x06\n" +
-	"\x04kind\"z\n" +
+	"\x04kind\"\xa7\x01\n" +
 	"\x0fRecoveryRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
 	"later_term\x18\x02 \x01(\x04R\tlaterTerm\x122\n" +
-	"\aapplied\x18\x03 \x01(\v2\x18.heatsink.v1.LogPositionR\aapplied\"\xff\x01\n" +
+	"\aapplied\x18\x03 \x01(\v2\x18.heatsink.v1.LogPositionR\aapplied\x12+\n" +
+	"\x04desc\x18\x04 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\"\xff\x01\n" +
 	"\x10RecoveryResponse\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12+\n" +
 	"\x04desc\x18\x02 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x12\x12\n" +
@@ -2043,45 +2052,46 @@ var file_node_proto_depIdxs = []int32{
 	6,  // 5: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
 	23, // 6: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
 	24, // 7: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	25, // 8: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	1,  // 9: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	26, // 10: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	27, // 11: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
-	7,  // 12: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
-	12, // 13: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	17, // 14: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
-	14, // 15: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	28, // 16: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
-	13, // 17: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	16, // 18: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
-	13, // 19: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
-	13, // 20: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	27, // 21: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
-	13, // 22: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	25, // 23: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	29, // 24: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	15, // 25: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	25, // 26: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	28, // 27: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	27, // 28: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 29: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 30: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	18, // 31: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	30, // 32: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	31, // 33: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	1,  // 34: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	18, // 35: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	18, // 36: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	21, // 37: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	25, // 38: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	12, // 39: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	10, // 40: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	11, // 41: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	41, // [41:42] is the sub-list for method output_type
-	40, // [40:41] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	25, // 8: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	25, // 9: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	1,  // 10: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
+	26, // 11: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	27, // 12: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	7,  // 13: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
+	12, // 14: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
+	17, // 15: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	14, // 16: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
+	28, // 17: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	13, // 18: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
+	16, // 19: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	13, // 20: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
+	13, // 21: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
+	27, // 22: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	13, // 23: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
+	25, // 24: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	29, // 25: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	15, // 26: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	25, // 27: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	28, // 28: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	27, // 29: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 30: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 31: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	18, // 32: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	30, // 33: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	31, // 34: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	1,  // 35: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	18, // 36: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	18, // 37: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	21, // 38: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	25, // 39: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	12, // 40: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	10, // 41: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	11, // 42: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	42, // [42:43] is the sub-list for method output_type
+	41, // [41:42] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
