@@ -41,7 +41,9 @@ It assumes that those writes take effect, and that nothing else changes the item
 Sweeps are worked out at the leader too. Their job reads the live disk while writes go on, and what it saw of any item that was written meanwhile is replaced by that write's effect.
 Raising the fence for each expiry would have been shorter, but would have sent some of the bystanders' writes round twice, twenty times a second.
 
-The simulation delays each job before it reads and again before it returns, by up to 20 ms and rarely by a second.
+The simulation delays each job before it reads and again before it returns, by up to 20 ms, and rarely by a second where faults may overlap.
+We took out nine of the checks, here and below, one at a time. A story test failed for each. Of the five that we also gave to 40 seeds, the simulation caught four: it missed the check of the generation.
+The race detector, on real processes, found one bug that neither could: the executor looked at a job after giving it back.
 
 ### Two kinds of job
 
@@ -58,7 +60,52 @@ Each path into a list stepped over every element before its own, and changing on
 
 ## Results
 
-With a disk that takes 1 ms a read, the same three nodes now serve 12,479 a second.
+"Before" is `9a9013a`. "After" is from the half hour in which this landed, so the later rows also have the new admission and front door.
+
+**A slow disk.** `experiments/execution/slow-reads.patch` makes each read that misses Pebble's cache sleep for 1 ms, as if the kernel cached nothing. One table of 200 MB, `--cache=16`, three nodes on eight cores:
+
+| `bench peak` | before | after |
+|---|--:|--:|
+| evenly spread keys, 256 callers: served a second | 1,445 | 12,479 |
+| the cores that the nodes then used | 1.7 | 5.0 |
+| 3,000 a second, skew 0.99: p50, ms | 909 | 3.8 |
+| p99, ms | 2,517 | 14.6 |
+
+A crash and a rebuild on that disk, with 300 MB stored, refused 305 ordinary keys' requests before and none after. Its latencies say nothing: the generators ran 300 to 500 ms late, and neither rebuild had ended when the run did.
+Partitions of 500 MB, a real slow disk and a limit on the kernel's cache were not run.
+
+**Costly requests.** The others' reads, p99 in the noise over p99 in the calm:
+
+| | before | after |
+|---|--:|--:|
+| bystanders of costly hot keys (`tournament --preset costly`) | 20.5 | 1.11; 1.48 in the first 2 s |
+| other tables, beside invalid updates on a budget of 200 (`neighbour --preset invalid`) | about 150, on another machine | **1.8, 1.6** |
+| the same, beside 50 costly updates of 200 KB a second (`costly,rich`) | 543 | **6.4, 9.1, 6.3**; at `93922b1`, **2.9, 5.8**, and 0.7 after a disturbed calm |
+| beside strong scans (`scans,rich`) | not run | **5.6** |
+| beside deletes with 2 MB of values (`huge`) | not run | **13** |
+
+The target is 1.2, and all of the last four miss it. For scans and huge values, the slowest requests' time is in the router and on the way to the node, and under 2.1 ms of it at the node. Those two were run
+before the front door was rewritten and large messages were cut into pieces.
+
+For `costly,rich` we didn't find one cause. Three nodes share five cores there. A probe found turns of 4 to 15 ms that had mostly used under 1 ms of CPU, so the shard was kept off its core and not busy.
+The surge's p99, against about 2 ms in the calm:
+
+| what we tried | p99, ms |
+|---|---|
+| as it was | 12.5, 15.0, 12.4, 26.8 |
+| one thread for long jobs | 14.3, 8.5 |
+| those threads at `SCHED_IDLE` | 5.6, 8.0, 6.4 |
+| with the kernel's longest slice, so that others interrupt them | 9.0, 10.2 |
+| **two fewer copies of each entry** (kept) | 7.1 |
+| and no collections; or the data in memory | 6.3; 10.3 |
+| and one caller, so 10 updates a second | 2.3 |
+| as many callers, all refused | 2.3 |
+| once every thread had a short slice, without and with the longest for long jobs | 4.1, 5.4, 8.9; and 8.3, 6.6, 7.3 |
+
+`SCHED_IDLE` did best, and we left it out. On a machine with no idle time such a thread hardly runs, and it may hold one of Pebble's locks or keep the collector from starting (*reasoned*). The variants are `experiments/execution/low-priority.patch`.
+
+**The peak**, alternately, twice each, just after the first change: the nodes took 60 and 53 µs a request before, and 67 and 51 after; the first pair was disturbed. Later, with others' changes too: 52.0 and 52.2 against 49.4 and 49.9 µs,
+and a p99 at 5,000 a second of 6.5 and 3.0 against 2.8 and 3.7 ms.
 
 ## The rest of the slow work
 
@@ -83,7 +130,7 @@ We didn't measure it on a real network. Between nodes, a table's small messages 
 
 ## CPU for each request
 
-Not improved. We expected followers' savings to show, but `bench peak` writes puts whose items are mostly cached, and the jobs cost about what was saved. A profile of three nodes at the peak is flat:
+Hardly improved. We expected followers' savings to show, but `bench peak` writes puts whose items are mostly cached, and the jobs cost about what was saved. A profile of three nodes at the peak is flat:
 
 | | share |
 |---|--:|
