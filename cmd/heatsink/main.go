@@ -27,6 +27,7 @@ type cli struct {
 	Dev     devCmd         `cmd:"" help:"Run a whole cluster on this machine."`
 	Bench   bench.Commands `cmd:"" help:"Measure a cluster: one of its own, or one that is running."`
 	Init    initCmd        `cmd:"" help:"Make the certificates and the first access key of a new cluster."`
+	Secrets secretsCmd     `cmd:"" help:"Give each role only its own certificate, and rotate them."`
 	Control controlCmd     `cmd:"" help:"Run a control process: the catalog of tables, keys and nodes, and placement."`
 	Node    nodeCmd        `cmd:"" help:"Run a storage node."`
 	Router  routerCmd      `cmd:"" help:"Run a router: the stateless process that clients talk to."`

@@ -90,18 +90,18 @@ func badStarts(t *testing.T, rig *torture.Rig, foreign string) {
 
 // strangers tries every port between processes in plain text, with no certificate, and with another cluster's.
 func strangers(t *testing.T, rig *torture.Rig, foreign string) {
-	theirs, err := secrets.Load(foreign)
+	theirs, err := secrets.Load(foreign, secrets.Control)
 	Check(t, err)
-	ours, err := secrets.Load(rig.Machines.Secrets())
+	ours, err := secrets.Load(rig.Machines.Secrets(), secrets.Control)
 	Check(t, err)
 	for _, m := range rig.Machines.Members(cluster.Control, cluster.Node) {
-		if !answers(m.Listen, ours.TLS().Certificates) {
+		if !answers(m.Listen, certificates(ours)) {
 			t.Errorf("%s doesn't answer its own cluster, so this test proves nothing", m.Name)
 		}
 		listen := netip.MustParseAddrPort(m.Listen)
 		for i := range uint16(3) {
 			address := netip.AddrPortFrom(listen.Addr(), listen.Port()+i).String()
-			if answers(address, nil) || answers(address, theirs.TLS().Certificates) {
+			if answers(address, nil) || answers(address, certificates(theirs)) {
 				t.Errorf("%s talks to strangers on %s", m.Name, address)
 			}
 			plain := http.Client{Timeout: Patience}
@@ -112,6 +112,11 @@ func strangers(t *testing.T, rig *torture.Rig, foreign string) {
 			}
 		}
 	}
+}
+
+func certificates(s *secrets.Secrets) []tls.Certificate {
+	certificate, _ := s.TLS().GetCertificate(nil) // it never fails
+	return []tls.Certificate{*certificate}
 }
 
 // answers reports whether a server sends anything at all over TLS to a client with these certificates.

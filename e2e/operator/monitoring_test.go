@@ -129,9 +129,13 @@ func TestSecretsStayOutOfLogsMetricsAndCommandLines(t *testing.T) {
 		Flags: map[cluster.Role][]string{cluster.Control: debug, cluster.Node: debug, cluster.Router: debug},
 	}, "players")
 	made := s.withKey("*", "read,admin")
-	privateKey, err := os.ReadFile(filepath.Join(s.Secrets(), "member-key.pem"))
-	check(t, err)
-	secrets := []string{given, mistyped, made.secret, strings.Split(string(privateKey), "\n")[1]}
+	secrets := []string{given, mistyped, made.secret}
+	for _, role := range cluster.Roles {
+		text, err := os.ReadFile(filepath.Join(s.Secrets(), string(role)+".pem"))
+		check(t, err)
+		_, privateKey, _ := strings.Cut(string(text), "PRIVATE KEY")
+		secrets = append(secrets, strings.Split(privateKey, "\n")[1])
+	}
 
 	// Use them, misuse them, and make members start with them already on disk.
 	made.run("partitions", "players")

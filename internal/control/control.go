@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -26,6 +27,7 @@ import (
 	"heatsink/internal/sys/mark"
 	"heatsink/internal/sys/observe"
 	"heatsink/internal/sys/secrets"
+	"heatsink/internal/sys/wait"
 )
 
 // Config holds the flags of `heatsink control`.
@@ -49,7 +51,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.Ceiling == 0 || cfg.DefaultBudget == 0 || cfg.SplitBytes == 0 {
 		return errors.New("--ceiling, --default-budget and --split-bytes must be at least 1")
 	}
-	keys, err := secrets.Load(cfg.Secrets)
+	keys, err := secrets.Load(cfg.Secrets, secrets.Control)
 	if err != nil {
 		return err
 	}
@@ -62,13 +64,13 @@ func Run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("--listen: %w", err)
 	}
 	defer listener.Close()
-	if err := keys.Claim(cfg.Dir, "control"); err != nil {
+	if err := keys.Claim(cfg.Dir); err != nil {
 		return err
 	}
-	server := link.NewServer(keys.TLS())
+	server := link.NewServer(keys.TLS(secrets.Roles...))
 	member, err := catalog.New(catalog.Config{
 		Dir: cfg.Dir, Listen: cfg.Listen, Advertise: cfg.Advertise, Controls: cfg.Control, Secrets: keys, TrustDisk: cfg.TrustDisk,
-		Mark: cfg.Mark.Path(keys.ClusterID, cfg.Advertise), Remedy: wire.TrustAdvice(cfg.Secrets, cfg.Advertise), OutOfRoom: startAfresh,
+		Mark: cfg.Mark.Path(keys.ClusterID, cfg.Advertise), Remedy: wire.TrustAdvice(cfg.Secrets, cfg.Advertise), OutOfRoom: outOfRoom,
 	}, server)
 	if err != nil {
 		return err
@@ -83,27 +85,50 @@ func Run(ctx context.Context, cfg Config) error {
 	wire.RegisterControlServer(server, s)
 	wire.RegisterOperatorServer(server, s)
 	s.metrics = newMetrics(obs.Registry, s)
+	revision := keys.Revision() // etcd's, which lasts for this run
+	obs.Registry.MustRegister(observe.SecretsRevision(func() int64 { return revision }))
 	obs.SetReady(s.ready)
 	slog.Info("control is listening", "address", cfg.Advertise, "cluster", keys.ClusterID)
 
-	ctx, stop := context.WithCancel(ctx)
+	run, stop := context.WithCancel(ctx)
+	var rotated bool
 	var running sync.WaitGroup
 	running.Go(func() { err = server.Serve(listener); stop() })
-	running.Go(func() { member.Lead(ctx, s.serveTerm) })
-	member.Run(ctx)
+	running.Go(func() { member.Lead(run, s.serveTerm) })
+	running.Go(func() { rotated = awaitRotation(run, cfg, keys); stop() })
+	member.Run(run)
 	server.Stop()
 	running.Wait()
+	if rotated && ctx.Err() == nil {
+		slog.Info("starting afresh, with the new certificates")
+		return startAfresh()
+	}
 	return err
 }
 
-// startAfresh replaces the process with a new run of itself, which waits for room and then
-// resumes. To the catalog that is a crash and a restart, and those are safe at any moment.
-func startAfresh() {
+// restartGap keeps apart the restarts of control processes whose secrets change at the same moment.
+const restartGap = 2 * time.Second
+
+// awaitRotation reports whether the certificates have changed, and it is this process's turn to restart.
+// It must, since etcd reads only at its start which authorities to trust.
+func awaitRotation(ctx context.Context, cfg Config, keys *secrets.Secrets) bool {
+	turn := slices.Index(slices.Sorted(slices.Values(cfg.Control)), cfg.Advertise)
+	return keys.Next(ctx) && wait.For(ctx, time.Duration(turn)*restartGap)
+}
+
+// outOfRoom starts afresh, to wait for room and then resume.
+func outOfRoom() {
 	slog.Error("the disk is full; starting afresh, to resume when there is room")
 	time.Sleep(time.Second) // a disk can seem to have room and still refuse writes
+	slog.Error("could not start afresh", "err", startAfresh())
+}
+
+// startAfresh replaces the process with a new run of itself, and returns only if it can't.
+// To the catalog that is a crash and a restart, and those are safe at any moment.
+func startAfresh() error {
 	program, err := os.Executable()
-	if err == nil {
-		err = syscall.Exec(program, os.Args, os.Environ())
+	if err != nil {
+		return err
 	}
-	slog.Error("could not start afresh", "err", err)
+	return syscall.Exec(program, os.Args, os.Environ())
 }

@@ -44,13 +44,17 @@ func (r *rig) extendPatience(by time.Duration) {
 }
 
 func (r *rig) dial(members ...*cluster.Member) *client.Client {
-	keys, err := secrets.Load(r.Secrets())
+	return r.dialAs(secrets.Router, members...)
+}
+
+func (r *rig) dialAs(role secrets.Role, members ...*cluster.Member) *client.Client {
+	keys, err := secrets.Load(r.Secrets(), role)
 	r.must(err)
 	var addresses []string
 	for _, m := range members {
 		addresses = append(addresses, m.Address)
 	}
-	c, err := client.Dial(addresses, keys.TLS())
+	c, err := client.Dial(addresses, keys.TLS(secrets.Control))
 	r.must(err)
 	r.t.Cleanup(func() { c.Close() })
 	return c

@@ -57,17 +57,17 @@ func (p *puppet) report(ctx context.Context, control wire.ControlClient, zone st
 }
 
 func (r *rig) startPuppets(n int) {
-	keys, err := secrets.Load(r.Secrets())
+	keys, err := secrets.Load(r.Secrets(), secrets.Node)
 	r.must(err)
 	for i := range uint64(n) {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		r.must(err)
 		p := &puppet{id: &wire.Identity{Address: listener.Addr().String(), Store: i + 1, Boot: i + 1}}
-		server := link.NewServer(keys.TLS())
+		server := link.NewServer(keys.TLS(secrets.Control))
 		wire.RegisterNodeServer(server, p)
 		go server.Serve(listener)
 		r.t.Cleanup(server.Stop)
-		go p.report(r.ctx, r.dial(r.controls...), fmt.Sprintf("zone-%c", 'a'+i%3))
+		go p.report(r.ctx, r.dialAs(secrets.Node, r.controls...), fmt.Sprintf("zone-%c", 'a'+i%3))
 	}
 }
 

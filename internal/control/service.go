@@ -71,7 +71,7 @@ func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
 		ctx: ctx, term: term, metrics: s.metrics, controller: st, lastTick: time.Now(), lost: st.Lost(),
 		wake: make(chan struct{}, 1), changed: make(chan struct{}), settling: map[uint64]chan struct{}{},
 	}
-	l.sender = newSender(ctx, s.secrets.TLS(), l.answer)
+	l.sender = newSender(ctx, s.secrets.TLS(secrets.Node), l.answer)
 	l.backups = backups.NewManager(s.backups, l.decide, l.sender.backupAgent)
 	var managing sync.WaitGroup
 	managing.Go(func() { l.backups.Run(ctx) })

@@ -6,6 +6,7 @@ import (
 
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/secrets"
 )
 
 // After a power cut, the first nodes to report may be those of the one machine whose clock is wrong.
@@ -13,6 +14,7 @@ import (
 func TestTheFirstNodesToReportDoNotSetTheTime(t *testing.T) {
 	t.Parallel()
 	r := start(t, cluster.Config{Controls: 1, Nodes: 5, Flags: map[cluster.Role][]string{cluster.Control: {"--grace", "1h"}}})
+	asNode := r.dialAs(secrets.Node, r.controls...)
 	r.create()
 	nodes := r.status().Nodes
 	cluster.Each(r.Members(cluster.Node), (*cluster.Member).Kill)
@@ -26,7 +28,7 @@ func TestTheFirstNodesToReportDoNotSetTheTime(t *testing.T) {
 			if i < 2 {
 				wall = wall.Add(wrong)
 			}
-			ack, err := r.control.Report(r.ctx, &wire.NodeReport{Node: n.Node, Zone: n.Zone, WallMs: wall.UnixMilli()})
+			ack, err := asNode.Report(r.ctx, &wire.NodeReport{Node: n.Node, Zone: n.Zone, WallMs: wall.UnixMilli()})
 			r.must(err)
 			clusterMs = ack.ClusterMs
 		}

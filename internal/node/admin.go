@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"heatsink/internal/node/shard"
+	"heatsink/internal/rpc/link"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/clock"
 	"heatsink/internal/sys/wait"
@@ -24,26 +25,33 @@ const (
 
 // Admin carries out operations for control or a router, all at once, so that they share syncs.
 func (n *node) Admin(ctx context.Context, req *wire.AdminRequest) (*wire.AdminResponse, error) {
+	if err := link.MayOrder(ctx, req.Ops); err != nil {
+		return nil, err
+	}
+	return &wire.AdminResponse{Results: n.administer(ctx, req.Ops)}, nil
+}
+
+func (n *node) administer(ctx context.Context, ops []*wire.AdminOp) []*wire.AdminResult {
 	type outcome struct {
 		op     int
 		result *wire.AdminResult
 	}
-	outcomes := make(chan outcome, len(req.Ops))
+	outcomes := make(chan outcome, len(ops))
 	unfinished := &wire.AdminResult{Error: "not finished yet"}
-	results := slices.Repeat([]*wire.AdminResult{unfinished}, len(req.Ops))
-	for i, op := range req.Ops {
+	results := slices.Repeat([]*wire.AdminResult{unfinished}, len(ops))
+	for i, op := range ops {
 		n.order(op, func(r *wire.AdminResult) { outcomes <- outcome{i, r} })
 	}
 	ctx, cancel := context.WithTimeout(ctx, adminPatience)
 	defer cancel()
-	for range req.Ops {
+	for range ops {
 		select {
 		case o := <-outcomes:
 			results[o.op] = o.result
 		case <-ctx.Done():
 		}
 	}
-	return &wire.AdminResponse{Results: results}, nil
+	return results
 }
 
 // order gives an operation to the shard that it is for.

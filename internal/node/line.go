@@ -10,6 +10,7 @@ import (
 	"heatsink/internal/node/peers"
 	"heatsink/internal/rpc/link"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/secrets"
 	"heatsink/internal/sys/wait"
 )
 
@@ -61,7 +62,7 @@ func (l *line[T]) connect() error {
 	defer hangUp(nil)
 	dialled := int64(l.node.now())
 	batch := wire.PeerBatch{Sender: l.node.self, Dialled: dialled}
-	stream, err := link.Peer.Open(ctx, l.address, l.node.tls)
+	stream, err := link.Peer.Open(ctx, l.address, l.node.secrets.TLS(secrets.Node))
 	if err != nil {
 		l.outbox.Wake()
 		l.outbox.Take(nil) // it would be stale by the time it could be sent

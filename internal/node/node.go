@@ -12,7 +12,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -94,7 +93,7 @@ type node struct {
 
 	cfg     Config
 	self    *wire.Identity
-	tls     *tls.Config
+	secrets *secrets.Secrets
 	started time.Time
 	disk    *disk.Engine
 	marked  *markedDisk // the same, for syncing
@@ -127,7 +126,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	if err := cfg.validate(); err != nil {
 		return err
 	}
-	keys, err := secrets.Load(cfg.Secrets)
+	keys, err := secrets.Load(cfg.Secrets, secrets.Node)
 	if err != nil {
 		return err
 	}
@@ -136,12 +135,12 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		return err
 	}
 	defer obs.Close()
-	control, err := client.Dial(cfg.Control, keys.TLS())
+	control, err := client.Dial(cfg.Control, keys.TLS(secrets.Control))
 	if err != nil {
 		return err
 	}
 	defer control.Close()
-	if err := keys.Claim(cfg.Dir, "node"); err != nil {
+	if err := keys.Claim(cfg.Dir); err != nil {
 		return err
 	}
 	n, err := open(cfg, keys)
@@ -163,7 +162,7 @@ func open(cfg Config, keys *secrets.Secrets) (*node, error) {
 		return nil, errors.Join(err, engine.Close())
 	}
 	self := &wire.Identity{Address: address, Store: engine.ID(), Boot: marked.boot}
-	n := &node{cfg: cfg, self: self, tls: keys.TLS(), started: time.Now(), disk: engine, marked: marked, reportNow: make(chan struct{}, 1)}
+	n := &node{cfg: cfg, self: self, secrets: keys, started: time.Now(), disk: engine, marked: marked, reportNow: make(chan struct{}, 1)}
 	n.conditions.Store(&shard.Conditions{TrustDisk: marked.incarnation.Trusted})
 	return n, nil
 }
@@ -184,7 +183,7 @@ func (n *node) serve(ctx context.Context, control wire.ControlClient, obs *obser
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	server := link.NewStreamServer(n.tls,
+	server := link.NewStreamServer(n.secrets.TLS(secrets.Roles...),
 		link.Requests.Handle(n.serveRouter), link.Peer.Handle(n.servePeer), link.Snapshot.Handle(n.serveSnapshot))
 	wire.RegisterNodeServer(server, n)
 	wire.RegisterOperatorServer(server, n)
@@ -196,7 +195,9 @@ func (n *node) serve(ctx context.Context, control wire.ControlClient, obs *obser
 	defer server.Stop()
 
 	n.tasks.Go(func() { n.reportTo(control) })
+	n.tasks.Go(func() { n.secrets.Follow(life) })
 	obs.Registry.MustRegister(collector{n}, observe.ClockSkew(n.date.Skew))
+	obs.Registry.MustRegister(observe.SecretsRevision(n.secrets.Revision))
 	obs.SetReady(n.ready)
 	slog.Info("serving", "address", n.self.Address, "store", keyspace.Format(n.self.Store), "replicas", n.stats(life).Replicas)
 

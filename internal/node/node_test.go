@@ -53,7 +53,7 @@ func must[T any](v T, err error) T {
 }
 
 func newTrio(t *testing.T) *trio {
-	c := &trio{t: t, keys: must(secrets.Init(t.TempDir(), "", "")), marks: t.TempDir()}
+	c := &trio{t: t, keys: must(must(secrets.Init(t.TempDir(), "", "")).As(secrets.Node)), marks: t.TempDir()}
 	ports := must(cluster.ClaimPorts())
 	t.Cleanup(ports.Release)
 	create := &wire.CreateReplica{
@@ -103,7 +103,7 @@ func (c *trio) eventually(what string, holds func() bool) {
 
 func (c *trio) admin(n *node, op *wire.AdminOp) *wire.AdminResult {
 	op.Table = testTable
-	return must(n.Admin(n.life, &wire.AdminRequest{Ops: []*wire.AdminOp{op}})).Results[0]
+	return n.administer(n.life, []*wire.AdminOp{op})[0]
 }
 
 func (c *trio) status(n *node) *wire.PartitionStatus {

@@ -14,6 +14,7 @@ import (
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/link"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/secrets"
 )
 
 const (
@@ -101,7 +102,7 @@ func (s *snapshots) stream(snap *shard.Snapshot) error {
 	}
 	ctx, progress, done := impatient(s.node.life)
 	defer done()
-	stream, err := link.Snapshot.Open(ctx, snap.Address, s.node.tls)
+	stream, err := link.Snapshot.Open(ctx, snap.Address, s.node.secrets.TLS(secrets.Node))
 	if err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ type Config struct {
 
 // Run serves until ctx ends, and returns once the requests in hand have been answered.
 func Run(ctx context.Context, cfg Config) error {
-	cluster, err := secrets.Load(cfg.Secrets)
+	cluster, err := secrets.Load(cfg.Secrets, secrets.Router)
 	if err != nil {
 		return err
 	}
@@ -41,7 +41,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer obs.Close()
-	control, err := client.Dial(cfg.Control, cluster.TLS())
+	control, err := client.Dial(cfg.Control, cluster.TLS(secrets.Control))
 	if err != nil {
 		return err
 	}
@@ -50,7 +50,8 @@ func Run(ctx context.Context, cfg Config) error {
 	// Everything behind the front door outlives it, so that it can drain.
 	behind, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	backend := newBackend(behind, control, dispatch.New(behind, dispatch.NewNetwork(behind, cluster.TLS()), obs.Registry))
+	go cluster.Follow(behind)
+	backend := newBackend(behind, control, dispatch.New(behind, dispatch.NewNetwork(behind, cluster.TLS(secrets.Node)), obs.Registry))
 	door, err := dynamo.NewServer(cfg.Door, backend, obs.Registry)
 	if err != nil {
 		return err
@@ -62,7 +63,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("--listen: %w", err)
 	}
 	obs.Registry.MustRegister(observe.Condition("heatsink_router_out_of_touch", "1 while control doesn't answer.", backend.outOfTouch.Load))
-	obs.Registry.MustRegister(observe.ClockSkew(backend.date.Skew))
+	obs.Registry.MustRegister(observe.ClockSkew(backend.date.Skew), observe.SecretsRevision(cluster.Revision))
 	obs.SetReady(func() error {
 		if ctx.Err() != nil {
 			return errStopping

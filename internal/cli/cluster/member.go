@@ -106,11 +106,11 @@ func (m *Member) Reboot(flags ...string) error {
 
 // LoseMark takes from a stopped member what it keeps in the machine's memory, as a reboot would.
 func (m *Member) LoseMark() error {
-	keys, err := secrets.Load(m.secrets)
+	id, err := secrets.ClusterID(m.secrets)
 	if err != nil {
 		return err
 	}
-	return os.RemoveAll(mark.Config{}.Path(keys.ClusterID, m.Address))
+	return os.RemoveAll(mark.Config{}.Path(id, m.Address))
 }
 
 // Pause freezes the member. Its connections stay open.

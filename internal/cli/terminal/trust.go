@@ -22,7 +22,7 @@ const trustTimeout = 5 * time.Second
 // TrustDisks ends the wait for a process that is down. It talks to the processes themselves,
 // since control may be among those that wait, and a router that has restarted then serves nobody.
 type TrustDisks struct {
-	Secrets   string   `help:"The folder that \"heatsink init\" wrote." required:"" placeholder:"DIR"`
+	Secrets   string   `help:"The folder that \"heatsink init\" wrote, or the operator's part of it." required:"" placeholder:"DIR"`
 	Addresses []string `arg:"" name:"address" help:"A node or control process that is running. The others are found through it."`
 }
 
@@ -33,7 +33,7 @@ func (*TrustDisks) Help() string {
 
 // Run runs the command.
 func (c *TrustDisks) Run(ctx context.Context, cli *kong.Context) error {
-	keys, err := secrets.Load(c.Secrets)
+	keys, err := secrets.Load(c.Secrets, secrets.Operator)
 	if err != nil {
 		return err
 	}
@@ -43,7 +43,7 @@ func (c *TrustDisks) Run(ctx context.Context, cli *kong.Context) error {
 		answers, failures := make([]*wire.DiskTrusted, len(round)), make([]error, len(round))
 		var asking sync.WaitGroup
 		for i, address := range round {
-			asking.Go(func() { answers[i], failures[i] = trustDisk(ctx, address, keys.TLS()) })
+			asking.Go(func() { answers[i], failures[i] = trustDisk(ctx, address, keys.TLS(secrets.Control, secrets.Node)) })
 		}
 		asking.Wait()
 		done = len(known)

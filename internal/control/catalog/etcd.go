@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,13 +15,11 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.uber.org/zap/zapcore"
 
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/secrets"
 	"heatsink/internal/sys/wait"
 )
 
@@ -93,8 +90,7 @@ func etcdConfig(cfg Config, marker *marker, dir string) *embed.Config {
 	c.AdvertisePeerUrls = []url.URL{{Scheme: "https", Host: advertise}}
 	c.ListenClientUrls, c.AdvertiseClientUrls = nil, nil
 	c.InitialCluster, c.InitialClusterToken = c.Name+"="+peerURL(cfg.Advertise), cfg.Secrets.ClusterID
-	c.PeerTLSInfo = transport.TLSInfo{ClientCertAuth: true, ServerName: secrets.ServerName, SkipClientSANVerify: true, MinVersion: tls.VersionTLS13}
-	c.PeerTLSInfo.TrustedCAFile, c.PeerTLSInfo.CertFile, c.PeerTLSInfo.KeyFile = cfg.Secrets.Files()
+	c.PeerTLSInfo = peerTLS(cfg.Secrets)
 	c.TlsMinVersion = "TLS1.3"
 	c.SocketOpts.ReuseAddress = true
 	c.TickMs, c.ElectionMs = heartbeatMs, electionMs

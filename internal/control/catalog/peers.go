@@ -1,11 +1,14 @@
 package catalog
 
 import (
+	"crypto/tls"
 	"io"
 	stdlog "log"
 	"net"
 	"net/http"
 	"time"
+
+	"heatsink/internal/sys/secrets"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
@@ -15,6 +18,16 @@ import (
 
 // snapshotTimeout is etcd's own limit on reading one request from a peer.
 const snapshotTimeout = 5 * time.Minute
+
+// peerTLS admits only control, at both ends: a peer is sent the whole catalog, with the secrets of the access keys.
+func peerTLS(keys *secrets.Secrets) transport.TLSInfo {
+	authorities, certificate := keys.Files()
+	return transport.TLSInfo{
+		TrustedCAFile: authorities, CertFile: certificate, KeyFile: certificate, MinVersion: tls.VersionTLS13,
+		ClientCertAuth: true, SkipClientSANVerify: true,
+		ServerName: secrets.Control.HostName(), AllowedHostnames: []string{secrets.Control.HostName()},
+	}
+}
 
 func listenForPeers(address string, c *embed.Config) (net.Listener, error) {
 	return transport.NewListenerWithOpts(address, "https", transport.WithTLSInfo(&c.PeerTLSInfo),

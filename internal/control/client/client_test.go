@@ -35,6 +35,10 @@ func dial(t *testing.T, behaviours ...behaviour) *Client {
 	if err != nil {
 		t.Fatal(err)
 	}
+	router, err := keys.As(secrets.Router)
+	if err != nil {
+		t.Fatal(err)
+	}
 	var addresses []string
 	for _, behave := range behaviours {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -45,12 +49,12 @@ func dial(t *testing.T, behaviours ...behaviour) *Client {
 			listener.Close()
 			continue
 		}
-		server := link.NewServer(keys.TLS())
+		server := link.NewServer(keys.TLS(secrets.Router))
 		wire.RegisterControlServer(server, fake{behave: behave})
 		go server.Serve(listener)
 		t.Cleanup(server.Stop)
 	}
-	c, err := Dial(addresses, keys.TLS())
+	c, err := Dial(addresses, router.TLS(secrets.Control))
 	if err != nil {
 		t.Fatal(err)
 	}

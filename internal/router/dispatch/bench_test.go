@@ -41,6 +41,9 @@ func (n *instantNode) serve(_ context.Context, stream link.Stream[wire.ReplyBatc
 // BenchmarkHop measures both ends of the hop from router to node, over TLS on loopback.
 func BenchmarkHop(b *testing.B) {
 	cluster, err := secrets.Init(b.TempDir(), "", "")
+	if err == nil {
+		cluster, err = cluster.As(secrets.Router) // at both ends
+	}
 	if err != nil {
 		b.Fatal(err)
 	}
@@ -49,10 +52,10 @@ func BenchmarkHop(b *testing.B) {
 		b.Fatal(err)
 	}
 	node := &instantNode{}
-	server := link.NewStreamServer(cluster.TLS(), link.Requests.Handle(node.serve))
+	server := link.NewStreamServer(cluster.TLS(secrets.Router), link.Requests.Handle(node.serve))
 	go server.Serve(listener)
 	defer server.Stop()
-	d := New(b.Context(), NewNetwork(b.Context(), cluster.TLS()), nil)
+	d := New(b.Context(), NewNetwork(b.Context(), cluster.TLS(secrets.Router)), nil)
 	table := d.NewTable(tableID, []*wire.Route{route(1, keyspace.All, 1, listener.Addr().String())}, nil)
 
 	for _, callers := range []int{1, 16, 512} {

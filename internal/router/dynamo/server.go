@@ -30,6 +30,7 @@ import (
 	"heatsink/internal/router/httpd"
 	"heatsink/internal/rpc/sigv4"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/reload"
 )
 
 // itemTimeout leaves a starved router a second of slack under the five within which every
@@ -57,21 +58,24 @@ const (
 
 // Config holds the flags of the client port.
 type Config struct {
-	TLSCert string `name:"tls-cert" help:"Serve clients over TLS, with this PEM certificate chain." placeholder:"FILE"`
+	TLSCert string `name:"tls-cert" help:"Serve clients over TLS, with this PEM certificate chain. It is read again when it changes." placeholder:"FILE"`
 	TLSKey  string `name:"tls-key" help:"The PEM private key of --tls-cert." placeholder:"FILE"`
 
 	ClientConnections int `help:"The most connections from one IP address (default: no limit, since a load balancer has only one)." placeholder:"N"`
 }
 
-func (c Config) load() (*tls.Config, error) {
+func (c Config) load() (*reload.Value[tls.Certificate], error) {
 	if c.TLSCert == "" || c.TLSKey == "" {
 		return nil, errors.New("--tls-cert and --tls-key must be given together")
 	}
-	certificate, err := tls.LoadX509KeyPair(c.TLSCert, c.TLSKey)
+	certificate, err := reload.Open(func(texts []string) (*tls.Certificate, error) {
+		certificate, err := tls.X509KeyPair([]byte(texts[0]), []byte(texts[1]))
+		return &certificate, err
+	}, c.TLSCert, c.TLSKey)
 	if err != nil {
 		return nil, fmt.Errorf("--tls-cert and --tls-key: %w", err)
 	}
-	return &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}, nil
+	return certificate, nil
 }
 
 // A Server answers clients. Handle and Mount may add to it until Serve is called.
@@ -86,6 +90,8 @@ type Server struct {
 	unrouted *route                       // for every other target
 	views    map[string]func(*call) error // the operations that change nothing
 	pages    http.Handler
+
+	certificate *reload.Value[tls.Certificate] // nil without TLS
 }
 
 // A route is one kind of call.
@@ -106,9 +112,11 @@ func NewServer(config Config, backend Backend, registry prometheus.Registerer) (
 	s.http.Limits.ConnectionsPerClient = config.ClientConnections
 	if config.TLSCert != "" || config.TLSKey != "" {
 		var err error
-		if s.http.TLS, err = config.load(); err != nil {
+		if s.certificate, err = config.load(); err != nil {
 			return nil, err
 		}
+		current := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.certificate.Current(), nil }
+		s.http.TLS = &tls.Config{GetCertificate: current, MinVersion: tls.VersionTLS12}
 	}
 	s.unrouted = &route{answer: unknownCall, needs: Anyone, meter: s.metrics.meter("other")}
 	writing := func(kind wire.Write_Kind) func(*call) error { return func(c *call) error { return c.writeItem(kind) } }
@@ -145,6 +153,9 @@ func (s *Server) Mount(handler http.Handler) { s.pages = handler }
 
 // Serve answers clients until the context ends, and returns once their requests have been answered.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	if s.certificate != nil {
+		go s.certificate.Follow(ctx)
+	}
 	return s.http.Serve(ctx, listener)
 }
 

@@ -6,6 +6,7 @@
 package link
 
 import (
+	"context"
 	"crypto/tls"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/tap"
 )
 
 const (
@@ -41,15 +43,20 @@ const (
 var reconnect = backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 2, Jitter: 0.2, MaxDelay: 500 * time.Millisecond}
 
 // NewServer returns a server for Dial to talk to.
-// The config must require and verify clients' certificates.
+// Every config in this package must come from package secrets, and callers says which roles may do what.
 func NewServer(config *tls.Config) *grpc.Server {
-	return newServer(credentials.NewTLS(config))
+	return newServer(newCredentials(config))
 }
 
 func newServer(creds credentials.TransportCredentials, more ...grpc.ServerOption) *grpc.Server {
 	return grpc.NewServer(append([]grpc.ServerOption{
 		grpc.Creds(creds),
-		grpc.InTapHandle(checkVersion),
+		grpc.InTapHandle(func(ctx context.Context, call *tap.Info) (context.Context, error) {
+			if err := checkVersion(call); err != nil {
+				return ctx, err
+			}
+			return ctx, mayCall(ctx, call.FullMethodName)
+		}),
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
 		grpc.StaticStreamWindowSize(windowBytes),
@@ -64,7 +71,7 @@ func newServer(creds credentials.TransportCredentials, more ...grpc.ServerOption
 // whenever it has to; meanwhile calls fail at once. The caller closes it.
 func Dial(address string, config *tls.Config, more ...grpc.DialOption) (*grpc.ClientConn, error) {
 	options := []grpc.DialOption{
-		grpc.WithTransportCredentials(credentials.NewTLS(config)),
+		grpc.WithTransportCredentials(newCredentials(config)),
 		grpc.WithPerRPCCredentials(spoken(Version)),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
 		grpc.WithStaticStreamWindowSize(windowBytes),

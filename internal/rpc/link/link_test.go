@@ -44,7 +44,10 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func newCluster(t *testing.T) *tls.Config { return must(secrets.Init(t.TempDir(), "", "")).TLS() }
+// newCluster returns a router's configuration, which here serves as well.
+func newCluster(t *testing.T) *tls.Config {
+	return must(must(secrets.Init(t.TempDir(), "", "")).As(secrets.Router)).TLS(secrets.Router)
+}
 
 func serve(t *testing.T, config *tls.Config) (*StreamServer, string) {
 	listener, server := must(net.Listen("tcp", "127.0.0.1:0")), NewStreamServer(config, Requests.Handle(echo))
@@ -109,7 +112,7 @@ func TestStrangersAreKeptOut(t *testing.T) {
 	config := newCluster(t)
 	_, address := serve(t, config)
 	anonymous := config.Clone()
-	anonymous.Certificates = nil
+	anonymous.GetClientCertificate = nil
 	for name, config := range map[string]*tls.Config{"another cluster": newCluster(t), "no certificate": anonymous} {
 		stream, err := Requests.Open(t.Context(), address, config)
 		if err == nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"maps"
 	"net"
 	"slices"
@@ -12,6 +13,8 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+
+	"heatsink/internal/sys/secrets"
 )
 
 // lastWordsTimeout is how long a failed stream is kept to tell the other end why.
@@ -51,7 +54,7 @@ func NewStreamServer(config *tls.Config, handlers ...Handler) *StreamServer {
 		}
 	}
 	protocols := slices.Collect(maps.Keys(s.handlers))
-	s.Server = newServer(sorter{credentials.NewTLS(offering(config, protocols...)), s}, grpc.WaitForHandlers(true))
+	s.Server = newServer(sorter{newCredentials(offering(config, protocols...)), s}, grpc.WaitForHandlers(true))
 	return s
 }
 
@@ -77,9 +80,13 @@ func (s sorter) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo
 	if err != nil {
 		return nil, nil, err
 	}
-	h, isStream := s.server.handlers[info.(credentials.TLSInfo).State.NegotiatedProtocol]
+	state := info.(credentials.TLSInfo).State
+	h, isStream := s.server.handlers[state.NegotiatedProtocol]
 	if !isStream {
 		return conn, info, nil
+	}
+	if err := mayUse(secrets.RoleOf(state), socket.RemoteAddr(), h.protocol); err != nil {
+		return nil, nil, errors.Join(err, conn.Close())
 	}
 	if err := socket.SetDeadline(time.Time{}); err != nil { // the handshake's
 		return nil, nil, err
@@ -96,7 +103,7 @@ func (s sorter) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo
 func (s *StreamServer) serve(h Handler, socket, conn net.Conn) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
-	context.AfterFunc(ctx, func() { socket.Close() })
+	context.AfterFunc(ctx, func() { socket.Close(); conn.Close() })
 	if err := h.serve(ctx, conn); err != nil && socket.SetWriteDeadline(time.Now().Add(lastWordsTimeout)) == nil {
 		// TLS makes each Write whole, so this can't land inside a frame that is still being sent.
 		why := err.Error()

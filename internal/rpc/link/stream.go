@@ -57,7 +57,8 @@ func (p Protocol[Up, Down]) Open(ctx context.Context, address string, config *tl
 		socket.Close()
 		return nil, fmt.Errorf("%s doesn't speak %s", address, name)
 	}
-	context.AfterFunc(ctx, func() { socket.Close() })
+	stop := whileTrusted(socket, config, conn.ConnectionState())
+	context.AfterFunc(ctx, func() { stop(); socket.Close() })
 	return newFrames[Up, Down](conn), nil
 }
 

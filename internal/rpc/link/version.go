@@ -42,16 +42,16 @@ var complaints = rate.Sometimes{Interval: 10 * time.Second}
 
 // checkVersion turns a call away before any of its messages is read. To the caller
 // the server is then unavailable, which every caller knows how to live with.
-func checkVersion(ctx context.Context, call *tap.Info) (context.Context, error) {
+func checkVersion(call *tap.Info) error {
 	version := 0
 	if values := call.Header.Get(versionHeader); len(values) == 1 {
 		version, _ = strconv.Atoi(values[0])
 	}
 	if oldestUnderstood <= version && version <= newestUnderstood {
-		return ctx, nil
+		return nil
 	}
 	err := status.Errorf(codes.Unavailable, "the caller speaks version %d of Heatsink's wire format, and the callee understands %d to %d: upgrade the older one",
 		version, oldestUnderstood, newestUnderstood)
 	complaints.Do(func() { slog.Warn("refused a call", "call", call.FullMethodName, "err", err) })
-	return ctx, err
+	return err
 }

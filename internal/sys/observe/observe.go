@@ -106,3 +106,10 @@ func (s *Server) routes(profiles bool) http.Handler {
 	}
 	return mux
 }
+
+// SecretsRevision tells an operator when a process has taken up a step of a rotation.
+func SecretsRevision(revision func() int64) prometheus.Collector {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "heatsink_secrets_revision", Help: "The revision of the certificates in use. Each step of a rotation adds one.",
+	}, func() float64 { return float64(revision()) })
+}

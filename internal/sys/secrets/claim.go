@@ -9,13 +9,16 @@ import (
 	"strings"
 )
 
-const claimFile = "HEATSINK"
+const (
+	claimFile     = "HEATSINK"
+	formatVersion = 1 // of a data folder
+)
 
 // Claim makes sure that a data folder belongs to this cluster and this role.
 // It creates and marks a folder that has no mark, and refuses anyone else's.
-func (s *Secrets) Claim(dir, role string) error {
+func (s *Secrets) Claim(dir string) error {
 	path := filepath.Join(dir, claimFile)
-	ours := fmt.Sprintf("%s data of cluster %s, format %d", role, s.ClusterID, formatVersion)
+	ours := fmt.Sprintf("%s data of cluster %s, format %d", s.role, s.ClusterID, formatVersion)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		if err := os.MkdirAll(dir, 0o700); err != nil {
@@ -46,7 +49,11 @@ func WriteFile(path string, text []byte) error {
 	if err := os.Rename(f.Name(), path); err != nil {
 		return err
 	}
-	dir, err := os.Open(filepath.Dir(path))
+	return syncFolder(filepath.Dir(path))
+}
+
+func syncFolder(path string) error {
+	dir, err := os.Open(path)
 	if err != nil {
 		return err
 	}

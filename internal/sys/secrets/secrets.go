@@ -3,10 +3,8 @@
 package secrets
 
 import (
-	"crypto/hkdf"
-	"crypto/sha256"
+	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,17 +12,15 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
+
+	"heatsink/internal/sys/reload"
 )
 
-// ServerName is the name in the cluster's certificate. Holding that certificate is
-// what makes a process a member, so any process may move to any address.
-const ServerName = "heatsink.cluster"
-
+// Besides these, each role has a file.
 const (
-	authorityFile   = "ca.pem"
-	certificateFile = "member.pem"
-	privateKeyFile  = "member-key.pem"
-	identityFile    = "cluster.json" // written last: the folder is complete if it exists
+	authorityFile = "ca.pem"
+	identityFile  = "cluster.json" // written last: the folder is complete if it exists
 )
 
 // A Secret is a string that logs and format verbs don't reveal. Convert it to see it.
@@ -38,103 +34,127 @@ func (s Secret) GoString() string { return s.String() }
 // LogValue hides the secret from slog.
 func (s Secret) LogValue() slog.Value { return slog.StringValue(s.String()) }
 
-// Secrets is a loaded folder.
+// Secrets is a folder, as one role has loaded it.
 type Secrets struct {
 	ClusterID string
-	// The first access key. Control enters it in the catalog once; it can be revoked there.
+	// The first access key, which only control has. It enters it in the catalog once; it can be revoked there.
 	AccessKey string
 	SecretKey Secret
 
 	dir         string
-	authority   *x509.CertPool
-	certificate tls.Certificate
-	ticketKey   *[32]byte // behind a pointer, where no format verb shows it
+	role        Role
+	credentials *reload.Value[credentials] // behind a pointer, where no format verb shows them
 }
 
 type identity struct {
 	Version   int    `json:"version"`
 	ClusterID string `json:"cluster_id"`
-	AccessKey string `json:"access_key"`
-	SecretKey string `json:"secret_key"`
+	AccessKey string `json:"access_key,omitempty"`
+	SecretKey string `json:"secret_key,omitempty"`
 }
 
-const formatVersion = 1
+const secretsVersion = 2
 
-// Load reads a folder that Init wrote. If there is none, the error is an fs.ErrNotExist.
-func Load(dir string) (*Secrets, error) {
-	s, err := load(dir)
+// Load reads the role's part of a folder that Init or Export wrote. If there is none, the error is an fs.ErrNotExist.
+func Load(dir string, role Role) (*Secrets, error) {
+	s, err := load(dir, role)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("no secrets in %s (copy the cluster's there, or make new ones with `heatsink init`): %w", dir, err)
+		return nil, fmt.Errorf("no %s secrets in %s (copy the cluster's there, or make new ones with `heatsink init`): %w", role, dir, err)
 	} else if err != nil {
 		return nil, fmt.Errorf("reading the secrets in %s: %w", dir, err)
 	}
 	return s, nil
 }
 
-func load(dir string) (*Secrets, error) {
-	text, err := os.ReadFile(filepath.Join(dir, identityFile))
+func load(dir string, role Role) (*Secrets, error) {
+	id, err := readIdentity(dir)
 	if err != nil {
 		return nil, err
 	}
-	var id identity
-	if json.Unmarshal(text, &id) != nil || id.Version != formatVersion {
-		return nil, fmt.Errorf("%s is damaged, or isn't of version %d", identityFile, formatVersion)
+	if id.Version != secretsVersion {
+		return nil, fmt.Errorf("%s is of version %d, not %d", identityFile, id.Version, secretsVersion)
 	}
-	s := &Secrets{ClusterID: id.ClusterID, AccessKey: id.AccessKey, SecretKey: Secret(id.SecretKey), dir: dir}
-	authorityPath, certificatePath, keyPath := s.Files()
-	if text, err = os.ReadFile(authorityPath); err != nil {
-		return nil, err
+	s := &Secrets{ClusterID: id.ClusterID, dir: dir, role: role}
+	if role == Control {
+		s.AccessKey, s.SecretKey = id.AccessKey, Secret(id.SecretKey)
 	}
-	if s.authority = x509.NewCertPool(); !s.authority.AppendCertsFromPEM(text) {
-		return nil, fmt.Errorf("%s holds no certificate", authorityFile)
+	authorities, certificate := s.Files()
+	s.credentials, err = reload.Open(func(texts []string) (*credentials, error) {
+		return parseCredentials(texts[0], texts[1], role)
+	}, authorities, certificate)
+	if err == nil && role == Control && (id.AccessKey == "" || id.SecretKey == "") {
+		err = fmt.Errorf("%s lacks the first access key, which control needs", identityFile)
 	}
-	if s.certificate, err = tls.LoadX509KeyPair(certificatePath, keyPath); err != nil {
-		return nil, err
-	}
-	s.ticketKey, err = ticketKeyOf(s.certificate)
 	return s, err
 }
 
-// ticketKeyOf derives the key that seals session tickets. Whoever replaces the private key replaces it too.
-func ticketKeyOf(certificate tls.Certificate) (*[32]byte, error) {
-	private, err := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
-	if err != nil {
-		return nil, err
-	}
-	key, err := hkdf.Key(sha256.New, private, nil, "heatsink session tickets", sha256.Size)
-	if err != nil {
-		return nil, err
-	}
-	return (*[32]byte)(key), nil
+// ClusterID returns the ID in a folder of any role.
+func ClusterID(dir string) (string, error) {
+	id, err := readIdentity(dir)
+	return id.ClusterID, err
 }
 
-// TLS returns a configuration, for clients and servers alike, under which only
-// members of this cluster can talk to each other.
+func readIdentity(dir string) (id identity, err error) {
+	text, err := os.ReadFile(filepath.Join(dir, identityFile))
+	if err == nil && json.Unmarshal(text, &id) != nil {
+		err = fmt.Errorf("%s is damaged", identityFile)
+	}
+	return id, err
+}
+
+func writeIdentity(dir string, id identity) error {
+	text, err := json.MarshalIndent(id, "", "  ")
+	if err != nil {
+		return err
+	}
+	return WriteFile(filepath.Join(dir, identityFile), append(text, '\n'))
+}
+
+// Follow takes up each step of a rotation, until ctx ends.
+func (s *Secrets) Follow(ctx context.Context) { s.credentials.Follow(ctx) }
+
+// Next takes up one step, and reports whether that came before ctx ended.
+func (s *Secrets) Next(ctx context.Context) bool { return s.credentials.Next(ctx) }
+
+// Revision starts at 1, and goes up by one with each step of a rotation that has been taken up.
+func (s *Secrets) Revision() int64 { return s.credentials.Current().revision() }
+
+// TLS returns a configuration, for clients and servers alike, that talks only to members of this cluster
+// with one of these roles. It follows rotations. Its VerifyConnection is cheap, and may be asked again later.
 //
-// A router meets hundreds of nodes, so only its first handshake uses the certificates: every member
-// honours the tickets of every other. They all hold one private key, so that trusts nobody new,
-// and a resumed session still exchanges fresh keys.
-func (s *Secrets) TLS() *tls.Config {
-	config := &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{s.certificate},
-		ServerName:   ServerName,
-		RootCAs:      s.authority,
-		ClientCAs:    s.authority,
-		ClientAuth:   tls.RequireAndVerifyClientCert,
-
-		ClientSessionCache: tls.NewLRUClientSessionCache(1), // all members go by one name
+// Sessions aren't resumed. A ticket helps only if every node can open it, and then any node could write one that names it as control.
+func (s *Secrets) TLS(peers ...Role) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, ServerName: domain[1:], SessionTicketsDisabled: true,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return &s.credentials.Current().certificate, nil
+		},
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return &s.credentials.Current().certificate, nil
+		},
+		// The library can verify only against authorities that never change, so both ends leave it to VerifyConnection.
+		InsecureSkipVerify: true, ClientAuth: tls.RequireAnyClientCert,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if _, err := s.credentials.Current().verify(state.PeerCertificates[0]); err != nil {
+				return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
+			}
+			if role := RoleOf(state); !slices.Contains(peers, role) {
+				return fmt.Errorf("the other end has the %s certificate, and should have one of %v", role, peers)
+			}
+			return nil
+		},
 	}
-	config.SetSessionTicketKeys([][32]byte{*s.ticketKey})
-	return config
 }
 
-// Files returns the paths of the PEM files, for libraries that load them themselves.
-func (s *Secrets) Files() (authority, certificate, privateKey string) {
-	return filepath.Join(s.dir, authorityFile), filepath.Join(s.dir, certificateFile), filepath.Join(s.dir, privateKeyFile)
+// Files returns the paths of the PEM files, for libraries that load them themselves. The second also holds the private key.
+func (s *Secrets) Files() (authorities, certificate string) {
+	return filepath.Join(s.dir, authorityFile), filepath.Join(s.dir, s.role.file())
 }
 
 func (s *Secrets) String() string { return "secrets of cluster " + s.ClusterID }
 
 // LogValue keeps slog from looking inside.
 func (s *Secrets) LogValue() slog.Value { return slog.StringValue(s.String()) }
+
+// As loads another role's part of the same folder.
+func (s *Secrets) As(role Role) (*Secrets, error) { return Load(s.dir, role) }

@@ -5,12 +5,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"log/slog"
 	"net"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 )
@@ -24,96 +25,117 @@ func newSecrets(t *testing.T) *Secrets {
 	return s
 }
 
-// handshake returns the server's verdict on the client.
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// handshake returns what either end had against the other.
 func handshake(client, server *tls.Config) error {
-	_, err := meet(client, server)
-	return err
-}
-
-// meet also says whether a session was resumed. By its return the client has its ticket.
-func meet(client, server *tls.Config) (resumed bool, err error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0") // not a pipe: to resume, both ends write at once
-	if err != nil {
-		return false, err
-	}
+	listener := must(net.Listen("tcp", "127.0.0.1:0")) // not a pipe: to refuse, both ends write at once
 	defer listener.Close()
-	near, err := net.Dial("tcp", listener.Addr().String())
-	if err != nil {
-		return false, err
-	}
-	var reading sync.WaitGroup
-	defer reading.Wait()
-	reading.Go(func() {
-		defer near.Close()
-		_, _ = io.Copy(io.Discard, tls.Client(near, client))
-	})
-	far, err := listener.Accept()
-	if err != nil {
-		return false, errors.Join(err, near.Close())
-	}
+	near, far := must(net.Dial("tcp", listener.Addr().String())), must(listener.Accept())
+	defer near.Close()
 	defer far.Close()
-	conn := tls.Server(far, server)
-	err = conn.Handshake()
-	return conn.ConnectionState().DidResume, err
-}
-
-func TestATicketIsGoodAtEveryMemberAndNowhereElse(t *testing.T) {
-	ours := newSecrets(t)
-	other, err := Load(ours.dir)
-	if err != nil {
-		t.Fatal(err)
-	}
-	client := ours.TLS()
-	if resumed, err := meet(client, ours.TLS()); resumed || err != nil {
-		t.Fatalf("the first meeting: resumed %v, %v", resumed, err)
-	}
-	if resumed, err := meet(client, other.TLS()); !resumed || err != nil {
-		t.Errorf("with another member: resumed %v, %v", resumed, err)
-	}
-	foreign := newSecrets(t).TLS()
-	foreign.Certificates = client.Certificates // so that the client goes on, and the server has to judge
-	if resumed, err := meet(client, foreign); resumed || err == nil {
-		t.Errorf("with another cluster: resumed %v, %v", resumed, err)
-	}
+	verdict := make(chan error)
+	go func() { verdict <- tls.Client(near, client).Handshake() }()
+	return errors.Join(tls.Server(far, server).Handshake(), <-verdict)
 }
 
 func BenchmarkHandshake(b *testing.B) {
-	s, err := Init(b.TempDir(), "", "")
-	if err != nil {
-		b.Fatal(err)
-	}
-	for _, full := range []bool{true, false} {
-		client, server := s.TLS(), s.TLS()
-		client.SessionTicketsDisabled = full
-		b.Run(fmt.Sprint("full=", full), func(b *testing.B) {
-			for b.Loop() {
-				if err := handshake(client, server); err != nil {
-					b.Fatal(err)
-				}
-			}
-		})
+	config := must(Init(b.TempDir(), "", "")).TLS(Control)
+	for b.Loop() {
+		if err := handshake(config, config); err != nil {
+			b.Fatal(err)
+		}
 	}
 }
 
 func TestOnlyMembersCanConnectWhateverTheDate(t *testing.T) {
 	ours := newSecrets(t)
 	for _, year := range []int{1970, 2026, 2500} {
-		config := ours.TLS()
+		config := ours.TLS(Control)
 		config.Time = func() time.Time { return time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC) }
 		if err := handshake(config, config); err != nil {
 			t.Errorf("in %d: %v", year, err)
 		}
 	}
-	stranger, nobody := newSecrets(t).TLS(), ours.TLS()
-	stranger.RootCAs, nobody.Certificates = nobody.RootCAs, nil
-	if handshake(stranger, ours.TLS()) == nil || handshake(nobody, ours.TLS()) == nil {
+	stranger, nobody := newSecrets(t).TLS(), ours.TLS(Control)
+	stranger.VerifyConnection, nobody.GetClientCertificate = nil, nil
+	if handshake(stranger, ours.TLS(Control)) == nil || handshake(nobody, ours.TLS(Control)) == nil {
 		t.Error("a client without the cluster's certificate was let in")
+	}
+	if handshake(ours.TLS(Control), stranger) == nil {
+		t.Error("a server without the cluster's certificate was believed")
+	}
+}
+
+func TestNoRoleCanPoseAsAnother(t *testing.T) {
+	ours := newSecrets(t)
+	for _, is := range Roles {
+		for _, wanted := range Roles {
+			subject, judge := must(ours.As(is)).TLS(Control), ours.TLS(wanted)
+			if asClient, asServer := handshake(subject, judge), handshake(judge, subject); (asClient == nil) != (is == wanted) || (asServer == nil) != (is == wanted) {
+				t.Errorf("%s for %s: %v as a client, %v as a server", is, wanted, asClient, asServer)
+			}
+		}
+	}
+}
+
+func TestANodeIsGivenNothingButItsOwn(t *testing.T) {
+	ours, dir := newSecrets(t), t.TempDir()
+	if err := Export(ours.dir, Node, dir); err != nil {
+		t.Fatal(err)
+	}
+	var all string
+	for _, file := range must(os.ReadDir(dir)) {
+		all += string(must(os.ReadFile(filepath.Join(dir, file.Name()))))
+	}
+	if strings.Contains(all, string(ours.SecretKey)) || strings.Count(all, "BEGIN PRIVATE KEY") != 1 {
+		t.Errorf("a node has\n%s", all)
+	}
+	for _, role := range Roles {
+		if _, err := Load(dir, role); (err == nil) != (role == Node) {
+			t.Errorf("loading it as %s: %v", role, err)
+		}
+	}
+	if Export(ours.dir, Node, ours.dir) == nil || Export(newSecrets(t).dir, Node, dir) == nil {
+		t.Error("it wrote over the whole folder, or over another cluster's")
+	}
+}
+
+func TestMembersOneStepApartAcceptEachOther(t *testing.T) {
+	revisions, steps := []*Secrets{newSecrets(t)}, []Step{Begin, Switch, Finish}
+	dir := revisions[0].dir
+	for _, due := range slices.Repeat(steps, 2) {
+		for _, step := range steps {
+			if step == due {
+				continue
+			}
+			if _, err := Rotate(dir, step); err == nil {
+				t.Fatalf("%s was taken in place of %s", step, due)
+			}
+		}
+		revision := must(Rotate(dir, due))
+		before, now := revisions[len(revisions)-1], must(Load(dir, Control))
+		if revisions = append(revisions, now); revision != int64(len(revisions)) || now.Revision() != revision {
+			t.Errorf("after %s: revisions %d and %d, want %d", due, revision, now.Revision(), len(revisions))
+		}
+		if err := errors.Join(handshake(before.TLS(Control), now.TLS(Control)), handshake(now.TLS(Control), before.TLS(Control))); err != nil {
+			t.Errorf("across %s: %v", due, err)
+		}
+	}
+	stolen := revisions[0].TLS()
+	if stolen.VerifyConnection = nil; handshake(stolen, revisions[3].TLS(Control)) == nil {
+		t.Error("a certificate from before the rotation still works")
 	}
 }
 
 func TestInitNeverOverwrites(t *testing.T) {
 	dir := t.TempDir()
-	if _, err := Load(dir); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := Load(dir, Control); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("loading an empty folder: %v", err)
 	}
 	if _, err := Init(dir, "id", "secret"); err != nil {
@@ -122,17 +144,17 @@ func TestInitNeverOverwrites(t *testing.T) {
 	if _, err := Init(dir, "", ""); !errors.Is(err, fs.ErrExist) {
 		t.Errorf("a second Init: %v", err)
 	}
-	if s, err := Load(dir); err != nil || s.AccessKey != "id" || s.SecretKey != "secret" {
+	if s, err := Load(dir, Control); err != nil || s.AccessKey != "id" || s.SecretKey != "secret" {
 		t.Error(s, err)
 	}
 }
 
 func TestClaim(t *testing.T) {
 	ours, dir := newSecrets(t), t.TempDir()+"/new"
-	if err := errors.Join(ours.Claim(dir, "node"), ours.Claim(dir, "node")); err != nil {
+	if err := errors.Join(ours.Claim(dir), ours.Claim(dir)); err != nil {
 		t.Fatal(err)
 	}
-	if ours.Claim(dir, "control") == nil || newSecrets(t).Claim(dir, "node") == nil {
+	if must(ours.As(Node)).Claim(dir) == nil || newSecrets(t).Claim(dir) == nil {
 		t.Error("the folder was taken by another role or cluster")
 	}
 }

@@ -1,0 +1,33 @@
+package main
+
+import (
+	"fmt"
+
+	"heatsink/internal/sys/secrets"
+)
+
+type secretsCmd struct {
+	Export exportCmd `cmd:"" help:"Write a folder with only what one role needs, or bring one up to date."`
+	Rotate rotateCmd `cmd:"" help:"Take one of the three steps that replace the authority and every role's certificate."`
+}
+
+type exportCmd struct {
+	Secrets string       `required:"" placeholder:"DIR" help:"The folder that \"heatsink init\" wrote."`
+	Role    secrets.Role `arg:"" enum:"control,node,router,operator" help:"One of ${enum}."`
+	To      string       `arg:"" help:"The folder to write."`
+}
+
+func (c *exportCmd) Run() error { return secrets.Export(c.Secrets, c.Role, c.To) }
+
+type rotateCmd struct {
+	Secrets string       `required:"" placeholder:"DIR" help:"The folder that \"heatsink init\" wrote."`
+	Step    secrets.Step `arg:"" enum:"begin,switch,finish" help:"One of ${enum}, in that order."`
+}
+
+func (c *rotateCmd) Run() error {
+	revision, err := secrets.Rotate(c.Secrets, c.Step)
+	if err == nil {
+		fmt.Printf("The secrets are at revision %d. Copy them to every process, and take no other step until each shows heatsink_secrets_revision %[1]d.\n", revision)
+	}
+	return err
+}

@@ -1,0 +1,89 @@
+package secrets
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// A Step is a third of a rotation, which replaces the authority and every role's certificate. Certificates don't
+// expire, so only dropping their authority makes stolen ones useless. Processes one step apart accept each other.
+type Step string
+
+// The steps, in order.
+const (
+	Begin  Step = "begin"  // make a new authority, and trust it beside the old
+	Switch Step = "switch" // show its certificates
+	Finish Step = "finish" // stop trusting the old one
+)
+
+// Rotate takes a step in the whole folder, and returns the revision that results.
+// It refuses any step but the one that is due. One that was interrupted is due again.
+func Rotate(dir string, step Step) (revision int64, _ error) {
+	s, err := Load(dir, Operator) // the last role to be switched
+	if err != nil {
+		return 0, err
+	}
+	c := s.credentials.Current()
+	newest, due := c.authorities[len(c.authorities)-1], Finish
+	if len(c.authorities) == 1 {
+		due = Begin
+	} else if !c.issuer.Equal(newest) {
+		due = Switch
+	}
+	if step != due {
+		return 0, fmt.Errorf("the next step for %s is %s, not %s", dir, due, step)
+	}
+	switch step {
+	case Begin:
+		if newest, err = issue(dir, s.ClusterID, newest.SerialNumber.Int64()+1, Role.nextFile); err == nil {
+			err = writeAuthorities(dir, c.issuer, newest)
+		}
+	case Switch:
+		err = switchCertificates(dir)
+	case Finish:
+		err = writeAuthorities(dir, newest)
+	}
+	return c.revision() + 1, err
+}
+
+func switchCertificates(dir string) error {
+	for _, role := range Roles {
+		err := os.Rename(filepath.Join(dir, role.nextFile()), filepath.Join(dir, role.file()))
+		if interrupted := errors.Is(err, fs.ErrNotExist) && role != Operator; err != nil && !interrupted {
+			return err
+		}
+	}
+	return syncFolder(dir)
+}
+
+// Export writes to another folder only what the role needs, or brings such a folder up to date.
+func Export(dir string, role Role, to string) error {
+	s, err := Load(dir, role)
+	if err != nil {
+		return err
+	}
+	if there, err := readIdentity(to); err == nil && there.ClusterID != s.ClusterID {
+		return fmt.Errorf("%s holds another cluster's secrets", to)
+	}
+	for _, other := range Roles {
+		if _, err := os.Stat(filepath.Join(to, other.file())); err == nil && other != role {
+			return fmt.Errorf("%s holds %s, which a %s mustn't have; choose another folder", to, other.file(), role)
+		}
+	}
+	if err := os.MkdirAll(to, 0o700); err != nil {
+		return err
+	}
+	for _, name := range []string{authorityFile, role.file()} {
+		text, err := os.ReadFile(filepath.Join(dir, name))
+		if err == nil {
+			err = WriteFile(filepath.Join(to, name), text)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return writeIdentity(to, identity{Version: secretsVersion, ClusterID: s.ClusterID, AccessKey: s.AccessKey, SecretKey: string(s.SecretKey)})
+}
