@@ -199,7 +199,9 @@ func (s *service) CreateTable(ctx context.Context, table *wire.Table) (*wire.Tab
 }
 
 func (s *service) UpdateTable(ctx context.Context, update *wire.TableUpdate) (*wire.Table, error) {
-	return s.changeTable(ctx, func(st *controller.Controller, _ time.Duration) (*wire.Table, error) { return st.UpdateTable(update) })
+	return s.changeTable(ctx, func(st *controller.Controller, now time.Duration) (*wire.Table, error) {
+		return st.UpdateTable(now, update)
+	})
 }
 
 func (s *service) DeleteTable(ctx context.Context, table *wire.TableName) (*wire.Table, error) {
@@ -332,6 +334,12 @@ func (s *service) ChangeNode(ctx context.Context, change *wire.NodeChange) (*wir
 func (s *service) MovePartition(ctx context.Context, move *wire.PartitionMove) (*wire.Empty, error) {
 	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.Empty, error) {
 		return &wire.Empty{}, st.MovePartition(now, move)
+	})
+}
+
+func (s *service) ReserveSplit(ctx context.Context, at *wire.PartitionBoundary) (*wire.Empty, error) {
+	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.Empty, error) {
+		return &wire.Empty{}, st.Limits.ReserveSplit(now, at)
 	})
 }
 

@@ -1,7 +1,10 @@
 package terminal
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"strings"
 
 	"heatsink/internal/cli/client"
 )
@@ -19,20 +22,38 @@ type accessKey struct {
 	Tables, Rights   []string
 	Comment          string
 	CreationDateTime float64
+	Limits           keyLimits
+}
+
+type keyLimits struct {
+	Tables     uint64 `json:",omitempty" name:"max-tables" help:"The most tables that may match its patterns." placeholder:"N" env:"-"`
+	Partitions uint64 `json:",omitempty" name:"max-partitions" help:"The most partitions that it may bring them to, in all." placeholder:"N" env:"-"`
+	Budget     uint64 `json:",omitempty" name:"max-budget" help:"The most that their read and write budgets may add up to." placeholder:"UNITS" env:"-"`
+}
+
+func (l keyLimits) String() string {
+	var limits []string
+	for i, limit := range []uint64{l.Tables, l.Partitions, l.Budget} {
+		if limit > 0 {
+			limits = append(limits, fmt.Sprint(limit, " ", [...]string{"tables", "partitions", "units"}[i]))
+		}
+	}
+	return cmp.Or(strings.Join(limits, ", "), "none")
 }
 
 // CreateKey makes an access key.
 type CreateKey struct {
-	Tables  []string `required:"" help:"Patterns of the table names that it may use. In them * matches anything." placeholder:"PATTERN" env:"-"`
-	Rights  []string `required:"" help:"Some of read, write and admin. Admin on '*' also rules nodes and keys." placeholder:"RIGHT" env:"-"`
-	Comment string   `help:"What it is for." placeholder:"TEXT"`
+	Tables  []string  `required:"" help:"Patterns of the table names that it may use. In them * matches anything." placeholder:"PATTERN" env:"-"`
+	Rights  []string  `required:"" help:"Some of read, write and admin. Admin on '*' also rules nodes and keys." placeholder:"RIGHT" env:"-"`
+	Comment string    `help:"What it is for." placeholder:"TEXT"`
+	Limits  keyLimits `embed:""`
 	Access  `embed:""`
 }
 
 // Run runs the command.
 func (c *CreateKey) Run() error {
 	var out struct{ AccessKey accessKey }
-	if err := c.callOnce(client.Operator+"CreateAccessKey", object{"Tables": c.Tables, "Rights": c.Rights, "Comment": c.Comment}, &out); err != nil {
+	if err := c.callOnce(client.Operator+"CreateAccessKey", object{"Tables": c.Tables, "Rights": c.Rights, "Comment": c.Comment, "Limits": c.Limits}, &out); err != nil {
 		return err
 	}
 	return c.say(out, "# The secret can't be shown again.\nAWS_ACCESS_KEY_ID=%s\nAWS_SECRET_ACCESS_KEY=%s", out.AccessKey.ID, out.AccessKey.Secret)
@@ -50,9 +71,9 @@ func (c *ListKeys) Run(ctx context.Context) error {
 		return err
 	}
 	return c.show(out, func(p *page) {
-		p.line("ID\tRIGHTS\tTABLES\tCREATED\tCOMMENT")
+		p.line("ID\tRIGHTS\tTABLES\tLIMITS\tCREATED\tCOMMENT")
 		for _, k := range out.AccessKeys {
-			p.row(k.ID, k.Rights, k.Tables, atSeconds(k.CreationDateTime), k.Comment)
+			p.row(k.ID, k.Rights, k.Tables, k.Limits.String(), atSeconds(k.CreationDateTime), k.Comment)
 		}
 	})
 }

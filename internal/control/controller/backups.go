@@ -115,7 +115,7 @@ func restoredTable(request *wire.RestoreRequest, backup *wire.Backup) *wire.Tabl
 	maps.DeleteFunc(tags, func(key, _ string) bool { return !strings.HasPrefix(key, ownTagPrefix) })
 	return &wire.Table{
 		Name: request.Table, PartitionKey: old.PartitionKey, SortKey: old.SortKey, Billing: cmp.Or(request.Billing, old.Billing),
-		Tags: tags, Seed: old.Seed, Bytes: old.Bytes, Restore: &wire.Restore{Backup: backup.FullName(), BackupMs: backup.CreatedMs},
+		CreatedBy: request.By, Tags: tags, Seed: old.Seed, Bytes: old.Bytes, Restore: &wire.Restore{Backup: backup.FullName(), BackupMs: backup.CreatedMs},
 	}
 }
 

@@ -39,6 +39,7 @@ type Config struct {
 type Controller struct {
 	Keys    *Keyring
 	Backups *Backups
+	Limits  *Limits
 
 	cfg         Config
 	out         *outbox
@@ -60,6 +61,7 @@ func newController(cfg Config) *Controller {
 	s.Keys = &Keyring{out: s.out, changes: s.changes}
 	s.nodes = &nodeSet{byAddress: map[string]*node{}, grace: cfg.Grace, placement: s.placement, out: s.out, log: cfg.Log}
 	s.tables = newTableSet(s.out, s.changes)
+	s.Limits = &Limits{keys: s.Keys, tables: s.tables}
 	s.partitions = &partitionMap{window: cfg.MergeAfter, placement: s.placement, out: s.out}
 	s.directories = &directories{stale: map[*table]struct{}{}, tables: s.tables, nodes: s.nodes, placement: s.placement}
 	s.lifecycle = &lifecycle{

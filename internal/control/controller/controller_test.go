@@ -171,7 +171,7 @@ func TestRoutersKeepTheirPlaceAcrossAFailover(t *testing.T) {
 		t.Errorf("after a deletion: %v", changes)
 	}
 	for range maxChanges + 1 {
-		w.must(w.UpdateTable(&wire.TableUpdate{Name: "quiet"}))
+		w.must(w.UpdateTable(w.clock, &wire.TableUpdate{Name: "quiet"}))
 	}
 	if !w.Changes(changes.Cursor).LostTrack || !w.Changes(w.Cursor()+1).LostTrack {
 		t.Error("a cursor that is too old, or from the future, must lose track")

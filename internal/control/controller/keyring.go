@@ -43,6 +43,8 @@ func (k *Keyring) Create(call uint64, key *wire.AccessKey) (*wire.AccessKey, err
 		return nil, invalid("a pattern holds only the characters of table names, and *")
 	case !key.Read && !key.Write && !key.Admin:
 		return nil, invalid("a key needs at least one of the rights read, write and admin")
+	case key.Limits != nil && key.RulesCluster():
+		return nil, invalid("a key with admin rights on * can make other keys, so limits wouldn't hold it; give it narrower patterns")
 	case len(key.Comment) > maxCommentLength:
 		return nil, invalid("a key's comment may be at most %d bytes", maxCommentLength)
 	case len(k.record.Keys) >= maxKeys:

@@ -116,7 +116,7 @@ func TestLifecycleSurvivesFailoverAtAnyStep(t *testing.T) {
 
 		w.must(w.CreateTable(w.clock, w.call(), 0, spec("players", 500)))
 		stumbleUntil("active", active, func(g *group) bool { return w.leader(g) != nil })
-		w.must(w.UpdateTable(&wire.TableUpdate{Name: "players", Billing: &wire.Billing{ReadUnits: 7, WriteUnits: 7}}))
+		w.must(w.UpdateTable(w.clock, &wire.TableUpdate{Name: "players", Billing: &wire.Billing{ReadUnits: 7, WriteUnits: 7}}))
 		stumbleUntil("updated", active, func(g *group) bool { return g.settings.ReadBudget == 7 })
 		w.must(w.DeleteTable(w.clock, w.call(), "players"))
 		stumbleUntil("deleted", func() bool { return w.tables.byName["players"] == nil }, func(g *group) bool { return g.settings.Deleted })
@@ -128,7 +128,7 @@ func TestAnUpdateWaitsForAPieceThatNobodyHasReported(t *testing.T) {
 	w.activeTable("players", 100)
 	piece := w.split(w.groups[0])
 	piece.created = nil // it has no leader yet
-	w.must(w.UpdateTable(&wire.TableUpdate{Name: "players", SetTags: map[string]string{reshapeTag: "off"}}))
+	w.must(w.UpdateTable(w.clock, &wire.TableUpdate{Name: "players", SetTags: map[string]string{reshapeTag: "off"}}))
 	w.run(5 * time.Second)
 	w.failOver()
 	w.run(5 * time.Second)
@@ -240,11 +240,11 @@ func TestALowerBudgetIsActiveOnlyOnceTheOldTokensHaveExpired(t *testing.T) {
 	for _, failOver := range []bool{false, true} {
 		w := newWorld(t, 3)
 		w.activeTable("players", 10)
-		w.must(w.UpdateTable(&wire.TableUpdate{Name: "players", Billing: &wire.Billing{ReadUnits: 100, WriteUnits: 100}}))
+		w.must(w.UpdateTable(w.clock, &wire.TableUpdate{Name: "players", Billing: &wire.Billing{ReadUnits: 100, WriteUnits: 100}}))
 		w.run(2 * RetryEvery)
 		w.wantStatus("players", wire.Table_ACTIVE)
 
-		w.must(w.UpdateTable(&wire.TableUpdate{Name: "players", Billing: &wire.Billing{ReadUnits: 100, WriteUnits: 1}}))
+		w.must(w.UpdateTable(w.clock, &wire.TableUpdate{Name: "players", Billing: &wire.Billing{ReadUnits: 100, WriteUnits: 1}}))
 		if w.round(); failOver {
 			w.failOver()
 		}

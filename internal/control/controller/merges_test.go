@@ -111,7 +111,7 @@ func TestTagsStopMerges(t *testing.T) {
 	w.split(w.group(table.Id, 0))
 	w.run(2 * w.cfg.MergeAfter)
 	w.wantPartitions("scores", 4)
-	w.must(w.UpdateTable(&wire.TableUpdate{Name: "scores", RemoveTags: []string{reshapeTag}}))
+	w.must(w.UpdateTable(w.clock, &wire.TableUpdate{Name: "scores", RemoveTags: []string{reshapeTag}}))
 	w.run(2 * w.cfg.MergeAfter)
 	w.wantPartitions("scores", 3)
 }
@@ -125,7 +125,7 @@ func TestAnOperatorsMergeMayNotPassALimit(t *testing.T) {
 			t.Errorf("a merge at %x: %v", hash, err)
 		}
 	}
-	w.must(w.UpdateTable(&wire.TableUpdate{Name: "scores", SetTags: map[string]string{reshapeTag: "off"}}))
+	w.must(w.UpdateTable(w.clock, &wire.TableUpdate{Name: "scores", SetTags: map[string]string{reshapeTag: "off"}}))
 	for range 10 {
 		if err := w.MergePartitions(w.clock, &wire.PartitionBoundary{Table: "scores", Hash: second}); err != nil {
 			t.Fatal(err)

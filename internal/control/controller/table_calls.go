@@ -34,6 +34,9 @@ func (s *Controller) CreateTable(now time.Duration, call uint64, wallMs int64, r
 	}
 	t := &table{TableRecord: &wire.TableRecord{Table: meta, Settings: s.cfg.settings(meta)}}
 	t.Settings.Version = 1
+	if err := s.Limits.allow(now, meta.CreatedBy, &wire.Usage{}, initialUsage(t, request.Bytes)); err != nil {
+		return nil, err
+	}
 	if err := s.partitions.place(t, request.Bytes, s.nodes, s.cfg.Rand); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
@@ -77,7 +80,7 @@ func (s *Controller) mayCreate(now time.Duration, meta *wire.Table) error {
 }
 
 // UpdateTable changes a table. An update may overtake another that is still on its way to the partitions.
-func (s *Controller) UpdateTable(update *wire.TableUpdate) (*wire.Table, error) {
+func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*wire.Table, error) {
 	t, err := s.tables.named(update.Name)
 	if err != nil {
 		return nil, err
@@ -93,6 +96,10 @@ func (s *Controller) UpdateTable(update *wire.TableUpdate) (*wire.Table, error) 
 	if meta.Status == wire.Table_DELETING || (meta.Status == wire.Table_CREATING || meta.Restoring()) && !s.cfg.inForce(t, meta) {
 		return nil, status.Errorf(codes.FailedPrecondition, "Attempt to change a resource which is still in use: Table %s is %s", meta.Name, t.describe().Status)
 	}
+	if err := s.Limits.allow(now, update.By, t.usage(t.Settings), t.usage(s.cfg.settings(meta))); err != nil {
+		return nil, err
+	}
+	t.hold()
 	s.lifecycle.revise(t, meta)
 	s.merger.consider(t)
 	return t.describe(), nil

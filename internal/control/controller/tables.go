@@ -22,6 +22,7 @@ type table struct {
 	*wire.TableRecord
 	partitions keyspace.Map[*partition] // without gaps
 	loggedAt   time.Duration            // when all its partitions were first seen to have its settings, or zero
+	reservedAt map[uint64]time.Duration // for each of ReservedSplits that this controller has granted
 }
 
 func (t *table) all() iter.Seq[*partition] {

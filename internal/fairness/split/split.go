@@ -68,6 +68,15 @@ func InitialPartitions(s *wire.Settings, share float64) int {
 	return int(min(math.MaxInt32, max(1, math.Ceil(slice(s, share)/(float64(s.Ceiling)/2)-rounding))))
 }
 
+// EventualPartitions is how many partitions ForCapacity makes of this share for its budget, in all its rounds.
+func EventualPartitions(s *wire.Settings, share float64) uint64 {
+	n := min(InitialPartitions(s, share), maxPieces)
+	if n == 1 || s.ReshapeOff {
+		return 1
+	}
+	return uint64(n) * EventualPartitions(s, share/float64(n))
+}
+
 // slice counts both budgets, as the ceiling does.
 func slice(s *wire.Settings, share float64) float64 {
 	return (float64(s.ReadBudget) + float64(s.WriteBudget)) * share

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"heatsink/internal/router/audit"
 	"heatsink/internal/router/inspect"
 	"heatsink/internal/rpc/wire"
 )
@@ -45,11 +46,13 @@ type console struct {
 	door Door
 	keys Keys
 	now  func() time.Time
+
+	badLogins *audit.Failures
 }
 
 // New returns the handler of all of a router's pages. Sessions are dated by now.
 func New(door Door, keys Keys, now func() time.Time) http.Handler {
-	c := console{door, keys, now}
+	c := console{door, keys, now, audit.NewFailures("login")}
 	files, _ := fs.Sub(web, "web") // fails only for a malformed name
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", http.RedirectHandler(Path, http.StatusFound))

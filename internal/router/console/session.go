@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"heatsink/internal/router/audit"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -79,10 +80,12 @@ func (c console) logIn(w http.ResponseWriter, r *http.Request) {
 	expiry := c.now().Add(sessionLife).Unix()
 	offered := token(&wire.AccessKey{Id: in.ID, Secret: in.Secret}, expiry)
 	if key == nil || !hmac.Equal([]byte(offered), []byte(token(key, expiry))) {
-		fail(w, http.StatusUnauthorized, "There is no such access key, or that is not its secret")
+		const why = "There is no such access key, or that is not its secret"
+		c.badLogins.Log(func() audit.Failure { return audit.Failure{By: key.GetId(), From: r.RemoteAddr, Why: why} })
+		fail(w, http.StatusUnauthorized, why)
 		return
 	}
-	slog.Info("logged in to the console", "id", key.Id, "from", r.RemoteAddr)
+	slog.Info("logged in to the console", "audit", "session", "by", key.Id, "from", r.RemoteAddr)
 	setCookie(w, r, offered, int(sessionLife.Seconds()))
 	describeSession(w, r, key)
 }

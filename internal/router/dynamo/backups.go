@@ -94,7 +94,7 @@ func (b backupCalls) restore(ctx context.Context, scope Scope, in *request.Resto
 	if err != nil {
 		return nil, err
 	}
-	table, err := b.Control().RestoreBackup(ctx, &wire.RestoreRequest{Backup: name, Table: in.TargetTableName, Billing: billing})
+	table, err := b.Control().RestoreBackup(ctx, &wire.RestoreRequest{Backup: name, Table: in.TargetTableName, Billing: billing, By: scope.Caller.Id})
 	if err != nil {
 		return nil, aboutBackup.explain(err)
 	}

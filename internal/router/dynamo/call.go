@@ -97,6 +97,9 @@ func (c *call) run(step func(*call) error) (answered bool) {
 		}
 	}
 	c.leaveLane()
+	if rejected, ok := err.(*failure); ok {
+		c.server.auditor.rejected(c, rejected)
+	}
 	if c.route != nil {
 		c.route.meter.record(c.respond(err), c.start)
 	} else if err != nil {

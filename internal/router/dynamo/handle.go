@@ -56,7 +56,12 @@ func Handle[In any](s *Server, op Operation, answer func(context.Context, Scope,
 		ctx, cancel := context.WithTimeout(context.Background(), controlTimeout)
 		defer cancel()
 		out, err := answer(ctx, scope, in)
-		if unanswered, ok := explain(err).(*refusal); ok && op.Changes {
+		err = explain(err)
+		unanswered, unknown := err.(*refusal)
+		if op.Changes && (err == nil || unknown) {
+			s.auditor.changed(c, op, scope, in, unknown)
+		}
+		if op.Changes && unknown {
 			return errUnknown(unanswered.Error() + ". The change may or may not have been made")
 		}
 		if err == nil {

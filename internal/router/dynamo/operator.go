@@ -29,8 +29,8 @@ func (o operatorCalls) addTo(s *Server) {
 		"DrainNode": wire.NodeChange_DRAIN, "UndrainNode": wire.NodeChange_UNDRAIN,
 		"RemoveNode": wire.NodeChange_REMOVE, "DeclareNodeLost": wire.NodeChange_DECLARE_LOST,
 	} {
-		Handle(s, Operation{heatsink + name, Cluster, true}, func(ctx context.Context, scope Scope, in *struct{ Node string }) (any, error) {
-			return o.changeNode(ctx, scope, &wire.NodeChange{Address: in.Node, Action: action})
+		Handle(s, Operation{heatsink + name, Cluster, true}, func(ctx context.Context, _ Scope, in *struct{ Node string }) (any, error) {
+			return o.changeNode(ctx, &wire.NodeChange{Address: in.Node, Action: action})
 		})
 	}
 	Handle(s, Operation{heatsink + "CreateAccessKey", Cluster, true}, o.createAccessKey)
@@ -156,6 +156,11 @@ func (o operatorCalls) splitPartition(ctx context.Context, scope Scope, in *boun
 	if err != nil {
 		return nil, err
 	}
+	if scope.Caller.Limits.GetPartitions() > 0 { // for other keys, splits need no control
+		if _, err := o.Control().ReserveSplit(ctx, &wire.PartitionBoundary{Table: scope.Table, Hash: hash, By: scope.Caller.Id}); err != nil {
+			return nil, err
+		}
+	}
 	return Object{}, table.Split(ctx, hash)
 }
 
@@ -171,20 +176,28 @@ func (o operatorCalls) movePartition(ctx context.Context, scope Scope, in *struc
 	return Object{}, err
 }
 
-func (o operatorCalls) changeNode(ctx context.Context, scope Scope, change *wire.NodeChange) (any, error) {
+func (o operatorCalls) changeNode(ctx context.Context, change *wire.NodeChange) (any, error) {
 	node, err := o.Control().ChangeNode(ctx, change)
 	if err != nil {
 		return nil, err
 	}
-	slog.Info("changed a node", "node", change.Address, "action", change.Action, "by", scope.Caller.Id)
 	return Object{"Replicas": node.Replicas}, nil
+}
+
+// KeyLimits bound the tables that an access key's patterns match, all together. Zero is no limit.
+type KeyLimits struct {
+	Tables, Partitions, Budget uint64 `json:",omitempty"`
 }
 
 func (o operatorCalls) createAccessKey(ctx context.Context, scope Scope, in *struct {
 	Tables, Rights []string
 	Comment        string
+	Limits         KeyLimits
 }) (any, error) {
 	key := &wire.AccessKey{Tables: in.Tables, Comment: in.Comment}
+	if in.Limits != (KeyLimits{}) {
+		key.Limits = &wire.Usage{Tables: in.Limits.Tables, Partitions: in.Limits.Partitions, Budget: in.Limits.Budget}
+	}
 	for _, right := range in.Rights {
 		flag, ok := rightFlags(key)[right]
 		if !ok {
@@ -196,7 +209,7 @@ func (o operatorCalls) createAccessKey(ctx context.Context, scope Scope, in *str
 	if err != nil {
 		return nil, err
 	}
-	slog.Info("created an access key", "id", key.Id, "by", scope.Caller.Id)
+	slog.Info("created an access key", "audit", "key", "id", key.Id, "by", scope.Caller.Id)
 	shown := showKey(key)
 	shown["SecretAccessKey"] = key.Secret
 	return Object{"AccessKey": shown}, nil
@@ -211,11 +224,10 @@ func (o operatorCalls) listAccessKeys(ctx context.Context, _ Scope, _ *struct{})
 	return Object{"AccessKeys": keys}, err
 }
 
-func (o operatorCalls) revokeAccessKey(ctx context.Context, scope Scope, in *struct{ AccessKeyId string }) (any, error) {
+func (o operatorCalls) revokeAccessKey(ctx context.Context, _ Scope, in *struct{ AccessKeyId string }) (any, error) {
 	if _, err := o.Control().RevokeAccessKey(ctx, &wire.AccessKeyId{Id: in.AccessKeyId}); err != nil {
 		return nil, err
 	}
-	slog.Info("revoked an access key", "id", in.AccessKeyId, "by", scope.Caller.Id)
 	return Object{}, nil
 }
 
@@ -234,5 +246,6 @@ func showKey(key *wire.AccessKey) Object {
 	return Object{
 		"AccessKeyId": key.Id, "Tables": key.Tables, "Rights": rights,
 		"Comment": key.Comment, "CreationDateTime": epochSeconds(key.CreatedMs),
+		"Limits": KeyLimits{key.Limits.GetTables(), key.Limits.GetPartitions(), key.Limits.GetBudget()},
 	}
 }

@@ -86,6 +86,7 @@ type Server struct {
 	lanes    *lanes
 	waste    waste
 	metrics  metrics
+	auditor  auditor
 	routes   map[string]*route            // by X-Amz-Target
 	unrouted *route                       // for every other target
 	views    map[string]func(*call) error // the operations that change nothing
@@ -107,6 +108,7 @@ func NewServer(config Config, backend Backend, registry prometheus.Registerer) (
 	s := &Server{
 		backend: backend, lanes: newLanes(runtime.GOMAXPROCS(0)), metrics: newMetrics(registry),
 		routes: map[string]*route{}, views: map[string]func(*call) error{},
+		auditor: newAuditor(),
 	}
 	s.http = httpd.Server{Handler: s.handle, Limits: limits, Loops: httpd.DefaultLoops()}
 	s.http.Limits.ConnectionsPerClient = config.ClientConnections

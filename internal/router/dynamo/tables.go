@@ -43,6 +43,7 @@ func (t tableCalls) create(ctx context.Context, scope Scope, in *request.CreateT
 	if err != nil {
 		return nil, err
 	}
+	table.CreatedBy = scope.Caller.Id
 	if table, err = t.Control().CreateTable(ctx, table); err != nil {
 		return nil, err
 	}
@@ -56,11 +57,11 @@ type change interface {
 	Build(*wire.Table) (*wire.TableUpdate, error)
 }
 
-func (t tableCalls) change(ctx context.Context, name string, in change) (*wire.Table, error) {
+func (t tableCalls) change(ctx context.Context, scope Scope, in change) (*wire.Table, error) {
 	if err := in.Check(); err != nil {
 		return nil, err
 	}
-	table, err := t.find(ctx, name)
+	table, err := t.find(ctx, scope.Table)
 	if err != nil {
 		return nil, err
 	}
@@ -68,11 +69,12 @@ func (t tableCalls) change(ctx context.Context, name string, in change) (*wire.T
 	if err != nil {
 		return nil, err
 	}
+	update.By = scope.Caller.Id
 	return t.Control().UpdateTable(ctx, update)
 }
 
 func (t tableCalls) update(ctx context.Context, scope Scope, in *request.UpdateTable) (any, error) {
-	table, err := t.change(ctx, scope.Table, in)
+	table, err := t.change(ctx, scope, in)
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +124,7 @@ func (t tableCalls) tag(ctx context.Context, scope Scope, in *struct {
 }) (any, error) {
 	tags, err := request.Tags(in.Tags)
 	if err == nil {
-		_, err = t.Control().UpdateTable(ctx, &wire.TableUpdate{Name: scope.Table, SetTags: tags})
+		_, err = t.Control().UpdateTable(ctx, &wire.TableUpdate{Name: scope.Table, SetTags: tags, By: scope.Caller.Id})
 	}
 	return Object{}, err
 }
@@ -131,7 +133,7 @@ func (t tableCalls) untag(ctx context.Context, scope Scope, in *struct {
 	request.OnResource
 	TagKeys []string
 }) (any, error) {
-	_, err := t.Control().UpdateTable(ctx, &wire.TableUpdate{Name: scope.Table, RemoveTags: in.TagKeys})
+	_, err := t.Control().UpdateTable(ctx, &wire.TableUpdate{Name: scope.Table, RemoveTags: in.TagKeys, By: scope.Caller.Id})
 	return Object{}, err
 }
 
@@ -145,7 +147,7 @@ func (t tableCalls) listTags(ctx context.Context, scope Scope, _ *request.OnReso
 }
 
 func (t tableCalls) updateTimeToLive(ctx context.Context, scope Scope, in *request.UpdateTimeToLive) (any, error) {
-	_, err := t.change(ctx, scope.Table, in)
+	_, err := t.change(ctx, scope, in)
 	return Object{"TimeToLiveSpecification": in.TimeToLiveSpecification}, err
 }
 

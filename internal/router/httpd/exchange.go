@@ -51,6 +51,9 @@ func AddField[Text string | []byte](x *Exchange, name string, value Text) {
 	x.fields = append(append(append(append(x.fields, name...), ": "...), value...), "\r\n"...)
 }
 
+// From returns the client's address.
+func (x *Exchange) From() string { return x.conn.socket.RemoteAddr().String() }
+
 // Finish sends the response. It doesn't wait for the client.
 func (x *Exchange) Finish() {
 	if c := x.conn; c.attended {

@@ -318,15 +318,17 @@ func (x *CatalogRoster) GetMembers() []*CatalogMember {
 
 // The catalog also holds a copy of each partition's Descriptor.
 type TableRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         *Table                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	Settings      *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
-	Directory     *Directory             `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
-	Changed       uint64                 `protobuf:"varint,4,opt,name=changed,proto3" json:"changed,omitempty"`                       // the cursor of its latest change that routers are told of
-	DeletedBy     uint64                 `protobuf:"fixed64,5,opt,name=deleted_by,json=deletedBy,proto3" json:"deleted_by,omitempty"` // the call
-	Lowered       bool                   `protobuf:"varint,6,opt,name=lowered,proto3" json:"lowered,omitempty"`                       // a budget has been, since the table was last ACTIVE
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Table          *Table                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Settings       *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	Directory      *Directory             `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
+	Changed        uint64                 `protobuf:"varint,4,opt,name=changed,proto3" json:"changed,omitempty"`                                              // the cursor of its latest change that routers are told of
+	DeletedBy      uint64                 `protobuf:"fixed64,5,opt,name=deleted_by,json=deletedBy,proto3" json:"deleted_by,omitempty"`                        // the call
+	Lowered        bool                   `protobuf:"varint,6,opt,name=lowered,proto3" json:"lowered,omitempty"`                                              // a budget has been, since the table was last ACTIVE
+	Held           *Usage                 `protobuf:"bytes,80,opt,name=held,proto3" json:"held,omitempty"`                                                    // what it took before its latest update, which counts for as long as it is UPDATING
+	ReservedSplits []uint64               `protobuf:"fixed64,81,rep,packed,name=reserved_splits,json=reservedSplits,proto3" json:"reserved_splits,omitempty"` // hashes
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TableRecord) Reset() {
@@ -399,6 +401,20 @@ func (x *TableRecord) GetLowered() bool {
 		return x.Lowered
 	}
 	return false
+}
+
+func (x *TableRecord) GetHeld() *Usage {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *TableRecord) GetReservedSplits() []uint64 {
+	if x != nil {
+		return x.ReservedSplits
+	}
+	return nil
 }
 
 // A TableTombstone is the only proof on which a table's data is dropped.
@@ -779,7 +795,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
 	"\bpeer_url\x18\x02 \x01(\tR\apeerUrl\"E\n" +
 	"\rCatalogRoster\x124\n" +
-	"\amembers\x18\x01 \x03(\v2\x1a.heatsink.v1.CatalogMemberR\amembers\"\xf3\x01\n" +
+	"\amembers\x18\x01 \x03(\v2\x1a.heatsink.v1.CatalogMemberR\amembers\"\xc4\x02\n" +
 	"\vTableRecord\x12(\n" +
 	"\x05table\x18\x01 \x01(\v2\x12.heatsink.v1.TableR\x05table\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x124\n" +
@@ -787,7 +803,9 @@ const file_catalog_proto_rawDesc = "" +
 	"\achanged\x18\x04 \x01(\x04R\achanged\x12\x1d\n" +
 	"\n" +
 	"deleted_by\x18\x05 \x01(\x06R\tdeletedBy\x12\x18\n" +
-	"\alowered\x18\x06 \x01(\bR\alowered\"m\n" +
+	"\alowered\x18\x06 \x01(\bR\alowered\x12&\n" +
+	"\x04held\x18P \x01(\v2\x12.heatsink.v1.UsageR\x04held\x12'\n" +
+	"\x0freserved_splits\x18Q \x03(\x06R\x0ereservedSplits\"m\n" +
 	"\x0eTableTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -856,32 +874,34 @@ var file_catalog_proto_goTypes = []any{
 	(*Table)(nil),           // 12: heatsink.v1.Table
 	(*Settings)(nil),        // 13: heatsink.v1.Settings
 	(*Directory)(nil),       // 14: heatsink.v1.Directory
-	(*Backup)(nil),          // 15: heatsink.v1.Backup
-	(*Identity)(nil),        // 16: heatsink.v1.Identity
-	(*AccessKey)(nil),       // 17: heatsink.v1.AccessKey
-	(*Empty)(nil),           // 18: heatsink.v1.Empty
+	(*Usage)(nil),           // 15: heatsink.v1.Usage
+	(*Backup)(nil),          // 16: heatsink.v1.Backup
+	(*Identity)(nil),        // 17: heatsink.v1.Identity
+	(*AccessKey)(nil),       // 18: heatsink.v1.AccessKey
+	(*Empty)(nil),           // 19: heatsink.v1.Empty
 }
 var file_catalog_proto_depIdxs = []int32{
 	3,  // 0: heatsink.v1.CatalogRoster.members:type_name -> heatsink.v1.CatalogMember
 	12, // 1: heatsink.v1.TableRecord.table:type_name -> heatsink.v1.Table
 	13, // 2: heatsink.v1.TableRecord.settings:type_name -> heatsink.v1.Settings
 	14, // 3: heatsink.v1.TableRecord.directory:type_name -> heatsink.v1.Directory
-	0,  // 4: heatsink.v1.BackupJob.stage:type_name -> heatsink.v1.BackupJob.Stage
-	15, // 5: heatsink.v1.BackupJob.backup:type_name -> heatsink.v1.Backup
-	16, // 6: heatsink.v1.NodeRecord.node:type_name -> heatsink.v1.Identity
-	17, // 7: heatsink.v1.Keyring.keys:type_name -> heatsink.v1.AccessKey
-	10, // 8: heatsink.v1.Keyring.calls:type_name -> heatsink.v1.KeyCall
-	18, // 9: heatsink.v1.Catalog.Standing:input_type -> heatsink.v1.Empty
-	2,  // 10: heatsink.v1.Catalog.Join:input_type -> heatsink.v1.CatalogJoin
-	3,  // 11: heatsink.v1.Catalog.Promote:input_type -> heatsink.v1.CatalogMember
-	1,  // 12: heatsink.v1.Catalog.Standing:output_type -> heatsink.v1.CatalogStanding
-	4,  // 13: heatsink.v1.Catalog.Join:output_type -> heatsink.v1.CatalogRoster
-	18, // 14: heatsink.v1.Catalog.Promote:output_type -> heatsink.v1.Empty
-	12, // [12:15] is the sub-list for method output_type
-	9,  // [9:12] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	15, // 4: heatsink.v1.TableRecord.held:type_name -> heatsink.v1.Usage
+	0,  // 5: heatsink.v1.BackupJob.stage:type_name -> heatsink.v1.BackupJob.Stage
+	16, // 6: heatsink.v1.BackupJob.backup:type_name -> heatsink.v1.Backup
+	17, // 7: heatsink.v1.NodeRecord.node:type_name -> heatsink.v1.Identity
+	18, // 8: heatsink.v1.Keyring.keys:type_name -> heatsink.v1.AccessKey
+	10, // 9: heatsink.v1.Keyring.calls:type_name -> heatsink.v1.KeyCall
+	19, // 10: heatsink.v1.Catalog.Standing:input_type -> heatsink.v1.Empty
+	2,  // 11: heatsink.v1.Catalog.Join:input_type -> heatsink.v1.CatalogJoin
+	3,  // 12: heatsink.v1.Catalog.Promote:input_type -> heatsink.v1.CatalogMember
+	1,  // 13: heatsink.v1.Catalog.Standing:output_type -> heatsink.v1.CatalogStanding
+	4,  // 14: heatsink.v1.Catalog.Join:output_type -> heatsink.v1.CatalogRoster
+	19, // 15: heatsink.v1.Catalog.Promote:output_type -> heatsink.v1.Empty
+	13, // [13:16] is the sub-list for method output_type
+	10, // [10:13] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }

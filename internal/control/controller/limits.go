@@ -1,0 +1,147 @@
+package controller
+
+import (
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/fairness/split"
+	"heatsink/internal/rpc/wire"
+)
+
+// reservationLife is well beyond the time for which a router tries a split, and a node takes to report it.
+const reservationLife = time.Minute
+
+// Limits holds each access key to its limits. They are on the tables that its patterns match, whoever made
+// them, so a tenant's keys share one count and a new key doesn't start from nothing.
+//
+// There is no counter to keep right. Usage is summed from the tables' own records, in the same turn
+// on the controller as the change that it allows, and committed with it.
+type Limits struct {
+	keys   *Keyring
+	tables *tableSet
+}
+
+// ReserveSplit counts a split before it is made, since control hears of one only afterwards.
+func (l *Limits) ReserveSplit(now time.Duration, at *wire.PartitionBoundary) error {
+	t, err := l.tables.named(at.Table)
+	if err != nil {
+		return err
+	}
+	l.expire(now, t)
+	if !slices.Contains(t.ReservedSplits, at.Hash) {
+		if !t.startsAt(at.Hash) {
+			if err := l.allow(now, at.By, &wire.Usage{}, &wire.Usage{Partitions: 1}); err != nil {
+				return err
+			}
+		}
+		t.ReservedSplits = append(slices.Clip(t.ReservedSplits), at.Hash) // even if it exists: it may merge before the router acts
+		l.tables.save(t)
+	}
+	if t.reservedAt == nil {
+		t.reservedAt = map[uint64]time.Duration{}
+	}
+	t.reservedAt[at.Hash] = now
+	return nil
+}
+
+// expire drops old reservations. Those of an earlier controller date from this one's start.
+func (l *Limits) expire(now time.Duration, t *table) {
+	expired := func(hash uint64) bool { return now >= t.reservedAt[hash]+reservationLife }
+	if slices.ContainsFunc(t.ReservedSplits, expired) {
+		t.ReservedSplits = slices.DeleteFunc(slices.Clone(t.ReservedSplits), expired)
+		maps.DeleteFunc(t.reservedAt, func(hash uint64, _ time.Duration) bool { return expired(hash) })
+		l.tables.save(t)
+	}
+}
+
+// allow checks a change by this key in what one table takes. A key that is over a limit may still do whatever doesn't add to it.
+func (l *Limits) allow(now time.Duration, id string, before, after *wire.Usage) error {
+	if id == "" {
+		return nil
+	}
+	i := l.keys.index(id)
+	if i < 0 {
+		return invalid("the access key %s has been revoked", id)
+	}
+	key := l.keys.record.Keys[i]
+	if key.Limits == nil {
+		return nil
+	}
+	used := l.usage(now, key)
+	for _, c := range []struct {
+		what string
+		of   func(*wire.Usage) uint64
+	}{{"tables", (*wire.Usage).GetTables}, {"units a second of budget", (*wire.Usage).GetBudget}, {"partitions", (*wire.Usage).GetPartitions}} {
+		if limit, more := c.of(key.Limits), c.of(after)-min(c.of(after), c.of(before)); limit > 0 && more > 0 && c.of(used)+more > limit {
+			return status.Errorf(codes.ResourceExhausted, "the access key %s is limited to %d %s; it has %d, and this needs %d more", id, limit, c.what, c.of(used), more)
+		}
+	}
+	return nil
+}
+
+// usage sums the key's tables. It looks only at names that begin as a pattern does.
+func (l *Limits) usage(now time.Duration, key *wire.AccessKey) *wire.Usage {
+	sum, counted := &wire.Usage{}, map[string]bool{}
+	for _, pattern := range key.Tables {
+		prefix, _, _ := strings.Cut(pattern, "*")
+		first, _ := slices.BinarySearch(l.tables.names, prefix)
+		for _, name := range l.tables.names[first:] {
+			if !strings.HasPrefix(name, prefix) {
+				break
+			}
+			if matches, _ := path.Match(pattern, name); matches && !counted[name] {
+				t := l.tables.byName[name]
+				l.expire(now, t)
+				u := t.usage(t.Settings)
+				counted[name], sum.Tables, sum.Partitions, sum.Budget = true, sum.Tables+1, sum.Partitions+u.Partitions, sum.Budget+u.Budget
+			}
+		}
+	}
+	return sum
+}
+
+// usage returns what the table takes under these settings, with the splits that are on their way.
+func (t *table) usage(settings *wire.Settings) *wire.Usage {
+	u := &wire.Usage{Tables: 1, Budget: settings.ReadBudget + settings.WriteBudget}
+	for p := range t.all() {
+		u.Partitions += split.EventualPartitions(settings, p.span.Share())
+	}
+	if t.Table.Status == wire.Table_UPDATING { // some partitions may be acting on earlier settings
+		u.Partitions, u.Budget = max(u.Partitions, t.Held.GetPartitions()), max(u.Budget, t.Held.GetBudget())
+	}
+	u.Partitions += t.pendingSplits()
+	return u
+}
+
+// hold must come before a change of settings.
+func (t *table) hold() {
+	t.Held = t.usage(t.Settings)
+	t.Held.Partitions -= t.pendingSplits()
+}
+
+func (t *table) pendingSplits() (n uint64) {
+	for _, hash := range t.ReservedSplits {
+		if !t.startsAt(hash) {
+			n++
+		}
+	}
+	return n
+}
+
+func (t *table) startsAt(hash uint64) bool {
+	p, found := t.partitions.Get(hash)
+	return found && p.span.First == hash
+}
+
+// initialUsage is the usage of a table that has yet to be placed.
+func initialUsage(t *table, bytes int64) *wire.Usage {
+	u, n := t.usage(t.Settings), initialPartitions(t.Table, t.Settings, bytes)
+	u.Partitions = uint64(n) * split.EventualPartitions(t.Settings, 1/float64(n))
+	return u
+}

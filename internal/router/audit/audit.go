@@ -1,0 +1,68 @@
+// Package audit logs who changed what, and who was turned away. Every line has the attribute "audit".
+package audit
+
+import (
+	"bytes"
+	"encoding/json"
+	"log/slog"
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
+)
+
+// maxRequest is how much of a request is quoted.
+const maxRequest = 1024
+
+// A Change is a call that altered a table, a backup, a node or an access key, or may have.
+type Change struct {
+	Call, Table string
+	By, From    string // an access key's ID, and the client's address
+	Request     []byte // in JSON. No such call takes a secret
+	Unknown     bool   // the cluster didn't answer
+}
+
+// Log is never rate-limited: only an admin can make a change, and none may be hidden behind others.
+func (c Change) Log() {
+	var request bytes.Buffer
+	_ = json.Compact(&request, c.Request) // it has been decoded before
+	request.Truncate(min(request.Len(), maxRequest))
+	outcome := "done"
+	if c.Unknown {
+		outcome = "unknown"
+	}
+	slog.Info("a change was asked for", "audit", "change", "call", c.Call, "table", c.Table,
+		"by", c.By, "from", c.From, "outcome", outcome, "request", request.String())
+}
+
+// Anyone who reaches a router can fail, so each kind of failure gets only so many lines.
+const linesPerSecond, linesAtOnce = 1, 20
+
+// Failures logs one kind of failure.
+type Failures struct {
+	kind    string
+	limit   *rate.Limiter
+	skipped atomic.Int64
+}
+
+// NewFailures returns a log whose lines have the kind as their "audit".
+func NewFailures(kind string) *Failures {
+	return &Failures{kind: kind, limit: rate.NewLimiter(linesPerSecond, linesAtOnce)}
+}
+
+// A Failure is a caller who was turned away.
+type Failure struct {
+	// By is the access key that the caller named, but only if there is one. Anything else may be a secret in the wrong field.
+	By        string
+	From, Why string
+}
+
+// Log never waits, and calls describe only if there is room for a line. The next line counts those that had none.
+func (f *Failures) Log(describe func() Failure) {
+	if !f.limit.Allow() {
+		f.skipped.Add(1)
+		return
+	}
+	failure := describe()
+	go slog.Warn("a caller was turned away", "audit", f.kind, "by", failure.By, "from", failure.From,
+		"why", failure.Why[:min(len(failure.Why), maxRequest)], "skipped", f.skipped.Swap(0))
+}
