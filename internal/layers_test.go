@@ -33,7 +33,7 @@ var mayImport = map[string][]string{
 // The simulation replays exactly only for as long as they start no goroutine and read no clock.
 var pure = [][]string{
 	{"data/keyspace", "data/item", "data/expr", "node/store", "node/store/cached", "rpc/wire"},
-	{"fairness/queue", "fairness/admission", "fairness/budget", "fairness/heat", "fairness/share", "fairness/split", "fairness/heatmap", "control/placement"},
+	{"fairness/queue", "fairness/admission", "fairness/budget", "fairness/heat", "fairness/share", "fairness/split", "fairness/heatmap", "fairness/traffic", "control/placement"},
 	{"node/merge", "node/replica", "node/incarnation", "node/peers", "node/partition"},
 	{"node/shard", "control/controller"},
 }

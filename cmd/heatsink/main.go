@@ -31,6 +31,7 @@ type cli struct {
 	Control controlCmd     `cmd:"" help:"Run a control process: the catalog of tables, keys and nodes, and placement."`
 	Node    nodeCmd        `cmd:"" help:"Run a storage node."`
 	Router  routerCmd      `cmd:"" help:"Run a router: the stateless process that clients talk to."`
+	Version versionCmd     `cmd:"" help:"Print the version of this binary."`
 
 	Operate terminal.Commands `embed:"" group:"For a running cluster:"`
 }

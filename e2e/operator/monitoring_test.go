@@ -38,7 +38,7 @@ func (s site) scrape() (series []string) {
 	return series
 }
 
-func TestTablesKeysAndCallersAddNoSeries(t *testing.T) {
+func TestTablesKeysAndCallersAddNoSeriesButTheTopTables(t *testing.T) {
 	t.Parallel()
 	s := start(t, cluster.Config{})
 	before := s.scrape()
@@ -56,18 +56,29 @@ func TestTablesKeysAndCallersAddNoSeries(t *testing.T) {
 	}
 	s.heat("table-0")
 	s.withKey("table-0", "read,admin").run("hot-keys", "table-0")
-	if after := s.scrape(); !slices.Equal(before, after) {
+	all := s.scrape()
+	after := slices.DeleteFunc(slices.Clone(all), func(series string) bool { return strings.HasPrefix(series, "heatsink_table_") })
+	if most, ofTables := 2*20*7, len(all)-len(after); ofTables > most {
+		t.Errorf("%d series name tables", ofTables)
+	}
+	if !slices.Equal(before, after) {
 		added := slices.DeleteFunc(slices.Clone(after), func(series string) bool { return slices.Contains(before, series) })
 		t.Errorf("%d series became %d; new are %q", len(before), len(after), added)
 	}
 }
 
 // promtool's own tests make up their series, so they would pass with a misspelt name.
-func TestAlertsUseRealSeriesAndAreExplained(t *testing.T) {
+func TestAlertsAndTheDashboardUseRealSeries(t *testing.T) {
 	t.Parallel()
 	rules, guide := source(t, "deploy/prometheus/alerts.yml"), source(t, "docs/operations.md")
-	series := start(t, cluster.Config{}).scrape()
-	for _, use := range regexp.MustCompile(`(heatsink_\w+)(?:\{(\w+)[=!~]+"([^"]+)"\})?`).FindAllStringSubmatch(rules, -1) {
+	s := start(t, cluster.Config{}, "players")
+	s.heat("players")
+	s.await("status", "HURTING")
+	series := s.scrape()
+	dashboard := source(t, "deploy/grafana/heatsink.json")
+	check(t, json.Unmarshal([]byte(dashboard), new(object)))
+	dashboard = strings.ReplaceAll(dashboard, `\"`, `"`)
+	for _, use := range regexp.MustCompile(`(heatsink_\w+)(?:\{(\w+)[=!~]+"([^"]+)"\})?`).FindAllStringSubmatch(rules+dashboard, -1) {
 		name, label, values := use[1], use[2], []string{use[3]}
 		if !strings.Contains(use[3], "(") {
 			values = strings.Split(use[3], "|")

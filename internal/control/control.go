@@ -21,6 +21,7 @@ import (
 
 	"heatsink/internal/control/backups"
 	"heatsink/internal/control/catalog"
+	"heatsink/internal/control/client"
 	"heatsink/internal/control/controller"
 	"heatsink/internal/rpc/link"
 	"heatsink/internal/rpc/wire"
@@ -39,6 +40,8 @@ type Config struct {
 	Control   []string `required:"" placeholder:"HOST:PORT" help:"The advertised addresses of all control processes: 1, 3 or 5."`
 	Backups   string   `placeholder:"URL" help:"Where backups go: file:///PATH, a folder that control and every node share, or s3://BUCKET/PREFIX?endpoint=URL&region=NAME."`
 	TrustDisk bool     `help:"Vouch that no --dir is an old copy, as \"heatsink trust-disks\" does, so that a majority need not wait for the rest."`
+
+	TableMetrics int `default:"20" help:"How many of the busiest tables, and of those worst off, get metrics of their own. With 0, no metric names a table."`
 
 	Mark              mark.Config `embed:""`
 	controller.Policy `embed:""`
@@ -80,6 +83,11 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer obs.Close()
+	elected, err := client.Dial(cfg.Control, keys.TLS(secrets.Control))
+	if err != nil {
+		return err
+	}
+	defer elected.Close()
 
 	s := &service{cfg: cfg, secrets: keys, member: member, backups: store}
 	wire.RegisterControlServer(server, s)
@@ -87,7 +95,8 @@ func Run(ctx context.Context, cfg Config) error {
 	s.metrics = newMetrics(obs.Registry, s)
 	revision := keys.Revision() // etcd's, which lasts for this run
 	obs.Registry.MustRegister(observe.SecretsRevision(func() int64 { return revision }))
-	obs.SetReady(s.ready)
+	ready := func() error { return elected.Explain(s.ready()) }
+	obs.SetReady(ready)
 	slog.Info("control is listening", "address", cfg.Advertise, "cluster", keys.ClusterID)
 
 	run, stop := context.WithCancel(ctx)
@@ -96,6 +105,9 @@ func Run(ctx context.Context, cfg Config) error {
 	running.Go(func() { err = server.Serve(listener); stop() })
 	running.Go(func() { member.Lead(run, s.serveTerm) })
 	running.Go(func() { rotated = awaitRotation(run, cfg, keys); stop() })
+	running.Go(func() {
+		client.Reporter{Role: wire.Process_CONTROL, Address: cfg.Advertise, Ready: ready}.Run(run, elected)
+	})
 	member.Run(run)
 	server.Stop()
 	running.Wait()

@@ -7,10 +7,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"heatsink/internal/control/controller"
+	"heatsink/internal/fairness/traffic"
 	"heatsink/internal/rpc/wire"
 )
 
-// metrics has the same few series however large the cluster is.
+// metrics has a bounded number of series, however large the cluster is.
 type metrics struct {
 	records, commands, reports, reported, fetched prometheus.Counter
 }
@@ -42,6 +43,13 @@ var (
 	unhealthyGauge  = gauge("unhealthy_partitions", "Partitions with fewer than three replicas up and caught up.")
 	leaderlessGauge = gauge("leaderless_partitions", "Partitions with no known leader.")
 	movesGauge      = gauge("moves", "Replicas being moved.")
+	processesGauge  = gauge("processes", "Routers and control processes, by state: up, waiting or down.", "role", "state")
+	hurtingGauge    = gauge("hurting_tables", "Tables that are unavailable, in whole or part, and others that have requests refused.", "how")
+
+	tableRequests = prometheus.NewDesc("heatsink_table_requests_total",
+		"Requests for items, of the tables that have lately been busiest or worst off.", []string{"table", "outcome"}, nil)
+	tableLeaderless = prometheus.NewDesc("heatsink_table_leaderless_partitions",
+		"Partitions with no known leader, of those tables.", []string{"table"}, nil)
 )
 
 type clusterGauges struct{ service *service }
@@ -60,7 +68,25 @@ func (g clusterGauges) Collect(out chan<- prometheus.Metric) {
 		return
 	}
 	var c *wire.ClusterStatus
-	l.with(func(s *controller.Controller, now time.Duration) { c = s.DescribeCluster(now) })
+	var tables []traffic.Table
+	l.with(func(s *controller.Controller, now time.Duration) {
+		c = s.DescribeCluster(now)
+		if n := g.service.cfg.TableMetrics; n > 0 {
+			tables = s.NotableTables(now, n)
+		}
+	})
+	collectTables(out, tables)
+	emit(hurtingGauge, c.UnavailableTables, "unavailable")
+	emit(hurtingGauge, c.RefusedTables, "refused")
+	processes := map[[2]string]uint32{}
+	for _, p := range c.Processes {
+		processes[[2]string{p.RoleName(), p.State()}]++
+	}
+	for _, role := range []string{"control", "router"} {
+		for _, state := range []string{"up", "waiting", "down"} {
+			emit(processesGauge, processes[[2]string{role, state}], role, state)
+		}
+	}
 	emit(electedGauge, 1)
 	emit(tablesGauge, c.Tables)
 	emit(partitionsGauge, c.Partitions)
@@ -73,6 +99,18 @@ func (g clusterGauges) Collect(out chan<- prometheus.Metric) {
 	}
 	for state, count := range states {
 		emit(nodesGauge, count, state)
+	}
+}
+
+// outcomeLabels are those of a router's heatsink_requests_total.
+var outcomeLabels = [len(traffic.Outcomes{})]string{"done", "hot-key", "partition-ceiling", "table-budget", "unreachable", "busy"}
+
+func collectTables(out chan<- prometheus.Metric, tables []traffic.Table) {
+	for _, t := range tables {
+		out <- prometheus.MustNewConstMetric(tableLeaderless, prometheus.GaugeValue, float64(t.Leaderless), t.Name)
+		for i, n := range t.Outcomes {
+			out <- prometheus.MustNewConstMetric(tableRequests, prometheus.CounterValue, n, t.Name, outcomeLabels[i])
+		}
 	}
 }
 

@@ -93,7 +93,7 @@ func (s *service) openController(ctx context.Context, term *catalog.Term) (*cont
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	return controller.Open(controller.Config{
-		Policy: s.cfg.Policy, Rand: rand.New(rand.NewChaCha8(seed)), Log: slog.Default(),
+		Policy: s.cfg.Policy, Rand: rand.New(rand.NewChaCha8(seed)), Log: slog.Default(), Controls: s.cfg.Control, Date: s.time.date,
 		FirstKey: &wire.AccessKey{
 			Id: s.secrets.AccessKey, Secret: string(s.secrets.SecretKey), Tables: []string{"*"}, Read: true, Write: true, Admin: true,
 			Comment: "made by heatsink init", CreatedMs: s.time.date(),
@@ -167,6 +167,19 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 	return ack, nil
 }
 
+// ReportMember doesn't wait for a commit either.
+func (s *service) ReportMember(ctx context.Context, report *wire.MemberReport) (*wire.Empty, error) {
+	l, err := s.elected(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if report.GetMember().GetAddress() == "" {
+		return nil, status.Error(codes.InvalidArgument, "a report must name its sender")
+	}
+	l.with(func(st *controller.Controller, now time.Duration) { st.ReportMember(now, report) })
+	return &wire.Empty{}, nil
+}
+
 // changeTable makes a change, and gives the table's partitions a moment to follow.
 func (s *service) changeTable(ctx context.Context, change func(*controller.Controller, time.Duration) (*wire.Table, error)) (*wire.Table, error) {
 	l, err := s.elected(ctx)
@@ -225,8 +238,12 @@ func (s *service) DescribeTable(ctx context.Context, table *wire.TableName) (*wi
 }
 
 func (s *service) ListTables(ctx context.Context, request *wire.ListTablesRequest) (*wire.TableList, error) {
-	return call(ctx, s, func(st *controller.Controller, _ time.Duration) (*wire.TableList, error) {
-		return st.ListTables(request), nil
+	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.TableList, error) {
+		list := st.ListTables(request)
+		if request.WithHealth {
+			st.AddHealth(now, list)
+		}
+		return list, nil
 	})
 }
 
@@ -308,6 +325,12 @@ func (s *service) DescribeCluster(ctx context.Context, _ *wire.Empty) (*wire.Clu
 		cluster := st.DescribeCluster(now)
 		cluster.Elected, cluster.Controls = s.cfg.Advertise, s.cfg.Control
 		return cluster, nil
+	})
+}
+
+func (s *service) DescribeHistory(ctx context.Context, request *wire.HistoryRequest) (*wire.History, error) {
+	return call(ctx, s, func(st *controller.Controller, _ time.Duration) (*wire.History, error) {
+		return st.DescribeHistory(request), nil
 	})
 }
 

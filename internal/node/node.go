@@ -172,7 +172,7 @@ func (n *node) close() error {
 	return n.disk.Close()
 }
 
-func (n *node) serve(ctx context.Context, control wire.ControlClient, obs *observe.Server) error {
+func (n *node) serve(ctx context.Context, control *client.Client, obs *observe.Server) error {
 	life, end := context.WithCancel(context.Background())
 	defer n.tasks.Wait()
 	defer end()
@@ -198,7 +198,7 @@ func (n *node) serve(ctx context.Context, control wire.ControlClient, obs *obser
 	n.tasks.Go(func() { n.secrets.Follow(life) })
 	obs.Registry.MustRegister(collector{n}, observe.ClockSkew(n.date.Skew))
 	obs.Registry.MustRegister(observe.SecretsRevision(n.secrets.Revision))
-	obs.SetReady(n.ready)
+	obs.SetReady(func() error { return control.Explain(n.ready()) })
 	slog.Info("serving", "address", n.self.Address, "store", keyspace.Format(n.self.Store), "replicas", n.stats(life).Replicas)
 
 	select {

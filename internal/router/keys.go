@@ -20,7 +20,10 @@ const (
 var errNoKeys = errors.New("this router has not yet heard from control")
 
 // keys are the valid access keys, as control last listed them.
-type keys struct{ current atomic.Pointer[keyring] }
+type keys struct {
+	current atomic.Pointer[keyring]
+	explain func(error) error // why there are none yet
+}
 
 // A keyring never changes. The next one replaces it.
 type keyring struct {
@@ -29,7 +32,7 @@ type keyring struct {
 }
 
 func newKeys() *keys {
-	k := &keys{}
+	k := &keys{explain: func(err error) error { return err }}
 	k.current.Store(&keyring{replaced: make(chan struct{})})
 	return k
 }
@@ -42,7 +45,7 @@ func (k *keys) replace(list []*wire.AccessKey) {
 	close(k.current.Swap(ring).replaced)
 }
 
-func (k *keys) ready() error { return k.current.Load().ready() }
+func (k *keys) ready() error { return k.explain(k.current.Load().ready()) }
 
 func (ring *keyring) ready() error {
 	if ring.byID == nil {
@@ -71,7 +74,7 @@ func (k *keys) AccessKey(id string) (*wire.AccessKey, error) {
 			ring = k.current.Load()
 		case <-timeout:
 			ring = k.current.Load()
-			return ring.byID[id], ring.ready()
+			return ring.byID[id], k.explain(ring.ready())
 		}
 	}
 	return ring.byID[id], nil

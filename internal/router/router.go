@@ -9,12 +9,14 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"sync"
 
 	"heatsink/internal/control/client"
 	"heatsink/internal/router/console"
 	"heatsink/internal/router/dispatch"
 	"heatsink/internal/router/dynamo"
 	"heatsink/internal/router/inspect"
+	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/observe"
 	"heatsink/internal/sys/secrets"
 )
@@ -52,6 +54,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer stop()
 	go cluster.Follow(behind)
 	backend := newBackend(behind, control, dispatch.New(behind, dispatch.NewNetwork(behind, cluster.TLS(secrets.Node)), obs.Registry))
+	backend.keys.explain = control.Explain
 	door, err := dynamo.NewServer(cfg.Door, backend, obs.Registry)
 	if err != nil {
 		return err
@@ -64,12 +67,19 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	obs.Registry.MustRegister(observe.Condition("heatsink_router_out_of_touch", "1 while control doesn't answer.", backend.outOfTouch.Load))
 	obs.Registry.MustRegister(observe.ClockSkew(backend.date.Skew), observe.SecretsRevision(cluster.Revision))
-	obs.SetReady(func() error {
+	ready := func() error {
 		if ctx.Err() != nil {
 			return errStopping
 		}
 		return backend.keys.ready()
+	}
+	obs.SetReady(ready)
+	address := nameOf(cmp.Or(cfg.Advertise, listener.Addr().String()))
+	var reporting sync.WaitGroup
+	reporting.Go(func() {
+		client.Reporter{Role: wire.Process_ROUTER, Address: address, Ready: ready, Traffic: backend.takeTraffic}.Run(behind, control)
 	})
-	slog.Info("router listening", "address", cmp.Or(cfg.Advertise, listener.Addr().String()))
+	defer func() { stop(); reporting.Wait() }()
+	slog.Info("router listening", "address", address)
 	return door.Serve(ctx, listener)
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"heatsink/internal/fairness/traffic"
 	"heatsink/internal/router/dispatch"
 	"heatsink/internal/router/dynamo"
 	"heatsink/internal/rpc/wire"
@@ -39,6 +40,7 @@ type tables struct {
 	dispatcher *dispatch.Dispatcher
 	fetcher    *fetcher
 	rechecks   chan *table
+	meter      traffic.Meter
 
 	mu    sync.RWMutex
 	known map[string]*table
@@ -48,7 +50,8 @@ type tables struct {
 // A table is a dynamo.Table.
 type table struct {
 	*dispatch.Table
-	meta *wire.Table
+	meta    *wire.Table
+	counter *traffic.Counter
 	// doubted is set when its deletion could have been missed. It is served meanwhile: its
 	// nodes would say so. But a request that fails the old key schema never reaches them.
 	doubted atomic.Bool
@@ -147,6 +150,7 @@ func (ts *tables) run(name string, l *load) {
 	delete(ts.known, name)
 	if l.err = err; err == nil {
 		l.table = &table{Table: ts.dispatcher.NewTable(found.Table.Id, found.Routes, ts.catalog(found.Table)), meta: found.Table}
+		l.table.counter = ts.meter.Counter(name)
 		l.table.doubted.Store(l.doubted)
 		ts.known[name] = l.table
 	}
@@ -221,6 +225,9 @@ func (ts *tables) recheck(ctx context.Context) {
 
 // Meta implements dynamo.Table.
 func (t *table) Meta() *wire.Table { return t.meta }
+
+// Counter implements dynamo.Table.
+func (t *table) Counter() *traffic.Counter { return t.counter }
 
 // Partitions implements dynamo.Table.
 func (t *table) Partitions(ctx context.Context) ([]*wire.PartitionStatus, error) {

@@ -6,62 +6,11 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/router/inspect"
 )
-
-// newsDelay is ample time for a leader to miss a replica, and for control to hear of it.
-// Without that wait, a script that wipes one node after another could pass the check and lose two.
-const newsDelay = 3 * time.Second
-
-func (a *Access) describeCluster(ctx context.Context) (s inspect.Cluster, err error) {
-	err = a.call(ctx, inspect.DescribeCluster, object{}, &s)
-	return s, err
-}
-
-// Status shows the cluster.
-type Status struct {
-	Check  bool `help:"Fail unless every partition is healthy, now and 3 s later, as before the next step of a rolling restart."`
-	Access `embed:""`
-}
-
-// Run runs the command.
-func (c *Status) Run(ctx context.Context) error {
-	s, err := c.describeCluster(ctx)
-	if err == nil && c.Check && s.UnhealthyPartitions == 0 {
-		if err = sleep(ctx, newsDelay); err == nil {
-			s, err = c.describeCluster(ctx)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	err = c.show(s, func(p *page) {
-		p.line("Control:     %s is elected, of %s", s.Elected, strings.Join(s.Controls, ", "))
-		p.line("Tables:      %d", s.Tables)
-		p.line("Partitions:  %d, of which %d unhealthy and %d leaderless; %d replicas moving", s.Partitions, s.UnhealthyPartitions, s.LeaderlessPartitions, s.Moves)
-		if !s.CanCreateTables {
-			p.line("Tables can't be created just now: too few nodes are up and have room.")
-		}
-		for _, what := range s.Waiting {
-			p.line("Waiting:     %s", what)
-		}
-		p.line("\nNODE\tZONE\tSTATE\tREPLICAS\tLEADERS\tDATA\tUNITS/S")
-		for _, n := range s.Nodes {
-			if n.State == "down" {
-				n.State = fmt.Sprintf("down for %.0f s", n.SilentSeconds)
-			}
-			p.row(n.Address, n.Zone, n.State, n.Replicas, n.Leaders, size(n.Bytes), n.Load)
-		}
-	})
-	if err == nil && c.Check && s.UnhealthyPartitions > 0 {
-		return fmt.Errorf("%d partitions are unhealthy", s.UnhealthyPartitions)
-	}
-	return err
-}
 
 // OnNode is what the commands that change a node share.
 type OnNode struct {

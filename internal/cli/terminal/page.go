@@ -35,7 +35,7 @@ func text(cell any) string {
 		return harmless(c)
 	case []string:
 		return harmless(strings.Join(c, ","))
-	case float32:
+	case float32, float64:
 		return fmt.Sprintf("%.0f", c)
 	case size:
 		return humanize.IBytes(uint64(max(0, c)))

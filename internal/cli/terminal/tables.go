@@ -27,9 +27,12 @@ func (c *Tables) Run(ctx context.Context) error {
 		return err
 	}
 	return c.show(list, func(p *page) {
-		p.line("TABLE\tSTATUS\tREAD BUDGET\tWRITE BUDGET\tUNITS/S\tPARTITIONS\tITEMS\tSIZE")
+		p.line("TABLE\tSTATUS\tREAD BUDGET\tWRITE BUDGET\tUNITS/S\tREFUSED/S\tPARTITIONS\tITEMS\tSIZE")
 		for _, t := range list.Tables {
-			p.row(t.Name, t.Status, t.ReadBudget, t.WriteBudget, t.Load, t.Partitions, t.Items, size(t.Bytes))
+			if t.LeaderlessPartitions > 0 || t.Requests.Unavailable > 0 {
+				t.Status = "UNAVAILABLE"
+			}
+			p.row(t.Name, t.Status, t.ReadBudget, t.WriteBudget, t.Load, t.Requests.Refused, t.Partitions, t.Items, size(t.Bytes))
 		}
 		if list.More {
 			p.line("There are more. Give part of a name, or a higher --limit.")

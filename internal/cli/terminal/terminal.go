@@ -22,7 +22,8 @@ import (
 
 // Commands are embedded in the command line. Their Run methods need a context bound in kong.
 type Commands struct {
-	Status      Status      `cmd:"" help:"Show the cluster's nodes and health."`
+	Status      Status      `cmd:"" help:"Show what is hurting now, and the health of every member."`
+	History     History     `cmd:"" help:"Show who was refused, which keys were hot and what was done, up to a day ago."`
 	Tables      Tables      `cmd:"" help:"List tables, by name or by load."`
 	Partitions  Partitions  `cmd:"" help:"Show a table's partitions."`
 	HotKeys     HotKeys     `cmd:"" help:"Show a table's hottest keys, and how their neighbours fare."`
@@ -33,7 +34,7 @@ type Commands struct {
 	Move        Move        `cmd:"" help:"Move one replica of a partition to another node."`
 	Drain       Drain       `cmd:"" help:"Move everything off a node."`
 	Undrain     Undrain     `cmd:"" help:"Let a drained node hold replicas again."`
-	Remove      Remove      `cmd:"" help:"Forget a node that is empty and stopped."`
+	Remove      Remove      `cmd:"" help:"Forget a node that is empty and stopped, or a router that has died."`
 	DeclareLost DeclareLost `cmd:"" help:"Declare that a node's disk will never return."`
 	TrustDisks  TrustDisks  `cmd:"" help:"Vouch that no disk is an old copy, so that nothing waits for a process that is down."`
 	Keys        Keys        `cmd:"" help:"Create, list and revoke access keys."`

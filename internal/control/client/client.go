@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -12,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -56,7 +58,8 @@ func Dial(addresses []string, config *tls.Config) (*Client, error) {
 	if len(addresses) == 0 {
 		return nil, errors.New("--control must name the control processes")
 	}
-	f := &failover{addresses: addresses}
+	f := &failover{addresses: addresses, mismatches: make([]atomic.Pointer[error], len(addresses))}
+	f.complaints.Interval = 10 * time.Second
 	f.favourite.Store(rand.Int32N(int32(len(addresses))))
 	for _, address := range addresses {
 		conn, err := link.Dial(address, config)
@@ -73,6 +76,9 @@ type failover struct {
 	addresses []string
 	conns     []*grpc.ClientConn
 	favourite atomic.Int32 // who answered last
+
+	mismatches []atomic.Pointer[error] // of secrets, as the latest try of each process found
+	complaints rate.Sometimes
 }
 
 // Close ends the calls in progress.
@@ -117,7 +123,7 @@ func (f *failover) Invoke(ctx context.Context, method string, request, reply any
 	for {
 		select {
 		case <-ctx.Done():
-			return status.Errorf(codes.Unavailable, "control is unavailable: %s", reason)
+			return status.Error(codes.Unavailable, f.Explain(fmt.Errorf("control is unavailable: %s", reason)).Error())
 		case <-timer.C:
 			if i := firstIdle(trying, next); i >= 0 {
 				trying[i], next = true, i+1
@@ -150,6 +156,9 @@ func (f *failover) Invoke(ctx context.Context, method string, request, reply any
 func (f *failover) try(ctx context.Context, i int, method string, request any, reply proto.Message, answers chan<- answer) {
 	var trailer metadata.MD
 	err := f.conns[i].Invoke(ctx, method, request, reply, grpc.Trailer(&trailer))
+	if ctx.Err() == nil {
+		f.noteHandshake(i, err)
+	}
 	answers <- answer{i, reply, err, strings.Join(trailer.Get(ElectedTrailer), "")}
 }
 

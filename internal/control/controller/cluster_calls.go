@@ -22,8 +22,12 @@ func (s *Controller) NodesInService() int { return len(s.nodes.byAddress) - s.no
 // Lost returns the stores that an operator has declared lost.
 func (s *Controller) Lost() []uint64 { return s.nodes.lost }
 
-// ChangeNode carries out an operator's decision about a node.
+// ChangeNode carries out an operator's decision about a node. A router can be removed too.
 func (s *Controller) ChangeNode(now time.Duration, change *wire.NodeChange) (*wire.NodeStatus, error) {
+	if change.Action == wire.NodeChange_REMOVE && s.processes.isRouter(change.Address) {
+		s.processes.forget(change.Address) // if it is running, its next report brings it back
+		return &wire.NodeStatus{}, nil
+	}
 	return s.nodes.change(now, change)
 }
 
@@ -65,16 +69,19 @@ func (s *Controller) takeStep(now time.Duration, step placement.Step) {
 	p, _ := t.partitions.Get(step.Partition.First)
 	desc, to := p.route.Desc, s.nodes.byAddress[step.To].identity()
 	from := slices.IndexFunc(desc.Members, func(m *wire.Member) bool { return m.Address == step.From })
+	what := "moving a leader"
 	then := func(now time.Duration, result *wire.AdminResult) {
 		if !succeeded(result) {
 			s.placement.Abandon(step.Partition, now)
+			return
 		}
+		s.history.note(wire.Event_MOVE, t.Table.Name, "%s of %s from %s to %s: %s", what, keyspace.Format(desc.Id), step.From, step.To, step.Reason)
 	}
 	if from < 0 || p.leader() == "" || t.Table.Status == wire.Table_CREATING {
 		then(now, nil)
 		return
 	}
-	op, what := &wire.AdminOp{Table: desc.Table, Hash: desc.First, Generation: desc.Generation}, "moving a leader"
+	op := &wire.AdminOp{Table: desc.Table, Hash: desc.First, Generation: desc.Generation}
 	if op.Kind = (&wire.AdminOp_TransferToStore{TransferToStore: to.Store}); step.Kind == placement.Move {
 		op.Kind, what = &wire.AdminOp_Move{Move: &wire.MoveReplica{FromStore: desc.Members[from].Store, To: to}}, "moving a replica"
 		s.directories.refresh(now, t)
@@ -87,7 +94,7 @@ func (s *Controller) takeStep(now time.Duration, step placement.Step) {
 func (s *Controller) DescribeCluster(now time.Duration) *wire.ClusterStatus {
 	c := &wire.ClusterStatus{
 		Ceiling: s.cfg.Ceiling, CanCreateTables: s.nodes.warm(now) && s.placement.CanPlace(),
-		Tables: uint32(len(s.tables.byID)), Moves: uint32(s.placement.Moves()),
+		Tables: uint32(len(s.tables.byID)), Moves: uint32(s.placement.Moves()), Processes: s.processes.describe(now),
 	}
 	for _, address := range slices.Sorted(maps.Keys(s.nodes.byAddress)) {
 		n := s.nodes.byAddress[address]
@@ -96,16 +103,6 @@ func (s *Controller) DescribeCluster(now time.Duration) *wire.ClusterStatus {
 			c.Waiting = append(c.Waiting, n.waiting)
 		}
 	}
-	for _, t := range s.tables.byID {
-		for p := range t.all() {
-			led := s.nodes.byAddress[p.leader()].up(now)
-			if c.Partitions++; !led {
-				c.LeaderlessPartitions++
-			}
-			if !led || !p.healthy || slices.ContainsFunc(p.route.Desc.Members, s.nodes.emptied) {
-				c.UnhealthyPartitions++
-			}
-		}
-	}
+	s.addTrouble(now, c)
 	return c
 }

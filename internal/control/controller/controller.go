@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"heatsink/internal/control/placement"
+	"heatsink/internal/fairness/traffic"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -32,6 +33,8 @@ type Config struct {
 	FirstKey *wire.AccessKey // for a new catalog
 	Rand     *rand.Rand      // also draws hash seeds, so it must be unpredictable in production
 	Log      *slog.Logger
+	Controls []string     // the addresses of all control processes
+	Date     func() int64 // milliseconds since 1970, for the history; nil stops its clock
 }
 
 // A Controller joins the parts that doc.go lists. It holds no state of theirs: it passes
@@ -52,17 +55,25 @@ type Controller struct {
 	lifecycle   *lifecycle
 	credit      *splitCredit
 	merger      *merger
+	history     *history
+	processes   *processSet
 	nextReview  time.Duration
+	nextCensus  time.Duration
 }
 
 func newController(cfg Config) *Controller {
 	cfg.MergeAfter = max(cfg.MergeAfter, leastMergeAfter)
 	s := &Controller{cfg: cfg, out: new(outbox), changes: newChangelog(), placement: placement.New(cfg.Rand)}
 	s.Keys = &Keyring{out: s.out, changes: s.changes}
-	s.nodes = &nodeSet{byAddress: map[string]*node{}, grace: cfg.Grace, placement: s.placement, out: s.out, log: cfg.Log}
+	s.history = &history{minutes: map[int64]*wire.Minute{}, open: new(wire.Minute), sum: new(traffic.Sum), out: s.out}
+	s.processes = &processSet{byAddress: map[string]*process{}, history: s.history, out: s.out}
+	for _, address := range cfg.Controls {
+		s.processes.byAddress[address] = &process{Process: &wire.Process{Role: wire.Process_CONTROL, Address: address}}
+	}
+	s.nodes = &nodeSet{history: s.history, byAddress: map[string]*node{}, grace: cfg.Grace, placement: s.placement, out: s.out, log: cfg.Log}
 	s.tables = newTableSet(s.out, s.changes)
 	s.Limits = &Limits{keys: s.Keys, tables: s.tables}
-	s.partitions = &partitionMap{window: cfg.MergeAfter, placement: s.placement, out: s.out}
+	s.partitions = &partitionMap{history: s.history, window: cfg.MergeAfter, placement: s.placement, out: s.out}
 	s.directories = &directories{stale: map[*table]struct{}{}, tables: s.tables, nodes: s.nodes, placement: s.placement}
 	s.lifecycle = &lifecycle{
 		unsettled: map[*table]struct{}{}, due: map[*table]struct{}{},
@@ -86,13 +97,22 @@ func (s *Controller) Flush(now time.Duration) Output {
 }
 
 func (s *Controller) review(now time.Duration) {
+	s.tickHistory(now)
+	s.processes.review(now)
 	s.nodes.review(now)
+	s.recordOutages(now)
 	s.credit.review(now)
 	if s.nodes.warm(now) {
 		for _, step := range s.placement.Plan(now) {
 			s.takeStep(now, step)
 		}
 		s.merger.review(now)
+	}
+}
+
+func (s *Controller) tickHistory(now time.Duration) {
+	if s.cfg.Date != nil {
+		s.history.tick(now, s.cfg.Date()/1000)
 	}
 }
 

@@ -7,7 +7,7 @@
 // an answer given before that Flush. So nothing outside ever depends on what a successor,
 // opened from the records, wouldn't know; and every command can be repeated.
 //
-// What nodes report (leaders, health, load, size) is never written. A successor asks again.
+// What nodes report (leaders, health, load, size) is never written, but for the history. A successor asks again.
 //
 // # Parts
 //
@@ -16,6 +16,8 @@
 //   - outbox: the records and commands for the next Flush.
 //   - changelog: what routers watch. A cursor is a place in it.
 //   - Keyring: the access keys.
+//   - history: a day of refusals, hot keys and events, by the minute.
+//   - processSet: the routers and control processes, and the traffic that routers last reported.
 //   - nodeSet: the nodes, and which are alive. It is warm once they have had time to report.
 //   - tableSet: the tables, and the tombstones of deleted ones.
 //   - partitionMap: each table's partitions. One that has split is a placeholder for pieces not yet heard of.
@@ -25,6 +27,6 @@
 //   - merger: which neighbours have cooled, and the next step toward joining them.
 //   - Backups: the backups that are being written, deleted or restored.
 //
-// The Controller's own methods are the calls that it answers (table_calls.go, cluster_calls.go)
+// The Controller's own methods are the calls that it answers (table_calls.go, cluster_calls.go, trouble.go)
 // and what it hears from nodes (reports.go).
 package controller

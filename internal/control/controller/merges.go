@@ -83,6 +83,7 @@ func (m *merger) join(now time.Duration, left, right *partition, reason string) 
 	if !m.gather(now, guest, host) {
 		return
 	}
+	left.merging = reason
 	// If the order is repeated, the generations turn it down, and the answer brings the news.
 	desc, order := left.route.Desc, &wire.MergeOrder{RightGeneration: right.route.Desc.Generation, Reason: reason}
 	op := &wire.AdminOp{Table: desc.Table, Hash: desc.First, Generation: desc.Generation, Kind: &wire.AdminOp_Merge{Merge: order}}

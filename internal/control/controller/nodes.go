@@ -35,6 +35,7 @@ type node struct {
 	stopping    bool
 	diskFull    bool
 	waiting     string // what one of its replicas waits for
+	version     string
 	condition   placement.Condition
 }
 
@@ -65,6 +66,7 @@ type nodeSet struct {
 
 	grace     time.Duration
 	placement *placement.Cluster
+	history   *history
 	out       *outbox
 	log       *slog.Logger
 }
@@ -82,6 +84,16 @@ func (ns *nodeSet) warm(now time.Duration) bool {
 }
 
 func (ns *nodeSet) isLost(n *node) bool { return slices.Contains(ns.lost, n.identity().GetStore()) }
+
+// anyDown reports whether a node that holds replicas is down.
+func (ns *nodeSet) anyDown(now time.Duration) bool {
+	for address, n := range ns.byAddress {
+		if !n.up(now) && ns.placement.Usage(address).Replicas > 0 {
+			return true
+		}
+	}
+	return false
+}
 
 // review notices the nodes that have fallen silent.
 func (ns *nodeSet) review(now time.Duration) {
@@ -113,10 +125,13 @@ func (ns *nodeSet) assess(now time.Duration, n *node) {
 	case n.condition == was:
 	case n.condition == placement.Dead:
 		ns.log.Warn("a node is dead; rebuilding its replicas elsewhere", "node", address)
+		ns.history.note(wire.Event_MEMBER, "", "node %s is dead, and its replicas are rebuilt elsewhere", address)
 	case n.condition == placement.Silent:
 		ns.log.Warn("a node has stopped reporting", "node", address)
+		ns.history.note(wire.Event_MEMBER, "", "node %s has stopped reporting", address)
 	case was >= placement.Silent:
 		ns.log.Info("a node is back", "node", address)
+		ns.history.note(wire.Event_MEMBER, "", "node %s is back", address)
 	}
 }
 
@@ -127,7 +142,7 @@ func (ns *nodeSet) heard(now time.Duration, report *wire.NodeReport) *node {
 	if n == nil {
 		n = &node{record: &wire.NodeRecord{}}
 		ns.byAddress[address] = n
-		ns.log.Info("a node has joined", "node", address, "zone", report.Zone)
+		ns.log.Info("a node has joined", "node", address, "zone", report.Zone, "version", report.Version)
 	}
 	if !n.record.Node.EqualVT(report.Node) || n.record.Zone != report.Zone {
 		n.record.Node, n.record.Zone, n.synced = report.Node, report.Zone, false
@@ -139,6 +154,7 @@ func (ns *nodeSet) heard(now time.Duration, report *wire.NodeReport) *node {
 	}
 	n.synced = n.synced && n.up(now)
 	n.heard, n.unreachable, n.stopping, n.diskFull = now, false, report.Stopping, report.DiskFull
+	n.version = report.Version
 	if report.Full {
 		n.synced, n.syncedAt, n.behind = true, now, false
 	}
@@ -206,7 +222,7 @@ func (ns *nodeSet) describe(now time.Duration, n *node) *wire.NodeStatus {
 	return &wire.NodeStatus{
 		Node: n.identity(), Zone: n.record.Zone, Up: n.up(now) && n.synced, Draining: n.record.Draining, Lost: ns.isLost(n),
 		DiskFull: n.diskFull, Replicas: uint32(u.Replicas), Leaders: uint32(u.Leaders), Peers: uint32(u.Peers),
-		Bytes: u.Bytes, Load: float32(u.Load), SilentMs: uint64((now - n.heard).Milliseconds()),
+		Bytes: u.Bytes, Load: float32(u.Load), SilentMs: uint64((now - n.heard).Milliseconds()), Version: n.version,
 	}
 }
 

@@ -3,6 +3,7 @@ package controller
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"heatsink/internal/control/placement"
@@ -25,6 +26,7 @@ type partition struct {
 	progress
 	history  split.History // of its load
 	granting uint32        // split credit that it has been sent at this generation
+	merging  string        // why it was last told to take in the next
 }
 
 // figures are what a partition's leader last reported.
@@ -47,6 +49,7 @@ func (p *partition) leader() string { return p.route.Desc.Member(p.route.Leader)
 type partitionMap struct {
 	window    time.Duration // of the histories
 	placement *placement.Cluster
+	history   *history
 	out       *outbox
 }
 
@@ -68,7 +71,10 @@ func (m *partitionMap) observe(now time.Duration, t *table, status *wire.Partiti
 		newer := status.Route.Supersedes(p.route)
 		if desc.Generation > p.route.Desc.Generation {
 			seen.membersChanged = seen.membersChanged || !sameMembers(p.route.Desc, desc)
-			seen.split = seen.split || p.span.First < desc.First || p.span.Last > desc.Last
+			if p.span.First < desc.First || p.span.Last > desc.Last {
+				seen.split = true
+				m.noteSplit(p, status.SplitReason)
+			}
 			p = m.renew(now, p, desc)
 		}
 		if newer {
@@ -83,6 +89,17 @@ func (m *partitionMap) observe(now time.Duration, t *table, status *wire.Partiti
 		m.tellPlacement(p)
 	}
 	return seen
+}
+
+// noteSplit is called for each piece that is heard of, and notes the first.
+func (m *partitionMap) noteSplit(p *partition, reason string) {
+	if !p.isPlaceholder() {
+		m.history.note(wire.Event_SPLIT, p.table.Table.Name, "split %s", because(p.span, reason))
+	}
+}
+
+func because(span keyspace.Range, reason string) string {
+	return strings.TrimSuffix(keyspace.Format(span.First)+"-"+keyspace.Format(span.Last)+": "+reason, ": ")
 }
 
 func sameMembers(a, b *wire.Descriptor) bool {
@@ -126,6 +143,7 @@ func (m *partitionMap) join(now time.Duration, p, next *partition) *partition {
 	p.bytes, p.items = p.bytes+next.bytes, p.items+next.items
 	p.history.Join(now, m.window, next.history)
 	p.table.partitions.Set(p.span, p)
+	m.history.note(wire.Event_MERGE, p.table.Table.Name, "merged into %s", because(p.span, p.merging))
 	return p
 }
 

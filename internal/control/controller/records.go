@@ -23,6 +23,8 @@ const (
 	partitionPrefix = "partition/"  // table ID, first hash
 	backupJobPrefix = "backup-job/" // ID
 	tombstonePrefix = "tombstone/"  // ID
+	routerPrefix    = "router/"     // address
+	historyPrefix   = "history/"    // the start of a minute
 )
 
 func tableKey(id uint64) string { return tablePrefix + keyspace.Format(id) }
@@ -50,6 +52,8 @@ func Open(cfg Config, records map[string][]byte) (*Controller, error) {
 		s.Keys.record = &wire.Keyring{Keys: []*wire.AccessKey{cfg.FirstKey}, Changed: 1}
 		s.out.put(keyringKey, s.Keys.record)
 	}
+	s.history.unsaved = false // a node that the records show to be dead is no news
+	s.tickHistory(0)
 	s.tables.loaded()
 	s.changes.loaded(s.Keys.record.Changed)
 	for _, t := range s.tables.byID {
@@ -91,6 +95,12 @@ func (s *Controller) load(key string, value []byte) (err error) {
 		job := new(wire.BackupJob)
 		if err = job.UnmarshalVT(value); err == nil {
 			s.Backups.jobs[job.Id] = job
+		}
+	case prefix+"/" == routerPrefix:
+		s.processes.byAddress[rest] = &process{Process: &wire.Process{Address: rest}}
+	case prefix+"/" == historyPrefix:
+		if minute := new(wire.Minute); minute.UnmarshalVT(value) == nil { // the cluster can do without one
+			s.history.minutes[minute.Start] = minute
 		}
 	case prefix+"/" == partitionPrefix:
 		return s.loadPartition(rest, value)

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/fairness/traffic"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -23,6 +24,7 @@ type table struct {
 	partitions keyspace.Map[*partition] // without gaps
 	loggedAt   time.Duration            // when all its partitions were first seen to have its settings, or zero
 	reservedAt map[uint64]time.Duration // for each of ReservedSplits that this controller has granted
+	answered   traffic.Outcomes         // as routers have reported to this controller
 }
 
 func (t *table) all() iter.Seq[*partition] {

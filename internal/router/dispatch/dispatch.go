@@ -32,6 +32,8 @@ type Dispatcher struct {
 	capacity capacity
 	calls    sync.Pool
 
+	holding sync.Map // the running holds, as keys
+
 	nodesMu sync.Mutex
 	nodes   map[string]*node
 }
@@ -54,6 +56,17 @@ func (d *Dispatcher) nodeAt(address string) *node {
 		d.nodes[address] = n
 	}
 	return n
+}
+
+// Leaderless counts, by table, the partitions whose leader has been sought for at least so long.
+func (d *Dispatcher) Leaderless(atLeast time.Duration) map[*Table]uint32 {
+	counts := map[*Table]uint32{}
+	for key := range d.holding.Range {
+		if h := key.(*hold); time.Since(h.began) >= atLeast {
+			counts[h.table]++
+		}
+	}
+	return counts
 }
 
 // now is the time as the shedder wants it.

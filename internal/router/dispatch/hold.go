@@ -95,6 +95,8 @@ func (h *hold) wake() { wait.Wake(h.woken) }
 func (h *hold) run() {
 	h.table.metrics.holds.Inc()
 	defer h.table.metrics.holds.Dec()
+	h.table.holding.Store(h, nil)
+	defer h.table.holding.Delete(h)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for h.release() {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"heatsink/internal/fairness/traffic"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/clock"
 )
@@ -39,6 +40,9 @@ type Table interface {
 	// Meta returns the table's description. Only what never changes is relied on:
 	// its name, ID, seed and key schema.
 	Meta() *wire.Table
+
+	// Counter takes every answer that is given for one of its items.
+	Counter() *traffic.Counter
 
 	// Shed returns a refusal if this request for the hash should go no further, and
 	// otherwise nil. It is asked once before each Send but a Scan's, before the request is decoded.

@@ -86,6 +86,7 @@ func (c *call) sendEntry(t *table, e *entry, retries int, done func()) {
 		if e.reply = reply; retries > 0 && reply.Status == wire.Reply_REFUSED && time.Until(c.deadline()) >= 2*insistencePause {
 			time.AfterFunc(insistencePause, func() { c.sendEntry(t, e, retries-1, done) })
 		} else {
+			t.Counter().CountReply(compiled, reply)
 			done()
 		}
 	}

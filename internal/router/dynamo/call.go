@@ -44,6 +44,7 @@ type call struct {
 	table      table
 	capacity   request.Capacity
 	projection expr.Projection
+	sent       *wire.Request // no longer its own, and only to be read
 	reply      *wire.Reply
 	conclude   func(*call) error
 
@@ -137,7 +138,7 @@ func (c *call) guarded(step func(*call) error) (err error) {
 // send ends the first step of a call for one item. The second is taken when there is a reply.
 func (c *call) send(compiled *wire.Request, conclude func(*call) error) error {
 	c.leaveLane()
-	c.mayWait, c.conclude = false, conclude
+	c.mayWait, c.sent, c.conclude = false, compiled, conclude
 	compiled.Hash, compiled.Timed = c.table.hash(compiled.Key), c.wantsTiming()
 	c.table.Send(compiled, c.deadline(), c.onReply)
 	return errSent
@@ -146,6 +147,7 @@ func (c *call) send(compiled *wire.Request, conclude func(*call) error) error {
 // replied may be holding up the replies to other calls.
 func (c *call) replied(reply *wire.Reply) {
 	c.reply = reply
+	c.table.Counter().CountReply(c.sent, reply)
 	c.tellTiming(reply.Timing)
 	if c.costly() {
 		c.server.waste.note(time.Now(), c.account, reply, c.work)

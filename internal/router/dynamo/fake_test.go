@@ -21,6 +21,7 @@ import (
 
 	"heatsink/internal/data/item"
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/fairness/traffic"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store/memory"
 	"heatsink/internal/rpc/sigv4"
@@ -332,3 +333,5 @@ const (
 	putAnn = `{'TableName':'players','Item':{'pk':{'S':'ann'},'gold':{'N':'1'}}}`
 	payAnn = `{` + ann + `,'UpdateExpression':'ADD gold :n','ExpressionAttributeValues':{':n':{'N':'1'}},'ReturnValues':'UPDATED_NEW'}`
 )
+
+func (t *fakeTable) Counter() *traffic.Counter { return nil }

@@ -78,7 +78,7 @@ func (c *call) screen(right Right, keyParam string) error {
 	}
 	if t := &c.table; t.Table != nil && !c.screened {
 		if key := c.params.PartitionKey(keyParam, t.schema.Partition.Name); key != nil {
-			if err := c.askToShed(t.hash(key), right == Write); err != nil {
+			if err := c.askToShed(t.hash(key), key, right == Write); err != nil {
 				return err
 			}
 		}
@@ -87,9 +87,10 @@ func (c *call) screen(right Right, keyParam string) error {
 }
 
 // askToShed may be called only once, since each time is another chance to be refused.
-func (c *call) askToShed(hash uint64, write bool) error {
+func (c *call) askToShed(hash uint64, key item.Key, write bool) error {
 	c.screened = true
 	if reply := c.table.Shed(hash, write); reply != nil {
+		c.table.Counter().CountHot(reply.Refusal, hash, key)
 		c.shed = c.table.refusal(reply, write)
 		return &c.shed
 	}

@@ -49,7 +49,7 @@ func (c *call) readPage(kind wire.Request_Kind) error {
 		return err
 	}
 	if kind == wire.Request_QUERY && !c.screened {
-		if err := c.askToShed(p.cursor.Hash, false); err != nil {
+		if err := c.askToShed(p.cursor.Hash, nil, false); err != nil {
 			return err
 		}
 	}
@@ -124,7 +124,9 @@ func (p *pager) await(compiled *wire.Request) *wire.Reply {
 		send = p.table.Send
 	}
 	send(compiled, p.deadline(), func(reply *wire.Reply) { replies <- reply })
-	return <-replies
+	reply := <-replies
+	p.table.Counter().CountReply(compiled, reply)
+	return reply
 }
 
 // take filters items into the page for as long as the filter's effort allows, and returns how many.

@@ -69,6 +69,7 @@ func (c *call) weigh(t *table, write bool, work int) error {
 			return err
 		}
 	}
+	t.Counter().Count(overBudget.Refusal)
 	c.shed = t.refusal(overBudget, write)
 	return &c.shed
 }

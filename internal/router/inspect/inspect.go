@@ -1,4 +1,4 @@
-// Package inspect holds the operator calls that only look: at the cluster, at its list
+// Package inspect holds the operator calls that only look: at the cluster and its history, at its list
 // of tables, and at one table's heat. The console and the terminal show what they return.
 package inspect
 
@@ -19,6 +19,7 @@ const (
 	DescribeCluster = "Heatsink.DescribeCluster"
 	FindTables      = "Heatsink.FindTables"
 	DescribeHeat    = "Heatsink.DescribeHeat"
+	DescribeHistory = "Heatsink.DescribeHistory"
 )
 
 // MaxTables is the longest page of FindTables.
@@ -32,6 +33,7 @@ func AddCalls(door *dynamo.Server, backend dynamo.Backend) {
 	dynamo.Handle(door, dynamo.Operation{Target: DescribeCluster, Needs: dynamo.Cluster}, c.describeCluster)
 	dynamo.Handle(door, dynamo.Operation{Target: FindTables, Needs: dynamo.Anyone}, c.findTables)
 	dynamo.Handle(door, dynamo.Operation{Target: DescribeHeat, Needs: dynamo.Admin}, c.describeHeat)
+	dynamo.Handle(door, dynamo.Operation{Target: DescribeHistory, Needs: dynamo.Cluster}, c.describeHistory)
 }
 
 type calls struct{ dynamo.Backend }
@@ -47,13 +49,26 @@ type Cluster struct {
 	UnhealthyPartitions, LeaderlessPartitions uint32
 	Moves                                     uint32
 
-	Nodes   []Node
-	Waiting []string // some of what replicas are waiting for
+	Traffic                          Traffic // requests a second, just now
+	UnavailableTables, RefusedTables uint32
+
+	Processes []Process
+	Nodes     []Node
+	Waiting   []string // some of what replicas are waiting for
+}
+
+// A Process is a control process or a router.
+type Process struct {
+	Role, Address, Version string
+	State                  string // up, waiting or down
+	Waiting                string // for what
+	SilentSeconds          float64
 }
 
 // A Node is a storage node.
 type Node struct {
 	Address, Zone, Store string
+	Version              string
 	State                string // up, down, lost, disk-full, draining or drained
 	Replicas, Leaders    uint32
 	Bytes                int64
@@ -61,7 +76,7 @@ type Node struct {
 	SilentSeconds        float64
 }
 
-func (c calls) describeCluster(ctx context.Context, _ dynamo.Scope, _ *struct{}) (any, error) {
+func (c calls) describeCluster(ctx context.Context, scope dynamo.Scope, _ *struct{}) (any, error) {
 	s, err := c.Control().DescribeCluster(ctx, &wire.Empty{})
 	if err != nil {
 		return nil, err
@@ -70,10 +85,16 @@ func (c calls) describeCluster(ctx context.Context, _ dynamo.Scope, _ *struct{})
 		Elected: s.Elected, Controls: s.Controls, Ceiling: s.Ceiling, CanCreateTables: s.CanCreateTables,
 		Tables: s.Tables, Partitions: s.Partitions, UnhealthyPartitions: s.UnhealthyPartitions,
 		LeaderlessPartitions: s.LeaderlessPartitions, Moves: s.Moves, Nodes: []Node{}, Waiting: append([]string{}, s.Waiting...),
+		Traffic: showTraffic(s.Traffic, scope.Caller), UnavailableTables: s.UnavailableTables, RefusedTables: s.RefusedTables,
+	}
+	for _, p := range s.Processes {
+		cluster.Processes = append(cluster.Processes, Process{
+			Role: p.RoleName(), Address: p.Address, Version: p.Version, State: p.State(), Waiting: p.Waiting, SilentSeconds: float64(p.SilentMs) / 1000,
+		})
 	}
 	for _, n := range s.Nodes {
 		cluster.Nodes = append(cluster.Nodes, Node{
-			Address: n.Node.GetAddress(), Zone: n.Zone, Store: keyspace.Format(n.Node.GetStore()), State: stateOf(n),
+			Address: n.Node.GetAddress(), Zone: n.Zone, Store: keyspace.Format(n.Node.GetStore()), State: stateOf(n), Version: n.Version,
 			Replicas: n.Replicas, Leaders: n.Leaders, Bytes: n.Bytes, Load: n.Load, SilentSeconds: float64(n.SilentMs) / 1000,
 		})
 	}
@@ -117,6 +138,9 @@ type Table struct {
 	Partitions              uint32
 	Items, Bytes            int64
 	Load                    float32
+
+	Requests                                  Outcomes // a second
+	UnhealthyPartitions, LeaderlessPartitions uint32
 }
 
 func (c calls) findTables(ctx context.Context, scope dynamo.Scope, in *Search) (any, error) {
@@ -126,12 +150,13 @@ func (c calls) findTables(ctx context.Context, scope dynamo.Scope, in *Search) (
 	page := Tables{Tables: []Table{}}
 	list, err := c.Control().ListTables(ctx, &wire.ListTablesRequest{
 		After: in.After, Limit: uint32(cmp.Or(in.Limit, defaultTables)), Containing: in.Containing,
-		Patterns: scope.Caller.Tables, Busiest: in.Busiest,
+		Patterns: scope.Caller.Tables, Busiest: in.Busiest, WithHealth: true,
 	})
 	for _, t := range list.GetTables() {
 		page.Tables = append(page.Tables, Table{
 			Name: t.Name, Status: t.Status.String(), ReadBudget: t.ReadBudget, WriteBudget: t.WriteBudget,
 			Partitions: t.Partitions, Items: t.Items, Bytes: t.Bytes, Load: t.Load,
+			Requests: showOutcomes(t.Traffic.GetOutcomes()), UnhealthyPartitions: t.UnhealthyPartitions, LeaderlessPartitions: t.Traffic.GetLeaderless(),
 		})
 	}
 	page.More = list.GetMore()

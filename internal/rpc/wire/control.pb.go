@@ -249,19 +249,22 @@ type Table struct {
 	DeletionProtection bool              `protobuf:"varint,7,opt,name=deletion_protection,json=deletionProtection,proto3" json:"deletion_protection,omitempty"`
 	CreatedBy          string            `protobuf:"bytes,80,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"` // an access key, whose limits apply
 	// Filled in by control.
-	Id            uint64       `protobuf:"fixed64,8,opt,name=id,proto3" json:"id,omitempty"`   // a name that is used again gets another ID
-	Seed          []byte       `protobuf:"bytes,9,opt,name=seed,proto3" json:"seed,omitempty"` // a keyspace.Seed; never shown to clients
-	Status        Table_Status `protobuf:"varint,10,opt,name=status,proto3,enum=heatsink.v1.Table_Status" json:"status,omitempty"`
-	CreatedMs     int64        `protobuf:"varint,11,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`    // since 1970
-	ReadBudget    uint64       `protobuf:"varint,12,opt,name=read_budget,json=readBudget,proto3" json:"read_budget,omitempty"` // in force, in units a second
-	WriteBudget   uint64       `protobuf:"varint,13,opt,name=write_budget,json=writeBudget,proto3" json:"write_budget,omitempty"`
-	Bytes         int64        `protobuf:"varint,14,opt,name=bytes,proto3" json:"bytes,omitempty"` // as last reported
-	Items         int64        `protobuf:"varint,15,opt,name=items,proto3" json:"items,omitempty"`
-	Partitions    uint32       `protobuf:"varint,16,opt,name=partitions,proto3" json:"partitions,omitempty"`
-	Load          float32      `protobuf:"fixed32,30,opt,name=load,proto3" json:"load,omitempty"`     // units admitted a second
-	Restore       *Restore     `protobuf:"bytes,70,opt,name=restore,proto3" json:"restore,omitempty"` // if it was made from a backup
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Id          uint64       `protobuf:"fixed64,8,opt,name=id,proto3" json:"id,omitempty"`   // a name that is used again gets another ID
+	Seed        []byte       `protobuf:"bytes,9,opt,name=seed,proto3" json:"seed,omitempty"` // a keyspace.Seed; never shown to clients
+	Status      Table_Status `protobuf:"varint,10,opt,name=status,proto3,enum=heatsink.v1.Table_Status" json:"status,omitempty"`
+	CreatedMs   int64        `protobuf:"varint,11,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`    // since 1970
+	ReadBudget  uint64       `protobuf:"varint,12,opt,name=read_budget,json=readBudget,proto3" json:"read_budget,omitempty"` // in force, in units a second
+	WriteBudget uint64       `protobuf:"varint,13,opt,name=write_budget,json=writeBudget,proto3" json:"write_budget,omitempty"`
+	Bytes       int64        `protobuf:"varint,14,opt,name=bytes,proto3" json:"bytes,omitempty"` // as last reported
+	Items       int64        `protobuf:"varint,15,opt,name=items,proto3" json:"items,omitempty"`
+	Partitions  uint32       `protobuf:"varint,16,opt,name=partitions,proto3" json:"partitions,omitempty"`
+	Load        float32      `protobuf:"fixed32,30,opt,name=load,proto3" json:"load,omitempty"`     // units admitted a second
+	Restore     *Restore     `protobuf:"bytes,70,opt,name=restore,proto3" json:"restore,omitempty"` // if it was made from a backup
+	// Only in a list that asked for health.
+	Traffic             *TableTraffic `protobuf:"bytes,90,opt,name=traffic,proto3" json:"traffic,omitempty"` // a second
+	UnhealthyPartitions uint32        `protobuf:"varint,91,opt,name=unhealthy_partitions,json=unhealthyPartitions,proto3" json:"unhealthy_partitions,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -425,6 +428,20 @@ func (x *Table) GetRestore() *Restore {
 		return x.Restore
 	}
 	return nil
+}
+
+func (x *Table) GetTraffic() *TableTraffic {
+	if x != nil {
+		return x.Traffic
+	}
+	return nil
+}
+
+func (x *Table) GetUnhealthyPartitions() uint32 {
+	if x != nil {
+		return x.UnhealthyPartitions
+	}
+	return 0
 }
 
 // A KeyAttribute is an element of the key schema together with its definition.
@@ -685,6 +702,7 @@ type ListTablesRequest struct {
 	Containing    string                 `protobuf:"bytes,3,opt,name=containing,proto3" json:"containing,omitempty"` // only names that contain this
 	Patterns      []string               `protobuf:"bytes,4,rep,name=patterns,proto3" json:"patterns,omitempty"`     // if there are any, only names that match one, as in AccessKey
 	Busiest       bool                   `protobuf:"varint,5,opt,name=busiest,proto3" json:"busiest,omitempty"`      // only tables with traffic, the busiest first
+	WithHealth    bool                   `protobuf:"varint,90,opt,name=with_health,json=withHealth,proto3" json:"with_health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -750,6 +768,13 @@ func (x *ListTablesRequest) GetPatterns() []string {
 func (x *ListTablesRequest) GetBusiest() bool {
 	if x != nil {
 		return x.Busiest
+	}
+	return false
+}
+
+func (x *ListTablesRequest) GetWithHealth() bool {
+	if x != nil {
+		return x.WithHealth
 	}
 	return false
 }
@@ -1930,8 +1955,12 @@ type ClusterStatus struct {
 	Partitions           uint32                 `protobuf:"varint,7,opt,name=partitions,proto3" json:"partitions,omitempty"`
 	UnhealthyPartitions  uint32                 `protobuf:"varint,8,opt,name=unhealthy_partitions,json=unhealthyPartitions,proto3" json:"unhealthy_partitions,omitempty"`
 	LeaderlessPartitions uint32                 `protobuf:"varint,9,opt,name=leaderless_partitions,json=leaderlessPartitions,proto3" json:"leaderless_partitions,omitempty"`
-	Moves                uint32                 `protobuf:"varint,10,opt,name=moves,proto3" json:"moves,omitempty"`    // under way
-	Waiting              []string               `protobuf:"bytes,11,rep,name=waiting,proto3" json:"waiting,omitempty"` // some of what replicas say that they are waiting for
+	Moves                uint32                 `protobuf:"varint,10,opt,name=moves,proto3" json:"moves,omitempty"`        // under way
+	Waiting              []string               `protobuf:"bytes,11,rep,name=waiting,proto3" json:"waiting,omitempty"`     // some of what replicas say that they are waiting for
+	Processes            []*Process             `protobuf:"bytes,90,rep,name=processes,proto3" json:"processes,omitempty"` // control processes, then routers, by address
+	Traffic              *Traffic               `protobuf:"bytes,91,opt,name=traffic,proto3" json:"traffic,omitempty"`     // a second, just now
+	UnavailableTables    uint32                 `protobuf:"varint,92,opt,name=unavailable_tables,json=unavailableTables,proto3" json:"unavailable_tables,omitempty"`
+	RefusedTables        uint32                 `protobuf:"varint,93,opt,name=refused_tables,json=refusedTables,proto3" json:"refused_tables,omitempty"` // that are available, but have had requests refused
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -2043,6 +2072,34 @@ func (x *ClusterStatus) GetWaiting() []string {
 	return nil
 }
 
+func (x *ClusterStatus) GetProcesses() []*Process {
+	if x != nil {
+		return x.Processes
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetTraffic() *Traffic {
+	if x != nil {
+		return x.Traffic
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetUnavailableTables() uint32 {
+	if x != nil {
+		return x.UnavailableTables
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetRefusedTables() uint32 {
+	if x != nil {
+		return x.RefusedTables
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          *Identity              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -2057,6 +2114,7 @@ type NodeStatus struct {
 	Bytes         int64                  `protobuf:"varint,10,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Load          float32                `protobuf:"fixed32,11,opt,name=load,proto3" json:"load,omitempty"`                        // units a second, admitted by its leaders
 	SilentMs      uint64                 `protobuf:"varint,12,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"` // since its last report
+	Version       string                 `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2173,6 +2231,13 @@ func (x *NodeStatus) GetSilentMs() uint64 {
 		return x.SilentMs
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 type NodeChange struct {
@@ -2360,7 +2425,7 @@ var File_control_proto protoreflect.FileDescriptor
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\vheatsink.v1\x1a\fbackup.proto\x1a\n" +
-	"node.proto\x1a\rrequest.proto\"\xab\x06\n" +
+	"node.proto\x1a\rrequest.proto\x1a\rtraffic.proto\"\x93\a\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12>\n" +
 	"\rpartition_key\x18\x02 \x01(\v2\x19.heatsink.v1.KeyAttributeR\fpartitionKey\x124\n" +
@@ -2386,7 +2451,9 @@ const file_control_proto_rawDesc = "" +
 	"partitions\x18\x10 \x01(\rR\n" +
 	"partitions\x12\x12\n" +
 	"\x04load\x18\x1e \x01(\x02R\x04load\x12.\n" +
-	"\arestore\x18F \x01(\v2\x14.heatsink.v1.RestoreR\arestore\x1a7\n" +
+	"\arestore\x18F \x01(\v2\x14.heatsink.v1.RestoreR\arestore\x123\n" +
+	"\atraffic\x18Z \x01(\v2\x19.heatsink.v1.TableTrafficR\atraffic\x121\n" +
+	"\x14unhealthy_partitions\x18[ \x01(\rR\x13unhealthyPartitions\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\">\n" +
@@ -2420,7 +2487,7 @@ const file_control_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x10\n" +
 	"\x0e_ttl_attributeB\x16\n" +
-	"\x14_deletion_protection\"\x95\x01\n" +
+	"\x14_deletion_protection\"\xb6\x01\n" +
 	"\x11ListTablesRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1e\n" +
@@ -2428,7 +2495,9 @@ const file_control_proto_rawDesc = "" +
 	"containing\x18\x03 \x01(\tR\n" +
 	"containing\x12\x1a\n" +
 	"\bpatterns\x18\x04 \x03(\tR\bpatterns\x12\x18\n" +
-	"\abusiest\x18\x05 \x01(\bR\abusiest\"K\n" +
+	"\abusiest\x18\x05 \x01(\bR\abusiest\x12\x1f\n" +
+	"\vwith_health\x18Z \x01(\bR\n" +
+	"withHealth\"K\n" +
 	"\tTableList\x12*\n" +
 	"\x06tables\x18\x01 \x03(\v2\x12.heatsink.v1.TableR\x06tables\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"\"\n" +
@@ -2528,7 +2597,7 @@ const file_control_proto_rawDesc = "" +
 	"\vAccessKeyId\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\";\n" +
 	"\rAccessKeyList\x12*\n" +
-	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\"\x8a\x03\n" +
+	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\"\xc4\x04\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\aelected\x18\x01 \x01(\tR\aelected\x12\x1a\n" +
 	"\bcontrols\x18\x02 \x03(\tR\bcontrols\x12-\n" +
@@ -2543,7 +2612,11 @@ const file_control_proto_rawDesc = "" +
 	"\x15leaderless_partitions\x18\t \x01(\rR\x14leaderlessPartitions\x12\x14\n" +
 	"\x05moves\x18\n" +
 	" \x01(\rR\x05moves\x12\x18\n" +
-	"\awaiting\x18\v \x03(\tR\awaiting\"\xbb\x02\n" +
+	"\awaiting\x18\v \x03(\tR\awaiting\x122\n" +
+	"\tprocesses\x18Z \x03(\v2\x14.heatsink.v1.ProcessR\tprocesses\x12.\n" +
+	"\atraffic\x18[ \x01(\v2\x14.heatsink.v1.TrafficR\atraffic\x12-\n" +
+	"\x12unavailable_tables\x18\\ \x01(\rR\x11unavailableTables\x12%\n" +
+	"\x0erefused_tables\x18] \x01(\rR\rrefusedTables\"\xd5\x02\n" +
 	"\n" +
 	"NodeStatus\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +
@@ -2558,7 +2631,8 @@ const file_control_proto_rawDesc = "" +
 	"\x05bytes\x18\n" +
 	" \x01(\x03R\x05bytes\x12\x12\n" +
 	"\x04load\x18\v \x01(\x02R\x04load\x12\x1b\n" +
-	"\tsilent_ms\x18\f \x01(\x04R\bsilentMs\"\x9e\x01\n" +
+	"\tsilent_ms\x18\f \x01(\x04R\bsilentMs\x12\x18\n" +
+	"\aversion\x18Z \x01(\tR\aversion\"\x9e\x01\n" +
 	"\n" +
 	"NodeChange\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x126\n" +
@@ -2577,9 +2651,10 @@ const file_control_proto_rawDesc = "" +
 	"\x11PartitionBoundary\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x0e\n" +
-	"\x02by\x18P \x01(\tR\x02by2\x98\v\n" +
+	"\x02by\x18P \x01(\tR\x02by2\x9d\f\n" +
 	"\aControl\x12=\n" +
-	"\x06Report\x12\x17.heatsink.v1.NodeReport\x1a\x1a.heatsink.v1.NodeReportAck\x125\n" +
+	"\x06Report\x12\x17.heatsink.v1.NodeReport\x1a\x1a.heatsink.v1.NodeReportAck\x12=\n" +
+	"\fReportMember\x12\x19.heatsink.v1.MemberReport\x1a\x12.heatsink.v1.Empty\x125\n" +
 	"\vCreateTable\x12\x12.heatsink.v1.Table\x1a\x12.heatsink.v1.Table\x12;\n" +
 	"\vUpdateTable\x12\x18.heatsink.v1.TableUpdate\x1a\x12.heatsink.v1.Table\x129\n" +
 	"\vDeleteTable\x12\x16.heatsink.v1.TableName\x1a\x12.heatsink.v1.Table\x12;\n" +
@@ -2597,7 +2672,8 @@ const file_control_proto_rawDesc = "" +
 	"\vListBackups\x12\x1f.heatsink.v1.ListBackupsRequest\x1a\x17.heatsink.v1.BackupList\x12<\n" +
 	"\fDeleteBackup\x12\x17.heatsink.v1.BackupName\x1a\x13.heatsink.v1.Backup\x12@\n" +
 	"\rRestoreBackup\x12\x1b.heatsink.v1.RestoreRequest\x1a\x12.heatsink.v1.Table\x12A\n" +
-	"\x0fDescribeCluster\x12\x12.heatsink.v1.Empty\x1a\x1a.heatsink.v1.ClusterStatus\x12>\n" +
+	"\x0fDescribeCluster\x12\x12.heatsink.v1.Empty\x1a\x1a.heatsink.v1.ClusterStatus\x12D\n" +
+	"\x0fDescribeHistory\x12\x1b.heatsink.v1.HistoryRequest\x1a\x14.heatsink.v1.History\x12>\n" +
 	"\n" +
 	"ChangeNode\x12\x17.heatsink.v1.NodeChange\x1a\x17.heatsink.v1.NodeStatus\x12?\n" +
 	"\rMovePartition\x12\x1a.heatsink.v1.PartitionMove\x1a\x12.heatsink.v1.Empty\x12E\n" +
@@ -2655,13 +2731,19 @@ var file_control_proto_goTypes = []any{
 	(*PartitionBoundary)(nil),  // 33: heatsink.v1.PartitionBoundary
 	nil,                        // 34: heatsink.v1.Table.TagsEntry
 	nil,                        // 35: heatsink.v1.TableUpdate.SetTagsEntry
-	(*Route)(nil),              // 36: heatsink.v1.Route
-	(*PartitionStatus)(nil),    // 37: heatsink.v1.PartitionStatus
-	(*BackupFile)(nil),         // 38: heatsink.v1.BackupFile
-	(*Identity)(nil),           // 39: heatsink.v1.Identity
-	(*NodeReport)(nil),         // 40: heatsink.v1.NodeReport
-	(*Empty)(nil),              // 41: heatsink.v1.Empty
-	(*NodeReportAck)(nil),      // 42: heatsink.v1.NodeReportAck
+	(*TableTraffic)(nil),       // 36: heatsink.v1.TableTraffic
+	(*Route)(nil),              // 37: heatsink.v1.Route
+	(*PartitionStatus)(nil),    // 38: heatsink.v1.PartitionStatus
+	(*BackupFile)(nil),         // 39: heatsink.v1.BackupFile
+	(*Process)(nil),            // 40: heatsink.v1.Process
+	(*Traffic)(nil),            // 41: heatsink.v1.Traffic
+	(*Identity)(nil),           // 42: heatsink.v1.Identity
+	(*NodeReport)(nil),         // 43: heatsink.v1.NodeReport
+	(*MemberReport)(nil),       // 44: heatsink.v1.MemberReport
+	(*Empty)(nil),              // 45: heatsink.v1.Empty
+	(*HistoryRequest)(nil),     // 46: heatsink.v1.HistoryRequest
+	(*NodeReportAck)(nil),      // 47: heatsink.v1.NodeReportAck
+	(*History)(nil),            // 48: heatsink.v1.History
 }
 var file_control_proto_depIdxs = []int32{
 	5,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
@@ -2670,77 +2752,84 @@ var file_control_proto_depIdxs = []int32{
 	34, // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
 	0,  // 4: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
 	24, // 5: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
-	6,  // 6: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
-	35, // 7: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
-	4,  // 8: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
-	13, // 9: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
-	4,  // 10: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	36, // 11: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
-	37, // 12: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
-	17, // 13: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
-	28, // 14: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
-	1,  // 15: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
-	4,  // 16: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
-	38, // 17: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
-	20, // 18: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
-	19, // 19: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
-	6,  // 20: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
-	2,  // 21: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
-	19, // 22: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
-	26, // 23: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
-	25, // 24: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	30, // 25: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	39, // 26: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	3,  // 27: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	40, // 28: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	4,  // 29: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	8,  // 30: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	7,  // 31: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	7,  // 32: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	9,  // 33: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	11, // 34: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	7,  // 35: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	15, // 36: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	25, // 37: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	41, // 38: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	27, // 39: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	18, // 40: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	19, // 41: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	21, // 42: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	19, // 43: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupName
-	23, // 44: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	41, // 45: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	31, // 46: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	32, // 47: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	33, // 48: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	33, // 49: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	42, // 50: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	4,  // 51: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	4,  // 52: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	4,  // 53: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	4,  // 54: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	10, // 55: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	12, // 56: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	14, // 57: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	16, // 58: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	25, // 59: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	28, // 60: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	41, // 61: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	20, // 62: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	20, // 63: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	22, // 64: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	20, // 65: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	4,  // 66: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	29, // 67: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	30, // 68: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	41, // 69: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	41, // 70: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	41, // 71: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	50, // [50:72] is the sub-list for method output_type
-	28, // [28:50] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	36, // 6: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
+	6,  // 7: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
+	35, // 8: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
+	4,  // 9: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
+	13, // 10: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
+	4,  // 11: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
+	37, // 12: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	38, // 13: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	17, // 14: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
+	28, // 15: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
+	1,  // 16: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
+	4,  // 17: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
+	39, // 18: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
+	20, // 19: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
+	19, // 20: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
+	6,  // 21: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
+	2,  // 22: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
+	19, // 23: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
+	26, // 24: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
+	25, // 25: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	30, // 26: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	40, // 27: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	41, // 28: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	42, // 29: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	3,  // 30: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	43, // 31: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	44, // 32: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	4,  // 33: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	8,  // 34: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	7,  // 35: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	7,  // 36: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	9,  // 37: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	11, // 38: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	7,  // 39: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	15, // 40: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	25, // 41: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	45, // 42: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	27, // 43: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	18, // 44: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	19, // 45: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	21, // 46: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	19, // 47: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupName
+	23, // 48: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	45, // 49: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	46, // 50: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	31, // 51: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	32, // 52: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	33, // 53: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	33, // 54: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	47, // 55: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	45, // 56: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.Empty
+	4,  // 57: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	4,  // 58: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	4,  // 59: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	4,  // 60: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	10, // 61: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	12, // 62: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	14, // 63: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	16, // 64: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	25, // 65: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	28, // 66: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	45, // 67: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	20, // 68: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	20, // 69: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	22, // 70: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	20, // 71: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	4,  // 72: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	29, // 73: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	48, // 74: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	30, // 75: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	45, // 76: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	45, // 77: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	45, // 78: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	55, // [55:79] is the sub-list for method output_type
+	31, // [31:55] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -2751,6 +2840,7 @@ func file_control_proto_init() {
 	file_backup_proto_init()
 	file_node_proto_init()
 	file_request_proto_init()
+	file_traffic_proto_init()
 	file_control_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

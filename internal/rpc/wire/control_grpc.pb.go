@@ -31,6 +31,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Control_Report_FullMethodName             = "/heatsink.v1.Control/Report"
+	Control_ReportMember_FullMethodName       = "/heatsink.v1.Control/ReportMember"
 	Control_CreateTable_FullMethodName        = "/heatsink.v1.Control/CreateTable"
 	Control_UpdateTable_FullMethodName        = "/heatsink.v1.Control/UpdateTable"
 	Control_DeleteTable_FullMethodName        = "/heatsink.v1.Control/DeleteTable"
@@ -48,6 +49,7 @@ const (
 	Control_DeleteBackup_FullMethodName       = "/heatsink.v1.Control/DeleteBackup"
 	Control_RestoreBackup_FullMethodName      = "/heatsink.v1.Control/RestoreBackup"
 	Control_DescribeCluster_FullMethodName    = "/heatsink.v1.Control/DescribeCluster"
+	Control_DescribeHistory_FullMethodName    = "/heatsink.v1.Control/DescribeHistory"
 	Control_ChangeNode_FullMethodName         = "/heatsink.v1.Control/ChangeNode"
 	Control_MovePartition_FullMethodName      = "/heatsink.v1.Control/MovePartition"
 	Control_MergePartitions_FullMethodName    = "/heatsink.v1.Control/MergePartitions"
@@ -59,6 +61,7 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type ControlClient interface {
 	Report(ctx context.Context, in *NodeReport, opts ...grpc.CallOption) (*NodeReportAck, error)
+	ReportMember(ctx context.Context, in *MemberReport, opts ...grpc.CallOption) (*Empty, error)
 	// These three wait a moment for every partition to follow, and return the table
 	// as it was when the change was accepted: CREATING, UPDATING or DELETING.
 	CreateTable(ctx context.Context, in *Table, opts ...grpc.CallOption) (*Table, error)
@@ -82,6 +85,7 @@ type ControlClient interface {
 	DeleteBackup(ctx context.Context, in *BackupName, opts ...grpc.CallOption) (*Backup, error)
 	RestoreBackup(ctx context.Context, in *RestoreRequest, opts ...grpc.CallOption) (*Table, error)
 	DescribeCluster(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ClusterStatus, error)
+	DescribeHistory(ctx context.Context, in *HistoryRequest, opts ...grpc.CallOption) (*History, error)
 	ChangeNode(ctx context.Context, in *NodeChange, opts ...grpc.CallOption) (*NodeStatus, error)
 	// MovePartition starts a move and doesn't wait for it. Balancing may undo it a minute later.
 	MovePartition(ctx context.Context, in *PartitionMove, opts ...grpc.CallOption) (*Empty, error)
@@ -103,6 +107,16 @@ func (c *controlClient) Report(ctx context.Context, in *NodeReport, opts ...grpc
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(NodeReportAck)
 	err := c.cc.Invoke(ctx, Control_Report_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) ReportMember(ctx context.Context, in *MemberReport, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Control_ReportMember_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -279,6 +293,16 @@ func (c *controlClient) DescribeCluster(ctx context.Context, in *Empty, opts ...
 	return out, nil
 }
 
+func (c *controlClient) DescribeHistory(ctx context.Context, in *HistoryRequest, opts ...grpc.CallOption) (*History, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(History)
+	err := c.cc.Invoke(ctx, Control_DescribeHistory_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *controlClient) ChangeNode(ctx context.Context, in *NodeChange, opts ...grpc.CallOption) (*NodeStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(NodeStatus)
@@ -324,6 +348,7 @@ func (c *controlClient) ReserveSplit(ctx context.Context, in *PartitionBoundary,
 // for forward compatibility.
 type ControlServer interface {
 	Report(context.Context, *NodeReport) (*NodeReportAck, error)
+	ReportMember(context.Context, *MemberReport) (*Empty, error)
 	// These three wait a moment for every partition to follow, and return the table
 	// as it was when the change was accepted: CREATING, UPDATING or DELETING.
 	CreateTable(context.Context, *Table) (*Table, error)
@@ -347,6 +372,7 @@ type ControlServer interface {
 	DeleteBackup(context.Context, *BackupName) (*Backup, error)
 	RestoreBackup(context.Context, *RestoreRequest) (*Table, error)
 	DescribeCluster(context.Context, *Empty) (*ClusterStatus, error)
+	DescribeHistory(context.Context, *HistoryRequest) (*History, error)
 	ChangeNode(context.Context, *NodeChange) (*NodeStatus, error)
 	// MovePartition starts a move and doesn't wait for it. Balancing may undo it a minute later.
 	MovePartition(context.Context, *PartitionMove) (*Empty, error)
@@ -366,6 +392,9 @@ type UnimplementedControlServer struct{}
 
 func (UnimplementedControlServer) Report(context.Context, *NodeReport) (*NodeReportAck, error) {
 	return nil, status.Error(codes.Unimplemented, "method Report not implemented")
+}
+func (UnimplementedControlServer) ReportMember(context.Context, *MemberReport) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportMember not implemented")
 }
 func (UnimplementedControlServer) CreateTable(context.Context, *Table) (*Table, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateTable not implemented")
@@ -418,6 +447,9 @@ func (UnimplementedControlServer) RestoreBackup(context.Context, *RestoreRequest
 func (UnimplementedControlServer) DescribeCluster(context.Context, *Empty) (*ClusterStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method DescribeCluster not implemented")
 }
+func (UnimplementedControlServer) DescribeHistory(context.Context, *HistoryRequest) (*History, error) {
+	return nil, status.Error(codes.Unimplemented, "method DescribeHistory not implemented")
+}
 func (UnimplementedControlServer) ChangeNode(context.Context, *NodeChange) (*NodeStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChangeNode not implemented")
 }
@@ -465,6 +497,24 @@ func _Control_Report_Handler(srv interface{}, ctx context.Context, dec func(inte
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ControlServer).Report(ctx, req.(*NodeReport))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_ReportMember_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MemberReport)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).ReportMember(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_ReportMember_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).ReportMember(ctx, req.(*MemberReport))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -775,6 +825,24 @@ func _Control_DescribeCluster_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_DescribeHistory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(HistoryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).DescribeHistory(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_DescribeHistory_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).DescribeHistory(ctx, req.(*HistoryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Control_ChangeNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(NodeChange)
 	if err := dec(in); err != nil {
@@ -859,6 +927,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Control_Report_Handler,
 		},
 		{
+			MethodName: "ReportMember",
+			Handler:    _Control_ReportMember_Handler,
+		},
+		{
 			MethodName: "CreateTable",
 			Handler:    _Control_CreateTable_Handler,
 		},
@@ -925,6 +997,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DescribeCluster",
 			Handler:    _Control_DescribeCluster_Handler,
+		},
+		{
+			MethodName: "DescribeHistory",
+			Handler:    _Control_DescribeHistory_Handler,
 		},
 		{
 			MethodName: "ChangeNode",

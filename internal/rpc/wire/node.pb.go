@@ -1646,6 +1646,7 @@ type NodeReport struct {
 	DiskFull      bool                   `protobuf:"varint,8,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	WallMs        int64                  `protobuf:"varint,15,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`             // by the machine's own clock, uncorrected
 	QueueingNs    int64                  `protobuf:"varint,12,opt,name=queueing_ns,json=queueingNs,proto3" json:"queueing_ns,omitempty"` // how long cold requests wait to be taken up; zero unless there are a great many
+	Version       string                 `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1755,6 +1756,13 @@ func (x *NodeReport) GetQueueingNs() int64 {
 		return x.QueueingNs
 	}
 	return 0
+}
+
+func (x *NodeReport) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 type NodeReportAck struct {
@@ -1963,7 +1971,7 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"recovering\x18\x15 \x01(\bR\n" +
 	"recovering\x12#\n" +
-	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\"\x85\x04\n" +
+	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\"\x9f\x04\n" +
 	"\n" +
 	"NodeReport\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +
@@ -1981,7 +1989,8 @@ const file_node_proto_rawDesc = "" +
 	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12\x17\n" +
 	"\awall_ms\x18\x0f \x01(\x03R\x06wallMs\x12\x1f\n" +
 	"\vqueueing_ns\x18\f \x01(\x03R\n" +
-	"queueingNs\x1a>\n" +
+	"queueingNs\x12\x18\n" +
+	"\aversion\x18Z \x01(\tR\aversion\x1a>\n" +
 	"\x10DirectoriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x94\x01\n" +

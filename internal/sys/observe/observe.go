@@ -18,6 +18,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"heatsink/internal/sys/version"
 )
 
 // headerTimeout keeps a silent client from holding a connection for ever.
@@ -45,6 +47,9 @@ func Start(cfg Config) (*Server, error) {
 	s.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	s.SetReady(func() error { return errors.New("starting") })
 	s.Registry.MustRegister(Condition("heatsink_ready", "1 while /readyz gives 200.", func() bool { return (*s.ready.Load())() == nil }))
+	build := prometheus.GaugeOpts{Name: "heatsink_build_info", Help: "Always 1.", ConstLabels: prometheus.Labels{"version": version.String()}}
+	s.Registry.MustRegister(prometheus.NewGaugeFunc(build, func() float64 { return 1 }))
+	slog.Info("starting", "version", version.String())
 	s.http = &http.Server{Handler: s.routes(cfg.Pprof), ReadHeaderTimeout: headerTimeout}
 	if cfg.Metrics == "" {
 		if cfg.Pprof {

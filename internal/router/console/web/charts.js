@@ -23,13 +23,13 @@ export function budgetChart(kind, title) {
   const plot = new Plot(canvas, {}, ({ [kind]: flow }) =>
     [`${count(flow.Served)} units served`, `${count(flow.Borrowed)} of them borrowed`, `${count(flow.Refused)} refused`]);
   return {
-    node: card(title, legend(["good", "own slice"], ["borrowed", "borrowed"], ["bad", "refused"]), canvas),
+    node: card(title, legend(["good", "own slice"], ["borrowed", "borrowed"], ["refused", "refused"]), canvas),
     show: (heat, seconds) => plot.show(seconds, () => {
       const budget = kind === "Reads" ? heat.ReadBudget : heat.WriteBudget;
       const y = axis(plot, Math.max(1, budget, ...seconds.map(s => s[kind].Served + s[kind].Refused)));
       for (const { Time, [kind]: flow } of seconds) {
         const x = plot.x(Time), width = (plot.x(Time + 1) - x) * 0.8;
-        for (const [tone, height] of [["bad", flow.Served + flow.Refused], ["borrowed", flow.Served], ["good", flow.Served - flow.Borrowed]]) {
+        for (const [tone, height] of [["refused", flow.Served + flow.Refused], ["borrowed", flow.Served], ["good", flow.Served - flow.Borrowed]]) {
           plot.pen.fillStyle = colour(tone);
           plot.pen.fillRect(x, y(height), width, y(0) - y(height));
         }

@@ -1,47 +1,72 @@
-// The cluster's nodes and health.
+// What is hurting now, and the health of every member.
 
 import { call, poll } from "./api.js";
 import { bar, card, el, grid, notice, state, tile, update } from "./dom.js";
 import { bytes, count, sum } from "./format.js";
-import { tableLink } from "./tables.js";
+import { hottestKeys, hurtingTables, tableLink } from "./traffic.js";
 
-// Nodes are listed in this order, so that trouble is at the top of six hundred.
-const tones = { down: "bad", lost: "bad", "disk-full": "bad", draining: "warn", drained: "faint", up: "good" };
+// Members are listed in this order, so that trouble is at the top of six hundred.
+const tones = { down: "bad", lost: "bad", "disk-full": "bad", waiting: "warn", draining: "faint", drained: "faint", up: "good" };
 const rank = node => Object.keys(tones).indexOf(node.State);
 
 export function showCluster({ root, signal }) {
-  poll(signal, 2000, async () => {
-    const [cluster, busiest] = await Promise.all([
-      call("DescribeCluster", {}, signal),
-      call("FindTables", { Busiest: true, Limit: 10 }, signal),
-    ]);
+  poll(signal, 1000, async () => {
+    const cluster = await call("DescribeCluster", {}, signal);
     update(root,
       el("div.title", null, el("h1", null, "Cluster"), verdict(cluster),
         el("span.faint", null, `as seen by ${cluster.Elected}, elected among ${cluster.Controls.length} in control`)),
       el("div.stack", null,
         !cluster.CanCreateTables && notice("warn", "Tables can't be created just now: too few nodes are up and have room."),
-        cluster.Waiting.map(what => notice("warn", `Waiting: ${what}`))),
+        cluster.Waiting.map(what => notice("warn", `Waiting: ${what}`)),
+        cluster.Processes.filter(p => p.State === "waiting").map(p => notice("warn", `Waiting: ${p.Address}: ${p.Waiting}`))),
       tiles(cluster),
-      el("div.columns", null, nodes(cluster.Nodes), busiestTables(busiest.Tables)));
+      el("div.columns", null,
+        el("div.stack", null,
+          hurtingTables(cluster.Traffic, "requests a second", "Every request is being served."), processes(cluster.Processes), nodes(cluster.Nodes)),
+        el("div.stack", null, hottestKeys(cluster.Traffic, "requests a second", 10), busiestTables(cluster.Traffic.Tables))));
   });
 }
 
+const tables = n => (n === 1 ? "1 table" : `${count(n)} tables`);
+
+// verdict says each thing that is wrong, so that a lesser one isn't hidden.
 function verdict(cluster) {
-  if (cluster.LeaderlessPartitions) return state("bad", "Some partitions can't serve");
-  if (cluster.UnhealthyPartitions || cluster.Nodes.some(node => tones[node.State] === "bad")) return state("warn", "Serving, with less to spare");
-  return state("good", "Healthy");
+  const ailing = [...cluster.Nodes, ...cluster.Processes].some(member => ["bad", "warn"].includes(tones[member.State]));
+  const wrongs = [
+    cluster.UnavailableTables && state("bad", `${tables(cluster.UnavailableTables)} unavailable`),
+    cluster.RefusedTables && state("refused", `${tables(cluster.RefusedTables)} with requests refused`),
+    (cluster.UnhealthyPartitions || ailing) && state("warn", "Less to spare"),
+  ].filter(Boolean);
+  return wrongs.length ? wrongs : state("good", "Healthy");
 }
 
 function tiles(cluster) {
-  const up = cluster.Nodes.filter(node => node.State === "up").length;
+  const { Served, Refused, Unavailable } = cluster.Traffic;
+  const up = members => `${members.filter(member => member.State === "up").length} of ${members.length}`;
+  const role = name => up(cluster.Processes.filter(p => p.Role === name));
+  const alarm = (label, n, note, tone) => tile(label, count(Math.ceil(n)), note, n ? tone : "plain");
   return el("div.tiles", null,
-    tile("Nodes up", `${up} of ${cluster.Nodes.length}`, `${bytes(sum(cluster.Nodes, node => node.Bytes))} on all replicas`),
-    tile("Load", count(sum(cluster.Nodes, node => node.Load)), "units a second"),
-    tile("Tables", count(cluster.Tables), `in ${count(cluster.Partitions)} partitions`),
-    tile("Unhealthy", count(cluster.UnhealthyPartitions), "partitions short of a replica", cluster.UnhealthyPartitions ? "warn" : "good"),
-    tile("Leaderless", count(cluster.LeaderlessPartitions), "partitions that can't serve", cluster.LeaderlessPartitions ? "bad" : "good"),
-    tile("Moving", count(cluster.Moves), "replicas"));
+    tile("Served", count(Served), `requests a second, in ${tables(cluster.Tables)}`),
+    alarm("Refused", Refused, "a second, over a limit", "refused"),
+    alarm("Unavailable", Unavailable, "requests a second", "bad"),
+    alarm("Leaderless", cluster.LeaderlessPartitions, `of ${count(cluster.Partitions)} partitions`, "bad"),
+    alarm("Short of a replica", cluster.UnhealthyPartitions, `partitions; ${count(cluster.Moves)} moving`, "warn"),
+    tile("Nodes up", up(cluster.Nodes), `${bytes(sum(cluster.Nodes, node => node.Bytes))} on all replicas`),
+    tile("Routers up", role("router"), `and ${role("control")} in control`));
 }
+
+const memberState = member => state(tones[member.State], member.State === "down" ? `down for ${count(member.SilentSeconds)} s` : member.State);
+
+// Two hundred healthy routers would push the nodes off the page.
+const processesShown = 12;
+
+const processes = all =>
+  card("Control and routers", all.length > processesShown && `${processesShown} of ${all.length}, those in trouble first`,
+    grid(all.toSorted((a, b) => rank(a) - rank(b)).slice(0, processesShown), "",
+      ["Address", "mono", p => p.Address],
+      ["Role", "plain", p => p.Role],
+      ["State", "plain", memberState],
+      ["Version", "faint", p => p.Version]));
 
 function nodes(all) {
   const most = Math.max(...all.map(node => node.Load));
@@ -49,16 +74,17 @@ function nodes(all) {
     grid(all.toSorted((a, b) => rank(a) - rank(b)), "No node has reported yet.",
       ["Address", "mono", node => node.Address],
       ["Zone", "plain", node => node.Zone],
-      ["State", "plain", node => state(tones[node.State], node.State === "down" ? `down for ${count(node.SilentSeconds)} s` : node.State)],
+      ["State", "plain", memberState],
       ["Replicas", "number", node => count(node.Replicas)],
       ["Leaders", "number", node => count(node.Leaders)],
       ["Data", "number", node => bytes(node.Bytes)],
       ["Load", "number", node => count(node.Load)],
-      ["", "plain", node => bar(["cool", node.Load / most])]));
+      ["", "plain", node => bar(["faint", node.Load / most])],
+      ["Version", "name.faint", node => el("span", { title: node.Version }, node.Version)]));
 }
 
-const busiestTables = tables =>
+const busiestTables = all =>
   card("Busiest tables", el("a", { href: "#/busiest" }, "Follow the busiest"),
-    grid(tables, "No table has traffic.",
-      ["Table", "name", tableLink],
-      ["Load", "number", table => count(table.Load)]));
+    grid(all.filter(t => t.Served).sort((a, b) => b.Served - a.Served).slice(0, 10), "No table has traffic.",
+      ["Table", "name", t => tableLink(t.Table)],
+      ["Served a second", "number", t => count(t.Served)]));

@@ -4,8 +4,8 @@ import { card, el, update } from "./dom.js";
 import { count, place, sum } from "./format.js";
 import { colour, legend, Plot } from "./plot.js";
 
-// The ramp gets lighter all the way, so it reads without colour too.
-const ramp = [[16, 19, 30], [48, 28, 92], [122, 36, 112], [200, 62, 82], [250, 140, 48], [252, 238, 170]];
+// The ramp keeps to the hue of heat. It gets lighter all the way, so it reads without colour too.
+const ramp = [[16, 19, 30], [52, 38, 34], [104, 62, 36], [176, 100, 44], [255, 148, 64], [255, 214, 165]];
 const notch = 0.4; // of a cell's width marks refusals, at most: the hottest cells must still look it
 const labelled = 8; // keys
 const labelWidth = 130, labelHeight = 14;
@@ -30,7 +30,7 @@ export function heatMap() {
     show(heat, seconds) {
       const most = scale(seconds);
       const gradient = el("i.ramp", { style: `background: linear-gradient(to right, ${[0, 0.04, 0.16, 0.36, 0.64, 1].map(s => `${shade(s)} ${100 * s}%`)})` });
-      update(key, el("div.legend", null, el("span", null, "0", gradient, `${count(most)} units a second`), legend(["cool", "some refused"]), "[ split  ] merge"));
+      update(key, el("div.legend", null, el("span", null, "0", gradient, `${count(most)} units a second`), legend(["refused", "some refused"]), "[ split  ] merge"));
       plot.show(seconds, () => {
         drawCells(plot, seconds, most);
         drawPartitions(plot, heat);
@@ -46,7 +46,7 @@ function scale(seconds) {
 }
 
 function drawCells(plot, seconds, most) {
-  const { pen } = plot, refused = colour("cool");
+  const { pen } = plot, refused = colour("refused");
   for (const second of seconds) {
     const x = Math.round(plot.x(second.Time)), width = Math.round(plot.x(second.Time + 1)) - x;
     second.Demand.forEach((units, band, { length }) => {

@@ -2,6 +2,7 @@
 
 import { Failure, request } from "./api.js";
 import { showCluster } from "./cluster.js";
+import { showHistory } from "./history.js";
 import { showBusiest, showTable } from "./table.js";
 import { showTables } from "./tables.js";
 
@@ -19,13 +20,14 @@ function show() {
   $("#login").hidden = !!session;
   if (!session) return $("#login input").focus();
 
-  const [, chosen, name] = location.hash.split("/");
+  const [, chosen, name, ...more] = location.hash.split("/");
   const section = chosen || (session.RulesCluster ? "cluster" : "tables");
   for (const link of document.querySelectorAll("nav a")) link.setAttribute("aria-current", link.hash === `#/${section}`);
-  $("nav a").hidden = !session.RulesCluster;
+  for (const page of ["cluster", "history"]) $(`nav a[href="#/${page}"]`).hidden = !session.RulesCluster;
   $("#who").textContent = session.Id;
   const page = { root: $("main"), signal: showing.signal, session };
   if (section === "cluster") showCluster(page);
+  else if (section === "history") showHistory(page, name, ...more);
   else if (section === "busiest") showBusiest(page);
   else if (name) showTable(page, name);
   else showTables(page);

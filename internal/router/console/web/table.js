@@ -64,7 +64,7 @@ function view({ root, signal, session }, name) {
       .filter(s => s.Time >= heat.Until - history);
 
     body.hidden = false;
-    update(head, title(name, heat, state("good", "Live")), tiles(heat, seconds),
+    update(head, title(name, heat, verdict(heat, seconds), session.RulesCluster && el("a", { href: `#/history/0/0/${name}` }, "History")), tiles(heat, seconds),
       heat.Silent.length > 0 && notice("warn", `No answer from ${heat.Silent.join(", ")}. Whatever is served there is missing here.`));
     for (const plot of plots) plot.show(heat, seconds);
     update(keys, keyList(heat.Keys), !session.Read && el("p.empty", null, "Names are shown only to access keys that may read."));
@@ -73,8 +73,15 @@ function view({ root, signal, session }, name) {
   };
 }
 
-const title = (name, heat, status) =>
-  el("div.title", null, el("h1", null, name), status, el("span.faint", null,
+function verdict({ Partitions, Silent }, seconds) {
+  if (Partitions.some(p => !p.Leader)) return state("bad", "Live: some partitions can't serve");
+  if (Silent.length || Partitions.some(p => !p.Healthy)) return state("warn", "Live: short of a replica");
+  if (seconds.slice(-recent).some(s => s.Reads.Refused + s.Writes.Refused)) return state("refused", "Live: some requests are refused");
+  return state("good", "Live: healthy");
+}
+
+const title = (name, heat, ...status) =>
+  el("div.title", null, el("h1", null, name), ...status, el("span.faint", null,
     `${count(heat.ReadBudget)} read and ${count(heat.WriteBudget)} write units a second, in ${count(heat.Partitions.length)} partitions of at most ${count(heat.Ceiling)}`));
 
 function tiles(heat, seconds) {
@@ -87,7 +94,7 @@ function tiles(heat, seconds) {
   const refused = sum(seconds, s => s.Bystanders.Refused), asked = refused + sum(seconds, s => s.Bystanders.Served);
   const hotAsked = total(s => s.Hot.Served + s.Hot.Refused);
   return el("div.tiles", null,
-    tile("Bystanders refused", count(Math.ceil(refused)), `of ${count(asked)} beside a hot key`, refused ? "bad" : "good"),
+    tile("Bystanders refused", count(Math.ceil(refused)), `of ${count(asked)} beside a hot key`, refused ? "refused" : "plain"),
     tile("Bystanders' p99", worst("Bystanders"), "ms at the leader, read / write", "cool"),
     tile("Hot keys' p99", worst("Hot"), "ms at the leader, read / write", "hot"),
     tile("Hot keys served", percent(total(s => s.Hot.Served), hotAsked), `of ${count(hotAsked / (lately.length || 1))} requests a second`),
@@ -102,7 +109,7 @@ function keyList(keys) {
   return grid(keys, "No key is busy.",
     ["Key", "name", key => [
       el(key.Name ? "span.mono" : "span.mono.faint", { title: `${key.Name}\nhash ${key.Hash}` }, key.Name || key.Hash),
-      bar([key.Hot ? "hot" : "cool", Math.min(key.Served, key.Demand) / most], ["bad", Math.max(0, key.Demand - key.Served) / most])]],
+      bar([key.Hot ? "hot" : "faint", Math.min(key.Served, key.Demand) / most], ["refused", Math.max(0, key.Demand - key.Served) / most])]],
     ["Asked", "number", key => count(key.Demand)],
     ["Served", "number", key => count(key.Served)]);
 }
@@ -126,7 +133,7 @@ function partitionList({ Partitions, Ceiling }) {
       ["State", "plain", p => state(...health(p))],
       ["Size", "number", p => bytes(p.Bytes)],
       ["Load", "number", p => count(p.Load)],
-      ["Of the ceiling", "plain", p => bar([p.Load > 0.8 * Ceiling ? "hot" : "cool", p.Load / Ceiling])],
+      ["Of the ceiling", "plain", p => bar([p.Load > 0.8 * Ceiling ? "hot" : "faint", p.Load / Ceiling])],
       ["Note", "name", p => {
         const word = p.WaitingFor ? `Waiting for ${p.WaitingFor}` : p.SplitReason;
         return el(p.WaitingFor ? "span.warn" : "span.faint", { title: word }, word);

@@ -3,11 +3,10 @@
 import { call, poll } from "./api.js";
 import { el, grid, state, update } from "./dom.js";
 import { bytes, count } from "./format.js";
+import { condition, tableLink } from "./traffic.js";
 
 const pageSize = 50;
 const typingPause = 120;
-
-export const tableLink = table => el("a", { href: `#/tables/${table.Name}` }, table.Name);
 
 export function showTables({ root, signal }) {
   const search = el("input", { type: "search", placeholder: "Search by any part of a name", "aria-label": "Search tables" });
@@ -24,7 +23,7 @@ export function showTables({ root, signal }) {
     previous.disabled = next.disabled = true;
     const either = AbortSignal.any([signal, asking.signal]);
     const input = { Containing: search.value.trim(), After: starts.at(-1), Limit: pageSize };
-    poll(either, 3000, async () => {
+    poll(either, 1000, async () => {
       const page = await call("FindTables", input, either);
       last = page.Tables.at(-1)?.Name;
       previous.disabled = starts.length === 1;
@@ -42,10 +41,14 @@ export function showTables({ root, signal }) {
   search.focus();
 }
 
+const status = table =>
+  condition(table.Requests, table.LeaderlessPartitions) ??
+    (table.Status !== "ACTIVE" ? ["faint", table.Status.toLowerCase()] : table.UnhealthyPartitions ? ["warn", "short of a replica"] : ["good", "healthy"]);
+
 const rows = tables =>
   grid(tables, "No such table, among those that this access key may see.",
-    ["Table", "plain", tableLink],
-    ["Status", "plain", table => state(table.Status === "ACTIVE" ? "good" : "warn", table.Status.toLowerCase())],
+    ["Table", "plain", table => tableLink(table.Name)],
+    ["Status", "plain", table => state(...status(table))],
     ["Read budget", "number", table => count(table.ReadBudget)],
     ["Write budget", "number", table => count(table.WriteBudget)],
     ["Load", "number", table => count(table.Load)],

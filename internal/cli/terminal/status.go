@@ -1,0 +1,122 @@
+package terminal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"heatsink/internal/router/inspect"
+)
+
+// newsDelay is ample time for a leader to miss a replica, and for control to hear of it.
+// Without that wait, a script that wipes one node after another could pass the check and lose two.
+const newsDelay = 3 * time.Second
+
+func (a *Access) describeCluster(ctx context.Context) (s inspect.Cluster, err error) {
+	err = a.call(ctx, inspect.DescribeCluster, object{}, &s)
+	return s, err
+}
+
+// Status shows the cluster.
+type Status struct {
+	Check  bool `help:"Fail unless every partition, control process and router is healthy, now and 3 s later, as before the next step of a rolling restart."`
+	Access `embed:""`
+}
+
+// Run runs the command.
+func (c *Status) Run(ctx context.Context) error {
+	s, err := c.describeCluster(ctx)
+	if err == nil && c.Check && len(faults(s)) == 0 {
+		if err = sleep(ctx, newsDelay); err == nil {
+			s, err = c.describeCluster(ctx)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	err = c.show(s, func(p *page) {
+		showSummary(p, s)
+		showTraffic(p, s.Traffic, "/S")
+		showMembers(p, s)
+	})
+	if faults := faults(s); err == nil && c.Check && len(faults) > 0 {
+		return errors.New(strings.Join(faults, "; "))
+	}
+	return err
+}
+
+// faults returns what fails the check. Refusals don't: a healthy cluster refuses what is over a limit.
+func faults(s inspect.Cluster) (faults []string) {
+	if s.UnhealthyPartitions > 0 {
+		faults = append(faults, fmt.Sprintf("%d partitions are unhealthy", s.UnhealthyPartitions))
+	}
+	for _, p := range s.Processes {
+		if p.State != "up" {
+			faults = append(faults, fmt.Sprintf("%s %s is %s", p.Role, p.Address, p.State))
+		}
+	}
+	return faults
+}
+
+func showSummary(p *page, s inspect.Cluster) {
+	health := "every partition, control process and router is healthy"
+	if faults := faults(s); len(faults) > 0 {
+		health = strings.Join(faults, "; ")
+	}
+	p.line("Health:      %s", health)
+	p.line("Control:     %s is elected, of %s", s.Elected, strings.Join(s.Controls, ", "))
+	p.line("Tables:      %d, of which %d unavailable and %d with requests refused", s.Tables, s.UnavailableTables, s.RefusedTables)
+	p.line("Requests:    %.0f served, %.0f refused and %.0f unavailable a second", s.Traffic.Served, s.Traffic.Refused, s.Traffic.Unavailable)
+	p.line("Partitions:  %d, of which %d unhealthy and %d leaderless; %d replicas moving", s.Partitions, s.UnhealthyPartitions, s.LeaderlessPartitions, s.Moves)
+	if !s.CanCreateTables {
+		p.line("Tables can't be created just now: too few nodes are up and have room.")
+	}
+	for _, what := range s.Waiting {
+		p.line("Waiting:     %s", what)
+	}
+	for _, process := range s.Processes {
+		if process.State == "waiting" {
+			p.line("Waiting:     %s: %s", process.Address, process.Waiting)
+		}
+	}
+}
+
+// showTraffic lists the tables that hurt, the worst first, and the hottest keys.
+func showTraffic(p *page, t inspect.Traffic, unit string) {
+	if hurting := slices.DeleteFunc(slices.Clone(t.Tables), func(t inspect.TableTraffic) bool { return !t.Hurting() }); len(hurting) > 0 {
+		p.line("\nHURTING TABLE\tLEADERLESS\tUNAVAILABLE%[1]s\tOVER BUDGET%[1]s\tAT A CEILING%[1]s\tHOT KEY%[1]s\tSERVED%[1]s\tNOT SERVED", unit)
+		for _, t := range hurting {
+			share := ""
+			if failed := t.Refused + t.Unavailable; failed > 0 {
+				share = fmt.Sprintf("%.0f%%", 100*failed/(failed+t.Served))
+			}
+			p.row(t.Table, t.LeaderlessPartitions, t.Unavailable, t.TableBudget, t.PartitionCeiling, t.HotKey, t.Served, share)
+		}
+	}
+	if len(t.Keys) > 0 {
+		p.line("\nTABLE\tHASH\tASKED%[1]s\tREFUSED%[1]s\tHOT KEY", unit)
+	}
+	for _, k := range t.Keys {
+		p.row(k.Table, k.Hash, k.Requests, k.Refused, k.Name)
+	}
+}
+
+func showMembers(p *page, s inspect.Cluster) {
+	state := func(state string, silent float64) string {
+		if state == "down" {
+			return fmt.Sprintf("down for %.0f s", silent)
+		}
+		return state
+	}
+	p.line("\nPROCESS\tROLE\tSTATE\tVERSION")
+	for _, m := range s.Processes {
+		p.row(m.Address, m.Role, state(m.State, m.SilentSeconds), m.Version)
+	}
+	p.line("\nNODE\tZONE\tSTATE\tREPLICAS\tLEADERS\tDATA\tUNITS/S\tVERSION")
+	for _, n := range s.Nodes {
+		p.row(n.Address, n.Zone, state(n.State, n.SilentSeconds), n.Replicas, n.Leaders, size(n.Bytes), n.Load, n.Version)
+	}
+}

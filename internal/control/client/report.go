@@ -1,0 +1,58 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/version"
+	"heatsink/internal/sys/wait"
+)
+
+const (
+	// ReportEvery is the longest that a router or a control process leaves between reports.
+	ReportEvery = time.Second
+	// reportTimeout outlasts an election. What a report that takes longer had to say is lost.
+	reportTimeout = 5 * time.Second
+	// farewellTimeout is how long a stop waits for a control that may be down.
+	farewellTimeout = 300 * time.Millisecond
+)
+
+// A Reporter tells control that a router or a control process is alive.
+type Reporter struct {
+	Role    wire.Process_Role
+	Address string
+	Ready   func() error
+	Traffic func() *wire.Traffic // since it was last called; nil for control
+}
+
+// Run reports until ctx ends. A router then says that it has stopped on purpose.
+func (r Reporter) Run(ctx context.Context, control wire.ControlClient) {
+	for since := time.Now(); ctx.Err() == nil; {
+		r.send(ctx, control, reportTimeout, r.report(&since))
+		wait.For(ctx, ReportEvery-rand.N(ReportEvery/5))
+		if ctx.Err() != nil && r.Role == wire.Process_ROUTER {
+			last := r.report(&since)
+			last.Stopping = true
+			r.send(context.WithoutCancel(ctx), control, farewellTimeout, last)
+		}
+	}
+}
+
+func (r Reporter) report(since *time.Time) *wire.MemberReport {
+	report := &wire.MemberReport{Member: &wire.Process{Role: r.Role, Address: r.Address, Version: version.String()}}
+	if err := r.Ready(); err != nil {
+		report.Member.Waiting = err.Error()
+	}
+	if r.Traffic != nil {
+		report.Traffic, report.SpanMs, *since = r.Traffic(), time.Since(*since).Milliseconds(), time.Now()
+	}
+	return report
+}
+
+func (Reporter) send(ctx context.Context, control wire.ControlClient, timeout time.Duration, report *wire.MemberReport) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_, _ = control.ReportMember(ctx, report) // control notices the silence
+}

@@ -1,0 +1,135 @@
+package controller
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"heatsink/internal/fairness/traffic"
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	// historySeconds is a day, and an hour to spare for whoever asks about this time yesterday.
+	historySeconds = 25 * 60 * 60
+	// A minute keeps its minuteTop worst tables, busiest tables and hottest keys, and its first minuteEvents
+	// events of each kind, so that a rebuild's moves don't crowd out a split. That is under 20 KB with names of 64 bytes.
+	minuteTop, minuteEvents = 20, 12
+	// saveEvery is how much of the history can be lost with the elected process.
+	saveEvery = 5 * time.Second
+	// An answer has answerTop tables of each sort and keys, and the latest answerEvents events.
+	answerTop, answerEvents = 50, 500
+)
+
+// The history remembers refusals, hot keys and what was done, a minute at a time. Each minute is a
+// record of the catalog, so a successor has them too. A calm one is dropped, and costs no write.
+type history struct {
+	minutes map[int64]*wire.Minute // by start; never changed, only replaced
+	date    int64                  // seconds since 1970, as of the last tick
+
+	open    *wire.Minute // but for its traffic
+	sum     *traffic.Sum // which is here
+	unsaved bool
+	savedAt time.Duration
+	before  *wire.Traffic // of the minute before, calm or not
+
+	out *outbox
+}
+
+func minuteKey(start int64) string { return historyPrefix + strconv.FormatInt(start, 10) }
+
+// tick takes the date. It closes the open minute if that is over, and saves it now and then meanwhile.
+func (h *history) tick(now time.Duration, date int64) {
+	start := date - date%60
+	over := h.open.Start != start
+	if h.date = date; over && h.worthKeeping() || h.unsaved && now-h.savedAt >= saveEvery {
+		saved := h.current()
+		h.minutes[saved.Start], h.unsaved, h.savedAt = saved, false, now
+		h.out.put(minuteKey(saved.Start), saved)
+	}
+	if over {
+		h.before = h.sum.Top(minuteTop)
+		h.begin(start)
+	}
+}
+
+// begin opens a minute, with whatever a predecessor had saved of it.
+func (h *history) begin(start int64) {
+	h.open, h.sum = cmp.Or(h.minutes[start].CloneVT(), &wire.Minute{Start: start}), new(traffic.Sum)
+	h.sum.Add(h.open.Traffic, 1)
+	// Those that seem far too old go only by count, or a moment with a wrong date would erase them all.
+	starts := slices.Sorted(maps.Keys(h.minutes))
+	for i, old := range starts {
+		if age := start - old; len(starts)-i > historySeconds/60 || historySeconds < age && age < 2*historySeconds {
+			delete(h.minutes, old)
+			h.out.delete(minuteKey(old))
+		}
+	}
+}
+
+func (h *history) worthKeeping() bool { return h.unsaved || h.minutes[h.open.Start] != nil }
+
+func (h *history) current() *wire.Minute {
+	m := h.open.CloneVT()
+	m.Traffic = h.sum.Top(minuteTop)
+	return m
+}
+
+// add takes a router's counts.
+func (h *history) add(t *wire.Traffic) {
+	h.sum.Add(t, 1)
+	total := traffic.OutcomesOf(t.GetOutcomes())
+	h.unsaved = h.unsaved || total.Refused()+total.Unavailable() > 0 || len(t.GetKeys()) > 0
+}
+
+// leaderless notes an outage, which no client may have come upon.
+func (h *history) leaderless(table string, partitions uint32) {
+	h.unsaved = h.unsaved || h.sum.Table(table).Leaderless < partitions
+	h.sum.Leaderless(table, partitions)
+}
+
+// note adds an event.
+func (h *history) note(kind wire.Event_Kind, table, format string, args ...any) {
+	alike := 0
+	for _, e := range h.open.Events {
+		if e.Kind == kind {
+			alike++
+		}
+	}
+	if h.unsaved = true; alike == minuteEvents {
+		h.open.EventsOmitted++
+	} else {
+		h.open.Events = append(h.open.Events, &wire.Event{Kind: kind, Time: h.date, Table: table, Text: fmt.Sprintf(format, args...)})
+	}
+}
+
+func (h *history) describe(request *wire.HistoryRequest) *wire.History {
+	minutes := maps.Clone(h.minutes)
+	if h.worthKeeping() {
+		minutes[h.open.Start] = h.current()
+	}
+	answer, sum := &wire.History{Sum: &wire.Minute{Start: request.From}}, new(traffic.Sum)
+	for _, start := range slices.Sorted(maps.Keys(minutes)) {
+		m := minutes[start]
+		part := traffic.Of(request.Table, m.Traffic)
+		// What befell a member may explain any table's trouble.
+		events := slices.DeleteFunc(slices.Clone(m.Events), func(e *wire.Event) bool {
+			return request.Table != "" && e.Table != "" && e.Table != request.Table
+		})
+		answer.Minutes = append(answer.Minutes, &wire.Minute{
+			Start: start, Traffic: &wire.Traffic{Outcomes: part.GetOutcomes()}, EventsOmitted: uint32(len(events)),
+		})
+		if request.From < start+60 && start < request.Until {
+			sum.Add(part, 1)
+			answer.Sum.Events = append(answer.Sum.Events, events...)
+			answer.Sum.EventsOmitted += m.EventsOmitted
+		}
+	}
+	extra := max(0, len(answer.Sum.Events)-answerEvents)
+	answer.Sum.Events, answer.Sum.Traffic = answer.Sum.Events[extra:], sum.Top(answerTop)
+	answer.Sum.EventsOmitted += uint32(extra)
+	return answer
+}

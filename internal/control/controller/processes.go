@@ -1,0 +1,101 @@
+package controller
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"heatsink/internal/fairness/traffic"
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	// forgetAfter is how long a router that died is listed as down. Under an autoscaler it will never return.
+	forgetAfter = time.Hour
+	// sumEvery bounds the work of adding up the routers' reports, however many operators look.
+	sumEvery = 200 * time.Millisecond
+)
+
+// A process is a router or a control process.
+type process struct {
+	*wire.Process
+	heard   time.Duration // zero until it has reported to this controller
+	missed  bool          // its silence has been noted
+	traffic *wire.Traffic // from its latest report
+	seconds float64       // that the traffic was counted over
+}
+
+func (p *process) up(now time.Duration) bool { return p.heard > 0 && now-p.heard < silence }
+
+// A processSet knows the routers and the control processes. Routers are recorded, so that a successor misses a dead one too.
+type processSet struct {
+	byAddress map[string]*process
+	sum       *traffic.Sum
+	summedAt  time.Duration
+
+	history *history
+	out     *outbox
+}
+
+func (ps *processSet) heard(now time.Duration, report *wire.MemberReport) {
+	address := report.Member.Address
+	if report.Stopping {
+		ps.forget(address)
+		return
+	}
+	if was := ps.byAddress[address]; was == nil && report.Member.Role == wire.Process_ROUTER {
+		ps.out.put(routerPrefix+address, report.Member)
+	} else if was != nil && was.missed {
+		ps.history.note(wire.Event_MEMBER, "", "%s %s is back", was.RoleName(), address)
+	}
+	ps.byAddress[address] = &process{Process: report.Member, heard: max(1, now), traffic: report.Traffic, seconds: float64(report.SpanMs) / 1000}
+}
+
+func (ps *processSet) isRouter(address string) bool {
+	p := ps.byAddress[address]
+	return p != nil && p.Role == wire.Process_ROUTER
+}
+
+func (ps *processSet) forget(address string) {
+	if ps.isRouter(address) {
+		delete(ps.byAddress, address)
+		ps.out.delete(routerPrefix + address)
+	}
+}
+
+// review notices those that have fallen silent.
+func (ps *processSet) review(now time.Duration) {
+	for address, p := range ps.byAddress {
+		if silent := now - p.heard; silent >= forgetAfter {
+			ps.forget(address)
+		} else if silent >= silence && !p.missed {
+			p.missed = true
+			ps.history.note(wire.Event_MEMBER, "", "%s %s has stopped reporting", p.RoleName(), address)
+		}
+	}
+}
+
+// rates returns the requests a second in the routers' latest reports.
+func (ps *processSet) rates(now time.Duration) *traffic.Sum {
+	if ps.sum == nil || now-ps.summedAt >= sumEvery {
+		ps.sum, ps.summedAt = new(traffic.Sum), now
+		for _, p := range ps.byAddress {
+			if p.up(now) && p.seconds > 0 {
+				ps.sum.Add(p.traffic, 1/p.seconds)
+			}
+		}
+	}
+	return ps.sum
+}
+
+func (ps *processSet) describe(now time.Duration) (list []*wire.Process) {
+	for _, p := range slices.SortedFunc(maps.Values(ps.byAddress), func(a, b *process) int {
+		return cmp.Or(cmp.Compare(b.Role, a.Role), cmp.Compare(a.Address, b.Address))
+	}) {
+		d := p.CloneVT()
+		d.Up, d.SilentMs = p.up(now), uint64((now - p.heard).Milliseconds())
+		list = append(list, d)
+	}
+	return list
+}

@@ -1,0 +1,105 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"heatsink/internal/fairness/traffic"
+	"heatsink/internal/rpc/wire"
+)
+
+// statusTop is how many of the worst tables, of the busiest and of the hottest keys ClusterStatus lists.
+const statusTop = 20
+
+// ReportMember takes the report of a router or a control process.
+func (s *Controller) ReportMember(now time.Duration, report *wire.MemberReport) {
+	s.processes.heard(now, report)
+	s.history.add(report.Traffic)
+	for _, part := range report.Traffic.GetTables() {
+		if t := s.tables.byName[part.Table]; t != nil {
+			for i, n := range traffic.OutcomesOf(part.Outcomes) {
+				t.answered[i] += n
+			}
+		}
+	}
+}
+
+// DescribeHistory returns what is remembered of a stretch of time.
+func (s *Controller) DescribeHistory(request *wire.HistoryRequest) *wire.History {
+	return s.history.describe(request)
+}
+
+// AddHealth says of each table in a list how it fares just now.
+func (s *Controller) AddHealth(now time.Duration, list *wire.TableList) {
+	rates := s.processes.rates(now)
+	for _, shown := range list.Tables {
+		h, part := s.health(now, s.tables.byID[shown.Id]), rates.Table(shown.Name)
+		part.Leaderless = max(part.Leaderless, h.down)
+		shown.Traffic, shown.UnhealthyPartitions = part.Message(), h.unhealthy
+	}
+}
+
+// NotableTables returns the n worst tables of this minute and the last, and the n busiest, with what
+// they have been answered since this controller began, and their leaderless partitions now.
+func (s *Controller) NotableTables(now time.Duration, n int) (tables []traffic.Table) {
+	var lately traffic.Sum
+	lately.Add(s.history.before, 1)
+	lately.Add(s.history.sum.Top(n), 1)
+	for _, part := range lately.Top(n).Tables {
+		if t := s.tables.byName[part.Table]; t != nil {
+			tables = append(tables, traffic.Table{Name: part.Table, Outcomes: t.answered, Leaderless: s.health(now, t).down})
+		}
+	}
+	return tables
+}
+
+// health counts a table's partitions.
+type health struct {
+	all, unhealthy, leaderless uint32
+	down                       uint32 // leaderless, of a table that has been served
+}
+
+func (s *Controller) health(now time.Duration, t *table) (h health) {
+	for p := range t.all() {
+		led := s.nodes.byAddress[p.leader()].up(now)
+		if h.all++; !led {
+			h.leaderless++
+		}
+		if !led || !p.healthy || slices.ContainsFunc(p.route.Desc.Members, s.nodes.emptied) {
+			h.unhealthy++
+		}
+	}
+	if status := t.Table.Status; s.nodes.warm(now) && (status == wire.Table_ACTIVE || status == wire.Table_UPDATING) {
+		h.down = h.leaderless
+	}
+	return h
+}
+
+// addTrouble fills in what a status says of partitions and traffic. It looks at every partition.
+func (s *Controller) addTrouble(now time.Duration, c *wire.ClusterStatus) {
+	sum := s.processes.rates(now)
+	for _, t := range s.tables.byID {
+		h := s.health(now, t)
+		c.Partitions += h.all
+		c.UnhealthyPartitions += h.unhealthy
+		c.LeaderlessPartitions += h.leaderless
+		if h.down > 0 {
+			sum.Leaderless(t.Table.Name, h.down)
+		}
+	}
+	c.Traffic = sum.Top(statusTop)
+	c.UnavailableTables, c.RefusedTables = sum.Hurting()
+}
+
+// recordOutages looks at every partition, but only while a node is down.
+func (s *Controller) recordOutages(now time.Duration) {
+	if now < s.nextCensus || !s.nodes.anyDown(now) {
+		return
+	}
+	s.nextCensus = now + saveEvery
+	for _, t := range s.tables.byID {
+		if h := s.health(now, t); h.down > 0 {
+			s.history.leaderless(t.Table.Name, h.down)
+		}
+	}
+}
