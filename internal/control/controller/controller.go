@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"heatsink/internal/control/placement"
-	"heatsink/internal/fairness/traffic"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -65,7 +64,7 @@ func newController(cfg Config) *Controller {
 	cfg.MergeAfter = max(cfg.MergeAfter, leastMergeAfter)
 	s := &Controller{cfg: cfg, out: new(outbox), changes: newChangelog(), placement: placement.New(cfg.Rand)}
 	s.Keys = &Keyring{out: s.out, changes: s.changes}
-	s.history = &history{minutes: map[int64]*wire.Minute{}, open: new(wire.Minute), sum: new(traffic.Sum), out: s.out}
+	s.history = newHistory(s.out)
 	s.processes = &processSet{byAddress: map[string]*process{}, history: s.history, out: s.out}
 	for _, address := range cfg.Controls {
 		s.processes.byAddress[address] = &process{Process: &wire.Process{Role: wire.Process_CONTROL, Address: address}}

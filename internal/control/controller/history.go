@@ -39,6 +39,10 @@ type history struct {
 	out *outbox
 }
 
+func newHistory(out *outbox) *history {
+	return &history{minutes: map[int64]*wire.Minute{}, open: new(wire.Minute), sum: new(traffic.Sum), out: out}
+}
+
 func minuteKey(start int64) string { return historyPrefix + strconv.FormatInt(start, 10) }
 
 // tick takes the date. It closes the open minute if that is over, and saves it now and then meanwhile.

@@ -12,7 +12,7 @@ import (
 
 func testNodes(addresses ...string) *nodeSet {
 	ns := &nodeSet{
-		byAddress: map[string]*node{}, grace: 20 * time.Second,
+		history: newHistory(new(outbox)), byAddress: map[string]*node{}, grace: 20 * time.Second,
 		placement: placement.New(rand.New(rand.NewPCG(1, 2))), out: new(outbox), log: slog.New(slog.DiscardHandler),
 	}
 	for _, address := range addresses {

@@ -14,7 +14,7 @@ const (
 	// forgetAfter is how long a router that died is listed as down. Under an autoscaler it will never return.
 	forgetAfter = time.Hour
 	// sumEvery bounds the work of adding up the routers' reports, however many operators look.
-	sumEvery = 200 * time.Millisecond
+	sumEvery = 500 * time.Millisecond
 )
 
 // A process is a router or a control process.

@@ -123,7 +123,7 @@ func (s *Sum) key(id keyID) *wire.KeyTraffic {
 	if s.keys == nil {
 		s.keys = map[keyID]*wire.KeyTraffic{}
 	} else if len(s.keys) >= maxKeys {
-		for _, k := range s.hottest()[maxKeys/2:] {
+		for _, k := range slices.SortedFunc(maps.Values(s.keys), hottestFirst)[maxKeys/2:] {
 			delete(s.keys, keyID{k.Table, k.Hash})
 		}
 	}
@@ -131,10 +131,19 @@ func (s *Sum) key(id keyID) *wire.KeyTraffic {
 	return s.keys[id]
 }
 
-func (s *Sum) hottest() []*wire.KeyTraffic {
-	return slices.SortedFunc(maps.Values(s.keys), func(a, b *wire.KeyTraffic) int {
-		return cmp.Or(cmp.Compare(b.Requests, a.Requests), cmp.Compare(a.Hash, b.Hash))
-	})
+func hottestFirst(a, b *wire.KeyTraffic) int {
+	return cmp.Or(cmp.Compare(b.Requests, a.Requests), cmp.Compare(a.Hash, b.Hash))
+}
+
+// first returns the first n values in an order, at the cost of one comparison for most of the others.
+func first[K comparable, V any](n int, all map[K]V, order func(a, b V) int) (list []V) {
+	for _, v := range all {
+		if len(list) < n || order(v, list[n-1]) < 0 {
+			at, _ := slices.BinarySearchFunc(list, v, order)
+			list = slices.Insert(list[:min(len(list), n-1)], at, v)
+		}
+	}
+	return list
 }
 
 // Table returns one table's part.
@@ -157,20 +166,15 @@ func (s *Sum) Hurting() (down, refused uint32) {
 	return down, refused
 }
 
-// Top returns the totals, the n tables that are worst off, the n busiest, and the n hottest keys.
+// Top returns the totals, the n tables that are worst off, the n busiest, and the n hottest keys. n is at least 1.
 func (s *Sum) Top(n int) *wire.Traffic {
 	top := &wire.Traffic{Outcomes: slices.Clone(s.total[:])}
-	tables := slices.SortedFunc(maps.Values(s.tables), busiestFirst)
-	if len(tables) > n {
-		lastBusy := tables[n-1]
-		slices.SortFunc(tables, worstFirst)
-		tables = append(tables[:n], slices.DeleteFunc(tables[n:], func(t *Table) bool { return busiestFirst(t, lastBusy) > 0 })...)
-	}
+	tables := append(first(n, s.tables, worstFirst), first(n, s.tables, busiestFirst)...)
 	slices.SortFunc(tables, worstFirst)
-	for _, t := range tables {
+	for _, t := range slices.Compact(tables) {
 		top.Tables = append(top.Tables, t.Message())
 	}
-	for _, k := range s.hottest()[:min(n, len(s.keys))] {
+	for _, k := range first(n, s.keys, hottestFirst) {
 		top.Keys = append(top.Keys, k.CloneVT())
 	}
 	return top

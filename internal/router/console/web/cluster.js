@@ -44,9 +44,9 @@ function tiles(cluster) {
   const { Served, Refused, Unavailable } = cluster.Traffic;
   const up = members => `${members.filter(member => member.State === "up").length} of ${members.length}`;
   const role = name => up(cluster.Processes.filter(p => p.Role === name));
-  const alarm = (label, n, note, tone) => tile(label, count(Math.ceil(n)), note, n ? tone : "plain");
+  const alarm = (label, n, note, tone) => tile(label, count(n && Math.max(1, n)), note, n ? tone : "plain");
   return el("div.tiles", null,
-    tile("Served", count(Served), `requests a second, in ${tables(cluster.Tables)}`),
+    tile("Served", count(Served), `a second, in ${tables(cluster.Tables)}`),
     alarm("Refused", Refused, "a second, over a limit", "refused"),
     alarm("Unavailable", Unavailable, "requests a second", "bad"),
     alarm("Leaderless", cluster.LeaderlessPartitions, `of ${count(cluster.Partitions)} partitions`, "bad"),

@@ -13,7 +13,7 @@ export function condition(requests, leaderless) {
   if (requests.HotKey) return ["refused", "hot keys refused"];
 }
 
-const figure = (n, tone) => el(n ? `span.${tone}` : "span.faint", null, count(Math.ceil(n)));
+const figure = (n, tone) => el(n ? `span.${tone}` : "span.faint", null, count(n && Math.max(1, n)));
 
 export function hurtingTables({ Tables }, unit, whenEmpty) {
   const asked = t => t.Served + t.Refused + t.Unavailable;
@@ -34,8 +34,9 @@ export function hottestKeys({ Keys }, unit, shown) {
   return card("Hottest keys", unit,
     grid(Keys.slice(0, shown), "No key is hot.",
       ["Key", "name", key => [
-        el("span.mono", { title: `${key.Name}\nhash ${key.Hash}` }, key.Name || key.Hash), " ", el("small", null, tableLink(key.Table)),
+        el("span.mono", { title: `${key.Name}\nhash ${key.Hash}` }, key.Name || key.Hash),
         bar(["hot", (key.Requests - key.Refused) / most], ["refused", key.Refused / most])]],
+      ["Table", "brief", key => tableLink(key.Table)],
       ["Asked", "number", key => count(key.Requests)],
       ["Refused", "number", key => figure(key.Refused, "refused")]));
 }

@@ -1,0 +1,152 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+)
+
+const threeOClock = 1_800_000_000 // at the start of a minute
+
+// datedWorld returns a world with a date, in seconds, that only the test moves.
+func datedWorld(t testing.TB, nodes int) (w *world, date *int64) {
+	w, date = newWorld(t, nodes), new(int64(threeOClock))
+	w.cfg.Date = func() int64 { return *date * 1000 }
+	w.failOver()
+	w.run(time.Second)
+	return w, date
+}
+
+// storm is a router's report of one second, in which a key of each table was refused 100 times.
+func storm(router string, tables ...string) *wire.MemberReport {
+	t := &wire.Traffic{Outcomes: []float64{wire.Refusal_HOT_KEY: 100 * float64(len(tables))}}
+	for _, table := range tables {
+		t.Tables = append(t.Tables, &wire.TableTraffic{Table: table, Outcomes: []float64{wire.Refusal_HOT_KEY: 100}})
+		t.Keys = append(t.Keys, &wire.KeyTraffic{Table: table, Name: "final of " + table, Requests: 100, Refused: 100})
+	}
+	return &wire.MemberReport{Member: &wire.Process{Address: router}, SpanMs: 1000, Traffic: t}
+}
+
+func (w *world) minuteAt(date int64) *wire.Minute {
+	return w.DescribeHistory(&wire.HistoryRequest{From: date, Until: date + 1}).Sum
+}
+
+func TestAMinuteOutlivesItsControllerAndIsGoneAfterADay(t *testing.T) {
+	w, date := datedWorld(t, 3)
+	w.activeTable("match", 250)
+	w.ReportMember(w.clock, storm("r1", "match"))
+	w.ReportMember(w.clock, storm("r2", "match"))
+	w.split(w.groups[0])
+	w.run(saveEvery + time.Second)
+	w.failOver()
+	w.ReportMember(w.clock, storm("r1", "match"))
+	*date += 24 * 60 * 60
+	w.run(time.Second)
+	w.failOver()
+
+	m := w.minuteAt(threeOClock + 30)
+	splits := slices.DeleteFunc(m.Events, func(e *wire.Event) bool { return e.Kind != wire.Event_SPLIT })
+	if keys := m.Traffic.Keys; len(keys) != 1 || keys[0].Name != "final of match" || keys[0].Refused != 300 || len(splits) != 1 {
+		t.Errorf("a day later: %v, and the splits %v", m.Traffic, splits)
+	}
+	*date += 2 * 60 * 60
+	if w.run(time.Second); w.catalog[minuteKey(threeOClock)] != nil || len(w.minuteAt(threeOClock).Traffic.Keys) > 0 {
+		t.Error("the minute is still kept after 26 hours")
+	}
+}
+
+func TestCalmTrafficWritesNothingAndAStormIsBounded(t *testing.T) {
+	w, date := datedWorld(t, 3)
+	calm := &wire.MemberReport{Member: &wire.Process{Address: "r"}, SpanMs: 1000, Traffic: &wire.Traffic{Outcomes: []float64{1000}}}
+	for second := range 180 {
+		if w.ReportMember(w.clock, calm); second == 1 {
+			w.written = 0 // the router has been recorded
+		}
+		*date++
+		w.run(time.Second)
+	}
+	if w.written > 0 {
+		t.Errorf("%d records were written in calm", w.written)
+	}
+	var tables []string
+	for i := range 1000 {
+		tables = append(tables, fmt.Sprintf("%064d", i))
+		w.history.note(wire.Event_MOVE, tables[i], "%s", strings.Repeat("x", 150))
+	}
+	w.history.note(wire.Event_SPLIT, "match", "the one split")
+	w.ReportMember(w.clock, storm("r", tables...))
+	w.run(saveEvery + time.Second)
+	if record := string(w.catalog[minuteKey(*date)]); len(record) > 20<<10 || !strings.Contains(record, "the one split") {
+		t.Errorf("the minute takes %d bytes: %v", len(record), w.minuteAt(*date))
+	}
+}
+
+func TestAnOutageThatNoClientMeetsIsShownAndRemembered(t *testing.T) {
+	w, _ := datedWorld(t, 3)
+	w.activeTable("idle", 250)
+	for _, h := range w.hosts {
+		h.down = true
+	}
+	w.run(silence + time.Second)
+	list := w.ListTables(&wire.ListTablesRequest{})
+	w.AddHealth(w.clock, list)
+	if c := w.DescribeCluster(w.clock); c.UnavailableTables != 1 || c.Traffic.Tables[0].Table != "idle" || list.Tables[0].Traffic.Leaderless == 0 {
+		t.Errorf("the status is %v, and the list %v", c, list)
+	}
+	if tables := w.minuteAt(threeOClock).Traffic.Tables; len(tables) != 1 || tables[0].Leaderless == 0 {
+		t.Errorf("the history has %v", tables)
+	}
+}
+
+func TestARouterThatDiedIsMissedAndOneThatStoppedIsNot(t *testing.T) {
+	w, _ := datedWorld(t, 3)
+	last := storm("stopped")
+	w.ReportMember(w.clock, storm("died", "match"))
+	w.ReportMember(w.clock, last)
+	last.Stopping = true
+	w.ReportMember(w.clock, last)
+	w.run(silence + time.Second)
+	if c := w.DescribeCluster(w.clock); c.RefusedTables > 0 {
+		t.Errorf("a dead router's last report still counts: %v", c.Traffic)
+	}
+	w.failOver()
+	if list := w.DescribeCluster(w.clock).Processes; len(list) != 1 || list[0].Address != "died" || list[0].Up {
+		t.Errorf("a successor lists %v", list)
+	}
+	w.clock += forgetAfter
+	if w.round(); len(w.DescribeCluster(w.clock).Processes) > 0 {
+		t.Error("it is never forgotten")
+	}
+}
+
+// BenchmarkTrouble is one second of 200 routers with full reports, and one look at the result.
+func BenchmarkTrouble(b *testing.B) {
+	w, _ := datedWorld(b, 3)
+	var reports []*wire.MemberReport
+	for router := range 200 {
+		var tables []string
+		for i := range 512 {
+			tables = append(tables, fmt.Sprint("table-", (router*150+i)%30_000))
+		}
+		report := storm(fmt.Sprint(router), tables...)
+		report.Traffic.Keys = report.Traffic.Keys[:256]
+		reports = append(reports, report)
+	}
+	b.Run("reports", func(b *testing.B) {
+		for b.Loop() {
+			for _, report := range reports {
+				w.ReportMember(w.clock, report)
+			}
+		}
+	})
+	b.Run("look", func(b *testing.B) {
+		for b.Loop() {
+			w.processes.sum = nil
+			w.DescribeCluster(w.clock)
+		}
+	})
+}
