@@ -46,6 +46,7 @@ wrong answers don't suffer from that. Latencies do.
 - [protocol](protocol.md), [routing](routing.md)
 - [catalog](catalog.md), [control-recovery](control-recovery.md), [placement](placement.md)
 - [console](console.md)
+- [trouble](trouble.md): routers count what clients were told, and the catalog remembers it for a day
 - [tree](tree.md): the controller in parts, a second binary, and tests side by side
 
 **Speed and size**

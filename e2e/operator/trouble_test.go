@@ -151,7 +151,7 @@ func TestTheConsoleInAStormAndAnOutage(t *testing.T) {
 	}
 	b.see("3 tables unavailable", "eu.quiet")
 	b.photograph("outage")
-	const greens = `document.querySelectorAll("main .good").length + " green"`
+	const greens = `document.querySelectorAll("main .state.good").length + " green"`
 	b.click(`nav a[href="#/tables"]`)
 	b.see("Read budget", "eu.quiet", "unavailable")
 	b.await(`"[" + `+greens, "[0 green")

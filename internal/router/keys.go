@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"heatsink/internal/control/client"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -64,7 +65,9 @@ func (k *keys) AccessKey(id string) (*wire.AccessKey, error) {
 		return key, nil
 	}
 	grace := newKeyGrace
-	if ring.byID == nil {
+	if err := k.explain(ring.ready()); errors.Is(err, client.ErrWrongSecrets) { // no wait will mend that
+		return nil, err
+	} else if err != nil {
 		grace = firstKeysGrace
 	}
 	timeout := time.After(grace)
