@@ -66,8 +66,9 @@ func TestEachRoleGetsOnlyThroughItsOwnDoors(t *testing.T) {
 }
 
 var exceptions = map[string][]secrets.Role{
-	"Report": {secrets.Node},
-	"Admin":  {secrets.Control, secrets.Router},
+	"Report":       {secrets.Node},
+	"Admin":        {secrets.Control, secrets.Router},
+	"ReportMember": {secrets.Control, secrets.Router},
 }
 
 // garbage is no protocol buffer.
