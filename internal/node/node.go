@@ -172,7 +172,7 @@ func (n *node) close() error {
 	return n.disk.Close()
 }
 
-func (n *node) serve(ctx context.Context, control *client.Client, obs *observe.Server) error {
+func (n *node) serve(ctx context.Context, control controlClient, obs *observe.Server) error {
 	life, end := context.WithCancel(context.Background())
 	defer n.tasks.Wait()
 	defer end()
@@ -278,4 +278,10 @@ func (n *node) handOver() {
 	}
 	slog.Info("stopping", "still_leading", s.Leaders)
 	wait.For(n.life, farewell)
+}
+
+// A controlClient is a client.Client, or what a test puts in its place.
+type controlClient interface {
+	wire.ControlClient
+	Explain(waiting error) error
 }

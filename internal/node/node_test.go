@@ -260,3 +260,5 @@ func TestAnAddressThatNobodyCanReachIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func (noControl) Explain(waiting error) error { return waiting }
