@@ -62,6 +62,9 @@ type Config struct {
 	TLSKey  string `name:"tls-key" help:"The PEM private key of --tls-cert." placeholder:"FILE"`
 
 	ClientConnections int `help:"The most connections from one IP address (default: no limit, since a load balancer has only one)." placeholder:"N"`
+
+	// Cores are divided between the event loops and costly requests. The default is GOMAXPROCS.
+	Cores int `kong:"-"`
 }
 
 func (c Config) load() (*reload.Value[tls.Certificate], error) {
@@ -105,12 +108,13 @@ type route struct {
 
 // NewServer returns a server with DynamoDB's calls and the operator's.
 func NewServer(config Config, backend Backend, registry prometheus.Registerer) (*Server, error) {
+	cores := cmp.Or(config.Cores, runtime.GOMAXPROCS(0))
 	s := &Server{
-		backend: backend, lanes: newLanes(runtime.GOMAXPROCS(0)), metrics: newMetrics(registry),
+		backend: backend, lanes: newLanes(cores), metrics: newMetrics(registry),
 		routes: map[string]*route{}, views: map[string]func(*call) error{},
 		auditor: newAuditor(),
 	}
-	s.http = httpd.Server{Handler: s.handle, Limits: limits, Loops: httpd.DefaultLoops()}
+	s.http = httpd.Server{Handler: s.handle, Limits: limits, Loops: (cores + 1) / 2}
 	s.http.Limits.ConnectionsPerClient = config.ClientConnections
 	if config.TLSCert != "" || config.TLSKey != "" {
 		var err error

@@ -18,7 +18,6 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"runtime"
 	"time"
 
 	"heatsink/internal/sys/fdtable"
@@ -64,15 +63,10 @@ type Server struct {
 	TLS     *tls.Config // nil for plain HTTP
 	Limits  Limits
 	// Loops is the most event loops that may run at once. With none, each connection has a goroutine.
+	// GOMAXPROCS should be greater, since the first keeps its thread even while it sleeps.
 	Loops int
 
 	roster *roster
-}
-
-// DefaultLoops leaves about half the cores, and at least one, for the replies and for requests that are too costly for a loop.
-func DefaultLoops() int {
-	cores := runtime.GOMAXPROCS(0)
-	return min((cores+1)/2, cores-1)
 }
 
 // Serve answers clients until the context ends, and returns once their requests have been answered.
