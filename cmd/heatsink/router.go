@@ -4,13 +4,20 @@ import (
 	"context"
 	"math"
 	"runtime"
+	"time"
 
 	"heatsink/internal/router"
+	"heatsink/internal/sys/timeslice"
 )
 
-// spareThreads are for the nodes' replies. A router's event loops and its costly requests can keep a thread busy for
-// each core, and Go looks at the network only when one is idle, or else every 10 ms. The kernel shares cores far better.
-const spareThreads = 3
+// A router's event loops and its costly requests can keep a thread busy for each core, and the nodes' replies
+// mustn't wait for those. See journal/front-door.md.
+const (
+	// Go looks at the network only when a thread is idle, or else every 10 ms.
+	spareThreads = 3
+	// The kernel then shares the cores, in the shortest turns that it allows.
+	slice = 100 * time.Microsecond
+)
 
 type routerCmd struct {
 	router.Config `embed:""`
@@ -20,6 +27,7 @@ func (c *routerCmd) Run(ctx context.Context) error {
 	return tuned(math.MaxInt, func() error {
 		c.Door.Cores = runtime.GOMAXPROCS(0)
 		runtime.GOMAXPROCS(c.Door.Cores + spareThreads)
+		timeslice.Request(slice)
 		return router.Run(ctx, c.Config)
 	})
 }

@@ -3,9 +3,6 @@ package main
 import (
 	"os"
 	"runtime"
-	"time"
-
-	"heatsink/internal/sys/timeslice"
 )
 
 // Go's defaults suit a process that wants throughput from a whole machine. The roles on a request's
@@ -15,15 +12,12 @@ const (
 	maxThreads = 8
 	// The heap's floor, in MiB, for each of those threads.
 	floorPerThread = 16
-	// The shortest that Linux allows, and longer than nearly any request computes.
-	slice = 100 * time.Microsecond
 )
 
-// tuned runs a role with few threads that take short turns, and with a collector that waits for more garbage, up to so many
+// tuned runs a role with few threads, and with a collector that waits for more garbage, up to so many
 // MiB: a role keeps little and allocates fast, so by Go's own rule it would collect many times a second.
 // GOMAXPROCS, GOGC and GOMEMLIMIT, where they are set, rule alone.
 func tuned(mib int, role func() error) error {
-	timeslice.Request(slice)
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxThreads {
 		runtime.GOMAXPROCS(maxThreads)
 	}
