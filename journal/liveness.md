@@ -235,3 +235,4 @@ A partition without traffic is still noticed in about a second.
 
 **What went wrong on the way.** The first version timed the gaps between new echoes, and only 5 of 12 real pauses and cuts were noticed early. When two nodes' ticks nearly coincide,
 their pings cross, and one brings no new echo. That passed for 100 ms of lateness. It now times the pings' arrivals (`TestPingsThatCrossAreNotLate`).
+And a deaf peer, once given up, came back to life twice on the stamp that it kept echoing, which was still under a second old (seed 40122). It now takes a new one.

@@ -194,7 +194,9 @@ func (t *Tracker) Receive(now time.Duration, from *wire.Identity, ping *wire.Pin
 		p.wantedAt = now
 	}
 	before, rested := p.Peer, p.resting
-	if echo := time.Duration(ping.Echo); ping.EchoBoot == t.boot && echo >= p.since && echo >= p.echoed && p.fresh(now, echo) {
+	echo := time.Duration(ping.Echo)
+	repeated := !p.Alive && from.Boot == p.Boot && echo == p.echoed // by one that was given up for hearing nothing new
+	if ping.EchoBoot == t.boot && echo >= p.since && echo >= p.echoed && !repeated && p.fresh(now, echo) {
 		t.roundTrip(now, p, from, ping)
 	}
 	if from.Boot == p.Boot {

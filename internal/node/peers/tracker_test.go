@@ -452,3 +452,13 @@ func TestPingsThatCrossAreNotLate(t *testing.T) {
 		t.Error("it was not taken for punctual")
 	}
 }
+
+// It is given up while the last stamp that it heard, and goes on echoing, is still young.
+func TestADeafPeerThatWasPunctualStaysDead(t *testing.T) {
+	p := newPair()
+	p.run(5 * time.Second)
+	p.a.cut = true
+	if p.run(3 * time.Second); p.a.deaths != 1 || p.a.sees.Alive {
+		t.Errorf("it was given up %d times", p.a.deaths)
+	}
+}
