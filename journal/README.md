@@ -45,6 +45,7 @@ wrong answers don't suffer from that. Latencies do.
 
 - [protocol](protocol.md), [routing](routing.md)
 - [catalog](catalog.md), [control-recovery](control-recovery.md), [placement](placement.md)
+- [client-limits](client-limits.md): whom to evict when connections or memory run short
 - [console](console.md)
 - [trouble](trouble.md): routers count what clients were told, and the catalog remembers it for a day
 - [tree](tree.md): the controller in parts, a second binary, and tests side by side
@@ -55,6 +56,7 @@ wrong answers don't suffer from that. Latencies do.
 - [intervals](intervals.md): how many openings it takes to tell 1.1 from 1.2, and what the instrument first showed
 - [game-servers](game-servers.md): shared pools and the SDKs' retries, imitated and checked
 - [item-cache](item-cache.md), [transport](transport.md), [router-cpu](router-cpu.md), [wakeups](wakeups.md), [tail-latency](tail-latency.md)
+- [front-door](front-door.md): event loops, against a goroutine for each connection
 - [congestion](congestion.md): larger batches and fewer leaders for a node that is behind
 - [scale](scale.md)
 
