@@ -85,7 +85,7 @@ Control decides, since the moves are its to make, and it remembers no plan.
 These are medians, but the table was back at its 20 partitions after every one of the hundred. All 6.8 million answers were right. Four of 2.8 million requests for keys that weren't hot went unserved, none of them while partitions merged.
 Bystanders' p99 through merges and moves was 1.07 times calm, with an interval of 0.91 to 1.21, so this run can't tell whether 1.1 is met. Time to room was 0.8 s in the median opening, and 1.25 s in the worst.
 
-The nodes' memory was still rising, more and more slowly. The table took some 2 million new items meanwhile, and six caches of 256 MiB were filling, but no season without surges was run to show that this is all of it.
+The nodes' memory was still rising, more and more slowly. The table took about 1.6 million new items meanwhile, going by its rates, and six caches of 256 MiB were filling, but no season without surges was run to show that this is all of it.
 What was shown: 3,000 splits and merges on three shards in one process left their heap between 1.4 and 2.5 MiB, with no trend.
 ## A collected tombstone let an acknowledged write be lost
 
