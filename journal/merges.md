@@ -48,7 +48,7 @@ One generation for the whole table would have been smaller, but would also have 
 
 ## What the simulation found
 
-It merges in every seed, about 13 times. No seed gave a wrong answer or minted twice. Five bugs left something stuck, and the last ended a process:
+It merges in every seed, about 13 times. None of the first 8,000 seeds gave a wrong answer, though [a later one did](#a-collected-tombstone-let-an-acknowledged-write-be-lost). Five bugs left something stuck, and the last ended a process:
 
 | found in | what | the fix |
 |---|---|---|
@@ -87,6 +87,10 @@ Bystanders' p99 through merges and moves was 1.07 times calm, with an interval o
 
 The nodes' memory was still rising, more and more slowly. The table took about 1.6 million new items meanwhile, going by its rates, and six caches of 256 MiB were filling, but no season without surges was run to show that this is all of it.
 What was shown: 3,000 splits and merges on three shards in one process left their heap between 1.4 and 2.5 MiB, with no trend.
+
+Six openings on twelve cores of their own, where the calm p99 was 4 ms, refused nothing. The ratio was 0.86, with an interval of 0.49 to 1.53, and the longest wait through a merge or a move was 30 ms.
+The slowest had waited 25 ms at the node. Whether that was a handover or a freeze was not traced. Six openings are too few for the catalog and control's memory to level off.
+
 ## A collected tombstone let an acknowledged write be lost
 
 Found by the simulation, in one seed of 24,000 (405178, before the fix). A partition was merged away by two of its stores, and one of them then collected the tombstone. The other came back with an old disk,
