@@ -1,0 +1,21 @@
+# From the top of the repository:
+#   docker build -f deploy/Dockerfile --build-arg VERSION=v0.2.0 -t heatsink:v0.2.0 .
+FROM --platform=$BUILDPLATFORM golang:1.26 AS build
+ARG VERSION=devel
+ARG TARGETARCH
+WORKDIR /src
+COPY go.mod go.sum ./
+RUN go mod download
+COPY cmd cmd
+COPY internal internal
+COPY deploy/release deploy/
+RUN deploy/release "$VERSION" "$TARGETARCH" && mv "dist/heatsink-$VERSION-linux-$TARGETARCH" /heatsink
+
+# A node's or control's restart mark is in /dev/shm, which a container loses when it is restarted.
+# Mount the host's there: docs/operations.md, "When a process waits", says why.
+FROM scratch
+# The authorities are for backups to S3.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
+COPY --from=build /heatsink /heatsink
+USER 65532:65532
+ENTRYPOINT ["/heatsink"]
