@@ -46,6 +46,7 @@ wrong answers don't suffer from that. Latencies do.
 - [protocol](protocol.md), [routing](routing.md)
 - [catalog](catalog.md), [control-recovery](control-recovery.md), [placement](placement.md)
 - [client-limits](client-limits.md): whom to evict when connections or memory run short
+- [access](access.md): a certificate for each role, rotation without an authority's key, and limits with no counter
 - [console](console.md)
 - [trouble](trouble.md): routers count what clients were told, and the catalog remembers it for a day
 - [tree](tree.md): the controller in parts, a second binary, and tests side by side

@@ -121,8 +121,17 @@ func TestTheUnitsSetOnlyRealFlags(t *testing.T) {
 	for _, role := range cluster.Roles {
 		help, err := exec.Command(clustertest.Binary(t), string(role), "--help").Output()
 		check(t, err)
+		settings := map[string]string{}
 		for _, file := range []string{"cluster.env", string(role) + ".env", "heatsink-" + string(role) + ".service"} {
-			for _, match := range regexp.MustCompile(`(HEATSINK_\w+)=`).FindAllStringSubmatch(source(t, "deploy/systemd/"+file), -1) {
+			settings[file] = source(t, "deploy/systemd/"+file)
+		}
+		for object := range strings.SplitSeq(source(t, "deploy/kubernetes/heatsink.yaml"), "\n---\n") {
+			if strings.Contains(object, "kind: ConfigMap") || strings.Contains(object, "args: ["+string(role)+"]") {
+				settings["heatsink.yaml"] += object
+			}
+		}
+		for file, text := range settings {
+			for _, match := range regexp.MustCompile(`(HEATSINK_\w+)[=:,]`).FindAllStringSubmatch(text, -1) {
 				if !strings.Contains(string(help), "($"+match[1]+")") {
 					t.Errorf("%s sets %s, which a %s doesn't read", file, match[1], role)
 				}

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 	"time"
@@ -34,7 +35,9 @@ func (*TrustDisks) Help() string {
 // Run runs the command.
 func (c *TrustDisks) Run(ctx context.Context, cli *kong.Context) error {
 	keys, err := secrets.Load(c.Secrets, secrets.Operator)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s lacks the operator's certificate. Run this where the whole folder that \"heatsink init\" wrote is kept, and name that as --secrets", c.Secrets)
+	} else if err != nil {
 		return err
 	}
 	told := 0
