@@ -42,7 +42,7 @@ etcd reads its certificate at each handshake, but its authorities only at its st
 | Control restarts itself, as it already does for a full disk | An election or two at each step, which no request for a known table waits for. |
 
 The test rotates under load, with each role on its own folder, and renews a router's TLS certificate three times with the two files out of step for over a second. A client there makes a new connection for each call and never retries.
-At 200 requests a second all 5,616 recorded attempts were served. LONGRUN
+At 200 requests a second all 5,616 recorded attempts were served. At 2,000 all 57,256 were (one run each). It has no hot keys.
 
 ## Limits without a counter
 
@@ -59,4 +59,11 @@ Splits for heat are left alone. Refusing one would make bystanders pay for an ac
 
 ## What the tests catch
 
-MUTANTS
+Each of these was taken out, to see its test fail:
+
+| without | the test saw |
+|---|---|
+| the name on etcd's peer port | nodes, routers and operators let in |
+| checking connections again | the thief's stream still served when the test gave up, minutes after the rotation |
+| reserving splits | 43 partitions under a limit of 8 |
+| counting what an `UPDATING` table took before | a lowered budget spent again while it was still in force |
