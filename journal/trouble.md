@@ -31,6 +31,16 @@ Unavailability comes first, then refusals of keys that aren't hot, then hot keys
 **Speed of news.** A request in an outage waits up to 4 s for its answer, and control gives a node 3 s. Both are too slow for "within 2 s", so a router also reports the partitions
 for whose leader requests have waited 250 ms. A table that nobody is using still takes control's 3 s, or a second or two more if it was the followers that died.
 
+Four real clusters of three nodes, on a shared machine, asked for their status every 50 ms:
+
+| until the status showed | took |
+|---|---|
+| a storm's refusals and its key, from its first request | 1.4 to 1.6 s |
+| tables in use as unavailable, from the killing of two nodes | 1.0 to 1.1 s |
+| an idle table as unavailable | 2.1 to 2.5 s, which misses the 2 s |
+
+The console asks once a second, so it can be that much later.
+
 ## Where the history lives
 
 A file on each control process would need its own replication, and a table in the store itself would be unreadable in just the outage that it is to explain. So each minute is a record

@@ -65,6 +65,8 @@ func showSummary(p *page, s inspect.Cluster) {
 	health := "every partition, control process and router is healthy"
 	if faults := faults(s); len(faults) > 0 {
 		health = strings.Join(faults, "; ")
+	} else if s.UnavailableTables > 0 {
+		health = "requests are failing, though control knows of no fault yet"
 	}
 	p.line("Health:      %s", health)
 	p.line("Control:     %s is elected, of %s", s.Elected, strings.Join(s.Controls, ", "))

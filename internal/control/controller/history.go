@@ -123,9 +123,7 @@ func (h *history) describe(request *wire.HistoryRequest) *wire.History {
 		events := slices.DeleteFunc(slices.Clone(m.Events), func(e *wire.Event) bool {
 			return request.Table != "" && e.Table != "" && e.Table != request.Table
 		})
-		answer.Minutes = append(answer.Minutes, &wire.Minute{
-			Start: start, Traffic: &wire.Traffic{Outcomes: part.GetOutcomes()}, EventsOmitted: uint32(len(events)),
-		})
+		answer.Minutes = append(answer.Minutes, &wire.MinuteTotals{Start: start, Outcomes: part.GetOutcomes(), Events: uint32(len(events))})
 		if request.From < start+60 && start < request.Until {
 			sum.Add(part, 1)
 			answer.Sum.Events = append(answer.Sum.Events, events...)

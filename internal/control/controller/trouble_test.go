@@ -59,6 +59,25 @@ func TestAMinuteOutlivesItsControllerAndIsGoneAfterADay(t *testing.T) {
 	}
 }
 
+func TestEachSplitMoveAndMergeIsRemembered(t *testing.T) {
+	w, date := datedWorld(t, 9)
+	pieces := w.scatter(w.activeTable("scores", 500))
+	*date += 60
+	for _, g := range pieces {
+		g.load = 10
+	}
+	w.run(w.cfg.MergeAfter + 20*time.Second)
+	kinds := map[wire.Event_Kind]int{}
+	for _, e := range w.DescribeHistory(&wire.HistoryRequest{Until: *date + 1, Table: "scores"}).Sum.Events {
+		if kinds[e.Kind]++; e.Kind != wire.Event_SPLIT && !strings.Contains(e.Text, ": ") {
+			t.Errorf("no reason is given in %v", e)
+		}
+	}
+	if kinds[wire.Event_SPLIT] == 0 || kinds[wire.Event_MOVE] == 0 || kinds[wire.Event_MERGE] != len(pieces)-1 {
+		t.Errorf("the events are %v", kinds)
+	}
+}
+
 func TestCalmTrafficWritesNothingAndAStormIsBounded(t *testing.T) {
 	w, date := datedWorld(t, 3)
 	calm := &wire.MemberReport{Member: &wire.Process{Address: "r"}, SpanMs: 1000, Traffic: &wire.Traffic{Outcomes: []float64{1000}}}

@@ -116,7 +116,7 @@ func (c calls) describeHistory(ctx context.Context, scope dynamo.Scope, in *Peri
 		shown.Events = append(shown.Events, Event{e.Time, strings.ToLower(e.Kind.String()), e.Table, e.Text})
 	}
 	for _, m := range h.Minutes {
-		shown.Minutes = append(shown.Minutes, Minute{m.Start, showOutcomes(m.Traffic.GetOutcomes()), m.EventsOmitted})
+		shown.Minutes = append(shown.Minutes, Minute{m.Start, showOutcomes(m.Outcomes), m.Events})
 	}
 	return shown, nil
 }

@@ -75,7 +75,7 @@ const (
 	Event_SPLIT  Event_Kind = 0
 	Event_MERGE  Event_Kind = 1
 	Event_MOVE   Event_Kind = 2 // of a replica or a leader
-	Event_MEMBER Event_Kind = 3 // one went down, came back or was elected
+	Event_MEMBER Event_Kind = 3 // one went down or came back
 )
 
 // Enum value maps for Event_Kind.
@@ -674,7 +674,7 @@ func (x *HistoryRequest) GetTable() string {
 type History struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sum           *Minute                `protobuf:"bytes,1,opt,name=sum,proto3" json:"sum,omitempty"`         // of the minutes asked for
-	Minutes       []*Minute              `protobuf:"bytes,2,rep,name=minutes,proto3" json:"minutes,omitempty"` // all that are kept, oldest first, with only their outcomes and the number of their events
+	Minutes       []*MinuteTotals        `protobuf:"bytes,2,rep,name=minutes,proto3" json:"minutes,omitempty"` // of all that are kept, oldest first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -716,11 +716,71 @@ func (x *History) GetSum() *Minute {
 	return nil
 }
 
-func (x *History) GetMinutes() []*Minute {
+func (x *History) GetMinutes() []*MinuteTotals {
 	if x != nil {
 		return x.Minutes
 	}
 	return nil
+}
+
+type MinuteTotals struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	Outcomes      []float64              `protobuf:"fixed64,2,rep,packed,name=outcomes,proto3" json:"outcomes,omitempty"`
+	Events        uint32                 `protobuf:"varint,3,opt,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MinuteTotals) Reset() {
+	*x = MinuteTotals{}
+	mi := &file_traffic_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MinuteTotals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MinuteTotals) ProtoMessage() {}
+
+func (x *MinuteTotals) ProtoReflect() protoreflect.Message {
+	mi := &file_traffic_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MinuteTotals.ProtoReflect.Descriptor instead.
+func (*MinuteTotals) Descriptor() ([]byte, []int) {
+	return file_traffic_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *MinuteTotals) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *MinuteTotals) GetOutcomes() []float64 {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
+func (x *MinuteTotals) GetEvents() uint32 {
+	if x != nil {
+		return x.Events
+	}
+	return 0
 }
 
 var File_traffic_proto protoreflect.FileDescriptor
@@ -780,10 +840,14 @@ const file_traffic_proto_rawDesc = "" +
 	"\x0eHistoryRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x14\n" +
-	"\x05table\x18\x03 \x01(\tR\x05table\"_\n" +
+	"\x05table\x18\x03 \x01(\tR\x05table\"e\n" +
 	"\aHistory\x12%\n" +
-	"\x03sum\x18\x01 \x01(\v2\x13.heatsink.v1.MinuteR\x03sum\x12-\n" +
-	"\aminutes\x18\x02 \x03(\v2\x13.heatsink.v1.MinuteR\aminutesB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
+	"\x03sum\x18\x01 \x01(\v2\x13.heatsink.v1.MinuteR\x03sum\x123\n" +
+	"\aminutes\x18\x02 \x03(\v2\x19.heatsink.v1.MinuteTotalsR\aminutes\"X\n" +
+	"\fMinuteTotals\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x1a\n" +
+	"\boutcomes\x18\x02 \x03(\x01R\boutcomes\x12\x16\n" +
+	"\x06events\x18\x03 \x01(\rR\x06eventsB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
 var (
 	file_traffic_proto_rawDescOnce sync.Once
@@ -798,7 +862,7 @@ func file_traffic_proto_rawDescGZIP() []byte {
 }
 
 var file_traffic_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_traffic_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_traffic_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_traffic_proto_goTypes = []any{
 	(Process_Role)(0),      // 0: heatsink.v1.Process.Role
 	(Event_Kind)(0),        // 1: heatsink.v1.Event.Kind
@@ -811,6 +875,7 @@ var file_traffic_proto_goTypes = []any{
 	(*Event)(nil),          // 8: heatsink.v1.Event
 	(*HistoryRequest)(nil), // 9: heatsink.v1.HistoryRequest
 	(*History)(nil),        // 10: heatsink.v1.History
+	(*MinuteTotals)(nil),   // 11: heatsink.v1.MinuteTotals
 }
 var file_traffic_proto_depIdxs = []int32{
 	3,  // 0: heatsink.v1.Traffic.tables:type_name -> heatsink.v1.TableTraffic
@@ -822,7 +887,7 @@ var file_traffic_proto_depIdxs = []int32{
 	8,  // 6: heatsink.v1.Minute.events:type_name -> heatsink.v1.Event
 	1,  // 7: heatsink.v1.Event.kind:type_name -> heatsink.v1.Event.Kind
 	7,  // 8: heatsink.v1.History.sum:type_name -> heatsink.v1.Minute
-	7,  // 9: heatsink.v1.History.minutes:type_name -> heatsink.v1.Minute
+	11, // 9: heatsink.v1.History.minutes:type_name -> heatsink.v1.MinuteTotals
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
@@ -841,7 +906,7 @@ func file_traffic_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_traffic_proto_rawDesc), len(file_traffic_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
