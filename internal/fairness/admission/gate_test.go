@@ -7,6 +7,7 @@ import (
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/fairness/admission"
 	"heatsink/internal/fairness/budget"
+	"heatsink/internal/fairness/heat"
 	"heatsink/internal/fairness/split"
 	"heatsink/internal/rpc/wire"
 )
@@ -19,13 +20,14 @@ type lone struct {
 	lease    time.Duration
 	resolved map[*admission.Ticket]admission.Decision
 	fresh    uint64
+	hints    heat.Bulletin
 }
 
 var whole = &wire.Descriptor{Id: 1, Last: keyspace.All.Last}
 
 func newLone(rate, ceiling uint64) *lone {
 	n := &lone{now: time.Minute, lease: budget.Never, resolved: map[*admission.Ticket]admission.Decision{}, fresh: 1000}
-	n.gate = admission.New(admission.Config{Address: "a", Boot: 1}, n)
+	n.gate = admission.New(admission.Config{Address: "a", Boot: 1, Hints: &n.hints}, n)
 	n.Table = n.gate.Table(1)
 	n.Configure(0, &wire.Settings{Version: 1, ReadBudget: rate, WriteBudget: rate, Ceiling: ceiling})
 	n.Lead(0, whole, 0, 0)
@@ -406,4 +408,18 @@ func TestAFullQueueTurnsOutASuspectFirst(t *testing.T) {
 	n.pass(0)
 	want(t, "ordinary requests that may wait", waiting, 4096)
 	want(t, "the large one", n.resolved[large].Verdict, admission.Refused)
+}
+
+func TestALeaderThatLeavesInCalmPassesOnItsBaselines(t *testing.T) {
+	n, cursor := newLone(1000, 1000), new(uint64)
+	for range 40 {
+		tk, _ := n.offer(write(7, 1))
+		n.Finish(n.now, tk, 1)
+		n.pass(250 * time.Millisecond)
+	}
+	want(t, "hints in calm", len(n.hints.Since(n.now, cursor)), 0)
+	n.Resign(n.now, whole.Id)
+	if hints := n.hints.Since(n.now, cursor); len(hints) != 1 || hints[0].Usual < 3 || hints[0].Usual > 5 || hints[0].Heat != 0 {
+		t.Errorf("of a key that sends 4 a second, routers hear %v", hints)
+	}
 }

@@ -110,6 +110,21 @@ func (t *Table) advise(now time.Duration) {
 	}
 }
 
+// handOver tells routers the baselines of a partition's steady keys, even in calm.
+// A surge may come before its next leader has had the time to learn them.
+func (t *Table) handOver(now time.Duration, p *partition) {
+	if t.live == nil || t.gate.cfg.Hints == nil {
+		return
+	}
+	for k := range t.live.keys.Keys() {
+		if p.desc.Range().Contains(k.Hash) && !k.Hot(now) {
+			if hint := k.Hint(now, t.id, true); hint != nil {
+				t.gate.cfg.Hints.Post(now, hint)
+			}
+		}
+	}
+}
+
 // measure closes a period, and returns its demand.
 func (p *partition) measure(period time.Duration) (demand float64) {
 	p.status.Load, p.status.Demand = 0, 0

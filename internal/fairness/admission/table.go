@@ -121,6 +121,7 @@ func (t *Table) remove(p *partition) {
 // Resign stops admitting for a partition. Its waiting tickets resolve as NotLed.
 func (t *Table) Resign(now time.Duration, partition uint64) {
 	if p := t.find(partition); p != nil {
+		t.handOver(now, p)
 		t.remove(p)
 		t.restate()
 		t.retry(now)
