@@ -227,7 +227,7 @@ func (t *table) merge(hash uint64) {
 		batch.Set(key, value)
 		return true
 	})
-	joined.Last = right.state.Desc.Last
+	joined.Last, joined.Generation = right.state.Desc.Last, joined.Generation+1 // which voids a step that is under way
 	Join(batch, left.state, right.state, joined)
 	batch.Commit()
 	t.parts = slices.Delete(t.parts, i+1, i+2)
