@@ -188,10 +188,11 @@ func TestANewLeaderKnowsAHotKeyFromItsFirstRequest(t *testing.T) {
 	over := rig.Fault("kill-leader")
 	ms.Down(leader)
 	LeaderOf(t, rig)
-	// The router sheds only reads of this key, so one write is sure to arrive.
-	rig.Send(rig.NewRequest(history.Append, Table, "final"), 0)
-	Check(t, errors.Join(isHot(), ms.Up(leader)))
-	over()
+	// A hot key doesn't wait for its router to find a leader, so another key goes first.
+	// The router sheds only reads of the hot one, so a single write is then sure to arrive.
 	rig.Insist(ctx, rig.NewRequest(history.Append, Table, "player"), 0)
+	rig.Send(rig.NewRequest(history.Append, Table, "final"), 0)
+	Check(t, errors.Join(workload.Until(ctx, isHot), ms.Up(leader)))
+	over()
 	Verdict(t, rig)
 }
