@@ -62,7 +62,8 @@ func (c *conn) waited(now int64) float64 { return float64(max(now-c.since.Load()
 func (c *conn) evict(why error) {
 	c.evicted.Store(&why)
 	_ = c.socket.SetReadDeadline(start) // it fails only if it is closed already
-	if c.phase.Load() == writing && why != ErrStopping && !c.hurried.Swap(true) {
+	// Even reading may wait to write: "100 Continue", or an answer of TLS's.
+	if c.phase.Load() != serving && why != ErrStopping && !c.hurried.Swap(true) {
 		_ = c.socket.SetWriteDeadline(time.Now().Add(lastWordsTimeout))
 	}
 	if c.polled != nil && c.polled.signal() {
@@ -143,6 +144,10 @@ func (c *conn) beginResponse() {
 	x.last = x.last || x.Err != nil || c.evicted.Load() != nil
 	x.format()
 	c.releaseBody()
+	if c.hurried.Load() { // that was for the request, and the response has time of its own
+		_ = c.socket.SetWriteDeadline(time.Time{})
+		c.hurried.Store(false)
+	}
 	c.enter(writing)
 }
 

@@ -61,6 +61,9 @@ func (h *Header) parse(text []byte) (f form, headBytes, bodyBytes int) {
 			return plain, len(text) - len(rest), bodyBytes
 		}
 		f, ok := parseField(line)
+		if !ok {
+			return unusual, 0, 0
+		}
 		switch string(f.name) {
 		case "content-length":
 			repeated := bodyBytes >= 0
@@ -85,7 +88,7 @@ func parseField(line []byte) (f field, ok bool) {
 		case 'A' <= c && c <= 'Z':
 			line[i] += 'a' - 'A'
 		case c == ':' && i > 0:
-			return field{line[:i], trim(line[i+1:])}, true
+			return field{line[:i], trim(line[i+1:])}, bytes.IndexByte(line[i:], '\r') < 0 // a proxy may have ended the line there
 		default:
 			return f, false
 		}

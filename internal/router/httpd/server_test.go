@@ -194,6 +194,7 @@ func TestWhatCannotBeReadGetsAnErrorAndNothingAfterItIsServed(t *testing.T) {
 			post("", "X_Long: "+strings.Repeat("x", BufferBytes)):         "too long",
 			post("a", "Content-Length: 2"):                                "Content-Length",
 			post("a", "Transfer-Encoding : chunked"):                      "invalid name",
+			post("a", "X: y\rTransfer-Encoding: chunked"):                 "malformed",
 			"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: -1\r\n\r\n":    "Content-Length",
 			"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nxx\r\n": "chunk",
 		} {
@@ -325,6 +326,25 @@ func TestClientsThatTakeTooLongAreCutOff(t *testing.T) {
 			t.Error("a response was kept for a client that didn't read it")
 		}
 	})
+}
+
+// Reading a request can take a write: "100 Continue", or an answer of TLS's. Enough unread responses make any write wait.
+func TestAClientThatBlocksAWriteInMidRequestIsCutOff(t *testing.T) {
+	t.Parallel()
+	s := &Server{Handler: echo, Limits: roomy}
+	s.Limits.Transfer = 100 * time.Millisecond
+	s.roster = newRoster(s.Limits, 1024)
+	go s.roster.watch(t.Context())
+	near, far := net.Pipe() // which has no room for what isn't being read
+	defer far.Close()
+	if err := s.admit(near, nil); err != nil {
+		t.Fatal(err)
+	}
+	io.WriteString(far, post("a", "Expect: 100-continue"))
+	far.SetWriteDeadline(time.Now().Add(patience))
+	if _, err := io.WriteString(far, "more"); err != io.ErrClosedPipe {
+		t.Errorf("the connection stayed open: %v", err)
+	}
 }
 
 func TestARequestInHandIsAnsweredBeforeTheServerStops(t *testing.T) {
