@@ -65,7 +65,6 @@ type Ticket struct {
 	class     heat.Class
 	partition *partition
 	receipt   budget.Receipt
-	paidAt    time.Duration
 	inFlight  bool
 	announced bool    // routers have been told that its key is hot
 	spared    bool    // see spares
@@ -243,7 +242,7 @@ func (t *Table) try(now time.Duration, tk *Ticket) obstacle {
 		return atAccount
 	}
 	p.ceiling.Take(onCeiling)
-	tk.receipt, tk.paidAt = receipt, now
+	tk.receipt = receipt
 	if tk.kind == heat.Write {
 		tk.Debt = uint32(math.Ceil(account.Owed()))
 	}
@@ -357,8 +356,7 @@ func (t *Table) Finish(now time.Duration, tk *Ticket, used uint32) {
 	}
 	// A stall holds every partition's work in flight while the tokens pile up, and then lets both go.
 	// So work that has outlived its tokens is paid for again, from what ordinary keys leave.
-	if now-tk.paidAt > budget.Life {
-		t.live.accounts[tk.kind].Surcharge(now, tk.cost(used))
+	if t.live.accounts[tk.kind].Surcharge(now, tk.receipt, tk.cost(used)) {
 		t.schedule(now)
 	}
 	if t.live.waiting.crowded {

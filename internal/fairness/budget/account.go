@@ -75,12 +75,19 @@ func (a *Account) Mint(now, from, to time.Duration, share float64) {
 // Owe takes over a debt that was logged by an earlier leader.
 func (a *Account) Owe(debt float64) { a.owed = max(a.owed, debt) }
 
-// Surcharge takes units from all but the reserve. It owes the rest, up to as much as the table can have saved.
-func (a *Account) Surcharge(now time.Duration, units float64) {
+// Surcharge takes the end of some work, and reports whether that came too long after its tokens would have expired.
+// It then pays for those again, from all but the reserve. It owes the rest, up to as much as the table can have saved.
+func (a *Account) Surcharge(now time.Duration, r Receipt, units float64) bool {
+	late := now - r.expiry - grace
+	if late <= 0 {
+		return false
+	}
+	units = min(units, (late+slot).Seconds()*a.Terms.Budget) // the tokens of a large item expire one after another
 	a.advance(now)
 	paid := max(0, min(units, a.bucket.total-reserveLevel*a.full()))
 	a.bucket.take(paid)
 	a.Owe(min(a.owed+units-paid, Life.Seconds()*a.Terms.Budget))
+	return true
 }
 
 // Owed is the debt still to be repaid.

@@ -28,8 +28,10 @@ import (
 
 const (
 	// Life is how long a token lasts. It makes the bound 108% of the budget in 10 seconds.
-	// A Takeover can add 1.2%, and the rest is for work that was admitted and is still in flight.
+	// A Takeover can add just under 1.2%.
 	Life = 800 * time.Millisecond
+	// grace is how long work may outlast its tokens. Counted by when answers leave, that is the last 0.8% of the 110%.
+	grace = 80 * time.Millisecond
 
 	// Expiry is rounded down to a multiple of slot.
 	slot  = 20 * time.Millisecond
