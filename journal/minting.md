@@ -76,7 +76,7 @@ All the options were reasoned, and the last was built.
 | Allow one overlap in 11 s, noted in the log | A second crash waits, and it takes a new command |
 | **The successor skips the lease's moments, and mints the next ones early, at a third of the pace** | No moment is minted twice, so the check needs no excuse. There are tokens from the first millisecond |
 
-The two leaders together get ahead of the budget by a third of the lease. That has to fit in the 2% that savings leave, so the lease went from 0.6 s to 0.35 s, and the bound is 109.2%.
+The two leaders together get ahead of the budget by a third of the lease. That has to fit in the 2% that savings leave, so the lease went from 0.6 s to 0.35 s, and the bound on admission is 109.2%.
 A shorter lease needs pings every 100 ms between busy nodes. It can't be much shorter while idle nodes make a round trip a second, or a quiet table's tokens would all expire between two.
 
 Two details took longer than the idea ([`grant.go`](../internal/node/replica/grant.go)):
@@ -99,11 +99,31 @@ We had thought that this would take an unlucky moment. It takes only a third mem
 `TestAFollowerThatHasOnlyForgottenItsLeaderElectsNoOther` had two minters at once. The mistake was to let Raft's idea of who leads stand for the follower's promise.
 The promise now has state of its own, which ends only when the leader says so, names a transferee, or is given up for dead.
 
+## Counted by when answers leave
+
+A client sees a request admitted when its answer comes, so work that is in flight as a window opens counts too. We had put that at 2%, and the sum with a firewall at 111.2%.
+It was worse, and needed no firewall. Narrow partitions may each have 5% of a second's budget in flight, and only work older than a token's whole life was paid for again.
+But savings are spent oldest first, so their tokens were about to expire anyway. A stall of 0.79 s on twelve partitions gave 113.9% (`TestAnswersKeepToTheBudgetAfterAShortStall`).
+
+Work is now paid for again if it ends over 80 ms after *its own* tokens would have expired. That makes 108.8%, and just under 110% with a takeover.
+A shorter life for tokens, or less in flight, would have cost every table something, and neither would have covered the narrow partitions (reasoned).
+
+**What it costs.** Slow work is charged twice until the table's tokens are young enough to outlast it. In the model, with every request taking as long as shown, one run each:
+
+| service takes | hot keys' % of the room, before | after | bystanders refused, before | after |
+|--:|--:|--:|--:|--:|
+| 3 to 190 ms | 99.4 to 100.3 | 99.4 to 100.2 | 0 | 0 |
+| 300 ms | 100.0, 99.7 | 97.5, 95.7 | 0, 0 | 0, 0 |
+| 500 ms | 55.3, 99.5 | 24.5, 23.1 | 32, 26 | 153, 118 |
+
+The openings are "twice the budget" and "twice, packed, splitting". Two others, and three tables under even load, lost under 2%. Beyond 200 ms the limit on work in flight already holds a table back.
+
 ## What is left
 
 - **Clocks whose rates differ by more than a tenth.**
-- **Counted by when answers arrive**, and not by admission, up to 2% more can be in flight as a window opens. That used to fit in the 110%. With a table's full savings, a stall that ends just then,
-  and a firewall in the window's last third of a second, the sum is now 111.2%. This is arithmetic: no run has come near it.
+- **A debt that ordinary keys don't repay.** Work that is paid for again (below) takes the node's savings, and owes the rest. Ordinary keys are served in spite of a debt. So a stall that holds
+  more than 0.77 s of the budget in flight, which takes over fifteen narrow partitions, or whose node's savings lie elsewhere, can still pass the bound if ordinary keys alone then fill the budget (reasoned).
+- **Answers that are held up after they have left the leader**, by a router or the network.
 
 ## Options that lost
 
