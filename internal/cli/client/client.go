@@ -65,10 +65,13 @@ func New(endpoints []string, accessKey, secretKey string) *Client {
 
 // Close closes the connections that aren't in use.
 func (c *Client) Close() {
-	for _, router := range c.routers {
-		router.CloseIdleConnections()
+	for router := range c.routers {
+		c.CloseIdle(router)
 	}
 }
+
+// CloseIdle does so for one router.
+func (c *Client) CloseIdle(router int) { c.routers[router].CloseIdleConnections() }
 
 // A Request is one call, ready to send.
 type Request struct {

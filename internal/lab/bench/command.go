@@ -35,6 +35,7 @@ type Commands struct {
 	Failover   Failover   `kong:"cmd,help='Take down the leader of a hot partition while clients retry.',set='pin=roles',set='pack=1',set='retries=9',set='patience=100ms',set='reshape=off',set='calm=1s',set='surge=18s'"`
 	Peak       Peak       `kong:"cmd,help='Measure peak throughput, and the CPU that a request and a refusal cost.',set='nodes=3',set='routers=1',set='ceiling=10000000'"`
 	Scale      Scale      `kong:"cmd,help='Hold a tournament among many tables, nodes and routers.',set='nodes=30',set='routers=10'"`
+	Fleet      Fleet      `kong:"cmd,help='Hold a long tournament on a running cluster at full load, while you break it.',set='retries=9',set='warmup=40s',set='surge=80s'"`
 	Suite      Suite      `cmd:"" help:"Run a list of cases, and end with one line for each."`
 	Merge      Merge      `cmd:"" help:"Report on a run whose load came from several machines."`
 	Generate   Generate   `cmd:"" hidden:""`
@@ -51,7 +52,7 @@ type benchmark interface {
 func (c *Commands) byName(name string) benchmark {
 	return map[string]benchmark{
 		"tournament": &c.Tournament, "neighbour": &c.Neighbour, "shared": &c.Shared, "season": &c.Season,
-		"budget": &c.Budget, "failover": &c.Failover, "peak": &c.Peak, "scale": &c.Scale,
+		"budget": &c.Budget, "failover": &c.Failover, "peak": &c.Peak, "scale": &c.Scale, "fleet": &c.Fleet,
 	}[name]
 }
 
@@ -195,18 +196,19 @@ func judgeTrust(r *report.Report, trials []*trial) (wrong float64) {
 		strangersLimit = 0.15 // of the machine
 		shownErrors    = 5
 	)
-	total := func(match func(*load.Sample) bool) float64 {
-		return spreadOf(trials, func(t *trial) float64 { return t.Samples.count(match) }).sum()
+	var all tally
+	for _, t := range trials {
+		all.add(&tally{Outcomes: t.outcomes()})
 	}
-	wrong = total(func(s *load.Sample) bool { return s.Outcome == client.Wrong || s.Outcome == client.Rejected })
-	r.Check(wrong == 0, "Every answer is right", "%v wrong or rejected in %v", wrong, total(isAny))
+	wrong = all.Outcomes[client.Wrong] + all.Outcomes[client.Rejected]
+	r.Check(wrong == 0, "Every answer is right", "%v wrong or rejected in %v", wrong, all.attempts())
 
 	loaded := slices.DeleteFunc(slices.Clone(trials), func(t *trial) bool { return len(t.Plan.Streams) == 0 })
-	lag := spreadOf(loaded, func(t *trial) float64 { return t.Samples.quantile(0.99, isFirst, (*load.Sample).Lag) }).most()
+	lag := spreadOf(loaded, (*trial).lagP99).most()
 	if lag > lagLimit {
 		r.Warn("The generators sent late (p99 %v ms in the worst run). That is counted in the latencies. Give them more cores, or less to send.", lag)
 	}
-	if unsent := total(func(s *load.Sample) bool { return s.Outcome == client.Unsent }); unsent > 0 {
+	if unsent := all.Outcomes[client.Unsent]; unsent > 0 {
 		r.Check(false, "Every request is sent", "%v were too late, so the store had less load than was meant; they count as refused", unsent)
 	}
 	if others := spreadOf(trials, func(t *trial) float64 { return t.cores(strangers) }).most(); others > max(1, strangersLimit*float64(runtime.NumCPU())) {

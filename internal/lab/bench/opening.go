@@ -235,6 +235,10 @@ func (o *Opening) play(ctx context.Context, r *rig, t *trial, scripts ...script)
 	if err := r.play(ctx, t, append(scripts, r.watchMaps(t))...); err != nil {
 		return err
 	}
+	return o.locateMeasured(ctx, r, t)
+}
+
+func (*Opening) locateMeasured(ctx context.Context, r *rig, t *trial) error {
 	var keys []uint32
 	for _, s := range t.of(ordinary, bursts) {
 		keys = append(keys, s.Key)

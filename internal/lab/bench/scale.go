@@ -47,16 +47,13 @@ const (
 
 // Scale is the benchmark of a cluster in production's shape: many tables, mostly idle, on many processes.
 type Scale struct {
-	Openings        int           `help:"How many tournament openings to run among the tables." default:"3"`
-	Tables          int           `group:"The many tables" help:"How many." default:"1500"`
-	TotalPartitions int           `group:"The many tables" help:"Their partitions in all, at the least." default:"5000"`
-	Rate            float64       `group:"The many tables" help:"Requests a second to them." default:"5000"`
-	TableSkew       float64       `group:"The many tables" help:"A table's share of those is 1/rank^skew." default:"1"`
-	Idle            time.Duration `group:"The many tables" help:"Time to settle, and then as long to measure, with no traffic." default:"10s"`
-	Lose            int           `group:"The many tables" help:"In the end, kill so many nodes of one zone at once." default:"2"`
-	Flood           float64       `group:"The many tables" help:"Last of all, overload the machine with so many requests a second for 18 s, and see it recover."`
-	Opening         `embed:""`
-	Flags           `embed:"" json:"-"`
+	Openings   int `help:"How many tournament openings to run among the tables." default:"3"`
+	ManyTables `embed:""`
+	Idle       time.Duration `group:"The many tables" help:"Time to settle, and then as long to measure, with no traffic." default:"10s"`
+	Lose       int           `group:"The many tables" help:"In the end, kill so many nodes of one zone at once." default:"2"`
+	Flood      float64       `group:"The many tables" help:"Last of all, overload the machine with so many requests a second for 18 s, and see it recover."`
+	Opening    `embed:""`
+	Flags      `embed:"" json:"-"`
 }
 
 var scalePresets = presets{
@@ -78,8 +75,8 @@ func (b *Scale) Run(ctx context.Context, cli *kong.Context, s Subject) error {
 func (b *Scale) check() error {
 	return cmp.Or(
 		need(b.own(), "this benchmark needs a cluster of its own"),
-		need(b.Openings > 0 && b.Tables > 0 && b.Rate > 0 && b.Idle > 0, "--openings, --tables, --rate and --idle must be positive"),
-		need(b.TotalPartitions >= b.Tables, "--total-partitions must be at least --tables"),
+		need(b.Openings > 0 && b.Idle > 0, "--openings and --idle must be positive"),
+		b.checkTables(),
 		need(0 <= b.Lose && b.Lose <= b.Nodes/3, "--lose can be at most one zone's nodes, a third of them"),
 		b.checkShape(),
 	)
@@ -104,16 +101,10 @@ func (b *Scale) play(ctx context.Context, r *rig) error {
 	if r.members == nil {
 		return fmt.Errorf("%s has no nodes and routers to scale", r.Description)
 	}
-	tables := b.manyTables(r)
+	tables := b.manyTables(func(rank int) string { return r.tableName(strconv.Itoa(rank)) }, unitsOf(b.Reads, b.ItemSizes...), r.Ceiling)
 	players := min(b.Players, uint32(load.MaxKey/(calmStages+b.Openings+upsetStages)))
 	addBackground := func(t *trial) {
-		t.addStream(load.Stream{
-			Name: background, Table: len(t.Tables), Tables: len(tables), Skew: b.TableSkew,
-			Players: players, FirstPlayer: players * uint32(len(r.trials)-1), Sizes: b.ItemSizes, Reads: b.Reads, Rate: load.Level(b.Rate),
-		})
-		for _, table := range tables {
-			t.addTable(table)
-		}
+		b.addBackground(t, tables, &b.Opening, players*uint32(len(r.trials)-1), players, load.Level(b.Rate))
 	}
 	if err := b.measureIdle(ctx, r, tables); err != nil {
 		return err
@@ -144,20 +135,6 @@ func (b *Scale) flood(ctx context.Context, r *rig, addBackground func(*trial)) e
 	s.Skew, s.Rate = 0, load.Ramp{{At: 0, Rate: b.Flood}, {At: stageLength, Rate: b.Flood}, {At: stageLength, Rate: b.Rate}}
 	t.FaultAt = stageLength
 	return r.playCounted(ctx, t)
-}
-
-func (b *Scale) manyTables(r *rig) []client.Table {
-	units := unitsOf(b.Reads, b.ItemSizes...)
-	tables := make([]client.Table, b.Tables)
-	for i, share := range load.Weights(b.Tables, b.TableSkew) {
-		t := tableFor(r.tableName(strconv.Itoa(i)), share*b.Rate/backgroundLoad, units)
-		t.ReadBudget, t.WriteBudget = max(t.ReadBudget, backgroundBudget), max(t.WriteBudget, backgroundBudget)
-		// A busy table gets the partitions that its budget calls for, at half a ceiling each.
-		even := b.TotalPartitions*(i+1)/b.Tables - b.TotalPartitions*i/b.Tables
-		t.Partitions = max(even, 2*(t.ReadBudget+t.WriteBudget)/r.Ceiling+1)
-		tables[i] = t
-	}
-	return tables
 }
 
 // measureIdle creates a tenth of the tables and then the rest, measures what they cost with no traffic, and restarts a node.

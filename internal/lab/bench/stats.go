@@ -142,17 +142,25 @@ func (ss samples) causes() string {
 	if len(refused) == 0 {
 		return ""
 	}
-	var counts [client.Outcomes]int
-	for _, s := range refused {
-		counts[s.Outcome]++
+	return report.Sprintf(" (%v, from %v to %v s into a run)", causesOf(refused.outcomes()), refused[0].Due.Seconds(), refused[len(refused)-1].Due.Seconds())
+}
+
+func (ss samples) outcomes() (counts [client.Outcomes]float64) {
+	for i := range ss {
+		counts[ss[i].Outcome]++
 	}
+	return counts
+}
+
+// causesOf lists the ways in which attempts weren't served.
+func causesOf(counts [client.Outcomes]float64) string {
 	var causes []string
 	for outcome, n := range counts {
-		if n > 0 {
-			causes = append(causes, report.Sprintf("%v %v", n, client.Outcome(outcome)))
+		if n > 0 && client.Outcome(outcome) != client.Done {
+			causes = append(causes, report.Sprintf("%v %v", int(n), client.Outcome(outcome)))
 		}
 	}
-	return report.Sprintf(" (%v, from %v to %v s into a run)", strings.Join(causes, ", "), refused[0].Due.Seconds(), refused[len(refused)-1].Due.Seconds())
+	return strings.Join(causes, ", ")
 }
 
 func milliseconds(d time.Duration) float64 { return float64(d) / float64(time.Millisecond) }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
@@ -55,6 +56,7 @@ type Catalog interface {
 type ClusterFlags struct {
 	Cluster   string   `group:"A running cluster" help:"Use the cluster that this cluster.json describes." type:"existingfile" placeholder:"FILE" xor:"target" env:"-"`
 	Endpoints []string `group:"A running cluster" help:"Use these routers. Give their --ceiling too." placeholder:"HOST:PORT" xor:"target" env:"-"`
+	Spares    []string `group:"A running cluster" help:"Act as a load balancer: send what a router fails to take to another, and to these if none of --endpoints is left." placeholder:"HOST:PORT" env:"-"`
 	AccessKey string   `group:"A running cluster" help:"ID of an access key that may create tables there." placeholder:"ID"`
 	SecretKey string   `group:"A running cluster" help:"Its secret." placeholder:"SECRET"`
 
@@ -87,7 +89,7 @@ func startHeatsink(ctx context.Context, site Site) (*System, error) {
 		if site.AccessKey == "" || site.SecretKey == "" {
 			return nil, errors.New("--endpoints needs --access-key and --secret-key")
 		}
-		system := attach(load.Target{Endpoints: site.Endpoints, AccessKey: site.AccessKey, SecretKey: site.SecretKey}, site.Ceiling)
+		system := attach(load.Target{Endpoints: site.Endpoints, Spares: site.Spares, AccessKey: site.AccessKey, SecretKey: site.SecretKey}, site.Ceiling)
 		system.Description = fmt.Sprintf("Heatsink through %d routers, ceiling taken to be %d", len(site.Endpoints), site.Ceiling)
 		return system, nil
 	}
@@ -95,7 +97,7 @@ func startHeatsink(ctx context.Context, site Site) (*System, error) {
 }
 
 func attach(target load.Target, ceiling int) *System {
-	catalog := client.New(target.Endpoints, target.AccessKey, target.SecretKey)
+	catalog := client.New(slices.Concat(target.Endpoints, target.Spares), target.AccessKey, target.SecretKey)
 	return &System{Catalog: catalog, Target: target, Ceiling: ceiling, Stop: func() error { return nil }}
 }
 

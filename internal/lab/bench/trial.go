@@ -23,6 +23,7 @@ type trial struct {
 	filled   bool
 
 	Samples    samples
+	Digest     digest // in their place, if they are too many to keep
 	Complaints []string
 	Maps       []partitionMap // of the first table, each time it was seen to differ
 	Hashes     map[uint32]client.Hash
@@ -108,6 +109,22 @@ func (t *trial) budgetUsed() float64 {
 	return most
 }
 
+// outcomes counts all the trial's attempts, whether it has their samples or their digest.
+func (t *trial) outcomes() [client.Outcomes]float64 {
+	if t.Digest != nil {
+		return t.Digest.during(window{0, math.MaxInt64}).Outcomes
+	}
+	return t.Samples.outcomes()
+}
+
+// lagP99 is how late the generators sent, in milliseconds.
+func (t *trial) lagP99() float64 {
+	if t.Digest != nil {
+		return t.Digest.during(t.whole()).lagP99()
+	}
+	return t.Samples.quantile(0.99, isFirst, (*load.Sample).Lag)
+}
+
 // sides holds something for reads and for writes, which have separate budgets.
 type sides [2]float64
 
@@ -127,6 +144,7 @@ func (t *trial) budgets() sides {
 // merge adds what another machine saw of the same trial. It leaves the samples out of order.
 func (t *trial) merge(other *trial) {
 	t.Samples = append(t.Samples, other.Samples...)
+	t.Digest.add(other.Digest)
 	t.Complaints = append(t.Complaints, other.Complaints...)
 	for key, hash := range other.Hashes {
 		t.Hashes[key] = hash

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"heatsink/internal/cli/client"
@@ -23,10 +25,41 @@ const (
 
 // Dynamo is the Driver of Heatsink's routers.
 func Dynamo(t Target) (Store, error) {
-	return dynamoStore{client.New(t.Endpoints, t.AccessKey, t.SecretKey)}, nil
+	routers := slices.Concat(t.Endpoints, t.Spares)
+	d := dynamoStore{Client: client.New(routers, t.AccessKey, t.SecretKey)}
+	if len(t.Spares) > 0 {
+		d.balancer = &balancer{preferred: len(t.Endpoints), downUntil: make([]atomic.Int64, len(routers))}
+	}
+	return d, nil
 }
 
-type dynamoStore struct{ *client.Client }
+type dynamoStore struct {
+	*client.Client
+	balancer *balancer // if there are spares
+}
+
+func (d dynamoStore) send(r client.Request, got *client.Answer) {
+	if d.balancer == nil {
+		d.Send(r, got)
+		return
+	}
+	unanswered := false
+	d.balancer.send(r.Router, func(router int) bool {
+		r.Router = router
+		d.Send(r, got)
+		stopping := got.Outcome == client.Busy && bytes.Contains(got.Body(), []byte("router is stopping"))
+		unanswered = unanswered || got.Outcome == client.NoAnswer
+		if got.Outcome != client.NoAnswer && !stopping {
+			return true
+		}
+		d.CloseIdle(router) // or each would fail in turn, long after the router is back
+		return false
+	})
+	// A refusal says only that the last try had no effect.
+	if unanswered && len(r.ID) > 0 && got.Outcome.Refused() {
+		got.Outcome = client.Unknown
+	}
+}
 
 func (d dynamoStore) Caller() Caller {
 	var body []byte
@@ -34,7 +67,7 @@ func (d dynamoStore) Caller() Caller {
 	return func(r *Request) (answer Answer, err error) {
 		var target string
 		target, body = encode(body[:0], r)
-		d.Send(client.Request{Router: r.Endpoint, Target: target, ID: r.ID, Body: body, Timed: r.Timed}, &got)
+		d.send(client.Request{Router: r.Endpoint, Target: target, ID: r.ID, Body: body, Timed: r.Timed}, &got)
 		answer.Outcome = got.Outcome
 		answer.Spent.readServerTiming(got.Header("Server-Timing"))
 		switch {

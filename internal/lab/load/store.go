@@ -8,6 +8,9 @@ import (
 
 // A Target says where a store is, and how to be let in.
 type Target struct {
+	// If there are Spares, a request that a router fails to take goes to another, and to a spare once no endpoint is left.
+	Spares []string
+
 	Endpoints            []string
 	AccessKey, SecretKey string
 }
