@@ -1,0 +1,46 @@
+package load
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"heatsink/internal/cli/client"
+)
+
+func serves(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "{}") }
+func hangsUp(http.ResponseWriter, *http.Request)    { panic(http.ErrAbortHandler) }
+
+func busy(message string) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("X-Heatsink-Refusal", "busy")
+		w.WriteHeader(http.StatusServiceUnavailable)
+		io.WriteString(w, `{"__type":"ServiceUnavailable","message":"`+message+`"}`)
+	}
+}
+
+func TestASpareTakesOnlyWhatARouterFailedToTake(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		router, spare http.HandlerFunc
+		want          client.Outcome
+	}{
+		"a router that serves":              {serves, hangsUp, client.Done},
+		"one that is gone":                  {hangsUp, serves, client.Done},
+		"one that is stopping":              {busy("The router is stopping."), serves, client.Done},
+		"a refusal is not hidden":           {busy("No room."), serves, client.Busy},
+		"a refusal after an unanswered try": {hangsUp, busy("No room."), client.Unknown},
+		"none is left":                      {hangsUp, hangsUp, client.NoAnswer},
+	} {
+		router, spare := httptest.NewServer(c.router), httptest.NewServer(c.spare)
+		store, _ := Dynamo(Target{Endpoints: []string{router.URL}, Spares: []string{spare.URL}})
+		answer, _ := store.Caller()(&Request{Kind: Write, Table: "t", Key: []byte("k"), ID: []byte("1")})
+		if answer.Outcome != c.want {
+			t.Errorf("%s: the write ended as %v, not %v", name, answer.Outcome, c.want)
+		}
+		store.Close()
+		router.Close()
+		spare.Close()
+	}
+}
