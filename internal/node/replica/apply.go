@@ -67,7 +67,7 @@ func (r *Replica) applyMembership(now time.Duration, e *raftpb.Entry) {
 	}
 	for _, m := range r.state.Desc.Members {
 		if r.lead != nil && next.Member(m.Replica) == nil { // it will get no more entries, not even this one's commit
-			r.sendResponse(m.Replica, &wire.RecoveryResponse{Desc: next})
+			r.sendResponse(m, &wire.RecoveryResponse{Desc: next})
 		}
 	}
 	r.state.Desc = next

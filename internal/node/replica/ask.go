@@ -11,8 +11,11 @@ import (
 // A recovery request asks a replica what it knows of the group. One that is recovering depends on the
 // responses (recovery.go). Any other asks too when it knows no leader, since it may have been removed.
 
-// An asker is owed a response.
-type asker struct{ from, nonce uint64 }
+// An asker is owed a response, even if it has been removed by then and is no longer a contact.
+type asker struct {
+	*wire.Member
+	nonce uint64
+}
 
 // maxAskers is a few requests from each member; they ask again.
 const maxAskers = 16
@@ -80,11 +83,11 @@ func (r *Replica) receiveRequest(now time.Duration, from uint64, q *wire.Recover
 	} else if r.election.leader == 0 {
 		r.learnEndOfMove(q.Applied)
 	}
-	if slices.Contains(r.askers, asker{from, q.Nonce}) {
+	if slices.ContainsFunc(r.askers, func(a asker) bool { return a.Replica == from && a.nonce == q.Nonce }) {
 		return // the heartbeats that it would set off bring more requests, and so on
 	}
-	if len(r.askers) < maxAskers {
-		r.askers = append(r.askers, asker{from, q.Nonce})
+	if m := r.contacts.find(from); m != nil && len(r.askers) < maxAskers {
+		r.askers = append(r.askers, asker{m, q.Nonce})
 	}
 	r.hearSeeker(now, from)
 }
@@ -102,17 +105,17 @@ func (r *Replica) respond() {
 		if r.state.GetDesc().Member(r.name.Replica).Votes() {
 			response.LastTerm, response.LastIndex = r.log.last.term, r.log.last.index
 		}
-		if f := r.lead.follower(a.from); f != nil {
+		if f := r.lead.follower(a.Replica); f != nil {
 			response.MatchIndex = f.match
 			response.MatchTerm, _ = r.log.Term(f.match) // zero if cut off
 		}
-		r.sendResponse(a.from, response)
+		r.sendResponse(a.Member, response)
 	}
 	r.askers = nil
 }
 
-func (r *Replica) sendResponse(to uint64, response *wire.RecoveryResponse) {
-	r.contacts.send(to, &wire.PeerMessage{Kind: &wire.PeerMessage_RecoveryResponse{RecoveryResponse: response}})
+func (r *Replica) sendResponse(to *wire.Member, response *wire.RecoveryResponse) {
+	r.contacts.sendTo(to, &wire.PeerMessage{Kind: &wire.PeerMessage_RecoveryResponse{RecoveryResponse: response}})
 }
 
 func (r *Replica) receiveResponse(now time.Duration, from uint64, response *wire.RecoveryResponse) {

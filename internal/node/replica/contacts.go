@@ -60,7 +60,11 @@ func (c *contacts) prune() {
 // send addresses a message, and drops it if the replica is unknown.
 func (c *contacts) send(to uint64, m *wire.PeerMessage) {
 	if member := c.find(to); member != nil {
-		m.Table, m.Partition, m.From, m.To, m.ToStore = c.self.Table, c.self.Partition, c.self.Replica, to, member.Store
-		c.post(member.Address, m)
+		c.sendTo(member, m)
 	}
+}
+
+func (c *contacts) sendTo(to *wire.Member, m *wire.PeerMessage) {
+	m.Table, m.Partition, m.From, m.To, m.ToStore = c.self.Table, c.self.Partition, c.self.Replica, to.Replica, to.Store
+	c.post(to.Address, m)
 }

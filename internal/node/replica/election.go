@@ -48,6 +48,9 @@ func (e *election) stagger() (wait time.Duration) {
 	return wait
 }
 
+// follows reports whether Raft takes a replica for its leader now. It may have accepted one since the last Flush.
+func (e *election) follows(replica uint64) bool { return e.raft.BasicStatus().Lead == replica }
+
 // forgetLeader does nothing to a replica that leads.
 func (e *election) forgetLeader() {
 	must(e.raft.ForgetLeader())
@@ -132,7 +135,7 @@ func (e *election) peerChanged(now time.Duration, replica uint64, was, is Peer) 
 	if replica == e.grant.leader && (restarted || was.Boot != 0 && !is.Alive) {
 		e.grant.abandon(max(now, is.LeaseEnds))
 	}
-	if replica == e.leader && restarted {
+	if restarted && e.follows(replica) {
 		e.forgetLeader()
 	}
 }
@@ -183,7 +186,7 @@ func (e *election) deferToLeader(now time.Duration, from uint64, m *wire.RaftMes
 // hearNotLeading takes a replica's word that it doesn't lead, in that term or any earlier.
 // It returns the message that was deferred until then, if there is one.
 func (e *election) hearNotLeading(now time.Duration, from, term uint64) (deferredFrom uint64, deferred *wire.RaftMessage) {
-	if from == e.leader && term >= e.term {
+	if e.follows(from) && term >= e.raft.BasicStatus().GetTerm() {
 		e.forgetLeader()
 	}
 	if from == e.grant.leader && term >= e.grant.term {

@@ -162,7 +162,7 @@ func removes(desc *wire.Descriptor, replica uint64) bool {
 // first: whoever still takes it for the leader asks nobody else, and may have been removed too.
 func (r *Replica) Dissolve(batch store.Writer, tombstone *wire.Tombstone) {
 	for m := range r.Contacts {
-		r.sendResponse(m.Replica, &wire.RecoveryResponse{Desc: tombstone.Proof})
+		r.sendResponse(m, &wire.RecoveryResponse{Desc: tombstone.Proof})
 	}
 	batch.DeleteSpan(r.log.span(0, math.MaxUint64))
 	batch.Delete(recordKey(r.name.Table, r.name.Partition, kindRecord))

@@ -122,7 +122,7 @@ func (r *Replica) considerCandidate(now time.Duration, from uint64, m *wire.Raft
 func (r *Replica) hearSeeker(now time.Duration, from uint64) {
 	if f := r.lead.follower(from); f != nil {
 		r.lead.doubt(now, f)
-	} else if from == r.election.leader {
+	} else if r.election.follows(from) {
 		r.election.forgetLeader()
 	}
 }

@@ -176,7 +176,7 @@ func (r *Replica) PeerChanged(now time.Duration, was, is Peer) {
 		r.election.peerChanged(now, m.Replica, was, is)
 		if f := r.lead.follower(m.Replica); f != nil {
 			r.lead.doubt(now, f)
-		} else if m.Replica == r.election.leader && was.Boot != 0 && is.Alive {
+		} else if r.election.follows(m.Replica) && was.Boot != 0 && is.Alive {
 			r.ask(m.Replica) // it may have stepped down, or removed us, unheard
 		}
 	}
@@ -252,7 +252,9 @@ func (r *Replica) becomeLeader(now time.Duration) {
 func (r *Replica) stepDown(now time.Duration) {
 	r.election.resign(r.lead.Takeover().Moment(now))
 	for _, f := range r.lead.followers.list {
-		r.askers = append(r.askers, asker{from: f.id})
+		if m := r.contacts.find(f.id); m != nil { // or else it has just been told of its removal
+			r.askers = append(r.askers, asker{Member: m})
+		}
 	}
 	r.lead, r.catchUp = nil, catchUp{}
 }
