@@ -46,9 +46,9 @@ func (g *grant) renew(now time.Duration, from uint64, m *wire.RaftMessage) {
 }
 
 // abandon ends the grant to a leader whose node has been given up, and which may mint until then.
-// That leader may be ahead, but no more than if it had taken over when it was first heard.
+// That leader may be ahead, but no more than if it had taken over when it was first heard, by a clock that is a tenth slower.
 func (g *grant) abandon(until time.Duration) {
-	g.leader, g.ends = 0, budget.Takeover{At: g.since, First: g.since + LeaseTerm}.Moment(max(until, g.since))
+	g.leader, g.ends = 0, budget.Takeover{At: g.since, First: g.since + LeaseTerm*11/10}.Moment(max(until, g.since))
 }
 
 // release ends the grant to a leader that has stopped minting.

@@ -19,7 +19,7 @@ func TestWhatASuccessorMustLeaveToTheLastLeader(t *testing.T) {
 		{"it fell silent", (*grant).abandon, time.Hour, 0, 0},
 		{"it refused a connection", func(g *grant, now time.Duration) { g.abandon(now + 100*ms) }, time.Hour, 110 * ms, 0},
 		{"it resigned", (*grant).release, time.Hour, 0, 0},
-		{"it resigned while it may have been ahead", (*grant).release, 375 * ms, 110 * ms, 0},
+		{"it resigned while it may have been ahead", (*grant).release, 427500 * time.Microsecond, 110 * ms, 0},
 		{"it resigned at once", (*grant).release, 0, LeaseTerm, 0},
 		{"it seemed to die at once", (*grant).abandon, 0, LeaseTerm, minTenure},
 		{"nothing is known", func(*grant, time.Duration) {}, time.Hour, LeaseTerm, 0},
@@ -47,5 +47,19 @@ func TestSavingsAndAnOverlapFitTheBound(t *testing.T) {
 	overlap := budget.Takeover{First: LeaseTerm}.Moment(LeaseTerm) - LeaseTerm
 	if sum := budget.Life + overlap; sum > 950*time.Millisecond {
 		t.Errorf("a table can get %v ahead of its budget", sum)
+	}
+}
+
+// The leader's head start was measured by its own clock, so all of it is in doubt, however little seems to be left.
+func TestASuccessorAllowsForASlowClockToTheEndOfTheHeadStart(t *testing.T) {
+	const accepted = time.Minute
+	slow := budget.Takeover{At: accepted, First: accepted + LeaseTerm*11/10} // by the follower's clock
+	for tenure := minTenure; tenure < 2*LeaseTerm; tenure += 10 * time.Millisecond {
+		var g grant
+		g.renew(accepted, 1, &wire.RaftMessage{Term: 5})
+		now := accepted + tenure
+		if g.release(now); now+g.left(now) < slow.Moment(now) {
+			t.Fatalf("after a tenure of %v, %v is minted twice", tenure, slow.Moment(now)-now-g.left(now))
+		}
 	}
 }
