@@ -129,3 +129,27 @@ Somebody who wrote none of them read the changes to minting, elections, snapshot
 - **An installation's batch was committed by `defer`**, so a panic in the ingestion would have recorded a snapshot whose data was absent. Reasoned, and never seen.
 - **Keeping a backlog from a spent disk costs reads if the leader then dies.** In a scripted story the successor served nothing for a minute, and did once the rule was taken out.
   We kept the rule, and [list the limit](../docs/promises.md#where-the-promises-stop). Sending the backlog could take that disk's last byte, and then its idle partitions would stop too (reasoned).
+
+## A fifth reading
+
+Somebody who wrote none of them read merges, tombstones, evaluation at the leader, ingestion and the proof of the latest disk. Nothing was found that loses a write or gives a wrong answer.
+Three smaller defects were each shown by a test before they were fixed. The first two came from the simulation, where each left a removed learner behind.
+
+- **A follower could miss its leader's resignation** (seed 329025). It compared the sender with the leader as of its last turn. If it had accepted that leader in the same turn, it ignored the news,
+  and then followed it for ever. A voter was open to this too. It now asks Raft whom it follows (`TestAFollowerHearsAResignationThatComesWithAHeartbeat`).
+- **A resignation could go unsent** (seed 321495). It waits for any change of members to be applied. If that change removed a follower, the address had gone by then, and no leader had
+  applied it to say so. The address is now kept with the answer that is owed (`TestALearnerHearsOfARemovalThatNoLeaderApplied`).
+- **A handover could mint twice.** Seed 425036 did, for 10 µs, under a rule that has since been replaced. The new rule had a gap of the same kind: it allowed a tenth for clocks' rates on what was left of a leader's head start,
+  but the error is in all of it. With rates a tenth apart, that came to 12 ms after the shortest tenure (`TestASuccessorAllowsForASlowClockToTheEndOfTheHeadStart`).
+
+The seeds belong to earlier builds, and take other courses now. Their events were read, and the stories follow them.
+
+These were left. All are reasoned, and none was run.
+
+- **A piece still depends on its parent's majority** if one of its members missed the split. The simple cure is to empty the stale replica and let it keep its vote. But that deletes the last copy within reach
+  of the parent's own hashes, just when its other two are dead. A safe cure gives up only the piece's range, and needs a new stored state that applying, snapshots, removal and merges would all have to respect.
+- **A piece that comes only by snapshot may still wait despite a proof.** A recovered parent that holds the range would show that the piece has no forgotten life here, unless it is frozen.
+  But the parent's own snapshot usually comes first, so that would have to be stored too.
+- **A proof made from a range tombstone lists none of the splits that a replica has missed.** One that has logged a split and not applied it is then deleted with the piece's data, which its other members must supply.
+  It takes a node that was up to date in the left partition when the merge began, and yet had not heard of an earlier commit in the right one.
+- **No successor skips more than one lease.** So a leader that hands over in its first 50 ms, and whose clock is a tenth slower, can still overlap with it.
