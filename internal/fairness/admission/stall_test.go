@@ -11,11 +11,11 @@ import (
 )
 
 // A stall needn't outlast a token's whole life. Savings are spent oldest first, so they are about to expire anyway.
-func TestAnswersKeepToTheBudgetAfterAShortStall(t *testing.T) {
+func TestAnswersKeepToTheBudgetAfterAStall(t *testing.T) {
 	const rate = 1000
 	const most = 10.88 * rate // a takeover can add the rest of the 110%
-	for _, partitions := range []int{1, 4, 12} {
-		for _, stall := range []int{50, 100, 250, 500, 790} {
+	for _, partitions := range []int{1, 12, 40} {
+		for _, stall := range []int{50, 100, 250, 790, 2000} {
 			t.Run(fmt.Sprintf("%d partitions, %d ms", partitions, stall), func(t *testing.T) {
 				t.Parallel()
 				n := newLone(rate, 10000)
@@ -43,7 +43,7 @@ func TestAnswersKeepToTheBudgetAfterAShortStall(t *testing.T) {
 				}
 				offer(rate)
 				for range stall - 1 {
-					offer(0)
+					offer(1)
 				}
 				done := 0
 				for range 10_000 {

@@ -49,6 +49,7 @@ type Account struct {
 	use    meter
 	used   time.Duration // when a request last came
 	owed   float64
+	late   arrears
 
 	// A hot key doesn't wait for tokens to be gathered, so they are gathered for its next request.
 	missed   Claim // the latest dear claim that couldn't be paid
@@ -76,16 +77,18 @@ func (a *Account) Mint(now, from, to time.Duration, share float64) {
 func (a *Account) Owe(debt float64) { a.owed = max(a.owed, debt) }
 
 // Surcharge takes the end of some work, and reports whether that came too long after its tokens would have expired.
-// It then pays for those again, from all but the reserve. It owes the rest, up to as much as the table can have saved.
+// It then pays for those again, from all but the reserve. The rest is in arrears, and also
+// owed, up to as much as the table can have saved, so that hot keys yield to it.
 func (a *Account) Surcharge(now time.Duration, r Receipt, units float64) bool {
-	late := now - r.expiry - grace
-	if late <= 0 {
+	over := now - r.expiry - grace
+	if over <= 0 {
 		return false
 	}
-	units = min(units, (late+slot).Seconds()*a.Terms.Budget) // the tokens of a large item expire one after another
+	units = min(units, (over+slot).Seconds()*a.Terms.Budget) // the tokens of a large item expire one after another
 	a.advance(now)
 	paid := max(0, min(units, a.bucket.total-reserveLevel*a.full()))
 	a.bucket.take(paid)
+	a.late.add(now, units-paid)
 	a.Owe(min(a.owed+units-paid, Life.Seconds()*a.Terms.Budget))
 	return true
 }
@@ -93,14 +96,14 @@ func (a *Account) Surcharge(now time.Duration, r Receipt, units float64) bool {
 // Owed is the debt still to be repaid.
 func (a *Account) Owed() float64 { return a.owed }
 
-// advance expires tokens, and repays debt from what ordinary keys have left.
+// advance expires tokens, and repays debt from what ordinary keys have left, or else by an instalment.
 func (a *Account) advance(now time.Duration) {
 	a.bucket.expire(now)
 	a.use.fade(now)
-	if a.owed > 0 {
-		repaid := max(0, min(a.owed, a.bucket.total-a.floor(heat.HotWatermark)))
+	if a.owed > 0 || a.late.left > 0 {
+		repaid := max(a.late.instalment(now, a.bucket.total), min(a.owed, a.bucket.total-a.floor(heat.HotWatermark)))
 		a.bucket.take(repaid)
-		a.owed -= repaid
+		a.owed, a.late.left = max(0, a.owed-repaid), max(0, a.late.left-repaid)
 	}
 }
 
