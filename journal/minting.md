@@ -103,26 +103,28 @@ The promise now has state of its own, which ends only when the leader says so, n
 
 A client sees a request admitted when its answer comes, so work that is in flight as a window opens counts too. We had put that at 2%, and the sum with a firewall at 111.2%.
 It was worse, and needed no firewall. Narrow partitions may each have 5% of a second's budget in flight, and only work older than a token's whole life was paid for again.
-But savings are spent oldest first, so their tokens were about to expire anyway. A stall of 0.79 s on twelve partitions gave 113.9% (`TestAnswersKeepToTheBudgetAfterAShortStall`).
+But savings are spent oldest first, so their tokens were about to expire anyway. A stall of 0.79 s on twelve partitions gave 113.9% (`TestAnswersKeepToTheBudgetAfterAStall`).
 
-Work is now paid for again if it ends over 80 ms after *its own* tokens would have expired. That makes 108.8%, and just under 110% with a takeover.
+Work is now paid for again if it ends over 80 ms after *its own* tokens would have expired. That wasn't enough either: what savings didn't cover was owed, and ordinary keys are served in spite of a debt.
+A stall of 2 s on forty partitions still gave 121.1%. So the rest is now taken before any request, but spread over 10 s ([`arrears.go`](../internal/fairness/budget/arrears.go)).
+Taken at once, it would make every bystander wait a second or two (reasoned). That makes 108.8%, and just under 110% with a takeover.
 A shorter life for tokens, or less in flight, would have cost every table something, and neither would have covered the narrow partitions (reasoned).
 
 **What it costs.** Slow work is charged twice until the table's tokens are young enough to outlast it. In the model, with every request taking as long as shown, one run each:
 
 | service takes | hot keys' % of the room, before | after | bystanders refused, before | after |
 |--:|--:|--:|--:|--:|
-| 3 to 190 ms | 99.4 to 100.3 | 99.4 to 100.2 | 0 | 0 |
-| 300 ms | 100.0, 99.7 | 97.5, 95.7 | 0, 0 | 0, 0 |
-| 500 ms | 55.3, 99.5 | 24.5, 23.1 | 32, 26 | 153, 118 |
+| 3 ms, 190 ms | 99.3 to 100.2 | 99.2 to 100.2 | 0 | 0 |
+| 300 ms | 100.0, 99.7 | 97.5, 96.5 | 0, 0 | 0, 0 |
+| 500 ms | 55.3, 99.4 | 24.5, 23.1 | 32, 26 | 153, 127 |
 
-The openings are "twice the budget" and "twice, packed, splitting". Two others, and three tables under even load, lost under 2%. Beyond 200 ms the limit on work in flight already holds a table back.
+The openings are "twice the budget" and "twice, packed, splitting". Two others lost nothing. Of four tables under even load, one lost 5% at 500 ms, and another an eighth at 1 s.
+Beyond 200 ms the limit on work in flight already holds a table back. Single stalls of up to 2 s, on a table at 50 to 90% of its budget, refused nobody.
 
 ## What is left
 
 - **Clocks whose rates differ by more than a tenth.**
-- **A debt that ordinary keys don't repay.** Work that is paid for again (below) takes the node's savings, and owes the rest. Ordinary keys are served in spite of a debt. So a stall that holds
-  more than 0.77 s of the budget in flight, which takes over fifteen narrow partitions, or whose node's savings lie elsewhere, can still pass the bound if ordinary keys alone then fill the budget (reasoned).
+- **Arrears are one node's memory.** If it crashes or loses its partitions just after a stall, its successors repay only what was logged with its writes. The tests of stalls have one node (reasoned).
 - **Answers that are held up after they have left the leader**, by a router or the network.
 
 ## Options that lost

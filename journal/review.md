@@ -153,3 +153,23 @@ These were left. All are reasoned, and none was run.
 - **A proof made from a range tombstone lists none of the splits that a replica has missed.** One that has logged a split and not applied it is then deleted with the piece's data, which its other members must supply.
   It takes a node that was up to date in the left partition when the merge began, and yet had not heard of an earlier commit in the right one.
 - **No successor skips more than one lease.** So a leader that hands over in its first 50 ms, and whose clock is a tenth slower, can still overlap with it.
+
+## A reading of the budget, the HTTP server, backups and access
+
+Somebody who wrote none of them read the new code for the budget, shared reads, the catalog's proof, backups, the router's server and dispatch, certificates, rights and limits.
+Nothing was found that loses a write or gives a wrong answer. Each of these has a test that failed before its fix.
+
+- **A stall broke the 110%, counted by answers:** 113.9% after 0.79 s, and 121.1% after 2 s on forty partitions ([minting.md](minting.md#counted-by-when-answers-leave)).
+  The one test of this had sixteen partitions and a stall of 2 s, which is just what the old rule covered.
+- **A client with no key could keep a connection for ever.** Reading a request can take a write, such as "100 Continue", and eviction set a deadline for writes only during a response.
+  Such connections are also the oldest, so a full router would have chosen them to evict again and again, and accepted nobody (that part is reasoned).
+- **The quick parser accepted a bare CR in a header's value.** A proxy that ends the line there sees other headers than we do, `Transfer-Encoding` among them. It is now refused.
+
+Read and found sound, by reading only: a group of readers closes before its read begins, at the router and at the leader; a write in doubt is never called refused; nothing sent to a node points into a
+connection's buffer; a frozen partition logs no backup's barrier; a backup with a gap can't be sealed; etcd's votes and acknowledgements all leave after the mark has advanced.
+
+Left as they are, all reasoned:
+
+- A request with both `Content-Length` and `Transfer-Encoding` is read as chunked, and its connection stays open, as with Go's own server.
+- A backup that is deleted between a restore's check and its start leaves a table that never opens, says why, and can be deleted.
+- A control process that was deposed while publishing a backup can write its summary after a successor has deleted it. A restore from that is refused, since its files are missing.
