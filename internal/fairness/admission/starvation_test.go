@@ -53,11 +53,16 @@ func TestABacklogShutsOutNoKey(t *testing.T) {
 			total += n
 		}
 		// Their part is a sixteenth of the ceiling, and can be drawn a second in advance.
-		if len(served) != 6 || past != "steady" && total > 15 {
+		least, most := 6, 15
+		if past == "steady" { // they are ordinary keys, and ask for as much as the cold ones: half of 125 is theirs
+			least, most = 56, 69
+		}
+		if len(served) != 6 || total < least || total > most {
 			t.Errorf("%s keys were served %v times", past, served)
 		}
 	}
 }
+
 func TestACrowdOfBusyKeysYieldsToABacklog(t *testing.T) {
 	want(t, "hot keys served ahead of the backlog", len(behindABacklog(100, pasts["hot"])), 0)
 }

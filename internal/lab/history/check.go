@@ -12,7 +12,7 @@ type Promise string
 
 // The promises that a history is checked against.
 const (
-	Linearizable  Promise = "writes and strong reads are linearizable"
+	Linearizable  Promise = "writes and strong reads are linearizable" // and so is what backups hold
 	WritesKept    Promise = "no acknowledged write is lost"
 	RefusalsVoid  Promise = "a refused write never shows"
 	OnlyWritten   Promise = "reads return only what was written"
@@ -36,6 +36,7 @@ type Report struct {
 	Replays             int            // decided answers to a write that already had one
 	Undecided           int            // writes whose fate no client learned
 	BystandersThrottled int
+	BackupReads         int     // items whose state in a backup was checked
 	BudgetPeak          float64 // the largest share of a budget used in 10 s
 	Faults              map[string]int
 	Violations          map[Promise][]string
@@ -70,6 +71,10 @@ func summarize(h *History, items []*item) *Report {
 	}
 	requests := map[uint64]bool{}
 	for _, a := range h.Attempts {
+		if a.Kind == BackupRead {
+			r.BackupReads++
+			continue
+		}
 		requests[a.Op] = true
 		r.Outcomes[a.Outcome]++
 		if a.Outcome.refused() {
@@ -125,9 +130,9 @@ func (r *Report) String() string {
 		violations += len(all)
 	}
 	return fmt.Sprintf("faults: %s\nattempts: %s\nrefusals: %s\n"+
-		"replays %d, writes left undecided %d, bystanders throttled %d, most of a budget used %.1f%%\n"+
+		"replays %d, writes left undecided %d, bystanders throttled %d, items checked in backups %d, most of a budget used %.1f%%\n"+
 		"seed %d: %d operations, %d violations",
-		tally(r.Faults), tally(r.Outcomes), tally(r.Refusals), r.Replays, r.Undecided, r.BystandersThrottled, 100*r.BudgetPeak,
+		tally(r.Faults), tally(r.Outcomes), tally(r.Refusals), r.Replays, r.Undecided, r.BystandersThrottled, r.BackupReads, 100*r.BudgetPeak,
 		r.Seed, r.Operations, violations)
 }
 

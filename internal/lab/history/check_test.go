@@ -40,6 +40,8 @@ func TestBadHistoriesAreCaught(t *testing.T) {
 		"true condition fails":                     {Linearizable, []Attempt{first, try(2, Append, 2, 3, ConditionFailed, 1).ifLast(1)}},
 		"false condition holds":                    {Linearizable, []Attempt{first, try(2, Append, 2, 3, Done, 1).ifLast(9)}},
 		"deleted item returns":                     {Linearizable, []Attempt{first, try(2, Delete, 2, 3, Done, 1), try(3, StrongRead, 4, 5, Done, 1)}},
+		"backup misses an earlier write":           {Linearizable, []Attempt{first, try(2, BackupRead, 2, 9000, Done)}},
+		"backup holds a later write":               {Linearizable, []Attempt{try(2, BackupRead, 0, 9000, Done, 1), try(1, Append, 9001, 9002, Done)}},
 		"last write lost":                          {WritesKept, []Attempt{first, try(2, Put, 2, 3, Done, 1), try(3, StrongRead, 4, 5, Done, 1)}},
 		"history forks":                            {WritesKept, []Attempt{first, try(2, Append, 2, 3, Done, 1), try(3, Append, 4, 5, Done, 1)}},
 		"refused write shows":                      {RefusalsVoid, []Attempt{try(1, Append, 0, 1, Throttled), try(1, Append, 2, 3, Unavailable), try(2, EventualRead, 4, 5, Done, 1)}},
@@ -77,6 +79,17 @@ func TestOnlyItsOwnFaultExcusesARouter(t *testing.T) {
 		h := &History{Faults: []Fault{c.fault}, Attempts: []Attempt{try(1, Append, 10, 20, Unanswered)}}
 		if err := Check(h).Err(); (err == nil) != c.excused {
 			t.Errorf("with %+v: %v", c.fault, err)
+		}
+	}
+}
+
+func TestOnlyTheLossOfAMajorityExcusesThrottlingABystander(t *testing.T) {
+	for _, outcome := range []Outcome{Throttled, Unavailable} {
+		for _, keeps := range []bool{true, false} {
+			h := &History{Faults: []Fault{{To: ms(30), KeepsMajority: keeps}}, Attempts: []Attempt{try(1, Append, 10, 20, outcome).bystander()}}
+			if err := Check(h).Err(); (err != nil) != (keeps && outcome == Throttled) {
+				t.Errorf("%s under %+v: %v", outcome, h.Faults[0], err)
+			}
 		}
 	}
 }
@@ -212,7 +225,7 @@ func TestAStaleReadIsFoundInAnyStretch(t *testing.T) {
 
 func TestSaveAndLoad(t *testing.T) {
 	h := honest(rand.New(rand.NewPCG(1, 1)), 50, 3, []Kind{Append, StrongRead})
-	h.Seed, h.Budgets, h.Faults = 7, map[string]Budget{"t": {Read: 1, Write: 2}}, []Fault{{"kill", []string{"r"}, 1, 2}}
+	h.Seed, h.Budgets, h.Faults = 7, map[string]Budget{"t": {Read: 1, Write: 2}}, []Fault{{"kill", []string{"r"}, 1, 2, true}}
 	path := filepath.Join(t.TempDir(), "history.jsonl")
 	if err := h.Save(path); err != nil {
 		t.Fatal(err)

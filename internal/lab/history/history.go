@@ -36,6 +36,8 @@ type Fault struct {
 	Kind     string
 	Targets  []string `json:",omitempty"` // a router is named as in Attempt.Router
 	From, To time.Duration
+	// KeepsMajority says that every partition had a majority of its replicas in service throughout.
+	KeepsMajority bool `json:",omitempty"`
 }
 
 // A Kind says what a request does to its item.
@@ -45,14 +47,16 @@ type Kind string
 const (
 	StrongRead   Kind = "strong-read"
 	EventualRead Kind = "eventual-read"
-	Append       Kind = "append" // adds itself to the list, and one to the counter
-	Reset        Kind = "reset"  // leaves only itself in the list, and adds one to the counter
-	Put          Kind = "put"    // replaces the item with one that lists only itself
-	Delete       Kind = "delete"
+	// BackupRead is what a backup holds of the item. It is sent when the backup is asked for, and ends when that is available.
+	BackupRead Kind = "backup-read"
+	Append     Kind = "append" // adds itself to the list, and one to the counter
+	Reset      Kind = "reset"  // leaves only itself in the list, and adds one to the counter
+	Put        Kind = "put"    // replaces the item with one that lists only itself
+	Delete     Kind = "delete"
 )
 
 // Writes reports whether the kind changes its item.
-func (k Kind) Writes() bool { return k != StrongRead && k != EventualRead }
+func (k Kind) Writes() bool { return k != StrongRead && k != EventualRead && k != BackupRead }
 
 // A Request is what a client wants done. All attempts at it share a request ID.
 type Request struct {
@@ -108,6 +112,7 @@ type Attempt struct {
 	Client      string `json:",omitempty"`
 	Router      string `json:",omitempty"`
 	Sent, Ended time.Duration
+	Connecting  time.Duration `json:",omitempty"` // how much of that time went in getting a new connection
 	Outcome     Outcome
 	Detail      string `json:",omitempty"` // the reason for a refusal, or what was wrong
 	Partition   string `json:",omitempty"`

@@ -21,12 +21,15 @@ const (
 func checkAnswers(h *History, breach reporter) {
 	for i := range h.Attempts {
 		a := &h.Attempts[i]
+		if a.Kind == BackupRead {
+			continue
+		}
 		silent := a.Outcome == Unsent || a.Outcome == Unanswered || a.Ended-a.Sent > AnswerLimit
 		switch {
 		case a.Outcome == Malformed || a.Outcome == Unknown && !a.Kind.Writes():
 			breach("%v got an answer that is not allowed: %s", a, a.Detail)
 		case silent && !slices.ContainsFunc(h.Faults, func(f Fault) bool { return f.hit(a) }):
-			breach("%v got no answer from %s within %v: %s", a, a.Router, AnswerLimit, a.Detail)
+			breach("%v got no answer from %s within %v, and was connecting for %v: %s", a, a.Router, AnswerLimit, a.Connecting, a.Detail)
 		}
 	}
 }
@@ -35,13 +38,15 @@ func (f Fault) hit(a *Attempt) bool {
 	return f.From <= a.Ended && a.Sent <= f.To && slices.Contains(f.Targets, a.Router)
 }
 
-// checkBystanders finds quiet keys that were refused, for whatever reason. While a fault is in force,
-// and until the requests that it held up have run out, that is counted but allowed.
+// checkBystanders finds quiet keys that were refused, for whatever reason. While a fault is in force, and until
+// the requests that it held up have run out, they may be unavailable. Only the loss of a majority excuses throttling.
 func checkBystanders(h *History, breach reporter) {
 	for i := range h.Attempts {
 		a := &h.Attempts[i]
-		near := func(f Fault) bool { return f.From <= a.Ended && a.Sent-AnswerLimit <= f.To }
-		if a.Bystander && a.Outcome.refused() && !slices.ContainsFunc(h.Faults, near) {
+		excuses := func(f Fault) bool {
+			return f.From <= a.Ended && a.Sent-AnswerLimit <= f.To && (a.Outcome == Unavailable || !f.KeepsMajority)
+		}
+		if a.Bystander && a.Outcome.refused() && !slices.ContainsFunc(h.Faults, excuses) {
 			breach("%v is a bystander, and was refused: %s", a, a.Detail)
 		}
 	}
@@ -76,7 +81,7 @@ func admitted[K comparable](items []*item, group func(*operation) K) map[K][]*op
 	groups := map[K][]*operation{}
 	for _, it := range items {
 		for _, o := range it.ops {
-			if o.result != nil {
+			if o.result != nil && o.Kind != BackupRead {
 				groups[group(o)] = append(groups[group(o)], o)
 			}
 		}

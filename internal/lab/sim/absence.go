@@ -121,7 +121,17 @@ func (w *world) awaitService(promise history.Promise) {
 		probes = slices.DeleteFunc(probes, func(p *probe) bool {
 			// A narrow slice is less than the probes ask for, and the table's pool may have no majority to lend more.
 			overSlice := slices.Contains([]wire.Refusal{wire.Refusal_HOT_KEY, wire.Refusal_TABLE_BUDGET}, p.last.GetRefusal())
-			return p.served || !w.hasMajority(p.table, p.hash) || overSlice && !w.hasMajority(p.table, 0)
+			switch {
+			case p.served:
+				w.counts["probes served"]++
+			case !w.hasMajority(p.table, p.hash):
+				w.counts["probes excused for want of a majority"]++
+			case overSlice && !w.hasMajority(p.table, 0):
+				w.counts["probes excused for want of the pool"]++
+			default:
+				return false
+			}
+			return true
 		})
 		for _, p := range probes {
 			w.sendProbe(p)

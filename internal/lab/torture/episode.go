@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"heatsink/internal/cli/cluster"
+	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/testbed"
 	"heatsink/internal/sys/wait"
 )
@@ -40,7 +41,7 @@ func (r *Rig) Inflict(ctx context.Context, name string) error {
 		return fmt.Errorf("before %s: %w", name, err)
 	}
 	slog.Info("fault", "kind", name, "leader", e.leader.Name, "followers", testbed.Names(e.followers))
-	defer r.Fault(name)()
+	defer r.Begin(history.Fault{Kind: name, KeepsMajority: faults[i].keepsMajority && e.nodesReady()})()
 	if err := faults[i].inflict(e); err != nil {
 		return fmt.Errorf("%s: %w", name, errors.Join(err, r.Machines.Crashed()))
 	}
@@ -80,6 +81,14 @@ func (e *episode) whole() error {
 	return e.rig.AwaitHealth(e.ctx)
 }
 
+// nodesReady is false while a node has yet to recover from an earlier fault, so that one more could cost a majority.
+func (e *episode) nodesReady() bool {
+	return !slices.ContainsFunc(e.Members(cluster.Node), func(m member) bool {
+		_, err := m.Get(e.ctx, "/readyz")
+		return err != nil
+	})
+}
+
 // wait sleeps for a time between the two, in milliseconds.
 func (e *episode) wait(least, most int) {
 	wait.For(e.ctx, time.Duration(least+e.rng.IntN(most-least+1))*time.Millisecond)
@@ -101,7 +110,7 @@ func (e *episode) excuse(members ...member) (over func()) {
 	if routers == nil {
 		return func() {}
 	}
-	return e.rig.Fault("router-out", routers...)
+	return e.rig.Begin(history.Fault{Kind: "router-out", Targets: routers, KeepsMajority: true})
 }
 
 // Down kills the members. Each is as likely as not to lose its proof too, as if its machine had rebooted.

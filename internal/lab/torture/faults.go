@@ -1,9 +1,12 @@
 package torture
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"sync"
 	"time"
@@ -22,41 +25,44 @@ type fault struct {
 	// startsWhole makes a fault that takes a replica away for good wait until no other has failed.
 	// Nothing is promised if two lose their disks, and one that has just rebooted waits for the dead.
 	startsWhole bool
+	// keepsMajority is for a fault that takes no more than one node out of service at a time.
+	keepsMajority bool
 	// onRequest keeps a fault that takes many minutes out of a run that doesn't name it.
 	onRequest bool
 }
 
 var faults = []fault{
-	{name: "kill-leader", inflict: func(e *episode) error { return e.crash(e.hold, e.leader) }},
-	{name: "kill-follower", inflict: func(e *episode) error { return e.crash(e.hold, e.followers[0]) }},
+	{name: "kill-leader", keepsMajority: true, inflict: func(e *episode) error { return e.crash(e.hold, e.leader) }},
+	{name: "kill-follower", keepsMajority: true, inflict: func(e *episode) error { return e.crash(e.hold, e.followers[0]) }},
 	{name: "kill-majority", inflict: func(e *episode) error { return e.crash(e.hold, e.leader, e.followers[0]) }},
-	{name: "kill-router", inflict: func(e *episode) error { return e.crash(e.hold, e.any(cluster.Router)) }},
-	{name: "kill-control", inflict: func(e *episode) error { return e.crash(e.hold, e.Members(cluster.Control)...) }},
+	{name: "kill-router", keepsMajority: true, inflict: func(e *episode) error { return e.crash(e.hold, e.any(cluster.Router)) }},
+	{name: "kill-control", keepsMajority: true, inflict: func(e *episode) error { return e.crash(e.hold, e.Members(cluster.Control)...) }},
 	{name: "kill-everything", inflict: func(e *episode) error { return e.crash(func() { e.wait(0, 1000) }, e.Members()...) }},
-	{name: "dead-until-replaced", startsWhole: true, inflict: deadUntilReplaced},
-	{name: "rolling-restart", inflict: rollingRestart},
+	{name: "dead-until-replaced", keepsMajority: true, startsWhole: true, inflict: deadUntilReplaced},
+	{name: "rolling-restart", keepsMajority: true, inflict: rollingRestart},
 	{name: "power-cut", inflict: powerCut},
 	{name: "restarts-beside-the-dead", startsWhole: true, inflict: restartsBesideTheDead},
 	{name: "rolling-restart-in-the-dark", startsWhole: true, inflict: rollingRestartInTheDark},
 	{name: "power-cut-and-one-stays-down", startsWhole: true, inflict: powerCutAndOneStaysDown},
-	{name: "pause-leader", inflict: func(e *episode) error { e.freeze(e.hold, e.leader); return nil }},
-	{name: "pause-leader-and-router", inflict: pauseLeaderAndRouter},
-	{name: "cut-leader-off", inflict: func(e *episode) error { return isolate(e, e.leader) }},
-	{name: "cut-leader-and-router-off", inflict: func(e *episode) error { return isolate(e, e.leader, e.any(cluster.Router)) }},
-	{name: "cut-leader-from-nodes", inflict: cutFromNodes},
-	{name: "cut-one-link", inflict: func(e *episode) error { e.Separate([]member{e.leader}, e.followers[:1]); return e.heal() }},
-	{name: "cut-one-way", inflict: cutOneWay},
-	{name: "cut-control-off", inflict: func(e *episode) error { return isolate(e, e.Members(cluster.Control)...) }},
+	{name: "pause-leader", keepsMajority: true, inflict: func(e *episode) error { e.freeze(e.hold, e.leader); return nil }},
+	{name: "pause-leader-and-router", keepsMajority: true, inflict: pauseLeaderAndRouter},
+	{name: "cut-leader-off", keepsMajority: true, inflict: func(e *episode) error { return isolate(e, e.leader) }},
+	{name: "cut-leader-and-router-off", keepsMajority: true, inflict: func(e *episode) error { return isolate(e, e.leader, e.any(cluster.Router)) }},
+	{name: "cut-leader-from-nodes", keepsMajority: true, inflict: cutFromNodes},
+	{name: "cut-one-link", keepsMajority: true, inflict: func(e *episode) error { e.Separate([]member{e.leader}, e.followers[:1]); return e.heal() }},
+	{name: "cut-one-way", keepsMajority: true, inflict: cutOneWay},
+	{name: "cut-control-off", keepsMajority: true, inflict: func(e *episode) error { return isolate(e, e.Members(cluster.Control)...) }},
 	{name: "storm", inflict: storm},
-	{name: "empty-disk", startsWhole: true, inflict: func(e *episode) error { return emptyDisk(e, e.leader) }},
-	{name: "old-disk", startsWhole: true, inflict: diskOfAnEarlierRun},
-	{name: "old-disk-of-last-run", startsWhole: true, inflict: func(e *episode) error { return diskOfLastRun(e, e.leader, nil) }},
+	{name: "empty-disk", keepsMajority: true, startsWhole: true, inflict: func(e *episode) error { return emptyDisk(e, e.leader) }},
+	{name: "old-disk", keepsMajority: true, startsWhole: true, inflict: diskOfAnEarlierRun},
+	{name: "old-disk-of-last-run", keepsMajority: true, startsWhole: true, inflict: func(e *episode) error { return diskOfLastRun(e, e.leader, nil) }},
 	{name: "old-disk-in-a-storm", startsWhole: true, inflict: oldDiskInAStorm},
 	{name: "forgetful-majority", startsWhole: true, inflict: forgetfulMajority},
 	{name: "last-copy-crashes", startsWhole: true, inflict: lastCopyCrashes},
 	{name: "last-copy-is-unsynced", startsWhole: true, inflict: lastCopyIsUnsynced},
-	{name: "control-empty-disk", startsWhole: true, inflict: func(e *episode) error { return emptyDisk(e, e.any(cluster.Control)) }},
-	{name: "control-old-disk", startsWhole: true, inflict: controlOldDisk},
+	{name: "control-empty-disk", keepsMajority: true, startsWhole: true, inflict: func(e *episode) error { return emptyDisk(e, e.any(cluster.Control)) }},
+	{name: "control-old-disk", keepsMajority: true, startsWhole: true, inflict: controlOldDisk},
+	{name: "rotation-with-a-crash", keepsMajority: true, startsWhole: true, inflict: rotationWithACrash},
 	{name: "outage-longer-than-an-id", onRequest: true, inflict: longOutage},
 }
 
@@ -85,6 +91,39 @@ func longOutage(e *episode) error {
 		wait.For(e.ctx, length)
 	}, e.Others([]member{e.leader}, cluster.Node)...)
 	return nil
+}
+
+// rotationWithACrash replaces every certificate. A leader misses the middle step, and is given its files when it returns.
+func rotationWithACrash(e *episode) error {
+	var switched error
+	begun := rotate(e, "begin", e.Members())
+	back := e.crash(func() { switched = rotate(e, "switch", e.Others([]member{e.leader})) }, e.leader)
+	if err := errors.Join(begun, switched, back, e.whole()); err != nil {
+		return err
+	}
+	return errors.Join(rotate(e, "finish", e.Members()), e.whole())
+}
+
+// rotate takes one step, and waits for the members to have it, as docs/operations.md says.
+func rotate(e *episode, step string, members []member) error {
+	const series = "heatsink_secrets_revision"
+	ctx, cancel := context.WithTimeout(e.ctx, recoveryLimit)
+	defer cancel()
+	before, err := e.followers[0].Metric(ctx, series)
+	if err != nil {
+		return err
+	}
+	if out, err := exec.CommandContext(ctx, e.leader.Argv[0], "secrets", "rotate", step, "--secrets", e.Secrets()).CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, out)
+	}
+	return workload.Until(ctx, func() error {
+		for _, m := range members {
+			if revision, err := m.Metric(ctx, series); err != nil || revision <= before {
+				return cmp.Or(err, fmt.Errorf("%s still has revision %v of the secrets", m.Name, revision))
+			}
+		}
+		return nil
+	})
 }
 
 // rollingRestart stops and starts each node in turn, as an upgrade would.

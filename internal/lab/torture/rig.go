@@ -23,6 +23,7 @@ import (
 const (
 	Recovers  history.Promise = "the cluster recovers by itself"
 	NoCrashes history.Promise = "no process exits by itself"
+	Restores  history.Promise = "a backup becomes available, and can be restored"
 	// Serves is there because a store that refused every write would keep all the others.
 	Serves history.Promise = "every table takes writes, to the end"
 )
@@ -44,6 +45,7 @@ type Rig struct {
 	busy    []workload.Crowd // faults and splits are aimed at these
 	shapes  shapes
 	tables  []client.Table
+	backups []workload.Backup
 	stalled error // why the script ended early
 }
 
@@ -163,7 +165,7 @@ func (r *Rig) Hash(ctx context.Context, table, key string) (hash client.Hash, er
 // Reshaped returns what the rig has seen of splits, merges and moves.
 func (r *Rig) Reshaped() Reshaping { return r.shapes.counts() }
 
-// Verdict waits for the cluster to be whole, reads every key back, writes to each again, saves the history and checks it.
+// Verdict waits for the cluster to be whole, reads every key back, writes to each again, restores the backups, saves the history and checks it.
 // The error is about the rig itself; broken promises are in the report.
 func (r *Rig) Verdict(ctx context.Context) (*history.Report, error) {
 	stalled := r.stalled
@@ -177,6 +179,8 @@ func (r *Rig) Verdict(ctx context.Context) (*history.Report, error) {
 	writing, cancel := context.WithTimeout(ctx, recoveryLimit)
 	defer cancel()
 	stalled = errors.Join(stalled, r.WriteAgain(writing))
+	after := r.History().Attempts[played:]
+	unrestored := r.readBackups(ctx)
 
 	h := r.History()
 	h.Seed, h.Ceiling, h.Budgets = r.seed, r.ceiling, map[string]history.Budget{}
@@ -188,7 +192,10 @@ func (r *Rig) Verdict(ctx context.Context) (*history.Report, error) {
 	if stalled != nil {
 		report.Breach(Recovers, stalled.Error())
 	}
-	for _, evidence := range unserved(h.Attempts[:played], h.Attempts[played:]) {
+	if unrestored != nil {
+		report.Breach(Restores, unrestored.Error())
+	}
+	for _, evidence := range unserved(h.Attempts[:played], after) {
 		report.Breach(Serves, evidence)
 	}
 	if r.Machines != nil {

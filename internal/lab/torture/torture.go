@@ -1,5 +1,5 @@
 // Package torture runs a cluster of real processes under tournament load, with
-// splits, merges and moves going on, breaks it in ways drawn from a seed, and checks
+// splits, merges, moves and backups going on, breaks it in ways drawn from a seed, and checks
 // everything that its clients saw against every promise.
 package torture
 
@@ -36,10 +36,11 @@ const (
 	opening    = 2 * time.Second
 	firstFault = 6 * time.Second
 
-	splitInterval = 2 * time.Second
-	mergeInterval = time.Second
-	mergeAfter    = "5s" // those that the rig doesn't merge, control does
-	drainPeriod   = 8 * time.Second
+	splitInterval  = 2 * time.Second
+	mergeInterval  = time.Second
+	mergeAfter     = "5s" // those that the rig doesn't merge, control does
+	drainPeriod    = 8 * time.Second
+	backupInterval = 10 * time.Second
 )
 
 // Config is the command line of heatsink-lab torture.
@@ -77,7 +78,11 @@ func Run(ctx context.Context, cfg Config, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	rig.Under(ctx, crowds, script, rig.Splitter(splitInterval), rig.Merger(mergeInterval), rig.Mover(drainPeriod))
+	others := []func(context.Context){rig.Splitter(splitInterval), rig.Merger(mergeInterval), rig.Mover(drainPeriod)}
+	if cfg.Cluster == "" { // somebody else's may have nowhere to keep backups
+		others = append(others, rig.Archivist(backupInterval))
+	}
+	rig.Under(ctx, crowds, script, others...)
 	report, err := rig.Verdict(ctx)
 	fmt.Fprintf(out, "%v\n%v\n", rig.Reshaped(), report)
 	return errors.Join(err, report.Err())
@@ -156,8 +161,13 @@ func (cfg *Config) rig(ctx context.Context) (*Rig, func(context.Context) error, 
 	}
 	starting, cancel := context.WithTimeout(ctx, recoveryLimit)
 	defer cancel()
+	backups, err := filepath.Abs(filepath.Join(cfg.Dir, "backups"))
+	if err = errors.Join(err, os.Mkdir(backups, 0o700)); err != nil {
+		return nil, nil, err
+	}
 	r, err := Start(starting, cluster.Config{
-		Binary: cfg.Binary, Dir: cfg.Dir, Controls: 3, Nodes: cfg.Nodes, Routers: 3, Ceiling: cfg.Ceiling,
+		Backups: "file://" + filepath.ToSlash(backups),
+		Binary:  cfg.Binary, Dir: cfg.Dir, Controls: 3, Nodes: cfg.Nodes, Routers: 3, Ceiling: cfg.Ceiling,
 		Flags: map[cluster.Role][]string{cluster.Control: {"--merge-after", mergeAfter}},
 	}, cfg.Seed)
 	return r, func(ctx context.Context) error { return r.deal(ctx, cfg.Faults, cfg.Duration) }, err

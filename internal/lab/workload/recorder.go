@@ -12,6 +12,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -68,11 +69,17 @@ func (rec *Recorder) now() time.Duration { return time.Since(rec.began) }
 
 // Fault records that a fault begins. Call the result once it has been undone.
 func (rec *Recorder) Fault(kind string, targets ...string) (over func()) {
-	from := rec.now()
+	return rec.Begin(history.Fault{Kind: kind, Targets: targets})
+}
+
+// Begin is Fault, for one of which more is known. It fills in the times.
+func (rec *Recorder) Begin(f history.Fault) (over func()) {
+	f.From = rec.now()
 	return func() {
 		rec.mu.Lock()
 		defer rec.mu.Unlock()
-		rec.record.Faults = append(rec.record.Faults, history.Fault{Kind: kind, Targets: targets, From: from, To: rec.now()})
+		f.To = rec.now()
+		rec.record.Faults = append(rec.record.Faults, f)
 	}
 }
 
@@ -92,7 +99,12 @@ func (rec *Recorder) Close() { rec.http.CloseIdleConnections() }
 // exchange makes one attempt and records it. The response is nil if there was none.
 func (rec *Recorder) exchange(via string, r Request, req *http.Request) (history.Attempt, *http.Response) {
 	a := history.Attempt{Request: r.Request, Client: via, Router: req.URL.Host, Sent: rec.now()}
-	response, body, err := rec.roundTrip(req)
+	trace := &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) {
+		if !c.WasIdle {
+			a.Connecting = rec.now() - a.Sent
+		}
+	}}
+	response, body, err := rec.roundTrip(req.WithContext(httptrace.WithClientTrace(req.Context(), trace)))
 	a.Ended = rec.now()
 	var failure *net.OpError
 	switch {

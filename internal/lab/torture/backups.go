@@ -1,0 +1,51 @@
+package torture
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"heatsink/internal/sys/wait"
+)
+
+// Archivist returns a script that backs up one busy table after another, with the given pause before each.
+// A call that fails under a fault is no breach, but a backup that has begun must end.
+func (r *Rig) Archivist(pause time.Duration) func(context.Context) {
+	return func(ctx context.Context) {
+		for i := 0; wait.For(ctx, pause); i++ {
+			backup, err := r.StartBackup(ctx, r.Operator, r.busy[i%len(r.busy)].Table)
+			if err != nil {
+				continue
+			}
+			if r.AwaitBackup(ctx, r.Operator, &backup) != nil { // the run is over
+				last, cancel := context.WithTimeout(context.WithoutCancel(ctx), recoveryLimit)
+				backup.Err = r.AwaitBackup(last, r.Operator, &backup)
+				cancel()
+			}
+			r.backups = append(r.backups, backup)
+		}
+	}
+}
+
+// readBackups restores every backup, a few at a time, and puts what it holds into the history.
+func (r *Rig) readBackups(ctx context.Context) error {
+	const atOnce = 4
+	failures := make([]error, len(r.backups))
+	played := r.History()
+	var readers sync.WaitGroup
+	for first := range atOnce {
+		readers.Go(func() {
+			for i := first; i < len(r.backups) && ctx.Err() == nil; i += atOnce {
+				restoring, cancel := context.WithTimeout(ctx, recoveryLimit)
+				if err := r.ReadBackup(restoring, r.Operator, r.backups[i], played, fmt.Sprint("restored-", i)); err != nil {
+					failures[i] = fmt.Errorf("%s: %w", r.backups[i].ARN, err)
+				}
+				cancel()
+			}
+		})
+	}
+	readers.Wait()
+	return errors.Join(failures...)
+}
