@@ -40,6 +40,23 @@ func openLoop(rig *torture.Rig, interval, length time.Duration, request func(i i
 	return outcomes
 }
 
+// costAtFullSpeed returns the time between answers while the cluster is kept busy. One request's
+// latency would say too much, since most of that is spent on the way.
+func costAtFullSpeed(rig *torture.Rig, request func(i int) client.Request) time.Duration {
+	const callers, each = 16, 40
+	var sending sync.WaitGroup
+	began := time.Now()
+	for caller := range callers {
+		sending.Go(func() {
+			for i := range each {
+				rig.Operator.Send(request(caller+i), new(client.Answer))
+			}
+		})
+	}
+	sending.Wait()
+	return time.Since(began) / (callers * each)
+}
+
 // searches returns reads and writes in turn, which look far into a large item and find nothing.
 // They cost the nodes much more than they do clients and routers, and they cost no disk anything.
 func searches(t *testing.T, rig *torture.Rig) func(i int) client.Request {
@@ -71,13 +88,11 @@ func searches(t *testing.T, rig *torture.Rig) func(i int) client.Request {
 func TestOverloadCausesNoElectionAndEndsWithTheStorm(t *testing.T) {
 	t.Parallel()
 	const unlimited, overload = 100_000_000, 5
-	rig := Start(t, cluster.Config{Ceiling: unlimited}, client.Table{ReadBudget: unlimited, WriteBudget: unlimited, Partitions: 1, Fixed: true})
-	search, cost := searches(t, rig), Patience
-	for i := range 10 {
-		began := time.Now()
-		rig.Operator.Send(search(2*i+1), new(client.Answer))
-		cost = min(cost, time.Since(began))
-	}
+	// Long jobs get half of a node's cores. With three they run one at a time, and it takes few clients to overload it.
+	cfg := cluster.Config{Ceiling: unlimited, MaxProcs: map[cluster.Role]int{cluster.Node: 3}}
+	rig := Start(t, cfg, client.Table{ReadBudget: unlimited, WriteBudget: unlimited, Partitions: 1, Fixed: true})
+	search := searches(t, rig)
+	cost := costAtFullSpeed(rig, search)
 
 	before := Elections(t, rig)
 	var outcomes []client.Outcome
@@ -92,13 +107,15 @@ func TestOverloadCausesNoElectionAndEndsWithTheStorm(t *testing.T) {
 	}
 	t.Logf("one every %v; in the last third of the storm: %v", cost/overload, count)
 	// A small machine has no cores to spare for the followers, and may serve next to nothing.
-	if Long && (count[client.Busy] == 0 || count[client.Done] == 0) {
-		t.Error("want some refused as busy, and some still served")
+	if Long && (count[client.Busy]+count[client.HotKey] == 0 || count[client.Done] == 0) {
+		t.Error("want some refused as busy or as hot keys, and some still served")
 	}
 	if i := slices.IndexFunc(outcomes, func(o client.Outcome) bool { return o > client.Unknown }); i >= 0 {
 		t.Errorf("request %d was %v", i, outcomes[i])
 	}
-	Verdict(t, rig)
+	if report := Verdict(t, rig); Long {
+		ServedThroughout(t, report) // the players, whose keys aren't hot
+	}
 	if after := Elections(t, rig); after != before {
 		t.Errorf("%v elections", after-before)
 	}
