@@ -5,7 +5,7 @@
 24 storage machines served 56% of what eight times three would ([scale](scale.md#from-3-to-24-machines-56)). We knew that packets
 had to do with it, but not why machines that were three quarters busy would go no faster.
 
-All figures here are of `heatsink bench peak` as in [docs/scale.md](../docs/scale.md#from-3-to-24-storage-machines), in thousands of requests a second.
+All figures here are of `heatsink bench peak` as in [scale](scale.md#from-3-to-24-storage-machines), in thousands of requests a second.
 "3" is the same 24 machines as eight clusters of three, added up, so linear growth would make the two equal. The machines were rented three times and differed
 each time: **compare figures only within a table.** Trials are of one run unless two are given, and runs of one build differ by about 5%.
 
