@@ -46,7 +46,9 @@ type Recorder struct {
 	lastOp  atomic.Uint64
 
 	mu     sync.Mutex
-	record history.History
+	faults []history.Fault
+	// attempts are in chunks, since copying a million of them to a larger slice can stop every client for seconds.
+	attempts [][]history.Attempt
 }
 
 // New returns a recorder for the routers, given as HOST:PORT.
@@ -79,7 +81,7 @@ func (rec *Recorder) Begin(f history.Fault) (over func()) {
 		rec.mu.Lock()
 		defer rec.mu.Unlock()
 		f.To = rec.now()
-		rec.record.Faults = append(rec.record.Faults, f)
+		rec.faults = append(rec.faults, f)
 	}
 }
 
@@ -88,8 +90,8 @@ func (rec *Recorder) History() *history.History {
 	rec.mu.Lock()
 	defer rec.mu.Unlock()
 	return &history.History{
-		Faults:   slices.Clone(rec.record.Faults),
-		Attempts: slices.Clone(rec.record.Attempts),
+		Faults:   slices.Clone(rec.faults),
+		Attempts: slices.Concat(rec.attempts...),
 	}
 }
 
@@ -125,7 +127,12 @@ func (rec *Recorder) exchange(via string, r Request, req *http.Request) (history
 func (rec *Recorder) add(a history.Attempt) {
 	rec.mu.Lock()
 	defer rec.mu.Unlock()
-	rec.record.Attempts = append(rec.record.Attempts, a)
+	const chunk = 4096
+	if n := len(rec.attempts); n == 0 || len(rec.attempts[n-1]) == chunk {
+		rec.attempts = append(rec.attempts, make([]history.Attempt, 0, chunk))
+	}
+	last := &rec.attempts[len(rec.attempts)-1]
+	*last = append(*last, a)
 }
 
 func (rec *Recorder) roundTrip(req *http.Request) (*http.Response, []byte, error) {
