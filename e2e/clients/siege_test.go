@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -31,14 +32,16 @@ func TestOneClientCannotStopARouter(t *testing.T) {
 	Check(t, router.WaitReady(Patiently(t)))
 	rig.Operator.Close() // its connections were to the old process
 
-	// besiege opens connections that send so much of a signed call, and read nothing.
-	besiege := func(t *testing.T, connections int, secret, call, body string, bytes int) []net.Conn {
-		header, head := http.Header{"Host": {router.Address}, "Content-Length": {fmt.Sprint(len(body))}}, new(strings.Builder)
-		sigv4.NewSigner(manifest.AccessKey, secret).Sign(header, router.Address, client.Dynamo+call, []byte(body), time.Now())
-		Check(t, header.Write(head))
-		request := "POST / HTTP/1.1\r\n" + head.String() + "\r\n" + body
-		conns := make([]net.Conn, connections)
-		for i := range conns {
+	// besiege opens a connection for each body, which sends so much of a signed call, and reads nothing.
+	besiege := func(t *testing.T, secret, call string, bodies []string, bytes int) []net.Conn {
+		conns, request := make([]net.Conn, len(bodies)), ""
+		for i, body := range bodies {
+			if i == 0 || body != bodies[i-1] {
+				header, head := http.Header{"Host": {router.Address}, "Content-Length": {fmt.Sprint(len(body))}}, new(strings.Builder)
+				sigv4.NewSigner(manifest.AccessKey, secret).Sign(header, router.Address, client.Dynamo+call, []byte(body), time.Now())
+				Check(t, header.Write(head))
+				request = "POST / HTTP/1.1\r\n" + head.String() + "\r\n" + body
+			}
 			conn, err := net.Dial("tcp", router.Address)
 			Check(t, err)
 			t.Cleanup(func() { conn.Close() })
@@ -57,23 +60,26 @@ func TestOneClientCannotStopARouter(t *testing.T) {
 	rig.Under(t.Context(), Crowd(workload.Keys("player", 50), 50, workload.Sessions), func(context.Context) error {
 		t.Run("a body that decodes to far more", func(t *testing.T) {
 			body := `{"TableName":"new","AttributeDefinitions":[` + strings.Repeat("{},", 5<<20) + `{}]}`
-			told(t, besiege(t, 2, manifest.SecretKey, "CreateTable", body, 2*len(body))[0], "too many entries")
+			told(t, besiege(t, manifest.SecretKey, "CreateTable", []string{body, body}, 2*len(body))[0], "too many entries")
 		})
 		t.Run("idle connections", func(t *testing.T) {
-			told(t, besiege(t, 2*files, "", "GetItem", "", 0)[0], "too many connections")
+			told(t, besiege(t, "", "GetItem", make([]string, 2*files), 0)[0], "too many connections")
 		})
 		t.Run("unfinished bodies", func(t *testing.T) {
-			told(t, besiege(t, 210, "a wrong secret", "PutItem", strings.Repeat(" ", 8<<20), 3<<20)[0], "short of memory")
+			told(t, besiege(t, "a wrong secret", "PutItem", slices.Repeat([]string{strings.Repeat(" ", 8<<20)}, 210), 3<<20)[0], "short of memory")
 		})
 		t.Run("unread responses", func(t *testing.T) {
-			// This item is 30 KB, and its JSON 2 MB.
+			// Each item is 30 KB, and its JSON 2 MB. There is one for each reader, or they would be refused as a hot key.
 			numbers := `{"L":[` + strings.Repeat(`{"N":"1e125"},`, 15_000) + `{"N":"1"}]}`
-			Check(t, Send(rig.Operator, 0, "PutItem", "", Put("wide", numbers)).Err())
-			get := fmt.Sprintf(`{"TableName":%q,"Key":{"pk":{"S":"wide"}}}`, Table)
-			first := besiege(t, 1, manifest.SecretKey, "GetItem", get, 1<<20)
+			var gets []string
+			for _, key := range workload.Keys("wide", 201) {
+				Check(t, Send(rig.Operator, 0, "PutItem", "", Put(key, numbers)).Err())
+				gets = append(gets, fmt.Sprintf(`{"TableName":%q,"Key":{"pk":{"S":%q}}}`, Table, key))
+			}
+			first := besiege(t, manifest.SecretKey, "GetItem", gets[:1], 1<<20)
 			response, err := http.ReadResponse(bufio.NewReader(first[0]), nil)
 			Check(t, err)
-			for _, conn := range besiege(t, 200, manifest.SecretKey, "GetItem", get, 1<<20) {
+			for _, conn := range besiege(t, manifest.SecretKey, "GetItem", gets[1:], 1<<20) {
 				_, _ = conn.Read(make([]byte, 1)) // its response has been made
 			}
 			time.Sleep(time.Second) // an evicted client has a moment in which to read

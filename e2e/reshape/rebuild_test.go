@@ -12,6 +12,7 @@ import (
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
+	"heatsink/internal/lab/clustertest"
 	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/lab/workload"
@@ -28,6 +29,9 @@ func putBlob(ctx context.Context, rig *torture.Rig, n int) error {
 
 // While the snapshot is sent, more is written than a leader keeps of its log for a follower that is merely away.
 func TestALargePartitionIsRebuiltUnderWrites(t *testing.T) {
+	if clustertest.Raced() {
+		t.Skip("under the race detector the cluster can take only a tenth of these writes")
+	}
 	t.Parallel()
 	const writers, bytesPerSecond = 8, 8 << 20
 	blobs, rate := Size(8, 600)<<20/blobBytes, Size("1", "32")
