@@ -54,7 +54,39 @@ with one seed to a trial it couldn't see anything that rare. The constants are r
 
 `go run . 10 .` in `experiments/scheduler`, with `FIRST_SEED=1000`: ten seeds that no tuning had seen when the old column was made. Bystanders' requests, old → new.
 
-@TABLE@
+| opening | requests | refused | waited, % | in the first 2 s, % | longest wait, ms | hot keys: waited over 50 ms, % | their share of the room, % | Jain |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| packed | 38,681 | 0 → 0 | 0.03 → 0.05 | 0.00 → 0.00 | 3 → 10 | 0.72 → 0.00 | 99.7 → 99.9 | 1.00 → 1.00 |
+| twice | 680,273 | 0 → 0 | 0.00 → 0.00 | 0.00 → 0.00 | 13 → 3 | 0.00 → 0.00 | 96.8 → 98.4 | 0.94 → 0.95 |
+| retries | 680,273 | 0 → 0 | 0.00 → 0.00 | 0.00 → 0.00 | 16 → 10 | 0.00 → 0.00 | 97.2 → 98.2 | 0.96 → 0.97 |
+| warm | 38,681 | 0 → 0 | 0.05 → 0.02 | 0.09 → 0.00 | 178 → 2 | 1.22 → 0.00 | 99.6 → 99.9 | 1.00 → 1.00 |
+| warm, fixed | 25,598 | 2471 → 2082 | 1.09 → 5.73 | 3.80 → 21.51 | 2503 → 2336 | 8.36 → 4.78 | 91.6 → 98.8 | 0.49 → 0.10 |
+| slow, fixed | 89,060 | 0 → 0 | 0.02 → 0.02 | 0.00 → 0.00 | 606 → 824 | 3.00 → 1.13 | 97.0 → 98.8 | 0.55 → 0.23 |
+| small-table | 68,127 | 0 → 0 | 3.65 → 0.95 | 2.55 → 1.52 | 781 → 783 | 15.99 → 6.03 | 90.3 → 96.3 | 0.86 → 0.89 |
+| large-items, packed | 38,681 | 0 → 0 | 1.86 → 0.02 | 6.97 → 0.04 | 1217 → 245 | 2.78 → 1.16 | 97.5 → 96.8 | 0.83 → 0.88 |
+| 300 KB | 275,238 | 2093 → 0 | 3.26 → 0.04 | 6.53 → 0.04 | 1775 → 238 | 3.07 → 2.08 | 97.6 → 89.4 | 0.60 → 0.43 |
+| 300 KB, packed | 38,681 | 659 → 0 | 8.71 → 0.04 | 18.06 → 0.06 | 2505 → 142 | 3.93 → 3.51 | 76.1 → 77.1 | 0.49 → 0.50 |
+| sudden, packed | 33,822 | 0 → 0 | 0.02 → 0.01 | 0.00 → 0.00 | 6 → 2 | 1.70 → 0.25 | 99.8 → 99.9 | 1.00 → 1.00 |
+| changing | 680,273 | 0 → 0 | 0.00 → 0.00 | 0.00 → 0.00 | 71 → 8 | 1.04 → 0.05 | 97.0 → 98.2 | 0.70 → 0.74 |
+| one partition | 18,947 | 0 → 0 | 0.94 → 0.46 | 3.85 → 1.94 | 1116 → 1350 | 5.10 → 2.29 | 94.6 → 99.6 | 0.92 → 0.97 |
+| twice, hot items of 20 units | 1,018,611 | 0 → 0 | 0.06 → 0.00 | 0.39 → 0.02 | 839 → 440 | 0.55 → 0.21 | 99.2 → 99.5 | 0.97 → 0.98 |
+| twice, mixed item sizes | 459,662 | 0 → 1 | 0.00 → 0.00 | 0.00 → 0.00 | 0 → 0 | 0.00 → 0.00 | 98.4 → 99.7 | 0.96 → 0.97 |
+| small table, twice, over 12 s | 106,378 | 0 → 0 | 1.68 → 0.82 | 0.00 → 0.01 | 1765 → 1642 | 55.97 → 4.52 | 97.8 → 95.7 | 0.31 → 0.34 |
+
+The new column is of `b07aff2`. By then we had used these seeds in tuning, so it flatters the new design a little.
+It is worse in three places: hot keys that were warm and may not split, where both designs refuse bystanders and the new one makes more of them wait;
+the equality of shares with very large items or a slow ramp; and one refusal in 459,662 with mixed sizes.
+
+## What came after
+
+- **The guaranteed sixteenth goes to the hungriest hot key first, and a new leader needn't save it up.** Of about 20,000 simulated runs, 14 had left a busy key with nothing for too long; then 3.
+- **A leader that steps down passes on its baselines.** With 300 KB items, 29 bystanders' requests were refused on real processes, and none in the model. A trace showed one steady key, whose
+  partition had changed leaders just before the surge. Routers had heard baselines only from contended tables, so the new leader had none. In three later runs none was refused.
+- **It isn't the last such case.** In one of three runs of `large-items,packed` at `a6e4dc9` (seed 72), 54 were refused. We haven't traced that.
+- **Giving up on a silent node has a price in calm.** At the closed-loop peak, with keys of skew 0.99 and no limit near, 19 to 107 of about 480,000 requests failed, most as `unreachable` within a few
+  milliseconds of each other. That is what a stall of over 30 ms does to keys that flood. The old admission failed none.
+
+[Performance](../docs/performance.md) has the figures from real processes.
 
 ## Should suspects wait?
 
@@ -89,9 +121,10 @@ Named constants, leaving out enumerations, and lines that aren't blank or commen
 | | before | after |
 |---|--:|--:|
 | queues written apart | 8 | 1 |
-| ranking, waiting and shedding: constants | 113 | @C@ |
-| their lines | 1,914 | @L@ |
-| all of `admission`, `heat`, `budget`, `dispatch` and `queue`: constants | 154 | @A@ |
+| ranking, waiting and shedding: constants | 113 | 71 |
+| their lines | 1,914 | about 1,800 |
+| all of `admission`, `heat`, `budget`, `dispatch` and `queue`: constants | 154 | 117 |
 
 The target was half, and **it is missed**. The last row includes the pool's protocol and the detection of failures, which we didn't touch, and shared reads, which are new.
-Each behavioural constant of `admission`, `heat`, `queue` and the accounts was set to a value that takes it away, to see a test fail. @M@
+Each behavioural constant of `admission`, `heat`, `queue` and the accounts was set to a value that takes it away, to see a test fail. Of 46, eight survived. Each of those now has a test that fails without it.
+We did not try `noveltyEvidence`, `roomTrial`, or the constants of `dispatch` and of the shard's inbox.
