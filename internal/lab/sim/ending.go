@@ -27,7 +27,7 @@ func (w *world) checkEnding() {
 		if w.runFor(3 * time.Second); w.counts[groupMessages] != before || len(w.clients.pending) > 0 {
 			return "messages are still being sent"
 		}
-		return ""
+		return w.unsettled() // a late order may have begun a move, and a long snapshot is silent too
 	})
 	for _, m := range w.machines {
 		m.process.countStats()
