@@ -63,4 +63,4 @@ wrong answers don't suffer from that. Latencies do.
 
 **Finding bugs**
 
-- [simulation](simulation.md), [checking-histories](checking-histories.md), [faults-found](faults-found.md), [review](review.md)
+- [simulation](simulation.md), [checking-histories](checking-histories.md), [checks](checks.md), [faults-found](faults-found.md), [review](review.md)
