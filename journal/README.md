@@ -22,6 +22,7 @@ wrong answers don't suffer from that. Latencies do.
 - [landing](landing.md): where a lost node's leaders go, and why they all went to one
 - [overload](overload.md): bound the work, not the number of requests
 - [baseline](baseline.md): the first version that did the job, and its figures
+- [earlier-figures](earlier-figures.md): the tournament and failover before the scheduler
 
 **Keeping data**
 

@@ -1,0 +1,138 @@
+# Figures from before the scheduler
+
+What the page on performance said at `d4b09e7`, kept for comparison. None of it describes [the present admission](scheduler.md).
+Unless a figure says otherwise it is from `f6d0e98`, on a quiet 32-core virtual machine.
+
+## What was missed
+
+| target | result |
+|---|---|
+| Bystanders' p99 at most 1.1 times calm, with tenfold retries | **2.0 to 3.3** for reads (2.5 to 5.0 ms in the middle run), and up to **1.66** for writes |
+| The same at twice the budget | 1.04, **1.21** and **1.69** for reads; 1.00, 1.05 and **1.49** for writes |
+| The same with large hot items | **1.23** for reads and **1.18** for writes, and one bystander waited **540 ms**. Not measured again since `2f98932` |
+| The same on a small table whose players send bursts | **9 to 15** times at `28ead10`, and one waited **225 ms**. If its hot keys were warm before, **86** times |
+| The same within budget | Met for reads and writes. Steady keys had **1.11** in one run of three, and bursts **1.37** in one of three with warm hot keys |
+| No bystander is refused | None was, in any benchmark at `f6d0e98` or later. But some are [around faults](../docs/promises.md#where-the-promises-stop), and [a model](habits.md#what-is-left) still refuses steady keys in two corners |
+| No bystander waits over 100 ms | In one partition with 300 hot keys that may not split, a few wait **up to 0.9 s** as the surge begins |
+| Other partitions' p99 at most 1.2 times after a failover | **1.5 to 2.1** for reads when the pool's node is paused, and **3.3 to 6.6** in the first 2 s. After other faults the medians meet it, but single runs had **up to 1.52**, and once **9.83** in the first 2 s |
+| Hot keys share equally (Jain's index 0.9) | **0.8** where a share is only two or three requests, and **0.25 to 0.7** where they have habits and can't be split apart |
+| A refusal costs a router a third of a served request | **0.36 to 0.38**: serving has become cheaper, and refusing has not |
+| 1.5 million requests a second on 600 nodes | Refusals from **380,000**, and a [**collapse** at 500,000](../docs/scale.md) |
+| From 3 to 24 machines at 85% of linear | **74%** |
+| Control under one core, at 600 nodes | 0.85 to **1.04** under traffic |
+
+[Scale](scale.md#what-was-missed) lists the other misses at 600 nodes and across zones.
+
+## A hot key costs only itself
+
+![One opening of the tournament](../docs/opening.png)
+
+```sh
+heatsink bench tournament --preset packed --openings 2
+```
+
+Three runs of two openings. 70% of the traffic moves onto 300 keys in four partitions, whose ceilings can't serve them until they split.
+
+| | target | the three runs |
+|---|---|---|
+| Bystanders refused | 0 | 0, and no other key that wasn't hot |
+| Their reads' p99, calm and surge, ms | | 2.88 and 2.78, 2.37 and 2.50, 2.20 and 2.38 |
+| Their writes' | | 5.63 and 4.91, 4.45 and 4.29, 5.40 and 4.51 |
+| Reads' ratio | 1.1 | 0.98, 1.05, 1.07 |
+| Writes' ratio | 1.1 | 0.87, 0.97, 0.92 |
+| In the first 2 s (few requests, so rough) | 1.1 | reads 0.85, 0.96, **1.10**; writes 0.85, 0.83, 0.91 |
+| Bursts, steady keys, the quiet table | 1.1 | at most 1.00, **1.11** and 1.07 |
+| Longest wait, through the splits | 100 ms | 30, 33, 25 ms |
+| Splits are over | 5 s | 2.47, 2.46, 2.45 s; 40 partitions become 59 or 60 |
+| Hot keys' share of the room | 95% | 99.8% |
+| Most of the budget admitted | 110% | 80%, which is what was offered |
+
+The plot is of five openings at commit `2f98932`, on an idle 32-core Xeon virtual machine. None of 30,900 bystanders' requests was refused, and the longest wait was 8.5 ms.
+Their reads' ratio was 0.97 (0.87 to **1.20**), and their writes' 0.97 (0.44 to **1.19**). The quiet table's writes just missed, at **1.10**.
+
+### Since the changes for failover
+
+One opening a run, `a707217` and `28ead10` in turn. No bystander was refused. The host took CPU away in the first run of the one and the last of the other.
+
+| | `a707217` | `28ead10` |
+|---|---|---|
+| `packed`: reads' ratio | **1.21**, 0.98, 1.02 | 1.00, 1.07, 0.73 |
+| writes' ratio | 1.01, 0.54, 0.84 | 0.97, 0.92, 0.68 |
+| bursts' ratio | 1.10, 0.94, 0.82 | 0.90, **1.18**, 0.61 |
+| longest wait, ms | 25, 16, 17 | 45, 29, 34 |
+| `small-table`: bursts' p99 in the surge, ms | **13, 15, 19** | **23, 32, 25** |
+| `bench peak`, a second | 78,824, 91,657, 80,703 | 82,811, 94,505, 88,804 |
+
+The longest wait grew, and we haven't traced why. The small table looked worse too, so we ran it six more times each on the Xeon, beside other work: 18 to 32 ms before, and 11 to 29 after.
+
+### The other openings
+
+`heatsink bench tournament --preset NAME --openings 1`, three runs. No bystander was refused in any, and at most 106.2% of the budget was admitted.
+The host took CPU away during the first run.
+
+| preset | reads' ratio | writes' ratio | bursts' ratio | longest wait, ms | hot keys' share of the room |
+|---|---|---|---|--:|---|
+| `warm,packed` | 1.02, 0.96, 1.00 | 0.92, 0.40, 0.81 | 0.90, **1.37**, 0.86 | 40 | 99.7% or more |
+| `twice` | **1.69, 1.21**, 1.04 | **1.49**, 1.05, 1.00 | **1.71, 1.33**, 1.08 | 50 | 97.7% or more |
+| `retries` | **3.28, 1.99, 1.96** | **1.66**, 0.78, **1.65** | **2.51, 1.51, 1.73** | 53 | 98.2% or more |
+| `small-table` | | | **8.0, 10.1, 4.9** | **199** | 99.3% or more |
+
+Under `retries` the quiet table slows about as much (1.7 to 2.9 times). Its 100,000 attempts a second nearly fill the machine, and at an earlier commit the same storm at a quarter of the size cost nothing.
+So we believe that the cause is the CPU spent on reading and refusing, and that routers need room for it. One opening's noise is larger than the target: `no-surge` has given 1.11 and 1.23.
+[The journal](habits.md) has `warm` and `slow` on a small table, and where partitions may not split.
+
+These are from commit `2f98932`, with `--openings 3`, on that Xeon. Other programs kept 9 to 14 cores busy during the rows marked †, so their ratios are rough, and those under 1 are noise.
+No bystander was refused in any, and at most 105.4% of the budget was admitted. Ratios are the median and range.
+
+| preset | reads' ratio | writes' ratio | first 2 s: reads, writes | hot keys' share of the room |
+|---|---|---|---|---|
+| `retries,fixed` | **1.38** (0.84 to 1.42) | **1.91** (1.05 to 2.33) | 0.82, 0.64 | 99.6% or more |
+| `twice,fixed` † | **1.30** (1.23 to 1.51) | **1.35** (1.33 to 1.57) | **1.25**, 1.06 | 100% |
+| `large-items,packed` | **1.23** (1.22 to 1.25) | **1.18** (1.00 to 1.50) | **2.69, 1.33** | 99.4% or more |
+| `hot-reads,packed,fixed` † | 0.89 (0.59 to 1.73) | 0.82 (0.57 to 1.13) | **1.36, 1.39** | 98.7% or more |
+| `hot-writes,packed` † | 0.89 (0.53 to 1.08) | 0.51 (0.45 to 0.90) | 0.73, 0.40 | 99.4% or more |
+
+In the first three the quiet table missed too, at **1.14 to 1.92**. With large items, bursts slowed **7.6** times in the first 2 s, one bystander waited **540 ms**, and Jain's index was **0.69 to 0.73**.
+
+[The journal](admission.md#on-real-processes) has older runs still, in the worst of which tenfold retries behind six routers gave 9.6.
+
+Not measured for this page: `one-key`, and the other combinations of the presets. Scattered hot keys within budget were measured
+[across three zones](scale.md#three-zones): 1.03 and 1.05 for reads, and 0.99 and **1.11** for writes.
+
+## Failover
+
+`heatsink bench failover --preset NAME --runs 1`, three runs each at commit `28ead10`. Hot keys' clients retry tenfold. The host took CPU away during the first run of `rebuild` or `pool,pause`.
+**No key that wasn't hot was refused in any of the 21**, in the victim's partitions or any other.
+
+| preset | served again, ms | target | at `1091ebf` | most of the budget |
+|---|---|--:|---|--:|
+| `crash` | 71, 72, 67 | 300 | 95, 117, 60 | 59% |
+| `pause` | 979, 1,056, 1,164 | 1,500 | 1,379, 1,243, 1,371 | 59% |
+| `cut` | 1,080, 1,007, 1,065 | 1,500 | 1,183, 1,194, 1,236 | 59% |
+| `rebuild` | 66, 77, 50 | 300 | 111, 69, 55 | 59% |
+| `pool` | 120, 160, 107 | 300 | 126, 139, 106 | 103.6% |
+| `pool,pause` | 1,139, 1,000, 1,045 | 1,500 | 1,255, 1,432, 1,331 | 104.3% |
+
+The older figures were taken on another day, not in turn with these. The gain is from [serving a backlog in order](failover-queue.md#the-oldest-were-still-served-last).
+
+In the partitions that the victim didn't lead, the p99 after the fault may be 1.2 times what it was before, which was 2 to 8 ms. `no-fault` shows what comes about by itself.
+
+| preset | reads | writes | the new leader's node | first 2 s: reads | first 2 s: writes |
+|---|---|---|---|---|---|
+| `no-fault` | 1.17, 1.04, 1.03 | 1.13, 1.02, 1.09 | | 1.05, 1.03, 0.93 | 1.08, 1.05, 1.11 |
+| `crash` | 1.04, 1.00, 1.05 | 1.01, 1.03, **1.28** | 0.94, 1.07, 1.17 | 1.06, 1.03, 1.09 | **1.22**, 1.09, 1.03 |
+| `pause` | 1.17, 1.14, 1.06 | 1.13, 1.10, 1.00 | 1.12, 1.08, 1.11 | 1.08, 1.10, 1.05 | 1.01, 1.13, **9.83** |
+| `cut` | 1.06, 1.11, **1.52** | 1.16, 1.10, 0.91 | 1.13, 1.14, **1.23** | 1.07, 1.08, **1.80** | 1.17, 1.09, **1.22** |
+| `rebuild` | 0.99, 0.99, 1.10 | 0.71, 0.64, 0.99 | 0.84, 0.78, 1.00 | 1.11, 0.96, 1.00 | 0.80, 0.61, **1.80** |
+| `pool` | 1.17, 0.91, 0.78 | 1.19, 1.00, 0.90 | 1.01, 0.98, no sample | 0.97, 1.01, 1.03 | 0.89, 1.04, **1.67** |
+| `pool,pause` | **2.07, 1.48, 1.54** | **1.63**, 1.18, **1.33** | **1.56, 1.36, 1.33** | **6.55, 3.29, 3.52** | **4.06, 2.19, 2.47** |
+
+The rebuild took 14 to 15 s in a cluster that held 600 MB. The ratio during it was 0.87, 0.84 and 1.02, and in its first 2 s 0.80, 0.82 and 0.97.
+
+Outside `pool,pause`, every median meets the target, and nearly all the misses are in the third runs. We didn't trace those; the 9.83 is a p99 of 56 ms.
+At `1091ebf` the writes' median after a pause was 1.52, mostly from [flushes, the removing of files and the installing of snapshots](tail-latency.md#the-disks-chores), which are now paced.
+A node whose log takes over 12 MiB a second isn't paced, and keeps that tail.
+
+`pool,pause` is not mended. Thousands of waiting clients open new connections, and [the routers collect garbage](tail-latency.md#when-the-pools-node-is-paused) on a machine that is nearly full.
+[Scale](scale.md#three-zones) has failover across three zones, from before these changes.
+
