@@ -151,3 +151,8 @@ With the end-to-end tests in seven packages, 14 clusters ran under the race dete
 CI now gives each cluster four cores. Two tests still failed. The siege of unread responses read one key, and 93 of its 200 reads were refused as hot, so there was no siege; it now reads 200 keys.
 The rebuild under 8 MB/s of writes failed three times of three, with its routers' cores full and a tenth of the writes served. It is skipped under the race detector, and runs unchanged otherwise.
 That the snapshot never finished under that overload is a weakness that we haven't traced.
+
+## On two cores
+
+At `4371dbf`, `go test ./...` on two cores of a busy machine kept every end-to-end package under five minutes, but `TestTorture` failed in two of its cases (seeds 1911156700 and 3525305201):
+thousands of answers came after 5 s, and three bystanders were refused. No answer was wrong. Another package's cluster was sharing those cores. This is not fixed, and was not run again.
