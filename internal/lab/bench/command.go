@@ -36,6 +36,7 @@ type Commands struct {
 	Peak       Peak       `kong:"cmd,help='Measure peak throughput, and the CPU that a request and a refusal cost.',set='nodes=3',set='routers=1',set='ceiling=10000000'"`
 	Scale      Scale      `kong:"cmd,help='Hold a tournament among many tables, nodes and routers.',set='nodes=30',set='routers=10'"`
 	Fleet      Fleet      `kong:"cmd,help='Hold a long tournament on a running cluster at full load, while you break it.',set='retries=9',set='warmup=40s',set='surge=80s'"`
+	Overload   Overload   `kong:"cmd,help='Fill the links or the machines, and see what is served then and afterwards.',set='pin=roles',set='nodes=12',set='routers=16',set='controls=1',set='procs=1',set='ceiling=10000'"`
 	Suite      Suite      `cmd:"" help:"Run a list of cases, and end with one line for each."`
 	Merge      Merge      `cmd:"" help:"Report on a run whose load came from several machines."`
 	Generate   Generate   `cmd:"" hidden:""`
@@ -52,7 +53,7 @@ type benchmark interface {
 func (c *Commands) byName(name string) benchmark {
 	return map[string]benchmark{
 		"tournament": &c.Tournament, "neighbour": &c.Neighbour, "shared": &c.Shared, "season": &c.Season,
-		"budget": &c.Budget, "failover": &c.Failover, "peak": &c.Peak, "scale": &c.Scale, "fleet": &c.Fleet,
+		"budget": &c.Budget, "failover": &c.Failover, "peak": &c.Peak, "scale": &c.Scale, "fleet": &c.Fleet, "overload": &c.Overload,
 	}[name]
 }
 
@@ -84,6 +85,7 @@ func (f *Flags) flags() *Flags { return f }
 type Output struct {
 	JSON     string `group:"Output" help:"Also write the report here as JSON." type:"path" placeholder:"FILE"`
 	HTML     string `group:"Output" help:"Also write it here as one page, with plots over time." type:"path" placeholder:"FILE"`
+	SVG      string `group:"Output" help:"Also draw the first plot of each run here." type:"path" placeholder:"FILE"`
 	BySecond bool   `group:"Output" help:"Print what the plots show, as tables."`
 }
 
@@ -167,7 +169,7 @@ func newRig(flags *Flags, subject Subject, path []string) (*rig, error) {
 }
 
 func (r *rig) describe() string {
-	text := r.Description + "." + r.cpus.describe(r.members != nil)
+	text := r.Description + "." + r.placement + r.cpus.describe(r.members != nil)
 	if r.flags.GameServers > 0 {
 		text += fmt.Sprintf(" The clients were %d game servers with %d connections each.", r.flags.GameServers, r.flags.PoolSize)
 	}
@@ -184,7 +186,7 @@ func publish(terminal io.Writer, output Output, b benchmark, rec recording) (*re
 	wrong := judgeTrust(r, rec.Trials)
 	fmt.Fprint(terminal, "\n", r.Text(output.BySecond))
 	return r, errors.Join(
-		writeFile(output.JSON, r.WriteJSON), writeFile(output.HTML, r.WriteHTML),
+		writeFile(output.JSON, r.WriteJSON), writeFile(output.HTML, r.WriteHTML), writeFile(output.SVG, r.WriteSVG),
 		need(wrong == 0, "the store gave wrong answers"),
 	)
 }

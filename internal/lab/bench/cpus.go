@@ -44,6 +44,15 @@ func (p *cpuPlan) divideStore() {
 	p.roles = map[cluster.Role][]int{cluster.Router: p.store[:routers], cluster.Node: nodes, cluster.Control: control}
 }
 
+// confineNodes leaves the nodes so many of the store's cores, and gives the rest to the routers and control.
+func (p *cpuPlan) confineNodes(cores int) error {
+	if cores >= len(p.store) {
+		return fmt.Errorf("can't give the nodes %d cores to themselves: the whole cluster has %d", cores, len(p.store))
+	}
+	p.roles = map[cluster.Role][]int{cluster.Node: p.store[:cores], cluster.Router: p.store[cores:], cluster.Control: p.store[cores:]}
+	return nil
+}
+
 func (p *cpuPlan) describe(hasRoles bool) string {
 	if len(p.store) == 0 {
 		return ""

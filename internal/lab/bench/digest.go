@@ -35,13 +35,27 @@ func (h histogram) quantile(q float64) float64 {
 	return math.NaN()
 }
 
+// upTo counts the durations that are no longer than this one's bucket.
+func (h histogram) upTo(d time.Duration) (n float64) {
+	for bucket, count := range h {
+		if bucket <= bucketOf(d) {
+			n += count
+		}
+	}
+	return n
+}
+
 // A tally sums up attempts. Those of different seconds and machines can be added.
 type tally struct {
 	Outcomes     [client.Outcomes]float64
 	Latency, Lag histogram // of those that were served, and of all
 	Longest      time.Duration
 	Spent        [load.Stages]time.Duration // by those that were served
-	Admitted     sides                      // units, counted when they were answered; all else is counted when it was due
+	Overdue      float64                    // answers that came later than a router may give them
+
+	// These are counted when they were answered; all else is counted when it was due.
+	Answered float64 // attempts that were served
+	Admitted sides   // units
 }
 
 func newTally() *tally { return &tally{Latency: histogram{}, Lag: histogram{}} }
@@ -50,6 +64,9 @@ func (t *tally) note(s *load.Sample) {
 	t.Outcomes[s.Outcome]++
 	t.Lag[bucketOf(s.Lag())]++
 	t.Longest = max(t.Longest, s.Latency())
+	if s.Held() > answerLimit && s.Outcome != client.NoAnswer {
+		t.Overdue++
+	}
 	if isDone(s) {
 		t.Latency[bucketOf(s.Latency())]++
 		for stage := range load.Stages {
@@ -75,6 +92,8 @@ func (t *tally) add(other *tally) {
 		t.Admitted[side] += units
 	}
 	t.Longest = max(t.Longest, other.Longest)
+	t.Overdue += other.Overdue
+	t.Answered += other.Answered
 }
 
 func (t *tally) attempts() float64 { return spread(t.Outcomes[:]).sum() }
@@ -103,7 +122,11 @@ func (d digest) note(group string, ss samples) {
 	for i := range ss {
 		s := &ss[i]
 		d.at(group, s.Due).note(s)
-		d.at(group, s.Done).Admitted[side(s)] += float64(s.Admitted())
+		if isDone(s) && !s.Replay {
+			answered := d.at(group, s.Done)
+			answered.Answered++
+			answered.Admitted[side(s)] += float64(s.Admitted())
+		}
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"heatsink/internal/cli/client"
+	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/load"
 	"heatsink/internal/sys/wait"
 )
@@ -25,6 +26,10 @@ const (
 	launchTime = 300 * time.Millisecond
 	// One generator sends at most about so many attempts a second, or runs so many callers. Its pacing is single-threaded.
 	generatorRate, generatorCallers = 40_000, 1024
+	// answerLimit is the longest that a router may take.
+	answerLimit = 5 * time.Second
+	// waitingGenerators bounds the generators that are started only for their connections. Together they have 32,768.
+	waitingGenerators = 8
 	// catalogCalls is how many tables are created or deleted at once.
 	catalogCalls = 256
 )
@@ -37,6 +42,8 @@ type rig struct {
 	generator []string // the command that runs one
 	cpus      cpuPlan
 	progress  *progress
+	place     func(*cluster.Member) // as in Site
+	placement string                // describes that
 
 	dir       string // of the present cluster, if it is our own
 	run       string // makes table names unique
@@ -49,7 +56,7 @@ func (r *rig) start(ctx context.Context, cuttable bool) (err error) {
 	if err := r.stop(); err != nil {
 		return err
 	}
-	site := Site{ClusterFlags: r.flags.ClusterFlags, CPUs: r.cpus.store, roleCPUs: r.cpus.roles, cuttable: cuttable}
+	site := Site{ClusterFlags: r.flags.ClusterFlags, CPUs: r.cpus.store, roleCPUs: r.cpus.roles, place: r.place, cuttable: cuttable}
 	if site.own() {
 		r.progress.say("starting a cluster")
 		if r.flags.Dir != "" {
@@ -174,7 +181,7 @@ func (r *rig) play(ctx context.Context, t *trial, scripts ...script) error {
 	if err != nil {
 		return err
 	}
-	children, err := r.launch(t.Plan, start, shared.Name())
+	children, err := r.launch(t, start, shared.Name())
 	if err != nil {
 		return err
 	}
@@ -217,15 +224,19 @@ func (r *rig) startTime(duration time.Duration) (time.Time, error) {
 }
 
 // launch starts one generator for the protected streams, and as many as the others need.
-func (r *rig) launch(plan load.Plan, start time.Time, shared string) ([]*load.Child, error) {
+func (r *rig) launch(t *trial, start time.Time, shared string) ([]*load.Child, error) {
+	plan := t.Plan
 	var protected, others []int
-	var need float64
+	var need, waiting float64 // generators, to send the attempts and to wait for their answers
 	for i, s := range plan.Streams {
 		if s.Protected {
 			protected = append(protected, i)
 		} else {
 			others = append(others, i)
 			need += s.Rate.Peak()*float64(1+s.Retries)/generatorRate + float64(s.Callers)/generatorCallers
+			if t.stalls {
+				waiting += s.Rate.Peak() * answerLimit.Seconds() / load.MaxWorkers
+			}
 		}
 	}
 	otherCPUs := r.cpus.others
@@ -251,7 +262,8 @@ func (r *rig) launch(plan load.Plan, start time.Time, shared string) ([]*load.Ch
 		}
 		return nil
 	}
-	size := max(1, int(math.Ceil(need/float64(r.flags.Machines))))
+	machines := float64(r.flags.Machines)
+	size := int(math.Ceil(max(1, need/machines, min(waiting/machines, waitingGenerators))))
 	err := errors.Join(team(protected, r.cpus.protected, 1), team(others, otherCPUs, size))
 	if err != nil {
 		for _, child := range children {

@@ -27,6 +27,7 @@ type Site struct {
 	ClusterFlags
 	CPUs     []int                  // to pin it to, if any
 	roleCPUs map[cluster.Role][]int // parts of those, if it has Heatsink's roles
+	place    func(*cluster.Member)  // if set, it moves members to other machines
 	cuttable bool
 }
 
@@ -62,9 +63,9 @@ type ClusterFlags struct {
 
 	Nodes       int      `group:"A cluster of its own (the default)" help:"Storage nodes." default:"${nodes=6}"`
 	Routers     int      `group:"A cluster of its own (the default)" help:"Routers." default:"${routers=2}"`
-	Controls    int      `group:"A cluster of its own (the default)" help:"Control processes." default:"3"`
+	Controls    int      `group:"A cluster of its own (the default)" help:"Control processes." default:"${controls=3}"`
 	Ceiling     int      `group:"A cluster of its own (the default)" help:"Hard limit of one partition, in units a second." default:"${ceiling=500}"`
-	Procs       int      `group:"A cluster of its own (the default)" help:"GOMAXPROCS of each node and router (default: the cluster's cores, up to 8)." placeholder:"N"`
+	Procs       int      `group:"A cluster of its own (the default)" help:"GOMAXPROCS of each node and router; 0 is the cluster's cores, up to 8." default:"${procs=0}"`
 	Binary      string   `group:"A cluster of its own (the default)" help:"Run the cluster from this build, not from the one that measures it." type:"existingfile" placeholder:"FILE"`
 	Dir         string   `group:"A cluster of its own (the default)" help:"Put data and logs in a new folder under this one, and keep it." type:"path" placeholder:"DIR"`
 	NodeFlag    []string `group:"A cluster of its own (the default)" help:"Pass this to each node." sep:"none" placeholder:"FLAG"`
@@ -124,11 +125,14 @@ func startCluster(ctx context.Context, site Site) (*System, error) {
 		MaxProcs: map[cluster.Role]int{cluster.Node: site.Procs, cluster.Router: site.Procs},
 		Flags:    map[cluster.Role][]string{cluster.Node: site.NodeFlag, cluster.Router: site.RouterFlag, cluster.Control: site.ControlFlag},
 	}
-	if site.roleCPUs != nil {
-		cfg.Customize = func(m *cluster.Member) error {
+	cfg.Customize = func(m *cluster.Member) error {
+		if site.roleCPUs != nil {
 			m.CPUs = site.roleCPUs[m.Role]
-			return nil
 		}
+		if site.place != nil {
+			site.place(m)
+		}
+		return nil
 	}
 	if site.cuttable {
 		if !relay.Supported {

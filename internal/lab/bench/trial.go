@@ -21,6 +21,7 @@ type trial struct {
 	Metered  window         // in which Used is measured
 	Baseline bool           // the disturbance never comes
 	filled   bool
+	stalls   bool // every request may take as long as it is allowed
 
 	Samples    samples
 	Digest     digest // in their place, if they are too many to keep
@@ -29,6 +30,7 @@ type trial struct {
 	Hashes     map[uint32]client.Hash
 	Used       map[string]process.Usage // by role
 	Chores     map[string]float64       // by heading, if they were counted
+	Vitals     vitals                   // if they were watched
 	Facts      map[string]float64       // whatever else the benchmark measured
 	Victim     string                   // the address of the node that was made to fail
 	FaultAt    time.Duration
@@ -145,6 +147,7 @@ func (t *trial) budgets() sides {
 func (t *trial) merge(other *trial) {
 	t.Samples = append(t.Samples, other.Samples...)
 	t.Digest.add(other.Digest)
+	t.Vitals.add(other.Vitals)
 	t.Complaints = append(t.Complaints, other.Complaints...)
 	for key, hash := range other.Hashes {
 		t.Hashes[key] = hash

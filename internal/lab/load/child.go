@@ -94,7 +94,7 @@ func Serve(ctx context.Context, in io.Reader, out io.Writer, driver Driver) erro
 		return fmt.Errorf("reading the job: %w", err)
 	}
 	debug.SetGCPercent(gcPercent)
-	fdtable.Reserve(maxWorkers * len(job.Streams) * len(job.Target.Endpoints))
+	fdtable.Reserve(MaxWorkers * len(job.Streams) * len(job.Target.Endpoints))
 
 	var tally Tally
 	var record Record

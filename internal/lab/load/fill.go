@@ -40,6 +40,17 @@ func Fill(ctx context.Context, store Store, plan *Plan, stream *Stream, keys []u
 	return group.Wait()
 }
 
+// Introduce reads from the table through each of so many endpoints, retrying as needed, so that all of them know it.
+func Introduce(ctx context.Context, store Store, table string, endpoints int) error {
+	call := store.Caller()
+	for endpoint := range endpoints {
+		if err := insist(ctx, call, &Request{Kind: Read, Endpoint: endpoint, Table: table, Key: appendKeyName(nil, MaxKey-uint32(endpoint))}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func insist(ctx context.Context, call Caller, r *Request) error {
 	for began := time.Now(); ctx.Err() == nil; time.Sleep(fillPause) {
 		answer, err := call(r)
@@ -48,7 +59,7 @@ func insist(ctx context.Context, call Caller, r *Request) error {
 			return nil
 		}
 		if !outcome.Retryable() || time.Since(began) > fillPatience {
-			return fmt.Errorf("filling %s of %s: %s", r.Key, r.Table, describe(outcome, err))
+			return fmt.Errorf("preparing %s of %s: %s", r.Key, r.Table, describe(outcome, err))
 		}
 	}
 	return ctx.Err()

@@ -16,10 +16,10 @@ import (
 )
 
 const (
-	// maxWorkers bounds a stream's attempts in flight, and so its connections, to
+	// MaxWorkers bounds a stream's attempts in flight, and so its connections, to
 	// what the usual limit on open files allows. Beyond it requests go out late,
 	// which counts in their latency.
-	maxWorkers = 4096
+	MaxWorkers = 4096
 	// maxLag is how late a request may be sent. A later one is recorded as unsent, so that a run ends.
 	maxLag = 5 * time.Second
 	// MaxLatency is more than any attempt takes: its lag, then making a connection, then a driver's time-out.
@@ -171,7 +171,7 @@ func (s *sender) offer(t task) bool {
 		return true
 	default:
 	}
-	if s.workers.Add(1) > maxWorkers {
+	if s.workers.Add(1) > MaxWorkers {
 		s.workers.Add(-1)
 		return false
 	}

@@ -22,6 +22,19 @@ var page = template.Must(template.New("page").Funcs(template.FuncMap{
 // WriteHTML writes the whole report as one page, which needs no script and no other file.
 func (r *Report) WriteHTML(w io.Writer) error { return page.Execute(w, r) }
 
+//go:embed plots.svg
+var plotsSource string
+
+var plots = template.Must(template.Must(page.Clone()).New("plots").Funcs(template.FuncMap{
+	"stacked": func(n int) int { return n * plotHeight },
+}).Parse(plotsSource))
+
+// plotHeight is that of a plot in plots.svg, with its title and its legend.
+const plotHeight = 280
+
+// WriteSVG draws the first chart of each section, one above the other.
+func (r *Report) WriteSVG(w io.Writer) error { return plots.Execute(w, r.Sections) }
+
 // The edges of the area in which lines are drawn, in the page's SVG of 560 by 230.
 const plotLeft, plotRight, plotTop, plotBottom = 52, 548, 18, 206
 

@@ -37,6 +37,9 @@ type Section struct {
 	Title  string  `json:"title"`
 	Marks  []Mark  `json:"marks"`
 	Charts []Chart `json:"charts"`
+
+	// OneTable is set if the series' names need no title, so that as text they can stand side by side.
+	OneTable bool `json:"-"`
 }
 
 // A Mark names a moment.
@@ -167,7 +170,7 @@ func (r *Report) Text(bySecond bool) string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%s\n\n", strings.Join(r.Setup, "\n"))
 	if bySecond && len(r.Sections) > 0 {
-		for _, chart := range r.Sections[0].Charts {
+		for _, chart := range r.Sections[0].asText() {
 			chart.table().write(&b)
 		}
 	}
@@ -184,6 +187,17 @@ func (r *Report) Text(bySecond bool) string {
 		fmt.Fprintf(&b, "WARNING %s\n", warning)
 	}
 	return b.String() + "\n" + r.LastLine() + "\n"
+}
+
+func (s Section) asText() []Chart {
+	if !s.OneTable {
+		return s.Charts
+	}
+	all := Chart{Title: s.Title}
+	for _, c := range s.Charts {
+		all.Series = append(all.Series, c.Series...)
+	}
+	return []Chart{all}
 }
 
 func (t Table) write(b *strings.Builder) {
