@@ -24,6 +24,7 @@ type Engine struct {
 	id      uint64
 	fresh   bool
 	pacer   pacer
+	chain   chain
 
 	room      *room
 	scheduler *scheduler
@@ -67,6 +68,14 @@ func (e *Engine) Scan(span store.Span, reverse bool, visit func(key, value []byt
 
 // Sync implements store.Engine. The log is one sequence, so syncing an empty record syncs all before it.
 func (e *Engine) Sync() { e.check(e.db.LogData(nil, pebble.Sync)) }
+
+// put writes one key, and syncs.
+func (e *Engine) put(key, value []byte) {
+	b := e.newBatch()
+	b.Set(key, value)
+	b.Commit()
+	e.Sync()
+}
 
 // A reader reads the database, a batch on top of it, or a snapshot of it.
 type reader struct {
@@ -173,7 +182,7 @@ func (b *batch) DeleteLongSpan(span store.Span) {
 func (b *batch) Commit() {
 	if !b.writes.Empty() {
 		b.engine.committing.Add(1)
-		b.engine.check(b.writes.Commit(pebble.NoSync))
+		b.engine.check(b.engine.chain.commit(b.writes))
 		b.engine.committing.Add(-1)
 	}
 	if b.freed != nil {

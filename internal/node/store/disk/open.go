@@ -24,6 +24,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -54,6 +55,7 @@ type label struct {
 	Format  int    `json:"format"`
 	Store   uint64 `json:"store"`
 	Address string `json:"address"`
+	Chained bool   `json:"chained"` // false in a store of an earlier release, until its first link is written
 }
 
 var labelKey = append(store.Node.Key(), "label"...)
@@ -85,7 +87,6 @@ func Open(o Options) (*Engine, error) {
 		e.lock.Close()
 		return nil, fmt.Errorf("%s: %w", o.Dir, err)
 	}
-	e.settleInstalls()
 	e.pacer.watch(e.db)
 	ctx, stop := context.WithCancel(context.Background())
 	e.stop = stop
@@ -130,52 +131,75 @@ func (e *Engine) openData() (err error) {
 	e.scheduler = newScheduler()
 	e.pebble = e.pebbleOptions()
 	e.db, err = pebble.Open(e.path("data"), e.pebble)
-	if isDamage(err) || errors.Is(err, fs.ErrNotExist) {
+	if isDamage(err) || filesDisagree(err) {
 		return fmt.Errorf("%w: %w", errDamaged, err)
 	} else if err != nil {
 		return err
 	}
-	if err = e.readLabel(); err != nil {
+	if err = e.adopt(); err != nil {
 		e.db.Close()
 	}
 	return err
 }
 
-func (e *Engine) readLabel() error {
-	want := label{format, rand.Uint64N(math.MaxUint64) + 1, e.options.Address}
-	raw, ok := e.Get(labelKey)
-	if !ok {
-		return e.writeLabel(want)
+// filesDisagree reports whether Pebble refused to open because a file is missing, or is not the one that
+// its manifest describes. It gives no type to the error about a size.
+func filesDisagree(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) ||
+		err != nil && strings.Contains(err.Error(), "size mismatch")
+}
+
+// adopt checks that the store is this node's, and whole, before anything is written to it.
+func (e *Engine) adopt() error {
+	l, err := e.readLabel()
+	if err != nil {
+		return err
 	}
-	var got label
-	switch err := json.Unmarshal(raw, &got); {
-	case err != nil:
-		return fmt.Errorf("its label can't be read: %w", err)
-	case got.Format != want.Format:
-		return fmt.Errorf("it is in format %d, and this version of heatsink reads format %d", got.Format, want.Format)
-	case got.Address != want.Address:
-		return fmt.Errorf("it belongs to the node at %s, not %s; a node at a new address needs an empty folder", got.Address, want.Address)
+	if err := e.chain.resume(e, l.Chained); err != nil {
+		return err
 	}
-	e.id = got.Store
+	if err := e.checkReceipts(); err != nil {
+		return err
+	}
+	e.id = l.Store
+	if !l.Chained {
+		l.Chained = true
+		raw, _ := json.Marshal(l) // it can't fail
+		e.put(labelKey, raw)
+	}
+	e.settleInstalls()
 	return nil
 }
 
-func (e *Engine) writeLabel(l label) error {
+func (e *Engine) readLabel() (l label, err error) {
+	raw, ok := e.Get(labelKey)
+	if !ok {
+		return e.newLabel()
+	}
+	switch err := json.Unmarshal(raw, &l); {
+	case err != nil:
+		return l, fmt.Errorf("its label can't be read: %w", err)
+	case l.Format != format:
+		return l, fmt.Errorf("it is in format %d, and this version of heatsink reads format %d", l.Format, format)
+	case l.Address != e.options.Address:
+		return l, fmt.Errorf("it belongs to the node at %s, not %s; a node at a new address needs an empty folder", l.Address, e.options.Address)
+	}
+	return l, nil
+}
+
+func (e *Engine) newLabel() (label, error) {
 	empty := true
 	e.Scan(store.Span{}, false, func(_, _ []byte) bool {
 		empty = false
 		return false
 	})
 	if !empty {
-		return fmt.Errorf("%w: it has data but no label", errDamaged)
+		return label{}, fmt.Errorf("%w: it has data but no label", errDamaged)
 	}
-	raw, err := json.Marshal(l)
-	if err != nil {
-		return err
-	}
-	e.id, e.fresh = l.Store, true
+	l := label{Format: format, Store: rand.Uint64N(math.MaxUint64) + 1, Address: e.options.Address}
+	e.fresh = true
 	slog.Info("formatting a new store", "dir", e.path(), "store", keyspace.Format(l.Store))
-	return e.db.Set(labelKey, raw, pebble.Sync)
+	return l, nil
 }
 
 // setAside keeps the files: if every replica were damaged at once, they would be all that is left.

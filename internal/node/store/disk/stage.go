@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -119,14 +120,16 @@ func (s *staged) Finish() error {
 // sealed reports whether the file with the receipt has been written.
 func (s *staged) sealed() bool { return len(s.files) > len(s.spans) }
 
-// An installation's two records. They exist only while it lasts, or after a crash in the middle of it.
+// An installation's records. Each key ends in its ID, and all are deleted at the next start.
 const (
-	intents  = string(store.Node) + "intent"
-	receipts = string(store.Node) + "receipt"
+	intents  = string(store.Node) + "intent"  // logged before the ingestion
+	receipts = string(store.Node) + "receipt" // ingested with the data
+	outcomes = string(store.Node) + "outcome" // logged after the ingestion, in place of the intent
 )
 
-func (s *staged) intentKey() []byte  { return append([]byte(intents), s.id...) }
-func (s *staged) receiptKey() []byte { return append([]byte(receipts), s.id...) }
+func (s *staged) intentKey() []byte  { return []byte(intents + s.id) }
+func (s *staged) receiptKey() []byte { return []byte(receipts + s.id) }
+func (s *staged) outcomeKey() []byte { return []byte(outcomes + s.id) }
 
 // Install keeps the writes of also out of the files. They are to keys that were written lately, and Pebble
 // can ingest over those only by closing its log and flushing, which holds up every partition on the node.
@@ -151,24 +154,57 @@ func (s *staged) Install(also func(store.Writer)) {
 	e.check(s.Finish())
 	also(b)
 	// The sync is also for earlier batches: an ingestion may bypass the log, and would then outlive them.
-	e.check(e.db.Set(s.intentKey(), b.writes.Repr(), pebble.Sync))
+	e.put(s.intentKey(), b.writes.Repr())
 	e.check(e.db.Ingest(context.Background(), s.files))
 	s.files = nil
 	b.Delete(s.intentKey())
-	b.Delete(s.receiptKey())
+	b.Set(s.outcomeKey(), nil)
 	b.Commit() // not deferred: after a panic it would record data that was never ingested
+}
+
+// installs returns the IDs of the installations that have this kind of record.
+func (e *Engine) installs(record string) map[string]bool {
+	ids := map[string]bool{}
+	e.Scan(store.Under([]byte(record)), false, func(key, _ []byte) bool {
+		ids[string(key[len(record):])] = true
+		return true
+	})
+	return ids
+}
+
+// checkReceipts does for ingestions what the [chain] does for batches. An ingestion is kept in
+// Pebble's manifest and not in its log, so the two must tell of the same ones.
+func (e *Engine) checkReceipts() error {
+	ingested, begun := e.installs(receipts), e.installs(intents)
+	maps.DeleteFunc(ingested, func(id string, _ bool) bool { return begun[id] }) // a crash came before the outcome
+	if !maps.Equal(ingested, e.installs(outcomes)) {
+		return fmt.Errorf("%w: its log and its manifest are of different moments", errDamaged)
+	}
+	return nil
 }
 
 // settleInstalls completes each installation that a crash cut short after its ingestion, and forgets the others.
 func (e *Engine) settleInstalls() {
+	b := e.db.NewBatch()
 	e.Scan(store.Under([]byte(intents)), false, func(key, writes []byte) bool {
-		s, b := staged{id: string(key[len(intents):])}, e.db.NewBatch()
+		s := staged{id: string(key[len(intents):])}
 		if _, ingested := e.Get(s.receiptKey()); ingested {
-			e.check(b.SetRepr(bytes.Clone(writes)))
+			var intended pebble.Batch
+			e.check(intended.SetRepr(bytes.Clone(writes)))
+			e.check(b.Apply(&intended, nil))
 		}
-		e.check(errors.Join(b.Delete(s.intentKey(), nil), b.Delete(s.receiptKey(), nil), b.Commit(pebble.Sync), b.Close()))
 		return true
 	})
+	for _, record := range []string{intents, receipts, outcomes} {
+		for id := range e.installs(record) {
+			e.check(b.Delete([]byte(record+id), nil))
+		}
+	}
+	if !b.Empty() {
+		e.check(e.chain.commit(b))
+		e.Sync()
+	}
+	e.check(b.Close())
 }
 
 func (s *staged) Discard() {

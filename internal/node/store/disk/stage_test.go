@@ -75,6 +75,9 @@ func TestAnInstallIsWholeOrAbsentWhereverThePowerIsCut(t *testing.T) {
 				return func() { data.Install(newState) }
 			}) {
 				e := open(t, options(fs))
+				if e.Fresh() {
+					t.Error("a power cut passed for damage")
+				}
 				state, _ := e.Get(stateKey)
 				_, installed := e.Get(store.Items.Key(1))
 				_, kept := e.Get(store.Items.Key(2))
@@ -82,7 +85,7 @@ func TestAnInstallIsWholeOrAbsentWhereverThePowerIsCut(t *testing.T) {
 					t.Errorf("the state is %q; the new item is there: %v; the old one: %v", state, installed, kept)
 				}
 				e.Scan(store.Under(store.Node.Key()), false, func(key, _ []byte) bool {
-					if string(key) != string(labelKey) {
+					if string(key) != string(labelKey) && string(key) != string(e.chain.last) {
 						t.Errorf("%q was left behind", key)
 					}
 					return true
