@@ -85,6 +85,27 @@ func TestAProcessThatIsElectedOnACorruptCopyRejoins(t *testing.T) {
 	r.wantAllTables()
 }
 
+func TestALostLogDoesNotPassForAnEmptyDisk(t *testing.T) {
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 1})
+	r.create()
+	m := r.controls[0]
+	r.must(m.Restart()) // which leaves the table in the database
+	r.wantAllTables()
+	m.Kill()
+	segments, err := filepath.Glob(filepath.Join(m.Dir, log))
+	r.must(err)
+	r.must(os.Remove(segments[0]))
+	r.must(m.Start())
+	r.await("it says so", func() bool {
+		_, err := m.Get(r.ctx, "/readyz")
+		if err == nil {
+			t.Fatal("it serves an empty catalog")
+		}
+		return strings.Contains(err.Error(), "is damaged")
+	})
+}
+
 func TestTheOnlyCopyIsNotReplacedByAnEmptyCatalog(t *testing.T) {
 	t.Parallel()
 	r := start(t, cluster.Config{Controls: 1})

@@ -55,7 +55,8 @@ func (d *digest) check(stored []byte) error {
 }
 
 // checkDatabase checks the file of a member that isn't running, before it can be copied to the others.
-func checkDatabase(path string) (err error) {
+// It returns the index of the last entry that the file has applied.
+func checkDatabase(path string) (applied uint64, err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // the library trusts the offsets that it reads
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -64,15 +65,21 @@ func checkDatabase(path string) (err error) {
 	}()
 	db, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer db.Close()
-	return db.View(func(tx *bbolt.Tx) error {
+	err = db.View(func(tx *bbolt.Tx) error {
+		if meta := tx.Bucket(schema.Meta.Name()); meta != nil {
+			if index := meta.Get(schema.MetaConsistentIndexKeyName); index != nil {
+				applied = binary.BigEndian.Uint64(index)
+			}
+		}
 		if revisions := tx.Bucket(schema.Key.Name()); revisions != nil {
 			return checkRevisions(revisions)
 		}
 		return nil
 	})
+	return applied, err
 }
 
 func checkRevisions(revisions *bbolt.Bucket) error {

@@ -37,9 +37,6 @@ func transplant(old log, to, peerURL string) error {
 	if err != nil {
 		return err
 	}
-	if applied < old.start {
-		return errors.New("the database in " + old.dir + " is older than its log; delete that folder to do without it")
-	}
 	var entries []*raftpb.Entry
 	for _, e := range old.entries {
 		if e.GetIndex() > applied {

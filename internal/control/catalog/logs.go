@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -82,9 +83,14 @@ func discardLogs(root, keep string) (err error) {
 }
 
 // readLog reads a log to its end, but for a last record that a crash left unfinished.
+// It fails unless the database and the log, between them, hold every entry up to there.
 func readLog(dir string) (log, error) {
 	quiet, walDir := zap.NewNop(), datadir.ToWALDir(dir)
 	if !wal.Exist(walDir) {
+		// A database that can't be read may be all that a crash left of a first start.
+		if applied, _ := checkDatabase(datadir.ToBackendFileName(dir)); applied > 0 {
+			return log{}, errors.New("it has a database, and no log")
+		}
 		return log{dir: dir}, nil
 	}
 	snapshots, err := wal.ValidSnapshotEntries(quiet, walDir)
@@ -109,5 +115,9 @@ func readLog(dir string) (log, error) {
 	var owner etcdserverpb.Metadata
 	err = errors.Join(err, proto.Unmarshal(metadata, &owner))
 	l.member = owner.GetNodeID()
-	return l, errors.Join(err, checkDatabase(l.database()))
+	applied, damage := checkDatabase(l.database())
+	if damage == nil && applied < l.start {
+		damage = fmt.Errorf("its database ends at entry %d, and its log begins after entry %d", applied, l.start)
+	}
+	return l, errors.Join(err, damage)
 }
