@@ -70,6 +70,9 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := keys.Claim(cfg.Dir); err != nil {
 		return err
 	}
+	if err := cfg.Mark.Prepare(cfg.Dir); err != nil {
+		return err
+	}
 	server := link.NewServer(keys.TLS(secrets.Roles...))
 	member, err := catalog.New(catalog.Config{
 		Dir: cfg.Dir, Listen: cfg.Listen, Advertise: cfg.Advertise, Controls: cfg.Control, Secrets: keys, TrustDisk: cfg.TrustDisk,

@@ -9,6 +9,7 @@ package mark
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -26,15 +27,57 @@ type Config struct {
 	MarkDir string `help:"Keep the mark that proves --dir to be the latest here, in memory and outside --dir (default: /dev/shm)." placeholder:"DIR"`
 }
 
+func (c Config) dir() string { return cmp.Or(c.MarkDir, defaultDir) }
+
 // Path names the mark of a cluster's member. It goes by the address and not by
 // the folder, so that a run on any folder outdates those of all the others.
 func (c Config) Path(cluster, address string) string {
-	dir := c.MarkDir
-	if dir == "" {
-		dir = defaultDir
-	}
-	return filepath.Join(dir, "heatsink-"+cluster+"-"+strings.ReplaceAll(address, "/", "_"))
+	return filepath.Join(c.dir(), "heatsink-"+cluster+"-"+strings.ReplaceAll(address, "/", "_"))
 }
+
+// Prepare makes the folder for marks, and refuses one that a copy of the data folder, or a snapshot
+// of its disk, would include. Such a copy would carry its own proof. The data folder must exist.
+func (c Config) Prepare(dataDir string) error {
+	data, err := os.Stat(dataDir)
+	if err != nil {
+		return err
+	}
+	if c.MarkDir != "" {
+		if err := os.MkdirAll(c.MarkDir, 0o700); err != nil {
+			return fmt.Errorf("--mark-dir: %w", err)
+		}
+	}
+	marks, err := os.Stat(c.dir())
+	if err != nil {
+		return nil // the machine lacks the default folder, and Open will warn of that
+	}
+	const advice = "so an old copy of the data would bring its own mark, and pass for the latest; use a folder in memory, outside --dir"
+	if within(c.dir(), data) {
+		return fmt.Errorf("--mark-dir: %s is inside --dir, %s", c.dir(), advice)
+	}
+	// The default is spared, since some systems have no other file system to offer.
+	if c.MarkDir != "" && device(marks) == device(data) && !inMemory(c.MarkDir) {
+		return fmt.Errorf("--mark-dir: %s is on the same disk as --dir, %s", c.MarkDir, advice)
+	}
+	return nil
+}
+
+// within reports whether the path is the folder or lies under it. It climbs by "..", which
+// the kernel resolves after any link, and compares the folders and not their names.
+func within(path string, folder os.FileInfo) bool {
+	for below := os.FileInfo(nil); ; path += "/.." {
+		here, err := os.Stat(path)
+		if err != nil || os.SameFile(here, below) { // the root is its own parent
+			return false
+		}
+		if os.SameFile(here, folder) {
+			return true
+		}
+		below = here
+	}
+}
+
+func device(info os.FileInfo) uint64 { return uint64(info.Sys().(*syscall.Stat_t).Dev) }
 
 // A File holds one mark. The zero File keeps nothing.
 type File struct {
@@ -56,7 +99,7 @@ func Open(path string) (_ *File, mark []byte, err error) {
 		file.Close()
 		return nil, nil, err
 	}
-	f, text := &File{file, machineBoot(file)}, make([]byte, size)
+	f, text := &File{file, machineBoot(path)}, make([]byte, size)
 	if n, _ := file.ReadAt(text, 0); n == size && f.boot != nil {
 		if rest, ok := bytes.CutPrefix(text, f.boot); ok && rest[0] > 0 && int(rest[0]) < len(rest) {
 			mark = rest[1 : 1+rest[0]]

@@ -1,8 +1,10 @@
 package mark
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -42,5 +44,31 @@ func TestAProcessRunsWithoutAMarkButNotBesideOneThatItCannotReplace(t *testing.T
 	}
 	if _, _, err := Open(link); err == nil {
 		t.Error("a link was accepted")
+	}
+}
+
+func TestAPlaceThatIsCopiedWithTheDataIsRefused(t *testing.T) {
+	data, elsewhere := t.TempDir(), t.TempDir()
+	link := filepath.Join(elsewhere, "link")
+	if err := errors.Join(os.Mkdir(filepath.Join(data, "sub"), 0o700), os.Symlink(filepath.Join(data, "sub"), link)); err != nil {
+		t.Fatal(err)
+	}
+	t.Chdir(data)
+	for _, dir := range []string{data, filepath.Join(data, "new", "marks"), "marks", link} {
+		if err := (Config{dir}).Prepare(data); err == nil || !strings.Contains(err.Error(), "inside --dir") {
+			t.Errorf("%s got %v", dir, err)
+		}
+	}
+	if err := (Config{elsewhere}).Prepare(data); (err == nil) != inMemory(elsewhere) {
+		t.Errorf("a folder on the data's own file system got %v; it is in memory: %v", err, inMemory(elsewhere))
+	}
+	if err := (Config{filepath.Join(os.DevNull, "marks")}).Prepare(data); err == nil {
+		t.Error("a folder that can't be made was accepted")
+	}
+	if err := (Config{}).Prepare(data); err != nil {
+		t.Errorf("the default got %v", err)
+	}
+	if err := (Config{}).Prepare(defaultDir); err == nil {
+		t.Error("the default was accepted as the data folder too")
 	}
 }
