@@ -23,6 +23,7 @@ func TestTorture(t *testing.T) {
 	runs := map[string][]string{
 		"crashes and pauses":  {"kill-leader", "kill-everything", "pause-leader-and-router"},
 		"disks and cuts":      {"forgetful-majority", "control-old-disk", "cut-one-way"},
+		"holes in disks":      {"mixed-disk", "lost-file", "control-mixed-disk", "control-lost-file"},
 		"a member stays down": {"restarts-beside-the-dead", "power-cut-and-one-stays-down"},
 		"a zone stays dark":   {"rolling-restart-in-the-dark"},
 	}

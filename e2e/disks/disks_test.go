@@ -82,6 +82,42 @@ func TestANodeWithACorruptFileIsRefilledByItself(t *testing.T) {
 	Verdict(t, rig)
 }
 
+func TestAStoreWithAHoleIsSetAsideAndRefilled(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"mixed-disk", "lost-file"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			rig := Start(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
+			crowds := Players()
+			crowds[0].Rate, crowds[0].Padding = 200, 500 // fills a log in a few seconds, and is far from a flush
+			rig.Under(t.Context(), crowds, func(ctx context.Context) error { return rig.Inflict(ctx, fault) })
+			var aside []string
+			for _, m := range rig.Machines.Members(cluster.Node) {
+				found, _ := filepath.Glob(filepath.Join(m.Dir, "damaged-*"))
+				aside = append(aside, found...)
+			}
+			if len(aside) != 1 {
+				t.Errorf("one store was damaged, and these were set aside: %v", aside)
+			}
+			Verdict(t, rig)
+		})
+	}
+}
+
+func TestAMarkInsideTheDataFolderIsRefused(t *testing.T) {
+	t.Parallel()
+	rig := Start(t, cluster.Config{}, client.Table{ReadBudget: 10, WriteBudget: 10})
+	for _, role := range []cluster.Role{cluster.Node, cluster.Control} {
+		m := rig.Machines.Members(role)[0]
+		rig.Machines.Down(m)
+		m.Argv = append(m.Argv, "--mark-dir", m.Dir)
+		Check(t, m.Start())
+		if err := m.WaitReady(Patiently(t)); err == nil || !strings.Contains(m.LogTail(5), "inside --dir") {
+			t.Errorf("%s got %v, and its log ends: %s", m.Name, err, m.LogTail(5))
+		}
+	}
+}
+
 func TestARebuildKeepsToItsPace(t *testing.T) {
 	t.Parallel()
 	const mib = 4

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -162,6 +164,20 @@ func (m *Member) RestoreDisk(from string) error {
 		return err
 	}
 	if err := os.Mkdir(m.Dir, 0o700); err != nil {
+		return err
+	}
+	return os.CopyFS(m.Dir, os.DirFS(from))
+}
+
+// OverlayDisk unpacks a copy made by CopyDisk over a stopped member's data, as tar, cp and rsync do. Newer files stay.
+func (m *Member) OverlayDisk(from string) error {
+	err := fs.WalkDir(os.DirFS(from), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		return os.RemoveAll(filepath.Join(m.Dir, path))
+	})
+	if err != nil {
 		return err
 	}
 	return os.CopyFS(m.Dir, os.DirFS(from))

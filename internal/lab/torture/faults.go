@@ -57,11 +57,15 @@ var faults = []fault{
 	{name: "old-disk", keepsMajority: true, startsWhole: true, inflict: diskOfAnEarlierRun},
 	{name: "old-disk-of-last-run", keepsMajority: true, startsWhole: true, inflict: func(e *episode) error { return diskOfLastRun(e, e.leader, nil) }},
 	{name: "old-disk-in-a-storm", startsWhole: true, inflict: oldDiskInAStorm},
+	{name: "mixed-disk", keepsMajority: true, startsWhole: true, inflict: mixedDisk},
+	{name: "lost-file", keepsMajority: true, startsWhole: true, inflict: lostFile},
 	{name: "forgetful-majority", startsWhole: true, inflict: forgetfulMajority},
 	{name: "last-copy-crashes", startsWhole: true, inflict: lastCopyCrashes},
 	{name: "last-copy-is-unsynced", startsWhole: true, inflict: lastCopyIsUnsynced},
 	{name: "control-empty-disk", keepsMajority: true, startsWhole: true, inflict: func(e *episode) error { return emptyDisk(e, e.any(cluster.Control)) }},
 	{name: "control-old-disk", keepsMajority: true, startsWhole: true, inflict: controlOldDisk},
+	{name: "control-mixed-disk", keepsMajority: true, startsWhole: true, inflict: controlMixedDisk},
+	{name: "control-lost-file", keepsMajority: true, startsWhole: true, inflict: controlLostFile},
 	{name: "rotation-with-a-crash", keepsMajority: true, startsWhole: true, inflict: rotationWithACrash},
 	{name: "outage-longer-than-an-id", onRequest: true, inflict: longOutage},
 }
@@ -215,9 +219,11 @@ func diskOfLastRun(e *episode, m member, meanwhile func() error) error {
 
 // controlOldDisk rolls a control process back to before a table that must not be forgotten.
 func controlOldDisk(e *episode) error {
-	return diskOfLastRun(e, e.any(cluster.Control), func() error {
-		return e.rig.AddTable(e.ctx, client.Table{Name: fmt.Sprintf("keepsake-%x", e.rng.Uint32()), ReadBudget: 10, WriteBudget: 10})
-	})
+	return diskOfLastRun(e, e.any(cluster.Control), func() error { return addKeepsake(e) })
+}
+
+func addKeepsake(e *episode) error {
+	return e.rig.AddTable(e.ctx, client.Table{Name: fmt.Sprintf("keepsake-%x", e.rng.Uint32()), ReadBudget: 10, WriteBudget: 10})
 }
 
 // forgetfulMajority sets the trap for a disk that votes too soon. Writes are made on
