@@ -38,8 +38,8 @@ func (s *service) ListBackups(ctx context.Context, request *wire.ListBackupsRequ
 	return manage(ctx, s, func(m *backups.Manager) (*wire.BackupList, error) { return m.List(ctx, request) })
 }
 
-func (s *service) DeleteBackup(ctx context.Context, name *wire.BackupName) (*wire.Backup, error) {
-	return manage(ctx, s, func(m *backups.Manager) (*wire.Backup, error) { return m.Delete(ctx, callID(ctx), name) })
+func (s *service) DeleteBackup(ctx context.Context, request *wire.BackupDeletion) (*wire.Backup, error) {
+	return manage(ctx, s, func(m *backups.Manager) (*wire.Backup, error) { return m.Delete(ctx, callID(ctx), request) })
 }
 
 func (s *service) RestoreBackup(ctx context.Context, request *wire.RestoreRequest) (*wire.Table, error) {

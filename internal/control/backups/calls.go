@@ -57,7 +57,7 @@ func (m *Manager) Create(ctx context.Context, call uint64, wallMs int64, request
 		return nil, errNoStore
 	}
 	err = m.change(ctx, func(c *controller.Controller, _ time.Duration) error {
-		backup, err = c.Backups.Create(call, request.Table, &wire.Backup{Id: archive.NewID(wallMs, call), Name: request.Name, CreatedMs: wallMs})
+		backup, err = c.Backups.Create(call, request.By, request.Table, &wire.Backup{Id: archive.NewID(wallMs, call), Name: request.Name, CreatedMs: wallMs})
 		return err
 	})
 	return backup, err
@@ -146,7 +146,8 @@ func listed(request *wire.ListBackupsRequest, published []*wire.BackupName, jobs
 }
 
 // Delete starts to delete a backup, and returns it as it was.
-func (m *Manager) Delete(ctx context.Context, call uint64, name *wire.BackupName) (*wire.Backup, error) {
+func (m *Manager) Delete(ctx context.Context, call uint64, request *wire.BackupDeletion) (*wire.Backup, error) {
+	name := &wire.BackupName{Table: request.Table, Id: request.Id}
 	jobs, err := m.unsettled(ctx)
 	if err != nil {
 		return nil, err
@@ -160,7 +161,9 @@ func (m *Manager) Delete(ctx context.Context, call uint64, name *wire.BackupName
 		return nil, err
 	}
 	backup.Status, backup.Problem = wire.Backup_DELETED, ""
-	return backup, m.change(ctx, func(c *controller.Controller, _ time.Duration) error { return c.Backups.Delete(call, backup) })
+	return backup, m.change(ctx, func(c *controller.Controller, _ time.Duration) error {
+		return c.Backups.Delete(call, request.By, backup)
+	})
 }
 
 // Restore starts to fill a new table from a backup. What is missing or cut short is noticed at once.

@@ -103,10 +103,16 @@ func (m *Manager) leaders(ctx context.Context, table uint64) (leaders *keyspace.
 
 // cover has the table's leaders call step until it has been through every hash.
 func (m *Manager) cover(ctx context.Context, job *wire.BackupJob, table uint64, step func(context.Context, wire.BackupAgentClient, keyspace.Range) (last uint64, _ error)) error {
+	turns := m.turnsOf(job)
 	c := &coverage{
 		leaders: func(ctx context.Context) (*keyspace.Map[string], error) { return m.leaders(ctx, table) },
 		note:    func(err error) { m.note(job, err) },
 		step: func(ctx context.Context, address string, hashes keyspace.Range) (last uint64, err error) {
+			turn := turns.at(address)
+			if err := turn.Acquire(ctx, 1); err != nil {
+				return 0, err
+			}
+			defer turn.Release(1)
 			agent, err := m.dial(address)
 			if err == nil {
 				last, err = step(ctx, agent, hashes)

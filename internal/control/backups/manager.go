@@ -53,6 +53,8 @@ type Manager struct {
 // A run is the goroutine that works on one stage of a job.
 type run struct {
 	stage   wire.BackupJob_Stage
+	by      string // the access key
+	turns   *turns // shared by that key's runs
 	cancel  context.CancelFunc
 	problem string
 	ended   bool
@@ -77,7 +79,7 @@ func (m *Manager) Run(ctx context.Context) {
 		for _, job := range jobs {
 			if r := m.running[job.Id]; r == nil {
 				ctx, cancel := context.WithCancel(ctx)
-				m.running[job.Id] = &run{stage: job.Stage, cancel: cancel}
+				m.running[job.Id] = &run{stage: job.Stage, by: job.By, turns: m.turnsFor(job.By), cancel: cancel}
 				runs.Go(func() { m.persist(ctx, job) })
 			} else if r.stage != job.Stage {
 				r.cancel()
@@ -96,6 +98,23 @@ func (m *Manager) forgetEnded() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	maps.DeleteFunc(m.running, func(_ uint64, r *run) bool { return r.ended })
+}
+
+// turnsOf returns what the running job shares with the others of its access key.
+func (m *Manager) turnsOf(job *wire.BackupJob) *turns {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.running[job.Id].turns
+}
+
+// turnsFor finds the turns of an access key, or makes them. The caller holds the mutex.
+func (m *Manager) turnsFor(by string) *turns {
+	for _, r := range m.running {
+		if r.by == by {
+			return r.turns
+		}
+	}
+	return new(turns)
 }
 
 func (m *Manager) jobs(ctx context.Context) (jobs []*wire.BackupJob, err error) {

@@ -13,8 +13,8 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// maxBackupJobs bounds the work under way. Nodes keep to one pace for all of it, so more would end no sooner.
-const maxBackupJobs = 100
+// backupPlaces is how many jobs the access keys share. Nodes keep to one pace for all of them, so more would end no sooner.
+const backupPlaces = 100
 
 // Backups holds the jobs on backups that are under way, and keeps them and their tables out of each other's way.
 // A finished backup is known only to the archive, which is how it outlives the catalog.
@@ -54,26 +54,34 @@ func (b *Backups) beingWritten(t *table) *wire.Backup {
 	return nil
 }
 
-func (b *Backups) checkRoom() error {
-	if len(b.jobs) >= maxBackupJobs {
-		return status.Errorf(codes.ResourceExhausted, "%d backups are being made, deleted or restored; wait for one of them", maxBackupJobs)
+// checkRoom lets an access key start a job while it has fewer than there are places free. So one key gets half of
+// the places, and the next half of the rest. A key with no job may always start one, whatever the others have taken.
+func (b *Backups) checkRoom(by string) error {
+	held := 0
+	for _, job := range b.jobs {
+		if job.By == by {
+			held++
+		}
+	}
+	if held > 0 && held >= backupPlaces-len(b.jobs) {
+		return status.Errorf(codes.ResourceExhausted, "this access key has %d backups being made, deleted or restored, which is its share; wait for one of them", held)
 	}
 	return nil
 }
 
 // Create starts a backup of the table, under an ID, name and time that the caller has filled in.
-func (b *Backups) Create(call uint64, table string, backup *wire.Backup) (*wire.Backup, error) {
+func (b *Backups) Create(call uint64, by, table string, backup *wire.Backup) (*wire.Backup, error) {
 	if job := b.jobs[call]; job != nil {
 		return job.Backup, nil
 	}
 	t, err := b.tables.named(table)
-	if err := cmp.Or(err, b.checkRoom()); err != nil {
+	if err := cmp.Or(err, b.checkRoom(by)); err != nil {
 		return nil, err
 	}
 	if backup.Table = t.describe(); backup.Table.Status == wire.Table_CREATING || backup.Table.Status == wire.Table_DELETING {
 		return nil, status.Errorf(codes.FailedPrecondition, "table %s is %s", table, backup.Table.Status)
 	}
-	b.save(&wire.BackupJob{Id: call, Backup: backup})
+	b.save(&wire.BackupJob{Id: call, Backup: backup, By: by})
 	return backup, nil
 }
 
@@ -81,30 +89,31 @@ func (b *Backups) Create(call uint64, table string, backup *wire.Backup) (*wire.
 // elected one after another may each finish one, but only the present one can commit.
 func (b *Backups) Seal(id uint64, sealed *wire.Backup) {
 	if job := b.jobs[id]; job != nil && job.Stage == wire.BackupJob_WRITING {
-		b.save(&wire.BackupJob{Id: id, Stage: wire.BackupJob_PUBLISHING, Backup: sealed})
+		b.save(&wire.BackupJob{Id: id, Stage: wire.BackupJob_PUBLISHING, Backup: sealed, By: job.By})
 	}
 }
 
 // Delete starts to delete a backup, or gives up one that is being made.
-func (b *Backups) Delete(call uint64, backup *wire.Backup) error {
+func (b *Backups) Delete(call uint64, by string, backup *wire.Backup) error {
 	if b.find(backup.Id, wire.BackupJob_RESTORING) != nil {
 		return status.Error(codes.FailedPrecondition, "a table is being restored from this backup: wait for it, or delete it")
 	}
 	id := call
 	if job := b.find(backup.Id, wire.BackupJob_WRITING, wire.BackupJob_PUBLISHING, wire.BackupJob_DELETING); job != nil {
 		id = job.Id // so that its work has stopped before this begins
-	} else if err := b.checkRoom(); err != nil {
+		by = job.By // it keeps its place
+	} else if err := b.checkRoom(by); err != nil {
 		return err
 	}
-	b.save(&wire.BackupJob{Id: id, Stage: wire.BackupJob_DELETING, Backup: backup, DeletedBy: call})
+	b.save(&wire.BackupJob{Id: id, Stage: wire.BackupJob_DELETING, Backup: backup, DeletedBy: call, By: by})
 	return nil
 }
 
-func (b *Backups) mayRestore(backup *wire.Backup) error {
+func (b *Backups) mayRestore(by string, backup *wire.Backup) error {
 	if b.find(backup.Id, wire.BackupJob_DELETING) != nil {
 		return status.Error(codes.NotFound, "the backup has been deleted")
 	}
-	return b.checkRoom()
+	return b.checkRoom(by)
 }
 
 // restoredTable keeps what DynamoDB would: the keys and the billing, but neither time to live

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
@@ -27,7 +28,7 @@ func TestARestoredTableOpensOnlyOnceNoPartitionTakesLoads(t *testing.T) {
 	if shut(); len(w.groups) != 3 || !w.groups[0].settings.Restoring {
 		t.Fatalf("%d partitions for 1 GiB, with %v", len(w.groups), w.groups[0].settings)
 	}
-	wantCode(t, "deleting its backup", w.Backups.Delete(w.call(), backup), codes.FailedPrecondition)
+	wantCode(t, "deleting its backup", w.Backups.Delete(w.call(), "", backup), codes.FailedPrecondition)
 
 	created := w.groups[2].created
 	w.groups[2].created = nil // it has no leader
@@ -46,14 +47,14 @@ func TestABackupThatIsGivenUpIsNeverPublished(t *testing.T) {
 	w.activeTable("players", 1)
 	call := w.call()
 	for _, id := range []string{"first try", "second try"} {
-		if backup, err := w.Backups.Create(call, "players", &wire.Backup{Id: id}); backup.GetId() != "first try" {
+		if backup, err := w.Backups.Create(call, "", "players", &wire.Backup{Id: id}); backup.GetId() != "first try" {
 			t.Fatal(backup, err)
 		}
 	}
 	w.commit()
 	w.failOver()
 	writing := w.Backups.Jobs()[0]
-	wantCode(t, "giving it up", w.Backups.Delete(w.call(), writing.Backup), codes.OK)
+	wantCode(t, "giving it up", w.Backups.Delete(w.call(), "", writing.Backup), codes.OK)
 	w.Backups.Seal(call, writing.Backup)
 	w.Backups.Finish(writing)
 	if jobs := w.Backups.Jobs(); len(jobs) != 1 || jobs[0].Stage != wire.BackupJob_DELETING {
@@ -61,4 +62,34 @@ func TestABackupThatIsGivenUpIsNeverPublished(t *testing.T) {
 	}
 	_, err := w.RestoreTable(w.clock, w.call(), 0, &wire.RestoreRequest{Table: "copy"}, writing.Backup)
 	wantCode(t, "restoring it", err, codes.NotFound)
+}
+
+func TestNoAccessKeyTakesEveryPlaceForBackups(t *testing.T) {
+	w := newWorld(t, 3)
+	backup := &wire.Backup{Id: "kept", Table: w.activeTable("players", 1)}
+	takeAll := func(key string) (taken int) {
+		for ; ; taken++ {
+			call := w.call()
+			if _, err := w.Backups.Create(call, key, "players", &wire.Backup{Id: fmt.Sprint(call)}); err != nil {
+				wantCode(t, "one too many", err, codes.ResourceExhausted)
+				return taken
+			}
+		}
+	}
+	if taken := takeAll("greedy"); taken != backupPlaces/2 {
+		t.Errorf("a key took %d places", taken)
+	}
+	w.commit()
+	w.failOver()
+	wantCode(t, "its deletion", w.Backups.Delete(w.call(), "greedy", backup), codes.ResourceExhausted)
+	_, err := w.RestoreTable(w.clock, w.call(), 0, &wire.RestoreRequest{Table: "copy", By: "greedy"}, backup)
+	wantCode(t, "its restore", err, codes.ResourceExhausted)
+
+	for i := range backupPlaces {
+		if takeAll(fmt.Sprint("tenant ", i)) == 0 {
+			t.Fatalf("after %d greedy keys, the next can't back up", i+1)
+		}
+	}
+	w.run(5 * time.Second)
+	w.must(w.RestoreTable(w.clock, w.call(), 0, &wire.RestoreRequest{Table: "copy", By: "first"}, backup))
 }

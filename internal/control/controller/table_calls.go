@@ -52,12 +52,12 @@ func (s *Controller) RestoreTable(now time.Duration, call uint64, wallMs int64, 
 	if t := s.tables.byID[call]; t != nil {
 		return t.describe(), nil
 	}
-	if err := s.Backups.mayRestore(backup); err != nil {
+	if err := s.Backups.mayRestore(request.By, backup); err != nil {
 		return nil, err
 	}
 	table, err := s.CreateTable(now, call, wallMs, restoredTable(request, backup))
 	if err == nil {
-		s.Backups.save(&wire.BackupJob{Id: call, Stage: wire.BackupJob_RESTORING, Backup: backup})
+		s.Backups.save(&wire.BackupJob{Id: call, Stage: wire.BackupJob_RESTORING, Backup: backup, By: request.By})
 	}
 	return table, err
 }

@@ -41,7 +41,7 @@ func (b backupCalls) create(ctx context.Context, scope Scope, in *request.Create
 	if err := in.Check(); err != nil {
 		return nil, err
 	}
-	backup, err := b.Control().CreateBackup(ctx, &wire.NewBackup{Table: scope.Table, Name: in.BackupName})
+	backup, err := b.Control().CreateBackup(ctx, &wire.NewBackup{Table: scope.Table, Name: in.BackupName, By: scope.Caller.Id})
 	if err != nil {
 		return nil, aboutTable.explain(err)
 	}
@@ -53,9 +53,9 @@ func (b backupCalls) describe(ctx context.Context, _ Scope, in *request.OnBackup
 	return backupDescription(b.Control().DescribeBackup(ctx, name))
 }
 
-func (b backupCalls) delete(ctx context.Context, _ Scope, in *request.OnBackup) (any, error) {
+func (b backupCalls) delete(ctx context.Context, scope Scope, in *request.OnBackup) (any, error) {
 	name, _ := in.Backup()
-	return backupDescription(b.Control().DeleteBackup(ctx, name))
+	return backupDescription(b.Control().DeleteBackup(ctx, &wire.BackupDeletion{Table: name.Table, Id: name.Id, By: scope.Caller.Id}))
 }
 
 // list shows a key only the backups of tables that its patterns match.

@@ -493,6 +493,7 @@ type BackupJob struct {
 	Stage         BackupJob_Stage        `protobuf:"varint,2,opt,name=stage,proto3,enum=heatsink.v1.BackupJob_Stage" json:"stage,omitempty"`
 	Backup        *Backup                `protobuf:"bytes,3,opt,name=backup,proto3" json:"backup,omitempty"`
 	DeletedBy     uint64                 `protobuf:"fixed64,4,opt,name=deleted_by,json=deletedBy,proto3" json:"deleted_by,omitempty"` // the call
+	By            string                 `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"`                                  // the access key that started it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,6 +554,13 @@ func (x *BackupJob) GetDeletedBy() uint64 {
 		return x.DeletedBy
 	}
 	return 0
+}
+
+func (x *BackupJob) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
 }
 
 type NodeRecord struct {
@@ -811,13 +819,14 @@ const file_catalog_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\achanged\x18\x03 \x01(\x04R\achanged\x12\x1d\n" +
 	"\n" +
-	"deleted_by\x18\x04 \x01(\x06R\tdeletedBy\"\xde\x01\n" +
+	"deleted_by\x18\x04 \x01(\x06R\tdeletedBy\"\xee\x01\n" +
 	"\tBackupJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x122\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x1c.heatsink.v1.BackupJob.StageR\x05stage\x12+\n" +
 	"\x06backup\x18\x03 \x01(\v2\x13.heatsink.v1.BackupR\x06backup\x12\x1d\n" +
 	"\n" +
-	"deleted_by\x18\x04 \x01(\x06R\tdeletedBy\"A\n" +
+	"deleted_by\x18\x04 \x01(\x06R\tdeletedBy\x12\x0e\n" +
+	"\x02by\x18\x05 \x01(\tR\x02by\"A\n" +
 	"\x05Stage\x12\v\n" +
 	"\aWRITING\x10\x00\x12\x0e\n" +
 	"\n" +

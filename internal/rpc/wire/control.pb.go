@@ -133,7 +133,7 @@ func (x Backup_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Backup_Status.Descriptor instead.
 func (Backup_Status) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16, 0}
+	return file_control_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type Restore_Stage int32
@@ -182,7 +182,7 @@ func (x Restore_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Restore_Stage.Descriptor instead.
 func (Restore_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20, 0}
+	return file_control_proto_rawDescGZIP(), []int{21, 0}
 }
 
 type NodeChange_Action int32
@@ -234,7 +234,7 @@ func (x NodeChange_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeChange_Action.Descriptor instead.
 func (NodeChange_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27, 0}
+	return file_control_proto_rawDescGZIP(), []int{28, 0}
 }
 
 type Table struct {
@@ -1214,6 +1214,7 @@ type NewBackup struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	By            string                 `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"` // an access key
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1258,6 +1259,13 @@ func (x *NewBackup) GetTable() string {
 func (x *NewBackup) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *NewBackup) GetBy() string {
+	if x != nil {
+		return x.By
 	}
 	return ""
 }
@@ -1314,6 +1322,67 @@ func (x *BackupName) GetId() string {
 	return ""
 }
 
+// A BackupDeletion begins like a BackupName, which routers of 0.2 send in its place.
+type BackupDeletion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	By            string                 `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"` // an access key
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupDeletion) Reset() {
+	*x = BackupDeletion{}
+	mi := &file_control_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupDeletion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupDeletion) ProtoMessage() {}
+
+func (x *BackupDeletion) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupDeletion.ProtoReflect.Descriptor instead.
+func (*BackupDeletion) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *BackupDeletion) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *BackupDeletion) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *BackupDeletion) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
 // A Backup is also the format of its own summary in the archive.
 type Backup struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1331,7 +1400,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1412,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1425,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Backup) GetId() string {
@@ -1429,7 +1498,7 @@ type ListBackupsRequest struct {
 
 func (x *ListBackupsRequest) Reset() {
 	*x = ListBackupsRequest{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1510,7 @@ func (x *ListBackupsRequest) String() string {
 func (*ListBackupsRequest) ProtoMessage() {}
 
 func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1523,7 @@ func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBackupsRequest.ProtoReflect.Descriptor instead.
 func (*ListBackupsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListBackupsRequest) GetTable() string {
@@ -1509,7 +1578,7 @@ type BackupList struct {
 
 func (x *BackupList) Reset() {
 	*x = BackupList{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1590,7 @@ func (x *BackupList) String() string {
 func (*BackupList) ProtoMessage() {}
 
 func (x *BackupList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1603,7 @@ func (x *BackupList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupList.ProtoReflect.Descriptor instead.
 func (*BackupList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BackupList) GetBackups() []*Backup {
@@ -1563,7 +1632,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1644,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1657,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RestoreRequest) GetBackup() *BackupName {
@@ -1631,7 +1700,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1712,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1725,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Restore) GetStage() Restore_Stage {
@@ -1704,7 +1773,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1785,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1798,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AccessKey) GetId() string {
@@ -1807,7 +1876,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1888,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1901,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Usage) GetTables() uint64 {
@@ -1865,7 +1934,7 @@ type AccessKeyId struct {
 
 func (x *AccessKeyId) Reset() {
 	*x = AccessKeyId{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +1946,7 @@ func (x *AccessKeyId) String() string {
 func (*AccessKeyId) ProtoMessage() {}
 
 func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +1959,7 @@ func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyId.ProtoReflect.Descriptor instead.
 func (*AccessKeyId) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AccessKeyId) GetId() string {
@@ -1909,7 +1978,7 @@ type AccessKeyList struct {
 
 func (x *AccessKeyList) Reset() {
 	*x = AccessKeyList{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +1990,7 @@ func (x *AccessKeyList) String() string {
 func (*AccessKeyList) ProtoMessage() {}
 
 func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +2003,7 @@ func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyList.ProtoReflect.Descriptor instead.
 func (*AccessKeyList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AccessKeyList) GetKeys() []*AccessKey {
@@ -1967,7 +2036,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2048,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2061,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ClusterStatus) GetElected() string {
@@ -2121,7 +2190,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2202,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2215,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NodeStatus) GetNode() *Identity {
@@ -2250,7 +2319,7 @@ type NodeChange struct {
 
 func (x *NodeChange) Reset() {
 	*x = NodeChange{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2262,7 +2331,7 @@ func (x *NodeChange) String() string {
 func (*NodeChange) ProtoMessage() {}
 
 func (x *NodeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2275,7 +2344,7 @@ func (x *NodeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeChange.ProtoReflect.Descriptor instead.
 func (*NodeChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NodeChange) GetAddress() string {
@@ -2304,7 +2373,7 @@ type PartitionMove struct {
 
 func (x *PartitionMove) Reset() {
 	*x = PartitionMove{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2316,7 +2385,7 @@ func (x *PartitionMove) String() string {
 func (*PartitionMove) ProtoMessage() {}
 
 func (x *PartitionMove) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2329,7 +2398,7 @@ func (x *PartitionMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionMove.ProtoReflect.Descriptor instead.
 func (*PartitionMove) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PartitionMove) GetTable() string {
@@ -2371,7 +2440,7 @@ type PartitionBoundary struct {
 
 func (x *PartitionBoundary) Reset() {
 	*x = PartitionBoundary{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2452,7 @@ func (x *PartitionBoundary) String() string {
 func (*PartitionBoundary) ProtoMessage() {}
 
 func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2465,7 @@ func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionBoundary.ProtoReflect.Descriptor instead.
 func (*PartitionBoundary) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PartitionBoundary) GetTable() string {
@@ -2529,14 +2598,19 @@ const file_control_proto_rawDesc = "" +
 	"\vTableChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +
-	"\adeleted\x18\x03 \x01(\bR\adeleted\"5\n" +
+	"\adeleted\x18\x03 \x01(\bR\adeleted\"E\n" +
 	"\tNewBackup\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"2\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x0e\n" +
+	"\x02by\x18\x03 \x01(\tR\x02by\"2\n" +
 	"\n" +
 	"BackupName\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xd1\x02\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"F\n" +
+	"\x0eBackupDeletion\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
+	"\x02by\x18\x03 \x01(\tR\x02by\"\xd1\x02\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
@@ -2651,7 +2725,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11PartitionBoundary\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x0e\n" +
-	"\x02by\x18P \x01(\tR\x02by2\x9d\f\n" +
+	"\x02by\x18P \x01(\tR\x02by2\xa1\f\n" +
 	"\aControl\x12=\n" +
 	"\x06Report\x12\x17.heatsink.v1.NodeReport\x1a\x1a.heatsink.v1.NodeReportAck\x12=\n" +
 	"\fReportMember\x12\x19.heatsink.v1.MemberReport\x1a\x12.heatsink.v1.Empty\x125\n" +
@@ -2669,8 +2743,8 @@ const file_control_proto_rawDesc = "" +
 	"\x0fRevokeAccessKey\x12\x18.heatsink.v1.AccessKeyId\x1a\x12.heatsink.v1.Empty\x12;\n" +
 	"\fCreateBackup\x12\x16.heatsink.v1.NewBackup\x1a\x13.heatsink.v1.Backup\x12>\n" +
 	"\x0eDescribeBackup\x12\x17.heatsink.v1.BackupName\x1a\x13.heatsink.v1.Backup\x12G\n" +
-	"\vListBackups\x12\x1f.heatsink.v1.ListBackupsRequest\x1a\x17.heatsink.v1.BackupList\x12<\n" +
-	"\fDeleteBackup\x12\x17.heatsink.v1.BackupName\x1a\x13.heatsink.v1.Backup\x12@\n" +
+	"\vListBackups\x12\x1f.heatsink.v1.ListBackupsRequest\x1a\x17.heatsink.v1.BackupList\x12@\n" +
+	"\fDeleteBackup\x12\x1b.heatsink.v1.BackupDeletion\x1a\x13.heatsink.v1.Backup\x12@\n" +
 	"\rRestoreBackup\x12\x1b.heatsink.v1.RestoreRequest\x1a\x12.heatsink.v1.Table\x12A\n" +
 	"\x0fDescribeCluster\x12\x12.heatsink.v1.Empty\x1a\x1a.heatsink.v1.ClusterStatus\x12D\n" +
 	"\x0fDescribeHistory\x12\x1b.heatsink.v1.HistoryRequest\x1a\x14.heatsink.v1.History\x12>\n" +
@@ -2693,7 +2767,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_control_proto_goTypes = []any{
 	(Table_Status)(0),          // 0: heatsink.v1.Table.Status
 	(Backup_Status)(0),         // 1: heatsink.v1.Backup.Status
@@ -2715,70 +2789,71 @@ var file_control_proto_goTypes = []any{
 	(*TableChange)(nil),        // 17: heatsink.v1.TableChange
 	(*NewBackup)(nil),          // 18: heatsink.v1.NewBackup
 	(*BackupName)(nil),         // 19: heatsink.v1.BackupName
-	(*Backup)(nil),             // 20: heatsink.v1.Backup
-	(*ListBackupsRequest)(nil), // 21: heatsink.v1.ListBackupsRequest
-	(*BackupList)(nil),         // 22: heatsink.v1.BackupList
-	(*RestoreRequest)(nil),     // 23: heatsink.v1.RestoreRequest
-	(*Restore)(nil),            // 24: heatsink.v1.Restore
-	(*AccessKey)(nil),          // 25: heatsink.v1.AccessKey
-	(*Usage)(nil),              // 26: heatsink.v1.Usage
-	(*AccessKeyId)(nil),        // 27: heatsink.v1.AccessKeyId
-	(*AccessKeyList)(nil),      // 28: heatsink.v1.AccessKeyList
-	(*ClusterStatus)(nil),      // 29: heatsink.v1.ClusterStatus
-	(*NodeStatus)(nil),         // 30: heatsink.v1.NodeStatus
-	(*NodeChange)(nil),         // 31: heatsink.v1.NodeChange
-	(*PartitionMove)(nil),      // 32: heatsink.v1.PartitionMove
-	(*PartitionBoundary)(nil),  // 33: heatsink.v1.PartitionBoundary
-	nil,                        // 34: heatsink.v1.Table.TagsEntry
-	nil,                        // 35: heatsink.v1.TableUpdate.SetTagsEntry
-	(*TableTraffic)(nil),       // 36: heatsink.v1.TableTraffic
-	(*Route)(nil),              // 37: heatsink.v1.Route
-	(*PartitionStatus)(nil),    // 38: heatsink.v1.PartitionStatus
-	(*BackupFile)(nil),         // 39: heatsink.v1.BackupFile
-	(*Process)(nil),            // 40: heatsink.v1.Process
-	(*Traffic)(nil),            // 41: heatsink.v1.Traffic
-	(*Identity)(nil),           // 42: heatsink.v1.Identity
-	(*NodeReport)(nil),         // 43: heatsink.v1.NodeReport
-	(*MemberReport)(nil),       // 44: heatsink.v1.MemberReport
-	(*Empty)(nil),              // 45: heatsink.v1.Empty
-	(*HistoryRequest)(nil),     // 46: heatsink.v1.HistoryRequest
-	(*NodeReportAck)(nil),      // 47: heatsink.v1.NodeReportAck
-	(*History)(nil),            // 48: heatsink.v1.History
+	(*BackupDeletion)(nil),     // 20: heatsink.v1.BackupDeletion
+	(*Backup)(nil),             // 21: heatsink.v1.Backup
+	(*ListBackupsRequest)(nil), // 22: heatsink.v1.ListBackupsRequest
+	(*BackupList)(nil),         // 23: heatsink.v1.BackupList
+	(*RestoreRequest)(nil),     // 24: heatsink.v1.RestoreRequest
+	(*Restore)(nil),            // 25: heatsink.v1.Restore
+	(*AccessKey)(nil),          // 26: heatsink.v1.AccessKey
+	(*Usage)(nil),              // 27: heatsink.v1.Usage
+	(*AccessKeyId)(nil),        // 28: heatsink.v1.AccessKeyId
+	(*AccessKeyList)(nil),      // 29: heatsink.v1.AccessKeyList
+	(*ClusterStatus)(nil),      // 30: heatsink.v1.ClusterStatus
+	(*NodeStatus)(nil),         // 31: heatsink.v1.NodeStatus
+	(*NodeChange)(nil),         // 32: heatsink.v1.NodeChange
+	(*PartitionMove)(nil),      // 33: heatsink.v1.PartitionMove
+	(*PartitionBoundary)(nil),  // 34: heatsink.v1.PartitionBoundary
+	nil,                        // 35: heatsink.v1.Table.TagsEntry
+	nil,                        // 36: heatsink.v1.TableUpdate.SetTagsEntry
+	(*TableTraffic)(nil),       // 37: heatsink.v1.TableTraffic
+	(*Route)(nil),              // 38: heatsink.v1.Route
+	(*PartitionStatus)(nil),    // 39: heatsink.v1.PartitionStatus
+	(*BackupFile)(nil),         // 40: heatsink.v1.BackupFile
+	(*Process)(nil),            // 41: heatsink.v1.Process
+	(*Traffic)(nil),            // 42: heatsink.v1.Traffic
+	(*Identity)(nil),           // 43: heatsink.v1.Identity
+	(*NodeReport)(nil),         // 44: heatsink.v1.NodeReport
+	(*MemberReport)(nil),       // 45: heatsink.v1.MemberReport
+	(*Empty)(nil),              // 46: heatsink.v1.Empty
+	(*HistoryRequest)(nil),     // 47: heatsink.v1.HistoryRequest
+	(*NodeReportAck)(nil),      // 48: heatsink.v1.NodeReportAck
+	(*History)(nil),            // 49: heatsink.v1.History
 }
 var file_control_proto_depIdxs = []int32{
 	5,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
 	5,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
 	6,  // 2: heatsink.v1.Table.billing:type_name -> heatsink.v1.Billing
-	34, // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
+	35, // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
 	0,  // 4: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
-	24, // 5: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
-	36, // 6: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
+	25, // 5: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
+	37, // 6: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
 	6,  // 7: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
-	35, // 8: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
+	36, // 8: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
 	4,  // 9: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
 	13, // 10: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
 	4,  // 11: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	37, // 12: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
-	38, // 13: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	38, // 12: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	39, // 13: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
 	17, // 14: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
-	28, // 15: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
+	29, // 15: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
 	1,  // 16: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
 	4,  // 17: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
-	39, // 18: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
-	20, // 19: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
+	40, // 18: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
+	21, // 19: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
 	19, // 20: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
 	6,  // 21: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
 	2,  // 22: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
 	19, // 23: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
-	26, // 24: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
-	25, // 25: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	30, // 26: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	40, // 27: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	41, // 28: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
-	42, // 29: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	27, // 24: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
+	26, // 25: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	31, // 26: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	41, // 27: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	42, // 28: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	43, // 29: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
 	3,  // 30: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	43, // 31: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	44, // 32: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	44, // 31: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	45, // 32: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
 	4,  // 33: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
 	8,  // 34: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
 	7,  // 35: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
@@ -2787,22 +2862,22 @@ var file_control_proto_depIdxs = []int32{
 	11, // 38: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
 	7,  // 39: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
 	15, // 40: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	25, // 41: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	45, // 42: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	27, // 43: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	26, // 41: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	46, // 42: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	28, // 43: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
 	18, // 44: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
 	19, // 45: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	21, // 46: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	19, // 47: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupName
-	23, // 48: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	45, // 49: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	46, // 50: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	31, // 51: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	32, // 52: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	33, // 53: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	33, // 54: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	47, // 55: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	45, // 56: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.Empty
+	22, // 46: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	20, // 47: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	24, // 48: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	46, // 49: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	47, // 50: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	32, // 51: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	33, // 52: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	34, // 53: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	34, // 54: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	48, // 55: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	46, // 56: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.Empty
 	4,  // 57: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
 	4,  // 58: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
 	4,  // 59: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
@@ -2811,20 +2886,20 @@ var file_control_proto_depIdxs = []int32{
 	12, // 62: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
 	14, // 63: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
 	16, // 64: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	25, // 65: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	28, // 66: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	45, // 67: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	20, // 68: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	20, // 69: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	22, // 70: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	20, // 71: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	26, // 65: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	29, // 66: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	46, // 67: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	21, // 68: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	21, // 69: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	23, // 70: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	21, // 71: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
 	4,  // 72: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	29, // 73: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	48, // 74: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	30, // 75: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	45, // 76: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	45, // 77: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	45, // 78: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	30, // 73: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	49, // 74: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	31, // 75: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	46, // 76: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	46, // 77: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	46, // 78: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
 	55, // [55:79] is the sub-list for method output_type
 	31, // [31:55] is the sub-list for method input_type
 	31, // [31:31] is the sub-list for extension type_name
@@ -2848,7 +2923,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -82,7 +82,7 @@ type ControlClient interface {
 	CreateBackup(ctx context.Context, in *NewBackup, opts ...grpc.CallOption) (*Backup, error)
 	DescribeBackup(ctx context.Context, in *BackupName, opts ...grpc.CallOption) (*Backup, error)
 	ListBackups(ctx context.Context, in *ListBackupsRequest, opts ...grpc.CallOption) (*BackupList, error)
-	DeleteBackup(ctx context.Context, in *BackupName, opts ...grpc.CallOption) (*Backup, error)
+	DeleteBackup(ctx context.Context, in *BackupDeletion, opts ...grpc.CallOption) (*Backup, error)
 	RestoreBackup(ctx context.Context, in *RestoreRequest, opts ...grpc.CallOption) (*Table, error)
 	DescribeCluster(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ClusterStatus, error)
 	DescribeHistory(ctx context.Context, in *HistoryRequest, opts ...grpc.CallOption) (*History, error)
@@ -263,7 +263,7 @@ func (c *controlClient) ListBackups(ctx context.Context, in *ListBackupsRequest,
 	return out, nil
 }
 
-func (c *controlClient) DeleteBackup(ctx context.Context, in *BackupName, opts ...grpc.CallOption) (*Backup, error) {
+func (c *controlClient) DeleteBackup(ctx context.Context, in *BackupDeletion, opts ...grpc.CallOption) (*Backup, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Backup)
 	err := c.cc.Invoke(ctx, Control_DeleteBackup_FullMethodName, in, out, cOpts...)
@@ -369,7 +369,7 @@ type ControlServer interface {
 	CreateBackup(context.Context, *NewBackup) (*Backup, error)
 	DescribeBackup(context.Context, *BackupName) (*Backup, error)
 	ListBackups(context.Context, *ListBackupsRequest) (*BackupList, error)
-	DeleteBackup(context.Context, *BackupName) (*Backup, error)
+	DeleteBackup(context.Context, *BackupDeletion) (*Backup, error)
 	RestoreBackup(context.Context, *RestoreRequest) (*Table, error)
 	DescribeCluster(context.Context, *Empty) (*ClusterStatus, error)
 	DescribeHistory(context.Context, *HistoryRequest) (*History, error)
@@ -438,7 +438,7 @@ func (UnimplementedControlServer) DescribeBackup(context.Context, *BackupName) (
 func (UnimplementedControlServer) ListBackups(context.Context, *ListBackupsRequest) (*BackupList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListBackups not implemented")
 }
-func (UnimplementedControlServer) DeleteBackup(context.Context, *BackupName) (*Backup, error) {
+func (UnimplementedControlServer) DeleteBackup(context.Context, *BackupDeletion) (*Backup, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeleteBackup not implemented")
 }
 func (UnimplementedControlServer) RestoreBackup(context.Context, *RestoreRequest) (*Table, error) {
@@ -772,7 +772,7 @@ func _Control_ListBackups_Handler(srv interface{}, ctx context.Context, dec func
 }
 
 func _Control_DeleteBackup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(BackupName)
+	in := new(BackupDeletion)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -784,7 +784,7 @@ func _Control_DeleteBackup_Handler(srv interface{}, ctx context.Context, dec fun
 		FullMethod: Control_DeleteBackup_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ControlServer).DeleteBackup(ctx, req.(*BackupName))
+		return srv.(ControlServer).DeleteBackup(ctx, req.(*BackupDeletion))
 	}
 	return interceptor(ctx, in, info, handler)
 }
