@@ -177,3 +177,37 @@ func TestImportingAnExport(t *testing.T) {
 	}
 	sameItems(t, s.scan("scores"), want)
 }
+
+func TestOneKeysBackupsDoNotShutOutAnothers(t *testing.T) {
+	t.Parallel()
+	_, cfg := inFolder(t)
+	cfg.Flags = map[cluster.Role][]string{cluster.Node: {"--backup-rate", "1"}}
+	s := start(t, cfg)
+	s.createTable("greedy", 1)
+	s.createTable("scores", 12) // so that it needs every node
+	s.fill("greedy", scores(10_000))
+	s.fill("scores", scores(100))
+	var tenant struct {
+		AccessKey struct{ AccessKeyId, SecretAccessKey string }
+	}
+	check(t, s.operator.Call(s.ctx, client.Operator+"CreateAccessKey", map[string]any{"Tables": []string{"greedy"}, "Rights": []string{"admin"}}, &tenant))
+	greedy := client.New(s.Manifest().Endpoints()[:1], tenant.AccessKey.AccessKeyId, tenant.AccessKey.SecretAccessKey)
+	defer greedy.Close()
+	s.await("the router knows the key", func() bool { return greedy.Call(s.ctx, client.Dynamo+"ListTables", struct{}{}, nil) == nil })
+
+	var last struct{ BackupDetails struct{ BackupArn *string } }
+	var arns []*string
+	s.await("the key is refused", func() bool {
+		last.BackupDetails.BackupArn = nil
+		err := greedy.Call(s.ctx, client.Dynamo+"CreateBackup", map[string]any{"TableName": "greedy", "BackupName": "again"}, &last)
+		if err == nil {
+			arns = append(arns, last.BackupDetails.BackupArn)
+		}
+		return client.IsType(err, "LimitExceededException")
+	})
+	_, err := s.restore(s.backUp("scores"), "copy")
+	check(t, err)
+	if waiting := slices.DeleteFunc(slices.Clone(arns), s.available); len(waiting) < 10 {
+		t.Errorf("the other key's backup waited until only %d of %d were left", len(waiting), len(arns))
+	}
+}
