@@ -30,7 +30,7 @@ const (
 	// settleWait lets a caller's first DescribeTable find the table ACTIVE. The waiters
 	// in AWS's SDKs would otherwise sleep for 20 seconds.
 	settleWait = 2 * time.Second
-	// surveyWait is how long a paused leader can delay DescribePartitions.
+	// surveyWait is how long a paused leader can delay DescribePartitions or RebuildMap.
 	surveyWait = 500 * time.Millisecond
 	// watchGap bounds each router's calls while tables are changing fast.
 	watchGap = 50 * time.Millisecond
@@ -357,6 +357,23 @@ func (s *service) ChangeNode(ctx context.Context, change *wire.NodeChange) (*wir
 func (s *service) MovePartition(ctx context.Context, move *wire.PartitionMove) (*wire.Empty, error) {
 	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.Empty, error) {
 		return &wire.Empty{}, st.MovePartition(now, move)
+	})
+}
+
+func (s *service) RebuildMap(ctx context.Context, table *wire.TableName) (*wire.Table, error) {
+	l, err := s.elected(ctx)
+	if err != nil {
+		return nil, err
+	}
+	rebuild, err := decide(ctx, l, func(st *controller.Controller, now time.Duration) (*controller.MapRebuild, error) {
+		return st.BeginMapRebuild(now, table.Name)
+	})
+	if err != nil {
+		return nil, err
+	}
+	l.await(ctx, rebuild.Done, surveyWait)
+	return decide(ctx, l, func(st *controller.Controller, now time.Duration) (*wire.Table, error) {
+		return st.FinishMapRebuild(now, rebuild)
 	})
 }
 

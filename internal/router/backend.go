@@ -78,6 +78,8 @@ func (b *backend) apply(changes *wire.Changes) {
 	for _, change := range changes.Tables {
 		if change.Deleted {
 			b.deleted(change.Name, change.Id)
+		} else {
+			b.heardOfMap(change.Name, change.MapVersion)
 		}
 	}
 	if changes.Keys != nil {

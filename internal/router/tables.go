@@ -62,7 +62,7 @@ type load struct {
 	done    chan struct{}
 	table   *table
 	err     error
-	doubted bool // a deletion was announced meanwhile
+	doubted bool // a deletion, or a rebuilt map, was announced meanwhile
 }
 
 func newTables(ctx context.Context, control wire.ControlClient, dispatcher *dispatch.Dispatcher) *tables {
@@ -192,6 +192,24 @@ func (ts *tables) deleted(name string, id uint64) {
 	}
 }
 
+// heardOfMap takes the version of a table's map. Routes of an earlier one may be false, and
+// would outrank the true ones, so the table is loaded afresh.
+func (ts *tables) heardOfMap(name string, version uint64) {
+	ts.mu.Lock()
+	if l := ts.loads[name]; l != nil && version > 0 {
+		l.doubted = true
+	}
+	t := ts.known[name]
+	outdated := t != nil && t.meta.MapVersion < version
+	if outdated {
+		delete(ts.known, name)
+	}
+	ts.mu.Unlock()
+	if outdated {
+		ts.join(name) // now, since control may be down when it is next wanted
+	}
+}
+
 // doubtAll takes the news that announcements were missed. Only the tables still in use get checked.
 func (ts *tables) doubtAll() {
 	ts.mu.Lock()
@@ -217,6 +235,8 @@ func (ts *tables) recheck(ctx context.Context) {
 				ts.deleted(t.meta.Name, t.meta.Id)
 			} else if err != nil {
 				t.doubted.Store(true)
+			} else {
+				ts.heardOfMap(is.Name, is.MapVersion)
 			}
 			wait.For(ctx, rand.N(2*recheckGap))
 		}

@@ -237,3 +237,23 @@ func (c *Move) Run(ctx context.Context) error {
 	}
 	return c.say(object{}, `The move has begun; "heatsink partitions %s" shows when it is over. Balancing may undo it later.`, c.Table)
 }
+
+// RebuildMap mends the catalog's map of a table.
+type RebuildMap struct {
+	OnTable `embed:""`
+}
+
+// Help is shown by --help.
+func (*RebuildMap) Help() string {
+	return "Use it if the catalog names partitions or nodes that the table doesn't have. It moves no data, and every partition needs a leader. " +
+		"If a node's certificate was stolen, rotate first."
+}
+
+// Run runs the command.
+func (c *RebuildMap) Run(ctx context.Context) error {
+	var answer struct{ Partitions int }
+	if err := c.call(ctx, client.Operator+"RebuildMap", object{"TableName": c.Table}, &answer); err != nil {
+		return fmt.Errorf("not rebuilt: %w", err)
+	}
+	return c.say(answer, "The map of %s now has the %d partitions that its nodes lead.", c.Table, answer.Partitions)
+}

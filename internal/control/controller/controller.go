@@ -43,21 +43,22 @@ type Controller struct {
 	Backups *Backups
 	Limits  *Limits
 
-	cfg         Config
-	out         *outbox
-	changes     *changelog
-	placement   *placement.Cluster
-	nodes       *nodeSet
-	tables      *tableSet
-	partitions  *partitionMap
-	directories *directories
-	lifecycle   *lifecycle
-	credit      *splitCredit
-	merger      *merger
-	history     *history
-	processes   *processSet
-	nextReview  time.Duration
-	nextCensus  time.Duration
+	cfg           Config
+	out           *outbox
+	changes       *changelog
+	placement     *placement.Cluster
+	nodes         *nodeSet
+	tables        *tableSet
+	partitions    *partitionMap
+	directories   *directories
+	lifecycle     *lifecycle
+	credit        *splitCredit
+	merger        *merger
+	confirmations *confirmations
+	history       *history
+	processes     *processSet
+	nextReview    time.Duration
+	nextCensus    time.Duration
 }
 
 func newController(cfg Config) *Controller {
@@ -80,6 +81,7 @@ func newController(cfg Config) *Controller {
 	}
 	s.credit = &splitCredit{wanting: map[*table]struct{}{}, tables: s.tables, ask: s.lifecycle.ask}
 	s.merger = &merger{surplus: map[*table]struct{}{}, after: cfg.MergeAfter, tables: s.tables, placement: s.placement, out: s.out, take: s.takeStep}
+	s.confirmations = &confirmations{held: map[*table]map[claim]*wire.PartitionStatus{}, out: s.out, log: cfg.Log, accept: s.observeReported}
 	s.Backups = &Backups{jobs: map[uint64]*wire.BackupJob{}, tables: s.tables, lifecycle: s.lifecycle, out: s.out}
 	return s
 }

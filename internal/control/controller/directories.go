@@ -8,6 +8,10 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
+// maxRollback is more versions of a directory than a catalog can have lost. Without a bound,
+// one false report could use up all the versions that there are, and nodes take only higher ones.
+const maxRollback = 1 << 24
+
 // directories keeps each table's directory true, and in the hands of the nodes that it lists.
 type directories struct {
 	stale map[*table]struct{} // their members may have changed since their directories were made
@@ -39,7 +43,7 @@ func (ds *directories) check(now time.Duration, address string, t *table, held u
 	switch {
 	case held < t.Directory.Version:
 		ds.send(now, address, t)
-	case held > t.Directory.Version: // the catalog was rolled back
+	case held > t.Directory.Version && held-t.Directory.Version < maxRollback: // the catalog was rolled back
 		ds.publish(now, t, held+1)
 	}
 }

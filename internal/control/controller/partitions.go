@@ -203,3 +203,15 @@ func (m *partitionMap) remove(t *table) {
 		m.out.delete(partitionKey(p.id()))
 	}
 }
+
+// replace forgets all that was known of the table's partitions. The statuses are their leaders', and cover every hash once.
+func (m *partitionMap) replace(now time.Duration, t *table, led []*wire.PartitionStatus) {
+	m.remove(t)
+	for _, status := range led {
+		desc := status.Route.Desc
+		p := &partition{table: t, span: desc.Range(), route: status.Route, history: split.NewHistory(now)}
+		t.partitions.Set(p.span, p)
+		m.out.put(partitionKey(p.id()), desc)
+		m.observe(now, t, status, true)
+	}
+}

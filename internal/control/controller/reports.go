@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"heatsink/internal/data/keyspace"
@@ -11,12 +12,13 @@ import (
 // Report takes a node's report, and returns whether its next one should be full.
 func (s *Controller) Report(now time.Duration, report *wire.NodeReport) (wantFull bool) {
 	n := s.nodes.heard(now, report)
-	for _, status := range report.Led {
-		s.observe(now, status, true)
+	for _, status := range slices.Concat(report.Led, report.Leaderless) {
+		if t := s.tableOf(status); t != nil {
+			s.confirmations.hear(now, n, t, status)
+		}
 	}
 	n.waiting = ""
 	for _, status := range report.Leaderless {
-		s.observe(now, status, true)
 		s.helpLeaderless(now, n, status)
 	}
 	if s.nodes.warm(now) {
@@ -33,17 +35,34 @@ func (s *Controller) Answer(now time.Duration, c Command, result *wire.AdminResu
 	if result == nil {
 		s.nodes.missed(now, c.Address)
 	}
+	if result != nil {
+		result.Partitions = slices.DeleteFunc(result.Partitions, func(status *wire.PartitionStatus) bool {
+			return malformed(status) || status.Route.Desc.Table != c.Op.Table
+		})
+	}
 	for _, status := range result.GetPartitions() {
-		s.observe(now, status, false)
+		if t := s.tableOf(status); t != nil {
+			s.observe(now, t, status, false)
+		}
 	}
 	c.then(now, result)
 }
 
-func (s *Controller) observe(now time.Duration, status *wire.PartitionStatus, reported bool) {
-	t := s.tables.byID[status.GetRoute().GetDesc().GetTable()]
-	if t == nil {
-		return
+// tableOf returns nil if there is no such table, or the status is malformed.
+func (s *Controller) tableOf(status *wire.PartitionStatus) *table {
+	if malformed(status) {
+		return nil
 	}
+	return s.tables.byID[status.Route.Desc.Table]
+}
+
+func (s *Controller) observeReported(now time.Duration, t *table, status *wire.PartitionStatus) {
+	if !s.tables.deleted(t.Table.Id) { // as it may have been while the status was held
+		s.observe(now, t, status, true)
+	}
+}
+
+func (s *Controller) observe(now time.Duration, t *table, status *wire.PartitionStatus, reported bool) {
 	seen := s.partitions.observe(now, t, status, reported)
 	if seen.current && t.Table.Status != wire.Table_ACTIVE {
 		s.lifecycle.wake(t)
@@ -109,7 +128,8 @@ func (s *Controller) helpLeaderless(now time.Duration, n *node, status *wire.Par
 	newest := p.route.Desc
 	removed := newest.Generation > desc.Generation && newest.MemberOn(id.Store).GetReplica() != desc.MemberOn(id.Store).GetReplica()
 	// A replica takes control's word that nothing newer is known, so the other nodes must have had their say.
-	if same := newest.Id == desc.Id; same && removed || (same && status.NeedsControl || newest.Replaces(desc)) && s.nodes.warm(now) {
+	same, heardAll := newest.Id == desc.Id, s.nodes.warm(now) && !s.confirmations.awaitsOthers(t, id.Address)
+	if same && removed || (same && status.NeedsControl || newest.Replaces(desc)) && heardAll {
 		s.nodes.tell(now, id.Address, collect(newest))
 		return
 	}

@@ -60,7 +60,7 @@ func (t *table) load() (sum float32) {
 }
 
 func (t *table) change() change {
-	return change{cursor: t.Changed, table: &wire.TableChange{Name: t.Table.Name, Id: t.Table.Id, Deleted: t.Settings.Deleted}}
+	return change{cursor: t.Changed, table: &wire.TableChange{Name: t.Table.Name, Id: t.Table.Id, Deleted: t.Settings.Deleted, MapVersion: t.Table.MapVersion}}
 }
 
 // routes returns the table and where its partitions are.

@@ -104,6 +104,7 @@ func TestRights(t *testing.T) {
 		{"TagResource UntagResource", arn, "admin ruler"},
 		{"Heatsink.DescribePartitions Heatsink.LocateKeys Heatsink.SplitPartition Heatsink.MergePartitions", players, "admin ruler"},
 		{"Heatsink.MovePartition", players, "ruler"},
+		{"Heatsink.RebuildMap", players, "ruler"},
 		{"Heatsink.DrainNode Heatsink.UndrainNode Heatsink.RemoveNode Heatsink.DeclareNodeLost", `{}`, "ruler"},
 		{"Heatsink.CreateAccessKey Heatsink.ListAccessKeys Heatsink.RevokeAccessKey", `{}`, "ruler"},
 	} {

@@ -25,6 +25,7 @@ func (o operatorCalls) addTo(s *Server) {
 	Handle(s, Operation{heatsink + "SplitPartition", Admin, true}, o.splitPartition)
 	Handle(s, Operation{heatsink + "MergePartitions", Admin, true}, o.mergePartitions)
 	Handle(s, Operation{heatsink + "MovePartition", Cluster, true}, o.movePartition)
+	Handle(s, Operation{heatsink + "RebuildMap", Cluster, true}, o.rebuildMap)
 	for name, action := range map[string]wire.NodeChange_Action{
 		"DrainNode": wire.NodeChange_DRAIN, "UndrainNode": wire.NodeChange_UNDRAIN,
 		"RemoveNode": wire.NodeChange_REMOVE, "DeclareNodeLost": wire.NodeChange_DECLARE_LOST,
@@ -174,6 +175,14 @@ func (o operatorCalls) movePartition(ctx context.Context, scope Scope, in *struc
 	}
 	_, err = o.Control().MovePartition(ctx, &wire.PartitionMove{Table: scope.Table, Partition: id, From: in.From, To: in.To})
 	return Object{}, err
+}
+
+func (o operatorCalls) rebuildMap(ctx context.Context, scope Scope, _ *request.OnTable) (any, error) {
+	table, err := o.Control().RebuildMap(ctx, &wire.TableName{Name: scope.Table})
+	if err != nil {
+		return nil, err
+	}
+	return Object{"Partitions": table.Partitions}, nil
 }
 
 func (o operatorCalls) changeNode(ctx context.Context, change *wire.NodeChange) (any, error) {

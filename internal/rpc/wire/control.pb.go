@@ -258,8 +258,9 @@ type Table struct {
 	Bytes       int64        `protobuf:"varint,14,opt,name=bytes,proto3" json:"bytes,omitempty"` // as last reported
 	Items       int64        `protobuf:"varint,15,opt,name=items,proto3" json:"items,omitempty"`
 	Partitions  uint32       `protobuf:"varint,16,opt,name=partitions,proto3" json:"partitions,omitempty"`
-	Load        float32      `protobuf:"fixed32,30,opt,name=load,proto3" json:"load,omitempty"`     // units admitted a second
-	Restore     *Restore     `protobuf:"bytes,70,opt,name=restore,proto3" json:"restore,omitempty"` // if it was made from a backup
+	Load        float32      `protobuf:"fixed32,30,opt,name=load,proto3" json:"load,omitempty"`                              // units admitted a second
+	Restore     *Restore     `protobuf:"bytes,70,opt,name=restore,proto3" json:"restore,omitempty"`                          // if it was made from a backup
+	MapVersion  uint64       `protobuf:"varint,17,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"` // raised by RebuildMap: routes of an earlier version may be false, whatever their generation
 	// Only in a list that asked for health.
 	Traffic             *TableTraffic `protobuf:"bytes,90,opt,name=traffic,proto3" json:"traffic,omitempty"` // a second
 	UnhealthyPartitions uint32        `protobuf:"varint,91,opt,name=unhealthy_partitions,json=unhealthyPartitions,proto3" json:"unhealthy_partitions,omitempty"`
@@ -428,6 +429,13 @@ func (x *Table) GetRestore() *Restore {
 		return x.Restore
 	}
 	return nil
+}
+
+func (x *Table) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
 }
 
 func (x *Table) GetTraffic() *TableTraffic {
@@ -1155,6 +1163,7 @@ type TableChange struct {
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
 	Deleted       bool                   `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"` // or being deleted
+	MapVersion    uint64                 `protobuf:"varint,4,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1208,6 +1217,13 @@ func (x *TableChange) GetDeleted() bool {
 		return x.Deleted
 	}
 	return false
+}
+
+func (x *TableChange) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
 }
 
 type NewBackup struct {
@@ -2494,7 +2510,7 @@ var File_control_proto protoreflect.FileDescriptor
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\vheatsink.v1\x1a\fbackup.proto\x1a\n" +
-	"node.proto\x1a\rrequest.proto\x1a\rtraffic.proto\"\x93\a\n" +
+	"node.proto\x1a\rrequest.proto\x1a\rtraffic.proto\"\xb4\a\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12>\n" +
 	"\rpartition_key\x18\x02 \x01(\v2\x19.heatsink.v1.KeyAttributeR\fpartitionKey\x124\n" +
@@ -2520,7 +2536,9 @@ const file_control_proto_rawDesc = "" +
 	"partitions\x18\x10 \x01(\rR\n" +
 	"partitions\x12\x12\n" +
 	"\x04load\x18\x1e \x01(\x02R\x04load\x12.\n" +
-	"\arestore\x18F \x01(\v2\x14.heatsink.v1.RestoreR\arestore\x123\n" +
+	"\arestore\x18F \x01(\v2\x14.heatsink.v1.RestoreR\arestore\x12\x1f\n" +
+	"\vmap_version\x18\x11 \x01(\x04R\n" +
+	"mapVersion\x123\n" +
 	"\atraffic\x18Z \x01(\v2\x19.heatsink.v1.TableTrafficR\atraffic\x121\n" +
 	"\x14unhealthy_partitions\x18[ \x01(\rR\x13unhealthyPartitions\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
@@ -2594,11 +2612,13 @@ const file_control_proto_rawDesc = "" +
 	"\x06tables\x18\x03 \x03(\v2\x18.heatsink.v1.TableChangeR\x06tables\x12.\n" +
 	"\x04keys\x18\x04 \x01(\v2\x1a.heatsink.v1.AccessKeyListR\x04keys\x12\x1d\n" +
 	"\n" +
-	"cluster_ms\x18\x05 \x01(\x03R\tclusterMs\"K\n" +
+	"cluster_ms\x18\x05 \x01(\x03R\tclusterMs\"l\n" +
 	"\vTableChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +
-	"\adeleted\x18\x03 \x01(\bR\adeleted\"E\n" +
+	"\adeleted\x18\x03 \x01(\bR\adeleted\x12\x1f\n" +
+	"\vmap_version\x18\x04 \x01(\x04R\n" +
+	"mapVersion\"E\n" +
 	"\tNewBackup\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x0e\n" +
@@ -2725,7 +2745,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11PartitionBoundary\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x0e\n" +
-	"\x02by\x18P \x01(\tR\x02by2\xa1\f\n" +
+	"\x02by\x18P \x01(\tR\x02by2\xdb\f\n" +
 	"\aControl\x12=\n" +
 	"\x06Report\x12\x17.heatsink.v1.NodeReport\x1a\x1a.heatsink.v1.NodeReportAck\x12=\n" +
 	"\fReportMember\x12\x19.heatsink.v1.MemberReport\x1a\x12.heatsink.v1.Empty\x125\n" +
@@ -2751,7 +2771,9 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"ChangeNode\x12\x17.heatsink.v1.NodeChange\x1a\x17.heatsink.v1.NodeStatus\x12?\n" +
 	"\rMovePartition\x12\x1a.heatsink.v1.PartitionMove\x1a\x12.heatsink.v1.Empty\x12E\n" +
-	"\x0fMergePartitions\x12\x1e.heatsink.v1.PartitionBoundary\x1a\x12.heatsink.v1.Empty\x12B\n" +
+	"\x0fMergePartitions\x12\x1e.heatsink.v1.PartitionBoundary\x1a\x12.heatsink.v1.Empty\x128\n" +
+	"\n" +
+	"RebuildMap\x12\x16.heatsink.v1.TableName\x1a\x12.heatsink.v1.Table\x12B\n" +
 	"\fReserveSplit\x12\x1e.heatsink.v1.PartitionBoundary\x1a\x12.heatsink.v1.EmptyB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
 var (
@@ -2875,33 +2897,35 @@ var file_control_proto_depIdxs = []int32{
 	32, // 51: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
 	33, // 52: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
 	34, // 53: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	34, // 54: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	48, // 55: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	46, // 56: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.Empty
-	4,  // 57: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	4,  // 58: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	4,  // 59: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	4,  // 60: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	10, // 61: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	12, // 62: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	14, // 63: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	16, // 64: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	26, // 65: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	29, // 66: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	46, // 67: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	21, // 68: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	21, // 69: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	23, // 70: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	21, // 71: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	4,  // 72: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	30, // 73: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	49, // 74: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	31, // 75: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	46, // 76: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	46, // 77: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	46, // 78: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	55, // [55:79] is the sub-list for method output_type
-	31, // [31:55] is the sub-list for method input_type
+	7,  // 54: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	34, // 55: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	48, // 56: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	46, // 57: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.Empty
+	4,  // 58: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	4,  // 59: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	4,  // 60: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	4,  // 61: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	10, // 62: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	12, // 63: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	14, // 64: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	16, // 65: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	26, // 66: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	29, // 67: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	46, // 68: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	21, // 69: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	21, // 70: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	23, // 71: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	21, // 72: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	4,  // 73: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	30, // 74: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	49, // 75: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	31, // 76: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	46, // 77: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	46, // 78: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	4,  // 79: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	46, // 80: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	56, // [56:81] is the sub-list for method output_type
+	31, // [31:56] is the sub-list for method input_type
 	31, // [31:31] is the sub-list for extension type_name
 	31, // [31:31] is the sub-list for extension extendee
 	0,  // [0:31] is the sub-list for field type_name

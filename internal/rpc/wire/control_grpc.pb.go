@@ -53,6 +53,7 @@ const (
 	Control_ChangeNode_FullMethodName         = "/heatsink.v1.Control/ChangeNode"
 	Control_MovePartition_FullMethodName      = "/heatsink.v1.Control/MovePartition"
 	Control_MergePartitions_FullMethodName    = "/heatsink.v1.Control/MergePartitions"
+	Control_RebuildMap_FullMethodName         = "/heatsink.v1.Control/RebuildMap"
 	Control_ReserveSplit_FullMethodName       = "/heatsink.v1.Control/ReserveSplit"
 )
 
@@ -91,6 +92,8 @@ type ControlClient interface {
 	MovePartition(ctx context.Context, in *PartitionMove, opts ...grpc.CallOption) (*Empty, error)
 	// MergePartitions returns once no partition starts at the hash. It makes progress only while it is being called.
 	MergePartitions(ctx context.Context, in *PartitionBoundary, opts ...grpc.CallOption) (*Empty, error)
+	// RebuildMap replaces the catalog's map of a table with what its leaders say, and has routers drop theirs.
+	RebuildMap(ctx context.Context, in *TableName, opts ...grpc.CallOption) (*Table, error)
 	// ReserveSplit counts a split that a router is about to make against the limits of the key that asked for it.
 	ReserveSplit(ctx context.Context, in *PartitionBoundary, opts ...grpc.CallOption) (*Empty, error)
 }
@@ -333,6 +336,16 @@ func (c *controlClient) MergePartitions(ctx context.Context, in *PartitionBounda
 	return out, nil
 }
 
+func (c *controlClient) RebuildMap(ctx context.Context, in *TableName, opts ...grpc.CallOption) (*Table, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Table)
+	err := c.cc.Invoke(ctx, Control_RebuildMap_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *controlClient) ReserveSplit(ctx context.Context, in *PartitionBoundary, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
@@ -378,6 +391,8 @@ type ControlServer interface {
 	MovePartition(context.Context, *PartitionMove) (*Empty, error)
 	// MergePartitions returns once no partition starts at the hash. It makes progress only while it is being called.
 	MergePartitions(context.Context, *PartitionBoundary) (*Empty, error)
+	// RebuildMap replaces the catalog's map of a table with what its leaders say, and has routers drop theirs.
+	RebuildMap(context.Context, *TableName) (*Table, error)
 	// ReserveSplit counts a split that a router is about to make against the limits of the key that asked for it.
 	ReserveSplit(context.Context, *PartitionBoundary) (*Empty, error)
 	mustEmbedUnimplementedControlServer()
@@ -458,6 +473,9 @@ func (UnimplementedControlServer) MovePartition(context.Context, *PartitionMove)
 }
 func (UnimplementedControlServer) MergePartitions(context.Context, *PartitionBoundary) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method MergePartitions not implemented")
+}
+func (UnimplementedControlServer) RebuildMap(context.Context, *TableName) (*Table, error) {
+	return nil, status.Error(codes.Unimplemented, "method RebuildMap not implemented")
 }
 func (UnimplementedControlServer) ReserveSplit(context.Context, *PartitionBoundary) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReserveSplit not implemented")
@@ -897,6 +915,24 @@ func _Control_MergePartitions_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_RebuildMap_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TableName)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).RebuildMap(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_RebuildMap_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).RebuildMap(ctx, req.(*TableName))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Control_ReserveSplit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(PartitionBoundary)
 	if err := dec(in); err != nil {
@@ -1013,6 +1049,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "MergePartitions",
 			Handler:    _Control_MergePartitions_Handler,
+		},
+		{
+			MethodName: "RebuildMap",
+			Handler:    _Control_RebuildMap_Handler,
 		},
 		{
 			MethodName: "ReserveSplit",

@@ -43,6 +43,7 @@ func (m *Table) CloneVT() *Table {
 	r.Partitions = m.Partitions
 	r.Load = m.Load
 	r.Restore = m.Restore.CloneVT()
+	r.MapVersion = m.MapVersion
 	r.Traffic = m.Traffic.CloneVT()
 	r.UnhealthyPartitions = m.UnhealthyPartitions
 	if rhs := m.Tags; rhs != nil {
@@ -355,6 +356,7 @@ func (m *TableChange) CloneVT() *TableChange {
 	r.Name = m.Name
 	r.Id = m.Id
 	r.Deleted = m.Deleted
+	r.MapVersion = m.MapVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -824,6 +826,9 @@ func (this *Table) EqualVT(that *Table) bool {
 	if this.Partitions != that.Partitions {
 		return false
 	}
+	if this.MapVersion != that.MapVersion {
+		return false
+	}
 	if this.Load != that.Load {
 		return false
 	}
@@ -1250,6 +1255,9 @@ func (this *TableChange) EqualVT(that *TableChange) bool {
 		return false
 	}
 	if this.Deleted != that.Deleted {
+		return false
+	}
+	if this.MapVersion != that.MapVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1940,6 +1948,13 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf5
+	}
+	if m.MapVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.Partitions != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Partitions))
@@ -2788,6 +2803,11 @@ func (m *TableChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MapVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Deleted {
 		i--
@@ -4062,6 +4082,9 @@ func (m *Table) SizeVT() (n int) {
 	if m.Partitions != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Partitions))
 	}
+	if m.MapVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
+	}
 	if m.Load != 0 {
 		n += 6
 	}
@@ -4358,6 +4381,9 @@ func (m *TableChange) SizeVT() (n int) {
 	}
 	if m.Deleted {
 		n += 2
+	}
+	if m.MapVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5364,6 +5390,25 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Partitions |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapVersion", wireType)
+			}
+			m.MapVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MapVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7240,6 +7285,25 @@ func (m *TableChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Deleted = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapVersion", wireType)
+			}
+			m.MapVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MapVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
