@@ -39,8 +39,11 @@ func lostFile(e *episode) error {
 	})
 }
 
-// startSmallLogs restarts a node. Pebble's first few logs of a run are small, and are kept until they add up to a flush.
-func startSmallLogs(e *episode, m member) error { return errors.Join(e.crash(func() {}, m), e.whole()) }
+// startSmallLogs restarts a node. Pebble's first few logs of a run are small, and are kept until they add up
+// to a flush. But they start larger the more it had to replay, so it takes a second restart.
+func startSmallLogs(e *episode, m member) error {
+	return errors.Join(e.crash(func() {}, m), e.AwaitReady(e.ctx, m), e.crash(func() {}, m), e.whole())
+}
 
 // logsOf returns a node's write-ahead logs, oldest first.
 func logsOf(m member) []string {

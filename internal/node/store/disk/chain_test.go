@@ -2,6 +2,7 @@ package disk
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -198,4 +199,30 @@ func TestAMixtureOfTwoMomentsLeavesNoHole(t *testing.T) {
 			}
 		}
 	})
+}
+
+// BenchmarkCommit commits the four keys that a replica writes for one item, with and without a link.
+func BenchmarkCommit(b *testing.B) {
+	for _, linked := range []bool{false, true} {
+		b.Run(fmt.Sprint("linked ", linked), func(b *testing.B) {
+			o := options(nil)
+			o.Dir, o.Cache = b.TempDir(), 256<<20
+			e := open(b, o)
+			defer e.Close()
+			commit := func(batch *pebble.Batch) error { return batch.Commit(pebble.NoSync) }
+			if linked {
+				commit = e.chain.commit
+			}
+			value := make([]byte, 100)
+			b.RunParallel(func(pb *testing.PB) {
+				for pb.Next() {
+					batch := e.newBatch()
+					for _, f := range []store.Family{store.Items, store.Log, store.Replicas, store.Requests} {
+						batch.Set(f.Key(rand.Uint64()), value)
+					}
+					e.check(errors.Join(commit(batch.writes), batch.writes.Close()))
+				}
+			})
+		})
+	}
 }
