@@ -31,6 +31,7 @@ wrong answers don't suffer from that. Latencies do.
 - [minting](minting.md): no token is minted twice, even behind a firewall
 - [old-disks](old-disks.md): suspect every restart
 - [proof-of-the-latest-disk](proof-of-the-latest-disk.md): a mark outside the disk, so that a restart needn't wait for the dead
+- [holes](holes.md): a chain through every batch, since the last sync doesn't prove those before it
 - [storage](storage.md): one Pebble, and a disk that misbehaves
 - [execution](execution.md): evaluate at the leader and log the effect, so that nothing slow is on a shard's thread
 - [bad-disks](bad-disks.md): syncs that fail or hang, full disks and flipped bits, on real processes
@@ -48,6 +49,7 @@ wrong answers don't suffer from that. Latencies do.
 - [catalog](catalog.md), [control-recovery](control-recovery.md), [placement](placement.md)
 - [client-limits](client-limits.md): whom to evict when connections or memory run short
 - [access](access.md): a certificate for each role, rotation without an authority's key, and limits with no counter
+- [false-reports](false-reports.md): control calls back before a report changes the catalog
 - [console](console.md)
 - [trouble](trouble.md): routers count what clients were told, and the catalog remembers it for a day
 - [tree](tree.md): the controller in parts, a second binary, and tests side by side

@@ -91,6 +91,16 @@ The slow requests lost their time between processes, and not in a shard's queue 
 
 What is left, and was not tested, is that six nodes on eight cores that were already half busy simply wait for a core. A run on separate machines would tell.
 
+## One key took every place
+
+The catalog held at most 100 jobs, whoever had asked. A key for one table took them all, and nobody else could back up or restore.
+
+A limit for each table would not hold a key that may create tables. A fixed limit for each key is either too small for an operator who backs up thousands of tables, or lets a few keys take everything.
+(Both reasoned.) Now a key may start a job while it has fewer than there are places free, and may always start its first. So the bound is 100 and one for each key.
+
+That alone let the second key in and left it waiting, because a node serves calls in the order that they come. In `TestOneKeysBackupsDoNotShutOutAnothers` its small backup began behind 50 others, and 48 of
+those had ended by the time that it had. Control now keeps at most four calls of one key at a node, as many as the node works on at once.
+
 ## The library
 
 The AWS SDK for Go, which the tests already use, finds credentials wherever operators keep them. `gocloud.dev` would have brought folders too, but we need their files and
