@@ -83,3 +83,27 @@ are far wrong, good IDs can be rejected; none is applied twice.
 
 Only the hyphenated form counts as a UUID. The library that parses it also takes 32 bare hex digits, and one random ID of
 that shape in 64 would have passed for a UUIDv7, usually dated thousands of years ahead.
+
+## Late copies
+
+Two faults were found on real processes. A captured `ADD 1` ended at 7, because `\v` or U+00A0 after its signed ID was trimmed by the verifier and kept by the parser.
+The verifier now trims nothing. The parser stores each value once, in the form that is signed, and both read that. Collapsing runs of spaces was a third way to the same fault.
+
+And a router that woke after 11 min 20 s applied a write that had long been finished elsewhere: a signature lasts 15 minutes, and an ID lasted 11.
+A router can't decide this, since it can be paused after any check. The options were reasoned; only the last was built.
+
+| option | verdict |
+|---|---|
+| Keep IDs for longer, and nothing else | A pause after the check, or a clock that is set back, outlasts any length |
+| The node compares the signature's date with its own clock | Clocks that are set back let a copy in, and wrong ones reject every write |
+| Keep 11 minutes, and bar the dates of what was forgotten | A client whose clock is 2 minutes slow is rejected. DynamoDB allows 15, and not every SDK corrects its clock |
+| Keep 26 minutes, and bar all up to the latest forgotten date, as for UUIDv7s | One write dated next year, by a client and a router that share a wrong clock, bars the partition until then. It can't be rejected on arrival, or wrong clocks on the nodes would stop all writes |
+| **Keep 26 minutes, and bar a few ranges of forgotten dates** | Built ([`signed.go`](../internal/node/partition/signed.go)) |
+
+A retry is signed afresh, so a forgotten write bars 10 minutes on each side of its date, and everything earlier once that is in the past. The 26 minutes are those 10,
+the 15 by which a client's clock may be slow, and one to spare. A write that is dated ahead is kept so much longer. So no date that a router accepts is ever barred while clocks are steady.
+
+**The price is disk.** A record lives 26 to 52 minutes, where it was 11 to 22. By the table above that is about 300 MB of records at 2,000 writes a second, where it was 130 (scaled, not run).
+
+**What it doesn't cover.** A retry that was signed over 10 minutes after the attempt that took effect, and is then held past its router's check until the ID has gone; a UUIDv7 covers that.
+A write whose ID isn't signed: the signature can't stand in for one, since two honest `ADD 1`s in one second have the same. And a table that is made again has no records of the old one's writes.

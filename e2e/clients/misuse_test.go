@@ -36,6 +36,7 @@ func TestMisuse(t *testing.T) {
 		t.Run("strangers", func(t *testing.T) { strangers(t, rig, foreign) })
 		t.Run("bad requests", func(t *testing.T) { badRequests(t, rig) })
 		t.Run("request IDs", func(t *testing.T) { requestIDs(t, rig) })
+		t.Run("a captured request", func(t *testing.T) { capturedRequest(t, rig) })
 		return nil
 	})
 	for outcome, n := range Verdict(t, rig).Outcomes {

@@ -94,14 +94,11 @@ func (c *Client) send(r Request, answer *Answer, timeout time.Duration) {
 	if router.IsTLS {
 		req.URI().SetScheme("https")
 	}
-	if len(r.ID) > 0 {
-		req.Header.SetBytesV("X-Heatsink-Request-Id", r.ID)
-	}
 	if r.Timed {
 		req.Header.Set("X-Heatsink-Timing", "1")
 	}
 	req.SetBodyRaw(r.Body)
-	c.signer.Sign(&req.Header, router.Addr, r.Target, r.Body, time.Now())
+	c.signer.SignWrite(&req.Header, router.Addr, r.Target, string(r.ID), r.Body, time.Now())
 
 	answer.Outcome = NoAnswer
 	if answer.failure = router.DoTimeout(req, &answer.resp, timeout); answer.failure == nil {

@@ -27,6 +27,10 @@ const (
 	// which then stops to wait for it. The rest is for clocks' rates, and for a retry that arrives in time to be evaluated.
 	keepMs = promisedMs + 60_000
 
+	// maxSkewMs is how far from the true time a router lets a signature be dated (sigv4.MaxSkew). A signed write's record
+	// is kept this much longer, so that the dates that are barred when it goes are ones that routers reject anyway.
+	maxSkewMs = 15 * 60_000
+
 	// maxUUIDLeadMs is how far ahead a UUIDv7 may be dated. It is less than keepMs,
 	// so by the time one is forgotten, and earlier dates are barred, they are in the past.
 	maxUUIDLeadMs = 5 * 60_000
@@ -34,6 +38,7 @@ const (
 
 const (
 	errForgotten item.Invalid = "The request ID is a UUIDv7 dated so long ago that its result may have been forgotten. This attempt had no effect; an earlier one may have"
+	errStale     item.Invalid = "The request was signed at about the time of writes whose IDs have been forgotten, so it may be a late copy of one. This attempt had no effect; an earlier one may have"
 	errFuture    item.Invalid = "The request ID is a UUIDv7 dated more than 5 minutes ahead. This attempt had no effect"
 )
 
@@ -90,17 +95,21 @@ func (q request) recall(r store.Reader, b Basis) (Outcome, bool) {
 
 // record stores a result. That holds an item only if the client asked for one,
 // and the write was then priced by its size, so budgets bound the records too.
-func (q request) record(w store.Writer, st *wire.PartitionState, outcome Outcome) {
-	if len(q.id) == 0 {
+func record(w store.Writer, st *wire.PartitionState, cmd *wire.WriteCommand) {
+	if len(cmd.RequestId) == 0 {
 		return
 	}
-	open := openVolume(st)
-	record := make([]byte, 0, 8+binary.MaxVarintLen32+len(outcome.Body))
-	record = binary.AppendUvarint(binary.BigEndian.AppendUint64(record, q.digest), uint64(outcome.Units))
-	w.Set(q.keyIn(st.Desc.Table, open), append(record, outcome.Body...))
+	q, open := identify(cmd.Hash, cmd.Key, cmd.RequestId, cmd.Digest), openVolume(st)
+	value := make([]byte, 0, 8+binary.MaxVarintLen32+len(cmd.Result))
+	value = binary.AppendUvarint(binary.BigEndian.AppendUint64(value, q.digest), uint64(cmd.Units))
+	w.Set(q.keyIn(st.Desc.Table, open), append(value, cmd.Result...))
 
-	volume := st.Dedup.Volumes[open]
-	volume.KeepUntilMs = st.ClockMs + keepMs
+	volume, keepUntil := st.Dedup.Volumes[open], st.ClockMs+keepMs
+	if cmd.SignedMs != 0 {
+		keepUntil += maxSkewMs + uint64(cmd.SignedAheadMs)
+		volume.Signed = addDates(volume.Signed, cmd.SignedMs, cmd.SignedMs)
+	}
+	volume.KeepUntilMs = max(volume.KeepUntilMs, keepUntil)
 	if date, ok := q.date(); ok {
 		volume.NewestUuidMs = max(volume.NewestUuidMs, date)
 	}
@@ -108,7 +117,7 @@ func (q request) record(w store.Writer, st *wire.PartitionState, outcome Outcome
 
 // openVolume returns the volume for a new record. It moves on to the other one
 // when that is empty and this one has been open for keepMs, so under steady
-// writes a record lives between one and two times keepMs.
+// writes a record lives between one and two times as long as it must.
 func openVolume(st *wire.PartitionState) uint32 {
 	if st.Dedup == nil {
 		st.Dedup = &wire.Dedup{Volumes: []*wire.Dedup_Volume{{}, {}}, OpenedMs: st.ClockMs}
@@ -126,7 +135,8 @@ func forgetOldRecords(w store.Writer, st *wire.PartitionState) {
 		if volume.KeepUntilMs != 0 && st.ClockMs >= volume.KeepUntilMs {
 			w.DeleteSpan(volumeSpan(st.Desc, uint32(i)))
 			st.Dedup.ForgottenUuidMs = max(st.Dedup.ForgottenUuidMs, volume.NewestUuidMs)
-			volume.KeepUntilMs, volume.NewestUuidMs = 0, 0
+			st.Dedup.ForgottenSigned = joinDates(st.Dedup.ForgottenSigned, volume.Signed)
+			volume.KeepUntilMs, volume.NewestUuidMs, volume.Signed = 0, 0, nil
 			st.Fence++ // a search that began before now may miss its record, and not know that its date is barred
 		}
 	}

@@ -12,7 +12,7 @@
 // Apply depends only on its arguments. Time reaches it through the log, in two kinds. The partition's
 // clock counts what its leaders' monotonic clocks have measured, so it may lag
 // real time but never leads it; request IDs are forgotten by it alone. Wall time
-// serves only for dates that clients wrote: a UUIDv7's, and a time to live.
+// serves only for dates that clients wrote: a UUIDv7's, a signature's, and a time to live.
 //
 // On disk, everything is filed under a hash, so a split moves nothing:
 //

@@ -34,6 +34,7 @@ func hashOf(key item.Key) uint64 { return keyspace.Seed{}.Hash(key.Partition()) 
 type write struct {
 	key item.Key
 	id  string
+	at  int64 // when it was signed
 	*wire.Write
 }
 
@@ -55,6 +56,11 @@ func increment(key item.Key) write {
 
 func (w write) as(id string) write {
 	w.id = id
+	return w
+}
+
+func (w write) signed(at time.Time) write {
+	w.at = at.UnixMilli()
 	return w
 }
 
@@ -119,7 +125,7 @@ func (p *part) apply(cmd *wire.Command) (took bool) {
 }
 
 func (w write) request() *wire.Request {
-	return &wire.Request{Hash: hashOf(w.key), Key: w.key, RequestId: []byte(w.id), Body: marshal(w.Write)}
+	return &wire.Request{Hash: hashOf(w.key), Key: w.key, RequestId: []byte(w.id), SignedMs: w.at, Body: marshal(w.Write)}
 }
 
 const unlimited = math.MaxInt32

@@ -18,15 +18,16 @@ type Basis struct {
 	table           uint64
 	inUse           [volumes]bool
 	forgottenUUIDMs uint64
+	forgottenSigned []*wire.DateRange
 	ttlAttribute    string
 	wallMs          int64
 }
 
-// BasisOf takes the state as it is now. The wall time serves only to judge a UUIDv7's date.
+// BasisOf takes the state as it is now. The wall time serves only to judge the dates of UUIDv7s and signatures.
 func BasisOf(st *wire.PartitionState, wallMs int64) Basis {
 	b := Basis{
 		Fence: st.Fence, table: st.Desc.Table, forgottenUUIDMs: st.Dedup.GetForgottenUuidMs(),
-		ttlAttribute: st.Expiry.GetAttribute(), wallMs: wallMs,
+		forgottenSigned: st.Dedup.GetForgottenSigned(), ttlAttribute: st.Expiry.GetAttribute(), wallMs: wallMs,
 	}
 	for i, volume := range st.Dedup.GetVolumes() {
 		b.inUse[i] = volume.KeepUntilMs != 0
@@ -55,7 +56,7 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 	if first, ok := q.recall(disk, b); ok {
 		return Evaluation{Outcome: first, Effort: lookupEffort}
 	}
-	if err := q.checkDate(b); err != nil {
+	if err := cmp.Or(q.checkDate(b), b.checkSigned(req.SignedMs)); err != nil {
 		return Evaluation{Outcome: Outcome{Body: marshal(invalid(err))}, Effort: lookupEffort}
 	}
 	// A write costs the largest of its request, its item before and its item after, whatever its result.
@@ -80,6 +81,7 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 	// request could succeed on a changed item, after the client was told that nothing happened.
 	cmd := &wire.WriteCommand{
 		Hash: req.Hash, Key: req.Key, Fence: b.Fence, RequestId: req.RequestId, Digest: q.digest, Units: units, Result: marshal(result),
+		SignedMs: req.SignedMs, SignedAheadMs: uint32(min(max(req.SignedMs-b.wallMs, 0), maxSkewMs)),
 	}
 	if result.Status == wire.WriteResult_OK && (old.exists() || next.exists()) {
 		cmd.Change = &wire.Change{
@@ -98,7 +100,7 @@ func applyWrite(w store.Writer, st *wire.PartitionState, cmd *wire.WriteCommand)
 	if cmd.Change != nil {
 		replace(w, st, placeOf(st.Desc.Table, cmd.Hash, cmd.Key), cmd.Change)
 	}
-	identify(cmd.Hash, cmd.Key, cmd.RequestId, cmd.Digest).record(w, st, Outcome{Body: cmd.Result, Units: cmd.Units})
+	record(w, st, cmd)
 	return true
 }
 

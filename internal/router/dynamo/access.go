@@ -48,6 +48,7 @@ func (c *call) findSigner() (key *wire.AccessKey, err error) {
 	if err := c.checkDate(signedAt); err != nil {
 		return nil, err
 	}
+	c.signedMs = signedAt.UnixMilli()
 	return key, nil
 }
 

@@ -48,7 +48,7 @@ type Table interface {
 	// otherwise nil. It is asked once before each Send but a Scan's, before the request is decoded.
 	Shed(hash uint64, write bool) *wire.Reply
 
-	// Send takes over a request that has its hash, kind, key, body, request ID, strong and units. It doesn't
+	// Send takes over a request that has its hash, kind, key, body, request ID, date, strong and units. It doesn't
 	// wait, and calls answer once, by the deadline, having retried as needed. That mustn't wait either.
 	// The reply is never MISADDRESSED, and is UNKNOWN only for a write.
 	Send(request *wire.Request, deadline time.Time, answer func(*wire.Reply))

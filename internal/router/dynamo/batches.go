@@ -53,6 +53,9 @@ func (c *call) prepare(batch request.Batch, right Right, id []byte) ([]*part, er
 		p := &part{Part: asked, table: t}
 		for i, compiled := range requests {
 			compiled.Hash, compiled.RequestId = t.hash(compiled.Key), id
+			if right == Write {
+				compiled.SignedMs = c.signedMs
+			}
 			p.entries = append(p.entries, &entry{text: asked.Entries[i], compiled: compiled})
 		}
 		parts = append(parts, p)

@@ -37,6 +37,7 @@ type call struct {
 	// What a call that begins again needn't repeat, or mustn't.
 	auth      sigv4.Authorization
 	caller    *wire.AccessKey // once the signature has been checked
+	signedMs  int64           // the signature's date
 	screened  bool
 	tableGone bool
 

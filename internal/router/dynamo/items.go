@@ -227,7 +227,7 @@ func (c *call) writeItem(kind wire.Write_Kind) error {
 	if compiled.RequestId, err = c.requestID(); err != nil {
 		return err
 	}
-	c.capacity = write.Capacity
+	compiled.SignedMs, c.capacity = c.signedMs, write.Capacity
 	return c.send(compiled, (*call).wroteItem)
 }
 

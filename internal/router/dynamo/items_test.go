@@ -1,6 +1,7 @@
 package dynamo
 
 import (
+	"bufio"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -71,6 +72,43 @@ func TestAnUnsignedIDNeverOverridesASignedOne(t *testing.T) {
 	d.call("UpdateItem", payAnn, sdks, "a", own, "b").is(gold(2))
 	added = "c"
 	d.call("UpdateItem", payAnn, sdks, "a").is(gold(1))
+}
+
+func TestASignedIDCannotBeMadeToLookNew(t *testing.T) {
+	d := openDoor(t)
+	body := strings.ReplaceAll(payAnn, "'", `"`)
+	header := http.Header{"Host": {d.address}, "Content-Length": {fmt.Sprint(len(body))}}
+	d.signer.SignWrite(header, d.address, dynamoDB+"UpdateItem", "an ID", []byte(body), time.Now())
+	captured := new(strings.Builder)
+	header.Write(captured)
+	for _, form := range []string{"", "Connection: close\r\n"} { // each is read by another parser
+		for id, honest := range map[string]bool{
+			"an ID": true, "an    ID": true, "\t an ID \t": true,
+			"an ID\v": false, "an ID\u00a0": false, "\u2003an ID": false, "an ID\f": false, "an\tID": false, "an ID\r\n x": false,
+		} {
+			conn := d.dial("POST / HTTP/1.1\r\n" + form + strings.Replace(captured.String(), "an ID", id, 1) + "\r\n" + body)
+			response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+			if err != nil || (response.StatusCode == http.StatusOK) != honest {
+				t.Errorf("%q got %v, %v", id, response, err)
+			}
+		}
+	}
+	d.call("GetItem", getAnn).is(`{'Item':{'pk':{'S':'ann'},'gold':{'N':'1'}}}`)
+}
+
+func TestEveryWriteCarriesTheDateOfItsSignature(t *testing.T) {
+	d := openDoor(t)
+	d.skew = -10 * time.Minute
+	d.with(func() {
+		d.intercept = func(r *wire.Request) *wire.Reply {
+			if age := time.Since(time.UnixMilli(r.SignedMs)); age < 10*time.Minute || age > 12*time.Minute {
+				t.Errorf("a write that was signed 10 minutes ago is dated %v ago", age)
+			}
+			return nil
+		}
+	})
+	d.call("PutItem", putAnn).is(`{}`)
+	d.call("BatchWriteItem", putBoth).is(`{'UnprocessedItems':{}}`)
 }
 
 func TestAnUpdateThatOnlyRemovesCreatesNothing(t *testing.T) {

@@ -1,24 +1,24 @@
 package httpd
 
-import "bytes"
+import (
+	"bytes"
+
+	"heatsink/internal/rpc/sigv4"
+)
 
 // maxFields is twice the headers that any SDK sends.
 const maxFields = 48
 
-// A Header is a request's header fields.
+// A Header is a request's header fields. Each value is held in the form in which it is signed,
+// and in no other, so what a signature vouches for is exactly what the handler reads.
 type Header struct{ fields []field }
 
 type field struct{ name, value []byte } // the name is in lower case
 
+func newField(name, value []byte) field { return field{name, sigv4.Normalize(value)} }
+
 // Get returns the first value of a field, named in lower case.
-func (h *Header) Get(name string) []byte {
-	for i := range h.fields {
-		if f := &h.fields[i]; string(f.name) == name {
-			return f.value
-		}
-	}
-	return nil
-}
+func (h *Header) Get(name string) []byte { return h.PeekBytes([]byte(name)) }
 
 // PeekBytes is Get, for a name that is itself part of a request.
 func (h *Header) PeekBytes(name []byte) []byte {
@@ -88,22 +88,12 @@ func parseField(line []byte) (f field, ok bool) {
 		case 'A' <= c && c <= 'Z':
 			line[i] += 'a' - 'A'
 		case c == ':' && i > 0:
-			return field{line[:i], trim(line[i+1:])}, bytes.IndexByte(line[i:], '\r') < 0 // a proxy may have ended the line there
+			return newField(line[:i], line[i+1:]), bytes.IndexByte(line[i:], '\r') < 0 // a proxy may have ended the line there
 		default:
 			return f, false
 		}
 	}
 	return f, false
-}
-
-func trim(value []byte) []byte {
-	for len(value) > 0 && (value[0] == ' ' || value[0] == '\t') {
-		value = value[1:]
-	}
-	for n := len(value); n > 0 && (value[n-1] == ' ' || value[n-1] == '\t'); n-- {
-		value = value[:n-1]
-	}
-	return value
 }
 
 // parseLength returns -1 unless the text is a few digits.

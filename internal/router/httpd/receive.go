@@ -64,15 +64,15 @@ func (c *conn) receiveUnusual() error {
 		return err
 	}
 	x.last = request.Close || !request.ProtoAtLeast(1, 1)
-	x.Header.fields = append(x.Header.fields[:0], field{[]byte("host"), []byte(request.Host)})
+	x.Header.fields = append(x.Header.fields[:0], newField([]byte("host"), []byte(request.Host)))
 	for name, values := range request.Header {
 		if !httpguts.ValidHeaderFieldName(name) { // a proxy may have taken it for another
 			return errFieldName
 		}
-		x.Header.fields = append(x.Header.fields, field{[]byte(strings.ToLower(name)), []byte(values[0])})
+		x.Header.fields = append(x.Header.fields, newField([]byte(strings.ToLower(name)), []byte(values[0])))
 	}
 	if len(request.TransferEncoding) > 0 { // which it has taken out of the header
-		x.Header.fields = append(x.Header.fields, field{[]byte("transfer-encoding"), []byte(request.TransferEncoding[0])})
+		x.Header.fields = append(x.Header.fields, newField([]byte("transfer-encoding"), []byte(request.TransferEncoding[0])))
 	}
 	length := int(min(request.ContentLength, int64(c.server.Limits.Body)+1))
 	if strings.EqualFold(request.Header.Get("Expect"), "100-continue") && length <= c.server.Limits.Body {

@@ -27,7 +27,12 @@ type HeaderSetter interface{ Set(name, value string) }
 // of the body to "/". The host must be the request's Host header, port included.
 // A target looks like "DynamoDB_20120810.GetItem". Other headers go unsigned.
 func (s *Signer) Sign(header HeaderSetter, host, target string, body []byte, now time.Time) {
-	const signedHeaders = "host;x-amz-date;x-amz-target"
+	s.SignWrite(header, host, target, "", body, now)
+}
+
+// SignWrite is Sign, and also sets and signs X-Heatsink-Request-Id unless the ID is empty.
+// Were it left unsigned, whoever saw the request could apply it again under another.
+func (s *Signer) SignWrite(header HeaderSetter, host, target, id string, body []byte, now time.Time) {
 	stamp := now.UTC().Format(timeLayout)
 	key := s.key.Load()
 	if key == nil || key.scope[:dayLength] != stamp[:dayLength] {
@@ -38,9 +43,17 @@ func (s *Signer) Sign(header HeaderSetter, host, target string, body []byte, now
 	buffer := scratch.Get().(*[]byte)
 	defer scratch.Put(buffer)
 	canonical := (*buffer)[:0]
-	for _, part := range []string{"POST\n/\n\nhost:", host, "\nx-amz-date:", stamp, "\nx-amz-target:", target, "\n\n" + signedHeaders + "\n"} {
+	for _, part := range []string{"POST\n/\n\nhost:", host, "\nx-amz-date:", stamp, "\nx-amz-target:", target} {
 		canonical = append(canonical, part...)
 	}
+	signedHeaders := "host;x-amz-date;x-amz-target"
+	if id != "" {
+		signedHeaders = "host;x-amz-date;x-amz-target;x-heatsink-request-id"
+		canonical = append(canonical, "\nx-heatsink-request-id:"...)
+		canonical = append(canonical, Normalize([]byte(id))...)
+		header.Set("X-Heatsink-Request-Id", id)
+	}
+	canonical = append(append(append(canonical, "\n\n"...), signedHeaders...), '\n')
 	signature := key.sign(appendPayloadHash(canonical, body), []byte(stamp))
 
 	header.Set("Content-Type", ContentType)

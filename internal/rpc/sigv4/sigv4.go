@@ -7,6 +7,7 @@
 package sigv4
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
@@ -56,6 +57,26 @@ func (k *signingKey) sign(canonical, stamp []byte) []byte {
 	mac.Reset()
 	k.macs.Put(mac)
 	return hex.AppendEncode(text[:0], digest[:])
+}
+
+// Normalize returns a header's value as it is signed: with no spaces or tabs around it, and each run of spaces as one.
+// It works in place, and pads what it frees with spaces, so the text can be parsed again with the same result.
+func Normalize(value []byte) []byte {
+	value = bytes.Trim(value, " \t")
+	if !bytes.Contains(value, []byte("  ")) {
+		return value
+	}
+	kept := 1
+	for _, c := range value[1:] {
+		if c != ' ' || value[kept-1] != ' ' {
+			value[kept] = c
+			kept++
+		}
+	}
+	for i := kept; i < len(value); i++ {
+		value[i] = ' '
+	}
+	return value[:kept]
 }
 
 // appendPayloadHash ends a canonical request.

@@ -72,10 +72,19 @@ func TestSignsAsTheSDKDoes(t *testing.T) {
 	}
 }
 
+func TestSignsARequestIDAsTheSDKDoes(t *testing.T) {
+	const id = " an   ID "
+	got, want := http.Header{}, signedBySDK(t, signingRegion, http.Header{"X-Heatsink-Request-Id": {id}})
+	NewSigner(testID, testSecret).SignWrite(got, testHost, testTarget, id, testBody, noon)
+	if got.Get("Authorization") != want.Get("Authorization") {
+		t.Errorf("got  %s\nwant %s", got.Get("Authorization"), want.Get("Authorization"))
+	}
+}
+
 func TestVerifiesTheSDKInAnyRegion(t *testing.T) {
 	var v Verifier
 	for _, region := range []string{"us-east-1", "moon", "us-east-1"} {
-		h := signedBySDK(t, region, http.Header{"Amz-Sdk-Request": {"attempt=1;    max=3"}})
+		h := signedBySDK(t, region, http.Header{"Amz-Sdk-Request": {"attempt=1; max=3"}})
 		if err := verify(&v, testSecret, h, testBody); err != nil {
 			t.Errorf("%s: %v", region, err)
 		}
@@ -109,6 +118,7 @@ func TestRejects(t *testing.T) {
 		"forged":          {signed("a guess", noon), ErrMismatch},
 		"another call":    {with("X-Amz-Target", "DynamoDB_20120810.DeleteTable"), ErrMismatch},
 		"another host":    {with("Host", "elsewhere"), ErrMismatch},
+		"padded call":     {with("X-Amz-Target", testTarget+"\v"), ErrMismatch},
 		"redated":         {with("X-Amz-Date", "20270104T120001Z"), ErrMismatch},
 		"undated":         {with("X-Amz-Date", "2027010xT120000Z"), ErrDate},
 		"another day":     {with("X-Amz-Date", "20270105T120000Z"), ErrScope},

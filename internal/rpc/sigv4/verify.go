@@ -82,7 +82,10 @@ func (a *Authorization) Covers(header string) bool {
 	return false
 }
 
-// Headers gives a request's header values by name, whatever their case.
+// Headers gives a request's header values by their names in lower case.
+//
+// A value is verified byte for byte, so that nobody can alter what the server will read and keep the signature.
+// The scheme ignores white space around a value and repeated spaces in it, so it must have been through [Normalize].
 type Headers interface{ PeekBytes(name []byte) []byte }
 
 // A Verifier checks signatures. The zero Verifier is ready, and safe for concurrent use.
@@ -166,7 +169,7 @@ func appendCanonicalHeaders(canonical, signed []byte, headers Headers) ([]byte, 
 			required++
 		}
 		canonical = append(append(canonical, name...), ':')
-		canonical = append(appendTrimmed(canonical, headers.PeekBytes(name)), '\n')
+		canonical = append(append(canonical, headers.PeekBytes(name)...), '\n')
 	}
 	if required != 3 {
 		return nil, ErrCoverage
@@ -181,18 +184,6 @@ func hasUpper(name []byte) bool {
 		}
 	}
 	return false
-}
-
-// appendTrimmed writes each run of spaces as one.
-func appendTrimmed(dst, value []byte) []byte {
-	value = bytes.TrimSpace(value)
-	for {
-		i := bytes.Index(value, []byte("  "))
-		if i < 0 {
-			return append(dst, value...)
-		}
-		dst, value = append(dst, value[:i]...), value[i+1:]
-	}
 }
 
 // parseStamp reads timeLayout several times faster than time.Parse. An impossible

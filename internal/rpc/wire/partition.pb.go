@@ -124,7 +124,7 @@ func (x MergeCommand_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MergeCommand_Step.Descriptor instead.
 func (MergeCommand_Step) EnumDescriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{14, 0}
+	return file_partition_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // A Descriptor says which hashes a partition holds and who replicates it.
@@ -792,6 +792,7 @@ type Dedup struct {
 	Open            uint32                 `protobuf:"varint,2,opt,name=open,proto3" json:"open,omitempty"` // the volume that takes new records
 	OpenedMs        uint64                 `protobuf:"varint,3,opt,name=opened_ms,json=openedMs,proto3" json:"opened_ms,omitempty"`
 	ForgottenUuidMs uint64                 `protobuf:"varint,4,opt,name=forgotten_uuid_ms,json=forgottenUuidMs,proto3" json:"forgotten_uuid_ms,omitempty"` // the latest date of a UUIDv7 whose record is gone
+	ForgottenSigned []*DateRange           `protobuf:"bytes,5,rep,name=forgotten_signed,json=forgottenSigned,proto3" json:"forgotten_signed,omitempty"`    // when the writes whose records are gone were signed
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -854,6 +855,66 @@ func (x *Dedup) GetForgottenUuidMs() uint64 {
 	return 0
 }
 
+func (x *Dedup) GetForgottenSigned() []*DateRange {
+	if x != nil {
+		return x.ForgottenSigned
+	}
+	return nil
+}
+
+// A DateRange is in Unix milliseconds, and includes both ends.
+type DateRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstMs       int64                  `protobuf:"varint,1,opt,name=first_ms,json=firstMs,proto3" json:"first_ms,omitempty"`
+	LastMs        int64                  `protobuf:"varint,2,opt,name=last_ms,json=lastMs,proto3" json:"last_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DateRange) Reset() {
+	*x = DateRange{}
+	mi := &file_partition_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DateRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DateRange) ProtoMessage() {}
+
+func (x *DateRange) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DateRange.ProtoReflect.Descriptor instead.
+func (*DateRange) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DateRange) GetFirstMs() int64 {
+	if x != nil {
+		return x.FirstMs
+	}
+	return 0
+}
+
+func (x *DateRange) GetLastMs() int64 {
+	if x != nil {
+		return x.LastMs
+	}
+	return 0
+}
+
 // A Census is a walk over all items, to count them and to file their expiry entries.
 type Census struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -867,7 +928,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_partition_proto_msgTypes[8]
+	mi := &file_partition_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +940,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[8]
+	mi := &file_partition_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +953,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{8}
+	return file_partition_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Census) GetNext() []byte {
@@ -939,7 +1000,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_partition_proto_msgTypes[9]
+	mi := &file_partition_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1012,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[9]
+	mi := &file_partition_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1025,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{9}
+	return file_partition_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Expiry) GetAttribute() string {
@@ -1030,7 +1091,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_partition_proto_msgTypes[10]
+	mi := &file_partition_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1103,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[10]
+	mi := &file_partition_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1116,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{10}
+	return file_partition_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Command) GetProposal() uint64 {
@@ -1200,14 +1261,16 @@ type WriteCommand struct {
 	RequestId     []byte `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Digest        uint64 `protobuf:"fixed64,11,opt,name=digest,proto3" json:"digest,omitempty"` // of the request's body
 	Units         uint32 `protobuf:"varint,12,opt,name=units,proto3" json:"units,omitempty"`
-	Result        []byte `protobuf:"bytes,13,opt,name=result,proto3" json:"result,omitempty"` // a WriteResult
+	Result        []byte `protobuf:"bytes,13,opt,name=result,proto3" json:"result,omitempty"`                                       // a WriteResult
+	SignedMs      int64  `protobuf:"varint,14,opt,name=signed_ms,json=signedMs,proto3" json:"signed_ms,omitempty"`                  // as in Request
+	SignedAheadMs uint32 `protobuf:"varint,15,opt,name=signed_ahead_ms,json=signedAheadMs,proto3" json:"signed_ahead_ms,omitempty"` // how far that was ahead of the group's clocks; the record is kept so much longer
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteCommand) Reset() {
 	*x = WriteCommand{}
-	mi := &file_partition_proto_msgTypes[11]
+	mi := &file_partition_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1282,7 @@ func (x *WriteCommand) String() string {
 func (*WriteCommand) ProtoMessage() {}
 
 func (x *WriteCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[11]
+	mi := &file_partition_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1295,7 @@ func (x *WriteCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteCommand.ProtoReflect.Descriptor instead.
 func (*WriteCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{11}
+	return file_partition_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WriteCommand) GetHash() uint64 {
@@ -1298,6 +1361,20 @@ func (x *WriteCommand) GetResult() []byte {
 	return nil
 }
 
+func (x *WriteCommand) GetSignedMs() int64 {
+	if x != nil {
+		return x.SignedMs
+	}
+	return 0
+}
+
+func (x *WriteCommand) GetSignedAheadMs() uint32 {
+	if x != nil {
+		return x.SignedAheadMs
+	}
+	return 0
+}
+
 // A Change replaces an item. A size of zero is no item, and a date of zero is never.
 type Change struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1311,7 +1388,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_partition_proto_msgTypes[12]
+	mi := &file_partition_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1400,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[12]
+	mi := &file_partition_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1413,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{12}
+	return file_partition_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Change) GetRow() []byte {
@@ -1378,7 +1455,7 @@ type SplitCommand struct {
 
 func (x *SplitCommand) Reset() {
 	*x = SplitCommand{}
-	mi := &file_partition_proto_msgTypes[13]
+	mi := &file_partition_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1467,7 @@ func (x *SplitCommand) String() string {
 func (*SplitCommand) ProtoMessage() {}
 
 func (x *SplitCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[13]
+	mi := &file_partition_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1480,7 @@ func (x *SplitCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCommand.ProtoReflect.Descriptor instead.
 func (*SplitCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{13}
+	return file_partition_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SplitCommand) GetGeneration() uint64 {
@@ -1437,7 +1514,7 @@ type MergeCommand struct {
 
 func (x *MergeCommand) Reset() {
 	*x = MergeCommand{}
-	mi := &file_partition_proto_msgTypes[14]
+	mi := &file_partition_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1526,7 @@ func (x *MergeCommand) String() string {
 func (*MergeCommand) ProtoMessage() {}
 
 func (x *MergeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[14]
+	mi := &file_partition_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1539,7 @@ func (x *MergeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeCommand.ProtoReflect.Descriptor instead.
 func (*MergeCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{14}
+	return file_partition_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MergeCommand) GetStep() MergeCommand_Step {
@@ -1491,7 +1568,7 @@ type LoadCommand struct {
 
 func (x *LoadCommand) Reset() {
 	*x = LoadCommand{}
-	mi := &file_partition_proto_msgTypes[15]
+	mi := &file_partition_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1580,7 @@ func (x *LoadCommand) String() string {
 func (*LoadCommand) ProtoMessage() {}
 
 func (x *LoadCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[15]
+	mi := &file_partition_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1593,7 @@ func (x *LoadCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadCommand.ProtoReflect.Descriptor instead.
 func (*LoadCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{15}
+	return file_partition_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LoadCommand) GetFirst() uint64 {
@@ -1550,7 +1627,7 @@ type CreditCommand struct {
 
 func (x *CreditCommand) Reset() {
 	*x = CreditCommand{}
-	mi := &file_partition_proto_msgTypes[16]
+	mi := &file_partition_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1639,7 @@ func (x *CreditCommand) String() string {
 func (*CreditCommand) ProtoMessage() {}
 
 func (x *CreditCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[16]
+	mi := &file_partition_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1652,7 @@ func (x *CreditCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditCommand.ProtoReflect.Descriptor instead.
 func (*CreditCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{16}
+	return file_partition_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CreditCommand) GetGeneration() uint64 {
@@ -1607,7 +1684,7 @@ type SweepCommand struct {
 
 func (x *SweepCommand) Reset() {
 	*x = SweepCommand{}
-	mi := &file_partition_proto_msgTypes[17]
+	mi := &file_partition_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1696,7 @@ func (x *SweepCommand) String() string {
 func (*SweepCommand) ProtoMessage() {}
 
 func (x *SweepCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[17]
+	mi := &file_partition_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1709,7 @@ func (x *SweepCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepCommand.ProtoReflect.Descriptor instead.
 func (*SweepCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{17}
+	return file_partition_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SweepCommand) GetFence() uint64 {
@@ -1675,7 +1752,7 @@ type SweptItem struct {
 
 func (x *SweptItem) Reset() {
 	*x = SweptItem{}
-	mi := &file_partition_proto_msgTypes[18]
+	mi := &file_partition_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1764,7 @@ func (x *SweptItem) String() string {
 func (*SweptItem) ProtoMessage() {}
 
 func (x *SweptItem) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[18]
+	mi := &file_partition_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +1777,7 @@ func (x *SweptItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweptItem.ProtoReflect.Descriptor instead.
 func (*SweptItem) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{18}
+	return file_partition_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SweptItem) GetPlace() []byte {
@@ -1736,7 +1813,7 @@ type CensusStep struct {
 
 func (x *CensusStep) Reset() {
 	*x = CensusStep{}
-	mi := &file_partition_proto_msgTypes[19]
+	mi := &file_partition_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1825,7 @@ func (x *CensusStep) String() string {
 func (*CensusStep) ProtoMessage() {}
 
 func (x *CensusStep) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[19]
+	mi := &file_partition_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1838,7 @@ func (x *CensusStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusStep.ProtoReflect.Descriptor instead.
 func (*CensusStep) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{19}
+	return file_partition_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CensusStep) GetNext() []byte {
@@ -1804,7 +1881,7 @@ type PassStep struct {
 
 func (x *PassStep) Reset() {
 	*x = PassStep{}
-	mi := &file_partition_proto_msgTypes[20]
+	mi := &file_partition_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1893,7 @@ func (x *PassStep) String() string {
 func (*PassStep) ProtoMessage() {}
 
 func (x *PassStep) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[20]
+	mi := &file_partition_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +1906,7 @@ func (x *PassStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassStep.ProtoReflect.Descriptor instead.
 func (*PassStep) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{20}
+	return file_partition_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PassStep) GetNext() []byte {
@@ -1864,13 +1941,14 @@ type Dedup_Volume struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	KeepUntilMs   uint64                 `protobuf:"varint,1,opt,name=keep_until_ms,json=keepUntilMs,proto3" json:"keep_until_ms,omitempty"`    // by the partition's clock; zero if it is empty
 	NewestUuidMs  uint64                 `protobuf:"varint,2,opt,name=newest_uuid_ms,json=newestUuidMs,proto3" json:"newest_uuid_ms,omitempty"` // the latest date of a UUIDv7 in it
+	Signed        []*DateRange           `protobuf:"bytes,3,rep,name=signed,proto3" json:"signed,omitempty"`                                    // when the writes in it were signed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Dedup_Volume) Reset() {
 	*x = Dedup_Volume{}
-	mi := &file_partition_proto_msgTypes[21]
+	mi := &file_partition_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +1960,7 @@ func (x *Dedup_Volume) String() string {
 func (*Dedup_Volume) ProtoMessage() {}
 
 func (x *Dedup_Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[21]
+	mi := &file_partition_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,6 +1988,13 @@ func (x *Dedup_Volume) GetNewestUuidMs() uint64 {
 		return x.NewestUuidMs
 	}
 	return 0
+}
+
+func (x *Dedup_Volume) GetSigned() []*DateRange {
+	if x != nil {
+		return x.Signed
+	}
+	return nil
 }
 
 var File_partition_proto protoreflect.FileDescriptor
@@ -1985,15 +2070,20 @@ const file_partition_proto_rawDesc = "" +
 	"\x05dedup\x18\x15 \x01(\v2\x12.heatsink.v1.DedupR\x05dedup\x12+\n" +
 	"\x06census\x18\x16 \x01(\v2\x13.heatsink.v1.CensusR\x06census\x12+\n" +
 	"\x06expiry\x18\x17 \x01(\v2\x13.heatsink.v1.ExpiryR\x06expiry\x12\x14\n" +
-	"\x05fence\x18\x18 \x01(\x04R\x05fenceJ\x04\b\b\x10\t\"\xed\x01\n" +
+	"\x05fence\x18\x18 \x01(\x04R\x05fenceJ\x04\b\b\x10\t\"\xe1\x02\n" +
 	"\x05Dedup\x123\n" +
 	"\avolumes\x18\x01 \x03(\v2\x19.heatsink.v1.Dedup.VolumeR\avolumes\x12\x12\n" +
 	"\x04open\x18\x02 \x01(\rR\x04open\x12\x1b\n" +
 	"\topened_ms\x18\x03 \x01(\x04R\bopenedMs\x12*\n" +
-	"\x11forgotten_uuid_ms\x18\x04 \x01(\x04R\x0fforgottenUuidMs\x1aR\n" +
+	"\x11forgotten_uuid_ms\x18\x04 \x01(\x04R\x0fforgottenUuidMs\x12A\n" +
+	"\x10forgotten_signed\x18\x05 \x03(\v2\x16.heatsink.v1.DateRangeR\x0fforgottenSigned\x1a\x82\x01\n" +
 	"\x06Volume\x12\"\n" +
 	"\rkeep_until_ms\x18\x01 \x01(\x04R\vkeepUntilMs\x12$\n" +
-	"\x0enewest_uuid_ms\x18\x02 \x01(\x04R\fnewestUuidMs\"l\n" +
+	"\x0enewest_uuid_ms\x18\x02 \x01(\x04R\fnewestUuidMs\x12.\n" +
+	"\x06signed\x18\x03 \x03(\v2\x16.heatsink.v1.DateRangeR\x06signed\"?\n" +
+	"\tDateRange\x12\x19\n" +
+	"\bfirst_ms\x18\x01 \x01(\x03R\afirstMs\x12\x17\n" +
+	"\alast_ms\x18\x02 \x01(\x03R\x06lastMs\"l\n" +
 	"\x06Census\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\fR\x04next\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x14\n" +
@@ -2016,7 +2106,7 @@ const file_partition_proto_rawDesc = "" +
 	"\x05sweep\x18\a \x01(\v2\x19.heatsink.v1.SweepCommandH\x00R\x05sweep\x121\n" +
 	"\x05merge\x182 \x01(\v2\x19.heatsink.v1.MergeCommandH\x00R\x05merge\x12.\n" +
 	"\x04load\x18F \x01(\v2\x18.heatsink.v1.LoadCommandH\x00R\x04loadB\x06\n" +
-	"\x04kind\"\x88\x02\n" +
+	"\x04kind\"\xcd\x02\n" +
 	"\fWriteCommand\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -2028,7 +2118,9 @@ const file_partition_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\fR\trequestId\x12\x16\n" +
 	"\x06digest\x18\v \x01(\x06R\x06digest\x12\x14\n" +
 	"\x05units\x18\f \x01(\rR\x05units\x12\x16\n" +
-	"\x06result\x18\r \x01(\fR\x06resultJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\a\x10\bJ\x04\b\b\x10\t\"l\n" +
+	"\x06result\x18\r \x01(\fR\x06result\x12\x1b\n" +
+	"\tsigned_ms\x18\x0e \x01(\x03R\bsignedMs\x12&\n" +
+	"\x0fsigned_ahead_ms\x18\x0f \x01(\rR\rsignedAheadMsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\a\x10\bJ\x04\b\b\x10\t\"l\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x19\n" +
 	"\bold_size\x18\x02 \x01(\rR\aoldSize\x12\x1d\n" +
@@ -2096,7 +2188,7 @@ func file_partition_proto_rawDescGZIP() []byte {
 }
 
 var file_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_partition_proto_goTypes = []any{
 	(Member_Role)(0),       // 0: heatsink.v1.Member.Role
 	(MergeCommand_Step)(0), // 1: heatsink.v1.MergeCommand.Step
@@ -2108,20 +2200,21 @@ var file_partition_proto_goTypes = []any{
 	(*Directory)(nil),      // 7: heatsink.v1.Directory
 	(*PartitionState)(nil), // 8: heatsink.v1.PartitionState
 	(*Dedup)(nil),          // 9: heatsink.v1.Dedup
-	(*Census)(nil),         // 10: heatsink.v1.Census
-	(*Expiry)(nil),         // 11: heatsink.v1.Expiry
-	(*Command)(nil),        // 12: heatsink.v1.Command
-	(*WriteCommand)(nil),   // 13: heatsink.v1.WriteCommand
-	(*Change)(nil),         // 14: heatsink.v1.Change
-	(*SplitCommand)(nil),   // 15: heatsink.v1.SplitCommand
-	(*MergeCommand)(nil),   // 16: heatsink.v1.MergeCommand
-	(*LoadCommand)(nil),    // 17: heatsink.v1.LoadCommand
-	(*CreditCommand)(nil),  // 18: heatsink.v1.CreditCommand
-	(*SweepCommand)(nil),   // 19: heatsink.v1.SweepCommand
-	(*SweptItem)(nil),      // 20: heatsink.v1.SweptItem
-	(*CensusStep)(nil),     // 21: heatsink.v1.CensusStep
-	(*PassStep)(nil),       // 22: heatsink.v1.PassStep
-	(*Dedup_Volume)(nil),   // 23: heatsink.v1.Dedup.Volume
+	(*DateRange)(nil),      // 10: heatsink.v1.DateRange
+	(*Census)(nil),         // 11: heatsink.v1.Census
+	(*Expiry)(nil),         // 12: heatsink.v1.Expiry
+	(*Command)(nil),        // 13: heatsink.v1.Command
+	(*WriteCommand)(nil),   // 14: heatsink.v1.WriteCommand
+	(*Change)(nil),         // 15: heatsink.v1.Change
+	(*SplitCommand)(nil),   // 16: heatsink.v1.SplitCommand
+	(*MergeCommand)(nil),   // 17: heatsink.v1.MergeCommand
+	(*LoadCommand)(nil),    // 18: heatsink.v1.LoadCommand
+	(*CreditCommand)(nil),  // 19: heatsink.v1.CreditCommand
+	(*SweepCommand)(nil),   // 20: heatsink.v1.SweepCommand
+	(*SweptItem)(nil),      // 21: heatsink.v1.SweptItem
+	(*CensusStep)(nil),     // 22: heatsink.v1.CensusStep
+	(*PassStep)(nil),       // 23: heatsink.v1.PassStep
+	(*Dedup_Volume)(nil),   // 24: heatsink.v1.Dedup.Volume
 }
 var file_partition_proto_depIdxs = []int32{
 	5,  // 0: heatsink.v1.Descriptor.members:type_name -> heatsink.v1.Member
@@ -2131,29 +2224,31 @@ var file_partition_proto_depIdxs = []int32{
 	2,  // 4: heatsink.v1.PartitionState.desc:type_name -> heatsink.v1.Descriptor
 	6,  // 5: heatsink.v1.PartitionState.settings:type_name -> heatsink.v1.Settings
 	9,  // 6: heatsink.v1.PartitionState.dedup:type_name -> heatsink.v1.Dedup
-	10, // 7: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
-	11, // 8: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
-	23, // 9: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
-	13, // 10: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
-	15, // 11: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
-	6,  // 12: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
-	18, // 13: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
-	19, // 14: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
-	16, // 15: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
-	17, // 16: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
-	14, // 17: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
-	2,  // 18: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
-	1,  // 19: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
-	3,  // 20: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
-	21, // 21: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
-	22, // 22: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
-	20, // 23: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
-	20, // 24: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	11, // 7: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
+	12, // 8: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
+	24, // 9: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
+	10, // 10: heatsink.v1.Dedup.forgotten_signed:type_name -> heatsink.v1.DateRange
+	14, // 11: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
+	16, // 12: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
+	6,  // 13: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
+	19, // 14: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
+	20, // 15: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
+	17, // 16: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
+	18, // 17: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
+	15, // 18: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
+	2,  // 19: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
+	1,  // 20: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
+	3,  // 21: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
+	22, // 22: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
+	23, // 23: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
+	21, // 24: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
+	21, // 25: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
+	10, // 26: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
@@ -2161,7 +2256,7 @@ func file_partition_proto_init() {
 	if File_partition_proto != nil {
 		return
 	}
-	file_partition_proto_msgTypes[10].OneofWrappers = []any{
+	file_partition_proto_msgTypes[11].OneofWrappers = []any{
 		(*Command_Write)(nil),
 		(*Command_Split)(nil),
 		(*Command_Settings)(nil),
@@ -2176,7 +2271,7 @@ func file_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_partition_proto_rawDesc), len(file_partition_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

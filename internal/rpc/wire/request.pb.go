@@ -267,6 +267,7 @@ type Request struct {
 	Key               []byte                 `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"` // the item's encoded primary key
 	Body              []byte                 `protobuf:"bytes,6,opt,name=body,proto3" json:"body,omitempty"`
 	RequestId         []byte                 `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`                           // writes only
+	SignedMs          int64                  `protobuf:"varint,45,opt,name=signed_ms,json=signedMs,proto3" json:"signed_ms,omitempty"`                            // writes only: the date of the client's signature, in Unix milliseconds; zero if there is none
 	Strong            bool                   `protobuf:"varint,8,opt,name=strong,proto3" json:"strong,omitempty"`                                                 // reads only
 	Units             uint32                 `protobuf:"varint,9,opt,name=units,proto3" json:"units,omitempty"`                                                   // the least that it can cost
 	Generation        uint64                 `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`                                        // of the router's descriptor; if it is old, the reply corrects it
@@ -360,6 +361,13 @@ func (x *Request) GetRequestId() []byte {
 		return x.RequestId
 	}
 	return nil
+}
+
+func (x *Request) GetSignedMs() int64 {
+	if x != nil {
+		return x.SignedMs
+	}
+	return 0
 }
 
 func (x *Request) GetStrong() bool {
@@ -737,7 +745,7 @@ const file_request_proto_rawDesc = "" +
 	"\areplies\x18\x01 \x03(\v2\x12.heatsink.v1.ReplyR\areplies\x12+\n" +
 	"\x05hints\x18\x02 \x03(\v2\x15.heatsink.v1.HeatHintR\x05hints\x12\x12\n" +
 	"\x04pong\x18\x03 \x01(\x04R\x04pong\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xb0\x04\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xcd\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -746,7 +754,8 @@ const file_request_proto_rawDesc = "" +
 	"\x03key\x18\x05 \x01(\fR\x03key\x12\x12\n" +
 	"\x04body\x18\x06 \x01(\fR\x04body\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\a \x01(\fR\trequestId\x12\x16\n" +
+	"request_id\x18\a \x01(\fR\trequestId\x12\x1b\n" +
+	"\tsigned_ms\x18- \x01(\x03R\bsignedMs\x12\x16\n" +
 	"\x06strong\x18\b \x01(\bR\x06strong\x12\x14\n" +
 	"\x05units\x18\t \x01(\rR\x05units\x12\x1e\n" +
 	"\n" +

@@ -86,6 +86,7 @@ func (m *Request) CloneVT() *Request {
 	r.Table = m.Table
 	r.Hash = m.Hash
 	r.Kind = m.Kind
+	r.SignedMs = m.SignedMs
 	r.Strong = m.Strong
 	r.Units = m.Units
 	r.Generation = m.Generation
@@ -356,6 +357,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.Timed != that.Timed {
+		return false
+	}
+	if this.SignedMs != that.SignedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -639,6 +643,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SignedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignedMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.Timed {
 		i--
@@ -1124,6 +1135,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.Timed {
 		n += 3
+	}
+	if m.SignedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SignedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1886,6 +1900,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Timed = bool(v != 0)
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignedMs", wireType)
+			}
+			m.SignedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SignedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

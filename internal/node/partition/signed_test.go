@@ -1,0 +1,73 @@
+package partition
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/sigv4"
+	"heatsink/internal/rpc/wire"
+)
+
+const year = 365 * 24 * time.Hour
+
+func TestALateCopyNeverApplies(t *testing.T) {
+	for _, skew := range []time.Duration{0, -sigv4.MaxSkew, sigv4.MaxSkew, -50 * year, 50 * year} {
+		tb := newTable()
+		signed := tb.now().Add(skew)
+		first := increment(key).as("a").signed(signed)
+		expect(t, tb.do(first), counted(1))
+		copies := []write{first, first.signed(signed.Add(-10 * time.Minute)), first.signed(signed.Add(10 * time.Minute))}
+		for minute := range 120 {
+			tb.wait(time.Minute)
+			if minute%2 == 0 { // the dates must travel, from either side
+				tb.split(hashOf(key) + uint64(minute%4/2))
+			} else {
+				tb.merge(0)
+			}
+			for _, late := range copies {
+				for _, wall := range []time.Time{tb.now(), epoch, epoch.Add(-60 * year), epoch.Add(60 * year)} {
+					p := tb.at(hashOf(key))
+					got := describe(BasisOf(p.state, wall.UnixMilli()).Evaluate(p.disk, late.request(), nil, 1, unlimited).Outcome)
+					if got != counted(1)+" again" && got != string(errStale) {
+						t.Fatalf("with a client %v ahead, after %v, on %v: %s", skew, tb.elapsed, wall, got)
+					}
+				}
+			}
+		}
+		expect(t, tb.stored(store.Requests), 0)
+	}
+}
+
+func TestAFirstAttemptThatWasHeldThroughALongOutageNeverApplies(t *testing.T) {
+	tb := newTable()
+	held := increment(key).as("a").signed(tb.now())
+	tb.wait(time.Hour)
+	expect(t, tb.do(held.signed(tb.now())), counted(1))
+	tb.wait(time.Hour)
+	expect(t, tb.do(held), string(errStale))
+}
+
+func TestNoSignatureThatARouterAcceptsIsBarred(t *testing.T) {
+	tb, writes := newTable(), 0
+	fresh := func(skew time.Duration) {
+		t.Helper()
+		writes++
+		expect(t, tb.do(increment(key).as(fmt.Sprint(writes)).signed(tb.now().Add(skew))), counted(writes))
+	}
+	fresh(year) // it met a router whose clock was as wrong
+	for burst := range 200 {
+		fresh(-sigv4.MaxSkew)
+		if burst%7 == 0 {
+			fresh(sigv4.MaxSkew)
+		}
+		tb.wait(time.Duration(burst) * 30 * time.Second)
+		dedup := tb.parts[0].state.Dedup
+		for _, list := range [][]*wire.DateRange{dedup.ForgottenSigned, dedup.Volumes[0].Signed, dedup.Volumes[1].Signed} {
+			if len(list) > maxDateRanges {
+				t.Fatalf("%d ranges of dates are kept", len(list))
+			}
+		}
+	}
+}
