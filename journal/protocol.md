@@ -104,3 +104,11 @@ ends with a position that holds only a hash. Applications pass the position back
 
 The signature's date is the only use that the door makes of the wall clock; deadlines are monotonic. A router whose clock jumps rejects requests, with no effect, and can't give a wrong answer.
 The error is worded as DynamoDB words it, and has a `Date` header, which is what SDKs go by to correct for skew. We have not tried that with each of them.
+
+## A table that is made again
+
+Routers hear of a deletion from control, a moment late. A request for the old table learns of it sooner, from the old table's nodes. But one that didn't fit the old key schema
+never reached them, so a table that had been made again with another key was `ACTIVE` while other routers rejected its writes, in 57 of 60 tries.
+
+A router now sends a probe to one of the table's partitions before it rejects a request for its key. The other ways were only reasoned. Asking control would put it on the path of requests, where any
+client with a wrong key could load it. Holding the name until every router has heard would let one paused router block it.

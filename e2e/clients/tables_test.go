@@ -109,3 +109,30 @@ func TestALoweredBudgetBindsOnceTheTableIsActive(t *testing.T) {
 		t.Error(strings.Join(broken, "\n"))
 	}
 }
+
+func TestEveryRouterServesATableThatIsMadeAgainWithAnotherKey(t *testing.T) {
+	t.Parallel()
+	rig := Start(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
+	const name = "again"
+	ctx := Patiently(t)
+	for round := range Size(5, 20) {
+		key := fmt.Sprint("key", round)
+		create := Fields{
+			"TableName": name, "BillingMode": "PAY_PER_REQUEST",
+			"KeySchema":            []Fields{{"AttributeName": key, "KeyType": "HASH"}},
+			"AttributeDefinitions": []Fields{{"AttributeName": key, "AttributeType": "S"}},
+		}
+		for rig.Operator.Call(ctx, client.Dynamo+"CreateTable", create, nil) != nil { // with no pause, so that routers have no time to hear
+			Check(t, ctx.Err())
+		}
+		for status := ""; status != "ACTIVE"; status, _ = rig.Operator.TableStatus(ctx, name) {
+			Check(t, ctx.Err())
+		}
+		for router := range rig.Machines.Members(cluster.Router) {
+			if err := Send(rig.Operator, router, "PutItem", "", fmt.Sprintf(`{"TableName":%q,"Item":{%q:{"S":"a"}}}`, name, key)).Err(); err != nil {
+				t.Errorf("round %d, router %d: %v", round, router, err)
+			}
+		}
+		Check(t, rig.Operator.Call(ctx, client.Dynamo+"DeleteTable", Fields{"TableName": name}, nil))
+	}
+}

@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"cmp"
 	"slices"
 
 	"heatsink/internal/data/item"
@@ -17,7 +18,7 @@ type signature struct {
 var functions = []signature{
 	{op: Exists, operands: 1, needsPath: true},
 	{op: NotExists, operands: 1, needsPath: true},
-	{op: HasType, operands: 2, needsPath: true},
+	{op: HasType, operands: 2},
 	{op: BeginsWith, operands: 2},
 	{op: Contains, operands: 2},
 	{op: Size, operands: 1},
@@ -52,10 +53,10 @@ func checkOperands(e Expr) error {
 		return err
 	}
 	for i, a := range e.args {
-		if a.op.isCondition() {
+		if a.op.isCondition() || a.op == ListAppend && e.op == ListAppend {
 			return errMisplaced(a.op)
 		}
-		if t := a.knownType(); t != item.Absent && !accepts(e.op, t) {
+		if t := a.knownType(); t != item.Absent && !accepts(e.op, i, t) {
 			return item.Invalidf("Incorrect operand type for operator or function; operator or function: %s, operand type: %s", e.op, t)
 		}
 		if first := e.args[0].path; i > 0 && e.op.isCondition() && a.op == attr && slices.Equal(a.path, first) {
@@ -89,14 +90,14 @@ func (e Expr) knownType() item.Type {
 	return e.value.Type
 }
 
-func accepts(op Op, t item.Type) bool {
+func accepts(op Op, position int, t item.Type) bool {
 	switch op {
 	case Lt, Le, Gt, Ge, Between:
 		return t.Ordered()
 	case BeginsWith:
 		return t == item.S || t == item.B
 	case HasType:
-		return t == item.S
+		return position == 0 || t == item.S
 	case Size:
 		return t != item.N && t != item.BOOL && t != item.NULL
 	case Plus, Minus:
@@ -112,7 +113,9 @@ func checkConstants(e Expr) error {
 	switch {
 	case e.op == In && len(e.args)-1 > maxCandidates:
 		return item.Invalidf("The IN operator is provided with too many operands; number of operands: %d", len(e.args)-1)
-	case e.op == HasType && first.Exists() && item.TypeNamed(first.Text()) == item.Absent:
+	case e.op == HasType && !first.Exists():
+		return item.Invalidf("Operator or function requires an expression attribute value as its type; operator or function: %s", e.op)
+	case e.op == HasType && item.TypeNamed(first.Text()) == item.Absent:
 		return item.Invalidf("Invalid attribute type name found; type: %s, valid types: {B,NULL,SS,BOOL,L,BS,N,NS,S,M}", first.Text())
 	case e.op == Between && first.Exists() && second.Exists():
 		return checkBounds(first, second)
@@ -129,6 +132,27 @@ func checkBounds(lower, upper item.Value) error {
 	}
 	return item.Invalidf("The BETWEEN operator requires %s; lower bound operand: AttributeValue: {%s:%s}, upper bound operand: AttributeValue: {%s:%s}",
 		requirement, lower.Type, lower.Text(), upper.Type, upper.Text())
+}
+
+// CheckKeyPaths fails if a path of the expression leads into a key attribute, which is never a list or a map.
+func (e Expr) CheckKeyPaths(schema item.Schema) (err error) {
+	e.each(func(e Expr) { err = cmp.Or(err, e.path.checkKey(schema)) })
+	return err
+}
+
+// CheckKeyPaths is as for an Expr.
+func (p Projection) CheckKeyPaths(schema item.Schema) (err error) {
+	for _, wanted := range p {
+		err = cmp.Or(err, wanted.path.checkKey(schema))
+	}
+	return err
+}
+
+func (p Path) checkKey(schema item.Schema) error {
+	if len(p) > 1 && schema.IsKey(p[0].name) {
+		return item.Invalid("Key attributes must be scalars; list random access '[]' and map lookup '.' are not allowed: Key: " + p[0].name)
+	}
+	return nil
 }
 
 var longTypeNames = map[item.Type]string{

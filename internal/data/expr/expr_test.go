@@ -214,7 +214,7 @@ func TestBadUpdates(t *testing.T) {
 		"ADD n :tiny":                   "38 significant digits",
 		"SET m.x = deep":                string(item.ErrTooDeep),
 		"SET z = big":                   string(ErrTooLarge),
-		"SET z = " + strings.Repeat("list_append(big,", 200) + "big" + strings.Repeat(")", 200): string(ErrTooLarge),
+		"SET z = " + strings.Repeat("list_append(big,if_not_exists(z,", 100) + "big" + strings.Repeat("))", 100): string(ErrTooLarge),
 	} {
 		e, err := newParser().Update(text)
 		if err == nil {

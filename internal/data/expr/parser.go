@@ -47,6 +47,9 @@ func NewParser(names map[string]string, values item.Item) (*Parser, error) {
 		if name == "" {
 			return nil, item.Invalidf("ExpressionAttributeNames contains invalid value: Empty attribute name for key %s", placeholder)
 		}
+		if len(name) > item.MaxNameBytes {
+			return nil, item.ErrNameTooLong
+		}
 	}
 	for placeholder := range values.All() {
 		if err := checkPlaceholder("ExpressionAttributeValues", ':', string(placeholder)); err != nil {

@@ -1,6 +1,9 @@
 package item
 
-import "iter"
+import (
+	"encoding/binary"
+	"iter"
+)
 
 // DynamoDB's limits on an item.
 const (
@@ -143,6 +146,23 @@ func (v Value) Size() int {
 		}
 	}
 	return size
+}
+
+// StoredSize is what an item counts toward the 1 MB of a page. DynamoDB doesn't document it, and this follows where its pages
+// were seen to end: a name counts one byte, a value has a length before it, and each block of the item has a header and the sort key.
+func (s Schema) StoredSize(it Item) int {
+	const perItem, perBlock, blockBytes = 2, 18, 3 << 10
+	size, header := 0, perBlock
+	for name, v := range it.All() {
+		var length [binary.MaxVarintLen64]byte
+		bytes := v.Size()
+		if string(name) == s.Sort.Name {
+			header += bytes
+		} else {
+			size += 1 + binary.PutUvarint(length[:], uint64(bytes)) + bytes
+		}
+	}
+	return perItem + size + header*(1+(size+1)/blockBytes)
 }
 
 // Depth is 1 for a value with no list elements or map entries, and otherwise one more than the deepest of them.

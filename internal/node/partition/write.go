@@ -158,14 +158,14 @@ func successor(w *wire.Write, update expr.Expr, old row) (row, error) {
 		}
 		return next, nil
 	case wire.Write_UPDATE:
+		if !old.exists() && update.OnlyRemoves() {
+			return row{}, nil // whatever its paths
+		}
 		base := old.item
 		if !old.exists() {
 			base = w.Item
 		}
 		updated, err := update.Apply(base)
-		if !old.exists() && update.OnlyRemoves() {
-			return row{}, err
-		}
 		return rowOf(updated), err
 	case wire.Write_DELETE:
 		return row{}, nil

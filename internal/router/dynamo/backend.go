@@ -50,7 +50,7 @@ type Table interface {
 
 	// Send takes over a request that has its hash, kind, key, body, request ID, date, strong and units. It doesn't
 	// wait, and calls answer once, by the deadline, having retried as needed. That mustn't wait either.
-	// The reply is never MISADDRESSED, and is UNKNOWN only for a write.
+	// The reply is never MISADDRESSED, and is UNKNOWN only for a write. A PROBE needs only a hash.
 	Send(request *wire.Request, deadline time.Time, answer func(*wire.Reply))
 
 	// Partitions describes the table's partitions as freshly as it can: in hash

@@ -48,7 +48,7 @@ func (c *call) prepare(batch request.Batch, right Right, id []byte) ([]*part, er
 		}
 		requests, err := asked.Compile(t.schema)
 		if err != nil {
-			return nil, err
+			return nil, c.misfit(&t, err)
 		}
 		p := &part{Part: asked, table: t}
 		for i, compiled := range requests {

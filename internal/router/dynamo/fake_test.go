@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"math"
 	"net"
@@ -165,6 +166,9 @@ func (t *fakeTable) do(r *wire.Request, deadline time.Time) *wire.Reply {
 }
 
 func (t *fakeTable) serve(r *wire.Request) *wire.Reply {
+	if r.Kind == wire.Request_PROBE {
+		return &wire.Reply{Status: wire.Reply_DONE}
+	}
 	state, _ := t.partitions.Get(r.Hash)
 	stored, _ := t.disk.Get(partition.Place(state.Desc.Table, r.Hash, r.Key))
 	var result partition.Outcome
@@ -283,6 +287,9 @@ func (d *door) call(name, body string, headers ...string) answer {
 	text, err := io.ReadAll(response.Body)
 	if err != nil {
 		d.t.Fatal(err)
+	}
+	if sum := response.Header.Get("x-amz-crc32"); sum != fmt.Sprint(crc32.ChecksumIEEE(text)) {
+		d.t.Errorf("x-amz-crc32 is %q, for %.100s", sum, text)
 	}
 	return answer{d.t, response.StatusCode, response.Header, string(text)}
 }

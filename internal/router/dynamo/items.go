@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/hex"
+	mathrand "math/rand/v2"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -122,6 +123,19 @@ func (c *call) opened(invalid error) error {
 	return invalid
 }
 
+// misfit is for a request that doesn't fit the table's key schema. The router may not yet have heard that the table was
+// deleted, and made again with another. Any other request would learn that from the old table's nodes, so this one asks them too.
+func (c *call) misfit(t *table, invalid error) error {
+	if !c.mayWait {
+		return errMustWait
+	}
+	c.leaveLane()
+	replies := make(chan *wire.Reply, 1)
+	probe := &wire.Request{Kind: wire.Request_PROBE, Hash: mathrand.Uint64()} // any partition knows
+	t.Send(probe, c.deadline(), func(reply *wire.Reply) { replies <- reply })
+	return cmp.Or(c.undone(t, <-replies, false), invalid)
+}
+
 // undone returns the error for a reply that isn't DONE, and otherwise nil.
 func (c *call) undone(t *table, reply *wire.Reply, write bool) error {
 	switch {
@@ -187,7 +201,7 @@ func (c *call) getItem() error {
 	}
 	compiled, err := get.Compile(c.table.schema, get.Key)
 	if err != nil {
-		return err
+		return c.misfit(&c.table, err)
 	}
 	c.capacity, c.projection = get.Capacity, get.Projection
 	return c.send(compiled, (*call).gotItem)
@@ -222,7 +236,7 @@ func (c *call) writeItem(kind wire.Write_Kind) error {
 	}
 	compiled, err := write.Compile(c.table.schema)
 	if err != nil {
-		return err
+		return c.misfit(&c.table, err)
 	}
 	if compiled.RequestId, err = c.requestID(); err != nil {
 		return err

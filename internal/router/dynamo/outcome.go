@@ -3,6 +3,7 @@ package dynamo
 import (
 	"cmp"
 	"errors"
+	"hash/crc32"
 	"net/http"
 	"strconv"
 	"strings"
@@ -140,6 +141,7 @@ func (c *call) respond(err error) outcome {
 		result = c.fail(e)
 	}
 	httpd.AddField(c.http, "Content-Type", sigv4.ContentType)
+	c.addNumber("X-Amz-Crc32", crc32.ChecksumIEEE(c.out))
 	c.http.Out = c.out
 	return result
 }
@@ -227,7 +229,9 @@ func (c *call) beginError(kind, message string) {
 	c.putQuoted(message)
 }
 
-func (c *call) retryAfter(ms uint32) {
+func (c *call) retryAfter(ms uint32) { c.addNumber("X-Amz-Retry-After", ms) }
+
+func (c *call) addNumber(field string, n uint32) {
 	var digits [10]byte
-	httpd.AddField(c.http, "X-Amz-Retry-After", strconv.AppendUint(digits[:0], uint64(ms), 10))
+	httpd.AddField(c.http, field, strconv.AppendUint(digits[:0], uint64(n), 10))
 }

@@ -27,7 +27,8 @@ type pager struct {
 
 	reads, scanned, matched uint32
 	bytes, units            uint32
-	effort                  int // of the filter
+	stored                  uint32 // the bytes of the items that were scanned, as DynamoDB counts them toward pageBytes
+	effort                  int    // of the filter
 	lastKey                 item.Key
 	ended                   bool // nothing is left for another page
 }
@@ -46,7 +47,7 @@ func (c *call) readPage(kind wire.Request_Kind) error {
 		return err
 	}
 	if p.cursor, err = p.page.Start(p.table.schema, p.table.seed); err != nil {
-		return err
+		return c.misfit(&c.table, err)
 	}
 	if kind == wire.Request_QUERY && !c.screened {
 		if err := c.askToShed(p.cursor.Hash, nil, false); err != nil {
@@ -76,7 +77,17 @@ func (c *call) readPage(kind wire.Request_Kind) error {
 	return nil
 }
 
-func (p *pager) atLimit() bool { return p.page.Limit > 0 && p.scanned >= p.page.Limit }
+func (p *pager) atLimit() bool {
+	return p.page.Limit > 0 && p.scanned >= p.page.Limit || p.stored >= pageBytes
+}
+
+// room returns about how many more bytes of items the page can take, so that few are read and paid for in vain.
+func (p *pager) room() uint32 {
+	if p.stored <= p.bytes {
+		return pageBytes - p.bytes
+	}
+	return 1 + uint32(uint64(pageBytes-p.stored)*uint64(p.bytes)/uint64(p.stored))
+}
 
 func (p *pager) full() bool {
 	return p.atLimit() || p.bytes >= pageBytes || p.effort > expr.MaxEffort || p.reads > 0 && time.Since(p.start) > pageTime
@@ -87,7 +98,7 @@ func (p *pager) readOn() error {
 	if p.page.Limit > 0 {
 		items = p.page.Limit - p.scanned
 	}
-	compiled, err := p.cursor.Compile(items, pageBytes-p.bytes)
+	compiled, err := p.cursor.Compile(items, p.room())
 	if err != nil {
 		return err
 	}
@@ -111,7 +122,7 @@ func (p *pager) readOn() error {
 	p.reads++
 	p.bytes += result.Bytes
 	p.units += reply.Units
-	// Like DynamoDB, a page that stops at its Limit doesn't say whether more follows.
+	// Like DynamoDB, a page that stops at its Limit or its size doesn't say whether more follows.
 	p.ended = result.Stop == wire.ReadResult_END && taken == len(result.Items) && !p.atLimit()
 	p.cursor.Advance(&result)
 	return nil
@@ -129,12 +140,13 @@ func (p *pager) await(compiled *wire.Request) *wire.Reply {
 	return reply
 }
 
-// take filters items into the page for as long as the filter's effort allows, and returns how many.
+// take filters items into the page for as long as its size and the filter's effort allow, and returns how many.
 func (p *pager) take(items [][]byte) (taken int, err error) {
 	for _, it := range items {
-		if p.effort += p.page.Filter.Effort(it); p.effort > expr.MaxEffort {
+		if p.effort += p.page.Filter.Effort(it); p.effort > expr.MaxEffort || p.stored >= pageBytes {
 			break
 		}
+		p.stored += uint32(p.table.schema.StoredSize(it))
 		if taken++; p.page.Filter.Holds(it) {
 			if p.matched++; !p.page.CountOnly {
 				p.putItem("", p.page.Projection.Apply(it))

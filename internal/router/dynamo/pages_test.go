@@ -57,7 +57,10 @@ func (d *door) unsettle() {
 	d.with(func() {
 		reads := 0
 		d.pageUnits = 1
-		d.intercept = func(*wire.Request) *wire.Reply {
+		d.intercept = func(r *wire.Request) *wire.Reply {
+			if r.Kind == wire.Request_PROBE { // it isn't a read, and needs no admission
+				return nil
+			}
 			if reads++; reads%3 == 0 {
 				return hotKeyReply
 			}

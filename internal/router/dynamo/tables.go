@@ -2,13 +2,15 @@ package dynamo
 
 import (
 	"context"
+	"encoding/binary"
 	"maps"
 	"slices"
 
+	"github.com/google/uuid"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"heatsink/internal/data/keyspace"
+	"heatsink/internal/data/item"
 	"heatsink/internal/router/dynamo/request"
 	"heatsink/internal/rpc/wire"
 )
@@ -100,11 +102,12 @@ func (t tableCalls) describe(ctx context.Context, scope Scope, _ *request.OnTabl
 
 // list shows a key only the tables that its patterns match. Every key has one at least.
 func (t tableCalls) list(ctx context.Context, scope Scope, in *request.ListTables) (any, error) {
-	size, err := in.PageSize()
+	list, err := in.Build()
 	if err != nil {
 		return nil, err
 	}
-	page, err := t.Control().ListTables(ctx, &wire.ListTablesRequest{After: in.ExclusiveStartTableName, Limit: uint32(size), Patterns: scope.Caller.Tables})
+	list.Patterns = scope.Caller.Tables
+	page, err := t.Control().ListTables(ctx, list)
 	if err != nil {
 		return nil, err
 	}
@@ -122,6 +125,9 @@ func (t tableCalls) tag(ctx context.Context, scope Scope, in *struct {
 	request.OnResource
 	Tags []request.Tag
 }) (any, error) {
+	if len(in.Tags) == 0 {
+		return nil, item.Invalid("Tags must hold at least one tag")
+	}
 	tags, err := request.Tags(in.Tags)
 	if err == nil {
 		_, err = t.Control().UpdateTable(ctx, &wire.TableUpdate{Name: scope.Table, SetTags: tags, By: scope.Caller.Id})
@@ -141,7 +147,7 @@ func (t tableCalls) listTags(ctx context.Context, scope Scope, _ *request.OnReso
 	table, err := t.find(ctx, scope.Table)
 	tags := []request.Tag{}
 	for _, key := range slices.Sorted(maps.Keys(table.GetTags())) {
-		tags = append(tags, request.Tag{Key: key, Value: table.Tags[key]})
+		tags = append(tags, request.Tag{Key: key, Value: new(table.Tags[key])})
 	}
 	return Object{"Tags": tags}, err
 }
@@ -185,7 +191,7 @@ func description(table *wire.Table) Object {
 	d := Object{
 		"TableName":                 table.Name,
 		"TableArn":                  request.ARNPrefix + table.Name,
-		"TableId":                   keyspace.Format(table.Id),
+		"TableId":                   tableUUID(table.Id),
 		"TableStatus":               table.Status.String(),
 		"CreationDateTime":          epochSeconds(table.CreatedMs),
 		"KeySchema":                 keys,
@@ -205,6 +211,11 @@ func description(table *wire.Table) Object {
 	d["BillingModeSummary"] = Object{"BillingMode": mode}
 	d["ProvisionedThroughput"] = Object{"ReadCapacityUnits": read, "WriteCapacityUnits": write, "NumberOfDecreasesToday": 0}
 	return d
+}
+
+// tableUUID gives a table's ID the form that DynamoDB's have.
+func tableUUID(id uint64) string {
+	return uuid.NewSHA1(uuid.Nil, binary.BigEndian.AppendUint64(nil, id)).String()
 }
 
 func epochSeconds(ms int64) float64 { return float64(ms) / 1000 }

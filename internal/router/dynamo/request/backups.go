@@ -19,7 +19,7 @@ func BackupARN(name *wire.BackupName) string { return ARNPrefix + name.Table + b
 func backupName(arn string) (*wire.BackupName, error) {
 	resource, _ := nameInARN(arn)
 	table, id, ok := strings.Cut(resource, backupInARN)
-	if !ok || checkTableName(table, minNewTableName) != nil {
+	if !ok || checkTableName(table) != nil {
 		return nil, item.Invalid("Invalid Backup ARN")
 	}
 	return &wire.BackupName{Table: table, Id: id}, nil
@@ -117,7 +117,7 @@ func (r *RestoreTableFromBackup) Check() error {
 	}
 	var broken violations
 	r.overrides().constrain(&broken)
-	return cmp.Or(checkTableName(r.TargetTableName, minNewTableName), broken.err(), r.overrides().supported())
+	return cmp.Or(checkTableName(r.TargetTableName), broken.err(), r.overrides().supported())
 }
 
 // Billing returns the new table's, given the backup's.

@@ -1,6 +1,8 @@
 package request
 
 import (
+	"cmp"
+
 	"heatsink/internal/data/expr"
 	"heatsink/internal/data/item"
 	"heatsink/internal/rpc/wire"
@@ -57,7 +59,7 @@ func (p *Params) Get() (Get, error) {
 // Compile returns the request, without its hash, that reads an item.
 func (r Reading) Compile(schema item.Schema, attributes item.Item) (*wire.Request, error) {
 	key, err := schema.Key(attributes)
-	return &wire.Request{Kind: wire.Request_GET, Key: key, Strong: r.Strong, Units: 1}, err
+	return &wire.Request{Kind: wire.Request_GET, Key: key, Strong: r.Strong, Units: 1}, cmp.Or(err, r.Projection.CheckKeyPaths(schema))
 }
 
 // A Write is a PutItem, an UpdateItem or a DeleteItem.

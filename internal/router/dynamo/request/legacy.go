@@ -28,7 +28,7 @@ var (
 		{"NULL", expr.NotExists, false, 0, 0, nil},
 		{"BETWEEN", expr.Between, false, 2, 2, ordered},
 		{"LT", expr.Lt, false, 1, 1, ordered},
-		{"NOT_CONTAINS", expr.Contains, true, 1, 1, nil},
+		{"NOT_CONTAINS", expr.Contains, true, 1, 1, ordered},
 		{"EQ", expr.Eq, false, 1, 1, nil},
 		{"GT", expr.Gt, false, 1, 1, ordered},
 		{"NOT_NULL", expr.Exists, false, 0, 0, nil},
@@ -36,7 +36,7 @@ var (
 		{"LE", expr.Le, false, 1, 1, ordered},
 		{"BEGINS_WITH", expr.BeginsWith, false, 1, 1, []item.Type{item.S, item.B}},
 		{"GE", expr.Ge, false, 1, 1, ordered},
-		{"CONTAINS", expr.Contains, false, 1, 1, nil},
+		{"CONTAINS", expr.Contains, false, 1, 1, ordered},
 	}
 	comparisonNames = func() (names []string) {
 		for _, c := range comparisons {
@@ -108,6 +108,8 @@ func (p *Params) legacyCondition(param string) expr.Expr {
 func (p *Params) attributeName(name []byte) string {
 	if len(name) == 0 {
 		p.fail(item.BadParameter("Empty attribute name"))
+	} else if len(name) > item.MaxNameBytes {
+		p.fail(item.ErrNameTooLong)
 	}
 	return validUTF8(string(name))
 }

@@ -1,6 +1,7 @@
 package request
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 
@@ -119,9 +120,15 @@ func (p *Params) selection(projected bool) (countOnly bool) {
 
 // Start returns the position at which the page begins.
 func (page *Page) Start(schema item.Schema, seed keyspace.Seed) (Cursor, error) {
+	start := page.startScan
 	if page.kind == wire.Request_QUERY {
-		return page.startQuery(schema, seed)
+		start = page.startQuery
 	}
+	c, err := start(schema, seed)
+	return c, cmp.Or(err, page.Projection.CheckKeyPaths(schema), page.Filter.CheckKeyPaths(schema))
+}
+
+func (page *Page) startScan(schema item.Schema, seed keyspace.Seed) (Cursor, error) {
 	c := Cursor{page: page, Hash: page.segment.First}
 	if resume := page.startKey.Get(ResumeAttribute); resume.Exists() && !schema.IsKey(ResumeAttribute) {
 		var err error

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -83,7 +84,10 @@ type (
 	// An AttributeDefinition gives a key attribute's type.
 	AttributeDefinition struct{ AttributeName, AttributeType string }
 	// A Tag is a label on a table.
-	Tag struct{ Key, Value string }
+	Tag struct {
+		Key   string
+		Value *string // it may be empty, but not missing
+	}
 	// OnDemandThroughput caps a PAY_PER_REQUEST table. In a request, -1 removes a cap.
 	OnDemandThroughput struct {
 		MaxReadRequestUnits  *int64 `json:",omitempty"`
@@ -202,7 +206,7 @@ func (r *CreateTable) Table() (string, error) {
 	if r.TableName == nil {
 		return "", errNoTableName
 	}
-	return *r.TableName, checkTableName(*r.TableName, minNewTableName)
+	return *r.TableName, checkTableName(*r.TableName)
 }
 
 // Build returns the table that is asked for.
@@ -325,11 +329,21 @@ func (r *UpdateTable) Build(table *wire.Table) (*wire.TableUpdate, error) {
 	return update, nil
 }
 
-// Tags returns a list of tags by key. Control checks what they say.
+var tagText = regexp.MustCompile(`^[\p{L}\p{Z}\p{N}_.:/=+@-]*$`)
+
+// Tags returns a list of tags by key. Control checks their number, their lengths and what Heatsink's own say.
 func Tags(list []Tag) (map[string]string, error) {
 	tags := map[string]string{}
 	for _, tag := range list {
-		tags[tag.Key] = tag.Value
+		switch {
+		case tag.Value == nil:
+			return nil, item.BadParameter("The tag %q has no Value", tag.Key)
+		case !tagText.MatchString(tag.Key) || !tagText.MatchString(*tag.Value):
+			return nil, item.BadParameter("A tag may have only letters, digits, spaces and _.:/=+@-: %q", tag.Key)
+		case strings.HasPrefix(strings.ToLower(tag.Key), "aws:"):
+			return nil, item.BadParameter("A tag's key may not begin with aws: %q", tag.Key)
+		}
+		tags[tag.Key] = *tag.Value
 	}
 	if len(tags) < len(list) {
 		return nil, item.BadParameter("Duplicate tag keys are not allowed")
@@ -339,19 +353,24 @@ func Tags(list []Tag) (map[string]string, error) {
 
 // ListTables is the call of that name.
 type ListTables struct {
-	ExclusiveStartTableName string
+	ExclusiveStartTableName *string
 	Limit                   *int64
 }
 
-// PageSize returns how many names are asked for.
-func (r *ListTables) PageSize() (int, error) {
+// Build returns the page that is asked for.
+func (r *ListTables) Build() (*wire.ListTablesRequest, error) {
 	const most = 100
-	if r.Limit == nil {
-		return most, nil
-	}
+	list := &wire.ListTablesRequest{Limit: most}
 	var broken violations
-	broken.between("Limit", *r.Limit, 1, most)
-	return int(*r.Limit), broken.err()
+	if r.ExclusiveStartTableName != nil {
+		list.After = *r.ExclusiveStartTableName
+		broken.tableName("ExclusiveStartTableName", list.After)
+	}
+	if r.Limit != nil {
+		list.Limit = uint32(*r.Limit)
+		broken.between("Limit", *r.Limit, 1, most)
+	}
+	return list, broken.err()
 }
 
 // UpdateTimeToLive is the call of that name.

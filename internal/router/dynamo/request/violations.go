@@ -73,8 +73,8 @@ func lowerFirst(name string) string { return strings.ToLower(name[:1]) + name[1:
 
 // DynamoDB's limits on a name.
 const (
-	minNewTableName = 3
-	maxName         = 255 // of a table, or of an attribute that a table's settings name
+	minTableName = 3
+	maxName      = 255 // of a table, or of an attribute that a table's settings name
 )
 
 // ARNPrefix and a table's name make its ARN. Requests may name any region and account.
@@ -94,19 +94,30 @@ func tableName(name string) (string, error) {
 	if inARN, ok := nameInARN(name); ok {
 		name = inARN
 	}
-	return name, checkTableName(name, 1)
+	var broken violations
+	if name == "" { // DynamoDB words this by the limits of a name or an ARN
+		broken.length("TableName", name, 0, 1, maxName)
+	} else {
+		broken.tableName("TableName", name)
+	}
+	return name, broken.err()
 }
 
-func checkTableName(name string, shortest int) error {
+// checkTableName is for where an ARN won't do.
+func checkTableName(name string) error {
+	var broken violations
+	broken.tableName("TableName", name)
+	return broken.err()
+}
+
+func (v *violations) tableName(param, name string) {
 	foreign := func(c rune) bool {
 		return !('a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9' || c == '_' || c == '.' || c == '-')
 	}
-	var broken violations
 	if strings.ContainsFunc(name, foreign) {
-		broken.add("TableName", name, "satisfy regular expression pattern: [a-zA-Z0-9_.-]+")
+		v.add(param, name, "satisfy regular expression pattern: [a-zA-Z0-9_.-]+")
 	}
-	if len(name) < shortest || len(name) > maxName {
-		broken.length("TableName", name, len(name), shortest, maxName)
+	if len(name) < minTableName || len(name) > maxName {
+		v.length(param, name, len(name), minTableName, maxName)
 	}
-	return broken.err()
 }
