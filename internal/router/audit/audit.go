@@ -2,36 +2,35 @@
 package audit
 
 import (
-	"bytes"
-	"encoding/json"
 	"log/slog"
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
 )
 
-// maxRequest is how much of a request is quoted.
-const maxRequest = 1024
+// MaxRequest bounds a change's request. It is logged whole, since a caller could push anything
+// past a cut, so a larger one must not be made. The most tags that a table may have take under 80 KiB.
+const MaxRequest = 128 << 10
+
+// maxWhy is how much of a failure's message is quoted.
+const maxWhy = 1024
 
 // A Change is a call that altered a table, a backup, a node or an access key, or may have.
 type Change struct {
 	Call, Table string
 	By, From    string // an access key's ID, and the client's address
-	Request     []byte // in JSON. No such call takes a secret
+	Request     []byte // as it was decoded, in JSON. No such call takes a secret
 	Unknown     bool   // the cluster didn't answer
 }
 
 // Log is never rate-limited: only an admin can make a change, and none may be hidden behind others.
 func (c Change) Log() {
-	var request bytes.Buffer
-	_ = json.Compact(&request, c.Request) // it has been decoded before
-	request.Truncate(min(request.Len(), maxRequest))
 	outcome := "done"
 	if c.Unknown {
 		outcome = "unknown"
 	}
 	slog.Info("a change was asked for", "audit", "change", "call", c.Call, "table", c.Table,
-		"by", c.By, "from", c.From, "outcome", outcome, "request", request.String())
+		"by", c.By, "from", c.From, "outcome", outcome, "request", string(c.Request))
 }
 
 // Anyone who reaches a router can fail, so each kind of failure gets only so many lines.
@@ -64,5 +63,5 @@ func (f *Failures) Log(describe func() Failure) {
 	}
 	failure := describe()
 	go slog.Warn("a caller was turned away", "audit", f.kind, "by", failure.By, "from", failure.From,
-		"why", failure.Why[:min(len(failure.Why), maxRequest)], "skipped", f.skipped.Swap(0))
+		"why", failure.Why[:min(len(failure.Why), maxWhy)], "skipped", f.skipped.Swap(0))
 }

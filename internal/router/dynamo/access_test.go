@@ -7,8 +7,10 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/json"
 	"encoding/pem"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"os"
@@ -133,6 +135,56 @@ func TestAKeyWithoutTheRightGetsNothingDecoded(t *testing.T) {
 	for _, call := range []string{"GetItem", "Query", "Scan"} {
 		d.call(call, `{'TableName':'bags','ProjectionExpression':'!'}`).fails(400, "AccessDeniedException", "bags")
 	}
+}
+
+func TestNoAnswerTellsWhetherAnothersTableExists(t *testing.T) {
+	d := openDoor(t).as(&wire.AccessKey{Tables: []string{"bags"}, Read: true, Write: true})
+	for _, c := range [][2]string{
+		{"BatchGetItem", `{'RequestItems':{'players':{'Keys':[]}}}`},
+		{"BatchGetItem", `{'RequestItems':{'players':7}}`},
+		{"BatchGetItem", `{'RequestItems':{'players':{'Keys':[{}]}}}`},
+		{"BatchWriteItem", `{'RequestItems':{'players':[]}}`},
+		{"BatchWriteItem", `{'RequestItems':{'players':[{}]},'Unknown':1}`},
+		{"GetItem", `{'TableName':'players'}`},
+		{"PutItem", `{'TableName':'players','Item':7}`},
+		{"Query", `{'TableName':'players'}`},
+	} {
+		present, absent := d.call(c[0], c[1]), d.call(c[0], strings.Replace(c[1], "players", "nothing", 1))
+		if strings.ReplaceAll(present.body, "players", "nothing") != absent.body {
+			t.Errorf("%s %s:\n%s\n%s", c[0], c[1], present.body, absent.body)
+		}
+	}
+}
+
+// It isn't parallel, since it takes over the log.
+func TestTheAuditLogShowsWhatWasDecoded(t *testing.T) {
+	lines := make(lineWriter, 100)
+	defer slog.SetDefault(slog.Default())
+	slog.SetDefault(slog.New(slog.NewJSONHandler(lines, nil)))
+	d := startDoor(t, Config{}, func(*Server) {})
+	pad := strings.Repeat("x", 2000)
+	d.call("Heatsink.CreateAccessKey", `{'Rights':['read'],'Tables':['`+pad+`','*'],'Comment':'`+pad+`','RIGHTS':['admin']}`)
+	for line := range lines {
+		var logged struct{ Audit, Request string }
+		if json.Unmarshal([]byte(line), &logged); logged.Audit != "change" {
+			continue
+		}
+		if !strings.Contains(logged.Request, `"*"],"Rights":["admin"]`) || strings.Contains(logged.Request, "read") {
+			t.Errorf("the log shows %s", strings.ReplaceAll(logged.Request, pad, "…"))
+		}
+		break
+	}
+	d.call("Heatsink.CreateAccessKey", `{'Comment':'`+strings.Repeat(pad, 100)+`'}`).fails(400, "ValidationException", "at most")
+}
+
+type lineWriter chan string
+
+func (w lineWriter) Write(line []byte) (int, error) {
+	select {
+	case w <- string(line):
+	default:
+	}
+	return len(line), nil
 }
 
 func TestACallThatNamesNoTableIsForRulersOnly(t *testing.T) {

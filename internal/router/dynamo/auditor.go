@@ -1,8 +1,10 @@
 package dynamo
 
 import (
+	"encoding/json"
 	"strings"
 
+	"heatsink/internal/data/item"
 	"heatsink/internal/router/audit"
 	"heatsink/internal/router/dynamo/request"
 )
@@ -29,12 +31,18 @@ func (a auditor) rejected(c *call, f *failure) {
 	})
 }
 
-// changed logs a call that made a change, or may have.
-func (auditor) changed(c *call, op Operation, scope Scope, in any, unknown bool) {
-	change := audit.Change{Table: scope.Table, By: scope.Caller.Id, From: c.http.From(), Request: c.body, Unknown: unknown}
+// describe returns what is to be logged of a change. It shows the input as it was decoded,
+// since the body may have padding, repeated members, or names in another case.
+func (auditor) describe(c *call, op Operation, scope Scope, in any) (audit.Change, error) {
+	change := audit.Change{Table: scope.Table, By: scope.Caller.Id, From: c.http.From()}
 	_, change.Call, _ = strings.Cut(op.Target, ".")
 	if restore, ok := in.(*request.RestoreTableFromBackup); ok { // its scope is the backup's table
 		change.Table = restore.TargetTableName
 	}
-	change.Log()
+	var err error
+	change.Request, err = json.Marshal(in)
+	if len(change.Request) > audit.MaxRequest {
+		err = item.Invalidf("The parameters of a change may take at most %d bytes", audit.MaxRequest)
+	}
+	return change, err
 }

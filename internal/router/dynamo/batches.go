@@ -104,11 +104,9 @@ func (c *call) sendEntry(t *table, e *entry, retries int, done func()) {
 func (c *call) enterBatch(right Right) error {
 	name, entries := c.params.BatchOutline()
 	var t table
-	if found := c.server.backend.KnownTable(name); found != nil {
+	// Another's table is treated as one that doesn't exist, up to the denial that both get once the batch is decoded.
+	if found := c.server.backend.KnownTable(name); found != nil && c.caller.Covers(found.Meta().Name) {
 		t = tableOf(found)
-		if err := authorize(c.caller, right, t.name); err != nil {
-			return err
-		}
 	}
 	if err := c.weigh(&t, right == Write, len(c.body)+entries*entryBytes); err != nil || c.mayWait {
 		return err

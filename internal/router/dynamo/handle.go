@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"time"
 
+	"heatsink/internal/router/audit"
 	"heatsink/internal/router/dynamo/request"
 	"heatsink/internal/router/httpd"
 	"heatsink/internal/rpc/wire"
@@ -52,6 +53,12 @@ func Handle[In any](s *Server, op Operation, answer func(context.Context, Scope,
 		if err := authorize(c.caller, needs, scope.Table); err != nil {
 			return err
 		}
+		var change audit.Change
+		if op.Changes {
+			if change, err = s.auditor.describe(c, op, scope, in); err != nil {
+				return err
+			}
+		}
 
 		ctx, cancel := context.WithTimeout(context.Background(), controlTimeout)
 		defer cancel()
@@ -59,7 +66,8 @@ func Handle[In any](s *Server, op Operation, answer func(context.Context, Scope,
 		err = explain(err)
 		unanswered, unknown := err.(*refusal)
 		if op.Changes && (err == nil || unknown) {
-			s.auditor.changed(c, op, scope, in, unknown)
+			change.Unknown = unknown
+			change.Log()
 		}
 		if op.Changes && unknown {
 			return errUnknown(unanswered.Error() + ". The change may or may not have been made")
