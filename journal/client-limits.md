@@ -43,5 +43,28 @@ We believed that calls for items were safe, since each list was limited to 4,096
 ## What is left
 
 - A client with a key can make a connection trusted with one request. With enough of those it evicts others' idle connections, which costs each a refusal or a reconnection. `--client-connections` bounds that.
-- A body that names an unknown key is held for 250 ms, in case the key is new, and can't be evicted meanwhile. At 2 GB a second that would fill the budget.
-- The metrics port has no such defence. It shouldn't face clients.
+- Nothing bounds the CPU that strangers' TLS handshakes take, or the kernel's buffers for their sockets. A flood that overflows the kernel's queue of new connections delays honest ones too.
+
+## The same faults by new paths
+
+That round mended the ways that had been found, and not the rule. With no key at all, on real processes (6 cores):
+
+| what strangers do | before | now |
+|---|---|---|
+| 6,000 connections, each with 2,200 empty header fields and a body that never comes | the router held 3,175 MB | 221 MB |
+| The same names in one `Trailer` field. We found this by asking what else `net/http` makes a map of | 4,396 MB, after the first | 247 MB |
+| 600 connections send 1 MiB under an unknown key, which was kept for 250 ms in case the key was new | an honest write of 70 KB was refused | none of 20 |
+| More idle connections to `--metrics` than the process has files | it answered nothing, and could open no file | it serves, with under half its files open |
+| TLS key updates whose answers are never read. This needs one signed request first, which may be a captured one | still accepted after 4.6 million, in a test of `httpd` | closed |
+
+The rule now is that **every port bounds its connections, and what each may send and how long it may stay until it has authenticated**. A parser can then hold only a multiple of those bytes.
+[`sys/listen`](../internal/sys/listen) does that for all ports but the client port, whose server already knew its connections, and gained a limit on strangers.
+
+| option | verdict |
+|---|---|
+| `netutil.LimitListener` | It stops accepting at the limit, so the port belongs to whoever filled it. Reasoned |
+| Timeouts alone | gRPC's handshakes had 3 s, and strangers still took all of a node's files in that time |
+| Close the oldest stranger at once | Built first. With 128 places and strangers that reconnect without a pause, an honest scrape was closed before it was answered |
+| **Close the oldest once it has had 100 ms** | Kept. Newer ones wait in the kernel's queue, in order |
+
+Rejecting `Trailer` after `net/http` had read it still left the router at 347 MB of garbage with 2,000 connections, against 147 MB when it is rejected before.

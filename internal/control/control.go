@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"slices"
 	"sync"
@@ -25,6 +24,7 @@ import (
 	"heatsink/internal/control/controller"
 	"heatsink/internal/rpc/link"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/listen"
 	"heatsink/internal/sys/mark"
 	"heatsink/internal/sys/observe"
 	"heatsink/internal/sys/secrets"
@@ -62,7 +62,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return fmt.Errorf("--backups: %w", err)
 	}
-	listener, err := net.Listen("tcp", cfg.Listen)
+	listener, err := listen.TCP(cfg.Listen, listen.ForMembers())
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}

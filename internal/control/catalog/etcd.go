@@ -92,7 +92,6 @@ func etcdConfig(cfg Config, marker *marker, dir string) *embed.Config {
 	c.InitialCluster, c.InitialClusterToken = c.Name+"="+peerURL(cfg.Advertise), cfg.Secrets.ClusterID
 	c.PeerTLSInfo = peerTLS(cfg.Secrets)
 	c.TlsMinVersion = "TLS1.3"
-	c.SocketOpts.ReuseAddress = true
 	c.TickMs, c.ElectionMs = heartbeatMs, electionMs
 	c.MaxRequestBytes, c.QuotaBackendBytes, c.SnapshotCount = maxRequestBytes, quotaBytes, snapshotEvery
 	c.AutoCompactionMode, c.AutoCompactionRetention = "revision", "100"

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	"heatsink/internal/sys/listen"
 	"heatsink/internal/sys/secrets"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -30,8 +31,37 @@ func peerTLS(keys *secrets.Secrets) transport.TLSInfo {
 }
 
 func listenForPeers(address string, c *embed.Config) (net.Listener, error) {
-	return transport.NewListenerWithOpts(address, "https", transport.WithTLSInfo(&c.PeerTLSInfo),
-		transport.WithSocketOpts(&c.SocketOpts), transport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout))
+	listener, err := listen.TCP(address, listen.ForMembers())
+	if err != nil {
+		return nil, err
+	}
+	return transport.NewTLSListener(timeoutListener{listener}, &c.PeerTLSInfo) // it accepts only after the handshake
+}
+
+// A timeoutListener gives each read and write the deadline by which etcd notices that a stream is dead.
+// Its own can't be put over another listener.
+type timeoutListener struct{ net.Listener }
+
+func (l timeoutListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return timeoutConn{conn}, nil
+}
+
+type timeoutConn struct{ net.Conn }
+
+func (c timeoutConn) NetConn() net.Conn { return c.Conn }
+
+func (c timeoutConn) Read(p []byte) (int, error) {
+	_ = c.SetReadDeadline(time.Now().Add(rafthttp.ConnReadTimeout)) // if it is closed, the read says so
+	return c.Conn.Read(p)
+}
+
+func (c timeoutConn) Write(p []byte) (int, error) {
+	_ = c.SetWriteDeadline(time.Now().Add(rafthttp.ConnWriteTimeout))
+	return c.Conn.Write(p)
 }
 
 // servePeers serves etcd's peer port in its place, so as to see each message before it leaves.
@@ -42,6 +72,11 @@ func listenForPeers(address string, c *embed.Config) (net.Listener, error) {
 func servePeers(listener net.Listener, e *embed.Etcd, beforeSending func()) *http.Server {
 	handler := etcdhttp.NewPeerHandler(e.GetLogger(), e.Server)
 	server := &http.Server{ReadTimeout: snapshotTimeout, ErrorLog: stdlog.New(io.Discard, "", 0)}
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			listen.Trust(conn)
+		}
+	}
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == rafthttp.RaftPrefix {
 			http.Error(w, "use a stream", http.StatusServiceUnavailable)

@@ -34,11 +34,12 @@ func (c *call) findSigner() (key *wire.AccessKey, err error) {
 		if !c.mayWait {
 			return nil, errMustWait
 		}
-		if key, err = c.server.backend.AccessKey(string(c.auth.KeyID)); key == nil {
-			return nil, cmp.Or(err, error(errNoSuchKey))
+		if key, err = c.awaitKey(); err != nil {
+			return nil, err
 		}
 	}
-	if err := c.enterLane(bySize(len(c.body)), len(c.body)); err != nil {
+	// A body that waits here can't be evicted, so it is weighed by the memory that it holds.
+	if err := c.enterLane(bySize(len(c.body)), cap(c.body)); err != nil {
 		return nil, err
 	}
 	signedAt, err := c.server.verifier.Verify(&c.auth, key.Secret, header, c.body)
@@ -51,6 +52,26 @@ func (c *call) findSigner() (key *wire.AccessKey, err error) {
 	c.signedMs = signedAt.UnixMilli()
 	return key, nil
 }
+
+// awaitKey waits for a key that may have been made a moment ago. Anyone can name
+// one, so a large body isn't kept meanwhile. If the key does come, its client must send that again.
+func (c *call) awaitKey() (*wire.AccessKey, error) {
+	large := cap(c.body) > quickBytes
+	if large {
+		c.body = nil
+		c.http.DropBody()
+	}
+	switch key, err := c.server.backend.AccessKey(string(c.auth.KeyID)); {
+	case key == nil:
+		return nil, cmp.Or(err, error(errNoSuchKey))
+	case large:
+		return nil, errKeyIsNew
+	default:
+		return key, nil
+	}
+}
+
+var errKeyIsNew = &refusal{reason: wire.Refusal_UNREACHABLE, retryAfterMs: 1, detail: "This router has only just heard of the access key"}
 
 var errDateUnknown = &refusal{
 	reason: wire.Refusal_UNREACHABLE,

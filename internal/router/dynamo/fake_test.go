@@ -44,6 +44,7 @@ type fakeCluster struct {
 	intercept func(*wire.Request) *wire.Reply // answers in place of the partition, unless it returns nil
 	pageUnits uint32
 	forgotten func(name string)
+	awaitKey  func(id string)
 	deadline  time.Time // of the latest request
 }
 
@@ -97,6 +98,9 @@ func hashOf(pk string) uint64 {
 func (f *fakeCluster) Clock() *clock.Clock { return &f.date }
 
 func (f *fakeCluster) AccessKey(id string) (key *wire.AccessKey, _ error) {
+	if f.awaitKey != nil {
+		f.awaitKey(id)
+	}
 	f.with(func() { key = f.keys[id] })
 	return key, nil
 }

@@ -16,7 +16,7 @@ const (
 	quickBytes = httpd.BufferBytes
 	// hugeBytes is more than nearly any request for one item.
 	hugeBytes = 1 << 20
-	// laneBacklog is what may wait for a lane. Its bodies can't be evicted, so it is well under limits.Bodies.
+	// laneBacklog is what may wait for a lane. Its bodies can't be evicted, so that of both lanes is half of limits.Bodies.
 	laneBacklog = 128 << 20
 	// laneWait is how long a request waits for a lane before it is refused. It may
 	// wait twice, and must still have time to be served.

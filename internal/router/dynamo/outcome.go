@@ -123,6 +123,8 @@ var refusalMessages = [...]string{
 	wire.Refusal_BUSY:              "The router or the storage node is too busy just now",
 }
 
+const retryAfterField = "X-Amz-Retry-After"
+
 // defaultRetryAfterMs goes with a 500 or 503 that has no better advice. Without any, the
 // SDKs for Go and JavaScript use up their attempts in 175 ms, before a new leader is elected.
 const defaultRetryAfterMs = 250
@@ -141,7 +143,7 @@ func (c *call) respond(err error) outcome {
 		result = c.fail(e)
 	}
 	httpd.AddField(c.http, "Content-Type", sigv4.ContentType)
-	c.addNumber("X-Amz-Crc32", crc32.ChecksumIEEE(c.out))
+	addNumber(c.http, "X-Amz-Crc32", crc32.ChecksumIEEE(c.out))
 	c.http.Out = c.out
 	return result
 }
@@ -185,13 +187,13 @@ func (c *call) refuse(r *refusal) outcome {
 	httpd.AddField(c.http, "X-Heatsink-Refusal", outcomeNames[r.reason])
 	if r.reason == wire.Refusal_UNREACHABLE || r.reason == wire.Refusal_BUSY {
 		c.http.Status = http.StatusServiceUnavailable
-		c.retryAfter(cmp.Or(r.retryAfterMs, defaultRetryAfterMs))
+		addNumber(c.http, retryAfterField, cmp.Or(r.retryAfterMs, defaultRetryAfterMs))
 		c.beginError(kindUnavailable, r.Error())
 		c.put("}")
 		return outcome(r.reason)
 	}
 	c.http.Status = http.StatusBadRequest
-	c.retryAfter(r.retryAfterMs)
+	addNumber(c.http, retryAfterField, r.retryAfterMs)
 	operation, limit := "TableRead", "KeyRangeThroughputExceeded"
 	if r.write {
 		operation = "TableWrite"
@@ -216,7 +218,7 @@ func (c *call) fail(f *failure) outcome {
 		return done
 	case kindInternal:
 		httpd.AddField(c.http, "X-Heatsink-Outcome", outcomeNames[unknown])
-		c.retryAfter(defaultRetryAfterMs)
+		addNumber(c.http, retryAfterField, defaultRetryAfterMs)
 		return unknown
 	}
 	return rejected
@@ -229,9 +231,7 @@ func (c *call) beginError(kind, message string) {
 	c.putQuoted(message)
 }
 
-func (c *call) retryAfter(ms uint32) { c.addNumber("X-Amz-Retry-After", ms) }
-
-func (c *call) addNumber(field string, n uint32) {
+func addNumber(x *httpd.Exchange, field string, n uint32) {
 	var digits [10]byte
-	httpd.AddField(c.http, field, strconv.AppendUint(digits[:0], uint64(n), 10))
+	httpd.AddField(x, field, strconv.AppendUint(digits[:0], uint64(n), 10))
 }

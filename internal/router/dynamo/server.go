@@ -42,6 +42,7 @@ const maxBody = 16 << 20
 
 var limits = httpd.Limits{
 	Connections: 1 << 16,
+	Strangers:   1 << 12, // each can hold about 100 KiB
 	Body:        maxBody,
 	Bodies:      512 << 20,
 	Responses:   256 << 20,
@@ -197,7 +198,7 @@ func (c *call) servePage() error {
 	if c.server.pages == nil {
 		return &failure{status: http.StatusNotFound, kind: kindUnknownOperation, message: "This is a Heatsink router. It takes DynamoDB's calls, as a POST to /"}
 	}
-	if len(c.body) > quickBytes { // nobody has been authenticated
+	if cap(c.body) > quickBytes { // nobody has been authenticated
 		return errTooLarge
 	}
 	c.http.ServePage(c.server.pages)

@@ -19,6 +19,7 @@ import (
 
 	"heatsink/internal/data/item"
 	"heatsink/internal/fairness/queue"
+	"heatsink/internal/rpc/sigv4"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -172,6 +173,39 @@ func TestUnfinishedBodiesGiveWayToOneThatArrives(t *testing.T) {
 		}
 	}
 	d.call("PutItem", putWith(text(70<<10))).is(`{}`)
+}
+
+func TestBodiesThatWaitForAnUnknownKeyHoldNoMemory(t *testing.T) {
+	const budget, strangers = 4 << 20, 16
+	waiting, heard := make(chan string), make(chan struct{})
+	d := openDoorWith(t, Config{}, func(s *Server) {
+		s.http.Limits.Bodies = budget
+		s.backend.(*fakeCluster).awaitKey = func(id string) {
+			waiting <- id
+			<-heard
+		}
+	})
+	large := putWith(text(200 << 10)) // in a buffer of 256 KiB
+	var calls sync.WaitGroup
+	for i := range strangers {
+		stranger := *d
+		stranger.signer = sigv4.NewSigner(fmt.Sprint("new", i), "a secret")
+		calls.Go(func() {
+			if first := stranger.call("PutItem", large); i > 0 {
+				first.fails(400, "UnrecognizedClientException", "")
+			} else {
+				first.fails(503, "ServiceUnavailable", "only just heard")
+				stranger.call("PutItem", large).is(`{}`)
+			}
+		})
+		<-waiting
+	}
+	d.call("PutItem", large).is(`{}`)
+	d.with(func() {
+		d.keys["new0"] = &wire.AccessKey{Id: "new0", Secret: "a secret", Tables: []string{"*"}, Write: true}
+	})
+	close(heard)
+	calls.Wait()
 }
 
 func TestTheTimeThatAClientTakesToSendIsItsOwn(t *testing.T) {

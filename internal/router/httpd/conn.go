@@ -41,7 +41,6 @@ type conn struct {
 	x        *Exchange // nil while it is parked with nothing read
 	attended bool      // by a goroutine, which may wait for the socket
 	finished chan struct{}
-	headRoom int // if it is limited, one more than the bytes that may yet be read
 
 	phase   atomic.Int32
 	since   atomic.Int64 // when the phase began
@@ -75,7 +74,7 @@ func (c *conn) exchange() *Exchange {
 	if c.x == nil {
 		c.x = exchanges.Get().(*Exchange)
 		c.x.conn = c
-		c.x.in.Reset(c)
+		c.x.in.Reset(c.stream)
 	}
 	return c.x
 }

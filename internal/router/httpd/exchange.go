@@ -41,10 +41,15 @@ var exchanges = sync.Pool{New: func() any { return &Exchange{in: bufio.NewReader
 // Trust says that the request proved who sent it. From now on its connection
 // is served by the event loops, and is among the last to be evicted.
 func (x *Exchange) Trust() {
-	if x.conn != nil {
+	if x.conn != nil && !x.conn.trusted.Load() {
 		x.conn.trusted.Store(true)
+		x.conn.server.roster.strangers.Add(-1)
 	}
 }
+
+// DropBody gives up the body. Nothing can evict a request that the handler has,
+// so one that must wait before it is known to be honest should hold no more than BufferBytes.
+func (x *Exchange) DropBody() { x.conn.releaseBody() }
 
 // AddField adds a header field to the response.
 func AddField[Text string | []byte](x *Exchange, name string, value Text) {

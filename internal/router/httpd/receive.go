@@ -14,23 +14,14 @@ import (
 	"golang.org/x/net/http/httpguts"
 )
 
-var (
-	errLongHead  = errors.New("its headers are too long")
-	errFieldName = errors.New("a header has an invalid name")
-)
+// maxLines bounds a head that package net/http reads. It takes some hundred bytes for each field, however short.
+const maxLines = 128
 
-// Read is how the exchange's buffer is filled.
-func (c *conn) Read(p []byte) (int, error) {
-	if c.headRoom == 0 {
-		return c.stream.Read(p)
-	}
-	if c.headRoom == 1 {
-		return 0, errLongHead
-	}
-	n, err := c.stream.Read(p[:min(len(p), c.headRoom-1)])
-	c.headRoom -= n
-	return n, err
-}
+var (
+	errLongHead  = errors.New("its headers are too long, or too many")
+	errFieldName = errors.New("a header has an invalid name")
+	errTrailers  = errors.New("it has trailers, which no signature covers")
+)
 
 // receive waits for a whole request.
 func (c *conn) receive() error {
@@ -40,13 +31,19 @@ func (c *conn) receive() error {
 		f, head, body := x.Header.parse(text)
 		switch {
 		case f == unusual:
-			return c.receiveUnusual()
+			whole, err := screenHead(text)
+			if err != nil {
+				return err
+			}
+			if whole {
+				return c.receiveUnusual()
+			}
 		case f == plain && head+body <= len(text):
 			x.Body, x.taken = text[head:head+body], head+body
 			return nil
 		case f == plain && head+body > BufferBytes:
 			x.taken = len(text) // the buffer must stay as it is, since the header points into it
-			return c.receiveBody(io.MultiReader(bytes.NewReader(text[head:]), c), body)
+			return c.receiveBody(io.MultiReader(bytes.NewReader(text[head:]), c.stream), body)
 		}
 		if _, err := x.in.Peek(len(text) + 1); err == bufio.ErrBufferFull {
 			return errLongHead
@@ -56,11 +53,28 @@ func (c *conn) receive() error {
 	}
 }
 
+// screenHead rejects a head that would take package net/http many times its size to read. Otherwise it reports whether all of it has come.
+func screenHead(text []byte) (whole bool, err error) {
+	lines := 0
+	for line := range bytes.Lines(text) {
+		lines++
+		switch name, _, isField := bytes.Cut(line, []byte(":")); {
+		case string(line) == "\r\n" || string(line) == "\n":
+			return true, nil
+		case lines > maxLines:
+			return false, errLongHead
+		case isField && bytes.EqualFold(name, []byte("trailer")): // one such field can announce thousands
+			return false, errTrailers
+		}
+	}
+	return false, nil
+}
+
+// receiveUnusual reads a request whose whole head is in the buffer.
 func (c *conn) receiveUnusual() error {
 	x := c.x
-	c.headRoom = 1 + BufferBytes - x.in.Buffered()
 	request, err := http.ReadRequest(x.in)
-	if c.headRoom = 0; err != nil {
+	if err != nil {
 		return err
 	}
 	x.last = request.Close || !request.ProtoAtLeast(1, 1)
@@ -82,6 +96,9 @@ func (c *conn) receiveUnusual() error {
 	}
 	if err := c.receiveBody(request.Body, length); err != nil {
 		return err
+	}
+	if len(request.Trailer) > 0 {
+		return errTrailers
 	}
 	if request.Method != http.MethodPost || request.URL.RequestURI() != "/" {
 		request.Body, request.RemoteAddr = io.NopCloser(bytes.NewReader(x.Body)), c.socket.RemoteAddr().String()
@@ -105,7 +122,7 @@ func (c *conn) receiveBody(from io.Reader, length int) error {
 	}
 	for len(x.Body) < end {
 		if len(x.Body) == cap(x.Body) {
-			c.growBody(min(growth*max(len(x.Body), BufferBytes), end))
+			c.growBody(min(max(growth*len(x.Body), BufferBytes), end))
 		}
 		n, err := from.Read(x.Body[len(x.Body):min(cap(x.Body), end)])
 		switch x.Body = x.Body[:len(x.Body)+n]; {

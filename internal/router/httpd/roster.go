@@ -27,7 +27,8 @@ const (
 type roster struct {
 	limits            Limits
 	slots             []atomic.Pointer[conn]
-	free              chan int32 // slots
+	free              chan int32   // slots
+	strangers         atomic.Int64 // connections that aren't trusted
 	bodies, responses budget
 
 	mu       sync.Mutex
@@ -49,6 +50,7 @@ func newRoster(limits Limits, files int) *roster {
 // add takes the slot that makeRoom found.
 func (r *roster) add(c *conn) {
 	c.slot = <-r.free
+	r.strangers.Add(1)
 	r.slots[c.slot].Store(c)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -63,6 +65,9 @@ func (r *roster) remove(c *conn) {
 		delete(r.byClient, c.client)
 	}
 	r.mu.Unlock()
+	if !c.trusted.Load() {
+		r.strangers.Add(-1)
+	}
 	r.slots[c.slot].Store(nil)
 	r.free <- c.slot
 }
@@ -95,28 +100,36 @@ func (r *roster) worstFirst(fault func(*conn) float64) []*conn {
 	return conns
 }
 
-// makeRoom returns true once there is a slot for another connection, or false when the context ends.
-//
-// It evicts those that have been silent longest, and strangers rather than trusted connections.
-// But every connection begins as a stranger, so a few are always left to prove themselves.
+// makeRoom returns true once there is room for another connection, or false when the context ends.
 func (r *roster) makeRoom(ctx context.Context) bool {
-	few := max(1, len(r.slots)/evictedShare)
-	for len(r.free) == 0 && ctx.Err() == nil {
-		now := sinceStart()
-		victims := r.worstFirst(func(c *conn) float64 { return c.waited(now) })
-		if strangers := slices.DeleteFunc(slices.Clone(victims), func(c *conn) bool { return c.trusted.Load() }); len(strangers) >= 2*few {
-			victims = strangers
-		}
-		for _, c := range victims[:min(few, len(victims))] {
-			c.evict(ErrCrowded)
-		}
-		select {
-		case slot := <-r.free:
-			r.free <- slot
-		case <-time.After(lastWordsTimeout): // they are all being served
+	for r.full() && ctx.Err() == nil {
+		r.evictSilent()
+		// If they are all being served, none goes at once.
+		for began := time.Now(); r.full() && time.Since(began) < lastWordsTimeout; {
+			time.Sleep(time.Millisecond)
 		}
 	}
 	return ctx.Err() == nil
+}
+
+func (r *roster) full() bool {
+	return len(r.free) == 0 || r.strangers.Load() >= int64(r.limits.Strangers)
+}
+
+// evictSilent evicts those that have been silent longest, and strangers rather than trusted connections.
+// But every connection begins as a stranger, so a few are always left to prove themselves.
+func (r *roster) evictSilent() {
+	few, now := max(1, min(len(r.slots), r.limits.Strangers)/evictedShare), sinceStart()
+	trustedToo := len(r.free) == 0 && r.strangers.Load() < int64(2*few)
+	victims := r.worstFirst(func(c *conn) float64 {
+		if c.trusted.Load() && !trustedToo {
+			return 0
+		}
+		return c.waited(now)
+	})
+	for _, c := range victims[:min(few, len(victims))] {
+		c.evict(ErrCrowded)
+	}
 }
 
 // watch evicts the connections that are out of time, until the context ends.

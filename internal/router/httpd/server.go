@@ -34,6 +34,7 @@ type Handler func(*Exchange) (answered bool)
 // Limits bound what clients can take.
 type Limits struct {
 	Connections          int // fewer, if the process may not open so many files
+	Strangers            int // connections that have yet to be trusted
 	ConnectionsPerClient int // from one IP address; zero for no limit
 	Body                 int // bytes
 	// Bodies and Responses are the bytes that may be held for those too large for their connection's own buffer.

@@ -17,12 +17,14 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"heatsink/internal/rpc/sigv4"
 )
 
 // patience is for what should happen at once.
 const patience = 30 * time.Second
 
-var roomy = Limits{Connections: 256, Body: 4 << 20, Bodies: 64 << 20, Responses: 64 << 20, Transfer: time.Minute, Idle: time.Minute, Drain: patience}
+var roomy = Limits{Connections: 256, Strangers: 256, Body: 4 << 20, Bodies: 64 << 20, Responses: 64 << 20, Transfer: time.Minute, Idle: time.Minute, Drain: patience}
 
 // echo answers with the body, repeated as often as the header X-Times says. It trusts every request
 // without X-Stranger, and answers later, from another goroutine, those with X-Later.
@@ -189,14 +191,17 @@ func TestEveryFormOfRequest(t *testing.T) {
 func TestWhatCannotBeReadGetsAnErrorAndNothingAfterItIsServed(t *testing.T) {
 	everyWay(t, roomy, echo, func(t *testing.T, s *site) {
 		for request, mention := range map[string]string{
-			post(strings.Repeat("x", roomy.Body+1)):                       "too large",
-			post("", "X-Long: "+strings.Repeat("x", BufferBytes)):         "too long",
-			post("", "X_Long: "+strings.Repeat("x", BufferBytes)):         "too long",
-			post("a", "Content-Length: 2"):                                "Content-Length",
-			post("a", "Transfer-Encoding : chunked"):                      "invalid name",
-			post("a", "X: y\rTransfer-Encoding: chunked"):                 "malformed",
-			"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: -1\r\n\r\n":    "Content-Length",
-			"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nxx\r\n": "chunk",
+			post(strings.Repeat("x", roomy.Body+1)):                                  "too large",
+			post("", "X-Long: "+strings.Repeat("x", BufferBytes)):                    "too long",
+			post("", "X_Long: "+strings.Repeat("x", BufferBytes)):                    "too long",
+			post("", strings.Repeat("a:\r\n", maxLines)+"b:"):                        "too many",
+			"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\nTrailer: a\r\n\r\n":    "trailers",
+			"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\na: b\r\n\r\n": "trailers",
+			post("a", "Content-Length: 2"):                                           "Content-Length",
+			post("a", "Transfer-Encoding : chunked"):                                 "invalid name",
+			post("a", "X: y\rTransfer-Encoding: chunked"):                            "malformed",
+			"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: -1\r\n\r\n":               "Content-Length",
+			"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nxx\r\n":            "chunk",
 		} {
 			c := s.trusted().send(request + post("smuggled"))
 			if status, body := c.receive(); status != 503 || !strings.Contains(body, mention) {
@@ -272,6 +277,25 @@ func TestIdleStrangersMakeWayAndTrustedConnectionsStay(t *testing.T) {
 		s.trusted()
 		honest.send(post("still here")).expect(200, "still here")
 		first.expect(503, ErrCrowded.Error()).expectEnd()
+	})
+}
+
+func TestStrangersHaveALimitOfTheirOwn(t *testing.T) {
+	limits := roomy
+	limits.Strangers = 16
+	everyWay(t, limits, echo, func(t *testing.T, s *site) {
+		var honest []*client
+		for range 2 * limits.Strangers {
+			honest = append(honest, s.trusted())
+		}
+		first := s.dial()
+		for range 2 * limits.Strangers {
+			s.dial()
+		}
+		first.expect(503, ErrCrowded.Error()).expectEnd()
+		for _, c := range append(honest, s.trusted()) {
+			c.send(post("still here")).expect(200, "still here")
+		}
 	})
 }
 
@@ -386,7 +410,7 @@ func FuzzParse(f *testing.F) {
 		}
 		theirs.Header.Set("Host", theirs.Host)
 		for _, f := range h.fields {
-			if ours := h.PeekBytes(f.name); string(ours) != theirs.Header.Get(string(f.name)) {
+			if ours := h.PeekBytes(f.name); !bytes.Equal(ours, sigv4.Normalize([]byte(theirs.Header.Get(string(f.name))))) {
 				t.Errorf("%s is %q, against %q", f.name, ours, theirs.Header.Get(string(f.name)))
 			}
 		}

@@ -2,6 +2,7 @@ package httpd
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -23,6 +24,12 @@ const (
 
 // pieceBytes bounds one system call, since the collector can't stop the world until it returns.
 const pieceBytes = 128 << 10
+
+// maxUnsent is more than any response that is written without waiting. But TLS also
+// writes while it reads, to answer a key update, and a client can ask for those without end.
+const maxUnsent = 3 * BufferBytes
+
+var errUnread = errors.New("the client doesn't read what it is sent")
 
 // A polled socket is one that the event loops watch. They report only changes, so it remembers whether
 // there can be anything to read. That saves the read that finds nothing, with which every request would end.
@@ -60,6 +67,9 @@ func (p *polled) park() bool {
 }
 
 func (p *polled) Read(into []byte) (int, error) {
+	if p.broken != nil {
+		return 0, p.broken
+	}
 	into = into[:min(len(into), pieceBytes)]
 	for !p.readDeadline.passed() {
 		if (p.waits || p.mayRead) && (p.state.Swap(owned) == signalled || p.filled || p.hungUp.Load()) {
@@ -89,6 +99,9 @@ func (p *polled) Write(data []byte) (int, error) {
 	}
 	if len(p.unsent) == 0 {
 		rest = p.write(rest)
+	}
+	if len(p.unsent)+len(rest) > maxUnsent {
+		p.broken = errUnread
 	}
 	if p.broken != nil {
 		return 0, p.broken

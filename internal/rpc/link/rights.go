@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/listen"
 	"heatsink/internal/sys/secrets"
 )
 
@@ -132,6 +133,7 @@ func (r rechecked) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthI
 	if err != nil {
 		return nil, nil, err
 	}
+	listen.Trust(socket)
 	return recheckedConn{conn, whileTrusted(socket, r.config, info.(credentials.TLSInfo).State)}, info, nil
 }
 

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/http/pprof"
 	"sync/atomic"
@@ -17,13 +16,21 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"heatsink/internal/sys/fdtable"
+	"heatsink/internal/sys/listen"
 	"heatsink/internal/sys/version"
 )
 
-// headerTimeout keeps a silent client from holding a connection for ever.
-const headerTimeout = 10 * time.Second
+// limits are those of --metrics, where nobody authenticates. A connection carries one request.
+func limits(profiles bool) listen.Limits {
+	connections := min(1024, fdtable.Limit()/8)
+	l := listen.Limits{Connections: connections, Unauthenticated: connections, Bytes: 4 << 10, Time: 30 * time.Second}
+	if profiles {
+		l.Time = 10 * time.Minute // one takes as long as is asked
+	}
+	return l
+}
 
 // Config holds the flags that every role shares. Embed it with the tag `embed:""`.
 type Config struct {
@@ -50,14 +57,15 @@ func Start(cfg Config) (*Server, error) {
 	build := prometheus.GaugeOpts{Name: "heatsink_build_info", Help: "Always 1.", ConstLabels: prometheus.Labels{"version": version.String()}}
 	s.Registry.MustRegister(prometheus.NewGaugeFunc(build, func() float64 { return 1 }))
 	slog.Info("starting", "version", version.String())
-	s.http = &http.Server{Handler: s.routes(cfg.Pprof), ReadHeaderTimeout: headerTimeout}
+	s.http = &http.Server{Handler: s.routes(cfg.Pprof)}
+	s.http.SetKeepAlivesEnabled(false)
 	if cfg.Metrics == "" {
 		if cfg.Pprof {
 			return nil, errors.New("--pprof needs --metrics")
 		}
 		return s, nil
 	}
-	listener, err := net.Listen("tcp", cfg.Metrics)
+	listener, err := listen.TCP(cfg.Metrics, limits(cfg.Pprof))
 	if err != nil {
 		return nil, fmt.Errorf("--metrics: %w", err)
 	}
@@ -94,7 +102,7 @@ func (s *Server) Close() error { return s.http.Close() }
 
 func (s *Server) routes(profiles bool) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{}))
+	mux.Handle("GET /metrics", newScraper(s.Registry))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if err := (*s.ready.Load())(); err != nil {

@@ -6,7 +6,10 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func get(h http.Handler, path string) (int, string) {
@@ -44,6 +47,32 @@ func TestProfilesAreOffUnlessAskedFor(t *testing.T) {
 	if code, _ := get(s.routes(true), "/debug/pprof/"); code != 200 {
 		t.Errorf("got %d when asked for", code)
 	}
+}
+
+func TestACrowdOfScrapesSharesAFewGatherings(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _ := Start(Config{})
+		gatherings := 0
+		s.Registry.MustRegister(Condition("counted", "", func() bool {
+			gatherings++
+			return true
+		}))
+		var crowd sync.WaitGroup
+		end := time.Now().Add(time.Second)
+		for range 10 {
+			crowd.Go(func() {
+				for i := 0; i < 100 && time.Now().Before(end); i++ {
+					if code, body := get(s.http.Handler, "/metrics"); code != 200 || !strings.Contains(body, "\ncounted 1\n") {
+						t.Errorf("got %d %.100q", code, body)
+					}
+				}
+			})
+		}
+		crowd.Wait()
+		if gatherings > 2*scrapesPerSecond+1 {
+			t.Errorf("%d gatherings in a second", gatherings)
+		}
+	})
 }
 
 func TestTakenPortNamesTheFlag(t *testing.T) {
