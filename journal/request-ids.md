@@ -103,7 +103,11 @@ A router can't decide this, since it can be paused after any check. The options 
 A retry is signed afresh, so a forgotten write bars 10 minutes on each side of its date, and everything earlier once that is in the past. The 26 minutes are those 10,
 the 15 by which a client's clock may be slow, and one to spare. A write that is dated ahead is kept so much longer. So no date that a router accepts is ever barred while clocks are steady.
 
+On real processes (`TestALateCopyOfAWriteNeverApplies`, one run) a router that woke after 14 minutes returned the first result. One that woke after 27, to find every clock set back by as much, was rejected.
+
 **The price is disk.** A record lives 26 to 52 minutes, where it was 11 to 22. By the table above that is about 300 MB of records at 2,000 writes a second, where it was 130 (scaled, not run).
+
+The fault `outage-longer-than-an-id` lasts 11.5 minutes, so it no longer outlasts a signed write's record. The tests on a fake clock, whose writes have no dates, still do.
 
 **What it doesn't cover.** A retry that was signed over 10 minutes after the attempt that took effect, and is then held past its router's check until the ID has gone; a UUIDv7 covers that.
 A write whose ID isn't signed: the signature can't stand in for one, since two honest `ADD 1`s in one second have the same. And a table that is made again has no records of the old one's writes.
