@@ -18,6 +18,7 @@ import (
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/cli/process"
 	"heatsink/internal/lab/clustertest"
+	"heatsink/internal/lab/netns"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
@@ -180,6 +181,25 @@ func TestBenchmarkOnAClusterOfItsOwn(t *testing.T) {
 	}
 	if again := start(t, nil, "bench", "merge", record).mustSucceed(t); again != out {
 		t.Errorf("the record gave\n%s\nand the run\n%s", again, out)
+	}
+}
+
+// Only the links are on trial here: that traffic takes them, and that their faults bite.
+func TestOverloadBenchmarkBreaksTheLinks(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"blackout", "delay"} {
+		t.Run(fault, func(t *testing.T) {
+			c := start(t, nil, strings.Fields("bench overload "+fault+
+				" --preset=tiny --tables=5 --total-partitions=5 --packets=5000 --capacity=60 --calm=1s --for=4s --after=1s --delay=2s")...)
+			if c.Wait() != nil && strings.Contains(c.stderr.String(), netns.ErrUnavailable.Error()) {
+				t.Skip(&c.stderr)
+			}
+			out := c.mustSucceed(t)
+			// Those that are due in the last second may be served in time, once the fault is over.
+			if !regexp.MustCompile(` during_pct=[0-4]?\d[. ]`).MatchString(out) {
+				t.Errorf("half of the requests were served during the fault:\n%s", out)
+			}
+		})
 	}
 }
 

@@ -3,7 +3,9 @@ package bench
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -18,6 +20,7 @@ import (
 // The targets of a failover.
 const (
 	crashLimit, silenceLimit = 300.0, 1500.0 // ms until the victim's partitions serve again
+	aloneMargin              = 50.0          // ms after them, for a hot key that is alone in its partition
 	neighbourLimit           = 1.2           // of the p99 before the fault
 )
 
@@ -37,6 +40,7 @@ type Failover struct {
 	Strike  string        `group:"The fault" help:"Which node: the leader of the hottest key (hot), or the one that holds the table's pool (pool)." enum:"hot,pool" default:"hot"`
 	FaultAt time.Duration `group:"The fault" help:"How long into the surge." default:"10s"`
 	Ballast int           `group:"The fault" help:"Store so many MB first, and also judge the time in which the node's replicas are rebuilt." placeholder:"MB"`
+	Alone   bool          `group:"The fault" help:"Give the hottest key a partition to itself, and send the keys that aren't hot through only the first router."`
 	Victim  string        `group:"The fault" help:"In a running cluster: put the hot keys on this node, and say when to make it fail by other means." placeholder:"HOST:PORT"`
 	Opening `embed:""`
 	Flags   `embed:"" json:"-"`
@@ -48,6 +52,7 @@ var failoverPresets = presets{
 	{"cut", "--fault=cut", "It is cut off from every other process."},
 	{"no-fault", "--fault=none", "Nothing happens to it, which shows how large a ratio comes about by itself."},
 	{"sudden", "--polite=true --patience=20ms", "Clients retry only what goes unanswered, so their storm starts with the fault."},
+	{"alone", "--alone=true --hot-keys=1 --steady=0 --routers=4 --retries=0", "One hot key has its partition to itself, and three routers see nothing else."},
 	{"rebuild", "--ballast=600 --control-flag=--grace=3s --surge=40s", "It stays down, and its replicas are rebuilt elsewhere."},
 	{"pool", "--strike=pool --overload=2 --pack=4 --reshape=on --surge=24s", "The pool's node fails after the splits, with the budget used up."},
 	{sdkPreset.name, sdkPreset.flags + " --retries=0 --patience=0s", sdkPreset.about},
@@ -70,6 +75,7 @@ func (b *Failover) check() error {
 		need(b.Ramp < b.FaultAt && b.FaultAt+onset <= b.Surge, "--fault-at must be after --ramp, and 2 s before the end of --surge"),
 		need(b.own() == (b.Victim == ""), "a running cluster needs --victim, and a cluster of its own takes none"),
 		need(b.own() || b.Runs == 1 && b.Pack > 0, "--victim needs --runs=1, and hot keys that are packed"),
+		need(!b.Alone || b.own() && b.Strike == "hot", "--alone needs a cluster of its own, and --strike=hot"),
 		b.checkShape(),
 	)
 }
@@ -107,7 +113,26 @@ func (b *Failover) playOnce(ctx context.Context, r *rig, name string) error {
 	if err := b.addBallast(ctx, r, t); err != nil {
 		return err
 	}
+	if b.Alone {
+		if err := setApart(ctx, r, t); err != nil {
+			return err
+		}
+	}
 	return b.Opening.play(ctx, r, t, b.fail(r, t))
+}
+
+// setApart leaves the hottest key alone in its partition, and at all routers but the first. Those
+// then have only its requests, which they soon give up on, from which to learn that its leader is gone.
+func setApart(ctx context.Context, r *rig, t *trial) error {
+	for i := range t.Plan.Streams {
+		if s := &t.Plan.Streams[i]; s.Name != hot {
+			s.Routers = 1
+		}
+	}
+	first := client.New(r.Target.Endpoints[:1], r.Target.AccessKey, r.Target.SecretKey)
+	r.Catalog = first // describing a table asks its nodes too
+	hash := t.Hashes[t.stream(hot).Keys[0]]
+	return errors.Join(first.Split(ctx, t.Tables[0].Name, hash), first.Split(ctx, t.Tables[0].Name, hash+1))
 }
 
 func (b *Failover) addBallast(ctx context.Context, r *rig, t *trial) error {
@@ -259,6 +284,9 @@ func (b *Failover) judge(r *report.Report, trials []*trial) {
 
 	b.judgeGroups(r, runs)
 	b.judgeOutage(r, runs)
+	if b.Alone {
+		judgeAlone(r, runs)
+	}
 	checkBudget(r, trials)
 	addTimelines(r, outcomes, []report.Mark{{Second: b.surgeAt().Seconds(), Label: "surge"}, {Second: (b.surgeAt() + b.FaultAt).Seconds(), Label: b.Fault}})
 	p := plotter{trials[0], len(runs)}
@@ -349,4 +377,32 @@ func (b *Failover) judgeOutage(r *report.Report, runs []*aftermath) {
 		r.Check(took.most() >= 0, "The victim's replicas are rebuilt before the run ends", "in %v s, of a cluster that held %v MB", took, b.Ballast)
 	}
 	r.Figure("rebuild_s", took.median())
+}
+
+// hottestServedAgain returns, for each router, the milliseconds from the fault until it first served a later request for the hottest key.
+func (a *aftermath) hottestServedAgain() (byRouter spread) {
+	key, first := a.stream(hot).Keys[0], map[uint8]time.Duration{}
+	for _, s := range a.hot.where(func(s *load.Sample) bool { return s.Key == key && s.Sent > a.FaultAt }) {
+		first[s.Router] = cmp.Or(first[s.Router], a.Plan.Duration)
+		if isDone(&s) {
+			first[s.Router] = min(first[s.Router], s.Done)
+		}
+	}
+	for _, router := range slices.Sorted(maps.Keys(first)) {
+		byRouter = append(byRouter, milliseconds(first[router]-a.FaultAt))
+	}
+	return byRouter
+}
+
+func judgeAlone(r *report.Report, runs []*aftermath) {
+	r.Table("Served again, ms", "keys that aren't hot", "the hottest key, router by router")
+	for _, a := range runs {
+		r.Row(a.Name, a.servedAgain, fmt.Sprintf("%.0f", []float64(a.hottestServedAgain())))
+	}
+	slowest := spreadOf(runs, func(a *aftermath) float64 { return a.hottestServedAgain().most() })
+	behind := spreadOf(runs, func(a *aftermath) float64 { return a.hottestServedAgain().most() - a.servedAgain })
+	verdict := r.Check(behind.most() <= aloneMargin, "The hottest key is served again within 50 ms of the others, through every router", "after %v ms", slowest)
+	r.Headline("hot-again", verdict, "%v", math.Round(slowest.most()))
+	r.Figure("hot_served_again_ms", slowest.median())
+	r.Figure("hot_served_again_worst_ms", slowest.most())
 }

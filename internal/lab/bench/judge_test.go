@@ -160,6 +160,21 @@ func TestFailoverTimesTheOutage(t *testing.T) {
 	expectMissed(t, missed(b, outage(350*time.Millisecond, client.Unreachable)), []string{"refused in the victim's", "within 300 ms"})
 }
 
+func TestAHotKeyAloneMustComeBackThroughEveryRouter(t *testing.T) {
+	b := &parse(t, "failover --preset=alone").Failover
+	faultAt := b.surgeAt() + b.FaultAt
+	lastRouterDownFor := func(length time.Duration) *trial {
+		return imagine(&b.Opening, func(stream string, s *load.Sample) {
+			s.Router = uint8(s.Due / (4 * time.Millisecond) % 4)
+			if stream == hot && s.Router == 3 && s.Due >= faultAt && s.Due < faultAt+length {
+				s.Outcome = client.Unreachable
+			}
+		})
+	}
+	expectMissed(t, missed(b, lastRouterDownFor(10*time.Millisecond)), nil)
+	expectMissed(t, missed(b, lastRouterDownFor(5*time.Second)), []string{"through every router"})
+}
+
 func TestBudgetWindowSlidesAndCountsAWriteOnce(t *testing.T) {
 	var ss samples
 	for at := 5 * time.Second; at < 15*time.Second; at += 10 * time.Millisecond {

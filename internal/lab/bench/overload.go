@@ -200,6 +200,7 @@ func (b *Overload) playOnce(ctx context.Context, r *rig, site *cappedSite, name 
 	for i := range t.Plan.Streams {
 		s := &t.Plan.Streams[i]
 		s.Retries, s.RetryWait, s.Patience = b.Retries, b.RetryWait, b.Patience
+		s.Protected = b.Case == hotKeys && s.Name != hot
 	}
 	if err := r.introduceTables(ctx, t.Tables); err != nil {
 		return err
@@ -276,6 +277,12 @@ func (b *Overload) send(ctx context.Context, r *rig, site *cappedSite, t *trial,
 	if err := r.play(ctx, t, append(scripts, watchVitals(t, addresses, b.Metric, site))...); err != nil {
 		return err
 	}
+	condenseByStream(t)
+	return nil
+}
+
+// condenseByStream replaces the trial's samples with their digest, in which retries are a group apart.
+func condenseByStream(t *trial) {
 	t.Digest = digest{}
 	for i := range t.Samples {
 		group := t.Plan.Streams[t.Samples[i].Stream].Name
@@ -285,7 +292,6 @@ func (b *Overload) send(ctx context.Context, r *rig, site *cappedSite, t *trial,
 		t.Digest.note(group, t.Samples[i:i+1])
 	}
 	t.Samples, t.Tables, t.Plan.Tables = nil, nil, nil
-	return nil
 }
 
 // trigger makes the case's fault, if it has one. In a running cluster that is left to the operator.

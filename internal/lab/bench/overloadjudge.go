@@ -164,7 +164,7 @@ func (b *Overload) judgeRecovery(r *report.Report, runs []*trial) {
 	took := spreadOf(runs, b.recovery)
 	result := report.Sprintf("after %v s", took)
 	if never := len(slices.DeleteFunc(slices.Clone(took), func(s float64) bool { return !math.IsInf(s, 1) })); never > 0 {
-		result = report.Sprintf("not in %v, in %v runs of %v", b.After, never, len(runs))
+		result = report.Sprintf("not within %v, in %v of %v runs", b.After, never, len(runs))
 	}
 	verdict := r.Check(took.most() <= recoveryTarget.Seconds(), "Within 5 s of its end 99% is served in time again, and stays so", "%v", result)
 	r.Headline("recovery", verdict, "%v", took.most())

@@ -235,7 +235,7 @@ func (r *rig) launch(t *trial, start time.Time, shared string) ([]*load.Child, e
 			others = append(others, i)
 			need += s.Rate.Peak()*float64(1+s.Retries)/generatorRate + float64(s.Callers)/generatorCallers
 			if t.stalls {
-				waiting += s.Rate.Peak() * answerLimit.Seconds() / load.MaxWorkers
+				waiting += s.Rate.Peak() * float64(1+s.Retries) * answerLimit.Seconds() / load.MaxWorkers
 			}
 		}
 	}

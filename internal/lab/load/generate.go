@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -316,9 +317,10 @@ func (w *worker) attempt(s *Sample, server *gameServer) Answer {
 func (w *worker) compose(s *Sample, size int) *Request {
 	r := &w.request
 	*r = Request{
-		Kind: s.Kind, Endpoint: rand.IntN(len(w.Target.Endpoints)), Table: w.Plan.Tables[s.Table],
+		Kind: s.Kind, Endpoint: rand.IntN(cmp.Or(w.dealer.Routers, len(w.Target.Endpoints))), Table: w.Plan.Tables[s.Table],
 		Key: appendKeyName(r.Key[:0], s.Key), Value: r.Value[:0], ID: r.ID[:0], List: w.dealer.List, Timed: w.dealer.Protected,
 	}
+	s.Router = uint8(r.Endpoint)
 	if s.Kind.Writes() {
 		r.ID = appendRequestID(r.ID, uint64(w.Start.UnixNano()), s.Version)
 	}

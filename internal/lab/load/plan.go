@@ -34,6 +34,9 @@ type Stream struct {
 	// the collector nor the scheduler of a flood's generator can delay them.
 	Protected bool
 
+	// If Routers isn't zero, it uses only so many of the endpoints, the first ones.
+	Routers int
+
 	// It uses Plan.Tables[Table:Table+max(Tables, 1)], the first ones most if there is a Skew.
 	Table, Tables int
 
@@ -145,7 +148,8 @@ type Sample struct {
 	Kind    Kind
 	Attempt uint8 // zero for the first
 	Outcome client.Outcome
-	Replay  bool // a write that had been reported done before
+	Router  uint8 // which of the target's endpoints, modulo 256
+	Replay  bool  // a write that had been reported done before
 	Spent   Spent
 }
 

@@ -39,7 +39,7 @@ func Reexec(ctx context.Context) error {
 	runtime.LockOSThread() // the child is killed when this thread ends
 	defer runtime.UnlockOSThread()
 	if err := cmd.Start(); err != nil {
-		return fmt.Errorf("capped links need user namespaces: %w", err)
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	return cmd.Wait()
 }
@@ -57,7 +57,7 @@ func openTUN(name string) (*os.File, error) {
 	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
 	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
 	if err != nil {
-		return nil, fmt.Errorf("a delay needs /dev/net/tun: %w", err)
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	if err := unix.IoctlIfreq(fd, unix.TUNSETIFF, request); err != nil {
 		unix.Close(fd)

@@ -9,6 +9,7 @@
 package netns
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,6 +20,9 @@ import (
 	"strings"
 	"time"
 )
+
+// ErrUnavailable means that this system, or this user, can't have such machines.
+var ErrUnavailable = errors.New("capped links need Linux with user namespaces, iproute2 and its token bucket, and /dev/net/tun for a delay")
 
 // Hub is the address at which the machines reach the caller's namespace.
 const Hub = "10.6.0.1"
@@ -55,11 +59,19 @@ func Start(n int, limit Cap) ([]*Machine, error) {
 	if err := checkUnused(); err != nil {
 		return nil, err
 	}
+	machines, err := connect(n, limit)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return machines, nil
+}
+
+func connect(n int, limit Cap) ([]*Machine, error) {
 	hub, err := currentNamespace()
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(hub.prepare(), hub.run("ip", "address add "+Hub+"/32 dev lo")); err != nil {
+	if err := cmp.Or(hub.prepare(), hub.run("ip", "address add "+Hub+"/32 dev lo")); err != nil {
 		return nil, err
 	}
 	machines := make([]*Machine, n)
@@ -91,7 +103,7 @@ func newMachine(hub namespace, i int, limit Cap) (m *Machine, err error) {
 	if m.wire, err = newNamespace(); err != nil {
 		return nil, err
 	}
-	return m, errors.Join(
+	return m, cmp.Or(
 		m.host.prepare(), m.wire.prepare(),
 		management.join(hub, fmt.Sprint("manage", i), m.host, "manage"),
 		outer.join(hub, fmt.Sprint("machine", i), m.wire, "outer"),
@@ -99,6 +111,7 @@ func newMachine(hub namespace, i int, limit Cap) (m *Machine, err error) {
 		hub.run("ip", "route add "+m.Address+" via "+outer.ip(2)),
 		m.wire.run("ip", "route add default via "+outer.ip(1)),
 		m.host.run("ip", "route add default via "+inner.ip(1)),
+		m.Limit(1),
 	)
 }
 
@@ -149,7 +162,7 @@ func (m *Machine) Blackout() (undo func() error, err error) {
 	return func() error { return m.wire.run("ip", "rule delete blackhole") }, m.wire.run("ip", "rule add blackhole")
 }
 
-// Traffic counts what a link has carried and dropped, both ways together, since its first Limit.
+// Traffic counts what a link has carried and dropped, both ways together.
 type Traffic struct{ Packets, Bytes, Drops float64 }
 
 // Traffic reads the link's counters.

@@ -4,18 +4,15 @@ package netns
 
 import (
 	"context"
-	"errors"
 	"os"
 )
-
-var errUnsupported = errors.New("links can be capped only on Linux")
 
 // Inside is never true here.
 func Inside() bool { return false }
 
 // Reexec needs Linux.
-func Reexec(context.Context) error { return errUnsupported }
+func Reexec(context.Context) error { return ErrUnavailable }
 
-func unshare() error                   { return errUnsupported }
-func (namespace) enter() error         { return errUnsupported }
-func openTUN(string) (*os.File, error) { return nil, errUnsupported }
+func unshare() error                   { return ErrUnavailable }
+func (namespace) enter() error         { return ErrUnavailable }
+func openTUN(string) (*os.File, error) { return nil, ErrUnavailable }

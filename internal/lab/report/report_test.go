@@ -2,6 +2,7 @@ package report
 
 import (
 	"encoding/json"
+	"encoding/xml"
 	"errors"
 	"math"
 	"strings"
@@ -23,6 +24,18 @@ func example() *Report {
 	r.Figure("unmeasured", math.NaN())
 	r.Sections = []Section{{Charts: []Chart{{Title: "Rate", Series: []Series{{"reads", []Number{1, Number(math.NaN()), 3}}}}, {Title: "Empty"}}}}
 	return r
+}
+
+func TestSVGIsADocumentOfItsOwn(t *testing.T) {
+	var svg strings.Builder
+	r := example()
+	r.Sections[0].Title = "a & <b>"
+	var got struct {
+		Paths []struct{} `xml:"g>g>path"`
+	}
+	if err := errors.Join(r.WriteSVG(&svg), xml.Unmarshal([]byte(svg.String()), &got)); err != nil || len(got.Paths) != 1 {
+		t.Errorf("%d lines, %v, in\n%s", len(got.Paths), err, &svg)
+	}
 }
 
 func TestTextEndsWithTheFigures(t *testing.T) {
