@@ -20,7 +20,7 @@ var mayImport = map[string][]string{
 	"sys":      {},
 	"data":     {},
 	"rpc":      {"sys", "data", "fairness/queue"},
-	"fairness": {"data", "rpc/wire"},
+	"fairness": {"data", "rpc/wire", "rpc/liveness"},
 	"backup":   {"sys", "data", "rpc/wire"},
 	"control":  {"sys", "data", "rpc", "fairness", "backup"},
 	"node":     {"sys", "data", "rpc", "fairness", "backup", "control/client"},
@@ -33,9 +33,9 @@ var mayImport = map[string][]string{
 // The simulation replays exactly only for as long as they start no goroutine and read no clock.
 var pure = [][]string{
 	{"data/keyspace", "data/item", "data/expr", "node/store", "node/store/cached", "rpc/wire"},
-	{"fairness/queue", "fairness/admission", "fairness/budget", "fairness/heat", "fairness/share", "fairness/split", "fairness/heatmap", "fairness/traffic", "control/placement"},
+	{"fairness/queue", "rpc/liveness", "fairness/admission", "fairness/budget", "fairness/heat", "fairness/share", "fairness/split", "fairness/heatmap", "fairness/traffic", "control/placement"},
 	{"node/merge", "node/replica", "node/incarnation", "node/peers", "node/partition"},
-	{"node/shard", "control/controller"},
+	{"node/shard", "router/routing", "control/controller"},
 }
 
 var (

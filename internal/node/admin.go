@@ -9,6 +9,7 @@ import (
 
 	"heatsink/internal/node/shard"
 	"heatsink/internal/rpc/link"
+	"heatsink/internal/rpc/liveness"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/clock"
 	"heatsink/internal/sys/version"
@@ -92,6 +93,7 @@ func (n *node) reportTo(control wire.ControlClient) {
 func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAck, error) {
 	c := n.currentConditions()
 	report := &wire.NodeReport{Node: n.self, Zone: n.cfg.Zone, Full: full, Stopping: c.Stopping, DiskFull: c.DiskFull()}
+	report.PaceNs, report.Slow = int64(liveness.Pace(n.mesh.lateness())), c.Slow
 	report.QueueingNs, report.Version = int64(n.congestion.at(n.now()).queueing), version.String()
 	for _, w := range n.workers {
 		if _, err := ask(n.life, w, func(now time.Duration) any { w.shard.Report(now, report); return nil }); err != nil {

@@ -8,7 +8,6 @@ import (
 
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/node/shard"
-	"heatsink/internal/rpc/link"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -20,6 +19,8 @@ const (
 	leastRequests = 500
 	// usualDelay is a round trip between zones and a sync, with room to spare.
 	usualDelay = 4 * time.Millisecond
+	// maxGap is all that was found to help a node whose network is on time.
+	maxGap = 8 * time.Millisecond
 	// queueingMemory is the periods over which queueing is averaged: about a report's worth.
 	queueingMemory = 8
 	maxTimings     = 1024
@@ -82,7 +83,7 @@ func (c *congestion) judge(now time.Duration) *verdict {
 	gap := (median(c.delays) - usualDelay) / 2
 	queueing := c.at(now).queueing
 	queueing += (median(c.waits) - queueing) / queueingMemory
-	return &verdict{min(max(gap, 0), link.MaxGap), queueing, now + 2*congestionPeriod}
+	return &verdict{min(max(gap, 0), maxGap), queueing, now + 2*congestionPeriod}
 }
 
 func median(times []time.Duration) time.Duration {

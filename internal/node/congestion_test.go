@@ -3,8 +3,6 @@ package node
 import (
 	"testing"
 	"time"
-
-	"heatsink/internal/rpc/link"
 )
 
 // serveFor plays a second of turns, one each millisecond, and returns when it ends.
@@ -37,7 +35,7 @@ func TestOnlyManySlowRequestsAreCongestion(t *testing.T) {
 		"many and quick":  {50, queueOf(usualDelay), 0},
 		"few and slow":    {4, queueOf(time.Second), 0},
 		"a few are stuck": {50, aFewAreStuck, 0},
-		"many and slow":   {50, queueOf(time.Second), link.MaxGap},
+		"many and slow":   {50, queueOf(time.Second), maxGap},
 	} {
 		var gauge congestion
 		if v := gauge.at(serveFor(&gauge, 0, c.turnRequests, c.delay)); v.gap != c.want {

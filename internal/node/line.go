@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"heatsink/internal/node/peers"
 	"heatsink/internal/rpc/link"
+	"heatsink/internal/rpc/liveness"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/secrets"
 	"heatsink/internal/sys/wait"
@@ -16,7 +16,7 @@ import (
 
 // Redials start quickly and slow down. A dying process may close its connections a moment
 // before its port, and only a refusal proves it gone.
-const firstRedial, lastRedial = 2 * time.Millisecond, peers.Interval
+const firstRedial, lastRedial = 2 * time.Millisecond, liveness.PingInterval
 
 // A line is the queue and the connection for one kind of traffic to one address.
 type line[T any] struct {

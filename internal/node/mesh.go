@@ -12,6 +12,7 @@ import (
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/node/peers"
 	"heatsink/internal/node/replica"
+	"heatsink/internal/node/shard"
 	"heatsink/internal/rpc/link"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/wait"
@@ -33,6 +34,8 @@ const idleLimit = 30 * time.Second
 type mesh struct {
 	node *node
 	sent struct{ pings, replication, pool atomic.Uint64 }
+
+	late atomic.Int64 // the tracker's lateness, for those who can't wait for the lock
 
 	mu       sync.RWMutex
 	tracker  *peers.Tracker
@@ -60,15 +63,24 @@ func (m *mesh) run() {
 			return
 		case <-timer.C:
 		}
+		var slow bool
 		m.track(func(now time.Duration) {
 			timer.Reset(m.tracker.Tick(now) - now)
+			m.late.Store(int64(m.tracker.Lateness()))
+			slow = m.tracker.Slow()
 			if now >= sweepAt {
 				sweepAt = now + idleLimit
 				m.sweep()
 			}
 		})
+		if slow != m.node.currentConditions().Slow {
+			slog.Warn("the node's fitness to lead has changed", "much_slower_than_its_peers", slow)
+			m.node.changeConditions(func(c *shard.Conditions) { c.Slow = slow })
+		}
 	}
 }
+
+func (m *mesh) lateness() time.Duration { return time.Duration(m.late.Load()) }
 
 // track calls f with the tracker to itself.
 func (m *mesh) track(f func(now time.Duration)) {
@@ -97,6 +109,12 @@ func (m *mesh) lease(address string) (epoch uint64, until time.Duration) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	return m.tracker.Lease(address)
+}
+
+func (m *mesh) latenessTo(address string) time.Duration {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.tracker.LatenessTo(address)
 }
 
 func (m *mesh) wallClock(address string) int64 {

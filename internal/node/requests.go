@@ -8,6 +8,7 @@ import (
 
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/rpc/link"
+	"heatsink/internal/rpc/liveness"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/wait"
 )
@@ -23,12 +24,19 @@ var errNotReading = errors.New("the router has stopped reading its replies")
 
 // A routerStream is one router's connection, and a shard.Client.
 type routerStream struct {
+	node    *node
 	replies *link.Outbox[*wire.Reply]
-	pong    atomic.Uint64
 	broken  chan error
+
+	latest atomic.Pointer[arrival] // nil once it has been echoed
 }
 
+// An arrival is what the next batch of replies needs of the last batch of requests.
+type arrival struct{ stamp, at, lateness time.Duration }
+
 func (r *routerStream) Reply(reply *wire.Reply, flow queue.Flow) {
+	// A write waits for the rest of one sync and for all of the next, whatever the load.
+	reply.OwnNs += 2 * r.node.syncer.latest.Load()
 	if dropped := r.replies.Put(flow, reply, replyOverhead+len(reply.Body)); len(dropped) > 0 {
 		r.fail(errNotReading)
 	}
@@ -45,14 +53,14 @@ type requestStream = link.Stream[wire.ReplyBatch, wire.RequestBatch]
 
 // serveRouter serves one router until its stream breaks.
 func (n *node) serveRouter(ctx context.Context, stream requestStream) error {
-	r := &routerStream{replies: link.NewOutbox[*wire.Reply](replyLimits), broken: make(chan error, 1)}
+	r := &routerStream{node: n, replies: link.NewOutbox[*wire.Reply](replyLimits), broken: make(chan error, 1)}
 	defer r.replies.Close()
 	// These run apart from the handler, since only its return can unblock them.
 	go func() { r.fail(n.readRequests(stream, r)) }()
 	go func() { r.fail(n.writeReplies(stream, r)) }()
 	go func() {
 		r.fail(r.replies.SendLarge(ctx, func(large []*wire.Reply) error {
-			return stream.Send(&wire.ReplyBatch{Replies: large, GapNs: int64(n.gap())})
+			return stream.Send(&wire.ReplyBatch{Replies: large, GapNs: int64(n.gap()), LatenessNs: int64(n.mesh.lateness())})
 		}))
 	}()
 	return <-r.broken
@@ -64,11 +72,16 @@ func (n *node) readRequests(stream requestStream, r *routerStream) error {
 		if err != nil {
 			return err
 		}
-		if batch.Ping != 0 && !n.silent(frozenToRouters) {
-			r.pong.Store(batch.Ping)
+		now := n.now()
+		if batch.StampNs != 0 {
+			r.latest.Store(&arrival{time.Duration(batch.StampNs), now, time.Duration(batch.LatenessNs)})
+		}
+		if batch.Ping && !n.silent(frozenToRouters) {
 			r.replies.Wake()
 		}
-		now := n.now()
+		for _, notice := range batch.Notices {
+			n.workerOf(notice.Table).notice(notice)
+		}
 		for _, req := range batch.Requests {
 			for _, q := range n.workerOf(req.Table).inbox.offer(queued{r, req, now}) {
 				n.turnAway(q)
@@ -89,17 +102,23 @@ func (n *node) turnAway(q queued) {
 func (n *node) writeReplies(stream requestStream, r *routerStream) error {
 	var batch wire.ReplyBatch
 	var cursor uint64
+	var pace time.Duration // the router's
 	for {
 		var open bool
 		if batch.Replies, open = r.replies.Take(batch.Replies[:0]); !open {
 			return nil
 		}
-		batch.Pong, batch.Hints = r.pong.Swap(0), n.hints.Since(n.now(), &cursor)
-		batch.GapNs = int64(n.gap())
+		batch.EchoNs, batch.HeldNs = 0, 0
+		if a := r.latest.Swap(nil); a != nil {
+			batch.EchoNs, batch.HeldNs = int64(a.stamp), int64(n.now()-a.at)
+			pace = liveness.Pace(a.lateness)
+		}
+		batch.Hints = n.hints.Since(n.now(), &cursor)
+		batch.GapNs, batch.LatenessNs = int64(n.gap()), int64(n.mesh.lateness())
 		if err := stream.Send(&batch); err != nil {
 			return err
 		}
 		clear(batch.Replies)
-		r.replies.Linger(time.Duration(batch.GapNs))
+		r.replies.Linger(max(time.Duration(batch.GapNs), pace))
 	}
 }

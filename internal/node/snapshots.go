@@ -13,8 +13,10 @@ import (
 	"heatsink/internal/node/shard"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/link"
+	"heatsink/internal/rpc/liveness"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/secrets"
+	"heatsink/internal/sys/wait"
 )
 
 const (
@@ -117,6 +119,8 @@ func (s *snapshots) stream(snap *shard.Snapshot) error {
 				return err
 			}
 		}
+		// It yields to a late network, but a sixteenth as much as a catch-up does: until it ends, the partition has no copy to spare.
+		wait.For(ctx, liveness.BackgroundPause(s.node.mesh.lateness(), size/16))
 		progress()
 		chunk, size = &wire.SnapshotChunk{}, 0
 		return nil

@@ -33,8 +33,9 @@ type worker struct {
 	timed   bool // congestion has been given a request of this turn to time
 	untimed int  // ordinary requests since that one
 
-	ticket atomic.Uint64 // the latest sync asked for
-	busy   stall.Activity
+	notices atomic.Int64  // in the inbox
+	ticket  atomic.Uint64 // the latest sync asked for
+	busy    stall.Activity
 }
 
 func newWorker(n *node) *worker {
@@ -111,6 +112,18 @@ func (w *worker) serve(q queued, now time.Duration) {
 	w.shard.Request(now, from, q.request)
 }
 
+// notice passes on a router's word of a request that waits there, unless the worker is too far behind for it to be news.
+func (w *worker) notice(n *wire.Notice) {
+	if w.notices.Add(1) > maxQueued {
+		w.notices.Add(-1)
+		return
+	}
+	w.inbox.post(func(now time.Duration) {
+		w.notices.Add(-1)
+		w.shard.Notice(now, n)
+	})
+}
+
 // tellNews gives the shard what must not wait behind the inbox.
 func (w *worker) tellNews(now time.Duration) {
 	if c := w.node.conditions.Load(); c != w.told {
@@ -152,6 +165,10 @@ func (w *worker) Lease(address string) (epoch uint64, until time.Duration) {
 	return w.node.mesh.lease(address)
 }
 
+func (w *worker) Lateness() time.Duration { return w.node.mesh.lateness() }
+
+func (w *worker) LatenessTo(address string) time.Duration { return w.node.mesh.latenessTo(address) }
+
 func (w *worker) WallClock(address string) int64 {
 	if address == w.node.self.Address {
 		return w.node.date.Now().UnixMilli()
@@ -183,8 +200,8 @@ type syncer struct {
 	workers []*worker
 	wake    chan struct{}
 
-	busy  stall.Activity
-	spent atomic.Int64 // nanoseconds
+	busy          stall.Activity
+	spent, latest atomic.Int64 // nanoseconds: in all syncs, and in the last
 }
 
 func newSyncer(engine store.Engine, workers []*worker) *syncer {
@@ -222,5 +239,7 @@ func (s *syncer) sync() {
 	defer s.busy.End()
 	began := time.Now()
 	s.engine.Sync()
-	s.spent.Add(int64(time.Since(began)))
+	took := int64(time.Since(began))
+	s.spent.Add(took)
+	s.latest.Store(took)
 }

@@ -61,8 +61,9 @@ func (n *node) wantsFull(now time.Duration) bool {
 // A nodeSet knows the storage nodes, judges which of them are alive, and keeps placement told.
 type nodeSet struct {
 	byAddress map[string]*node
-	lost      []uint64 // stores that an operator has declared lost
-	replaced  int      // as of the last review: dead, with nothing left on them
+	lost      []uint64      // stores that an operator has declared lost
+	cutOffAt  time.Duration // when nearly all were last silent
+	replaced  int           // as of the last review: dead, with nothing left on them
 
 	grace     time.Duration
 	placement *placement.Cluster
@@ -97,6 +98,9 @@ func (ns *nodeSet) anyDown(now time.Duration) bool {
 
 // review notices the nodes that have fallen silent.
 func (ns *nodeSet) review(now time.Duration) {
+	if ns.nearlyAllSilent(now) {
+		ns.cutOffAt = now
+	}
 	ns.replaced = 0
 	for address, n := range ns.byAddress {
 		if ns.assess(now, n); n.condition == placement.Dead && ns.placement.Usage(address).Replicas == 0 {
@@ -105,11 +109,32 @@ func (ns *nodeSet) review(now time.Duration) {
 	}
 }
 
+// nearlyAllSilent is true when it is more likely the network that has failed, or control's part of it, than the nodes.
+func (ns *nodeSet) nearlyAllSilent(now time.Duration) bool {
+	var living, silent int
+	for _, n := range ns.byAddress {
+		if n.condition != placement.Dead {
+			living++
+			if !n.up(now) {
+				silent++
+			}
+		}
+	}
+	const replicas = 3 // so few hold all of a partition, or leave nowhere to rebuild it
+	return silent > replicas && 4*silent > 3*living
+}
+
+// overdue reports whether a silent node has had its grace. That begins anew after a blackout: the first nodes
+// to be heard again would otherwise be told to rebuild everything that the others hold.
+func (ns *nodeSet) overdue(now time.Duration, n *node) bool {
+	return n.condition == placement.Dead || now-max(n.heard, ns.cutOffAt) >= ns.grace
+}
+
 // assess tells placement what the node is good for.
 func (ns *nodeSet) assess(now time.Duration, n *node) {
 	was, address := n.condition, n.identity().Address
 	switch {
-	case ns.isLost(n) || !n.up(now) && (n.record.Draining || now-n.heard >= ns.grace):
+	case ns.isLost(n) || !n.up(now) && (n.record.Draining || ns.overdue(now, n)):
 		n.condition = placement.Dead
 	case !n.up(now):
 		n.condition = placement.Silent
@@ -160,6 +185,7 @@ func (ns *nodeSet) heard(now time.Duration, report *wire.NodeReport) *node {
 	}
 	ns.assess(now, n)
 	ns.placement.SetQueueing(address, time.Duration(report.QueueingNs))
+	ns.placement.SetPace(address, time.Duration(report.PaceNs), report.Slow)
 	return n
 }
 

@@ -153,8 +153,8 @@ func (pl *plan) transfer(from *node, c choice) {
 }
 
 // mayLeadMore is false of a node that is busy with a repair, or lately couldn't keep up.
-func (pl *plan) mayLeadMore(n *node) bool {
-	return n.condition == Up && n.traffic <= balanceTraffic && pl.now >= n.congestion.sparedUntil
+func (pl *plan) mayLeadMore(n, from *node) bool {
+	return n.condition == Up && n.traffic <= balanceTraffic && pl.now >= n.congestion.sparedUntil && n.congestion.hasNetworkFor(&from.congestion)
 }
 
 func (pl *plan) bestTransfer(n *node) (best choice) {
@@ -168,7 +168,7 @@ func (pl *plan) bestTransfer(n *node) (best choice) {
 			}
 			if n.condition == Draining {
 				best.consider(choice{p, to, 1 / (1 + to.led.total()), "its node is being drained"})
-			} else if pl.mayLeadMore(to) {
+			} else if pl.mayLeadMore(to, n) {
 				best.consider(choice{p, to, gain(p.ledWeight(), n.led, to.led), "its node leads more than its share"})
 			}
 		}

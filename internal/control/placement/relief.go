@@ -17,12 +17,14 @@ const (
 	sparedFor = time.Minute
 )
 
-// congestion is what a node has lately said of its queue.
+// congestion is what a node has lately said of its queue, and of its network.
 type congestion struct {
 	queueing    time.Duration
 	reports     int  // in a row that were congested
 	handled     bool // the last of them
 	sparedUntil time.Duration
+	pace        time.Duration
+	slow        bool
 }
 
 // SetQueueing takes a node's report of how long requests wait for it.
@@ -32,6 +34,17 @@ func (c *Cluster) SetQueueing(address string, queueing time.Duration) {
 	if g.reports++; queueing < congestedQueueing {
 		g.reports = 0
 	}
+}
+
+// SetPace takes a node's report of how late its network is, and of whether it has given up leading for that.
+func (c *Cluster) SetPace(address string, pace time.Duration, slow bool) {
+	g := &c.node(address).congestion
+	g.pace, g.slow = max(pace, g.pace/2), slow // lateness comes and goes while the load is near a limit
+}
+
+// hasNetworkFor reports whether a leader would be better off here than where it is. When all are late, moving any only adds work.
+func (g *congestion) hasNetworkFor(from *congestion) bool {
+	return !g.slow && g.pace <= max(from.pace/reliefRatio, congestedQueueing)
 }
 
 // relieve gives some of a congested node's leaders to nodes that keep up.
@@ -61,7 +74,7 @@ func (pl *plan) bestRelief(n *node, room float64) (best choice) {
 			return
 		}
 		for _, to := range p.seats {
-			if lead := n.congestion.queueing - reliefRatio*to.congestion.queueing; pl.mayLeadMore(to) {
+			if lead := n.congestion.queueing - reliefRatio*to.congestion.queueing; pl.mayLeadMore(to, n) {
 				best.consider(choice{p, to, heat * lead.Seconds(), "its node can't keep up"})
 			}
 		}

@@ -1,7 +1,7 @@
 // Package admission decides which requests a leader serves, so that a hot key costs only itself.
 //
-// A request must pass three limits: its partition's ceiling, the work already in flight, and its
-// table's budget. Each only says whether it has room for a request of this class (package heat).
+// A request must pass four limits: its partition's ceiling, its table's budget, the work already
+// in flight, and its node's network. Each only says whether it has room for a request of this class (package heat).
 // If one hasn't, a hot key is refused. Any other key waits, unless that limit has a standing queue.
 // docs/fairness.md tells the whole story.
 //
@@ -21,11 +21,13 @@ import (
 )
 
 // A Host is the shard that owns a Gate. Its methods may call back into the Gate,
-// except for MintUntil and Send.
+// except for MintUntil, Lateness and Send.
 type Host interface {
 	// MintUntil says until when this node is sure to be the partition's only minter.
 	// It is asked often, and may return an earlier time than before (at a handover).
 	MintUntil(table, partition uint64) time.Duration
+	// Lateness is that of the node (package liveness).
+	Lateness() time.Duration
 	// Send may lose or delay the message, but must not deliver it twice.
 	Send(address string, table uint64, m *wire.AdmissionMessage)
 	// Resolve ends the wait of a ticket. It is called only from Tick.
@@ -58,18 +60,20 @@ type Counters struct {
 
 // A Gate admits requests to the partitions that one shard leads.
 type Gate struct {
-	cfg      Config
-	host     Host
-	tables   map[uint64]*Table
-	agenda   agenda
-	counters Counters
+	cfg       Config
+	host      Host
+	tables    map[uint64]*Table
+	questions map[string]*questions // by node
+	agenda    agenda
+	counters  Counters
+	pressure  pressure // on the node
 	// Calls that the host is owed. They are made last, since the host may call back.
 	owed []func()
 }
 
 // New returns a Gate with no tables.
 func New(cfg Config, host Host) *Gate {
-	return &Gate{cfg: cfg, host: host, tables: map[uint64]*Table{}}
+	return &Gate{cfg: cfg, host: host, tables: map[uint64]*Table{}, questions: map[string]*questions{}}
 }
 
 // Table returns the table's admission on this node, and creates it if need be.
@@ -94,7 +98,8 @@ func (g *Gate) Drop(now time.Duration, id uint64) {
 
 // Receive takes a message from the node at this address.
 func (g *Gate) Receive(now time.Duration, from string, table uint64, m *wire.AdmissionMessage) {
-	if t := g.tables[table]; t != nil && len(t.led) > 0 && t.settings != nil {
+	g.hear(from, m)
+	if t := g.tables[table]; t != nil && t.settings != nil && (len(t.led) > 0 || m.StandIn || m.Kind == wire.AdmissionMessage_SPILL) {
 		t.wake(now)
 		t.receive(now, from, m)
 		t.exchange(now)

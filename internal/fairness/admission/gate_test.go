@@ -18,6 +18,7 @@ type lone struct {
 	gate     *admission.Gate
 	now      time.Duration
 	lease    time.Duration
+	lateness time.Duration
 	resolved map[*admission.Ticket]admission.Decision
 	fresh    uint64
 	hints    heat.Bulletin
@@ -35,6 +36,7 @@ func newLone(rate, ceiling uint64) *lone {
 }
 
 func (n *lone) MintUntil(_, _ uint64) time.Duration                { return n.lease }
+func (n *lone) Lateness() time.Duration                            { return n.lateness }
 func (n *lone) Send(string, uint64, *wire.AdmissionMessage)        {}
 func (n *lone) Split(_, _ uint64, _ split.Plan)                    {}
 func (n *lone) Resolve(tk *admission.Ticket, d admission.Decision) { n.resolved[tk] = d }

@@ -72,6 +72,15 @@ func (s *Shedder) Stamp(now time.Duration, req *wire.Request) {
 	req.Heat, req.Usual, req.Shed = p.hint.Heat, p.hint.Usual, share/(1-share)
 }
 
+// Refused takes the news that the router has refused a hot key's request by itself. While it does, the
+// leader sees too little of the key to repeat its hint, so the hint is kept as if it had.
+func (s *Shedder) Refused(now time.Duration, table, hash uint64) {
+	stripe := &s.stripes[hash%stripes]
+	if p, ok := stripe.get(now, tableKey{table, hash}); ok && now-p.at > hintRepeat {
+		stripe.put(now, p.hint)
+	}
+}
+
 // maxShare lets a trickle through, from which the leader sees that the demand lasts.
 const maxShare = 0.9995
 

@@ -140,6 +140,9 @@ func (n *node) MintUntil(_, partition uint64) time.Duration {
 	return min(n.leases[partition], n.c.now+lease) + n.offset
 }
 
+// Lateness is zero, since the model's network has no queues.
+func (n *node) Lateness() time.Duration { return 0 }
+
 // Send puts a message on the network.
 func (n *node) Send(address string, _ uint64, m *wire.AdmissionMessage) {
 	n.c.send(n, n.c.byName[address], m)

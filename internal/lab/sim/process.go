@@ -107,12 +107,19 @@ func (p *process) resume() {
 	}
 }
 
-func (p *process) tick() { p.after(p.until(p.tracker.Tick(p.now())), p.tick) }
+func (p *process) tick() {
+	wasSlow := p.tracker.Slow()
+	p.after(p.until(p.tracker.Tick(p.now())), p.tick)
+	if p.tracker.Slow() != wasSlow {
+		p.w.counts["changes of fitness to lead"]++
+		p.tellConditions()
+	}
+}
 
 func (p *process) workerOf(table uint64) *worker { return p.workers[shard.Of(table, len(p.workers))] }
 
 func (p *process) tellConditions() {
-	c := shard.Conditions{Disk: p.machine.fullness, Stopping: p.stopping, TrustDisk: p.incarnation.Trusted}
+	c := shard.Conditions{Disk: p.machine.fullness, Stopping: p.stopping, Slow: p.tracker.Slow(), TrustDisk: p.incarnation.Trusted}
 	for _, k := range p.workers {
 		k.post(func() { k.shard.SetConditions(p.now(), c) })
 	}
@@ -268,6 +275,10 @@ func (k *worker) Progress() {}
 func (k *worker) Need(address string, hold time.Duration) { k.tracker.Need(k.now(), address, hold) }
 
 func (k *worker) Lease(address string) (uint64, time.Duration) { return k.tracker.Lease(address) }
+
+func (k *worker) Lateness() time.Duration { return k.tracker.Lateness() }
+
+func (k *worker) LatenessTo(address string) time.Duration { return k.tracker.LatenessTo(address) }
 
 func (k *worker) WallClock(address string) int64 {
 	if address == k.self.Address {

@@ -163,6 +163,13 @@ func (ms *Machines) Group(p client.Partition) (leader member, followers []member
 // Silence holds back what the first members send to the second.
 func (ms *Machines) Silence(from, to []*cluster.Member) { ms.network.Cut(Names(from), Names(to)) }
 
+// Limit caps each member's link at so many packets a second, as relay.Network.Limit does. Zero lifts the cap.
+func (ms *Machines) Limit(members []*cluster.Member, packets float64) {
+	for _, m := range members {
+		ms.network.Limit(m.Name, packets)
+	}
+}
+
 // Heal ends every cut.
 func (ms *Machines) Heal() { ms.network.Heal() }
 

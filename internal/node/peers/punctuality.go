@@ -3,13 +3,11 @@ package peers
 import (
 	"time"
 
-	"heatsink/internal/node/replica"
+	"heatsink/internal/rpc/liveness"
 )
 
 const (
-	// A punctual peer is given up as soon as the lease that it was promised allows. One lost packet costs less.
-	punctualDeadAfter = replica.LeaseTerm
-	// A ping is late if it comes this much more than an Interval after the last.
+	// A ping is late if it comes this much more than an interval after the last.
 	lateAfter = 50 * time.Millisecond
 	// Lateness is held against a peer for a hundred times its length, within these bounds.
 	distrustFactor                    = 100
@@ -25,7 +23,7 @@ type punctuality struct {
 
 // observe takes the time between two pings of a pair that doesn't rest.
 func (p *punctuality) observe(now, gap time.Duration) {
-	if late := gap - Interval; late > lateAfter {
+	if late := gap - liveness.PingInterval; late > lateAfter {
 		p.from = max(p.from, now+min(distrustFactor*late, longestDistrust))
 	}
 }
@@ -36,7 +34,7 @@ func (p *punctuality) distrust(now time.Duration) { p.from = max(p.from, now+sho
 // patience returns how long round trips may cease.
 func (p *punctuality) patience(now time.Duration) time.Duration {
 	if now >= p.from {
-		return punctualDeadAfter
+		return liveness.PunctualDeadAfter
 	}
-	return deadAfter
+	return liveness.DeadAfter
 }

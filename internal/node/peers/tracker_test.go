@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"heatsink/internal/node/replica"
+	"heatsink/internal/rpc/liveness"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -436,7 +437,7 @@ func TestAPeerThatWasLatelyLateGetsTheFullSecond(t *testing.T) {
 		if took := p.timeToNotice(); took < deadAfter-Interval {
 			t.Errorf("after %s it was given up in %v", name, took)
 		}
-		if p.run(longestDistrust + time.Second); p.timeToNotice() > punctualDeadAfter {
+		if p.run(longestDistrust + time.Second); p.timeToNotice() > liveness.PunctualDeadAfter {
 			t.Errorf("%s is never forgiven", name)
 		}
 	}
@@ -448,7 +449,7 @@ func TestPingsThatCrossAreNotLate(t *testing.T) {
 	p.run(Interval - 8*ms)
 	p.b.restart()
 	p.a.delay = func() time.Duration { return time.Duration(rng.IntN(6)) * ms }
-	if p.run(time.Minute); p.timeToNotice() > punctualDeadAfter {
+	if p.run(time.Minute); p.timeToNotice() > liveness.PunctualDeadAfter {
 		t.Error("it was not taken for punctual")
 	}
 }

@@ -79,7 +79,7 @@ func (r *Replica) askAll() {
 func (r *Replica) receiveRequest(now time.Duration, from uint64, q *wire.RecoveryRequest) {
 	if r.lead != nil && q.LaterTerm > r.term {
 		r.adoptTerm(q.LaterTerm)
-		r.election.search.restart(now + candidateGrace) // the asker is about to vote for that term's candidate
+		r.election.search.restart(now + candidateGrace + 2*r.host.Delay()) // the asker is about to vote for that term's candidate
 	} else if r.election.leader == 0 {
 		r.learnEndOfMove(q.Applied)
 	}

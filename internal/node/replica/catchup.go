@@ -36,6 +36,9 @@ type LogRead struct {
 // Run is the only method that any goroutine may call.
 func (r *LogRead) Run(disk store.Reader) { scanLog(disk, r.span, false, r.run.take) }
 
+// Bytes is how much it has read.
+func (r *LogRead) Bytes() int { return int(r.run.bytes) }
+
 // take returns entries from an index on if they have been read, and then has the next ones read. Otherwise it has these read.
 func (c *catchUp) take(l *raftLog, from, applied, maxBytes uint64) (entries []*raftpb.Entry) {
 	if i := c.find(from); i >= 0 && c.reads[i].done {
@@ -61,6 +64,16 @@ func (c *catchUp) makeRoom() bool {
 		c.reads = slices.Delete(c.reads, 0, 1)
 	}
 	return len(c.reads) < maxLogReads
+}
+
+// WantsLogRead reports whether TakeLogRead has a read to give.
+func (l *Leader) WantsLogRead() bool {
+	return slices.ContainsFunc(l.catchUp.reads, func(r *LogRead) bool { return !r.started })
+}
+
+// HasMajorityInStep reports whether the leader can commit without the followers that are catching up.
+func (l *Leader) HasMajorityInStep() bool {
+	return l.followers.quorum(func(f *follower) bool { return f.match >= l.state.Applied })
 }
 
 // TakeLogRead returns a read to be run once the batch has been committed, or nil. LogWasRead must follow.

@@ -39,7 +39,7 @@ func (e *election) searchInTurn(from time.Duration) { e.search.restart(from + e.
 func (e *election) stagger() (wait time.Duration) {
 	for _, m := range e.state.GetDesc().GetMembers() {
 		if m.Votes() && e.alive(m) && precedes(e.name.Partition, m.Replica, e.name.Replica) {
-			wait += staggerStep
+			wait += staggerStep + e.host.Delay()
 		}
 	}
 	if !e.host.MayLead() {
@@ -102,7 +102,7 @@ func (e *election) admitsCandidate(now time.Duration, from uint64, m *wire.RaftM
 	case theirs.before(e.log.last): // it can't win, but has given up the leader too, and so would now vote for this one
 		e.search.hasten(now + e.stagger())
 	case !poll || precedes(e.name.Partition, from, e.name.Replica): // of two that poll each other at once, the later in turn gives way
-		e.search.giveWay(now)
+		e.search.giveWay(now + 2*e.host.Delay())
 	case theirs == e.log.last && sendersTerm(m) == e.term && len(e.unsynced) == 0 && e.mayCampaign(v) && e.host.MayLead():
 		return !e.search.insist(now)
 	}

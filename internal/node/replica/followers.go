@@ -32,6 +32,7 @@ type follower struct {
 	id            uint64
 	since         time.Duration // when this leader first had it
 	match, commit uint64
+	sentFrom      uint64 // the first entry of the latest append that had any
 	// It is confirmed once it has accepted this leader during its node's present epoch, by answering in this round or later.
 	confirmed    bool
 	epoch, round uint64
@@ -119,7 +120,7 @@ func (fs *followers) inspect(now time.Duration) (stalled bool) {
 			if f.unanswered == 0 {
 				f.unanswered = now
 			}
-			f.silent = now-f.unanswered >= silenceLimit
+			f.silent = now-f.unanswered >= silenceLimit+2*fs.host.Delay()
 		} else if f.match == fs.log.last.index {
 			f.stalled = false
 		}

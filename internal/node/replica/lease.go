@@ -4,11 +4,12 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/budget"
+	"heatsink/internal/rpc/liveness"
 )
 
 // LeaseTerm is the furthest ahead that a node promises not to give a peer up for dead. It breaks
 // its word if the peer refuses a connection, which nearly always means a crash.
-const LeaseTerm = 350 * time.Millisecond
+const LeaseTerm = liveness.PunctualDeadAfter
 
 // A leader mints tokens only under a lease, which its followers' nodes renew (package peers). A successor's
 // voters tell it what may be left of that lease, which is at most LeaseTerm, and it leaves that time alone (budget.Takeover).

@@ -138,6 +138,9 @@ func (r *Replica) sendRaft(now time.Duration, m *raftpb.Message) {
 		return
 	}
 	out := messageToWire(m)
+	if r.lead.repeatsProbe(m) {
+		out.Entries = nil
+	}
 	if r.lead != nil && fromLeader(m.GetType()) && m.GetTerm() == r.term {
 		out.Round, out.Truncated = r.lead.followers.round, r.log.record.Truncated
 	} else {

@@ -20,6 +20,8 @@ type Peer struct {
 	Epoch uint64
 	// LeaseEnds is until when it had been promised otherwise, when it was last given up.
 	LeaseEnds time.Duration
+	// OthersBy is set if this node was cut off from everyone when the peer came back. It is by when the rest should have too.
+	OthersBy time.Duration
 }
 
 func (p Peer) known() bool { return p.Address != "" }

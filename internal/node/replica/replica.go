@@ -17,6 +17,9 @@ type Host interface {
 	// Remembers reports whether the disk is known to hold all that was synced since that run of the node began.
 	Remembers(boot uint64) bool
 	Rand() *rand.Rand
+	// Delay is how much longer than usual a message and its answer now take. Whatever is repeated, or
+	// called off, for want of an answer waits that much longer, so that a late network is sent less.
+	Delay() time.Duration
 	// MayLead is false while the node is stopping, or otherwise unfit.
 	MayLead() bool
 	Fullness() wire.Fullness
@@ -142,7 +145,7 @@ func (r *Replica) wake(now time.Duration) {
 
 // seekLeader campaigns, or asks around if it can't. Both make a leader that is well show itself.
 func (r *Replica) seekLeader(now time.Duration) {
-	r.election.search.backOff(now, r.host.Rand())
+	r.election.search.backOff(now+2*r.host.Delay(), r.host.Rand()) // a poll, and then a vote
 	r.concludeRecovery(now)
 	switch {
 	case len(r.unsynced) > 0: // its last vote is still on its way to the disk
@@ -183,6 +186,10 @@ func (r *Replica) PeerChanged(now time.Duration, was, is Peer) {
 	// A new group's first connections are no reason to stop waiting for its founder.
 	if r.lead != nil || !is.Alive || r.recovery.blocks() || r.log.last.index != firstIndex {
 		r.Reconsider(now)
+	}
+	// After a blackout the old leader is most likely well, and about to be heard. Electing another in every group would only be work.
+	if r.lead == nil && r.election.leader == 0 && !r.recovery.blocks() && was.Boot == is.Boot && now < is.OthersBy {
+		r.election.searchInTurn(is.OthersBy)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"heatsink/internal/node/replica"
 	"heatsink/internal/node/store"
 	"heatsink/internal/node/store/cached"
+	"heatsink/internal/rpc/liveness"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -38,7 +39,7 @@ func newHost(cfg *Config) *host {
 
 func (h *host) Self() *wire.Identity                     { return h.cfg.Self }
 func (h *host) Rand() *rand.Rand                         { return h.cfg.Rand }
-func (h *host) MayLead() bool                            { return !h.conditions.Stopping && !h.conditions.DiskFull() }
+func (h *host) MayLead() bool                            { return h.conditions.fitToLead() }
 func (h *host) Fullness() wire.Fullness                  { return h.conditions.Disk }
 func (h *host) Lost(store uint64) bool                   { return slices.Contains(h.conditions.LostStores, store) }
 func (h *host) Send(address string, m *wire.PeerMessage) { h.cfg.Env.Send(address, m) }
@@ -57,6 +58,8 @@ func (h *host) LogLimits() replica.LogLimits {
 func (h *host) Lease(address string) (epoch uint64, until time.Duration) {
 	return h.cfg.Env.Lease(address)
 }
+
+func (h *host) Delay() time.Duration { return liveness.Delay(h.cfg.Env.Lateness()) }
 
 func (h *host) Peer(address string) replica.Peer { return h.peers.get(address) }
 

@@ -29,9 +29,10 @@ type leadership struct {
 	term  uint64
 	since time.Duration
 
-	admitting  bool   // the table's admission knows of it
-	generation uint64 // of the descriptor that admission knows
-	stranded   bool
+	admitting     bool   // the table's admission knows of it
+	generation    uint64 // of the descriptor that admission knows
+	stranded      bool
+	awaitsCatchUp bool // it is in the server's catchUps
 
 	held     queue.Queue[*call]
 	writes   writeQueues
@@ -74,6 +75,7 @@ func (l *leadership) hold(c *call) {
 }
 
 func (l *leadership) confirm(c *call) {
+	c.replicating = l.s.now
 	c.watch.enter(l.s.now, phaseLog)
 	l.reads = append(l.reads, pendingRead{l.g.replica.AsLeader().ReadRound(), c})
 	l.s.runQueue.add(l.g)

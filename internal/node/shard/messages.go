@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"heatsink/internal/data/keyspace"
 	"heatsink/internal/node/replica"
 	"heatsink/internal/rpc/wire"
 )
@@ -16,8 +17,15 @@ func addressee(m *wire.PeerMessage) replica.Name {
 func (s *Shard) Deliver(now time.Duration, from *wire.Identity, m *wire.PeerMessage) {
 	s.now = now
 	if am := m.GetAdmission(); am != nil {
-		if t := s.tables.byID[m.Table]; t != nil && am.Kind == wire.AdmissionMessage_CALL {
+		switch t := s.tables.byID[m.Table]; {
+		case t == nil:
+		case am.Kind == wire.AdmissionMessage_CALL:
 			s.host.peers.noteUse(now, t)
+		case am.Kind == wire.AdmissionMessage_ASK && am.StandIn: // it may lead nothing, and so not have been told the budgets
+			for _, g := range t.ranges.Overlapping(keyspace.All) {
+				t.admission.Configure(now, g.replica.State().Settings)
+				break
+			}
 		}
 		s.server.gate.Receive(now, from.Address, m.Table, am)
 		return

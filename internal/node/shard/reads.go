@@ -1,9 +1,7 @@
 package shard
 
 import (
-	"heatsink/internal/fairness/queue"
 	"heatsink/internal/node/partition"
-	"heatsink/internal/node/replica"
 	"heatsink/internal/node/store"
 	"heatsink/internal/node/store/cached"
 	"heatsink/internal/rpc/wire"
@@ -115,30 +113,5 @@ func (j *recallJob) finish() {
 	} else {
 		j.call.recalled = true
 		j.s.route(j.call)
-	}
-}
-
-// readLog starts the reads of old entries that followers need.
-func (l *leadership) readLog() {
-	leader := l.g.replica.AsLeader()
-	for read := leader.TakeLogRead(); read != nil; read = leader.TakeLogRead() {
-		l.s.jobs = append(l.s.jobs, &Job{Terms{Flow: queue.Flow{ID: l.g.name.Table}}, logJob{l, read}})
-	}
-}
-
-type logJob struct {
-	l    *leadership
-	read *replica.LogRead
-}
-
-func (j logJob) run(disk store.Reader, _ int) bool {
-	j.read.Run(disk)
-	return true
-}
-
-func (j logJob) finish() {
-	if g := j.l.g; g.lead == j.l {
-		g.replica.AsLeader().LogWasRead(j.read)
-		g.s.runQueue.add(g)
 	}
 }

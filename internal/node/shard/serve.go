@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"time"
 
 	"heatsink/internal/fairness/admission"
@@ -25,10 +26,12 @@ const (
 //
 // Whenever a step comes to nothing, as after a split, it goes back to route with what it has paid.
 type call struct {
-	req      *wire.Request
-	client   Client
-	deadline time.Duration
-	patience time.Duration // when a hot key's call gives up on the queue that it is in, or zero
+	req         *wire.Request
+	client      Client
+	arrived     time.Duration
+	replicating time.Duration // when it last began to wait for followers, or zero. All waits before that are its own
+	deadline    time.Duration
+	patience    time.Duration // when a hot key's call gives up on the queue that it is in, or zero
 	// The table that admitted it, while it holds a ticket that must be finished.
 	admitter *admission.Table
 	ticket   admission.Ticket
@@ -77,6 +80,7 @@ type server struct {
 	gate         *admission.Gate
 	sharing      sharing
 	bulk         bulk
+	catchUps     catchUps
 	jobs         []*Job       // to be handed out at the end of this Flush
 	runnable     []*itemQueue // likewise, once they have been given one
 	recalls      int          // jobs for calls that admission has yet to see
@@ -94,7 +98,7 @@ type RequestStats struct {
 
 func (s *server) newCall(from Client, req *wire.Request) *call {
 	s.stats.InFlight++
-	c := &call{req: req, client: from, deadline: s.now + time.Duration(req.TimeoutMs)*time.Millisecond}
+	c := &call{req: req, client: from, arrived: s.now, deadline: s.now + time.Duration(req.TimeoutMs)*time.Millisecond}
 	c.ticket.Handle = c
 	c.watch = startStopwatch(s.now, req)
 	return c
@@ -265,7 +269,7 @@ func (s *server) reply(c *call, r *wire.Reply, used uint32) {
 	if g != nil && g.table.recorder != nil {
 		g.record(c, r, used)
 	}
-	r.Id, r.Timing = c.req.Id, c.watch.stop(s.now)
+	r.Id, r.Timing, r.OwnNs = c.req.Id, c.watch.stop(s.now), int64(cmp.Or(c.replicating, s.now)-c.arrived)
 	s.stats.InFlight--
 	c.client.Reply(r, c.flow())
 }
@@ -279,6 +283,8 @@ func (k gatekeeper) MintUntil(table, partition uint64) time.Duration {
 	}
 	return 0
 }
+
+func (k gatekeeper) Lateness() time.Duration { return k.s.host.cfg.Env.Lateness() }
 
 func (k gatekeeper) Send(address string, table uint64, m *wire.AdmissionMessage) {
 	k.s.host.Send(address, &wire.PeerMessage{Table: table, Kind: &wire.PeerMessage_Admission{Admission: m}})

@@ -27,6 +27,10 @@ type Env interface {
 	Need(address string, hold time.Duration)
 	// Lease is that of replica.Neighbourhood.
 	Lease(address string) (epoch uint64, until time.Duration)
+	// Lateness is that of the node's account (package liveness). It is asked often.
+	Lateness() time.Duration
+	// LatenessTo is the same, or a watched node's own if that is more.
+	LatenessTo(address string) time.Duration
 	// WallClock returns the Unix milliseconds that a node last reported, or zero.
 	// For this node's own address it returns the present time.
 	WallClock(address string) int64
@@ -76,12 +80,15 @@ type Snapshot struct {
 type Conditions struct {
 	Disk       wire.Fullness
 	Stopping   bool     // hand leadership over, and take none
+	Slow       bool     // likewise, unless nobody else will: the node is much later than its peers
 	TrustDisk  bool     // an operator vouches that the disk is not an old copy
 	LostStores []uint64 // from control
 }
 
 // DiskFull reports whether to refuse snapshots and writes that add data, and to hand leadership over.
 func (c Conditions) DiskFull() bool { return c.Disk >= wire.Fullness_FULL }
+
+func (c Conditions) fitToLead() bool { return !c.Stopping && !c.Slow && !c.DiskFull() }
 
 // Stats are a Shard's gauges and counters.
 type Stats struct {
@@ -145,6 +152,13 @@ func (s *Shard) Request(now time.Duration, from Client, req *wire.Request) {
 	s.server.request(from, req)
 }
 
+// Notice takes a router's word of a request that waits there.
+func (s *Shard) Notice(now time.Duration, n *wire.Notice) {
+	if t := s.tables.byID[n.Table]; t != nil {
+		t.admission.Notice(now, n.Hash, n.Write)
+	}
+}
+
 // PeerChanged takes news of a watched node.
 func (s *Shard) PeerChanged(now time.Duration, is replica.Peer) {
 	s.now = now
@@ -201,10 +215,12 @@ func (s *Shard) Flush(now time.Duration) (next time.Duration) {
 	s.runQueue.takeTurns(now, (*group).flush)
 	s.host.commit()
 	s.server.releaseBulk()
+	s.server.catchUps.release(now)
 	s.server.handOutJobs()
 	s.startSnapshots()
 
 	next = earliest(earliest(s.runQueue.next(now), s.early.next()), s.server.sharing.next())
+	next = earliest(next, s.server.catchUps.next())
 	if at, ok := s.server.gate.NextTick(); ok {
 		next = earliest(next, max(at, 1))
 	}

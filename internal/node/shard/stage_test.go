@@ -204,6 +204,10 @@ func (a *actor) Lease(address string) (uint64, time.Duration) {
 	return p.Epoch, a.st.now + 600*time.Millisecond
 }
 
+func (a *actor) Lateness() time.Duration { return 0 }
+
+func (a *actor) LatenessTo(string) time.Duration { return 0 }
+
 func (a *actor) WallClock(string) int64 { return a.st.now.Milliseconds() }
 
 func (a *actor) Sync(ticket uint64) {

@@ -28,7 +28,7 @@ func (n *instantNode) serve(_ context.Context, stream link.Stream[wire.ReplyBatc
 			return err
 		}
 		n.batches.Add(1)
-		out := &wire.ReplyBatch{Pong: batch.Ping}
+		out := &wire.ReplyBatch{EchoNs: batch.StampNs}
 		for _, req := range batch.Requests {
 			out.Replies = append(out.Replies, &wire.Reply{Id: req.Id, Status: wire.Reply_DONE, Body: body})
 		}

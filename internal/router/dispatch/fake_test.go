@@ -114,10 +114,11 @@ func (w *world) elect(hash uint64, address string) {
 func (w *world) set(address string, state nodeState) {
 	w.with(func() {
 		w.state[address] = state
-		if state == dead {
-			for _, s := range w.streams[address] {
+		for _, s := range w.streams[address] {
+			if state == dead {
 				s.cancel()
 			}
+			s.read()
 		}
 	})
 }
@@ -183,6 +184,7 @@ type fakeStream struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	replies chan *wire.ReplyBatch
+	unread  []*wire.RequestBatch // in its socket, while the node is paused
 }
 
 // reach fails as a call to the node would.
@@ -213,13 +215,22 @@ func (w *world) Open(ctx context.Context, address string) (Stream, error) {
 }
 
 func (s *fakeStream) Send(batch *wire.RequestBatch) error {
-	w := s.w
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.state[s.node] != up {
-		return s.ctx.Err()
+	s.w.with(func() {
+		s.unread = append(s.unread, batch.CloneVT())
+		s.read()
+	})
+	return s.ctx.Err()
+}
+
+func (s *fakeStream) read() {
+	for ; len(s.unread) > 0 && s.w.state[s.node] == up; s.unread = s.unread[1:] {
+		s.take(s.unread[0])
 	}
-	out := &wire.ReplyBatch{Pong: batch.Ping, Hints: w.hints, GapNs: int64(w.gap)}
+}
+
+func (s *fakeStream) take(batch *wire.RequestBatch) {
+	w := s.w
+	out := &wire.ReplyBatch{EchoNs: batch.StampNs, Hints: w.hints, GapNs: int64(w.gap)}
 	for _, req := range batch.Requests {
 		w.received = append(w.received, receipt{s.node, req.CloneVT()})
 		if reply := w.serve(s.node, req); reply != nil {
@@ -228,10 +239,9 @@ func (s *fakeStream) Send(batch *wire.RequestBatch) error {
 			out.Replies = append(out.Replies, reply)
 		}
 	}
-	if out.Pong != 0 || len(out.Replies) > 0 {
+	if batch.Ping || len(out.Replies) > 0 {
 		time.AfterFunc(roundTrip, func() { s.replies <- out })
 	}
-	return nil
 }
 
 func (s *fakeStream) Recv() (*wire.ReplyBatch, error) {

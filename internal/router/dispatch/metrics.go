@@ -3,39 +3,42 @@ package dispatch
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"heatsink/internal/router/routing"
 )
 
 // metrics carry no label for table, partition or node: there are too many of each.
 type metrics struct {
-	retries, probes, refreshes  prometheus.Counter
-	held, evicted, overCapacity prometheus.Counter
-	shed, shared                prometheus.Counter
-	holds, streams              prometheus.Gauge
+	shed    prometheus.Counter
+	streams prometheus.Gauge
 }
 
-func newMetrics(registry prometheus.Registerer, c *capacity) metrics {
+func newMetrics(registry prometheus.Registerer, stats func() routing.Stats) metrics {
 	factory := promauto.With(registry)
 	opts := func(name, help string) prometheus.Opts {
 		return prometheus.Opts{Namespace: "heatsink", Subsystem: "router", Name: name, Help: help}
 	}
-	counter := func(name, help string) prometheus.Counter {
-		return factory.NewCounter(prometheus.CounterOpts(opts(name, help)))
+	counter := func(name, help string, read func(routing.Stats) uint64) {
+		factory.NewCounterFunc(prometheus.CounterOpts(opts(name, help)), func() float64 { return float64(read(stats())) })
 	}
-	gauge := func(name, help string) prometheus.Gauge {
-		return factory.NewGauge(prometheus.GaugeOpts(opts(name, help)))
+	gauge := func(name, help string, read func(routing.Stats) float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts(opts(name, help)), func() float64 { return read(stats()) })
 	}
-	factory.NewGaugeFunc(prometheus.GaugeOpts(opts("capacity_used_ratio", "Share of the router's capacity taken by unanswered requests.")),
-		func() float64 { return float64(c.taken.Load()) / places })
+	counter("shared_total", "Reads that went to their leader as part of another's request.", func(s routing.Stats) uint64 { return s.Shared })
+	counter("retries_total", "Tries that ended without an answer for the client.", func(s routing.Stats) uint64 { return s.Retries })
+	counter("probes_total", "Probes sent in search of a leader.", func(s routing.Stats) uint64 { return s.Probes })
+	counter("pings_total", "Pings sent to nodes that had been quiet for too long.", func(s routing.Stats) uint64 { return s.Pings })
+	counter("map_refreshes_total", "Times that a table's routes led nowhere and were fetched again.", func(s routing.Stats) uint64 { return s.Refreshes })
+	counter("held_total", "Tries that had to wait for a leader.", func(s routing.Stats) uint64 { return s.Held })
+	counter("evicted_total", "Requests turned out because too many were waiting for a leader.", func(s routing.Stats) uint64 { return s.Evicted })
+	counter("over_capacity_total", "Requests refused because the router was too full for their key.", func(s routing.Stats) uint64 { return s.OverCapacity })
+	counter("over_window_total", "Requests refused because their node, or the way to it, was overloaded.", func(s routing.Stats) uint64 { return s.OverWindow })
+	gauge("capacity_used_ratio", "Share of the router's capacity taken by unanswered requests.", func(s routing.Stats) float64 { return s.CapacityUsed })
+	gauge("leaderless_partitions", "Partitions for whose leader requests are waiting.", func(s routing.Stats) float64 { return float64(s.Holds) })
+	gauge("queued_requests", "Requests that wait for room in an overloaded node's window.", func(s routing.Stats) float64 { return float64(s.Queued) })
+	gauge("lateness_seconds", "How much longer than usual round trips to most nodes take.", func(s routing.Stats) float64 { return s.Lateness.Seconds() })
 	return metrics{
-		shed:         counter("shed_total", "Requests for hot keys refused here, on their leaders' word."),
-		shared:       counter("shared_total", "Reads that went to their leader as part of another's request."),
-		retries:      counter("retries_total", "Tries that ended without an answer for the client."),
-		probes:       counter("probes_total", "Probes sent in search of a leader."),
-		refreshes:    counter("map_refreshes_total", "Times that a table's routes led nowhere and were fetched again."),
-		held:         counter("held_total", "Tries that had to wait for a leader."),
-		evicted:      counter("evicted_total", "Requests turned out because too many were waiting for a leader."),
-		overCapacity: counter("over_capacity_total", "Requests refused because the router was too full for their key."),
-		holds:        gauge("leaderless_partitions", "Partitions for whose leader requests are waiting."),
-		streams:      gauge("node_streams", "Open streams to storage nodes."),
+		shed:    factory.NewCounter(prometheus.CounterOpts(opts("shed_total", "Requests for hot keys refused here, on their leaders' word."))),
+		streams: factory.NewGauge(prometheus.GaugeOpts(opts("node_streams", "Open streams to storage nodes."))),
 	}
 }

@@ -4,12 +4,16 @@ import (
 	"context"
 	"crypto/tls"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 
 	"heatsink/internal/rpc/link"
 	"heatsink/internal/rpc/wire"
 )
+
+// adminIdleAfter closes a connection that only an operator's question needed.
+const adminIdleAfter = 5 * time.Minute
 
 // A Stream carries requests to one node, and its replies back.
 type Stream = link.Stream[wire.RequestBatch, wire.ReplyBatch]
@@ -50,7 +54,7 @@ func (n *network) admin(address string) (wire.NodeClient, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.admins[address] == nil {
-		conn, err := link.Dial(address, n.config, grpc.WithIdleTimeout(idleAfter))
+		conn, err := link.Dial(address, n.config, grpc.WithIdleTimeout(adminIdleAfter))
 		if err != nil {
 			return nil, err
 		}

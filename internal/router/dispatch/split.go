@@ -39,14 +39,14 @@ func (t *Table) askLeader(ctx context.Context, op *wire.AdminOp) error {
 	defer cancel()
 	deadline, _ := ctx.Deadline()
 	t.Do(&wire.Request{Hash: op.Hash, Kind: wire.Request_PROBE}, deadline)
-	to, dropped := t.locate(op.Hash)
-	if dropped {
+	if t.Dropped() {
 		return ErrNoTable
 	}
-	if to.leader == nil {
+	leader := t.leader(op.Hash)
+	if leader == "" {
 		return errNoLeader
 	}
-	response, err := t.network.Admin(ctx, to.leader.address, &wire.AdminRequest{Ops: []*wire.AdminOp{op}})
+	response, err := t.network.Admin(ctx, leader, &wire.AdminRequest{Ops: []*wire.AdminOp{op}})
 	if err != nil {
 		return err
 	}

@@ -19,9 +19,24 @@ const (
 	ms      = time.Millisecond
 )
 
+// What these stories expect of the router, whatever its own constants say.
+const (
+	lastTry, beat     = 100 * ms, 10 * ms // a request is given up at most so long before its deadline
+	longestProbeGap   = 50 * ms
+	strangersFor      = 250 * ms
+	overdue, rouseGap = 200 * ms, time.Second
+	complainAfter     = 700 * ms
+	idleAfter         = 5 * time.Minute
+	maxHeld           = 4096
+)
+
 var (
-	low, high  = keyspace.Range{First: 0, Last: 99}, keyspace.Range{First: 100, Last: keyspace.All.Last}
-	overBudget = &wire.Reply{Status: refused, Refusal: wire.Refusal_TABLE_BUDGET}
+	low, high   = keyspace.Range{First: 0, Last: 99}, keyspace.Range{First: 100, Last: keyspace.All.Last}
+	overBudget  = &wire.Reply{Status: refused, Refusal: wire.Refusal_TABLE_BUDGET}
+	busy        = &wire.Reply{Status: refused, Refusal: wire.Refusal_BUSY}
+	unreachable = &wire.Reply{Status: refused, Refusal: wire.Refusal_UNREACHABLE}
+	hotKey      = &wire.Reply{Status: refused, Refusal: wire.Refusal_HOT_KEY}
+	noTable     = &wire.Reply{Status: wire.Reply_NO_TABLE}
 )
 
 func always(reply *wire.Reply) func(*wire.Request) *wire.Reply {
@@ -178,10 +193,7 @@ func TestLiveNodeThatNeverAnswersCostsOnlyThatRequest(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.with(func() { w.answer = always(nil) })
 		w.expect(w.start(put(1, "x")), unknown, patience)
-		n := w.nodeAt("a")
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		if tries := w.requests(wire.Request_WRITE); len(tries) != 1 || !n.shunnedAt.IsZero() {
+		if tries := w.requests(wire.Request_WRITE); len(tries) != 1 || w.stats().Holds > 0 {
 			t.Fatalf("a node that answers pings was given up on: %v", tries)
 		}
 		// A search for another leader would take far more than the three that rouse the members each second.
@@ -369,7 +381,7 @@ func TestWhollyStaleRoute(t *testing.T) {
 	t.Run("control is down", func(t *testing.T) {
 		inWorld(t, func(w *world) {
 			w.control = errors.New("down")
-			w.nodeAt("x") // as for some other table
+			w.NewTable(tableID+1, []*wire.Route{route(1, keyspace.All, 1, "x")}, nil)
 			w.become(route(1, keyspace.All, 9, "x", "y", "z"))
 			w.expect(w.start(get(1)), done, strangersFor+2*longestProbeGap)
 		})

@@ -29,10 +29,6 @@ const (
 	// connectTimeout covers TCP and TLS together, on a machine that is very busy.
 	connectTimeout = 3 * time.Second
 
-	// unacknowledgedTimeout ends a stream that has been cut. TCP doubles its pause between tries, so after
-	// a cut of a minute it would be silent for most of another, and nobody pings the keeper of a table's pool.
-	unacknowledgedTimeout = 10 * time.Second
-
 	// Keepalives only free the sockets of peers that vanished. Whoever must notice
 	// silence quickly sends pings of its own.
 	keepaliveEvery   = 30 * time.Second

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"heatsink/internal/fairness/queue"
+	"heatsink/internal/rpc/liveness"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/secrets"
 )
@@ -185,7 +186,7 @@ func TestLingeringEndsWithTheGapOrAReasonToSend(t *testing.T) {
 		"a large item":  {gap, meanwhile, put(1, 1000)},
 		"a ping":        {gap, meanwhile, (*Outbox[int]).Wake},
 		"closing":       {gap, meanwhile, func(o *Outbox[int]) { o.Close() }},
-		"an absurd gap": {time.Hour, MaxGap, put(1, 1)},
+		"an absurd gap": {time.Hour, liveness.MaxPace, put(1, 1)},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			o, began := NewOutbox[int](Limits{Count: 1000, Bytes: 1000, BatchBytes: 1000}), time.Now()

@@ -235,7 +235,11 @@ type AdmissionMessage struct {
 	Credit  bool    `protobuf:"varint,9,opt,name=credit,proto3" json:"credit,omitempty"`                // ASK: may I go into debt? LOAN: you may
 	InDebt  bool    `protobuf:"varint,10,opt,name=in_debt,json=inDebt,proto3" json:"in_debt,omitempty"` // ASK, SPILL: it owes, or has leave to
 	Owed    float64 `protobuf:"fixed64,16,opt,name=owed,proto3" json:"owed,omitempty"`                  // ASK, SPILL
-	Fresh   bool    `protobuf:"varint,30,opt,name=fresh,proto3" json:"fresh,omitempty"`                 // CALL: lend the newest tokens, if there are plenty
+	// ASK: the usual keeper of the pool doesn't answer, so keep one in its place. LOAN: it comes from such a pool.
+	StandIn bool  `protobuf:"varint,17,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`
+	Partial bool  `protobuf:"varint,18,opt,name=partial,proto3" json:"partial,omitempty"`                // LOAN, CALL: some of the budget isn't being minted, or is out of the pool's reach
+	DelayNs int64 `protobuf:"varint,19,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"` // CALL: how much longer than usual the answer may take, which its tokens must outlast
+	Fresh   bool  `protobuf:"varint,30,opt,name=fresh,proto3" json:"fresh,omitempty"`                    // CALL: lend the newest tokens, if there are plenty
 	// LOAN, SPILL: tokens[i] expire life_ns, and i slots, after the stamp.
 	Tokens []float64 `protobuf:"fixed64,11,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
 	LifeNs int64     `protobuf:"varint,12,opt,name=life_ns,json=lifeNs,proto3" json:"life_ns,omitempty"`
@@ -354,6 +358,27 @@ func (x *AdmissionMessage) GetOwed() float64 {
 	return 0
 }
 
+func (x *AdmissionMessage) GetStandIn() bool {
+	if x != nil {
+		return x.StandIn
+	}
+	return false
+}
+
+func (x *AdmissionMessage) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+func (x *AdmissionMessage) GetDelayNs() int64 {
+	if x != nil {
+		return x.DelayNs
+	}
+	return 0
+}
+
 func (x *AdmissionMessage) GetFresh() bool {
 	if x != nil {
 		return x.Fresh
@@ -409,7 +434,7 @@ const file_admission_proto_rawDesc = "" +
 	"\vshed_writes\x18\x04 \x01(\x02R\n" +
 	"shedWrites\x12\x12\n" +
 	"\x04heat\x18\x05 \x01(\x02R\x04heat\x12\x14\n" +
-	"\x05usual\x18\x06 \x01(\x02R\x05usual\"\xe1\x03\n" +
+	"\x05usual\x18\x06 \x01(\x02R\x05usual\"\xb1\x04\n" +
 	"\x10AdmissionMessage\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".heatsink.v1.AdmissionMessage.KindR\x04kind\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\bR\x05write\x12\x12\n" +
@@ -422,7 +447,10 @@ const file_admission_proto_rawDesc = "" +
 	"\x06credit\x18\t \x01(\bR\x06credit\x12\x17\n" +
 	"\ain_debt\x18\n" +
 	" \x01(\bR\x06inDebt\x12\x12\n" +
-	"\x04owed\x18\x10 \x01(\x01R\x04owed\x12\x14\n" +
+	"\x04owed\x18\x10 \x01(\x01R\x04owed\x12\x19\n" +
+	"\bstand_in\x18\x11 \x01(\bR\astandIn\x12\x18\n" +
+	"\apartial\x18\x12 \x01(\bR\apartial\x12\x19\n" +
+	"\bdelay_ns\x18\x13 \x01(\x03R\adelayNs\x12\x14\n" +
 	"\x05fresh\x18\x1e \x01(\bR\x05fresh\x12\x16\n" +
 	"\x06tokens\x18\v \x03(\x01R\x06tokens\x12\x17\n" +
 	"\alife_ns\x18\f \x01(\x03R\x06lifeNs\x12\x14\n" +

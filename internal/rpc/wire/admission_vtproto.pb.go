@@ -59,6 +59,9 @@ func (m *AdmissionMessage) CloneVT() *AdmissionMessage {
 	r.Credit = m.Credit
 	r.InDebt = m.InDebt
 	r.Owed = m.Owed
+	r.StandIn = m.StandIn
+	r.Partial = m.Partial
+	r.DelayNs = m.DelayNs
 	r.Fresh = m.Fresh
 	r.LifeNs = m.LifeNs
 	r.Slice = m.Slice
@@ -172,6 +175,15 @@ func (this *AdmissionMessage) EqualVT(that *AdmissionMessage) bool {
 		return false
 	}
 	if this.Owed != that.Owed {
+		return false
+	}
+	if this.StandIn != that.StandIn {
+		return false
+	}
+	if this.Partial != that.Partial {
+		return false
+	}
+	if this.DelayNs != that.DelayNs {
 		return false
 	}
 	if this.Fresh != that.Fresh {
@@ -297,6 +309,37 @@ func (m *AdmissionMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.DelayNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DelayNs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.Partial {
+		i--
+		if m.Partial {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.StandIn {
+		i--
+		if m.StandIn {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.Owed != 0 {
 		i -= 8
@@ -493,6 +536,15 @@ func (m *AdmissionMessage) SizeVT() (n int) {
 	}
 	if m.Owed != 0 {
 		n += 10
+	}
+	if m.StandIn {
+		n += 3
+	}
+	if m.Partial {
+		n += 3
+	}
+	if m.DelayNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DelayNs))
 	}
 	if m.Fresh {
 		n += 3
@@ -914,6 +966,65 @@ func (m *AdmissionMessage) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Owed = float64(math.Float64frombits(v))
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandIn", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StandIn = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Partial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Partial = bool(v != 0)
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DelayNs", wireType)
+			}
+			m.DelayNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DelayNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Fresh", wireType)

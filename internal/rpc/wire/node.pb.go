@@ -146,6 +146,8 @@ type Ping struct {
 	Watching      bool                   `protobuf:"varint,7,opt,name=watching,proto3" json:"watching,omitempty"`  // the sender shares a group with the receiver
 	Urgent        bool                   `protobuf:"varint,8,opt,name=urgent,proto3" json:"urgent,omitempty"`      // answer at once
 	Needless      bool                   `protobuf:"varint,9,opt,name=needless,proto3" json:"needless,omitempty"`  // the sender has no traffic that depends on the receiver; if neither has, they ping less often
+	Held          int64                  `protobuf:"varint,10,opt,name=held,proto3" json:"held,omitempty"`         // since the echoed ping arrived
+	Lateness      int64                  `protobuf:"varint,11,opt,name=lateness,proto3" json:"lateness,omitempty"` // the sender's; see package liveness
 	Stalling      bool                   `protobuf:"varint,30,opt,name=stalling,proto3" json:"stalling,omitempty"` // its disk is slow, and if that lasts it will fall silent on purpose
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -242,6 +244,20 @@ func (x *Ping) GetNeedless() bool {
 		return x.Needless
 	}
 	return false
+}
+
+func (x *Ping) GetHeld() int64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *Ping) GetLateness() int64 {
+	if x != nil {
+		return x.Lateness
+	}
+	return 0
 }
 
 func (x *Ping) GetStalling() bool {
@@ -1644,6 +1660,8 @@ type NodeReport struct {
 	Tombstones    []*Descriptor          `protobuf:"bytes,50,rep,name=tombstones,proto3" json:"tombstones,omitempty"`                                                                               // some of those that it keeps, in case their partitions have been merged away
 	Stopping      bool                   `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	DiskFull      bool                   `protobuf:"varint,8,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	PaceNs        int64                  `protobuf:"varint,9,opt,name=pace_ns,json=paceNs,proto3" json:"pace_ns,omitempty"`              // between its batches, because its network is late
+	Slow          bool                   `protobuf:"varint,10,opt,name=slow,proto3" json:"slow,omitempty"`                               // it is much later than its peers, and leaves leading to them
 	WallMs        int64                  `protobuf:"varint,15,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`             // by the machine's own clock, uncorrected
 	QueueingNs    int64                  `protobuf:"varint,12,opt,name=queueing_ns,json=queueingNs,proto3" json:"queueing_ns,omitempty"` // how long cold requests wait to be taken up; zero unless there are a great many
 	Version       string                 `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
@@ -1740,6 +1758,20 @@ func (x *NodeReport) GetStopping() bool {
 func (x *NodeReport) GetDiskFull() bool {
 	if x != nil {
 		return x.DiskFull
+	}
+	return false
+}
+
+func (x *NodeReport) GetPaceNs() int64 {
+	if x != nil {
+		return x.PaceNs
+	}
+	return 0
+}
+
+func (x *NodeReport) GetSlow() bool {
+	if x != nil {
+		return x.Slow
 	}
 	return false
 }
@@ -1842,7 +1874,7 @@ const file_node_proto_rawDesc = "" +
 	"\bIdentity\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x06R\x05store\x12\x12\n" +
-	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\x80\x02\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xb0\x02\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12\x1b\n" +
 	"\techo_boot\x18\x02 \x01(\x06R\bechoBoot\x12\x12\n" +
@@ -1852,7 +1884,10 @@ const file_node_proto_rawDesc = "" +
 	"\awall_ms\x18\x06 \x01(\x03R\x06wallMs\x12\x1a\n" +
 	"\bwatching\x18\a \x01(\bR\bwatching\x12\x16\n" +
 	"\x06urgent\x18\b \x01(\bR\x06urgent\x12\x1a\n" +
-	"\bneedless\x18\t \x01(\bR\bneedless\x12\x1a\n" +
+	"\bneedless\x18\t \x01(\bR\bneedless\x12\x12\n" +
+	"\x04held\x18\n" +
+	" \x01(\x03R\x04held\x12\x1a\n" +
+	"\blateness\x18\v \x01(\x03R\blateness\x12\x1a\n" +
 	"\bstalling\x18\x1e \x01(\bR\bstalling\"\xc8\x01\n" +
 	"\tPeerBatch\x12-\n" +
 	"\x06sender\x18\x02 \x01(\v2\x15.heatsink.v1.IdentityR\x06sender\x12\x18\n" +
@@ -1971,7 +2006,7 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"recovering\x18\x15 \x01(\bR\n" +
 	"recovering\x12#\n" +
-	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\"\x9f\x04\n" +
+	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\"\xcc\x04\n" +
 	"\n" +
 	"NodeReport\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +
@@ -1987,6 +2022,9 @@ const file_node_proto_rawDesc = "" +
 	"tombstones\x12\x1a\n" +
 	"\bstopping\x18\a \x01(\bR\bstopping\x12\x1b\n" +
 	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12\x17\n" +
+	"\apace_ns\x18\t \x01(\x03R\x06paceNs\x12\x12\n" +
+	"\x04slow\x18\n" +
+	" \x01(\bR\x04slow\x12\x17\n" +
 	"\awall_ms\x18\x0f \x01(\x03R\x06wallMs\x12\x1f\n" +
 	"\vqueueing_ns\x18\f \x01(\x03R\n" +
 	"queueingNs\x12\x18\n" +

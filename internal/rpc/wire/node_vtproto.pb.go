@@ -54,6 +54,8 @@ func (m *Ping) CloneVT() *Ping {
 	r.Watching = m.Watching
 	r.Urgent = m.Urgent
 	r.Needless = m.Needless
+	r.Held = m.Held
+	r.Lateness = m.Lateness
 	r.Stalling = m.Stalling
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -592,6 +594,8 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.Full = m.Full
 	r.Stopping = m.Stopping
 	r.DiskFull = m.DiskFull
+	r.PaceNs = m.PaceNs
+	r.Slow = m.Slow
 	r.WallMs = m.WallMs
 	r.QueueingNs = m.QueueingNs
 	r.Version = m.Version
@@ -720,6 +724,12 @@ func (this *Ping) EqualVT(that *Ping) bool {
 		return false
 	}
 	if this.Needless != that.Needless {
+		return false
+	}
+	if this.Held != that.Held {
+		return false
+	}
+	if this.Lateness != that.Lateness {
 		return false
 	}
 	if this.Stalling != that.Stalling {
@@ -1746,6 +1756,12 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 	if this.DiskFull != that.DiskFull {
 		return false
 	}
+	if this.PaceNs != that.PaceNs {
+		return false
+	}
+	if this.Slow != that.Slow {
+		return false
+	}
 	if this.QueueingNs != that.QueueingNs {
 		return false
 	}
@@ -1923,6 +1939,16 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.Lateness != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lateness))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.Held != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Held))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Needless {
 		i--
@@ -3391,6 +3417,21 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x60
 	}
+	if m.Slow {
+		i--
+		if m.Slow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.PaceNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PaceNs))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.DiskFull {
 		i--
 		if m.DiskFull {
@@ -3602,6 +3643,12 @@ func (m *Ping) SizeVT() (n int) {
 	}
 	if m.Needless {
 		n += 2
+	}
+	if m.Held != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Held))
+	}
+	if m.Lateness != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Lateness))
 	}
 	if m.Stalling {
 		n += 3
@@ -4240,6 +4287,12 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.DiskFull {
 		n += 2
 	}
+	if m.PaceNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PaceNs))
+	}
+	if m.Slow {
+		n += 2
+	}
 	if m.QueueingNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueueingNs))
 	}
@@ -4582,6 +4635,44 @@ func (m *Ping) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Needless = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Held", wireType)
+			}
+			m.Held = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Held |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lateness", wireType)
+			}
+			m.Lateness = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Lateness |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stalling", wireType)
@@ -7859,6 +7950,45 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DiskFull = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PaceNs", wireType)
+			}
+			m.PaceNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PaceNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Slow = bool(v != 0)
 		case 12:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field QueueingNs", wireType)

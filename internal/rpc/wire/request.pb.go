@@ -77,7 +77,7 @@ func (x Request_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Request_Kind.Descriptor instead.
 func (Request_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{2, 0}
+	return file_request_proto_rawDescGZIP(), []int{3, 0}
 }
 
 type Reply_Status int32
@@ -132,13 +132,16 @@ func (x Reply_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Status.Descriptor instead.
 func (Reply_Status) EnumDescriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{3, 0}
+	return file_request_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type RequestBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Requests      []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
-	Ping          uint64                 `protobuf:"varint,3,opt,name=ping,proto3" json:"ping,omitempty"` // if not zero, echoed at once in ReplyBatch.pong
+	StampNs       int64                  `protobuf:"varint,3,opt,name=stamp_ns,json=stampNs,proto3" json:"stamp_ns,omitempty"`          // the router's clock, for the next ReplyBatch to echo
+	Ping          bool                   `protobuf:"varint,4,opt,name=ping,proto3" json:"ping,omitempty"`                               // send one at once
+	LatenessNs    int64                  `protobuf:"varint,5,opt,name=lateness_ns,json=latenessNs,proto3" json:"lateness_ns,omitempty"` // the router's; see package liveness
+	Notices       []*Notice              `protobuf:"bytes,6,rep,name=notices,proto3" json:"notices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,26 +183,111 @@ func (x *RequestBatch) GetRequests() []*Request {
 	return nil
 }
 
-func (x *RequestBatch) GetPing() uint64 {
+func (x *RequestBatch) GetStampNs() int64 {
+	if x != nil {
+		return x.StampNs
+	}
+	return 0
+}
+
+func (x *RequestBatch) GetPing() bool {
 	if x != nil {
 		return x.Ping
 	}
+	return false
+}
+
+func (x *RequestBatch) GetLatenessNs() int64 {
+	if x != nil {
+		return x.LatenessNs
+	}
 	return 0
+}
+
+func (x *RequestBatch) GetNotices() []*Notice {
+	if x != nil {
+		return x.Notices
+	}
+	return nil
+}
+
+// A Notice tells of a request that waits at the router because its node is overloaded. It gets no reply.
+// Without it the leader would see only a part of a surge, and be slowest to find the hot keys just when that matters most.
+type Notice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
+	Hash          uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	Write         bool                   `protobuf:"varint,3,opt,name=write,proto3" json:"write,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Notice) Reset() {
+	*x = Notice{}
+	mi := &file_request_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Notice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Notice) ProtoMessage() {}
+
+func (x *Notice) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Notice.ProtoReflect.Descriptor instead.
+func (*Notice) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Notice) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *Notice) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+func (x *Notice) GetWrite() bool {
+	if x != nil {
+		return x.Write
+	}
+	return false
 }
 
 type ReplyBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Replies       []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
 	Hints         []*HeatHint            `protobuf:"bytes,2,rep,name=hints,proto3" json:"hints,omitempty"`
-	Pong          uint64                 `protobuf:"varint,3,opt,name=pong,proto3" json:"pong,omitempty"`
-	GapNs         int64                  `protobuf:"varint,4,opt,name=gap_ns,json=gapNs,proto3" json:"gap_ns,omitempty"` // the node is congested, and asks for this long between small batches
+	EchoNs        int64                  `protobuf:"varint,3,opt,name=echo_ns,json=echoNs,proto3" json:"echo_ns,omitempty"`             // the latest stamp, unless that has been echoed already
+	HeldNs        int64                  `protobuf:"varint,5,opt,name=held_ns,json=heldNs,proto3" json:"held_ns,omitempty"`             // since it arrived
+	LatenessNs    int64                  `protobuf:"varint,6,opt,name=lateness_ns,json=latenessNs,proto3" json:"lateness_ns,omitempty"` // the node's; see package liveness
+	GapNs         int64                  `protobuf:"varint,4,opt,name=gap_ns,json=gapNs,proto3" json:"gap_ns,omitempty"`                // the node is congested, and asks for this long between small batches
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplyBatch) Reset() {
 	*x = ReplyBatch{}
-	mi := &file_request_proto_msgTypes[1]
+	mi := &file_request_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +299,7 @@ func (x *ReplyBatch) String() string {
 func (*ReplyBatch) ProtoMessage() {}
 
 func (x *ReplyBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[1]
+	mi := &file_request_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -224,7 +312,7 @@ func (x *ReplyBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyBatch.ProtoReflect.Descriptor instead.
 func (*ReplyBatch) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{1}
+	return file_request_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReplyBatch) GetReplies() []*Reply {
@@ -241,9 +329,23 @@ func (x *ReplyBatch) GetHints() []*HeatHint {
 	return nil
 }
 
-func (x *ReplyBatch) GetPong() uint64 {
+func (x *ReplyBatch) GetEchoNs() int64 {
 	if x != nil {
-		return x.Pong
+		return x.EchoNs
+	}
+	return 0
+}
+
+func (x *ReplyBatch) GetHeldNs() int64 {
+	if x != nil {
+		return x.HeldNs
+	}
+	return 0
+}
+
+func (x *ReplyBatch) GetLatenessNs() int64 {
+	if x != nil {
+		return x.LatenessNs
 	}
 	return 0
 }
@@ -279,6 +381,7 @@ type Request struct {
 	Shed              float32                `protobuf:"fixed32,21,opt,name=shed,proto3" json:"shed,omitempty"`                                                   // how many requests like this the router refuses for each that it sends
 	LeaderUnreachable bool                   `protobuf:"varint,14,opt,name=leader_unreachable,json=leaderUnreachable,proto3" json:"leader_unreachable,omitempty"` // sent to a follower because the leader doesn't answer this router
 	Readers           uint32                 `protobuf:"varint,30,opt,name=readers,proto3" json:"readers,omitempty"`                                              // the clients that a shared GET is made for; zero if it isn't shared. Units and shed are for each
+	Noticed           bool                   `protobuf:"varint,31,opt,name=noticed,proto3" json:"noticed,omitempty"`                                              // a Notice of it has been sent, so it is no news of its key
 	Timed             bool                   `protobuf:"varint,40,opt,name=timed,proto3" json:"timed,omitempty"`                                                  // the reply is to say where the time went
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -286,7 +389,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_request_proto_msgTypes[2]
+	mi := &file_request_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +401,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[2]
+	mi := &file_request_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +414,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{2}
+	return file_request_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Request) GetId() uint64 {
@@ -447,6 +550,13 @@ func (x *Request) GetReaders() uint32 {
 	return 0
 }
 
+func (x *Request) GetNoticed() bool {
+	if x != nil {
+		return x.Noticed
+	}
+	return false
+}
+
 func (x *Request) GetTimed() bool {
 	if x != nil {
 		return x.Timed
@@ -455,26 +565,28 @@ func (x *Request) GetTimed() bool {
 }
 
 type Reply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Status        Reply_Status           `protobuf:"varint,2,opt,name=status,proto3,enum=heatsink.v1.Reply_Status" json:"status,omitempty"`
-	Body          []byte                 `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
-	Partition     uint64                 `protobuf:"fixed64,4,opt,name=partition,proto3" json:"partition,omitempty"`
-	Units         uint32                 `protobuf:"varint,5,opt,name=units,proto3" json:"units,omitempty"`
-	Refusal       Refusal                `protobuf:"varint,6,opt,name=refusal,proto3,enum=heatsink.v1.Refusal" json:"refusal,omitempty"`
-	RetryAfterMs  uint32                 `protobuf:"varint,7,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
-	Routes        []*Route               `protobuf:"bytes,8,rep,name=routes,proto3" json:"routes,omitempty"`                       // may come with any status
-	DiskFull      bool                   `protobuf:"varint,15,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"` // is why it was refused as BUSY
-	Readers       uint32                 `protobuf:"varint,30,opt,name=readers,proto3" json:"readers,omitempty"`                   // how many of the request's readers were paid for and may have the body; zero means one
-	GatherNs      int64                  `protobuf:"varint,31,opt,name=gather_ns,json=gatherNs,proto3" json:"gather_ns,omitempty"` // if not zero, reads of this item are shared: send one for all, at most this often
-	Timing        *Timing                `protobuf:"bytes,40,opt,name=timing,proto3" json:"timing,omitempty"`                      // if the request was timed
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Id           uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Status       Reply_Status           `protobuf:"varint,2,opt,name=status,proto3,enum=heatsink.v1.Reply_Status" json:"status,omitempty"`
+	Body         []byte                 `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
+	Partition    uint64                 `protobuf:"fixed64,4,opt,name=partition,proto3" json:"partition,omitempty"`
+	Units        uint32                 `protobuf:"varint,5,opt,name=units,proto3" json:"units,omitempty"`
+	Refusal      Refusal                `protobuf:"varint,6,opt,name=refusal,proto3,enum=heatsink.v1.Refusal" json:"refusal,omitempty"`
+	RetryAfterMs uint32                 `protobuf:"varint,7,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	Routes       []*Route               `protobuf:"bytes,8,rep,name=routes,proto3" json:"routes,omitempty"`                       // may come with any status
+	DiskFull     bool                   `protobuf:"varint,15,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"` // is why it was refused as BUSY
+	Readers      uint32                 `protobuf:"varint,30,opt,name=readers,proto3" json:"readers,omitempty"`                   // how many of the request's readers were paid for and may have the body; zero means one
+	GatherNs     int64                  `protobuf:"varint,31,opt,name=gather_ns,json=gatherNs,proto3" json:"gather_ns,omitempty"` // if not zero, reads of this item are shared: send one for all, at most this often
+	Timing       *Timing                `protobuf:"bytes,40,opt,name=timing,proto3" json:"timing,omitempty"`                      // if the request was timed
+	// Its time in the node that says nothing of overload: the waits of its own table or item, such as for tokens, and the disk's.
+	OwnNs         int64 `protobuf:"varint,41,opt,name=own_ns,json=ownNs,proto3" json:"own_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_request_proto_msgTypes[3]
+	mi := &file_request_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +598,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[3]
+	mi := &file_request_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +611,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{3}
+	return file_request_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -586,6 +698,13 @@ func (x *Reply) GetTiming() *Timing {
 	return nil
 }
 
+func (x *Reply) GetOwnNs() int64 {
+	if x != nil {
+		return x.OwnNs
+	}
+	return 0
+}
+
 // A Timing says where one try of a request spent its time, in nanoseconds. No moment is counted twice.
 type Timing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -601,7 +720,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_request_proto_msgTypes[4]
+	mi := &file_request_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +732,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[4]
+	mi := &file_request_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +745,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{4}
+	return file_request_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Timing) GetNetwork() int64 {
@@ -683,7 +802,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_request_proto_msgTypes[5]
+	mi := &file_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +814,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[5]
+	mi := &file_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +827,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{5}
+	return file_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Route) GetDesc() *Descriptor {
@@ -736,16 +855,27 @@ var File_request_proto protoreflect.FileDescriptor
 
 const file_request_proto_rawDesc = "" +
 	"\n" +
-	"\rrequest.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x0fadmission.proto\"T\n" +
+	"\rrequest.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x0fadmission.proto\"\xbf\x01\n" +
 	"\fRequestBatch\x120\n" +
-	"\brequests\x18\x01 \x03(\v2\x14.heatsink.v1.RequestR\brequests\x12\x12\n" +
-	"\x04ping\x18\x03 \x01(\x04R\x04ping\"\x92\x01\n" +
+	"\brequests\x18\x01 \x03(\v2\x14.heatsink.v1.RequestR\brequests\x12\x19\n" +
+	"\bstamp_ns\x18\x03 \x01(\x03R\astampNs\x12\x12\n" +
+	"\x04ping\x18\x04 \x01(\bR\x04ping\x12\x1f\n" +
+	"\vlateness_ns\x18\x05 \x01(\x03R\n" +
+	"latenessNs\x12-\n" +
+	"\anotices\x18\x06 \x03(\v2\x13.heatsink.v1.NoticeR\anotices\"H\n" +
+	"\x06Notice\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x14\n" +
+	"\x05write\x18\x03 \x01(\bR\x05write\"\xd1\x01\n" +
 	"\n" +
 	"ReplyBatch\x12,\n" +
 	"\areplies\x18\x01 \x03(\v2\x12.heatsink.v1.ReplyR\areplies\x12+\n" +
-	"\x05hints\x18\x02 \x03(\v2\x15.heatsink.v1.HeatHintR\x05hints\x12\x12\n" +
-	"\x04pong\x18\x03 \x01(\x04R\x04pong\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xcd\x04\n" +
+	"\x05hints\x18\x02 \x03(\v2\x15.heatsink.v1.HeatHintR\x05hints\x12\x17\n" +
+	"\aecho_ns\x18\x03 \x01(\x03R\x06echoNs\x12\x17\n" +
+	"\aheld_ns\x18\x05 \x01(\x03R\x06heldNs\x12\x1f\n" +
+	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
+	"latenessNs\x12\x15\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xe7\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -770,14 +900,15 @@ const file_request_proto_rawDesc = "" +
 	"\x05usual\x18\x14 \x01(\x02R\x05usual\x12\x12\n" +
 	"\x04shed\x18\x15 \x01(\x02R\x04shed\x12-\n" +
 	"\x12leader_unreachable\x18\x0e \x01(\bR\x11leaderUnreachable\x12\x18\n" +
-	"\areaders\x18\x1e \x01(\rR\areaders\x12\x14\n" +
+	"\areaders\x18\x1e \x01(\rR\areaders\x12\x18\n" +
+	"\anoticed\x18\x1f \x01(\bR\anoticed\x12\x14\n" +
 	"\x05timed\x18( \x01(\bR\x05timed\":\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03GET\x10\x00\x12\t\n" +
 	"\x05WRITE\x10\x01\x12\t\n" +
 	"\x05QUERY\x10\x02\x12\b\n" +
 	"\x04SCAN\x10\x03\x12\t\n" +
-	"\x05PROBE\x10\x04\"\xe3\x03\n" +
+	"\x05PROBE\x10\x04\"\xfa\x03\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x19.heatsink.v1.Reply.StatusR\x06status\x12\x12\n" +
@@ -790,7 +921,8 @@ const file_request_proto_rawDesc = "" +
 	"\tdisk_full\x18\x0f \x01(\bR\bdiskFull\x12\x18\n" +
 	"\areaders\x18\x1e \x01(\rR\areaders\x12\x1b\n" +
 	"\tgather_ns\x18\x1f \x01(\x03R\bgatherNs\x12+\n" +
-	"\x06timing\x18( \x01(\v2\x13.heatsink.v1.TimingR\x06timing\"L\n" +
+	"\x06timing\x18( \x01(\v2\x13.heatsink.v1.TimingR\x06timing\x12\x15\n" +
+	"\x06own_ns\x18) \x01(\x03R\x05ownNs\"L\n" +
 	"\x06Status\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\b\n" +
 	"\x04DONE\x10\x01\x12\v\n" +
@@ -822,35 +954,37 @@ func file_request_proto_rawDescGZIP() []byte {
 }
 
 var file_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_request_proto_goTypes = []any{
 	(Request_Kind)(0),    // 0: heatsink.v1.Request.Kind
 	(Reply_Status)(0),    // 1: heatsink.v1.Reply.Status
 	(*RequestBatch)(nil), // 2: heatsink.v1.RequestBatch
-	(*ReplyBatch)(nil),   // 3: heatsink.v1.ReplyBatch
-	(*Request)(nil),      // 4: heatsink.v1.Request
-	(*Reply)(nil),        // 5: heatsink.v1.Reply
-	(*Timing)(nil),       // 6: heatsink.v1.Timing
-	(*Route)(nil),        // 7: heatsink.v1.Route
-	(*HeatHint)(nil),     // 8: heatsink.v1.HeatHint
-	(Refusal)(0),         // 9: heatsink.v1.Refusal
-	(*Descriptor)(nil),   // 10: heatsink.v1.Descriptor
+	(*Notice)(nil),       // 3: heatsink.v1.Notice
+	(*ReplyBatch)(nil),   // 4: heatsink.v1.ReplyBatch
+	(*Request)(nil),      // 5: heatsink.v1.Request
+	(*Reply)(nil),        // 6: heatsink.v1.Reply
+	(*Timing)(nil),       // 7: heatsink.v1.Timing
+	(*Route)(nil),        // 8: heatsink.v1.Route
+	(*HeatHint)(nil),     // 9: heatsink.v1.HeatHint
+	(Refusal)(0),         // 10: heatsink.v1.Refusal
+	(*Descriptor)(nil),   // 11: heatsink.v1.Descriptor
 }
 var file_request_proto_depIdxs = []int32{
-	4,  // 0: heatsink.v1.RequestBatch.requests:type_name -> heatsink.v1.Request
-	5,  // 1: heatsink.v1.ReplyBatch.replies:type_name -> heatsink.v1.Reply
-	8,  // 2: heatsink.v1.ReplyBatch.hints:type_name -> heatsink.v1.HeatHint
-	0,  // 3: heatsink.v1.Request.kind:type_name -> heatsink.v1.Request.Kind
-	1,  // 4: heatsink.v1.Reply.status:type_name -> heatsink.v1.Reply.Status
-	9,  // 5: heatsink.v1.Reply.refusal:type_name -> heatsink.v1.Refusal
-	7,  // 6: heatsink.v1.Reply.routes:type_name -> heatsink.v1.Route
-	6,  // 7: heatsink.v1.Reply.timing:type_name -> heatsink.v1.Timing
-	10, // 8: heatsink.v1.Route.desc:type_name -> heatsink.v1.Descriptor
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	5,  // 0: heatsink.v1.RequestBatch.requests:type_name -> heatsink.v1.Request
+	3,  // 1: heatsink.v1.RequestBatch.notices:type_name -> heatsink.v1.Notice
+	6,  // 2: heatsink.v1.ReplyBatch.replies:type_name -> heatsink.v1.Reply
+	9,  // 3: heatsink.v1.ReplyBatch.hints:type_name -> heatsink.v1.HeatHint
+	0,  // 4: heatsink.v1.Request.kind:type_name -> heatsink.v1.Request.Kind
+	1,  // 5: heatsink.v1.Reply.status:type_name -> heatsink.v1.Reply.Status
+	10, // 6: heatsink.v1.Reply.refusal:type_name -> heatsink.v1.Refusal
+	8,  // 7: heatsink.v1.Reply.routes:type_name -> heatsink.v1.Route
+	7,  // 8: heatsink.v1.Reply.timing:type_name -> heatsink.v1.Timing
+	11, // 9: heatsink.v1.Route.desc:type_name -> heatsink.v1.Descriptor
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -866,7 +1000,7 @@ func file_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_request_proto_rawDesc), len(file_request_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

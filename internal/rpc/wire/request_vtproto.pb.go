@@ -26,13 +26,22 @@ func (m *RequestBatch) CloneVT() *RequestBatch {
 		return (*RequestBatch)(nil)
 	}
 	r := new(RequestBatch)
+	r.StampNs = m.StampNs
 	r.Ping = m.Ping
+	r.LatenessNs = m.LatenessNs
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Requests = tmpContainer
+	}
+	if rhs := m.Notices; rhs != nil {
+		tmpContainer := make([]*Notice, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Notices = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -45,12 +54,33 @@ func (m *RequestBatch) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *Notice) CloneVT() *Notice {
+	if m == nil {
+		return (*Notice)(nil)
+	}
+	r := new(Notice)
+	r.Table = m.Table
+	r.Hash = m.Hash
+	r.Write = m.Write
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Notice) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *ReplyBatch) CloneVT() *ReplyBatch {
 	if m == nil {
 		return (*ReplyBatch)(nil)
 	}
 	r := new(ReplyBatch)
-	r.Pong = m.Pong
+	r.EchoNs = m.EchoNs
+	r.HeldNs = m.HeldNs
+	r.LatenessNs = m.LatenessNs
 	r.GapNs = m.GapNs
 	if rhs := m.Replies; rhs != nil {
 		tmpContainer := make([]*Reply, len(rhs))
@@ -98,6 +128,7 @@ func (m *Request) CloneVT() *Request {
 	r.Shed = m.Shed
 	r.LeaderUnreachable = m.LeaderUnreachable
 	r.Readers = m.Readers
+	r.Noticed = m.Noticed
 	r.Timed = m.Timed
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -140,6 +171,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Readers = m.Readers
 	r.GatherNs = m.GatherNs
 	r.Timing = m.Timing.CloneVT()
+	r.OwnNs = m.OwnNs
 	if rhs := m.Body; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -227,14 +259,62 @@ func (this *RequestBatch) EqualVT(that *RequestBatch) bool {
 			}
 		}
 	}
+	if this.StampNs != that.StampNs {
+		return false
+	}
 	if this.Ping != that.Ping {
 		return false
+	}
+	if this.LatenessNs != that.LatenessNs {
+		return false
+	}
+	if len(this.Notices) != len(that.Notices) {
+		return false
+	}
+	for i, vx := range this.Notices {
+		vy := that.Notices[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Notice{}
+			}
+			if q == nil {
+				q = &Notice{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *RequestBatch) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*RequestBatch)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Notice) EqualVT(that *Notice) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Table != that.Table {
+		return false
+	}
+	if this.Hash != that.Hash {
+		return false
+	}
+	if this.Write != that.Write {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Notice) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Notice)
 	if !ok {
 		return false
 	}
@@ -280,10 +360,16 @@ func (this *ReplyBatch) EqualVT(that *ReplyBatch) bool {
 			}
 		}
 	}
-	if this.Pong != that.Pong {
+	if this.EchoNs != that.EchoNs {
 		return false
 	}
 	if this.GapNs != that.GapNs {
+		return false
+	}
+	if this.HeldNs != that.HeldNs {
+		return false
+	}
+	if this.LatenessNs != that.LatenessNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -356,6 +442,9 @@ func (this *Request) EqualVT(that *Request) bool {
 	if this.Readers != that.Readers {
 		return false
 	}
+	if this.Noticed != that.Noticed {
+		return false
+	}
 	if this.Timed != that.Timed {
 		return false
 	}
@@ -426,6 +515,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if !this.Timing.EqualVT(that.Timing) {
+		return false
+	}
+	if this.OwnNs != that.OwnNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -527,8 +619,35 @@ func (m *RequestBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Ping != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ping))
+	if len(m.Notices) > 0 {
+		for iNdEx := len(m.Notices) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Notices[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
+	if m.LatenessNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatenessNs))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.Ping {
+		i--
+		if m.Ping {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.StampNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StampNs))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -543,6 +662,61 @@ func (m *RequestBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa
 		}
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Notice) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Notice) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Notice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Write {
+		i--
+		if m.Write {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Hash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Hash))
+		i--
+		dAtA[i] = 0x11
+	}
+	if m.Table != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Table))
+		i--
+		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -577,13 +751,23 @@ func (m *ReplyBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LatenessNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatenessNs))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.HeldNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldNs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.GapNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GapNs))
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.Pong != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Pong))
+	if m.EchoNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoNs))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -662,6 +846,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.Noticed {
+		i--
+		if m.Noticed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.Readers != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Readers))
@@ -817,6 +1013,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OwnNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwnNs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.Timing != nil {
 		size, err := m.Timing.MarshalToSizedBufferVT(dAtA[:i])
@@ -1035,8 +1238,39 @@ func (m *RequestBatch) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Ping != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Ping))
+	if m.StampNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StampNs))
+	}
+	if m.Ping {
+		n += 2
+	}
+	if m.LatenessNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatenessNs))
+	}
+	if len(m.Notices) > 0 {
+		for _, e := range m.Notices {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Notice) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Table != 0 {
+		n += 9
+	}
+	if m.Hash != 0 {
+		n += 9
+	}
+	if m.Write {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1060,11 +1294,17 @@ func (m *ReplyBatch) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Pong != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Pong))
+	if m.EchoNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EchoNs))
 	}
 	if m.GapNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GapNs))
+	}
+	if m.HeldNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeldNs))
+	}
+	if m.LatenessNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatenessNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1133,6 +1373,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.Readers != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Readers))
 	}
+	if m.Noticed {
+		n += 3
+	}
 	if m.Timed {
 		n += 3
 	}
@@ -1189,6 +1432,9 @@ func (m *Reply) SizeVT() (n int) {
 	if m.Timing != nil {
 		l = m.Timing.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OwnNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OwnNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1307,9 +1553,9 @@ func (m *RequestBatch) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Ping", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StampNs", wireType)
 			}
-			m.Ping = 0
+			m.StampNs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1319,11 +1565,175 @@ func (m *RequestBatch) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Ping |= uint64(b&0x7F) << shift
+				m.StampNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ping", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Ping = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatenessNs", wireType)
+			}
+			m.LatenessNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatenessNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Notices", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Notices = append(m.Notices, &Notice{})
+			if err := m.Notices[len(m.Notices)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Notice) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Notice: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Notice: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Table", wireType)
+			}
+			m.Table = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Table = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hash", wireType)
+			}
+			m.Hash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Hash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Write", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Write = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1445,9 +1855,9 @@ func (m *ReplyBatch) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Pong", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoNs", wireType)
 			}
-			m.Pong = 0
+			m.EchoNs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1457,7 +1867,7 @@ func (m *ReplyBatch) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Pong |= uint64(b&0x7F) << shift
+				m.EchoNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1477,6 +1887,44 @@ func (m *ReplyBatch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.GapNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldNs", wireType)
+			}
+			m.HeldNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatenessNs", wireType)
+			}
+			m.LatenessNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatenessNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1880,6 +2328,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Noticed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Noticed = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Timed", wireType)
@@ -2237,6 +2705,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnNs", wireType)
+			}
+			m.OwnNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OwnNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,4 +1,4 @@
-package dispatch
+package routing
 
 import (
 	"time"
@@ -17,6 +17,9 @@ var (
 	busy        = &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY, RetryAfterMs: 50}
 	unreachable = &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_UNREACHABLE, RetryAfterMs: 250}
 )
+
+// Shed is the refusal of a request that its key's leader would refuse anyway.
+func Shed() *wire.Reply { return hotKey }
 
 // freeTries is how many tries may fail with no pause between them. Two splits and an election need that many; any more
 // is a loop. Pauses then grow by squares: short while a split may cause it, and about twenty in all before the deadline.
@@ -40,7 +43,7 @@ func (o *outcome) after(reply *wire.Reply) (answer *wire.Reply, pause time.Durat
 	case reply.Status == wire.Reply_DONE:
 		return reply, 0
 	case reply == leaderless:
-		return o.outOfTime(), 0
+		return o.instead(unreachable), 0
 	case astray(reply):
 		o.doubt = o.doubt || o.write && !harmless(reply)
 	case !o.doubt:
@@ -53,12 +56,12 @@ func (o *outcome) after(reply *wire.Reply) (answer *wire.Reply, pause time.Durat
 	return nil, excess * excess * time.Millisecond
 }
 
-// outOfTime returns the answer for when there can be no further try.
-func (o *outcome) outOfTime() *wire.Reply {
+// instead returns the answer for when there will be no further try: the refusal, if that is true.
+func (o *outcome) instead(refusal *wire.Reply) *wire.Reply {
 	if o.doubt {
 		return unanswered
 	}
-	return unreachable
+	return refusal
 }
 
 // astray reports whether the try failed to find a working leader.

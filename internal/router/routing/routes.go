@@ -1,4 +1,4 @@
-package dispatch
+package routing
 
 import (
 	"heatsink/internal/data/keyspace"
@@ -9,7 +9,8 @@ import (
 type target struct {
 	route *wire.Route
 	// leader is nil while it has to be looked for: the route names none,
-	// or the one that it names has since failed a request.
+	// or the one that it names has since said that it doesn't lead.
+	// A node that is only silent keeps its routes, so that its first word brings them all back.
 	leader *node
 }
 
@@ -61,7 +62,7 @@ func (r *routes) learn(route *wire.Route) bool {
 	return true
 }
 
-// disown stops sending to a leader that failed a request, unless the route has changed since.
+// disown stops sending to a leader that has turned a request away, unless the route has changed since.
 // Hearsay that only repeats the route can't bring it back; its own word can.
 func (r *routes) disown(hash uint64, tried target) {
 	if t := r.at(hash); *t == tried {
@@ -69,10 +70,10 @@ func (r *routes) disown(hash uint64, tried target) {
 	}
 }
 
-// confirm takes a node's own word that it leads the hash, if no leader is known.
+// confirm takes a node's own word that it leads the hash, in place of a leader that is unknown or silent.
 // That may be in a lower term than the route's: a term can rise and elect nobody.
 func (r *routes) confirm(hash uint64, leader *node) {
-	if t := r.at(hash); t.leader == nil && t.route != nowhere {
+	if t := r.at(hash); t.route != nowhere {
 		t.leader = leader
 	}
 }

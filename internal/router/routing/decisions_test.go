@@ -1,14 +1,36 @@
-package dispatch
+package routing
 
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/rpc/wire"
 )
+
+const (
+	done    = wire.Reply_DONE
+	refused = wire.Reply_REFUSED
+	unknown = wire.Reply_UNKNOWN
+	ms      = time.Millisecond
+)
+
+var (
+	low, high  = keyspace.Range{First: 0, Last: 99}, keyspace.Range{First: 100, Last: keyspace.All.Last}
+	overBudget = &wire.Reply{Status: refused, Refusal: wire.Refusal_TABLE_BUDGET}
+)
+
+// route describes a partition that its first member leads.
+func route(id uint64, r keyspace.Range, generation uint64, members ...string) *wire.Route {
+	desc := &wire.Descriptor{Id: id, First: r.First, Last: r.Last, Generation: generation}
+	for _, address := range members {
+		desc.Members = append(desc.Members, &wire.Member{Replica: uint64(address[0]), Address: address})
+	}
+	return &wire.Route{Desc: desc, Leader: desc.Members[0].Replica, Term: 1}
+}
 
 func TestOutcomeTellsTheTruth(t *testing.T) {
 	fromTheFuture := &wire.Reply{Status: 99}
@@ -24,7 +46,7 @@ func TestOutcomeTellsTheTruth(t *testing.T) {
 			}
 		}
 		if answer == nil {
-			answer = o.outOfTime()
+			answer = o.instead(unreachable)
 		}
 		allowed := []wire.Reply_Status{done, refused, wire.Reply_NO_TABLE}
 		if mayApply {
@@ -45,7 +67,7 @@ func TestHotKeysLeaveRoomInTheRouter(t *testing.T) {
 		for c.enter(1, heat) {
 		}
 	}
-	if taken := c.taken.Load(); taken > places+1 {
+	if taken := c.taken; taken > places+1 {
 		t.Fatalf("%d places taken", taken)
 	}
 }

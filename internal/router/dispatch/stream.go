@@ -1,0 +1,101 @@
+package dispatch
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"heatsink/internal/router/routing"
+	"heatsink/internal/rpc/link"
+	"heatsink/internal/rpc/wire"
+)
+
+// outboxLimits allow for a node that stalls until it is suspected, at full speed.
+// A batch is small so that a cold request never waits long behind hot ones.
+var outboxLimits = link.Limits{Count: 16 << 10, Bytes: 64 << 20, BatchBytes: 256 << 10}
+
+// A conn is the goroutines and the socket of one routing.Stream, and its routing.Outbox.
+type conn struct {
+	*link.Outbox[uint64]
+	dispatcher *Dispatcher
+	stream     *routing.Stream
+	ctx        context.Context
+	cancel     context.CancelFunc
+}
+
+func (e env) Dial(s *routing.Stream) routing.Outbox {
+	c := &conn{Outbox: link.NewOutbox[uint64](outboxLimits), dispatcher: e.Dispatcher, stream: s}
+	c.ctx, c.cancel = context.WithCancel(e.ctx)
+	go func() { c.fail(c.receive()) }()
+	return c
+}
+
+func (c *conn) HangUp() {
+	c.cancel()
+	c.Close()
+}
+
+// receive opens the stream and reads from it until it fails.
+func (c *conn) receive() error {
+	d := c.dispatcher
+	stream, err := d.network.Open(c.ctx, c.stream.Address())
+	if err != nil {
+		return err
+	}
+	d.metrics.streams.Inc()
+	defer d.metrics.streams.Dec()
+	go func() { c.fail(c.send(stream)) }()
+	go func() {
+		c.fail(c.SendLarge(c.ctx, func(ids []uint64) error {
+			batch, _ := c.pack(ids)
+			batch.StampNs = 0 // its round trip would tell of its size, not of the network
+			return stream.Send(batch)
+		}))
+	}()
+	for first := true; ; first = false {
+		batch, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		now := d.enter()
+		if first && d.unheard[c.stream.Address()] {
+			delete(d.unheard, c.stream.Address())
+			slog.Info("node answers again", "node", c.stream.Address())
+		}
+		d.router.Receive(now, c.stream, batch)
+		d.leave(now)
+	}
+}
+
+func (c *conn) send(stream Stream) error {
+	var ids []uint64
+	for open := true; ; {
+		if ids, open = c.Take(ids[:0]); !open {
+			return nil
+		}
+		batch, gap := c.pack(ids)
+		if err := stream.Send(batch); err != nil {
+			return err
+		}
+		c.Linger(gap)
+	}
+}
+
+func (c *conn) pack(ids []uint64) (*wire.RequestBatch, time.Duration) {
+	d := c.dispatcher
+	now := d.enter()
+	defer d.leave(now)
+	return d.router.Pack(now, c.stream, ids)
+}
+
+// fail takes the end of one of the stream's goroutines.
+func (c *conn) fail(err error) {
+	d, address := c.dispatcher, c.stream.Address()
+	now := d.enter()
+	defer d.leave(now)
+	if c.ctx.Err() == nil && !d.unheard[address] {
+		d.unheard[address] = true
+		slog.Warn("node is out of reach", "node", address, "err", err)
+	}
+	d.router.Broken(now, c.stream)
+}

@@ -1,0 +1,133 @@
+package routing
+
+import (
+	"time"
+
+	"heatsink/internal/fairness/queue"
+	"heatsink/internal/rpc/wire"
+)
+
+// lastTry is the least time that a try is begun with. With less, a write that
+// could still be refused would most likely end as unknown.
+const lastTry = 100 * time.Millisecond
+
+// A call is one request on its way, or a probe.
+type call struct {
+	table    *Table
+	req      *wire.Request
+	began    time.Duration
+	deadline time.Duration
+	weight   int64             // of the router's capacity
+	answer   func(*wire.Reply) // nil for a probe, and for a shared read
+	group    *group            // the readers of a shared read
+	asker    *hold             // of a probe, if any
+	outcome  outcome
+	held     time.Duration // how long it waited for a leader
+
+	// Of the latest try:
+	to     target
+	at     time.Duration // when it joined the stream
+	behind int           // how many tries were then under way on it
+	sent   bool          // the bytes may have left
+}
+
+func (c *call) hot() bool { return c.req.Heat > 0 }
+
+func (c *call) probe() bool { return c.answer == nil && c.group == nil }
+
+func (c *call) flow() queue.Flow { return queue.Flow{ID: c.req.Table, Hot: c.hot()} }
+
+// giveUp is when the call stops looking for a leader. A try that has found one may go on until the deadline.
+func (c *call) giveUp() time.Duration {
+	if c.hot() {
+		return min(c.began+queue.HotPatience, c.deadline-lastTry)
+	}
+	return c.deadline - lastTry
+}
+
+// Send takes a request. Env.Answer follows once, by the deadline, with DONE, REFUSED, NO_TABLE or, for a write, UNKNOWN.
+// The caller gives the request away, bytes and all, and must not change the reply. A write must have a request ID.
+func (r *Router) Send(now time.Duration, t *Table, req *wire.Request, deadline time.Duration, answer func(*wire.Reply)) {
+	r.now = now
+	req.Table = t.id
+	r.shedder.Stamp(now, req)
+	c := &call{table: t, req: req, began: now, deadline: deadline, weight: weigh(req), answer: answer}
+	c.outcome.write = req.Kind == wire.Request_WRITE
+	switch {
+	case !r.capacity.enter(c.weight, req.Heat):
+		r.stats.OverCapacity++
+		r.env.Answer(answer, busy)
+	case !r.gather(c):
+		r.route(c)
+	}
+	r.settle()
+}
+
+// route finds a call its next place.
+func (r *Router) route(c *call) {
+	c.to = *c.table.routes.at(c.req.Hash)
+	switch {
+	case c.table.Dropped():
+		r.conclude(c, noTable)
+	case r.now >= c.giveUp():
+		r.conclude(c, leaderless)
+	case c.to.leader == nil || c.to.leader.silent(r.now, c.hot()):
+		r.hold(c)
+	default:
+		r.offer(c.to.leader, c)
+	}
+}
+
+// answered takes a node's reply to a try.
+func (r *Router) answered(c *call, reply *wire.Reply) {
+	if timing := reply.Timing; timing != nil { // what the node doesn't account for is put down to the network
+		timing.Network = int64(r.now - c.at - timing.Total())
+	}
+	if astray(reply) {
+		c.table.routes.disown(c.req.Hash, c.to)
+	}
+	if reply.Status == wire.Reply_NO_TABLE {
+		c.table.Drop()
+	}
+	c.table.Learn(reply.Routes)
+	r.conclude(c, reply)
+}
+
+// conclude takes the end of a try, or of a wait for one. The call is answered, or goes on.
+func (r *Router) conclude(c *call, reply *wire.Reply) {
+	if c.probe() {
+		r.probed(c, reply)
+		return
+	}
+	answer, pause := c.outcome.after(reply)
+	if answer != nil {
+		r.finish(c, answer)
+		return
+	}
+	r.stats.Retries++
+	c.req = c.req.CloneVT() // a stream may still be marshalling the last
+	if c.outcome.doubt {
+		c.req.Retry, c.req.Shed = true, 0 // those shed for it are demand only once
+	}
+	if pause == 0 {
+		r.route(c)
+	} else {
+		r.at(min(r.now+pause, c.giveUp()), func() { r.route(c) })
+	}
+}
+
+func (r *Router) finish(c *call, reply *wire.Reply) {
+	if c.req.Kind == wire.Request_GET && (reply.GatherNs != 0 || !c.table.sharing.Empty()) {
+		c.table.sharing.Hear(r.now, c.req, reply)
+	}
+	if c.group != nil {
+		r.spread(c.group, reply)
+	} else {
+		r.answer(c, reply)
+	}
+}
+
+func (r *Router) answer(c *call, reply *wire.Reply) {
+	r.capacity.leave(c.weight)
+	r.env.Answer(c.answer, reply)
+}

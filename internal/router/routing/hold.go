@@ -1,0 +1,163 @@
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/fairness/heat"
+	"heatsink/internal/fairness/queue"
+)
+
+const (
+	// maxHeld is what one router keeps for one leaderless partition: the slowest
+	// failover's worth at five times the default ceiling, were it the only router.
+	maxHeld = 4096
+
+	// Probes are spaced by up to a quarter of the time waited so far, within these bounds: a split's
+	// election is caught within a few milliseconds, and a slow failover costs little traffic.
+	shortestProbeGap, longestProbeGap = 2 * time.Millisecond, 32 * time.Millisecond
+	// strangersFor is how long every member may deny all knowledge of the range, or be out
+	// of reach, before the route is taken to be wholly stale.
+	strangersFor = 250 * time.Millisecond
+	// lostAfter is when members that know the range but find no leader may
+	// themselves be out of date, having been removed from it.
+	lostAfter = 2 * time.Second
+)
+
+// A hold keeps the requests of a partition whose leader is unknown or silent, and looks for one that isn't.
+// It lives until it has found one, or until the deadline of the last request that came.
+//
+// The requests themselves never go looking: a router sends each member one probe at a time
+// however hard its clients retry, and no write is put in doubt by being sent to a corpse.
+type hold struct {
+	holdKey
+	hash  uint64 // the one that is probed
+	began time.Duration
+	until time.Duration
+	ended bool
+
+	held   queue.Queue[waiter] // by key, so that the key with the most loses if it is full
+	former *node               // the leader as it began, which may still have tries; or nil
+	asking []*node
+	known  bool // some member has described the range
+}
+
+type holdKey struct {
+	table  *Table
+	within keyspace.Range // of the partition, as believed at the start
+}
+
+type waiter struct {
+	*call
+	since time.Duration
+}
+
+// search returns the hold of a call's partition, and keeps it going for as long as the call may need it.
+func (r *Router) search(c *call) *hold {
+	to := c.table.routes.at(c.req.Hash)
+	key := holdKey{c.table, to.route.Desc.Range()}
+	h := r.holds[key]
+	if h == nil {
+		h = &hold{holdKey: key, hash: c.req.Hash, began: r.now, former: to.leader, held: queue.Queue[waiter]{MaxLen: maxHeld}}
+		r.holds[key] = h
+		r.askRound(h)
+	}
+	h.until = max(h.until, c.deadline)
+	return h
+}
+
+// hold makes a call wait for a leader.
+func (r *Router) hold(c *call) {
+	h := r.search(c)
+	flow := queue.Flow{ID: c.req.Hash}
+	if h.held.Queued(flow) >= heat.Flood { // the key is hot, even if no leader ever said so
+		c.req.Heat = max(c.req.Heat, 1)
+	}
+	if c.hot() && r.now-h.began >= queue.HotPatience {
+		r.conclude(c, leaderless)
+		return
+	}
+	r.stats.Held++
+	for _, evicted := range h.held.Push(queue.Request{Flow: flow, Cost: 1}, waiter{c, r.now}) {
+		r.stats.Evicted++
+		r.finish(evicted.call, evicted.outcome.instead(busy))
+	}
+}
+
+// found reports whether the requests have somewhere to go. After a split, that may be the holds of its pieces.
+func (h *hold) found(now time.Duration) bool {
+	to := h.table.routes.at(h.hash)
+	return h.table.Dropped() || to.leader != nil && !to.leader.silent(now, true) || to.route.Desc.Range() != h.within
+}
+
+// askRound has the members probed, and sets the time of the next look. Those of
+// all holds fall on multiples of their gaps, so that their probes share packets.
+func (r *Router) askRound(h *hold) {
+	r.probeMembers(h.table, h.hash, h)
+	gap := shortestProbeGap
+	for 2*gap <= min((r.now-h.began)/4, longestProbeGap) {
+		gap *= 2
+	}
+	r.at(r.now.Truncate(gap)+gap, func() { r.lookAtHold(h) })
+}
+
+// lookAtHold turns out the requests that have no time left, and goes on looking for the leader.
+func (r *Router) lookAtHold(h *hold) {
+	if h.ended {
+		return
+	}
+	if h.found(r.now) || r.now >= h.until {
+		r.endHold(h)
+		return
+	}
+	waited := r.now - h.began
+	for _, w := range h.held.Sweep(func(w waiter) bool { return r.now >= w.giveUp() || w.hot() && waited >= queue.HotPatience }) {
+		r.conclude(w.call, leaderless)
+	}
+	r.askRound(h)
+	if late := waited - r.account.Grace(); late >= lostAfter || late >= strangersFor && !h.known {
+		r.refresh(h.table)
+	}
+}
+
+// endHold lets everyone go. The leader's admission puts them in order.
+func (r *Router) endHold(h *hold) {
+	h.ended = true
+	delete(r.holds, h.holdKey)
+	if h.former != nil { // its tries are older than any of these
+		h.former.nextReview = 0
+		r.stir(h.former)
+	}
+	for _, w := range h.held.Drain() {
+		w.held += r.now - w.since
+		r.route(w.call)
+	}
+}
+
+// beginAsking reports whether the node has yet to be asked.
+func (h *hold) beginAsking(n *node) bool {
+	if slices.Contains(h.asking, n) {
+		return false
+	}
+	h.asking = append(h.asking, n)
+	return true
+}
+
+// endAsking accepts nil.
+func (h *hold) endAsking(n *node) {
+	if h != nil {
+		h.asking = slices.DeleteFunc(h.asking, func(other *node) bool { return other == n })
+	}
+}
+
+// Leaderless counts, by table, the partitions whose leader has been sought since the given time or earlier.
+func (r *Router) Leaderless(since time.Duration) map[*Table]uint32 {
+	counts := map[*Table]uint32{}
+	for _, h := range r.holds {
+		if h.began <= since {
+			counts[h.table]++
+		}
+	}
+	return counts
+}

@@ -1,0 +1,336 @@
+package routing
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"heatsink/internal/rpc/liveness"
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	// idleAfter closes a stream that carries nothing, so that connections follow traffic.
+	idleAfter = 5 * time.Minute
+	// redialGap spaces the attempts on a node that refuses them, however many partitions ask.
+	redialGap = 20 * time.Millisecond
+	// reviewGap is how often a node's tries are gone through, of which there may be tens of thousands.
+	reviewGap = 5 * beat
+	// maxNotices keeps those of a batch to about one packet.
+	maxNotices = 64
+	// A try that is overdue has its partition's members probed, but only one on each stream in a probeOverdueGap.
+	overdue, probeOverdueGap = 200 * time.Millisecond, time.Second
+)
+
+// A node is a storage node's address, and all that waits for it.
+type node struct {
+	address string
+	link    *liveness.Link
+	window  window
+	probes  probes
+
+	stream   *Stream // nil if there is none
+	broken   bool    // its last stream failed, and it has said nothing since
+	nextDial time.Duration
+
+	watched, stirred bool // it is in the Router's list of that name
+	suspected        bool // at the last look
+	nextReview       time.Duration
+	probedOverdue    time.Duration
+}
+
+// A Stream is one connection to a node, from dialling to failure.
+type Stream struct {
+	node   *node
+	outbox Outbox
+
+	tries     map[uint64]*call // under way, by ID
+	lastID    uint64
+	hot       int            // of the tries
+	opened    time.Duration  // when it asked for its first batch, or zero
+	quietFrom time.Duration  // its last word, or when it came to have tries if that is later
+	notices   []*wire.Notice // for the next batch
+	ping      bool           // one is to be sent
+	gap       time.Duration  // what the node last asked for between batches
+}
+
+// Address returns where the stream leads.
+func (s *Stream) Address() string { return s.node.address }
+
+// silentFor is for how long the node has owed an answer to a ping, beyond what the network's lateness explains.
+// Neither a ping nor its answer waits for the pace, which stands here only for how late the node says that it is.
+func (n *node) silentFor(now time.Duration) time.Duration {
+	return n.link.Silence(now) - n.link.Allowance(1)
+}
+
+// silent reports whether the node is to be sent no more requests of hot keys, or of any.
+func (n *node) silent(now time.Duration, hot bool) bool {
+	if hot {
+		return n.broken || n.silentFor(now) >= liveness.HotAfter
+	}
+	return n.broken || n.silentFor(now) >= liveness.SuspectAfter
+}
+
+func (n *node) busy(now time.Duration) bool {
+	return n.stream != nil && (len(n.stream.tries) > 0 || n.link.Silence(now) > 0) || n.window.waiting.Len() > 0
+}
+
+func (n *node) underWay() int {
+	if n.stream == nil {
+		return 0
+	}
+	return len(n.stream.tries) - n.probes.underWay
+}
+
+// windowSize allows for a request's two round trips, and for its waits for the pace, which are on average half of the most.
+// A node that doesn't answer at all gives the window nothing to go by, and so gets no more, however late the network is.
+func (n *node) windowSize(now time.Duration) int {
+	if n.link.Silence(now) >= targetDelay+n.link.Pace() {
+		return 0
+	}
+	return n.window.size(2*n.link.Usual(), liveness.PacedHops*n.link.Pace()/2)
+}
+
+// offer sends a call to its leader if the window has room. If not, a hot key's is refused, and any other waits.
+func (r *Router) offer(n *node, c *call) {
+	switch size := n.windowSize(r.now); {
+	case n.underWay() < size && n.window.waiting.Len() == 0:
+		r.transmit(n, c)
+	case c.hot():
+		r.turnAway(c)
+	default:
+		r.watch(n)
+		refused := n.window.wait(r.now, c, size)
+		if !n.window.stands {
+			n.stream.announce(c)
+		}
+		for _, last := range refused {
+			r.turnAway(last)
+		}
+	}
+}
+
+// announce has the next batch tell of a call that must wait. It causes no batch of its own, and accepts a nil stream.
+func (s *Stream) announce(c *call) {
+	if s != nil && c.held == 0 && !c.req.Noticed && c.req.Kind != wire.Request_SCAN && len(s.notices) < maxNotices {
+		s.notices = append(s.notices, &wire.Notice{Table: c.req.Table, Hash: c.req.Hash, Write: c.outcome.write})
+		c.req.Noticed = true
+	}
+}
+
+// turnAway refuses a call for which a window has no room.
+func (r *Router) turnAway(c *call) {
+	r.stats.OverWindow++
+	refusal := busy
+	if c.hot() {
+		refusal = hotKey
+		r.shedder.Refused(r.now, c.req.Table, c.req.Hash)
+	}
+	r.finish(c, c.outcome.instead(refusal))
+}
+
+// release moves calls on from a node's queue: as many as its window has room for, or all if it has fallen silent.
+func (r *Router) release(n *node) {
+	for n.window.waiting.Len() > 0 && (n.underWay() < n.windowSize(r.now) || n.silent(r.now, false)) {
+		c, _ := n.window.waiting.Pop()
+		c.to = *c.table.routes.at(c.req.Hash)
+		if c.to.leader == n && !n.silent(r.now, false) {
+			r.transmit(n, c)
+		} else {
+			r.route(c)
+		}
+	}
+}
+
+// transmit begins a try.
+func (r *Router) transmit(n *node, c *call) {
+	if n.stream == nil {
+		r.dial(n)
+	}
+	s := n.stream
+	if len(s.tries) == 0 {
+		s.quietFrom = r.now
+	}
+	s.lastID++
+	c.req.Id, c.req.Generation = s.lastID, c.to.route.Desc.Generation
+	c.at, c.behind, c.sent = r.now, n.underWay(), false
+	s.tries[s.lastID] = c
+	if c.hot() {
+		s.hot++
+	}
+	r.watch(n)
+	for _, id := range s.outbox.Put(c.flow(), s.lastID, size(c.req)) {
+		if dropped := s.take(id); dropped != nil {
+			r.conclude(dropped, busy)
+		}
+	}
+}
+
+// take ends a try and returns its call, or nil if it has ended already.
+func (s *Stream) take(id uint64) *call {
+	c := s.tries[id]
+	delete(s.tries, id)
+	if c != nil && c.hot() {
+		s.hot--
+	}
+	return c
+}
+
+// recall ends the tries that pass the test and have had no answer, in the order in which they began.
+func (r *Router) recall(s *Stream, test func(*call) bool) {
+	for _, id := range slices.Sorted(maps.Keys(s.tries)) {
+		if c := s.tries[id]; c == nil || !test(c) {
+			continue
+		}
+		if c := s.take(id); c.sent {
+			r.conclude(c, unanswered)
+		} else {
+			r.conclude(c, unsent)
+		}
+	}
+}
+
+func (r *Router) dial(n *node) {
+	s := &Stream{node: n, tries: map[uint64]*call{}, quietFrom: r.now}
+	n.stream, s.outbox = s, r.env.Dial(s)
+}
+
+// Pack makes a batch of the tries that are still wanted. From here on they may have been sent.
+// It also returns how long to wait before the next batch.
+func (r *Router) Pack(now time.Duration, s *Stream, ids []uint64) (batch *wire.RequestBatch, gap time.Duration) {
+	batch = &wire.RequestBatch{Requests: make([]*wire.Request, 0, len(ids)), StampNs: int64(now), Ping: s.ping, LatenessNs: int64(r.account.Lateness())}
+	for _, id := range ids {
+		if c := s.tries[id]; c != nil {
+			c.sent = true
+			c.req.WaitedMs, c.req.TimeoutMs = uint32(c.held.Milliseconds()), uint32(max((c.deadline-now).Milliseconds(), 1))
+			batch.Requests = append(batch.Requests, c.req)
+		}
+	}
+	if s.opened == 0 {
+		r.now, s.opened = now, max(now, 1)
+		r.closeWhenIdle(s)
+	}
+	batch.Notices, s.notices, s.ping = s.notices, nil, false
+	return batch, max(s.gap, s.node.link.Pace())
+}
+
+func (r *Router) closeWhenIdle(s *Stream) {
+	switch n := s.node; {
+	case n.stream != s:
+	case r.now < s.quietFrom+idleAfter:
+		r.at(s.quietFrom+idleAfter, func() { r.closeWhenIdle(s) })
+	default:
+		n.stream = nil
+		s.outbox.HangUp()
+	}
+}
+
+// Receive takes a batch from a node.
+func (r *Router) Receive(now time.Duration, s *Stream, batch *wire.ReplyBatch) {
+	n := s.node
+	if n.stream != s {
+		return
+	}
+	r.now = now
+	n.broken, s.quietFrom, s.gap = false, now, time.Duration(batch.GapNs)
+	n.link.Hear(now, time.Duration(batch.LatenessNs))
+	if batch.EchoNs != 0 {
+		n.link.Time(now, now-time.Duration(batch.EchoNs+batch.HeldNs))
+	}
+	r.shedder.Hear(now, batch.Hints) // before the replies, whose clients may be back at once
+	for _, reply := range batch.Replies {
+		c := s.take(reply.Id)
+		if c == nil {
+			continue
+		}
+		if !c.probe() {
+			n.window.observe(now, c.behind, max(0, now-c.at-time.Duration(reply.OwnNs)))
+		}
+		r.answered(c, reply)
+	}
+	r.release(n)
+	r.settle()
+}
+
+// Broken says that a stream has failed, or could not be opened.
+func (r *Router) Broken(now time.Duration, s *Stream) {
+	if s.node.stream == s {
+		r.now = now
+		r.hangUp(s.node)
+		r.settle()
+	}
+}
+
+func (r *Router) hangUp(n *node) {
+	s := n.stream
+	n.stream, n.broken, n.nextDial = nil, true, r.now+redialGap+n.link.Allowance(1)/2
+	n.link.Expect(r.now - liveness.SuspectAfter) // a failure tells as much as that silence
+	s.outbox.HangUp()
+	r.recall(s, func(*call) bool { return true })
+	r.release(n)
+}
+
+// look does what a node's silence calls for, and sends it what has been waiting.
+func (r *Router) look(n *node) {
+	if s := n.stream; s != nil {
+		r.ping(n, s)
+		suspected := n.silent(r.now, false)
+		// Dialling has a timeout of its own.
+		if s.opened != 0 && min(n.silentFor(r.now), r.now-s.opened) >= liveness.RedialAfter && r.now >= r.account.Rejoining(r.now) {
+			r.hangUp(n)
+		} else if r.now >= n.nextReview || suspected && !n.suspected || s.hot > 0 && n.silent(r.now, true) {
+			r.review(n, s)
+		}
+		n.suspected = suspected
+	}
+	r.release(n)
+	r.sendProbes(n)
+}
+
+// ping asks for a sign of life if the node has been quiet for too long. There is one ping at a time.
+func (r *Router) ping(n *node, s *Stream) {
+	wait := liveness.PingAfter
+	if s.hot > 0 {
+		wait = liveness.HotPingAfter
+	}
+	if len(s.tries) > 0 && n.link.Silence(r.now) == 0 && r.now-s.quietFrom >= wait+n.link.Allowance(liveness.PacedHops)/2 {
+		r.stats.Pings++
+		n.link.Expect(r.now)
+		s.ping = true
+		s.outbox.Wake()
+	}
+}
+
+// review goes through the calls that wait for a node, and ends those that have no more reason to.
+func (r *Router) review(n *node, s *Stream) {
+	n.nextReview = r.now + reviewGap
+	expiry := n.nextReview + beat // the next review may be too late for these
+	for _, c := range n.window.sweep(r.now, n.link.Pace(), func(c *call) bool {
+		r.shedder.Stamp(r.now, c.req) // its key may have turned out to be hot
+		return c.hot() || c.deadline-targetDelay-lastTry <= expiry
+	}) {
+		r.turnAway(c)
+	}
+	suspected, hotSilent := n.silent(r.now, false), n.silent(r.now, true)
+	late := r.now - overdue - n.link.Allowance(liveness.PacedHops)
+	r.recall(s, func(c *call) bool {
+		switch {
+		case c.deadline <= expiry || c.hot() && hotSilent:
+			return true
+		case c.probe() || !suspected && c.at > late:
+			return false
+		}
+		if leader := c.table.routes.at(c.req.Hash).leader; leader != nil && leader != n {
+			return true
+		}
+		if suspected {
+			r.search(c)
+		} else if r.now >= n.probedOverdue+probeOverdueGap+n.link.Allowance(liveness.PacedHops) || n.probedOverdue == 0 {
+			// If the partition has no other traffic, its nodes watch each other only loosely, and would
+			// take seconds to notice a pause or a cut. A probe ends that.
+			n.probedOverdue = r.now
+			r.probeMembers(c.table, c.req.Hash, nil)
+		}
+		return false
+	})
+}

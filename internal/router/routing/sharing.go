@@ -1,0 +1,63 @@
+package routing
+
+import (
+	"time"
+
+	"heatsink/internal/fairness/share"
+	"heatsink/internal/rpc/wire"
+)
+
+// A group's read must end by its earliest member's deadline. So a read with less
+// than leastToShare left goes by itself, and doesn't cut short the others' wait for a leader.
+const leastToShare = 2 * time.Second
+
+// A group is the calls that one read will answer. Each holds its part of the router's capacity until then.
+type group = share.Group[*call]
+
+// gather takes a call if it is a GET for an item whose leader has asked for that, and reports whether it did.
+func (r *Router) gather(c *call) bool {
+	if c.table.sharing.Empty() || c.req.Kind != wire.Request_GET || c.deadline-r.now < leastToShare {
+		return false
+	}
+	g, first, at := c.table.sharing.Join(r.now, c.req, c)
+	switch {
+	case g == nil:
+		return false
+	case r.now >= at: // a timer can be a millisecond late, so whoever comes first after the time sets off
+		r.readFor(c.table, g)
+	case first:
+		r.at(at, func() { r.readFor(c.table, g) })
+	}
+	return true
+}
+
+// readFor starts a group's read. However often that is tried, it is for those who had joined before the first try.
+func (r *Router) readFor(t *Table, g *group) {
+	req := t.sharing.Begin(r.now, g)
+	if req == nil {
+		return
+	}
+	r.stats.Shared += uint64(req.Readers - 1)
+	read := &call{table: t, req: req, began: r.now, group: g}
+	for c := range g.Members() {
+		if read.deadline == 0 || c.deadline < read.deadline {
+			read.deadline = c.deadline
+		}
+	}
+	r.route(read)
+}
+
+// spread gives a group's members the reply to its read.
+func (r *Router) spread(g *group, reply *wire.Reply) {
+	for c, granted := range g.Grants(reply) {
+		switch {
+		case granted > 0 || reply.Status != wire.Reply_DONE:
+			r.answer(c, reply)
+		case reply.GatherNs != 0:
+			r.answer(c, hotKey)
+		default: // the leader no longer shares
+			c.began = r.now
+			r.route(c)
+		}
+	}
+}

@@ -1,0 +1,240 @@
+// Package liveness is a process's account of how late the network is, and of who has fallen silent.
+// A router keeps one for its nodes, and a node one for its peers. It has no sockets and no clock.
+//
+// Lateness must reduce traffic, so everything that depends on it is derived here: the [Pace] of
+// batches, and the allowance that is added to every wait for an answer. Both are zero in calm.
+// docs/overload.md tells the whole story.
+package liveness
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// An Account sums up a process's links. The zero Account has none.
+//
+// What three quarters of the links have in common is put down to the network, or to this process. So
+// a dead peer, a slow machine or a lost zone changes nothing for the others, and is itself given up on time.
+type Account struct {
+	links         []*Link
+	lateness      time.Duration // smoothed
+	peak          time.Duration // fading
+	veryLateSince time.Duration // or zero
+	heard         time.Duration // the latest word on any link
+	deafUntil     time.Duration // the first word after the last time that there was none for deafAfter
+	reviewed      time.Duration
+	scratch       []time.Duration
+}
+
+// A Link is the account of one other process.
+type Link struct {
+	account    *Account
+	usual      minimum       // round trip
+	standing   minimum       // excess over the usual round trip
+	latest     time.Duration // excess
+	reported   time.Duration // the other process's own lateness
+	reportedAt time.Duration // when it had it, at the earliest
+	owed       time.Duration // since when an answer is, or zero
+	used       time.Duration // when an answer was last expected or heard
+}
+
+// Add starts a link.
+func (a *Account) Add() *Link {
+	l := &Link{account: a}
+	a.links = append(a.links, l)
+	return l
+}
+
+// Remove ends a link.
+func (a *Account) Remove(l *Link) {
+	a.links = slices.DeleteFunc(a.links, func(other *Link) bool { return other == l })
+}
+
+// Lateness is how much longer than usual this process's round trips take, as of the last Review.
+func (a *Account) Lateness() time.Duration { return a.lateness }
+
+// Grace is how much longer than in calm this process should wait, for anything and anyone.
+func (a *Account) Grace() time.Duration { return graceFactor * a.peak }
+
+// Review brings the sums up to date. Call it regularly while any answer is owed; a call that comes soon after the last costs nothing.
+func (a *Account) Review(now time.Duration) {
+	elapsed := now - a.reviewed
+	if elapsed < reviewGap {
+		return
+	}
+	a.reviewed = now
+	late := max(0, a.reachedBy(now, 3, a.latenessOf)-jitter)
+	if late < slowAt {
+		a.veryLateSince = 0
+	} else if a.veryLateSince == 0 {
+		a.veryLateSince = now
+	}
+	switch {
+	case late > a.lateness:
+		a.lateness = approach(a.lateness, late, elapsed, riseTime)
+	case a.reachedBy(now, 1, func(l *Link) time.Duration { return l.latest }) > max(jitter, a.lateness/8):
+		// Some queue is left, so the pace is about right. Easing it quickly would fill the network again before that could be seen.
+		a.lateness = approach(min(a.lateness, max(late, PaceFrom+MaxPace)), late, elapsed, easeTime)
+	default:
+		a.lateness = approach(a.lateness, late, elapsed, fallTime)
+	}
+	a.peak = min(max(approach(a.peak, 0, elapsed, peakMemory), late), maxGrace/graceFactor)
+}
+
+// latenessOf takes a link's silence for a round trip that is at least so late, but only up to the latest word from anyone.
+// A process that hears nobody is cut off rather than late, and the sooner it says so, the sooner its work goes elsewhere.
+func (a *Account) latenessOf(l *Link) time.Duration {
+	return max(l.standing.value(), min(l.Silence(a.heard), maxGrace/graceFactor))
+}
+
+// reachedBy returns the value that so many quarters of the links in use reach.
+func (a *Account) reachedBy(now time.Duration, quarters int, value func(*Link) time.Duration) time.Duration {
+	a.scratch = a.scratch[:0]
+	for _, l := range a.links {
+		if l.used != 0 && now-l.used < inUseFor {
+			a.scratch = append(a.scratch, value(l))
+		}
+	}
+	if len(a.scratch) == 0 {
+		return 0
+	}
+	slices.Sort(a.scratch)
+	return a.scratch[len(a.scratch)*(4-quarters)/4]
+}
+
+// approach moves a value toward a goal with the given time constant, and lets it arrive.
+func approach(value, goal, elapsed, timeConstant time.Duration) time.Duration {
+	left := time.Duration(float64(value-goal) * math.Exp(-float64(elapsed)/float64(timeConstant)))
+	return goal + left.Truncate(100*time.Microsecond)
+}
+
+// Alone reports whether this process is very late while most of the others say that they are far less so.
+// Only what they have said since they could have noticed counts: when the whole network slows, so does the news of it.
+func (a *Account) Alone() bool {
+	if a.veryLateSince == 0 {
+		return false
+	}
+	var prompt, late int
+	for _, l := range a.links {
+		switch {
+		case l.reportedAt < a.veryLateSince+noticeTime:
+		case l.reported < a.lateness/slowRatio:
+			prompt++
+		default:
+			late++
+		}
+	}
+	return prompt > max(1, 2*late)
+}
+
+// Rejoining returns until when a process that was cut off from everyone should expect links to come back by themselves.
+// That time may be past. While it hears nobody it is still to come, for as long as its connections can last.
+//
+// Meanwhile a silent link is no worse than the rest, and nothing is gained by replacing its connection or its leaders.
+func (a *Account) Rejoining(now time.Duration) (until time.Duration) {
+	switch {
+	case now-a.heard > ConnectionLife:
+		return 0
+	case a.heard != 0 && now-a.heard > deafAfter:
+		return now + rejoinFor
+	case a.deafUntil != 0:
+		return a.deafUntil + rejoinFor
+	default:
+		return 0
+	}
+}
+
+// Stalled takes the news that this process didn't run for so long. That part of every silence was its own.
+func (a *Account) Stalled(now, length time.Duration) {
+	for _, l := range a.links {
+		if l.owed != 0 {
+			l.owed = min(l.owed+length, now)
+		}
+	}
+}
+
+// Expect notes that an answer is owed from the given time on, unless one is owed already.
+func (l *Link) Expect(from time.Duration) {
+	l.used = max(l.used, from)
+	if l.owed == 0 {
+		l.owed = max(from, 1)
+	}
+}
+
+// Hear takes a sign of life, and the lateness that its sender reports. Nothing is owed after it.
+func (l *Link) Hear(now, reported time.Duration) {
+	a := l.account
+	if a.heard != 0 && now-a.heard > deafAfter && l.Silence(now) > PunctualDeadAfter {
+		a.deafUntil = now
+	}
+	l.owed, l.reported, l.used, a.heard = 0, reported, now, now
+}
+
+// Gone takes proof that the other process has ended. Its silence then says nothing of the network.
+func (l *Link) Gone() { l.owed, l.used = 0, 0 }
+
+// Time takes the length of a round trip, without the time that the other end held it.
+func (l *Link) Time(now, roundTrip time.Duration) {
+	l.usual.add(now, max(roundTrip, 0), usualMemory)
+	l.reportedAt = now - roundTrip
+	l.latest = max(0, roundTrip-l.Usual())
+	l.standing.add(now, l.latest, standingFor)
+}
+
+// Usual is the length of a round trip in calm.
+func (l *Link) Usual() time.Duration { return min(l.usual.value(), longestUsual) }
+
+// Silence is for how long an answer has been owed.
+func (l *Link) Silence(now time.Duration) time.Duration {
+	if l.owed == 0 {
+		return 0
+	}
+	return max(0, now-l.owed)
+}
+
+// Lateness is that of whichever end is later.
+func (l *Link) Lateness() time.Duration { return max(l.account.lateness, l.reported) }
+
+// Pace is the gap to leave between batches on this link.
+func (l *Link) Pace() time.Duration { return Pace(l.Lateness()) }
+
+// Allowance is how much longer than in calm an answer on this link may take, if it waits for the pace so many times.
+func (l *Link) Allowance(paces time.Duration) time.Duration {
+	return l.account.Grace() + paces*l.Pace()
+}
+
+// Pace is the gap that a process which is so late leaves between batches, and asks others to leave.
+// A stream then carries as much as before, in fewer packets.
+func Pace(lateness time.Duration) time.Duration {
+	return min(max(0, lateness-PaceFrom), MaxPace)
+}
+
+// Delay is how much longer than usual a message and its answer then take, with their waits for the pace.
+// Whatever is repeated for want of an answer must wait that much longer.
+func Delay(lateness time.Duration) time.Duration { return lateness + 2*Pace(lateness) }
+
+// BackgroundPause is how long to rest after sending so many bytes that no request waits for, such as a snapshot's.
+func BackgroundPause(lateness time.Duration, bytes int) time.Duration {
+	return Pace(lateness) * time.Duration(bytes) / backgroundBytes
+}
+
+// A minimum is the least value of the present span of time and the one before it.
+// So it falls at once, and rises only when nothing has been low for a whole span.
+type minimum struct {
+	present, before time.Duration
+	ends            time.Duration // the present span; zero before the first value
+}
+
+func (m *minimum) add(now, value, span time.Duration) {
+	switch {
+	case m.ends == 0:
+		*m = minimum{value, value, now + span}
+	case now >= m.ends:
+		*m = minimum{value, m.present, now + span}
+	default:
+		m.present = min(m.present, value)
+	}
+}
+
+func (m *minimum) value() time.Duration { return min(m.present, m.before) }
