@@ -146,7 +146,8 @@ func (b *Overload) judgeRuns(r *report.Report, runs []*trial) {
 		r.Sections = append(r.Sections, b.section(t, report.Sprintf("%v: for %v, %v", t.Name, b.length(), b.describeTrigger()), marks))
 	}
 
-	calm := spreadOf(runs, func(t *trial) float64 { return b.percentServed(t, b.before()) })
+	untouched := window{b.before().From, b.before().To - b.Within} // later requests may still be under way when the trigger comes
+	calm := spreadOf(runs, func(t *trial) float64 { return b.percentServed(t, untouched) })
 	r.Check(calm.least() >= servedTarget, "Before the trigger, 99% is served in time", "%v%%", calm)
 	r.Figure("during_pct", spreadOf(runs, func(t *trial) float64 { return b.percentServed(t, b.during()) }).least())
 	switch b.Case {

@@ -1,4 +1,4 @@
-// Package relay cuts links between processes on one machine, without privileges.
+// Package relay cuts and caps links between processes on one machine, without privileges.
 //
 // Each process advertises a relay's address in place of its own. A cut holds back
 // the bytes that flow one way between two processes, whichever of them dialled,
@@ -27,6 +27,7 @@ type process struct {
 	pid       func() int
 	routes    map[string]string
 	listeners []net.Listener
+	in, out   link
 }
 
 // Add names a process. Its routes lead from the addresses that it advertises to those that it listens on.
@@ -50,7 +51,7 @@ func (n *Network) Open(name string) error {
 			return err
 		}
 		p.listeners = append(p.listeners, listener)
-		go n.accept(listener, name, to)
+		go n.accept(listener, name, p, to)
 	}
 	return nil
 }
@@ -101,18 +102,18 @@ func (n *Network) Heal() {
 	}
 }
 
-func (n *Network) accept(listener net.Listener, name, address string) {
+func (n *Network) accept(listener net.Listener, name string, p *process, address string) {
 	for {
 		in, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err == nil {
-			go n.connect(in, name, address)
+			go n.connect(in, name, p, address)
 		}
 	}
 }
 
-func (n *Network) connect(in net.Conn, name, address string) {
+func (n *Network) connect(in net.Conn, name string, p *process, address string) {
 	defer in.Close()
 	out, err := net.Dial("tcp", address)
 	if err != nil {
@@ -122,8 +123,8 @@ func (n *Network) connect(in net.Conn, name, address string) {
 	// Finding the dialler takes a moment, which only a cut has to wait for.
 	dialler := sync.OnceValue(func() string { return n.dialler(in) })
 	var both sync.WaitGroup
-	both.Go(func() { n.pump(out, in, func() [2]string { return [2]string{dialler(), name} }) })
-	both.Go(func() { n.pump(in, out, func() [2]string { return [2]string{name, dialler()} }) })
+	both.Go(func() { n.pump(out, in, &p.in, func() [2]string { return [2]string{dialler(), name} }) })
+	both.Go(func() { n.pump(in, out, &p.out, func() [2]string { return [2]string{name, dialler()} }) })
 	dialler()
 	both.Wait()
 }
@@ -145,26 +146,27 @@ func (n *Network) dialler(in net.Conn) string {
 }
 
 // pump copies one direction of a connection. Its end, too, has to cross the link.
-func (n *Network) pump(to, from net.Conn, link func() [2]string) {
-	defer to.Close()
+func (n *Network) pump(to, from net.Conn, through *link, ends func() [2]string) {
+	line := delayLine{to: to, through: through}
+	defer line.close()
 	buffer := make([]byte, 64<<10)
 	for {
 		size, err := from.Read(buffer)
-		n.await(link)
-		if _, failed := to.Write(buffer[:size]); err != nil || failed != nil {
+		n.await(ends)
+		if failed := line.write(buffer[:size]); err != nil || failed != nil {
 			return
 		}
 	}
 }
 
-func (n *Network) await(link func() [2]string) {
+func (n *Network) await(between func() [2]string) {
 	n.mu.Lock()
 	calm := n.cuts == nil
 	n.mu.Unlock()
 	if calm {
 		return
 	}
-	ends := link()
+	ends := between()
 	n.mu.Lock()
 	cut, healed := n.cuts[ends], n.healed
 	n.mu.Unlock()

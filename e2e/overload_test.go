@@ -1,0 +1,84 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"heatsink/internal/cli/client"
+	"heatsink/internal/cli/cluster"
+	. "heatsink/internal/lab/e2etest"
+	"heatsink/internal/lab/history"
+	"heatsink/internal/lab/torture"
+	"heatsink/internal/lab/workload"
+	"heatsink/internal/sys/wait"
+)
+
+// A light load, spread over many partitions and tables, fits the nodes' links with room to spare. If each of those
+// looks for its own cure when the links are squeezed, their questions alone keep the links full for good.
+func TestServiceReturnsAfterASqueezeWithTheLoadStillOn(t *testing.T) {
+	t.Parallel()
+	const (
+		tables, rate     = 100, 30.0
+		packets, squeeze = 400, 0.1
+	)
+	shape := client.Table{ReadBudget: 50, WriteBudget: 50, Partitions: 3}
+	rig := Start(t, cluster.Config{}, shape)
+	var crowds []workload.Crowd
+	for i := range tables {
+		shape.Name = fmt.Sprint("game-", i)
+		Check(t, rig.AddTable(t.Context(), shape))
+		for router := range rig.Machines.Members(cluster.Router) { // or the load may be too light ever to write to it
+			rig.Insist(Patiently(t), rig.NewRequest(history.Append, shape.Name, "first"), router)
+		}
+		crowds = append(crowds, workload.Crowd{Table: shape.Name, Keys: workload.Keys("player", 10), Rate: rate / tables, Mix: workload.Scores})
+	}
+	Check(t, rig.AwaitHealth(t.Context()))
+
+	nodes := rig.Machines.Members(cluster.Node)
+	rig.Under(t.Context(), crowds, func(ctx context.Context) error {
+		defer rig.Machines.Limit(nodes, 0)
+		for _, limit := range []float64{0, packets} { // the traffic of setting up dies down first
+			rig.Machines.Limit(nodes, limit)
+			if err := awaitService(ctx, rig); err != nil {
+				return fmt.Errorf("before the squeeze: %w", err)
+			}
+		}
+		over := rig.Fault("squeeze")
+		defer over()
+		rig.Machines.Limit(nodes, squeeze*packets)
+		wait.For(ctx, 3*time.Second)
+		rig.Machines.Limit(nodes, packets)
+		began := time.Now()
+		err := awaitService(ctx, rig)
+		t.Logf("waited %v after the squeeze", time.Since(began).Round(100*time.Millisecond))
+		return err
+	})
+	Verdict(t, rig)
+}
+
+// awaitService waits until many new attempts in a row have been served. Its patience is three times the 10 s that are promised.
+func awaitService(ctx context.Context, rig *torture.Rig) error {
+	const inARow, patience = 100, 30 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var since time.Duration // on the history's clock
+	for _, a := range rig.History().Attempts {
+		since = max(since, a.Ended)
+	}
+	return workload.Until(ctx, func() error {
+		attempts := slices.DeleteFunc(rig.History().Attempts, func(a history.Attempt) bool { return a.Sent < since })
+		served := 0
+		for _, a := range attempts[max(0, len(attempts)-inARow):] {
+			if a.Outcome.Decided() {
+				served++
+			}
+		}
+		if served < inARow {
+			return fmt.Errorf("after %v, only %d of the last %d attempts were served", patience, served, inARow)
+		}
+		return nil
+	})
+}
