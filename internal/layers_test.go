@@ -33,9 +33,9 @@ var mayImport = map[string][]string{
 // The simulation replays exactly only for as long as they start no goroutine and read no clock.
 var pure = [][]string{
 	{"data/keyspace", "data/item", "data/expr", "node/store", "node/store/cached", "rpc/wire"},
-	{"fairness/queue", "rpc/liveness", "fairness/admission", "fairness/budget", "fairness/heat", "fairness/share", "fairness/split", "fairness/heatmap", "fairness/traffic", "control/placement"},
+	{"fairness/queue", "rpc/liveness", "rpc/outbox", "fairness/admission", "fairness/budget", "fairness/heat", "fairness/share", "fairness/split", "fairness/heatmap", "fairness/traffic", "control/placement"},
 	{"node/merge", "node/replica", "node/incarnation", "node/peers", "node/partition"},
-	{"node/shard", "router/routing", "control/controller"},
+	{"node/shard", "node/intake", "router/routing", "control/controller"},
 }
 
 var (

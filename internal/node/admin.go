@@ -94,7 +94,7 @@ func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAc
 	c := n.currentConditions()
 	report := &wire.NodeReport{Node: n.self, Zone: n.cfg.Zone, Full: full, Stopping: c.Stopping, DiskFull: c.DiskFull()}
 	report.PaceNs, report.Slow = int64(liveness.Pace(n.mesh.lateness())), c.Slow
-	report.QueueingNs, report.Version = int64(n.congestion.at(n.now()).queueing), version.String()
+	report.QueueingNs, report.Version = int64(n.congestion.Queueing(n.now())), version.String()
 	for _, w := range n.workers {
 		if _, err := ask(n.life, w, func(now time.Duration) any { w.shard.Report(now, report); return nil }); err != nil {
 			return nil, err

@@ -7,18 +7,11 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/queue"
+	"heatsink/internal/node/intake"
 	"heatsink/internal/node/shard"
 	"heatsink/internal/node/store"
 	"heatsink/internal/sys/stall"
 	"heatsink/internal/sys/wait"
-)
-
-const (
-	// Short jobs mostly wait for the disk, if they take any time at all. This many keep an SSD busy.
-	shortRunners = 64
-
-	// What a job is expected to take. Its table is charged the difference when it ends.
-	shortJobTime, longJobTime = 20 * time.Microsecond, time.Millisecond
 )
 
 // An executor runs the shards' jobs. Long ones get half of the cores, so that there is always one
@@ -45,11 +38,10 @@ type pendingJob struct {
 // Runners wake one at a time: each that takes a job and leaves others wakes the next. A batch of quick jobs is
 // thus done by one or two, and it costs no more wake-ups, while jobs that wait for the disk soon get one each.
 type jobQueue struct {
-	expected time.Duration
-	runners  []*runner
+	runners []*runner
 
 	mu     sync.Mutex
-	jobs   queue.Queue[pendingJob]
+	jobs   intake.Jobs[pendingJob]
 	idle   []*runner // the last to have worked is the first to be woken
 	waking bool
 }
@@ -61,13 +53,13 @@ type runner struct {
 
 func newExecutor(disk store.Reader, now func() time.Duration, cores int) *executor {
 	e := &executor{disk: disk, now: now}
-	e.short.init(shortRunners, shortJobTime)
-	e.long.init(max(1, cores/2), longJobTime)
+	e.short.init(intake.ShortRunners, intake.ShortJobTime)
+	e.long.init(max(1, cores/2), intake.LongJobTime)
 	return e
 }
 
 func (q *jobQueue) init(runners int, expected time.Duration) {
-	q.expected = expected
+	q.jobs.Expected = expected
 	for range runners {
 		q.runners = append(q.runners, &runner{wake: make(chan struct{}, 1)})
 	}
@@ -100,7 +92,7 @@ func (e *executor) submit(j pendingJob) {
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.jobs.Push(queue.Request{Flow: j.Flow, Cost: int64(q.expected)}, j)
+	q.jobs.Push(j.Flow, j)
 	q.wakeOne()
 }
 
@@ -132,7 +124,7 @@ func (q *jobQueue) next(r *runner, woken bool, last queue.Flow, took time.Durati
 	if woken {
 		q.waking = false
 	} else {
-		q.jobs.Charge(last, int64(took-q.expected))
+		q.jobs.Ran(last, took)
 	}
 	if j, ok = q.jobs.Pop(); ok {
 		q.wakeOne()

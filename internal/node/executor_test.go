@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/queue"
+	"heatsink/internal/node/intake"
 	"heatsink/internal/node/shard"
 	"heatsink/internal/node/store"
 )
@@ -58,9 +59,9 @@ func jobsOf(table uint64, n int, long bool, takes time.Duration) (jobs []*sleepy
 }
 
 func TestJobsWaitForTheDiskSideBySide(t *testing.T) {
-	jobs := jobsOf(1, 2*shortRunners, false, time.Millisecond)
-	if execute(t, jobs...); jobs[shortRunners-1].ended != time.Millisecond || jobs[len(jobs)-1].ended != 2*time.Millisecond {
-		t.Errorf("two rounds of jobs ended after %v and %v", jobs[shortRunners-1].ended, jobs[len(jobs)-1].ended)
+	jobs := jobsOf(1, 2*intake.ShortRunners, false, time.Millisecond)
+	if execute(t, jobs...); jobs[intake.ShortRunners-1].ended != time.Millisecond || jobs[len(jobs)-1].ended != 2*time.Millisecond {
+		t.Errorf("two rounds of jobs ended after %v and %v", jobs[intake.ShortRunners-1].ended, jobs[len(jobs)-1].ended)
 	}
 }
 

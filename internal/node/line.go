@@ -9,6 +9,7 @@ import (
 
 	"heatsink/internal/rpc/link"
 	"heatsink/internal/rpc/liveness"
+	"heatsink/internal/rpc/outbox"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/secrets"
 	"heatsink/internal/sys/wait"
@@ -31,7 +32,7 @@ type line[T any] struct {
 	close context.CancelFunc
 }
 
-func newLine[T any](n *node, address string, limits link.Limits) *line[T] {
+func newLine[T any](n *node, address string, limits outbox.Limits) *line[T] {
 	l := &line[T]{node: n, address: address, outbox: link.NewOutbox[T](limits)}
 	l.ctx, l.close = context.WithCancel(n.life)
 	context.AfterFunc(l.ctx, func() { l.outbox.Close() })

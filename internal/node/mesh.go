@@ -14,16 +14,9 @@ import (
 	"heatsink/internal/node/replica"
 	"heatsink/internal/node/shard"
 	"heatsink/internal/rpc/link"
+	"heatsink/internal/rpc/outbox"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/wait"
-)
-
-var (
-	// Raft bounds what each group has in flight, but not the sum. Past these limits messages are
-	// dropped and the groups repair themselves.
-	messageLimits = link.Limits{Count: 1 << 16, Bytes: 64 * mib, BatchBytes: 256 << 10, Ordered: true}
-	// Only the newest ping is ever sent.
-	pingLimits = link.Limits{Count: 16, Bytes: 16, BatchBytes: 16}
 )
 
 // idleLimit is how long an unused connection is kept to a node that is no peer, such as a lender.
@@ -183,9 +176,7 @@ func (m *mesh) send(address string, message *wire.PeerMessage) {
 	} else {
 		m.sent.replication.Add(1)
 	}
-	// Loans go first, since ordinary requests wait on them. A group's messages must all keep to one flow.
-	flow := queue.Flow{ID: message.Table, Hot: message.GetAdmission() == nil}
-	if dropped := l.outbox.Put(flow, message, message.SizeVT()); len(dropped) > 0 {
+	if dropped := l.outbox.Put(peers.FlowOf(message), message, message.SizeVT()); len(dropped) > 0 {
 		m.track(func(time.Duration) { m.tracker.Lost(address) })
 	}
 }
@@ -206,7 +197,7 @@ func closeLine[T any](lines map[string]*line[T], address string) {
 }
 
 func (m *mesh) openPings(address string) *line[*wire.Ping] {
-	l := newLine[*wire.Ping](m.node, address, pingLimits)
+	l := newLine[*wire.Ping](m.node, address, outbox.Pings)
 	l.fill = func(b *wire.PeerBatch, queued []*wire.Ping) { b.Ping = queued[len(queued)-1] }
 	go l.run(func(err error) {
 		m.track(func(now time.Duration) {
@@ -219,7 +210,7 @@ func (m *mesh) openPings(address string) *line[*wire.Ping] {
 }
 
 func (m *mesh) openMessages(address string) *line[*wire.PeerMessage] {
-	l := newLine[*wire.PeerMessage](m.node, address, messageLimits)
+	l := newLine[*wire.PeerMessage](m.node, address, outbox.Messages)
 	l.fill = func(b *wire.PeerBatch, queued []*wire.PeerMessage) { b.Messages, b.GapNs = queued, int64(m.node.gap()) }
 	go l.run(func(error) { m.track(func(time.Duration) { m.tracker.Lost(address) }) })
 	return l

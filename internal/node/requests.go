@@ -3,22 +3,15 @@ package node
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"heatsink/internal/fairness/queue"
+	"heatsink/internal/node/intake"
 	"heatsink/internal/rpc/link"
-	"heatsink/internal/rpc/liveness"
+	"heatsink/internal/rpc/outbox"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/wait"
 )
-
-// replyLimits bound what waits for one router. Only a router that has stopped reading can reach
-// them, and it loses its stream. A batch is small so that a cold reply never waits long behind one.
-var replyLimits = link.Limits{Count: 1 << 16, Bytes: 128 * mib, BatchBytes: 256 << 10}
-
-// replyOverhead stands for all of a reply but its body.
-const replyOverhead = 48
 
 var errNotReading = errors.New("the router has stopped reading its replies")
 
@@ -27,17 +20,13 @@ type routerStream struct {
 	node    *node
 	replies *link.Outbox[*wire.Reply]
 	broken  chan error
-
-	latest atomic.Pointer[arrival] // nil once it has been echoed
+	echo    intake.Echo
 }
-
-// An arrival is what the next batch of replies needs of the last batch of requests.
-type arrival struct{ stamp, at, lateness time.Duration }
 
 func (r *routerStream) Reply(reply *wire.Reply, flow queue.Flow) {
 	// A write waits for the rest of one sync and for all of the next, whatever the load.
 	reply.OwnNs += 2 * r.node.syncer.latest.Load()
-	if dropped := r.replies.Put(flow, reply, replyOverhead+len(reply.Body)); len(dropped) > 0 {
+	if dropped := r.replies.Put(flow, reply, intake.ReplySize(reply)); len(dropped) > 0 {
 		r.fail(errNotReading)
 	}
 }
@@ -53,7 +42,7 @@ type requestStream = link.Stream[wire.ReplyBatch, wire.RequestBatch]
 
 // serveRouter serves one router until its stream breaks.
 func (n *node) serveRouter(ctx context.Context, stream requestStream) error {
-	r := &routerStream{node: n, replies: link.NewOutbox[*wire.Reply](replyLimits), broken: make(chan error, 1)}
+	r := &routerStream{node: n, replies: link.NewOutbox[*wire.Reply](outbox.Replies), broken: make(chan error, 1)}
 	defer r.replies.Close()
 	// These run apart from the handler, since only its return can unblock them.
 	go func() { r.fail(n.readRequests(stream, r)) }()
@@ -73,9 +62,7 @@ func (n *node) readRequests(stream requestStream, r *routerStream) error {
 			return err
 		}
 		now := n.now()
-		if batch.StampNs != 0 {
-			r.latest.Store(&arrival{time.Duration(batch.StampNs), now, time.Duration(batch.LatenessNs)})
-		}
+		r.echo.Hear(now, batch)
 		if batch.Ping && !n.silent(frozenToRouters) {
 			r.replies.Wake()
 		}
@@ -83,7 +70,7 @@ func (n *node) readRequests(stream requestStream, r *routerStream) error {
 			n.workerOf(notice.Table).notice(notice)
 		}
 		for _, req := range batch.Requests {
-			for _, q := range n.workerOf(req.Table).inbox.offer(queued{r, req, now}) {
+			for _, q := range n.workerOf(req.Table).inbox.requests.Offer(intake.Request{Request: req, From: r, Arrived: now}) {
 				n.turnAway(q)
 			}
 		}
@@ -94,25 +81,20 @@ func (n *node) readRequests(stream requestStream, r *routerStream) error {
 }
 
 // turnAway refuses a request that no shard has seen.
-func (n *node) turnAway(q queued) {
+func (n *node) turnAway(q intake.Request) {
 	n.overflowed.Add(1)
-	q.from.Reply(&wire.Reply{Id: q.request.Id, Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY}, q.flow())
+	q.Refuse()
 }
 
 func (n *node) writeReplies(stream requestStream, r *routerStream) error {
 	var batch wire.ReplyBatch
 	var cursor uint64
-	var pace time.Duration // the router's
 	for {
 		var open bool
 		if batch.Replies, open = r.replies.Take(batch.Replies[:0]); !open {
 			return nil
 		}
-		batch.EchoNs, batch.HeldNs = 0, 0
-		if a := r.latest.Swap(nil); a != nil {
-			batch.EchoNs, batch.HeldNs = int64(a.stamp), int64(n.now()-a.at)
-			pace = liveness.Pace(a.lateness)
-		}
+		pace := r.echo.Stamp(n.now(), &batch)
 		batch.Hints = n.hints.Since(n.now(), &cursor)
 		batch.GapNs, batch.LatenessNs = int64(n.gap()), int64(n.mesh.lateness())
 		if err := stream.Send(&batch); err != nil {

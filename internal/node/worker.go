@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"heatsink/internal/node/intake"
 	"heatsink/internal/node/peers"
 	"heatsink/internal/node/replica"
 	"heatsink/internal/node/shard"
@@ -30,8 +31,7 @@ type worker struct {
 	told  *shard.Conditions // the last that the shard was given
 
 	events  []event
-	timed   bool // congestion has been given a request of this turn to time
-	untimed int  // ordinary requests since that one
+	sampler intake.Sampler
 
 	notices atomic.Int64  // in the inbox
 	ticket  atomic.Uint64 // the latest sync asked for
@@ -39,7 +39,7 @@ type worker struct {
 }
 
 func newWorker(n *node) *worker {
-	return &worker{node: n, inbox: newInbox(), view: peers.NewView(n.self)}
+	return &worker{node: n, inbox: newInbox(), view: peers.NewView(n.self), sampler: intake.Sampler{Congestion: &n.congestion, Clock: n.now}}
 }
 
 func (w *worker) load(index, count int) {
@@ -93,28 +93,22 @@ func (w *worker) play() (next time.Duration, behind bool) {
 	}
 	w.tellNews(w.node.now())
 	w.shard.LimitWriting(w.node.disk.Free() / int64(writingShare*len(w.node.workers)))
-	w.timed = false
-	behind = w.inbox.turn(w.node.now, w.serve, w.node.turnAway)
+	w.sampler.BeginTurn()
+	behind = w.inbox.requests.Turn(w.node.now, w.serve, w.node.turnAway)
 	return w.shard.Flush(w.node.now()), behind
 }
 
-func (w *worker) serve(q queued, now time.Duration) {
-	from := shard.Client(q.from)
-	if !q.flow().Hot {
-		if w.untimed++; !w.timed {
-			from = &timedClient{from, w.node, timing{q.arrived, now, w.untimed}}
-			w.timed, w.untimed = true, 0
-		}
+func (w *worker) serve(q intake.Request, now time.Duration) {
+	from := w.sampler.Client(q, now)
+	if q.Timed {
+		from = &stampingClient{from, w.node, q.Arrived, now}
 	}
-	if q.request.Timed {
-		from = &stampingClient{from, w.node, q.arrived, now}
-	}
-	w.shard.Request(now, from, q.request)
+	w.shard.Request(now, from, q.Request)
 }
 
 // notice passes on a router's word of a request that waits there, unless the worker is too far behind for it to be news.
 func (w *worker) notice(n *wire.Notice) {
-	if w.notices.Add(1) > maxQueued {
+	if w.notices.Add(1) > intake.MaxQueued {
 		w.notices.Add(-1)
 		return
 	}

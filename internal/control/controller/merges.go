@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"time"
@@ -33,7 +34,7 @@ type merger struct {
 func (m *merger) consider(t *table) { m.surplus[t] = struct{}{} }
 
 func (m *merger) review(now time.Duration) {
-	for t := range m.surplus {
+	for _, t := range inOrder(maps.Keys(m.surplus)) {
 		open := t.Table.Status == wire.Table_ACTIVE && !t.Table.Restoring() // partitions that wait to be filled only look small
 		if m.tables.deleted(t.Table.Id) || t.Settings.ReshapeOff || open && !m.tidy(now, t) {
 			delete(m.surplus, t)

@@ -56,7 +56,7 @@ func Open(cfg Config, records map[string][]byte) (*Controller, error) {
 	s.tickHistory(0)
 	s.tables.loaded()
 	s.changes.loaded(s.Keys.record.Changed)
-	for _, t := range s.tables.byID {
+	for _, t := range inOrder(maps.Values(s.tables.byID)) {
 		for p := range t.all() {
 			s.partitions.tellPlacement(p)
 		}

@@ -191,3 +191,8 @@ func (ts *tableSet) busiest() []string {
 	}
 	return names
 }
+
+// inOrder is for whatever changes placement, which must not depend on the order of a map if a simulation is to repeat.
+func inOrder(tables iter.Seq[*table]) []*table {
+	return slices.SortedFunc(tables, func(a, b *table) int { return cmp.Compare(a.Table.Id, b.Table.Id) })
+}

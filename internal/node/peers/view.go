@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"heatsink/internal/fairness/queue"
 	"heatsink/internal/node/replica"
 	"heatsink/internal/rpc/wire"
 )
@@ -77,4 +78,9 @@ func (v *View) Delivers(from *wire.Identity, m *wire.PeerMessage) bool {
 // Sends reports whether a message is worth sending.
 func (v *View) Sends(address string, m *wire.PeerMessage) bool {
 	return m.GetAdmission() != nil || address == v.self.Address || v.known[address].Alive
+}
+
+// FlowOf returns a message's flow in its outbox. Loans go first, since ordinary requests wait on them. A group's messages must all keep to one flow.
+func FlowOf(m *wire.PeerMessage) queue.Flow {
+	return queue.Flow{ID: m.Table, Hot: m.GetAdmission() == nil}
 }

@@ -7,12 +7,9 @@ import (
 
 	"heatsink/internal/router/routing"
 	"heatsink/internal/rpc/link"
+	"heatsink/internal/rpc/outbox"
 	"heatsink/internal/rpc/wire"
 )
-
-// outboxLimits allow for a node that stalls until it is suspected, at full speed.
-// A batch is small so that a cold request never waits long behind hot ones.
-var outboxLimits = link.Limits{Count: 16 << 10, Bytes: 64 << 20, BatchBytes: 256 << 10}
 
 // A conn is the goroutines and the socket of one routing.Stream, and its routing.Outbox.
 type conn struct {
@@ -24,7 +21,7 @@ type conn struct {
 }
 
 func (e env) Dial(s *routing.Stream) routing.Outbox {
-	c := &conn{Outbox: link.NewOutbox[uint64](outboxLimits), dispatcher: e.Dispatcher, stream: s}
+	c := &conn{Outbox: link.NewOutbox[uint64](outbox.Requests), dispatcher: e.Dispatcher, stream: s}
 	c.ctx, c.cancel = context.WithCancel(e.ctx)
 	go func() { c.fail(c.receive()) }()
 	return c

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/queue"
+	"heatsink/internal/rpc/outbox"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -30,7 +31,7 @@ type slowLink struct {
 func newSlowLink(t *testing.T, ordered bool) slowLink {
 	near, far := net.Pipe()
 	out := newFrames[wire.ReplyBatch, wire.RequestBatch](slowConn{near})
-	o := NewOutbox[*wire.Reply](Limits{Count: 100, Bytes: 4 << 20, BatchBytes: 1 << 20, Ordered: ordered})
+	o := NewOutbox[*wire.Reply](outbox.Limits{Count: 100, Bytes: 4 << 20, BatchBytes: 1 << 20, Ordered: ordered})
 	send := func(replies []*wire.Reply) error { return out.Send(&wire.ReplyBatch{Replies: replies}) }
 	go o.SendLarge(t.Context(), send)
 	go func() {

@@ -18,6 +18,7 @@ import (
 
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/rpc/liveness"
+	"heatsink/internal/rpc/outbox"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/secrets"
 )
@@ -148,7 +149,7 @@ func TestDeathIsToldFromSilence(t *testing.T) {
 }
 
 func TestOutboxPutsColdFirstAndKeepsItRoom(t *testing.T) {
-	o := NewOutbox[string](Limits{Count: 4, Bytes: 100, BatchBytes: 30})
+	o := NewOutbox[string](outbox.Limits{Count: 4, Bytes: 100, BatchBytes: 30})
 	var dropped []string
 	put := func(hot bool, size int, items ...string) {
 		for _, item := range items {
@@ -181,15 +182,15 @@ func TestLingeringEndsWithTheGapOrAReasonToSend(t *testing.T) {
 		happens   func(*Outbox[int])
 	}{
 		"no gap":        {0, 0, put(1, 1)},
-		"a few items":   {gap, gap, put(fullBatch-1, 1)},
-		"a full batch":  {gap, meanwhile, put(fullBatch, 1)},
+		"a few items":   {gap, gap, put(outbox.FullBatch-1, 1)},
+		"a full batch":  {gap, meanwhile, put(outbox.FullBatch, 1)},
 		"a large item":  {gap, meanwhile, put(1, 1000)},
 		"a ping":        {gap, meanwhile, (*Outbox[int]).Wake},
 		"closing":       {gap, meanwhile, func(o *Outbox[int]) { o.Close() }},
 		"an absurd gap": {time.Hour, liveness.MaxPace, put(1, 1)},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			o, began := NewOutbox[int](Limits{Count: 1000, Bytes: 1000, BatchBytes: 1000}), time.Now()
+			o, began := NewOutbox[int](outbox.Limits{Count: 1000, Bytes: 1000, BatchBytes: 1000}), time.Now()
 			time.AfterFunc(meanwhile, func() { c.happens(o) })
 			if o.Linger(c.gap); time.Since(began) != c.want {
 				t.Errorf("%s: lingered for %v, want %v", name, time.Since(began), c.want)
@@ -201,7 +202,7 @@ func TestLingeringEndsWithTheGapOrAReasonToSend(t *testing.T) {
 
 func TestOutboxGivesBackEachItemOnceAndInOrder(t *testing.T) {
 	const writers, each = 4, 5000
-	o := NewOutbox[[2]int](Limits{Count: writers * each, Bytes: writers * each, BatchBytes: 7})
+	o := NewOutbox[[2]int](outbox.Limits{Count: writers * each, Bytes: writers * each, BatchBytes: 7})
 	var (
 		wg     sync.WaitGroup
 		unsent [][2]int

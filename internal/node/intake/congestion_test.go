@@ -1,4 +1,4 @@
-package node
+package intake
 
 import (
 	"testing"
@@ -6,7 +6,7 @@ import (
 )
 
 // serveFor plays a second of turns, one each millisecond, and returns when it ends.
-func serveFor(c *congestion, from time.Duration, turnRequests int, delay func(turn int, gap time.Duration) time.Duration) time.Duration {
+func serveFor(c *Congestion, from time.Duration, turnRequests int, delay func(turn int, gap time.Duration) time.Duration) time.Duration {
 	now := from
 	for turn := range 1000 {
 		now += time.Millisecond
@@ -37,7 +37,7 @@ func TestOnlyManySlowRequestsAreCongestion(t *testing.T) {
 		"a few are stuck": {50, aFewAreStuck, 0},
 		"many and slow":   {50, queueOf(time.Second), maxGap},
 	} {
-		var gauge congestion
+		var gauge Congestion
 		if v := gauge.at(serveFor(&gauge, 0, c.turnRequests, c.delay)); v.gap != c.want {
 			t.Errorf("%s: %+v, want a gap of %v", name, v, c.want)
 		}
@@ -45,7 +45,7 @@ func TestOnlyManySlowRequestsAreCongestion(t *testing.T) {
 }
 
 func TestTheGapDoesNotOutliveItsCause(t *testing.T) {
-	var c congestion
+	var c Congestion
 	now := serveFor(&c, 0, 50, queueOf(time.Second))
 	if v := c.at(now + 2*congestionPeriod); v != (verdict{}) {
 		t.Errorf("with no traffic left: %+v", v)

@@ -1,4 +1,4 @@
-package node
+package intake
 
 import (
 	"slices"
@@ -8,6 +8,7 @@ import (
 
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/node/shard"
+	"heatsink/internal/rpc/liveness"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -26,13 +27,13 @@ const (
 	maxTimings     = 1024
 )
 
-// congestion judges whether the node has more work than it can keep up with, by timing one
+// Congestion judges whether the node has more work than it can keep up with, by timing one
 // cold request of each turn. Hot ones wait by design, so a flood of them is no evidence.
 // It goes by medians, so that one stuck partition or starved table is none either.
 //
 // It has two cures. The gap makes batches larger on all the node's streams, both ways; queueing
 // tells control to give some of its leaders to others. Both are zero until cold requests already wait.
-type congestion struct {
+type Congestion struct {
 	verdict atomic.Pointer[verdict]
 
 	mu            sync.Mutex
@@ -53,7 +54,7 @@ type timing struct {
 	requests       int
 }
 
-func (c *congestion) at(now time.Duration) verdict {
+func (c *Congestion) at(now time.Duration) verdict {
 	if v := c.verdict.Load(); v != nil && now < v.until {
 		return *v
 	}
@@ -61,7 +62,7 @@ func (c *congestion) at(now time.Duration) verdict {
 }
 
 // served takes the timing of a request that is being answered now.
-func (c *congestion) served(now time.Duration, t timing) {
+func (c *Congestion) served(now time.Duration, t timing) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.requests += t.requests
@@ -74,7 +75,7 @@ func (c *congestion) served(now time.Duration, t timing) {
 	}
 }
 
-func (c *congestion) judge(now time.Duration) *verdict {
+func (c *Congestion) judge(now time.Duration) *verdict {
 	if time.Duration(c.requests)*congestionPeriod < leastRequests*(now-c.began) {
 		return nil
 	}
@@ -91,16 +92,50 @@ func median(times []time.Duration) time.Duration {
 	return times[len(times)/2]
 }
 
+// Gap returns what a node that is so late leaves between batches, and asks others to leave.
+func (c *Congestion) Gap(now, lateness time.Duration) time.Duration {
+	return max(c.at(now).gap, liveness.Pace(lateness))
+}
+
+// Queueing returns the median wait of cold requests to be taken up, while there are a great many.
+func (c *Congestion) Queueing(now time.Duration) time.Duration { return c.at(now).queueing }
+
+// A Sampler picks the requests of one shard that Congestion times.
+type Sampler struct {
+	Congestion *Congestion
+	Clock      func() time.Duration
+
+	timed   bool // it has picked one in this turn
+	untimed int  // cold requests since that one
+}
+
+// BeginTurn has the next cold request timed.
+func (s *Sampler) BeginTurn() { s.timed = false }
+
+// Client returns whom the shard is to answer, for a request that is being taken up now.
+func (s *Sampler) Client(q Request, now time.Duration) shard.Client {
+	if q.Flow().Hot {
+		return q.From
+	}
+	s.untimed++
+	if s.timed {
+		return q.From
+	}
+	timed := &timedClient{q.From, s, timing{q.Arrived, now, s.untimed}}
+	s.timed, s.untimed = true, 0
+	return timed
+}
+
 // A timedClient stands in for the client of a request that is being timed.
 type timedClient struct {
 	shard.Client
-	node *node
+	sampler *Sampler
 	timing
 }
 
 func (c *timedClient) Reply(reply *wire.Reply, flow queue.Flow) {
 	if reply.Status == wire.Reply_DONE {
-		c.node.congestion.served(c.node.now(), c.timing)
+		c.sampler.Congestion.served(c.sampler.Clock(), c.timing)
 	}
 	c.Client.Reply(reply, flow)
 }
