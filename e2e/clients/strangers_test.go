@@ -77,7 +77,10 @@ func TestNoPortLetsStrangersUseUpAProcess(t *testing.T) {
 				text = "GET /healthz HTTP/1.1\r\nHost: a\r\n" + strings.Repeat("\r\n", i%2) // unfinished, or answered and then idle
 			}
 			occupy(t, port.address, files+100, text, 0)
-			open, err := port.owner.Metric(Patiently(t), "process_open_fds")
+			// A scrape that took longer could have waited for the strangers to time out, and would show nothing of the bound.
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			defer cancel()
+			open, err := port.owner.Metric(ctx, "process_open_fds")
 			if err != nil || open > files/2 {
 				t.Fatalf("%s has %v files open: %v", port.owner.Name, open, err)
 			}
