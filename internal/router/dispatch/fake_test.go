@@ -185,6 +185,7 @@ type fakeStream struct {
 	cancel  context.CancelFunc
 	replies chan *wire.ReplyBatch
 	unread  []*wire.RequestBatch // in its socket, while the node is paused
+	lost    bool                 // nothing arrives
 }
 
 // reach fails as a call to the node would.
@@ -223,7 +224,7 @@ func (s *fakeStream) Send(batch *wire.RequestBatch) error {
 }
 
 func (s *fakeStream) read() {
-	for ; len(s.unread) > 0 && s.w.state[s.node] == up; s.unread = s.unread[1:] {
+	for ; len(s.unread) > 0 && !s.lost && s.w.state[s.node] == up; s.unread = s.unread[1:] {
 		s.take(s.unread[0])
 	}
 }

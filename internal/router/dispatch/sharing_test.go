@@ -106,7 +106,7 @@ func TestAHurriedReaderDoesNotHurryOthers(t *testing.T) {
 		w.share(100)
 		w.elect(1, "")
 		patient := w.start(get(1))
-		if reply := w.Do(get(1), time.Now().Add(300*ms)); reply.Refusal != wire.Refusal_UNREACHABLE {
+		if reply := w.Do(get(1), time.Now().Add(300*ms)); reply.Status != refused || reply.Refusal != wire.Refusal_UNREACHABLE {
 			t.Errorf("the hurried one got %v", reply)
 		}
 		w.elect(1, "b")

@@ -26,6 +26,7 @@ const (
 	strangersFor      = 250 * ms
 	overdue, rouseGap = 200 * ms, time.Second
 	complainAfter     = 700 * ms
+	redialAfter       = 2 * time.Second
 	idleAfter         = 5 * time.Minute
 	maxHeld           = 4096
 )
@@ -192,8 +193,15 @@ func TestWithNoLeaderOnlyWhatWasSentIsUnknown(t *testing.T) {
 func TestLiveNodeThatNeverAnswersCostsOnlyThatRequest(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.with(func() { w.answer = always(nil) })
-		w.expect(w.start(put(1, "x")), unknown, patience)
-		if tries := w.requests(wire.Request_WRITE); len(tries) != 1 || w.stats().Holds > 0 {
+		pending := w.start(put(1, "x"))
+		for ; len(pending) == 0; time.Sleep(roundTrip / 2) { // no search for a leader is shorter than a round trip
+			if w.stats().Holds > 0 {
+				t.Error("a node that answers pings was suspected")
+				break
+			}
+		}
+		w.expect(pending, unknown, patience)
+		if tries := w.requests(wire.Request_WRITE); len(tries) != 1 {
 			t.Fatalf("a node that answers pings was given up on: %v", tries)
 		}
 		// A search for another leader would take far more than the three that rouse the members each second.
@@ -246,6 +254,18 @@ func TestLeaderThatComesBackInTheSameTermIsUsedAgain(t *testing.T) {
 		time.Sleep(900 * ms)
 		w.set("a", up)
 		w.expect(pending, done, 1000*ms)
+	})
+}
+
+// As when a firewall has forgotten the connection: the leader is well, and nothing that was sent to it ever arrives.
+func TestAStreamThatLosesEverythingIsReplaced(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.expect(w.start(get(1)), done, roundTrip)
+		w.with(func() { w.streams["a"][0].lost = true })
+		w.expect(w.start(put(1, "x")), done, redialAfter+200*ms)
+		if tries := w.requests(wire.Request_WRITE); len(tries) != 1 || !tries[0].Retry {
+			t.Errorf("want one try to arrive, as a retry: %v", tries)
+		}
 	})
 }
 
