@@ -51,6 +51,14 @@ func (g *Gate) send(address string, table uint64, m *wire.AdmissionMessage) {
 	g.host.Send(address, table, m)
 }
 
+// lackPool takes a message for a pool that isn't kept here. An ask is answered all the same, or it would hold its place among its
+// sender's questions, and a few tables without a keeper would shut out all the others. A network that is being paced is spared that.
+func (g *Gate) lackPool(from string, table uint64, m *wire.AdmissionMessage) {
+	if m.Kind == wire.AdmissionMessage_ASK && from != g.cfg.Address && g.host.Lateness() <= liveness.PaceFrom {
+		g.host.Send(from, table, &wire.AdmissionMessage{Kind: wire.AdmissionMessage_NO_POOL, Boot: m.Boot, StampNs: m.StampNs})
+	}
+}
+
 // hear takes any message from another node.
 func (g *Gate) hear(from string, m *wire.AdmissionMessage) {
 	if q := g.questions[from]; q != nil && !isQuestion(m) && m.Boot == g.cfg.Boot {

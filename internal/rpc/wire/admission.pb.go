@@ -84,10 +84,11 @@ func (Refusal) EnumDescriptor() ([]byte, []int) {
 type AdmissionMessage_Kind int32
 
 const (
-	AdmissionMessage_ASK   AdmissionMessage_Kind = 0 // a borrower to the pool
-	AdmissionMessage_LOAN  AdmissionMessage_Kind = 1 // the answer
-	AdmissionMessage_CALL  AdmissionMessage_Kind = 2 // the pool to a lender
-	AdmissionMessage_SPILL AdmissionMessage_Kind = 3 // the answer
+	AdmissionMessage_ASK     AdmissionMessage_Kind = 0 // a borrower to the pool
+	AdmissionMessage_LOAN    AdmissionMessage_Kind = 1 // the answer
+	AdmissionMessage_CALL    AdmissionMessage_Kind = 2 // the pool to a lender
+	AdmissionMessage_SPILL   AdmissionMessage_Kind = 3 // the answer
+	AdmissionMessage_NO_POOL AdmissionMessage_Kind = 4 // the answer to an ASK, from a node that doesn't keep the pool
 )
 
 // Enum value maps for AdmissionMessage_Kind.
@@ -97,12 +98,14 @@ var (
 		1: "LOAN",
 		2: "CALL",
 		3: "SPILL",
+		4: "NO_POOL",
 	}
 	AdmissionMessage_Kind_value = map[string]int32{
-		"ASK":   0,
-		"LOAN":  1,
-		"CALL":  2,
-		"SPILL": 3,
+		"ASK":     0,
+		"LOAN":    1,
+		"CALL":    2,
+		"SPILL":   3,
+		"NO_POOL": 4,
 	}
 )
 
@@ -434,7 +437,7 @@ const file_admission_proto_rawDesc = "" +
 	"\vshed_writes\x18\x04 \x01(\x02R\n" +
 	"shedWrites\x12\x12\n" +
 	"\x04heat\x18\x05 \x01(\x02R\x04heat\x12\x14\n" +
-	"\x05usual\x18\x06 \x01(\x02R\x05usual\"\xb1\x04\n" +
+	"\x05usual\x18\x06 \x01(\x02R\x05usual\"\xbe\x04\n" +
 	"\x10AdmissionMessage\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".heatsink.v1.AdmissionMessage.KindR\x04kind\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\bR\x05write\x12\x12\n" +
@@ -456,12 +459,13 @@ const file_admission_proto_rawDesc = "" +
 	"\alife_ns\x18\f \x01(\x03R\x06lifeNs\x12\x14\n" +
 	"\x05slice\x18\r \x01(\x01R\x05slice\x12\x14\n" +
 	"\x05stock\x18\x0e \x01(\x01R\x05stock\x12\x14\n" +
-	"\x05spare\x18\x0f \x01(\x01R\x05spare\".\n" +
+	"\x05spare\x18\x0f \x01(\x01R\x05spare\";\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03ASK\x10\x00\x12\b\n" +
 	"\x04LOAN\x10\x01\x12\b\n" +
 	"\x04CALL\x10\x02\x12\t\n" +
-	"\x05SPILL\x10\x03*k\n" +
+	"\x05SPILL\x10\x03\x12\v\n" +
+	"\aNO_POOL\x10\x04*k\n" +
 	"\aRefusal\x12\x0f\n" +
 	"\vNOT_REFUSED\x10\x00\x12\v\n" +
 	"\aHOT_KEY\x10\x01\x12\x15\n" +
