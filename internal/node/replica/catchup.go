@@ -76,6 +76,15 @@ func (l *Leader) HasMajorityInStep() bool {
 	return l.followers.quorum(func(f *follower) bool { return f.match >= l.state.Applied })
 }
 
+// CatchingUp yields the addresses of the followers that lack entries which have been applied here.
+func (l *Leader) CatchingUp(yield func(address string) bool) {
+	for _, f := range l.followers.list {
+		if f.match < l.state.Applied && !yield(l.followers.member(f).Address) {
+			return
+		}
+	}
+}
+
 // TakeLogRead returns a read to be run once the batch has been committed, or nil. LogWasRead must follow.
 func (l *Leader) TakeLogRead() *LogRead {
 	for _, read := range l.catchUp.reads {

@@ -30,9 +30,10 @@ func (l *leadership) readLog() {
 	}
 }
 
-// lateness is that of the latest of the group's nodes. It is most often the follower's own link that a catch-up fills.
+// lateness is that of this node, or of the latest follower that is catching up. It is most often the follower's own link that
+// a catch-up fills. One that is in step has no say: if it is slow, every write waits for it until the other has caught up.
 func (l *leadership) lateness() (most time.Duration) {
-	for _, address := range l.g.watching {
+	for address := range l.g.replica.AsLeader().CatchingUp {
 		most = max(most, l.s.host.cfg.Env.LatenessTo(address))
 	}
 	return most
@@ -42,7 +43,7 @@ func (l *leadership) startLogReads() {
 	leader := l.g.replica.AsLeader()
 	for read := leader.TakeLogRead(); read != nil; read = leader.TakeLogRead() {
 		l.s.catchUps.reading++
-		l.s.jobs = append(l.s.jobs, &Job{Terms{Flow: queue.Flow{ID: l.g.name.Table}}, logJob{l, read}})
+		l.s.jobs = append(l.s.jobs, &Job{Terms{Flow: queue.Flow{ID: l.g.name.Table}}, logJob{l, read, l.lateness()}})
 	}
 }
 
@@ -67,8 +68,9 @@ func (c *catchUps) next() time.Duration {
 }
 
 type logJob struct {
-	l    *leadership
-	read *replica.LogRead
+	l        *leadership
+	read     *replica.LogRead
+	lateness time.Duration // as it was handed out
 }
 
 func (j logJob) run(disk store.Reader, _ int) bool {
@@ -79,7 +81,7 @@ func (j logJob) run(disk store.Reader, _ int) bool {
 func (j logJob) finish() {
 	s, g := j.l.s, j.l.g
 	s.catchUps.reading--
-	s.catchUps.pausedTo = s.now + liveness.BackgroundPause(j.l.lateness(), j.read.Bytes())
+	s.catchUps.pausedTo = s.now + liveness.BackgroundPause(j.lateness, j.read.Bytes())
 	if g.lead == j.l {
 		g.replica.AsLeader().LogWasRead(j.read)
 		s.runQueue.add(g)

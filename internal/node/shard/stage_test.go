@@ -46,6 +46,7 @@ type actor struct {
 	due       time.Duration
 	stuck     bool // its syncs don't finish
 	ticket    uint64
+	lateness  time.Duration // that it reports to others
 
 	cramped bool // no snapshot fits on its disk
 	slow    bool // its snapshots wait in sending
@@ -206,7 +207,7 @@ func (a *actor) Lease(address string) (uint64, time.Duration) {
 
 func (a *actor) Lateness() time.Duration { return 0 }
 
-func (a *actor) LatenessTo(string) time.Duration { return 0 }
+func (a *actor) LatenessTo(address string) time.Duration { return a.st.actors[address].lateness }
 
 func (a *actor) WallClock(string) int64 { return a.st.now.Milliseconds() }
 
