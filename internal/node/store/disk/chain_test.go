@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -122,11 +121,7 @@ func (l life) reopen(t *testing.T, what string, f folder) (steps int) {
 
 // forLives runs the test on stores that are new, and on stores of the release that had no chain.
 func forLives(t *testing.T, test func(*testing.T, life, *rand.Rand)) {
-	seeds := uint64(2)
-	if os.Getenv("HEATSINK_LONG_TESTS") != "" {
-		seeds = 6
-	}
-	for seed := range seeds {
+	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			fs, rng := vfs.NewCrashableMem(), rand.New(rand.NewPCG(seed, 0))
