@@ -30,9 +30,7 @@ type Account struct {
 // A Link is the account of one other process.
 type Link struct {
 	account    *Account
-	usual      minimum       // round trip
-	standing   minimum       // excess over the usual round trip
-	latest     time.Duration // excess
+	trips      roundTrips
 	reported   time.Duration // the other process's own lateness
 	reportedAt time.Duration // when it had it, at the earliest
 	owed       time.Duration // since when an answer is, or zero
@@ -73,7 +71,7 @@ func (a *Account) Review(now time.Duration) {
 	switch {
 	case late > a.lateness:
 		a.lateness = approach(a.lateness, late, elapsed, riseTime)
-	case a.reachedBy(now, 1, func(l *Link) time.Duration { return l.latest }) > max(jitter, a.lateness/8):
+	case a.reachedBy(now, 1, func(l *Link) time.Duration { return l.trips.excess(l.trips.latest) }) > max(jitter, a.lateness/8):
 		// Some queue is left, so the pace is about right. Easing it quickly would fill the network again before that could be seen.
 		a.lateness = approach(min(a.lateness, max(late, PaceFrom+MaxPace)), late, elapsed, easeTime)
 	default:
@@ -85,7 +83,7 @@ func (a *Account) Review(now time.Duration) {
 // latenessOf takes a link's silence for a round trip that is at least so late, but only up to the latest word from anyone.
 // A process that hears nobody is cut off rather than late, and the sooner it says so, the sooner its work goes elsewhere.
 func (a *Account) latenessOf(l *Link) time.Duration {
-	return max(l.standing.value(), min(l.Silence(a.heard), maxGrace/graceFactor))
+	return max(l.trips.excess(l.trips.standing.value()), min(l.Silence(a.heard), maxGrace/graceFactor))
 }
 
 // reachedBy returns the value that so many quarters of the links in use reach.
@@ -176,14 +174,12 @@ func (l *Link) Gone() { l.owed, l.used = 0, 0 }
 
 // Time takes the length of a round trip, without the time that the other end held it.
 func (l *Link) Time(now, roundTrip time.Duration) {
-	l.usual.add(now, max(roundTrip, 0), usualMemory)
 	l.reportedAt = now - roundTrip
-	l.latest = max(0, roundTrip-l.Usual())
-	l.standing.add(now, l.latest, standingFor)
+	l.trips.add(now, max(roundTrip, 0))
 }
 
 // Usual is the length of a round trip in calm.
-func (l *Link) Usual() time.Duration { return min(l.usual.value(), longestUsual) }
+func (l *Link) Usual() time.Duration { return l.trips.usual() }
 
 // Silence is for how long an answer has been owed.
 func (l *Link) Silence(now time.Duration) time.Duration {
@@ -218,23 +214,3 @@ func Delay(lateness time.Duration) time.Duration { return lateness + 2*Pace(late
 func BackgroundPause(lateness time.Duration, bytes int) time.Duration {
 	return Pace(lateness) * time.Duration(bytes) / backgroundBytes
 }
-
-// A minimum is the least value of the present span of time and the one before it.
-// So it falls at once, and rises only when nothing has been low for a whole span.
-type minimum struct {
-	present, before time.Duration
-	ends            time.Duration // the present span; zero before the first value
-}
-
-func (m *minimum) add(now, value, span time.Duration) {
-	switch {
-	case m.ends == 0:
-		*m = minimum{value, value, now + span}
-	case now >= m.ends:
-		*m = minimum{value, m.present, now + span}
-	default:
-		m.present = min(m.present, value)
-	}
-}
-
-func (m *minimum) value() time.Duration { return min(m.present, m.before) }

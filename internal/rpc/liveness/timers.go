@@ -12,8 +12,10 @@ const (
 	jitter = 3 * time.Millisecond
 	// An excess counts once it has stood for this long, so that a hiccup doesn't.
 	standingFor = 80 * time.Millisecond
-	// The usual round trip is the quickest of the last usualMemory or two, so that a longer path is accepted in the
-	// end. It is at most longestUsual, or an overload that lasted would come to pass for usual.
+	// A longer path is accepted as usual once so many spans of that length have been alike.
+	steadySpans = 20
+	// One that jitters is accepted in the end too, since the usual round trip is the quickest of the last
+	// usualMemory or two. It is at most longestUsual, or an overload that lasted would come to pass for usual.
 	usualMemory, longestUsual = 10 * time.Minute, 100 * time.Millisecond
 	// A link has a say for this long after its last use.
 	inUseFor = 2 * time.Second

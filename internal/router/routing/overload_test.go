@@ -1,0 +1,268 @@
+package routing
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/fairness/heat"
+	"heatsink/internal/fairness/queue"
+	"heatsink/internal/rpc/wire"
+)
+
+// A bench is a router in front of nodes that each answer so many requests a second, in order of arrival. It moves a millisecond at a time.
+type bench struct {
+	*Router
+	time       time.Duration
+	rate       int
+	deaf       bool   // the nodes take requests, and say nothing
+	paused     string // likewise, but only this one
+	leaderless bool
+	servers    []*server
+	hints      []*wire.HeatHint
+	lastHash   uint64
+
+	received  map[wire.Request_Kind]int
+	notices   int
+	refreshes int
+}
+
+// A server is one node's end of a stream.
+type server struct {
+	stream  *Stream
+	unsent  []uint64
+	woken   bool
+	backlog []*wire.Request
+	credit  int
+	closed  bool
+}
+
+func newBench(rate int) *bench {
+	b := &bench{time: time.Minute, rate: rate, received: map[wire.Request_Kind]int{}, lastHash: 1000}
+	random := rand.New(rand.NewPCG(1, 0))
+	b.Router = New(b, heat.NewShedder(random.Float64), random)
+	return b
+}
+
+func (b *bench) Dial(s *Stream) Outbox {
+	b.servers = append(b.servers, &server{stream: s})
+	return b.servers[len(b.servers)-1]
+}
+
+func (b *bench) Refresh(*Table)                               { b.refreshes++ }
+func (*bench) Answer(to func(*wire.Reply), reply *wire.Reply) { to(reply) }
+
+func (s *server) Put(_ queue.Flow, id uint64, _ int) []uint64 {
+	s.unsent = append(s.unsent, id)
+	return nil
+}
+
+func (s *server) Wake()   { s.woken = true }
+func (s *server) HangUp() { s.closed = true }
+
+func (b *bench) table(id uint64) *Table {
+	return b.NewTable(id, []*wire.Route{route(1, keyspace.All, 1, "a", "b", "c")})
+}
+
+// run calls each once a millisecond.
+func (b *bench) run(d time.Duration, each func()) {
+	for range d / ms {
+		b.time += ms
+		each()
+		b.Tick(b.time)
+		for _, s := range b.servers {
+			if !s.closed {
+				b.serve(s)
+			}
+		}
+	}
+}
+
+func (b *bench) serve(s *server) {
+	pinged := false
+	if len(s.unsent) > 0 || s.woken {
+		batch, _ := b.Pack(b.time, s.stream, s.unsent)
+		s.unsent, s.woken, pinged = nil, false, batch.Ping
+		s.backlog = append(s.backlog, batch.Requests...)
+		b.notices += len(batch.Notices)
+		for _, req := range batch.Requests {
+			b.received[req.Kind]++
+		}
+	}
+	if b.deaf || b.paused == s.stream.Address() {
+		return
+	}
+	out := &wire.ReplyBatch{Hints: b.hints}
+	for s.credit = min(s.credit, 1000) + b.rate; s.credit >= 1000 && len(s.backlog) > 0; s.credit -= 1000 {
+		reply := &wire.Reply{Id: s.backlog[0].Id, Status: done}
+		if b.leaderless || s.stream.Address() != "a" {
+			reply.Status = wire.Reply_MISADDRESSED
+		}
+		out.Replies, s.backlog = append(out.Replies, reply), s.backlog[1:]
+	}
+	if pinged || len(out.Replies) > 0 {
+		b.Receive(b.time, s.stream, out)
+	}
+}
+
+// A tally is what became of some requests.
+type tally struct {
+	served  int
+	refused map[wire.Refusal]int
+	longest time.Duration
+}
+
+// send reads a key, or with zero one that is new.
+func (b *bench) send(t *Table, hash uint64, into *tally) {
+	if b.lastHash++; hash == 0 {
+		hash = b.lastHash * 0x9e3779b97f4a7c15
+	}
+	began := b.time
+	b.Send(b.time, t, &wire.Request{Hash: hash}, b.time+4*time.Second, func(reply *wire.Reply) {
+		into.longest = max(into.longest, b.time-began)
+		if reply.Status == done {
+			into.served++
+			return
+		}
+		if into.refused == nil {
+			into.refused = map[wire.Refusal]int{}
+		}
+		into.refused[reply.Refusal]++
+	})
+}
+
+// offer returns a load of so many requests a second.
+func (b *bench) offer(t *Table, hash uint64, rate int, into *tally) func() {
+	credit := 0
+	return func() {
+		for credit += rate; credit >= 1000; credit -= 1000 {
+			b.send(t, hash, into)
+		}
+	}
+}
+
+func together(loads ...func()) func() {
+	return func() {
+		for _, load := range loads {
+			load()
+		}
+	}
+}
+
+func TestAnOverloadedNodeIsKeptBusyAndTheExcessIsRefusedHere(t *testing.T) {
+	const capacity = 500
+	for _, times := range []int{2, 10} {
+		b := newBench(capacity)
+		table := b.table(1)
+		var onset, plateau, ending, after tally
+		b.run(6*time.Second, b.offer(table, 0, times*capacity, &onset))
+		before := b.received[wire.Request_GET]
+		b.run(10*time.Second, b.offer(table, 0, times*capacity, &plateau))
+		if sent := b.received[wire.Request_GET] - before; plateau.served < 9*capacity || sent > 11*capacity || plateau.longest > 500*ms {
+			t.Errorf("at %d times capacity the node was sent %d: %+v", times, sent, plateau)
+		}
+		if len(plateau.refused) != 1 || plateau.refused[wire.Refusal_BUSY] == 0 {
+			t.Errorf("refused as %v", plateau.refused)
+		}
+		b.run(time.Second, b.offer(table, 0, capacity*7/10, &ending))
+		b.run(5*time.Second, b.offer(table, 0, capacity*7/10, &after))
+		if after.refused != nil || after.longest > 50*ms {
+			t.Errorf("a second after the overload: %+v", after)
+		}
+	}
+}
+
+func TestABurstWaitsAndIsServed(t *testing.T) {
+	b := newBench(500)
+	var burst tally
+	b.run(300*ms, b.offer(b.table(1), 0, 2500, &burst))
+	b.run(3*time.Second, func() {})
+	if burst.served != 750 {
+		t.Errorf("%+v", burst)
+	}
+}
+
+func TestTheTableThatOverloadsANodePaysForIt(t *testing.T) {
+	b := newBench(500)
+	var loud, quiet tally
+	b.run(10*time.Second, together(b.offer(b.table(1), 0, 5000, &loud), b.offer(b.table(2), 0, 150, &quiet), b.offer(b.table(3), 0, 50, &quiet)))
+	if quiet.refused != nil || quiet.served < 1900 || loud.served < 2500 {
+		t.Errorf("the quiet tables: %+v; the loud one: %+v", quiet, loud)
+	}
+}
+
+func TestHotKeysPayFirstThoughTheyAreFoundOnlyAfterTheyHaveQueued(t *testing.T) {
+	const hotKey = 1
+	b := newBench(500)
+	table := b.table(1)
+	var hot, bystanders tally
+	surge := together(b.offer(table, hotKey, 3000, &hot), b.offer(table, 0, 350, &bystanders))
+	b.run(time.Second, surge)
+	if b.notices < 1000 {
+		t.Errorf("the leader was told of only %d of the requests that wait", b.notices)
+	}
+	b.hints = []*wire.HeatHint{{Table: 1, Hash: hotKey, Heat: 100}}
+	b.run(100*ms, surge)
+	b.hints = nil
+	b.run(20*time.Second, surge) // far longer than a hint is remembered
+	if bystanders.refused != nil || len(hot.refused) != 1 || hot.refused[wire.Refusal_HOT_KEY] == 0 {
+		t.Errorf("bystanders: %+v; the hot key: %+v", bystanders, hot)
+	}
+}
+
+// manyPartitions returns a table of 4,096.
+func (b *bench) manyPartitions() *Table {
+	var routes []*wire.Route
+	for i, r := range keyspace.All.Divide(4096) {
+		routes = append(routes, route(uint64(i+1), r, 1, "a", "b", "c"))
+	}
+	return b.NewTable(1, routes)
+}
+
+func TestWhatIsSentToSilentNodesIsBoundedByTheirNumber(t *testing.T) {
+	b := newBench(1_000_000)
+	var all tally
+	load := b.offer(b.manyPartitions(), 0, 2000, &all)
+	b.run(time.Second, load)
+	b.deaf = true
+	b.run(3*time.Second, load)
+	if probes, tries := b.received[wire.Request_PROBE], b.received[wire.Request_GET]; probes > 3*4*maxProbes || tries > 2000+500 {
+		t.Errorf("%d probes, and %d tries", probes, tries)
+	}
+	probes := b.received[wire.Request_PROBE]
+	b.deaf = false
+	b.run(500*ms, func() {})
+	if more := b.received[wire.Request_PROBE] - probes; all.served != 8000 || b.received[wire.Request_GET] != 8000 || more > 4*maxProbes*32 {
+		t.Errorf("once they speak: %+v, in %d tries, with %d more probes", all, b.received[wire.Request_GET], more)
+	}
+}
+
+func TestLostTablesAreFetchedAFewAtATime(t *testing.T) {
+	b := newBench(1_000_000)
+	b.leaderless = true
+	var all tally
+	for id := range uint64(500) {
+		b.send(b.table(id), 0, &all)
+	}
+	b.run(3*time.Second, func() {})
+	if b.refreshes != maxRefreshes {
+		t.Errorf("%d are under way", b.refreshes)
+	}
+}
+
+func TestAHotKeyAloneComesBackAsSoonAsItsPausedLeaderIsReplaced(t *testing.T) {
+	b := newBench(1_000_000)
+	table := b.NewTable(1, []*wire.Route{route(1, keyspace.All, 1, "p", "a", "b")})
+	b.shedder.Hear(b.time, []*wire.HeatHint{{Table: 1, Hash: 1, Heat: 100}})
+	b.paused = "p"
+	b.leaderless = true
+	var during, after tally
+	b.run(350*ms, b.offer(table, 1, 100, &during))
+	b.leaderless = false
+	b.run(50*ms, b.offer(table, 1, 100, &during))
+	b.run(time.Second, b.offer(table, 1, 100, &after))
+	if after.refused != nil || during.longest > 50*ms {
+		t.Errorf("before the election: %+v; after it: %+v", during, after)
+	}
+}
