@@ -55,3 +55,18 @@ func TestANodeThatMissedACommandOwesAFullReport(t *testing.T) {
 		t.Error("want a full report from that node alone, and not at once")
 	}
 }
+
+func TestAfterABlackoutEveryNodeHasItsGraceAnew(t *testing.T) {
+	ns := testNodes("a", "b", "c", "d", "e", "f")
+	for now := time.Duration(0); now <= 5*time.Minute; now += time.Second {
+		if now >= 4*time.Minute {
+			for _, address := range []string{"a", "b", "c", "d", "e"} {
+				ns.heard(now, reportFrom(address, true))
+			}
+		}
+		ns.review(now)
+		if dead, want := ns.byAddress["f"].condition == placement.Dead, now >= 4*time.Minute+ns.grace-time.Second; dead != want {
+			t.Fatalf("at %v the node that stays away is dead: %v", now, dead)
+		}
+	}
+}

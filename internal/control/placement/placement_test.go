@@ -372,3 +372,31 @@ func BenchmarkPlanInCalm(b *testing.B) {
 		w.second()
 	}
 }
+
+func TestLeadersGoOnlyWhereTheNetworkIsLessLate(t *testing.T) {
+	for label, c := range map[string]struct {
+		pace       time.Duration // of the node that leads too little
+		slow, want bool
+	}{
+		"as late as the others": {100 * time.Millisecond, false, false},
+		"far less late":         {10 * time.Millisecond, false, true},
+		"slow":                  {0, true, false},
+	} {
+		w, _ := overwork(t, 50, oneSlowNode)
+		before := load(w.Usage(name(0)))
+		for range 120 {
+			for address := range w.zones {
+				w.SetQueueing(address, 0)
+				if address == name(0) {
+					w.SetPace(address, c.pace, c.slow)
+				} else {
+					w.SetPace(address, 100*time.Millisecond, false)
+				}
+			}
+			w.second()
+		}
+		if given := load(w.Usage(name(0))) > before; given != c.want {
+			t.Errorf("a node that is %s is given leaders: %v", label, given)
+		}
+	}
+}

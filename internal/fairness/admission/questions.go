@@ -40,7 +40,7 @@ func (q *questions) admit(now, delay time.Duration) bool {
 
 // send passes a message to the host, unless it is a question too many.
 func (g *Gate) send(address string, table uint64, m *wire.AdmissionMessage) {
-	if isQuestion(m) {
+	if isQuestion(m) && !m.InDebt { // the pool must hear of a debt, and a table has only one
 		if g.questions[address] == nil {
 			g.questions[address] = new(questions)
 		}

@@ -463,3 +463,29 @@ func TestADeafPeerThatWasPunctualStaysDead(t *testing.T) {
 		t.Errorf("it was given up %d times", p.a.deaths)
 	}
 }
+
+func TestAPeerWhoseRoundTripsGrowIsKeptAndPingedLess(t *testing.T) {
+	rng, p := rand.New(rand.NewPCG(1, 0)), newPair()
+	p.run(5 * time.Second)
+	var delay time.Duration
+	p.a.delay = func() time.Duration { return delay + time.Duration(rng.IntN(20))*ms }
+	p.b.delay = p.a.delay
+	for ; delay < time.Second; delay += 10 * ms {
+		p.run(20 * ms)
+	}
+	sent := p.a.sent
+	p.run(20 * time.Second)
+	if deaths, pings := p.a.deaths+p.b.deaths, p.a.sent-sent; deaths > 0 || pings > 110 {
+		t.Errorf("round trips of two seconds cost %d deaths, and %d pings in 20 s", deaths, pings)
+	}
+}
+
+func TestAQuietPairIsNotLate(t *testing.T) {
+	p := newQuietPair()
+	for range 1000 {
+		p.run(10 * ms)
+		if silence := p.a.tracker.peers[0].link.Silence(p.a.clock()); silence > 0 {
+			t.Fatalf("at %v its rest passes for a silence of %v", p.a.clock(), silence)
+		}
+	}
+}

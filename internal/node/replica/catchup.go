@@ -73,7 +73,7 @@ func (l *Leader) WantsLogRead() bool {
 
 // HasMajorityInStep reports whether the leader can commit without the followers that are catching up.
 func (l *Leader) HasMajorityInStep() bool {
-	return l.followers.quorum(func(f *follower) bool { return f.match >= l.state.Applied })
+	return l.followers.quorum(func(f *follower) bool { return f.confirmed && f.match >= l.state.Applied })
 }
 
 // CatchingUp yields the addresses of the followers that lack entries which have been applied here.

@@ -81,7 +81,7 @@ func (j logJob) run(disk store.Reader, _ int) bool {
 func (j logJob) finish() {
 	s, g := j.l.s, j.l.g
 	s.catchUps.reading--
-	s.catchUps.pausedTo = s.now + liveness.BackgroundPause(j.lateness, j.read.Bytes())
+	s.catchUps.pausedTo = max(s.catchUps.pausedTo, s.now+liveness.BackgroundPause(j.lateness, j.read.Bytes()))
 	if g.lead == j.l {
 		g.replica.AsLeader().LogWasRead(j.read)
 		s.runQueue.add(g)
