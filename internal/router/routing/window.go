@@ -19,7 +19,7 @@ const (
 	windowSamples, windowMemory = 16, 200 * time.Millisecond
 
 	// A queue stands once it has neither emptied nor halved for standsAfter. That outlasts the time that
-	// leaders need to find most of a surge's hot keys. It is then cut to half a window and standingRoom more.
+	// leaders need to find most of a surge's hot keys. It is then cut to half a window and standingRoom more, if it is twice that.
 	standsAfter, standingRoom = 2 * time.Second, 8
 	// Nobody then waits in it for longer than this and the pace. Clients that are kept waiting send copies, which would be the overload.
 	standingWait = 100 * time.Millisecond
@@ -71,10 +71,11 @@ func (w *window) wait(now time.Duration, c *call, size int) (refused []*call) {
 	}
 	w.longest = max(w.longest, length)
 	w.since = min(w.since, c.began) // what an outage has piled up has stood already
-	w.stands = w.stands && (length > 0 || now-w.refused < recovery) || now-w.since >= standsAfter
+	room := min(size, places)/2 + standingRoom
+	w.stands = w.stands && (length > 0 || now-w.refused < recovery) || now-w.since >= standsAfter && length > 2*room
 	w.waiting.MaxLen = 0
 	if w.stands {
-		w.waiting.MaxLen = size/2 + standingRoom
+		w.waiting.MaxLen = room
 	}
 	refused = w.waiting.Push(queue.Request{Flow: c.flow(), Cost: c.weight}, c)
 	if len(refused) > 0 {
