@@ -28,7 +28,8 @@ type mesh struct {
 	node *node
 	sent struct{ pings, replication, pool atomic.Uint64 }
 
-	late atomic.Int64 // the tracker's lateness, for those who can't wait for the lock
+	echoed atomic.Int64 // for the tracker: the latest stamp that a router has echoed
+	late   atomic.Int64 // the tracker's lateness, for those who can't wait for the lock
 
 	mu       sync.RWMutex
 	tracker  *peers.Tracker
@@ -58,6 +59,7 @@ func (m *mesh) run() {
 		}
 		var slow bool
 		m.track(func(now time.Duration) {
+			m.tracker.RouterEchoed(time.Duration(m.echoed.Load()))
 			timer.Reset(m.tracker.Tick(now) - now)
 			m.late.Store(int64(m.tracker.Lateness()))
 			slow = m.tracker.Slow()
@@ -74,6 +76,13 @@ func (m *mesh) run() {
 }
 
 func (m *mesh) lateness() time.Duration { return time.Duration(m.late.Load()) }
+
+// routerEchoed takes a stamp that has come back from a router. It spares busy streams most of their writes to one cache line.
+func (m *mesh) routerEchoed(stamp int64) {
+	if stamp > m.echoed.Load()+int64(time.Millisecond) {
+		m.echoed.Store(stamp)
+	}
+}
 
 // track calls f with the tracker to itself.
 func (m *mesh) track(f func(now time.Duration)) {

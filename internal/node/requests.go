@@ -63,6 +63,7 @@ func (n *node) readRequests(stream requestStream, r *routerStream) error {
 		}
 		now := n.now()
 		r.echo.Hear(now, batch)
+		n.mesh.routerEchoed(batch.EchoNs)
 		if batch.Ping && !n.silent(frozenToRouters) {
 			r.replies.Wake()
 		}

@@ -32,7 +32,7 @@ func (e *Echo) Hear(now time.Duration, batch *wire.RequestBatch) {
 
 // Stamp completes a batch of replies, and returns the gap that the router's lateness calls for after it.
 func (e *Echo) Stamp(now time.Duration, batch *wire.ReplyBatch) (pace time.Duration) {
-	batch.EchoNs, batch.HeldNs = 0, 0
+	batch.StampNs, batch.EchoNs, batch.HeldNs = int64(now), 0, 0
 	if a := e.latest.Swap(nil); a != nil {
 		batch.EchoNs, batch.HeldNs = int64(a.stamp), int64(now-a.at)
 		e.pace = liveness.Pace(a.lateness)

@@ -51,6 +51,7 @@ type Stream struct {
 	quietFrom time.Duration  // its last word, or when it came to have tries if that is later
 	notices   []*wire.Notice // for the next batch
 	ping      bool           // one is to be sent
+	stamp     int64          // the node's latest, to be echoed
 	gap       time.Duration  // what the node last asked for between batches
 }
 
@@ -72,7 +73,7 @@ func (n *node) silent(now time.Duration, hot bool) bool {
 }
 
 func (n *node) busy(now time.Duration) bool {
-	return n.stream != nil && (len(n.stream.tries) > 0 || n.link.Silence(now) > 0) || n.window.waiting.Len() > 0
+	return n.stream != nil && (len(n.stream.tries) > 0 || n.link.Silence(now) > 0) || n.window.waiting.Len() > 0 || len(n.probes.waiting) > 0
 }
 
 func (n *node) underWay() int {
@@ -198,7 +199,7 @@ func (r *Router) dial(n *node) {
 // Pack makes a batch of the tries that are still wanted. From here on they may have been sent.
 // It also returns how long to wait before the next batch.
 func (r *Router) Pack(now time.Duration, s *Stream, ids []uint64) (batch *wire.RequestBatch, gap time.Duration) {
-	batch = &wire.RequestBatch{Requests: make([]*wire.Request, 0, len(ids)), StampNs: int64(now), Ping: s.ping, LatenessNs: int64(r.account.Lateness())}
+	batch = &wire.RequestBatch{Requests: make([]*wire.Request, 0, len(ids)), StampNs: int64(now), EchoNs: s.stamp, Ping: s.ping, LatenessNs: int64(r.account.Lateness())}
 	for _, id := range ids {
 		if c := s.tries[id]; c != nil {
 			c.sent = true
@@ -233,6 +234,10 @@ func (r *Router) Receive(now time.Duration, s *Stream, batch *wire.ReplyBatch) {
 	}
 	r.now = now
 	n.broken, s.quietFrom, s.gap = false, now, time.Duration(batch.GapNs)
+	s.stamp = max(s.stamp, batch.StampNs)
+	if n.link.Silence(now) >= liveness.DeadAfter {
+		n.window.restart(now)
+	}
 	n.link.Hear(now, time.Duration(batch.LatenessNs))
 	if batch.EchoNs != 0 {
 		n.link.Time(now, now-time.Duration(batch.EchoNs+batch.HeldNs))

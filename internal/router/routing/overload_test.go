@@ -266,3 +266,18 @@ func TestAHotKeyAloneComesBackAsSoonAsItsPausedLeaderIsReplaced(t *testing.T) {
 		t.Errorf("before the election: %+v; after it: %+v", during, after)
 	}
 }
+
+func TestWhatPilesUpInABlackoutIsNotSentAllAtOnce(t *testing.T) {
+	b := newBench(500)
+	table := b.table(1)
+	var before, after tally
+	b.run(time.Second, b.offer(table, 0, 350, &before))
+	b.deaf = true
+	b.run(1900*ms, b.offer(table, 0, 3500, &before)) // with retries
+	b.deaf = false
+	b.run(2*time.Second, b.offer(table, 0, 350, &before))
+	b.run(2*time.Second, b.offer(table, 0, 350, &after))
+	if after.refused != nil || after.served < 650 || after.longest > 200*ms {
+		t.Errorf("2 s later: %+v", after)
+	}
+}

@@ -19,8 +19,9 @@ const (
 // They go in rounds, and a round begins only when the last has ended. So what a router sends in search of
 // leaders is bounded by its connections, however many partitions have lost theirs, and falls as round trips grow.
 type probes struct {
-	waiting  []question // at most one for each hold, and one for an overdue try
-	underWay int
+	waiting   []question // at most one for each hold, and one for an overdue try
+	underWay  int
+	nextRound time.Duration // not before, on a late network
 }
 
 type question struct {
@@ -44,9 +45,14 @@ func (r *Router) probeMembers(t *Table, hash uint64, asker *hold) {
 // sendProbes begins a round, if it may.
 func (r *Router) sendProbes(n *node) {
 	p := &n.probes
-	if p.underWay > 0 {
+	if p.underWay > 0 || len(p.waiting) == 0 {
 		return
 	}
+	if r.now < p.nextRound {
+		r.watch(n)
+		return
+	}
+	p.nextRound = r.now + liveness.PacedHops*n.link.Pace()
 	for len(p.waiting) > 0 && p.underWay < maxProbes {
 		q := p.waiting[0]
 		p.waiting[0], p.waiting = question{}, p.waiting[1:]

@@ -15,6 +15,8 @@ const (
 	targetDelay, spareTries = 175 * time.Millisecond, 2
 	// While answers take less than this, there is no window.
 	calmDelay = 25 * time.Millisecond
+	// While calls wait for it, it grows by at most this factor in a round trip.
+	backlogGrowth = 4
 	// Its means are over the last so many answers, or over this long if that is fewer.
 	windowSamples, windowMemory = 16, 200 * time.Millisecond
 
@@ -54,10 +56,19 @@ func (w *window) observe(now time.Duration, behind int, took time.Duration) {
 
 // size returns how many tries may be under way, given the parts of their delay that are no queue.
 func (w *window) size(path, paced time.Duration) int {
-	if w.delay < (calmDelay + path).Seconds() {
+	if w.delay < (calmDelay+path).Seconds() && w.waiting.Len() == 0 {
 		return math.MaxInt
 	}
-	return int(w.behind*(targetDelay+path+paced).Seconds()/w.delay) + spareTries
+	growth := (targetDelay + path + paced).Seconds() / max(w.delay, calmDelay.Seconds())
+	if w.waiting.Len() > 0 { // a few quick answers don't show that a whole backlog would get them
+		growth = min(growth, backlogGrowth)
+	}
+	return int(w.behind*growth) + spareTries
+}
+
+// restart is for a node that is back from a long silence. All that has piled up for it is about to come at once.
+func (w *window) restart(now time.Duration) {
+	w.behind, w.delay, w.updated = 1, targetDelay.Seconds(), now
 }
 
 // wait queues a call that has found the window full, and returns those that must be refused.

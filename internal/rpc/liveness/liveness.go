@@ -81,7 +81,7 @@ func (a *Account) Review(now time.Duration) {
 }
 
 // latenessOf takes a link's silence for a round trip that is at least so late, but only up to the latest word from anyone.
-// A process that hears nobody is cut off rather than late, and the sooner it says so, the sooner its work goes elsewhere.
+// One that hears nobody can't tell a late network from being cut off: see BlackoutGrace.
 func (a *Account) latenessOf(l *Link) time.Duration {
 	return max(l.trips.excess(l.trips.standing.value()), min(l.Silence(a.heard), maxGrace/graceFactor))
 }
@@ -105,6 +105,27 @@ func (a *Account) reachedBy(now time.Duration, quarters int, value func(*Link) t
 func approach(value, goal, elapsed, timeConstant time.Duration) time.Duration {
 	left := time.Duration(float64(value-goal) * math.Exp(-float64(elapsed)/float64(timeConstant)))
 	return goal + left.Truncate(100*time.Microsecond)
+}
+
+// BlackoutGrace is how much longer a node should wait for its peers when many have fallen silent together, and none is heard.
+//
+// If the whole network has stalled, giving them up would only have every group start afresh when it is back. But if a
+// message sent since then has reached a router and come back, at the time given, then it is this node that is cut
+// off from its peers. Requests wait on it, and the sooner it gives up, the sooner they go elsewhere.
+func (a *Account) BlackoutGrace(now, reachedRouter time.Duration) time.Duration {
+	if now-a.heard < 2*PingInterval || reachedRouter > a.heard+PingInterval {
+		return 0
+	}
+	silent := 0
+	for _, l := range a.links {
+		if l.Silence(now) > 0 {
+			silent++
+		}
+	}
+	if silent < max(manyPeers, len(a.links)/2) {
+		return 0
+	}
+	return maxGrace
 }
 
 // Alone reports whether this process is very late while most of the others say that they are far less so.
@@ -165,6 +186,9 @@ func (l *Link) Hear(now, reported time.Duration) {
 	a := l.account
 	if a.heard != 0 && now-a.heard > deafAfter && l.Silence(now) > PunctualDeadAfter {
 		a.deafUntil = now
+	}
+	if now-a.heard >= 2*PingInterval { // the other links' silence counts from now on, and the next Review must not miss that
+		a.reviewed = min(a.reviewed, now-reviewGap)
 	}
 	l.owed, l.reported, l.used, a.heard = 0, reported, now, now
 }

@@ -157,3 +157,16 @@ func TestAfterABlackoutLinksGetTimeToComeBack(t *testing.T) {
 		t.Error("it waits for ever")
 	}
 }
+
+func TestPeersAreWaitedForInABlackoutButNotWhenRoutersStillAnswer(t *testing.T) {
+	p := newProcess()
+	p.run(300*ms, first(5, lost))
+	if p.BlackoutGrace(p.now, 0) != 0 {
+		t.Error("some peers are heard")
+	}
+	before := p.now
+	p.run(300*ms, all(lost))
+	if p.BlackoutGrace(p.now, before) == 0 || p.BlackoutGrace(p.now, p.now-100*ms) != 0 {
+		t.Errorf("with no word from routers the grace is %v, and with one %v", p.BlackoutGrace(p.now, before), p.BlackoutGrace(p.now, p.now-100*ms))
+	}
+}

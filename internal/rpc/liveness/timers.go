@@ -42,6 +42,8 @@ const (
 	noticeTime = 500 * time.Millisecond
 
 	graceFactor, maxGrace = 8, 5 * time.Second
+	// Fewer peers than this may well fail together by themselves.
+	manyPeers = 4
 )
 
 // How long a silence lasts, in calm, before something is done about it. Each wait is longer by its link's Allowance.

@@ -142,6 +142,7 @@ type RequestBatch struct {
 	Ping          bool                   `protobuf:"varint,4,opt,name=ping,proto3" json:"ping,omitempty"`                               // send one at once
 	LatenessNs    int64                  `protobuf:"varint,5,opt,name=lateness_ns,json=latenessNs,proto3" json:"lateness_ns,omitempty"` // the router's; see package liveness
 	Notices       []*Notice              `protobuf:"bytes,6,rep,name=notices,proto3" json:"notices,omitempty"`
+	EchoNs        int64                  `protobuf:"varint,7,opt,name=echo_ns,json=echoNs,proto3" json:"echo_ns,omitempty"` // the latest ReplyBatch.stamp_ns
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,6 +210,13 @@ func (x *RequestBatch) GetNotices() []*Notice {
 		return x.Notices
 	}
 	return nil
+}
+
+func (x *RequestBatch) GetEchoNs() int64 {
+	if x != nil {
+		return x.EchoNs
+	}
+	return 0
 }
 
 // A Notice tells of a request that waits at the router because its node is overloaded. It gets no reply.
@@ -279,6 +287,7 @@ type ReplyBatch struct {
 	Hints         []*HeatHint            `protobuf:"bytes,2,rep,name=hints,proto3" json:"hints,omitempty"`
 	EchoNs        int64                  `protobuf:"varint,3,opt,name=echo_ns,json=echoNs,proto3" json:"echo_ns,omitempty"`             // the latest stamp, unless that has been echoed already
 	HeldNs        int64                  `protobuf:"varint,5,opt,name=held_ns,json=heldNs,proto3" json:"held_ns,omitempty"`             // since it arrived
+	StampNs       int64                  `protobuf:"varint,7,opt,name=stamp_ns,json=stampNs,proto3" json:"stamp_ns,omitempty"`          // the node's clock
 	LatenessNs    int64                  `protobuf:"varint,6,opt,name=lateness_ns,json=latenessNs,proto3" json:"lateness_ns,omitempty"` // the node's; see package liveness
 	GapNs         int64                  `protobuf:"varint,4,opt,name=gap_ns,json=gapNs,proto3" json:"gap_ns,omitempty"`                // the node is congested, and asks for this long between small batches
 	unknownFields protoimpl.UnknownFields
@@ -339,6 +348,13 @@ func (x *ReplyBatch) GetEchoNs() int64 {
 func (x *ReplyBatch) GetHeldNs() int64 {
 	if x != nil {
 		return x.HeldNs
+	}
+	return 0
+}
+
+func (x *ReplyBatch) GetStampNs() int64 {
+	if x != nil {
+		return x.StampNs
 	}
 	return 0
 }
@@ -855,24 +871,26 @@ var File_request_proto protoreflect.FileDescriptor
 
 const file_request_proto_rawDesc = "" +
 	"\n" +
-	"\rrequest.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x0fadmission.proto\"\xbf\x01\n" +
+	"\rrequest.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x0fadmission.proto\"\xd8\x01\n" +
 	"\fRequestBatch\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.heatsink.v1.RequestR\brequests\x12\x19\n" +
 	"\bstamp_ns\x18\x03 \x01(\x03R\astampNs\x12\x12\n" +
 	"\x04ping\x18\x04 \x01(\bR\x04ping\x12\x1f\n" +
 	"\vlateness_ns\x18\x05 \x01(\x03R\n" +
 	"latenessNs\x12-\n" +
-	"\anotices\x18\x06 \x03(\v2\x13.heatsink.v1.NoticeR\anotices\"H\n" +
+	"\anotices\x18\x06 \x03(\v2\x13.heatsink.v1.NoticeR\anotices\x12\x17\n" +
+	"\aecho_ns\x18\a \x01(\x03R\x06echoNs\"H\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x14\n" +
-	"\x05write\x18\x03 \x01(\bR\x05write\"\xd1\x01\n" +
+	"\x05write\x18\x03 \x01(\bR\x05write\"\xec\x01\n" +
 	"\n" +
 	"ReplyBatch\x12,\n" +
 	"\areplies\x18\x01 \x03(\v2\x12.heatsink.v1.ReplyR\areplies\x12+\n" +
 	"\x05hints\x18\x02 \x03(\v2\x15.heatsink.v1.HeatHintR\x05hints\x12\x17\n" +
 	"\aecho_ns\x18\x03 \x01(\x03R\x06echoNs\x12\x17\n" +
-	"\aheld_ns\x18\x05 \x01(\x03R\x06heldNs\x12\x1f\n" +
+	"\aheld_ns\x18\x05 \x01(\x03R\x06heldNs\x12\x19\n" +
+	"\bstamp_ns\x18\a \x01(\x03R\astampNs\x12\x1f\n" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
 	"latenessNs\x12\x15\n" +
 	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xe7\x04\n" +

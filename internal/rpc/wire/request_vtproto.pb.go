@@ -29,6 +29,7 @@ func (m *RequestBatch) CloneVT() *RequestBatch {
 	r.StampNs = m.StampNs
 	r.Ping = m.Ping
 	r.LatenessNs = m.LatenessNs
+	r.EchoNs = m.EchoNs
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
 		for k, v := range rhs {
@@ -80,6 +81,7 @@ func (m *ReplyBatch) CloneVT() *ReplyBatch {
 	r := new(ReplyBatch)
 	r.EchoNs = m.EchoNs
 	r.HeldNs = m.HeldNs
+	r.StampNs = m.StampNs
 	r.LatenessNs = m.LatenessNs
 	r.GapNs = m.GapNs
 	if rhs := m.Replies; rhs != nil {
@@ -285,6 +287,9 @@ func (this *RequestBatch) EqualVT(that *RequestBatch) bool {
 			}
 		}
 	}
+	if this.EchoNs != that.EchoNs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -370,6 +375,9 @@ func (this *ReplyBatch) EqualVT(that *ReplyBatch) bool {
 		return false
 	}
 	if this.LatenessNs != that.LatenessNs {
+		return false
+	}
+	if this.StampNs != that.StampNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -619,6 +627,11 @@ func (m *RequestBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EchoNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoNs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Notices) > 0 {
 		for iNdEx := len(m.Notices) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Notices[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -750,6 +763,11 @@ func (m *ReplyBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StampNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StampNs))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.LatenessNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatenessNs))
@@ -1253,6 +1271,9 @@ func (m *RequestBatch) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.EchoNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EchoNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1305,6 +1326,9 @@ func (m *ReplyBatch) SizeVT() (n int) {
 	}
 	if m.LatenessNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatenessNs))
+	}
+	if m.StampNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StampNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1643,6 +1667,25 @@ func (m *RequestBatch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoNs", wireType)
+			}
+			m.EchoNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1925,6 +1968,25 @@ func (m *ReplyBatch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LatenessNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StampNs", wireType)
+			}
+			m.StampNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StampNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
