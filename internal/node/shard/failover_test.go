@@ -665,3 +665,37 @@ func TestAStrandedLeaderMintsNothingForTheTimeThatItWasAway(t *testing.T) {
 		t.Errorf("%d reads were served in a tenth of a second, on a budget of 100", len(reads))
 	}
 }
+
+// Clients retry as soon as there is a leader again, and that one has saved up nothing of the ceiling.
+func TestRetriesAfterAFailoverDoNotHoldUpAnotherKey(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	settings := st.holder("a", 1).replica.State().Settings.CloneVT()
+	settings.Version, settings.Ceiling = 2, 120
+	st.admin(1, &wire.AdminOp{Kind: &wire.AdminOp_Configure{Configure: settings}})
+	st.kill("a")
+	st.runUntil(time.Second, func() bool { return st.leader(1) != "" })
+	var retries []*ticket
+	for i := range uint64(80) {
+		retry := st.increment(100 * (1 + i%8))
+		retry.Usual = 15 // its router knows it for a steady key
+		retries = append(retries, st.send(st.leader(1), retry))
+		st.run(time.Millisecond)
+	}
+	other := st.send(st.leader(1), st.increment(1))
+	st.runUntil(time.Second, func() bool { return other.reply != nil })
+	ahead := 0
+	for _, k := range retries {
+		if k.reply != nil {
+			ahead++
+		}
+	}
+	if other.reply.GetStatus() != wire.Reply_DONE || ahead > 20 {
+		t.Errorf("its write ended %v, behind %d writes to 8 keys", other.reply.GetStatus(), ahead)
+	}
+	st.run(time.Second)
+	for _, k := range retries {
+		if k.reply.GetStatus() != wire.Reply_DONE {
+			t.Fatalf("a retry ended %v", k.reply)
+		}
+	}
+}
