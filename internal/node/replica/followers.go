@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"heatsink/internal/rpc/wire"
 )
@@ -211,7 +212,15 @@ func (fs *followers) logWanted() uint64 {
 func (fs *followers) reviewRebuilds(now time.Duration) {
 	for _, f := range fs.list {
 		if f.rebuild.underWay() {
-			f.rebuild.review(now, f.match, fs.log.last.index, fs.backlogLimit())
+			f.rebuild.review(now, f.match, fs.log.last.index, fs.backlogLimit(), fs.needsDisk(f))
 		}
 	}
+}
+
+// needsDisk reports whether the next entry to send to a follower has been applied, and so must be read back (catchup.go).
+func (fs *followers) needsDisk(f *follower) (needs bool) {
+	fs.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		needs = needs || id == f.id && p.Next <= fs.state.Applied
+	})
+	return needs
 }

@@ -69,7 +69,8 @@ func (b *rebuild) fail(now time.Duration) {
 }
 
 // review takes how far the follower's log and the leader's reach, and the longest backlog that is kept for any follower.
-func (b *rebuild) review(now time.Duration, match, last, limit uint64) {
+// However near it is, the rebuild goes on while the follower needs entries from the leader's disk: one slow read would leave it behind again.
+func (b *rebuild) review(now time.Duration, match, last, limit uint64, needsDisk bool) {
 	if b.phase != replaying {
 		return
 	}
@@ -79,7 +80,7 @@ func (b *rebuild) review(now time.Duration, match, last, limit uint64) {
 		b.from, b.loggedAt = match, now
 	}
 	switch backlog := last - b.from; {
-	case match == b.from && backlog <= min(nearEntries, limit/4): // so far inside the limit that the next burst won't pass it
+	case match == b.from && !needsDisk && backlog <= min(nearEntries, limit/4): // so far inside the limit that the next burst won't pass it
 		*b = rebuild{}
 	case backlog < b.least:
 		b.least, b.gainedAt = backlog, now

@@ -17,7 +17,7 @@ func replay(b *rebuild, cold, hot, follower uint64) (now time.Duration, hotWritt
 		}
 		last += cold
 		match = min(last, match+follower)
-		b.review(now, match, last, 2000)
+		b.review(now, match, last, 2000, false)
 	}
 	return now, hotWritten
 }
@@ -67,6 +67,6 @@ func TestSnapshotsThatSucceedInVainCountAsFailures(t *testing.T) {
 		b.request(now, 0)
 		b.begin()
 		b.sent(now, 1000)
-		b.review(now, 0, 10_000, 2000)
+		b.review(now, 0, 10_000, 2000, false)
 	}
 }

@@ -9,10 +9,12 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
+var shortLogs = replica.LogLimits{Cut: 16, Spare: 4, Bytes: 4 << 10, InFlight: 8 << 20}
+
 // newRebuild returns a stage on which a is in the middle of a slow snapshot to d, which is to replace c.
 func newRebuild(t *testing.T) *stage {
 	st := newStage(t, "a", "b", "c", "d", "e")
-	st.actors["a"].shard.cfg.LogLimits = replica.LogLimits{Cut: 16, Spare: 4, Bytes: 4 << 10, InFlight: 8 << 20}
+	st.actors["a"].shard.cfg.LogLimits = shortLogs
 	st.actors["a"].slow = true
 	st.admin(1, st.moveOp("c", "d"))
 	if !st.runUntil(time.Second, func() bool { return len(st.actors["a"].sending) > 0 }) {
@@ -129,4 +131,21 @@ func TestOnlyHotKeysWaitForAFollowerThatReplays(t *testing.T) {
 	if st.wantSettled(1, "a", "b", "d"); play() > 0 {
 		t.Error("writes are still refused")
 	}
+}
+
+// The follower is within a few entries of the end when the leader's disk is slow to return them, and the writes go on.
+func TestASlowReadAtTheEndOfAReplayCostsNoSecondSnapshot(t *testing.T) {
+	st := newRebuild(t)
+	leader := st.actors["a"]
+	st.write(3)
+	leader.holdsJob = func(j *Job) bool { _, readsLog := j.task.(logJob); return readsLog }
+	leader.finishSnapshots()
+	st.run(10 * time.Millisecond)
+	if len(leader.jobs) == 0 {
+		t.Fatal("the follower should be waiting for a read of the log")
+	}
+	st.write(200)
+	leader.holdsJob = nil
+	leader.Run(leader.jobs)
+	st.wantSettled(1, "a", "b", "d") // a second snapshot would never end
 }
