@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -119,15 +120,11 @@ func (w *world) awaitService(promise history.Promise) {
 	w.counts["partitions probed"] += len(probes)
 	w.awaitFor(serveLimit, promise, func() string {
 		probes = slices.DeleteFunc(probes, func(p *probe) bool {
-			// A narrow slice is less than the probes ask for, and the table's pool may have no majority to lend more.
-			overSlice := slices.Contains([]wire.Refusal{wire.Refusal_HOT_KEY, wire.Refusal_TABLE_BUDGET}, p.last.GetRefusal())
 			switch {
 			case p.served:
 				w.counts["probes served"]++
 			case !w.hasMajority(p.table, p.hash):
 				w.counts["probes excused for want of a majority"]++
-			case overSlice && !w.hasMajority(p.table, 0):
-				w.counts["probes excused for want of the pool"]++
 			default:
 				return false
 			}
@@ -172,16 +169,12 @@ func (w *world) descriptors(t *table, hash uint64) (all []*wire.Descriptor) {
 	return all
 }
 
-// hasMajority is false if the hash's partition has two members down, in anybody's belief. It is also false if a node
-// has missed the split that made that partition, and the partition that split has two members down: until that one
-// has a leader to bring the node up to date, the old replica holds the range there. See docs/promises.md.
+// hasMajority is false if the hash's partition has two members down, by the newest descriptor that anybody has had.
 func (w *world) hasMajority(t *table, hash uint64) bool {
-	held := w.descriptors(t, hash)
-	related := slices.DeleteFunc(slices.Clone(w.lastKnown), func(known *wire.Descriptor) bool {
-		return known.Table != t.id || !known.Range().Contains(hash) && !slices.ContainsFunc(held, func(d *wire.Descriptor) bool { return d.Id == known.Id })
+	known := slices.DeleteFunc(append(w.descriptors(t, hash), w.lastKnown...), func(d *wire.Descriptor) bool {
+		return d.Table != t.id || !d.Range().Contains(hash)
 	})
-	return !slices.ContainsFunc(append(held, related...), func(desc *wire.Descriptor) bool {
-		up := func(m *wire.Member) bool { return !w.machine(m.Address).staysDown }
-		return len(slices.DeleteFunc(slices.Clone(desc.Members), up)) > 1
-	})
+	newest := slices.MaxFunc(known, func(a, b *wire.Descriptor) int { return cmp.Compare(a.Generation, b.Generation) })
+	up := func(m *wire.Member) bool { return !w.machine(m.Address).staysDown }
+	return len(slices.DeleteFunc(slices.Clone(newest.Members), up)) <= 1
 }

@@ -65,6 +65,7 @@ func (p *process) countStats() {
 		p.w.counts["elections"] += int(s.Elections)
 		p.w.counts["splits"] += int(s.Splits)
 		p.w.counts["merges"] += int(s.Merges)
+		p.w.counts["replicas that yielded"] += int(s.Yields)
 		p.w.counts["snapshots"] += int(s.Snapshots)
 		p.w.counts["readers shared at leaders"] += int(s.Shared.Readers)
 		p.w.counts["units borrowed"] += int(s.Admission.Borrowed)

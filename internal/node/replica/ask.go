@@ -102,8 +102,9 @@ func (r *Replica) respond() {
 		response := &wire.RecoveryResponse{Nonce: a.nonce, Desc: r.Descriptor(), Term: r.term, Leading: r.lead != nil}
 		// A learner can't campaign, so a floor at its log might be one that nobody can reach.
 		// Until it knows itself a voter, the old voters hold whatever it helped to commit.
-		if r.state.GetDesc().Member(r.name.Replica).Votes() {
-			response.LastTerm, response.LastIndex = r.log.last.term, r.log.last.index
+		if r.state.GetDesc().Member(r.name.Replica).Votes() || r.refilling() {
+			last := r.votingLog()
+			response.LastTerm, response.LastIndex = last.term, last.index
 		}
 		if f := r.lead.follower(a.Replica); f != nil {
 			response.MatchIndex = f.match

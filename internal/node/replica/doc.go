@@ -34,6 +34,7 @@
 // # Terms
 //
 //   - A replica is uninitialized while it knows that it is a member, and may vote, but has no data.
+//     One that has missed a split becomes so again if it yields its hashes to a piece (yield.go).
 //   - The founder of a new group leads it without an election (life.go).
 //   - A leader is established once it has applied all that
 //     earlier leaders committed, and stranded while it is out of touch with its majority.

@@ -78,7 +78,7 @@ func (e *election) review(now time.Duration, v *recovery) {
 
 // eligible reports whether the replica could lead.
 func (e *election) eligible(v *recovery) bool {
-	return !v.blocks() && e.state.GetDesc().Member(e.name.Replica).Votes() && !e.log.last.before(v.floor(e.contacts.descriptor()))
+	return !v.blocks() && !e.refilling() && e.state.GetDesc().Member(e.name.Replica).Votes() && !e.log.last.before(v.floor(e.contacts.descriptor()))
 }
 
 // mayCampaign reports whether the replica could lead, and no leader may be counting on it.
@@ -98,6 +98,8 @@ func (e *election) admitsCandidate(now time.Duration, from uint64, m *wire.RaftM
 	poll, theirs := raftpb.MessageType(m.Type) == raftpb.MsgPreVote, position{m.LogTerm, m.Index}
 	switch {
 	case !poll && !v.mayVoteIn(m.Term) || theirs.before(v.floor(e.contacts.descriptor())):
+		return false
+	case e.refilling() && theirs.before(e.votingLog()):
 		return false
 	case theirs.before(e.log.last): // it can't win, but has given up the leader too, and so would now vote for this one
 		e.search.hasten(now + e.stagger())

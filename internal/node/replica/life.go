@@ -87,6 +87,9 @@ func Uninitialized(now time.Duration, host Host, owner Owner, name Name) *Replic
 	return r
 }
 
+// HasYielded reports whether the replica has ever given up its data. It can't start again from its partition's first state.
+func (r *Replica) HasYielded() bool { return r.log.record.Floor != nil }
+
 // Create starts this store's replica of a new partition, from a new table or from a split.
 // It takes the place of uninitialized, if there is one, and keeps that one's promises.
 //

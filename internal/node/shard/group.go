@@ -19,6 +19,7 @@ type group struct {
 	replica *replica.Replica
 	lead    *leadership // nil unless it leads
 	merger
+	obstruction obstruction
 
 	held     *keyspace.Range // under which the table finds it; nil while it is uninitialized
 	watching []string
@@ -54,7 +55,7 @@ func (s *Shard) create(state *wire.PartitionState, parent *replica.Replica) *gro
 	}
 	var uninitialized *replica.Replica
 	if g := s.tables.group(name.Table, name.Partition); g != nil {
-		if g.name != name || g.replica.State() != nil {
+		if g.name != name || g.replica.State() != nil || g.replica.HasYielded() {
 			return nil
 		}
 		uninitialized = g.replica
@@ -173,11 +174,16 @@ func (g *group) destroy(proof *wire.Descriptor) {
 	g.s.cfg.Log.Debug("replica removed", g.logAttrs()...)
 	if st := g.replica.State(); st != nil {
 		replica.Discard(g.s.host.Batch(), st)
-		if st.Bytes >= reclaimBytes {
-			g.s.host.reclaim = append(g.s.host.reclaim, partition.Spans(st)...)
-		}
+		g.reclaim(st)
 	}
 	g.dissolve(g.s.host.Batch(), proof)
+}
+
+// reclaim has the disk give back the room of data that has been discarded.
+func (g *group) reclaim(st *wire.PartitionState) {
+	if st.Bytes >= reclaimBytes {
+		g.s.host.reclaim = append(g.s.host.reclaim, partition.Spans(st)...)
+	}
 }
 
 // dissolve ends the group and deletes its replica, but not its data.

@@ -13,6 +13,8 @@ import (
 // maxSnapshotsOut bounds the frozen views that one shard keeps open: each pins files and memory.
 const maxSnapshotsOut = 2
 
+var errRangeHeld = errors.New("the range is still held by a replica that has yet to split, or to be removed")
+
 // snapshotQueue holds followers that need a snapshot, in the order that they came to. Each is in it at most once a term.
 type snapshotQueue struct {
 	wanted []wantedSnapshot
@@ -62,7 +64,12 @@ func (s *Shard) SnapshotSent(now time.Duration, snap *Snapshot, err error) {
 // OfferSnapshot decides whether a snapshot is worth receiving, and returns the spans to stage it in.
 func (s *Shard) OfferSnapshot(now time.Duration, h *wire.SnapshotHeader) ([]store.Span, error) {
 	s.now = now
-	if _, err := s.receiver(h, nil); err != nil {
+	_, err := s.receiver(h, nil)
+	if errors.Is(err, errRangeHeld) {
+		s.tables.group(h.State.Desc.Table, h.State.Desc.Id).clearWay(h.State)
+		_, err = s.receiver(h, nil)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return partition.Spans(h.State), nil
@@ -97,7 +104,7 @@ func (s *Shard) receiver(h *wire.SnapshotHeader, data store.Installable) (*group
 	case s.host.conditions.DiskFull():
 		return nil, errors.New("the disk is full")
 	case slices.ContainsFunc(g.table.othersIn(desc), func(other *group) bool { return !other.yieldsTo(desc) }):
-		return nil, errors.New("the range is still held by a replica that has yet to split, or to be removed")
+		return nil, errRangeHeld
 	case g.table.reserved(desc.Range(), data):
 		return nil, errors.New("another snapshot is being written to the range")
 	default:

@@ -654,19 +654,21 @@ func (x *Directory) GetPoolHomes() []string {
 
 // PartitionState is everything replicated about a partition but its keys.
 type PartitionState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Desc          *Descriptor            `protobuf:"bytes,1,opt,name=desc,proto3" json:"desc,omitempty"`
-	Settings      *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
-	Applied       uint64                 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
-	AppliedTerm   uint64                 `protobuf:"varint,4,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
-	ClockMs       uint64                 `protobuf:"varint,5,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"` // time elapsed under this partition's leaders, and its ancestors'
-	Bytes         int64                  `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`                    // of items; an estimate while there is a census
-	Items         int64                  `protobuf:"varint,7,opt,name=items,proto3" json:"items,omitempty"`
-	Debt          uint32                 `protobuf:"varint,20,opt,name=debt,proto3" json:"debt,omitempty"` // as of the last write
-	Dedup         *Dedup                 `protobuf:"bytes,21,opt,name=dedup,proto3" json:"dedup,omitempty"`
-	Census        *Census                `protobuf:"bytes,22,opt,name=census,proto3" json:"census,omitempty"` // absent when none is under way
-	Expiry        *Expiry                `protobuf:"bytes,23,opt,name=expiry,proto3" json:"expiry,omitempty"` // absent when items never expire
-	Fence         uint64                 `protobuf:"varint,24,opt,name=fence,proto3" json:"fence,omitempty"`  // raised by whatever voids the evaluations under way
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Desc        *Descriptor            `protobuf:"bytes,1,opt,name=desc,proto3" json:"desc,omitempty"`
+	Settings    *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	Applied     uint64                 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
+	AppliedTerm uint64                 `protobuf:"varint,4,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	ClockMs     uint64                 `protobuf:"varint,5,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"` // time elapsed under this partition's leaders, and its ancestors'
+	Bytes       int64                  `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`                    // of items; an estimate while there is a census
+	Items       int64                  `protobuf:"varint,7,opt,name=items,proto3" json:"items,omitempty"`
+	Debt        uint32                 `protobuf:"varint,20,opt,name=debt,proto3" json:"debt,omitempty"` // as of the last write
+	Dedup       *Dedup                 `protobuf:"bytes,21,opt,name=dedup,proto3" json:"dedup,omitempty"`
+	Census      *Census                `protobuf:"bytes,22,opt,name=census,proto3" json:"census,omitempty"` // absent when none is under way
+	Expiry      *Expiry                `protobuf:"bytes,23,opt,name=expiry,proto3" json:"expiry,omitempty"` // absent when items never expire
+	Fence       uint64                 `protobuf:"varint,24,opt,name=fence,proto3" json:"fence,omitempty"`  // raised by whatever voids the evaluations under way
+	// The latest few partitions that its hashes have come from, oldest first. Each has only its ID, generation and splits.
+	Ancestors     []*Descriptor `protobuf:"bytes,25,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -783,6 +785,13 @@ func (x *PartitionState) GetFence() uint64 {
 		return x.Fence
 	}
 	return 0
+}
+
+func (x *PartitionState) GetAncestors() []*Descriptor {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
 }
 
 // A Dedup describes the records of request IDs, which are kept in two volumes.
@@ -2057,7 +2066,7 @@ const file_partition_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05hosts\x18\x03 \x03(\tR\x05hosts\x12\x1d\n" +
 	"\n" +
-	"pool_homes\x18\x04 \x03(\tR\tpoolHomes\"\xa8\x03\n" +
+	"pool_homes\x18\x04 \x03(\tR\tpoolHomes\"\xdf\x03\n" +
 	"\x0ePartitionState\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x12\x18\n" +
@@ -2070,7 +2079,8 @@ const file_partition_proto_rawDesc = "" +
 	"\x05dedup\x18\x15 \x01(\v2\x12.heatsink.v1.DedupR\x05dedup\x12+\n" +
 	"\x06census\x18\x16 \x01(\v2\x13.heatsink.v1.CensusR\x06census\x12+\n" +
 	"\x06expiry\x18\x17 \x01(\v2\x13.heatsink.v1.ExpiryR\x06expiry\x12\x14\n" +
-	"\x05fence\x18\x18 \x01(\x04R\x05fenceJ\x04\b\b\x10\t\"\xe1\x02\n" +
+	"\x05fence\x18\x18 \x01(\x04R\x05fence\x125\n" +
+	"\tancestors\x18\x19 \x03(\v2\x17.heatsink.v1.DescriptorR\tancestorsJ\x04\b\b\x10\t\"\xe1\x02\n" +
 	"\x05Dedup\x123\n" +
 	"\avolumes\x18\x01 \x03(\v2\x19.heatsink.v1.Dedup.VolumeR\avolumes\x12\x12\n" +
 	"\x04open\x18\x02 \x01(\rR\x04open\x12\x1b\n" +
@@ -2226,29 +2236,30 @@ var file_partition_proto_depIdxs = []int32{
 	9,  // 6: heatsink.v1.PartitionState.dedup:type_name -> heatsink.v1.Dedup
 	11, // 7: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
 	12, // 8: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
-	24, // 9: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
-	10, // 10: heatsink.v1.Dedup.forgotten_signed:type_name -> heatsink.v1.DateRange
-	14, // 11: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
-	16, // 12: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
-	6,  // 13: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
-	19, // 14: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
-	20, // 15: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
-	17, // 16: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
-	18, // 17: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
-	15, // 18: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
-	2,  // 19: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
-	1,  // 20: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
-	3,  // 21: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
-	22, // 22: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
-	23, // 23: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
-	21, // 24: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
-	21, // 25: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
-	10, // 26: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	2,  // 9: heatsink.v1.PartitionState.ancestors:type_name -> heatsink.v1.Descriptor
+	24, // 10: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
+	10, // 11: heatsink.v1.Dedup.forgotten_signed:type_name -> heatsink.v1.DateRange
+	14, // 12: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
+	16, // 13: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
+	6,  // 14: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
+	19, // 15: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
+	20, // 16: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
+	17, // 17: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
+	18, // 18: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
+	15, // 19: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
+	2,  // 20: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
+	1,  // 21: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
+	3,  // 22: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
+	22, // 23: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
+	23, // 24: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
+	21, // 25: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
+	21, // 26: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
+	10, // 27: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }

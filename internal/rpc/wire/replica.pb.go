@@ -285,6 +285,7 @@ type ReplicaRecord struct {
 	TruncatedTerm uint64                 `protobuf:"varint,6,opt,name=truncated_term,json=truncatedTerm,proto3" json:"truncated_term,omitempty"`
 	Heard         *Descriptor            `protobuf:"bytes,7,opt,name=heard,proto3" json:"heard,omitempty"`                                   // only while it has no state of its own
 	RecoveredIn   uint64                 `protobuf:"fixed64,21,opt,name=recovered_in,json=recoveredIn,proto3" json:"recovered_in,omitempty"` // a run of the node in which it was known to have forgotten nothing that matters
+	Floor         *LogPosition           `protobuf:"bytes,22,opt,name=floor,proto3" json:"floor,omitempty"`                                  // where its log ended when it gave up its data; it votes for no log that ends earlier
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +374,13 @@ func (x *ReplicaRecord) GetRecoveredIn() uint64 {
 		return x.RecoveredIn
 	}
 	return 0
+}
+
+func (x *ReplicaRecord) GetFloor() *LogPosition {
+	if x != nil {
+		return x.Floor
+	}
+	return nil
 }
 
 // A Tombstone keeps late messages from reviving a removed replica.
@@ -500,7 +508,7 @@ const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x02 \x01(\bR\n" +
 	"membership\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x80\x02\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xb0\x02\n" +
 	"\rReplicaRecord\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -509,7 +517,8 @@ const file_replica_proto_rawDesc = "" +
 	"\ttruncated\x18\x05 \x01(\x04R\ttruncated\x12%\n" +
 	"\x0etruncated_term\x18\x06 \x01(\x04R\rtruncatedTerm\x12-\n" +
 	"\x05heard\x18\a \x01(\v2\x17.heatsink.v1.DescriptorR\x05heard\x12!\n" +
-	"\frecovered_in\x18\x15 \x01(\x06R\vrecoveredIn\"]\n" +
+	"\frecovered_in\x18\x15 \x01(\x06R\vrecoveredIn\x12.\n" +
+	"\x05floor\x18\x16 \x01(\v2\x18.heatsink.v1.LogPositionR\x05floor\"]\n" +
 	"\tTombstone\x12!\n" +
 	"\fnext_replica\x18\x01 \x01(\x04R\vnextReplica\x12-\n" +
 	"\x05proof\x18\x02 \x01(\v2\x17.heatsink.v1.DescriptorR\x05proof\"B\n" +
@@ -542,18 +551,20 @@ var file_replica_proto_goTypes = []any{
 	(*Tombstone)(nil),       // 4: heatsink.v1.Tombstone
 	(*RangeTombstones)(nil), // 5: heatsink.v1.RangeTombstones
 	(*Descriptor)(nil),      // 6: heatsink.v1.Descriptor
+	(*LogPosition)(nil),     // 7: heatsink.v1.LogPosition
 }
 var file_replica_proto_depIdxs = []int32{
 	2, // 0: heatsink.v1.RaftMessage.entries:type_name -> heatsink.v1.LogEntry
 	0, // 1: heatsink.v1.RaftMessage.fullness:type_name -> heatsink.v1.Fullness
 	6, // 2: heatsink.v1.ReplicaRecord.heard:type_name -> heatsink.v1.Descriptor
-	6, // 3: heatsink.v1.Tombstone.proof:type_name -> heatsink.v1.Descriptor
-	6, // 4: heatsink.v1.RangeTombstones.ranges:type_name -> heatsink.v1.Descriptor
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 3: heatsink.v1.ReplicaRecord.floor:type_name -> heatsink.v1.LogPosition
+	6, // 4: heatsink.v1.Tombstone.proof:type_name -> heatsink.v1.Descriptor
+	6, // 5: heatsink.v1.RangeTombstones.ranges:type_name -> heatsink.v1.Descriptor
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }

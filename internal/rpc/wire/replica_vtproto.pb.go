@@ -95,6 +95,7 @@ func (m *ReplicaRecord) CloneVT() *ReplicaRecord {
 	r.TruncatedTerm = m.TruncatedTerm
 	r.Heard = m.Heard.CloneVT()
 	r.RecoveredIn = m.RecoveredIn
+	r.Floor = m.Floor.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -269,6 +270,9 @@ func (this *ReplicaRecord) EqualVT(that *ReplicaRecord) bool {
 		return false
 	}
 	if this.RecoveredIn != that.RecoveredIn {
+		return false
+	}
+	if !this.Floor.EqualVT(that.Floor) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -533,6 +537,18 @@ func (m *ReplicaRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Floor != nil {
+		size, err := m.Floor.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.RecoveredIn != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RecoveredIn))
@@ -780,6 +796,10 @@ func (m *ReplicaRecord) SizeVT() (n int) {
 	}
 	if m.RecoveredIn != 0 {
 		n += 10
+	}
+	if m.Floor != nil {
+		l = m.Floor.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1460,6 +1480,42 @@ func (m *ReplicaRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RecoveredIn = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Floor", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Floor == nil {
+				m.Floor = &LogPosition{}
+			}
+			if err := m.Floor.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"heatsink/internal/node/merge"
+	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/wire"
+)
+
+// Yield takes the state of another partition, which is newer and has some of this replica's hashes. So the replica has
+// missed a split or a merge, and if its own group has no leader it would stand in the other's way for ever.
+//
+// If the log holds the split, Yield has it applied. If not, a majority has committed the split without this replica, and
+// holds all that this log does and more. The replica then gives up its data and its log, and waits for a snapshot as an
+// uninitialized one. It keeps its term, its vote and its grant, and votes as if it still had the log.
+// journal/missed-splits.md has the argument.
+//
+// Yield reports whether the data has gone. The caller must Flush in either case, and may try again.
+func (r *Replica) Yield(now time.Duration, to *wire.PartitionState) (yielded bool) {
+	if r.lead != nil { // it has been replaced, and its followers must be told
+		r.adoptTerm(r.term + 1)
+		return false
+	}
+	if r.raft.HasReady() || r.removal != nil || r.willBeTold() || r.mayHoldCommittedSplit(to.Ancestors) {
+		return false
+	}
+	old := r.log.record
+	floor := r.votingLog()
+	record := &wire.ReplicaRecord{
+		Replica: old.Replica, Term: old.Term, Vote: old.Vote, RecoveredIn: old.RecoveredIn,
+		Heard: r.Descriptor(), Floor: &wire.LogPosition{Term: floor.term, Index: floor.index},
+	}
+	batch := r.host.Batch()
+	Discard(batch, r.state)
+	batch.DeleteSpan(r.log.span(0, math.MaxUint64))
+	batch.Delete(recordKey(r.name.Table, r.name.Partition, kindState))
+	r.core = newCore(r.host, r.owner, r.name, record, nil)
+	r.log.saveRecord(batch)
+	r.unsynced.await(now, r.host.Sync(), nil) // its last vote may be on its way to the disk, and must not be repeated sooner
+	r.election.core, r.election.leader = r.core, 0
+	r.election.search.restart(now)
+	return true
+}
+
+// willBeTold reports whether the replica's leader is sure to bring it up to date. The two of them are a
+// majority, so nothing has been committed without one of them. That doesn't hold in a move, nor after a freeze.
+func (r *Replica) willBeTold() bool {
+	return r.election.leader != 0 && !moving(r.state.Desc) && !merge.Frozen(r.state.Desc)
+}
+
+// mayHoldCommittedSplit reports whether the log holds an unapplied split that is committed, or may be.
+// The replica may then be half of the only majority that has the pieces' data.
+func (r *Replica) mayHoldCommittedSplit(ancestors []*wire.Descriptor) bool {
+	i := slices.IndexFunc(ancestors, func(d *wire.Descriptor) bool {
+		return d.Id == r.name.Partition && d.Generation > r.state.Desc.Generation
+	})
+	if i >= 0 {
+		return r.mustSplitFirst(ancestors[i])
+	}
+	return holdsSplit(r.host.Reader(), r.log.span(r.state.Applied+1, math.MaxUint64))
+}
+
+func holdsSplit(disk store.Reader, entries store.Span) (found bool) {
+	scanLog(disk, entries, false, func(e *raftpb.Entry) bool {
+		if e.GetType() == raftpb.EntryNormal {
+			var cmd wire.Command
+			must(cmd.UnmarshalVTUnsafe(e.Data))
+			found = cmd.GetSplit() != nil
+		}
+		return !found
+	})
+	return found
+}
+
+// votingLog returns where a candidate's log must reach: to the end of this replica's, or of one that it has given up.
+func (c *core) votingLog() position {
+	floor := position{c.log.record.Floor.GetTerm(), c.log.record.Floor.GetIndex()}
+	if c.log.last.before(floor) {
+		return floor
+	}
+	return c.log.last
+}
+
+// refilling reports whether the replica has yet to get back as much log as it gave up.
+func (c *core) refilling() bool { return c.log.last.before(c.votingLog()) }
