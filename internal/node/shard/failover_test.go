@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/fairness/heat"
 	"heatsink/internal/node/store/memory"
 	"heatsink/internal/rpc/wire"
 )
@@ -696,6 +697,29 @@ func TestRetriesAfterAFailoverDoNotHoldUpAnotherKey(t *testing.T) {
 	for _, k := range retries {
 		if k.reply.GetStatus() != wire.Reply_DONE {
 			t.Fatalf("a retry ended %v", k.reply)
+		}
+	}
+}
+
+// A router holds up to heat.Flood requests of one key through a failover. They arrive together, before anything has been minted.
+func TestWhatARouterHeldIsServedByANewLeaderThatHasRoom(t *testing.T) {
+	for _, gap := range []time.Duration{0, 10 * time.Microsecond, 200 * time.Microsecond} {
+		st := newStage(t, "a", "b", "c")
+		settings := st.holder("a", 1).replica.State().Settings.CloneVT()
+		settings.Version, settings.ReadBudget, settings.Ceiling = 2, 10_000, 50_000
+		st.admin(1, &wire.AdminOp{Kind: &wire.AdminOp_Configure{Configure: settings}})
+		st.kill("a")
+		st.runUntil(time.Second, func() bool { return st.leader(1) != "" })
+		var held []*ticket
+		for range heat.Flood {
+			read := get(1)
+			read.Strong, read.WaitedMs = false, 200
+			held = append(held, st.send(st.leader(1), read))
+			st.run(gap)
+		}
+		st.run(time.Second)
+		if i := slices.IndexFunc(held, func(k *ticket) bool { return k.reply.GetStatus() != wire.Reply_DONE }); i >= 0 {
+			t.Errorf("%v apart, read %d ended %v", gap, i, held[i].reply)
 		}
 	}
 }
