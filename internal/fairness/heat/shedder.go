@@ -23,6 +23,8 @@ const (
 
 	// Flood is more requests than a steady key sends in a second, or in the longest failover.
 	Flood = 2 * maxBaseline
+	// SteadyGap is the time between the requests of the busiest key that can count as steady.
+	SteadyGap = time.Second / maxBaseline
 
 	// RetryAfter is what a hot key's client is told to wait.
 	RetryAfter = 250 * time.Millisecond

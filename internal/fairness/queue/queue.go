@@ -61,8 +61,9 @@ type entry[T any] struct {
 
 // A backlog is what one flow has in the queue.
 type backlog struct {
-	len  int
-	turn int64 // of its last item
+	len   int
+	turn  int64         // of its last item
+	since time.Duration // likewise
 }
 
 func (a entry[T]) before(b entry[T]) bool {
@@ -93,6 +94,9 @@ func (q *Queue[T]) Cost() int64 { return q.cost }
 // Queued counts one flow's items.
 func (q *Queue[T]) Queued(f Flow) int { return q.flows[f].len }
 
+// Latest returns the Since of the last item to be pushed for a flow that has any queued.
+func (q *Queue[T]) Latest(f Flow) time.Duration { return q.flows[f].since }
+
 // Push adds an item. If that passes a bound, it removes and returns the items that
 // would have left last: those of the longest hot flow first, and perhaps the new one.
 func (q *Queue[T]) Push(r Request, item T) (evicted []T) {
@@ -104,6 +108,7 @@ func (q *Queue[T]) Push(r Request, item T) (evicted []T) {
 		b.turn = q.clock
 	}
 	b.len, b.turn = b.len+1, b.turn+r.weigh(r.Cost)
+	b.since = r.Since
 	q.flows[r.Flow], q.cost, q.pushed = b, q.cost+r.Cost, q.pushed+1
 	q.entries.ReplaceOrInsert(entry[T]{r, b.turn, q.pushed, item})
 	for q.overfull() {
@@ -168,7 +173,7 @@ func (q *Queue[T]) Drain() (items []T) {
 func (q *Queue[T]) forget(e entry[T]) T {
 	q.cost -= e.Cost
 	if b := q.flows[e.Flow]; b.len > 1 {
-		q.flows[e.Flow] = backlog{b.len - 1, b.turn}
+		q.flows[e.Flow] = backlog{b.len - 1, b.turn, b.since}
 	} else {
 		delete(q.flows, e.Flow)
 	}
