@@ -83,12 +83,39 @@ func TestOnlyItsOwnFaultExcusesARouter(t *testing.T) {
 	}
 }
 
-func TestOnlyTheLossOfAMajorityExcusesThrottlingABystander(t *testing.T) {
-	for _, outcome := range []Outcome{Throttled, Unavailable} {
-		for _, keeps := range []bool{true, false} {
-			h := &History{Faults: []Fault{{To: ms(30), KeepsMajority: keeps}}, Attempts: []Attempt{try(1, Append, 10, 20, outcome).bystander()}}
-			if err := Check(h).Err(); (err != nil) != (keeps && outcome == Throttled) {
-				t.Errorf("%s under %+v: %v", outcome, h.Faults[0], err)
+func TestABystanderIsExcusedOnlyByWhatBefellItsOwnPartitionOrRouter(t *testing.T) {
+	const sent, ended = 10_000, 11_000
+	out := func(of, cutFrom string, from, to int) Outage { return Outage{of, cutFrom, ms(from), ms(to)} }
+	during := func(of, cutFrom string) Outage { return out(of, cutFrom, sent-100, sent+100) }
+	both, only503 := []Outcome{Throttled, Unavailable}, []Outcome{Unavailable}
+	for name, c := range map[string]struct {
+		outages []Outage
+		excused []Outcome
+	}{
+		"nothing":                         {},
+		"one replica":                     {outages: []Outage{during("a", "")}},
+		"one replica, cut from both":      {outages: []Outage{during("a", "b"), during("c", "a")}},
+		"another partition's majority":    {outages: []Outage{during("a", ""), during("d", ""), during("e", "")}},
+		"two replicas":                    {[]Outage{during("a", ""), during("c", "")}, both},
+		"one replica and the other link":  {[]Outage{during("a", ""), during("c", "b")}, both},
+		"two replicas, one after another": {outages: []Outage{out("a", "", 0, 8100), out("b", "", 10_200, 12_000)}},
+		"two replicas, just before":       {[]Outage{out("a", "", 0, 8100), out("b", "", 0, 8100)}, both},
+		"two replicas, long before":       {outages: []Outage{out("a", "", 0, 7900), out("b", "", 0, 7900)}},
+		"two replicas, afterwards":        {outages: []Outage{out("a", "", ended+1, 20_000), out("b", "", 0, 20_000)}},
+		"its router":                      {[]Outage{during("r", "")}, only503},
+		"its router's link to a replica":  {[]Outage{during("b", "r")}, only503},
+		"its router's link elsewhere":     {outages: []Outage{during("r", "d")}},
+		"another router":                  {outages: []Outage{during("s", "")}},
+	} {
+		for _, outcome := range both {
+			a := try(1, Append, sent, ended, outcome).bystander()
+			a.Replicas = []string{"a", "b", "c"}
+			h := &History{Faults: []Fault{{To: time.Minute, Itemized: true}}, Outages: c.outages, Attempts: []Attempt{a}}
+			if err := Check(h).Err(); (err == nil) != slices.Contains(c.excused, outcome) {
+				t.Errorf("%s, with an outage of %s: %v", outcome, name, err)
+			}
+			if h.Faults[0].Itemized = false; Check(h).Err() != nil {
+				t.Errorf("%s, under a fault that may have touched anything", outcome)
 			}
 		}
 	}

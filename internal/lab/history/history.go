@@ -20,6 +20,7 @@ type History struct {
 	Ceiling  int               // units a second for one partition; 0 leaves it unchecked
 	Budgets  map[string]Budget // by table; a table without one is unchecked
 	Faults   []Fault
+	Outages  []Outage  `json:",omitempty"`
 	Attempts []Attempt `json:",omitempty"`
 }
 
@@ -36,8 +37,16 @@ type Fault struct {
 	Kind     string
 	Targets  []string `json:",omitempty"` // a router is named as in Attempt.Router
 	From, To time.Duration
-	// KeepsMajority says that every partition had a majority of its replicas in service throughout.
-	KeepsMajority bool `json:",omitempty"`
+	// Itemized says that all that the fault did is among the Outages. If not, it may have touched anything.
+	Itemized bool `json:",omitempty"`
+}
+
+// An Outage is a time for which a process was dead, paused or not yet ready again, or a link was cut.
+// A router is named as in Attempt.Router, and a node as in Attempt.Replicas.
+type Outage struct {
+	Of       string
+	CutFrom  string `json:",omitempty"` // if set, only the link between the two was out, in one direction or both
+	From, To time.Duration
 }
 
 // A Kind says what a request does to its item.
@@ -118,7 +127,12 @@ type Attempt struct {
 	Partition   string `json:",omitempty"`
 	Units       int    `json:",omitempty"` // what a decided attempt cost, if more than one
 	Saw         Value  `json:",omitzero"`  // what a read returned, or a write found
+	// Replicas are the nodes that held the key at about that time. They are looked up only for a bystander that was refused.
+	Replicas []string `json:",omitempty"`
 }
+
+// RefusedBystander reports whether the attempt needs an excuse.
+func (a *Attempt) RefusedBystander() bool { return a.Bystander && a.Outcome.refused() }
 
 func (a *Attempt) String() string {
 	return fmt.Sprintf("op %d (%s of %s/%s, %v to %v, %s)", a.Op, a.Kind, a.Table, a.Key, a.Sent, a.Ended, a.Outcome)

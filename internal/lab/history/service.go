@@ -38,20 +38,6 @@ func (f Fault) hit(a *Attempt) bool {
 	return f.From <= a.Ended && a.Sent <= f.To && slices.Contains(f.Targets, a.Router)
 }
 
-// checkBystanders finds quiet keys that were refused, for whatever reason. While a fault is in force, and until
-// the requests that it held up have run out, they may be unavailable. Only the loss of a majority excuses throttling.
-func checkBystanders(h *History, breach reporter) {
-	for i := range h.Attempts {
-		a := &h.Attempts[i]
-		excuses := func(f Fault) bool {
-			return f.From <= a.Ended && a.Sent-AnswerLimit <= f.To && (a.Outcome == Unavailable || !f.KeepsMajority)
-		}
-		if a.Bystander && a.Outcome.refused() && !slices.ContainsFunc(h.Faults, excuses) {
-			breach("%v is a bystander, and was refused: %s", a, a.Detail)
-		}
-	}
-}
-
 // busiest returns the most units that were certainly admitted within one window,
 // and when that window began. An operation was admitted at some time between its
 // start and its result, so it counts only if the window holds both.

@@ -29,6 +29,7 @@ type Machines struct {
 	network relay.Network
 	relayed map[member]*cluster.Ports
 	crashes map[member]error // of members that have been started again since
+	outages outageLog
 }
 
 // Start starts the cluster and its relays.
@@ -104,6 +105,7 @@ func (ms *Machines) Pardon(m member) { delete(ms.crashes, m) }
 func (ms *Machines) Down(members ...member) {
 	var all sync.WaitGroup
 	for _, m := range members {
+		ms.outages.begin(m, nil)
 		all.Go(func() {
 			m.Kill()
 			ms.network.Close(m.Name)
@@ -123,8 +125,21 @@ func (ms *Machines) PowerOff(members ...member) (err error) {
 
 // Retire stops a member with SIGTERM.
 func (ms *Machines) Retire(m member) error {
+	ms.outages.begin(m, nil)
 	defer ms.network.Close(m.Name)
 	return m.Stop()
+}
+
+// Pause freezes a member.
+func (ms *Machines) Pause(m member) {
+	ms.outages.begin(m, nil)
+	m.Pause()
+}
+
+// Resume wakes a member that Pause froze.
+func (ms *Machines) Resume(m member) {
+	m.Resume()
+	ms.outages.endOnceReady(m)
 }
 
 // Up starts members that are down. It doesn't wait for them.
@@ -134,6 +149,7 @@ func (ms *Machines) Up(members ...member) error {
 		if err := errors.Join(ms.network.Open(m.Name), m.Start()); err != nil {
 			return err
 		}
+		ms.outages.endOnceReady(m)
 	}
 	return nil
 }
@@ -161,7 +177,14 @@ func (ms *Machines) Group(p client.Partition) (leader member, followers []member
 }
 
 // Silence holds back what the first members send to the second.
-func (ms *Machines) Silence(from, to []*cluster.Member) { ms.network.Cut(Names(from), Names(to)) }
+func (ms *Machines) Silence(from, to []*cluster.Member) {
+	for _, sender := range from {
+		for _, receiver := range to {
+			ms.outages.begin(sender, receiver)
+		}
+	}
+	ms.network.Cut(Names(from), Names(to))
+}
 
 // Limit caps each member's link at so many packets a second, as relay.Network.Limit does. Zero lifts the cap.
 func (ms *Machines) Limit(members []*cluster.Member, packets float64) {
@@ -171,7 +194,13 @@ func (ms *Machines) Limit(members []*cluster.Member, packets float64) {
 }
 
 // Heal ends every cut.
-func (ms *Machines) Heal() { ms.network.Heal() }
+func (ms *Machines) Heal() {
+	ms.network.Heal()
+	ms.outages.endCuts()
+}
+
+// Outages returns what has been done to the members so far. Those that have yet to end are given as ending now.
+func (ms *Machines) Outages() []Outage { return ms.outages.list() }
 
 // Separate cuts both ways.
 func (ms *Machines) Separate(these, those []member) {

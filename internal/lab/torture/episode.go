@@ -41,7 +41,7 @@ func (r *Rig) Inflict(ctx context.Context, name string) error {
 		return fmt.Errorf("before %s: %w", name, err)
 	}
 	slog.Info("fault", "kind", name, "leader", e.leader.Name, "followers", testbed.Names(e.followers))
-	defer r.Begin(history.Fault{Kind: name, KeepsMajority: faults[i].keepsMajority && e.nodesReady()})()
+	defer r.Begin(history.Fault{Kind: name, Itemized: true})()
 	if err := faults[i].inflict(e); err != nil {
 		return fmt.Errorf("%s: %w", name, errors.Join(err, r.Machines.Crashed()))
 	}
@@ -81,14 +81,6 @@ func (e *episode) whole() error {
 	return e.rig.AwaitHealth(e.ctx)
 }
 
-// nodesReady is false while a node has yet to recover from an earlier fault, so that one more could cost a majority.
-func (e *episode) nodesReady() bool {
-	return !slices.ContainsFunc(e.Members(cluster.Node), func(m member) bool {
-		_, err := m.Get(e.ctx, "/readyz")
-		return err != nil
-	})
-}
-
 // wait sleeps for a time between the two, in milliseconds.
 func (e *episode) wait(least, most int) {
 	wait.For(e.ctx, time.Duration(least+e.rng.IntN(most-least+1))*time.Millisecond)
@@ -110,7 +102,7 @@ func (e *episode) excuse(members ...member) (over func()) {
 	if routers == nil {
 		return func() {}
 	}
-	return e.rig.Begin(history.Fault{Kind: "router-out", Targets: routers, KeepsMajority: true})
+	return e.rig.Begin(history.Fault{Kind: "router-out", Targets: routers, Itemized: true})
 }
 
 // Down kills the members. Each is as likely as not to lose its proof too, as if its machine had rebooted.
@@ -138,8 +130,8 @@ func (e *episode) crash(meanwhile func(), members ...member) error {
 func (e *episode) freeze(meanwhile func(), members ...member) {
 	defer e.excuse(members...)()
 	for _, m := range members {
-		m.Pause()
-		defer m.Resume()
+		e.Pause(m)
+		defer e.Resume(m)
 	}
 	meanwhile()
 }

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
@@ -38,15 +39,16 @@ type Rig struct {
 	Operator *client.Client    // for calls that stay out of the history
 	Machines *testbed.Machines // nil if the cluster is somebody else's
 
-	dir     string
-	seed    uint64
-	ceiling int
-	rng     *rand.Rand       // for faults, which run one at a time
-	busy    []workload.Crowd // faults and splits are aimed at these
-	shapes  shapes
-	tables  []client.Table
-	backups []workload.Backup
-	stalled error // why the script ended early
+	dir        string
+	seed       uint64
+	ceiling    int
+	rng        *rand.Rand       // for faults, which run one at a time
+	busy       []workload.Crowd // faults and splits are aimed at these
+	shapes     shapes
+	placements placements
+	tables     []client.Table
+	backups    []workload.Backup
+	stalled    error // why the script ended early
 }
 
 // Start starts a cluster in cfg.Dir, where the history will go too.
@@ -126,6 +128,9 @@ func (r *Rig) AwaitHealth(ctx context.Context) error {
 func (r *Rig) Describe(ctx context.Context, table string) ([]client.Partition, error) {
 	partitions, err := r.Operator.Partitions(ctx, table)
 	r.shapes.note(table, partitions)
+	if err == nil {
+		r.placements.note(table, placement{r.At(time.Now()), partitions})
+	}
 	return partitions, err
 }
 
@@ -187,7 +192,8 @@ func (r *Rig) Verdict(ctx context.Context) (*history.Report, error) {
 	for _, table := range r.tables {
 		h.Budgets[table.Name] = history.Budget{Read: table.ReadBudget, Write: table.WriteBudget, SharedReads: table.ShareReads}
 	}
-	err := h.Save(filepath.Join(r.dir, historyName))
+	err := r.addCircumstances(ctx, h)
+	err = errors.Join(err, h.Save(filepath.Join(r.dir, historyName)))
 	report := history.Check(h)
 	if stalled != nil {
 		report.Breach(Recovers, stalled.Error())

@@ -24,13 +24,13 @@ func storm(e *episode) (err error) {
 			dead, err = without(dead, m), errors.Join(err, e.Up(m))
 		case slices.Contains(paused, m):
 			paused = without(paused, m)
-			m.Resume()
+			e.Resume(m)
 		case blow == 0:
 			dead = append(dead, m)
 			e.Down(m)
 		case blow == 1:
 			paused = append(paused, m)
-			m.Pause()
+			e.Pause(m)
 		case blow == 2:
 			e.Down(m)
 			err = errors.Join(err, e.Up(m))
@@ -43,7 +43,7 @@ func storm(e *episode) (err error) {
 	}
 	e.Heal()
 	for _, m := range paused {
-		m.Resume()
+		e.Resume(m)
 	}
 	return errors.Join(err, e.Up(dead...))
 }

@@ -81,6 +81,9 @@ func Run(ctx context.Context, cfg Config, out io.Writer) error {
 	others := []func(context.Context){rig.Splitter(splitInterval), rig.Merger(mergeInterval), rig.Mover(drainPeriod)}
 	if cfg.Cluster == "" { // somebody else's may have nowhere to keep backups
 		others = append(others, rig.Archivist(backupInterval))
+		for _, table := range rig.tables {
+			others = append(others, func(ctx context.Context) { rig.survey(ctx, table.Name) })
+		}
 	}
 	rig.Under(ctx, crowds, script, others...)
 	report, err := rig.Verdict(ctx)

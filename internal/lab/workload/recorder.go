@@ -69,6 +69,9 @@ func New(routers []string, accessKey, secretKey string) *Recorder {
 
 func (rec *Recorder) now() time.Duration { return time.Since(rec.began) }
 
+// At returns a time as the history gives it.
+func (rec *Recorder) At(t time.Time) time.Duration { return t.Sub(rec.began) }
+
 // Fault records that a fault begins. Call the result once it has been undone.
 func (rec *Recorder) Fault(kind string, targets ...string) (over func()) {
 	return rec.Begin(history.Fault{Kind: kind, Targets: targets})

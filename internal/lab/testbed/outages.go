@@ -1,0 +1,63 @@
+package testbed
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// An Outage is a time for which a member was out of service, or its link to another was cut.
+type Outage struct {
+	Of       member
+	CutFrom  member // nil unless only that link was out
+	From, To time.Time
+}
+
+// An outageLog is safe for concurrent use.
+type outageLog struct {
+	mu  sync.Mutex
+	all []*Outage
+}
+
+// begin ends a member's last outage, if that is still open, as the next one takes over.
+func (l *outageLog) begin(of, cutFrom member) {
+	l.end(func(o *Outage) bool { return o.Of == of && o.CutFrom == cutFrom })
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.all = append(l.all, &Outage{Of: of, CutFrom: cutFrom, From: time.Now()})
+}
+
+func (l *outageLog) end(chosen func(*Outage) bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, o := range l.all {
+		if o.To.IsZero() && chosen(o) {
+			o.To = time.Now()
+		}
+	}
+}
+
+func (l *outageLog) endCuts() { l.end(func(o *Outage) bool { return o.CutFrom != nil }) }
+
+// endOnceReady doesn't wait. A member that has been started may have to recover first, and counts as out until it has.
+func (l *outageLog) endOnceReady(m member) {
+	undone := time.Now()
+	go func() {
+		if m.WaitReady(context.Background()) == nil { // it returns when the member's run ends, at the latest
+			l.end(func(o *Outage) bool { return o.Of == m && o.CutFrom == nil && o.From.Before(undone) })
+		}
+	}()
+}
+
+func (l *outageLog) list() []Outage {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	list := make([]Outage, len(l.all))
+	for i, o := range l.all {
+		list[i] = *o
+		if o.To.IsZero() {
+			list[i].To = time.Now()
+		}
+	}
+	return list
+}

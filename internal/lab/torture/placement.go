@@ -1,0 +1,100 @@
+package torture
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"heatsink/internal/cli/client"
+	"heatsink/internal/lab/history"
+	"heatsink/internal/sys/wait"
+)
+
+// A refused bystander is excused only by what befell its own replicas, so the rig keeps track of where those are.
+
+const (
+	// surveyInterval is less than a move takes.
+	surveyInterval = 200 * time.Millisecond
+	// surveyLag is how far behind the truth a description may be, and how long one is waited for.
+	surveyLag = time.Second
+)
+
+// placements holds every description of a table's partitions that the rig has been given. It is safe for concurrent use.
+type placements struct {
+	mu      sync.Mutex
+	byTable map[string][]placement // in order of time
+}
+
+type placement struct {
+	at         time.Duration
+	partitions []client.Partition
+}
+
+func (ps *placements) note(table string, p placement) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if ps.byTable == nil {
+		ps.byTable = map[string][]placement{}
+	}
+	ps.byTable[table] = append(ps.byTable[table], p)
+}
+
+// replicas returns the nodes that held a hash in any description from the last before one time to the first after another.
+func (ps *placements) replicas(table string, hash client.Hash, from, to time.Duration) (nodes []string) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	all := ps.byTable[table]
+	for i, seen := range all {
+		if i+1 < len(all) && all[i+1].at <= from || i > 0 && all[i-1].at >= to {
+			continue
+		}
+		for _, p := range seen.partitions {
+			if p.FirstHash <= hash && hash <= p.LastHash {
+				nodes = append(nodes, p.Replicas...)
+			}
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+// survey describes a table again and again, until the context ends.
+func (r *Rig) survey(ctx context.Context, table string) {
+	for wait.For(ctx, surveyInterval) {
+		asking, cancel := context.WithTimeout(ctx, surveyLag)
+		_, _ = r.Describe(asking, table) // there are gaps while routers or control are out
+		cancel()
+	}
+}
+
+// addCircumstances gives the history the outages, and the replicas of each bystander that was refused.
+func (r *Rig) addCircumstances(ctx context.Context, h *history.History) error {
+	if r.Machines == nil {
+		return nil
+	}
+	for _, o := range r.Machines.Outages() {
+		outage := history.Outage{Of: o.Of.Address, From: r.At(o.From), To: r.At(o.To)}
+		if o.CutFrom != nil {
+			outage.CutFrom = o.CutFrom.Address
+		}
+		h.Outages = append(h.Outages, outage)
+	}
+	hashes := map[[2]string]client.Hash{}
+	for i := range h.Attempts {
+		a := &h.Attempts[i]
+		if !a.RefusedBystander() {
+			continue
+		}
+		key := [2]string{a.Table, a.Key}
+		if _, known := hashes[key]; !known {
+			hash, err := r.Hash(ctx, a.Table, a.Key)
+			if err != nil {
+				return err
+			}
+			hashes[key] = hash
+		}
+		a.Replicas = r.placements.replicas(a.Table, hashes[key], a.Sent, a.Ended+surveyLag)
+	}
+	return nil
+}
