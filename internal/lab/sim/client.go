@@ -213,6 +213,9 @@ func (c *clients) tryAt(o *operation, generation uint64, m *machine) {
 	w := c.w
 	req := o.wire.CloneVT()
 	req.Generation, req.Retry, req.LeaderUnreachable = generation, o.tries > 0 && !w.oneIn(3), o.tries > 1 && w.oneIn(50)
+	if o.Kind.Writes() { // each try is signed afresh, and a signed write's ID is kept longer
+		req.SignedMs = w.wallMs()
+	}
 	o.router.shedder.Stamp(w.now, req)
 	if o.tries++; !o.Kind.Writes() { // each try at a read is a read of its own
 		c.lastOp++

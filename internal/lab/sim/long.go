@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"heatsink/internal/lab/history"
+	"heatsink/internal/node/partition"
 	"heatsink/internal/node/replica"
 	"heatsink/internal/rpc/wire"
 )
@@ -71,7 +72,7 @@ func (w *world) outlastIDs() {
 	w.faults.end()
 	w.runFor(time.Second)
 	w.clients.stop()
-	w.runFor(w.between(11*time.Minute, 12*time.Minute))
+	w.runFor(partition.IDLife + w.between(0, time.Minute))
 	together(heal...)()
 	w.runFor(3 * time.Second)
 	for _, t := range w.control.tables {

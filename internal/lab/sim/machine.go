@@ -102,7 +102,10 @@ func (m *machine) swapDisk(d disk) {
 	m.disk = disk{d.Clone(), d.store}
 }
 
-func (m *machine) wallMs() int64 {
+func (m *machine) wallMs() int64 { return m.w.wallMs() + m.wallError.Milliseconds() }
+
+// wallMs is the true time.
+func (w *world) wallMs() int64 {
 	const someDayMs = 1_800_000_000_000
-	return someDayMs + (m.w.now + m.wallError).Milliseconds()
+	return someDayMs + w.now.Milliseconds()
 }

@@ -16,6 +16,7 @@ import (
 	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/trap"
 	"heatsink/internal/lab/workload"
+	"heatsink/internal/node/partition"
 	"heatsink/internal/sys/wait"
 )
 
@@ -82,7 +83,7 @@ func faultNames(thoseOnRequestToo bool) (names []string) {
 
 // longOutage leaves writes logged and uncommitted for longer than an ID is kept, while their clients go on retrying.
 func longOutage(e *episode) error {
-	const length, writes = 11*time.Minute + 30*time.Second, 48
+	const length, writes = partition.IDLife + 30*time.Second, 48
 	var clients sync.WaitGroup
 	defer clients.Wait()
 	e.freeze(func() {

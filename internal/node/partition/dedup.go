@@ -3,6 +3,7 @@ package partition
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/google/uuid"
@@ -35,6 +36,9 @@ const (
 	// so by the time one is forgotten, and earlier dates are barred, they are in the past.
 	maxUUIDLeadMs = 5 * 60_000
 )
+
+// IDLife is how long a signed write's record is kept if no later one shares its volume. A test of outages must outlast it.
+const IDLife = (keepMs + maxSkewMs) * time.Millisecond
 
 const (
 	errForgotten item.Invalid = "The request ID is a UUIDv7 dated so long ago that its result may have been forgotten. This attempt had no effect; an earlier one may have"
