@@ -118,10 +118,11 @@ func (w *world) awaitService(promise history.Promise) {
 		}
 	}
 	w.counts["partitions probed"] += len(probes)
+	began := w.now
 	w.awaitFor(serveLimit, promise, func() string {
 		probes = slices.DeleteFunc(probes, func(p *probe) bool {
 			switch {
-			case p.served:
+			case p.served || p.hash == p.end && w.readSince(began, p.table, p.hash):
 				w.counts["probes served"]++
 			case !w.hasMajority(p.table, p.hash):
 				w.counts["probes excused for want of a majority"]++
@@ -138,6 +139,14 @@ func (w *world) awaitService(promise history.Promise) {
 		}
 		p := probes[0]
 		return fmt.Sprintf("hash %s of %s isn't served (%v):%s", keyspace.Format(p.hash), p.table.name, p.last.GetRefusal(), w.opinions(p.table, p.hash))
+	})
+}
+
+// readSince reports whether a client's strong read of the hash has been served. In a partition of one hot key a probe
+// is just another of that key's requests, most of which are refused, and any that gets through proves as much.
+func (w *world) readSince(since time.Duration, t *table, hash uint64) bool {
+	return slices.ContainsFunc(w.history.Attempts, func(a history.Attempt) bool {
+		return a.Sent >= since && a.Kind == history.StrongRead && a.Outcome == history.Done && a.Table == t.name && hashOf(t, a.Key) == hash
 	})
 }
 

@@ -30,6 +30,8 @@ const (
 	recoveryLimit = 30 * time.Second
 	// maxWork counts events and the log entries sent. It is over ten times what a run takes, so only a livelock reaches it.
 	maxWork = 1_500_000
+	// A run may do that much again for each workPeriod that it has lasted, since nodes go on pinging through a long outage.
+	workPeriod = 14 * time.Minute
 )
 
 // The promises that only a simulation can check, since it sees inside.
@@ -140,7 +142,7 @@ func (w *world) runFor(d time.Duration) {
 		const prime = 1099511628211
 		w.now, w.digest = e.at, (w.digest^uint64(e.at)^e.serial)*prime
 		e.do()
-		if w.serial+w.entries > maxWork {
+		if w.serial+w.entries > maxWork*uint64(1+w.now/workPeriod) {
 			panic("the run is making work without end")
 		}
 	}
