@@ -11,6 +11,8 @@ type Outage struct {
 	Of       member
 	CutFrom  member // nil unless only that link was out
 	From, To time.Time
+
+	refilling bool // its disk has lost something, and it may say that it is ready before it has that back
 }
 
 // An outageLog is safe for concurrent use.
@@ -21,10 +23,18 @@ type outageLog struct {
 
 // begin ends a member's last outage, if that is still open, as the next one takes over.
 func (l *outageLog) begin(of, cutFrom member) {
-	l.end(func(o *Outage) bool { return o.Of == of && o.CutFrom == cutFrom })
+	l.end(func(o *Outage) bool { return o.Of == of && o.CutFrom == cutFrom && !o.refilling })
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.all = append(l.all, &Outage{Of: of, CutFrom: cutFrom, From: time.Now()})
+}
+
+func (l *outageLog) beginRefill(of member) (over func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	refill := &Outage{Of: of, From: time.Now(), refilling: true}
+	l.all = append(l.all, refill)
+	return func() { l.end(func(o *Outage) bool { return o == refill }) }
 }
 
 func (l *outageLog) end(chosen func(*Outage) bool) {
@@ -44,7 +54,7 @@ func (l *outageLog) endOnceReady(m member) {
 	undone := time.Now()
 	go func() {
 		if m.WaitReady(context.Background()) == nil { // it returns when the member's run ends, at the latest
-			l.end(func(o *Outage) bool { return o.Of == m && o.CutFrom == nil && o.From.Before(undone) })
+			l.end(func(o *Outage) bool { return o.Of == m && o.CutFrom == nil && !o.refilling && o.From.Before(undone) })
 		}
 	}()
 }

@@ -199,6 +199,9 @@ func (ms *Machines) Heal() {
 	ms.outages.endCuts()
 }
 
+// Refilling notes that a member's disk is empty or old. It counts as out until the result is called.
+func (ms *Machines) Refilling(m member) (over func()) { return ms.outages.beginRefill(m) }
+
 // Outages returns what has been done to the members so far. Those that have yet to end are given as ending now.
 func (ms *Machines) Outages() []Outage { return ms.outages.list() }
 

@@ -178,6 +178,7 @@ func cutOneWay(e *episode) error {
 // swapDisk restarts the member after change has been at its disk, and waits until it has been refilled.
 func swapDisk(e *episode, m member, change func() error) error {
 	e.Machines.Down(m) // its mark stays, and mustn't be taken for that of the other disk
+	defer e.Refilling(m)()
 	if err := errors.Join(change(), e.Up(m)); err != nil {
 		return err
 	}
@@ -238,6 +239,7 @@ func forgetfulMajority(e *episode) error {
 		e.wait(3000, 4000)
 		e.Machines.Down(e.leader, forgetful)
 	}, sleeper)
+	defer e.Refilling(forgetful)()
 	if err := errors.Join(forget(), e.Up(forgetful)); err != nil {
 		return err
 	}
@@ -256,6 +258,7 @@ func lastCopyCrashes(e *episode) error {
 			e.Down(e.leader, e.followers[0], e.followers[1])
 		}, e.followers[1])
 	}, e.followers[0])
+	defer e.Refilling(e.leader)()
 	return errors.Join(e.leader.Wipe(), e.Up(e.leader, e.followers[0], e.followers[1]), e.whole())
 }
 

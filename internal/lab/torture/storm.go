@@ -56,6 +56,7 @@ func oldDiskInAStorm(e *episode) error {
 		return err
 	}
 	e.Down(e.leader)
+	defer e.Refilling(e.leader)()
 	if err := errors.Join(restore(), e.Up(e.leader)); err != nil {
 		return err
 	}
