@@ -38,8 +38,16 @@ func (r *Replica) apply(now time.Duration, entries []*raftpb.Entry) {
 		}
 	}
 	r.saveState(r.host.Batch())
-	r.log.release(r.state.Applied)
+	r.log.release(r.memoryWanted())
 	r.log.trim(r.state.Applied, r.logWanted())
+}
+
+// memoryWanted returns the index after which entries must stay in memory.
+func (r *Replica) memoryWanted() uint64 {
+	if r.lead == nil {
+		return r.state.Applied
+	}
+	return r.lead.followers.memoryWanted()
 }
 
 // logWanted returns the index after which the log must be kept. A follower keeps what its leader does. Should it take

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// catchUpBytes of entries are read and sent at a time. That is a short job here, and a short turn for the follower.
+	// catchUpBytes of entries are sent at a time, which is a short turn for the follower. No fewer are read at a time.
 	catchUpBytes = 64 << 10
 	// maxLogReads is more than a leader has followers.
 	maxLogReads = 4
@@ -26,7 +26,8 @@ type catchUp struct {
 
 // A LogRead reads applied entries, which never change, on any goroutine.
 type LogRead struct {
-	from          uint64
+	from          uint64 // the first entry that has yet to be taken
+	logEnd        uint64 // where the log ended when the read started
 	started, done bool
 
 	span store.Span
@@ -40,18 +41,38 @@ func (r *LogRead) Run(disk store.Reader) { scanLog(disk, r.span, false, r.run.ta
 func (r *LogRead) Bytes() int { return int(r.run.bytes) }
 
 // take returns entries from an index on if they have been read, and then has the next ones read. Otherwise it has these read.
+//
+// Each read costs a wait in the leader's queues and a round trip, which on a busy leader are long. So a read takes in
+// twice what was logged during the last, and the follower gains ground however long that was.
+// The wait before a read starts doesn't count: that is how a late network is spared.
 func (c *catchUp) take(l *raftLog, from, applied, maxBytes uint64) (entries []*raftpb.Entry) {
+	piece := min(maxBytes, catchUpBytes)
+	readBytes := piece
 	if i := c.find(from); i >= 0 && c.reads[i].done {
-		entries = c.reads[i].run.entries
-		c.reads = slices.Delete(c.reads, i, i+1)
-		from += uint64(len(entries))
+		read := c.reads[i]
+		entries = read.next(piece)
+		from = read.from
+		readBytes += 2 * (l.last.index - read.logEnd) * l.bytesPerEntry()
+		if len(read.run.entries) == 0 {
+			c.reads = slices.Delete(c.reads, i, i+1)
+		}
 	}
 	if from <= applied && c.find(from) < 0 && c.makeRoom() {
-		run := entryRun{next: from, maxBytes: min(maxBytes, catchUpBytes)}
+		run := entryRun{next: from, maxBytes: min(readBytes, l.disk.LogLimits().InFlight/2)}
 		c.reads = append(c.reads, &LogRead{from: from, span: l.span(from, applied+1), run: run})
 	}
 	c.postponed = entries == nil
 	return entries
+}
+
+// next removes and returns the first of the entries that have been read, up to so many bytes.
+func (r *LogRead) next(maxBytes uint64) []*raftpb.Entry {
+	piece := entryRun{next: r.from, maxBytes: maxBytes}
+	for len(r.run.entries) > 0 && piece.take(r.run.entries[0]) {
+		r.run.entries = r.run.entries[1:]
+	}
+	r.from = piece.next
+	return piece.entries
 }
 
 func (c *catchUp) find(from uint64) int {
@@ -89,7 +110,7 @@ func (l *Leader) CatchingUp(yield func(address string) bool) {
 func (l *Leader) TakeLogRead() *LogRead {
 	for _, read := range l.catchUp.reads {
 		if !read.started {
-			read.started = true
+			read.started, read.logEnd = true, l.log.last.index
 			return read
 		}
 	}

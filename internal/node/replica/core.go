@@ -119,7 +119,7 @@ func (s storage) FirstIndex() (uint64, error) {
 
 // Entries is asked for applied ones only by a leader, for a follower.
 func (s storage) Entries(from, to, maxBytes uint64) ([]*raftpb.Entry, error) {
-	if applied := s.machine.state.GetApplied(); s.record.Truncated < from && from <= applied {
+	if applied := s.machine.state.GetApplied(); s.record.Truncated < from && from <= applied && !s.inMemory(from) {
 		if entries := s.catchUp.take(s.raftLog, from, applied, maxBytes); entries != nil {
 			return entries, nil
 		}

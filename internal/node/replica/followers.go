@@ -209,6 +209,18 @@ func (fs *followers) logWanted() uint64 {
 	return wanted
 }
 
+// memoryWanted keeps applied entries in memory for a replay that is near its end.
+// Or else more would be applied during each read, and on a busy leader there would always be another to make.
+func (fs *followers) memoryWanted() uint64 {
+	wanted := fs.state.Applied
+	for _, f := range fs.list {
+		if f.rebuild.phase == replaying && f.match+nearEntries >= fs.log.last.index {
+			wanted = min(wanted, f.match)
+		}
+	}
+	return wanted
+}
+
 func (fs *followers) reviewRebuilds(now time.Duration) {
 	for _, f := range fs.list {
 		if f.rebuild.underWay() {
@@ -217,10 +229,10 @@ func (fs *followers) reviewRebuilds(now time.Duration) {
 	}
 }
 
-// needsDisk reports whether the next entry to send to a follower has been applied, and so must be read back (catchup.go).
+// needsDisk reports whether the next entry to send to a follower must be read back (catchup.go).
 func (fs *followers) needsDisk(f *follower) (needs bool) {
 	fs.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		needs = needs || id == f.id && p.Next <= fs.state.Applied
+		needs = needs || id == f.id && p.Next <= fs.state.Applied && !fs.log.inMemory(p.Next)
 	})
 	return needs
 }

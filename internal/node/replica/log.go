@@ -54,7 +54,7 @@ type logDisk interface {
 }
 
 // raftLog is a replica's log on the disk. Only entries
-// that have yet to be applied are kept in memory, so an idle replica holds none.
+// that have yet to be applied, or to end a rebuild, are kept in memory, so an idle replica holds none.
 type raftLog struct {
 	disk   logDisk
 	name   Name
@@ -145,6 +145,9 @@ func (l *raftLog) release(index uint64) {
 	}
 }
 
+// inMemory reports whether the entries from an index on need no reading.
+func (l *raftLog) inMemory(from uint64) bool { return len(l.tail) > 0 && from >= l.tail[0].GetIndex() }
+
 func (l *raftLog) bytesPerEntry() uint64 { return l.bytes/max(l.last.index-l.record.Truncated, 1) + 1 }
 
 // entriesIn returns about how many entries make up so many bytes.
@@ -231,7 +234,7 @@ func (l *raftLog) Entries(from, to, maxBytes uint64) ([]*raftpb.Entry, error) {
 	}
 	run := entryRun{next: from, maxBytes: maxBytes}
 	take := func(e *raftpb.Entry) bool { return run.take(e) && run.next < to }
-	if len(l.tail) > 0 && from >= l.tail[0].GetIndex() {
+	if l.inMemory(from) {
 		for _, e := range l.tail[from-l.tail[0].GetIndex():] {
 			if !take(e) {
 				break

@@ -1,9 +1,11 @@
 package shard
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"heatsink/internal/data/item"
 	"heatsink/internal/node/replica"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
@@ -148,4 +150,36 @@ func TestASlowReadAtTheEndOfAReplayCostsNoSecondSnapshot(t *testing.T) {
 	leader.holdsJob = nil
 	leader.Run(leader.jobs)
 	st.wantSettled(1, "a", "b", "d") // a second snapshot would never end
+}
+
+// The leader is so busy that between one read of its log and the next, ordinary keys write several times what a small read holds.
+func TestAReplayGainsOnABusyLeadersWrites(t *testing.T) {
+	st := newRebuild(t)
+	leader := st.actors["a"]
+	leader.shard.cfg.LogLimits = replica.DefaultLogLimits
+	body, err := (&wire.Write{Kind: wire.Write_PUT, Item: item.Item(nil).With(
+		item.Attribute{Name: "pk", Value: item.String("k")}, item.Attribute{Name: "film", Value: item.String(strings.Repeat("x", 32<<10))},
+	)}).MarshalVT()
+	must(err)
+	writeLarge := func(n int) {
+		for range n {
+			req := st.increment(st.rand.Uint64())
+			req.Body, req.Units = body, 33
+			st.do(req)
+		}
+	}
+	writeLarge(100)
+	leader.holdsJob = func(j *Job) bool { _, readsLog := j.task.(logJob); return readsLog }
+	leader.finishSnapshots()
+	for range 40 {
+		writeLarge(8)
+		for _, j := range leader.jobs {
+			leader.do(func() { leader.runJob(j); leader.shard.JobDone(st.now, j) })
+		}
+		leader.jobs = nil
+		st.run(50 * time.Millisecond)
+	}
+	if st.holder("a", 1).replica.AsLeader().Rebuilding() {
+		t.Errorf("the follower has applied %d entries of %d", st.holder("d", 1).replica.State().Applied, st.holder("a", 1).replica.State().Applied)
+	}
 }
