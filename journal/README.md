@@ -32,6 +32,7 @@ wrong answers don't suffer from that. Latencies do.
 - [old-disks](old-disks.md): suspect every restart
 - [proof-of-the-latest-disk](proof-of-the-latest-disk.md): a mark outside the disk, so that a restart needn't wait for the dead
 - [holes](holes.md): a chain through every batch, since the last sync doesn't prove those before it
+- [missed-splits](missed-splits.md): a stale replica gives up its data and keeps its vote, so that no partition waits for a neighbour
 - [storage](storage.md): one Pebble, and a disk that misbehaves
 - [execution](execution.md): evaluate at the leader and log the effect, so that nothing slow is on a shard's thread
 - [bad-disks](bad-disks.md): syncs that fail or hang, full disks and flipped bits, on real processes
@@ -68,3 +69,4 @@ wrong answers don't suffer from that. Latencies do.
 **Finding bugs**
 
 - [simulation](simulation.md), [checking-histories](checking-histories.md), [checks](checks.md), [faults-found](faults-found.md), [review](review.md)
+- [excuses](excuses.md): two seeds, a skipped test and a lenient torture, traced and mended

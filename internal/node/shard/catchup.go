@@ -18,11 +18,11 @@ type catchUps struct {
 }
 
 // readLog starts the reads of old entries that followers need, or has the leadership wait for its turn.
-// One that can't commit without those followers doesn't wait.
+// One that can't commit without those followers doesn't wait. Nor does a rebuild: if its replay fell behind, the whole snapshot would be sent again.
 func (l *leadership) readLog() {
 	switch leader := l.g.replica.AsLeader(); {
 	case !leader.WantsLogRead():
-	case l.lateness() <= liveness.PaceFrom || !leader.HasMajorityInStep():
+	case l.lateness() <= liveness.PaceFrom || !leader.HasMajorityInStep() || leader.Rebuilding():
 		l.startLogReads()
 	case !l.awaitsCatchUp:
 		l.awaitsCatchUp = true

@@ -1,0 +1,64 @@
+# Failures that had been excused
+
+Each of these was known, and had been left untraced, skipped, or written into a check as an exception. The [missed split](missed-splits.md) has a page of its own.
+
+## Seed 731882: no write to a quiet key for 1.76 s
+
+A cut took a second to notice, because the node had been cut off 13 s earlier and so no longer counted as punctual. The new leader's ceiling starts empty, and the partition ran at 83% of it.
+Within 100 ms, 80 retries for a dozen keys were waiting. The leader had no evidence against any, so they queued by age, and the quiet key's write waited 0.63 s behind them all.
+
+| tried | result |
+|---|---|
+| Start the ceiling full after an outage | Only reasoned. The old leader may be serving eventual reads from its own, so the two would pass the ceiling |
+| Ordinary keys take turns | Only reasoned. A backlog would then fall on the busiest steady keys alone, until they were refused |
+| A key's later requests queue half a second later | Seed 36 failed: the quiet key's own second write was put back |
+| 100 ms later for each that it has waiting | Behind a standing backlog, steady keys got 48 turns where 56 are the least that is fair |
+| **A key's requests queue at least 40 ms apart**, the pace of the busiest steady key, and at most half a second late | Steady keys lose nothing |
+
+Of 1,417 seeds with one fault at a time, those whose longest gap was over:
+
+| | 1.2 s | 1.3 s | 1.4 s | 1.5 s |
+|---|--:|--:|--:|--:|
+| by age | 79 | 24 | 7 | 3 |
+| 100 ms for each | 40 | 6 | 1 | 1 |
+| 40 ms apart | GAPS |
+
+The story is `TestRetriesAfterAFailoverDoNotHoldUpAnotherKey`.
+
+## Seed 7000731258: a second snapshot
+
+The rebuild was declared over when the follower was three entries short. Those had been applied, so the leader had to read them back, and that one read stalled for half a second.
+By then the follower was further behind than the log is kept for one that is merely away. A rebuild now lasts until the follower needs no more reads.
+The story is `TestASlowReadAtTheEndOfAReplayCostsNoSecondSnapshot`.
+
+## The large rebuild under the race detector
+
+There the test's writes are many times what the machine can take. At c80e2ca the partitions lost their leaders, which was [the collapse under overload](overload.md). With that mended the rebuild still failed
+in about half of the runs on four cores, for two reasons that a busy leader would meet anywhere:
+
+- A replay read 64 KiB at a time, and each read waited in the leader's queues. So the busier the leader, the slower the replay, while the writes went on. A read now takes in twice what was logged during the last,
+  and the last entries stay in memory. The story is `TestAReplayGainsOnABusyLeadersWrites`: its follower had reached entry 52 of 435.
+- On a late network, old entries are paced. A replay that loses ground costs another whole snapshot, so it no longer is.
+
+RACE
+
+The test ignored its large writes' errors. It now wants more of them acknowledged during the rebuild than a leader keeps anyway, and reads every item back.
+
+## A storm that was held, and then refused
+
+A router holds up to 50 requests of one key through a failover, and takes the 51st for a flood. The leader took the 50th for one. Its count fades with time, so that showed only if all 50 arrived
+in one turn, before anything had been minted: once in 25 runs. The key was then hot, and might not wait the few milliseconds for its tokens. The story is `TestWhatARouterHeldIsServedByANewLeaderThatHasRoom`.
+
+## What the torture excused
+
+Any 503 was excused during any fault and for 5 s after it, which in a full run covered 137,574 of 141,537 bystanders' attempts. The test bed now records when each process was out and each link cut,
+and the rig where each partition was. A bystander may be refused only if its own partition had no majority, or its own router was out or cut from it, then or in the 2 s before. The loss of one replica excuses nothing.
+
+TORTURE
+
+The new check's first alarm was its own mistake. A node with an empty disk says that it is ready at once, though it counts for nothing until it has been refilled.
+
+## Outages that no longer outlasted an ID
+
+A signed write's ID now lives 26 minutes, and the long outages lasted under 12. The simulation didn't sign its writes, so it hadn't noticed. It does now, and both outages take their length from the store's constant.
+With the partition's clock made to run through a stall, none of 20 seeds fails at the old length, and 19 do at the new.
