@@ -99,8 +99,8 @@ func TestNoPortLetsStrangersUseUpAProcess(t *testing.T) {
 
 func TestStrangersCannotFillARoutersMemory(t *testing.T) {
 	t.Parallel()
-	rig := Start(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
-	manifest, router := rig.Machines.Manifest(), rig.Machines.Members(cluster.Router)[0]
+	rig, members := StartDirect(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
+	manifest, router := members.Manifest(), members.Members(cluster.Router)[0]
 	names := make([]string, 2200)
 	for i := range names {
 		names[i] = fmt.Sprintf("%x", i)

@@ -74,6 +74,19 @@ func Start(t *testing.T, cfg cluster.Config, shape client.Table) *torture.Rig {
 	return rig
 }
 
+// StartDirect is Start with no relays, and so with no Machines. Relays run in the test's own process: a test
+// that keeps that busy would hold up the cluster's network with it, which is a fault that it didn't mean to inflict.
+func StartDirect(t *testing.T, cfg cluster.Config, shape client.Table) (*torture.Rig, *cluster.Cluster) {
+	t.Helper()
+	cfg.Dir, cfg.Routers, shape.Name = Evidence(t), 3, Table
+	c := clustertest.Start(t, cfg)
+	rig := torture.Attach(c.Manifest(), cfg.Dir, Seed())
+	t.Cleanup(rig.Close)
+	Check(t, rig.AddTable(t.Context(), shape))
+	Check(t, rig.AwaitHealth(t.Context()))
+	return rig, c
+}
+
 // Traps holds each member's.
 type Traps map[*cluster.Member]*trap.Trap
 
