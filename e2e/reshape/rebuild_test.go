@@ -12,6 +12,7 @@ import (
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
+	"heatsink/internal/lab/clustertest"
 	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/lab/workload"
@@ -88,8 +89,15 @@ func (b *blobs) check(ctx context.Context, n int) error {
 // While the snapshot is sent, more is written than a leader keeps of its log for a follower that is merely away.
 func TestALargePartitionIsRebuiltUnderWrites(t *testing.T) {
 	t.Parallel()
-	const writers, bytesPerSecond = 8, 8 << 20
-	count, rate := Size(8, 600)<<20/blobBytes, Size("1", "32")
+	const writers = 8
+	// Under the race detector, routers can't even refuse the full rate in time. So the same bytes are written
+	// during a snapshot that takes longer, since the partition is larger.
+	slowdown := 1
+	if clustertest.Raced() {
+		slowdown = 4
+	}
+	interval := time.Duration(slowdown) * time.Second * blobBytes / (8 << 20)
+	count, rate := Size(8*slowdown, 600)<<20/blobBytes, Size("1", "32")
 	rig := Start(t, cluster.Config{Ceiling: RoomyCeiling, Flags: map[cluster.Role][]string{cluster.Node: {"--snapshot-rate", rate}}},
 		client.Table{ReadBudget: 10_000, WriteBudget: 40_000, Partitions: 1})
 	b := &blobs{rig: rig}
@@ -111,7 +119,7 @@ func TestALargePartitionIsRebuiltUnderWrites(t *testing.T) {
 	})
 	overwrite := func(ctx context.Context) {
 		defer all.Wait()
-		for n, began := 0, time.Now(); wait.For(ctx, time.Until(began.Add(time.Duration(n)*time.Second*blobBytes/bytesPerSecond))); n++ {
+		for n, began := 0, time.Now(); wait.For(ctx, time.Until(began.Add(time.Duration(n)*interval))); n++ {
 			all.Go(func() {
 				// A machine that can't take them all may refuse the excess.
 				if failure, ok := errors.AsType[*client.Error](b.put(ctx, n%count)); ok && !failure.Outcome.Retryable() {
