@@ -21,9 +21,9 @@ Of 1,417 seeds with one fault at a time, those whose longest gap was over:
 |---|--:|--:|--:|--:|
 | by age | 79 | 24 | 7 | 3 |
 | 100 ms for each | 40 | 6 | 1 | 1 |
-| 40 ms apart | GAPS |
+| 40 ms apart | 64 | 6 | 2 | 1 |
 
-The story is `TestRetriesAfterAFailoverDoNotHoldUpAnotherKey`.
+So the seed is mended, and its kind is rarer but not gone. The story is `TestRetriesAfterAFailoverDoNotHoldUpAnotherKey`.
 
 ## Seed 7000731258: a second snapshot
 
@@ -33,14 +33,15 @@ The story is `TestASlowReadAtTheEndOfAReplayCostsNoSecondSnapshot`.
 
 ## The large rebuild under the race detector
 
-There the test's writes are many times what the machine can take. At c80e2ca the partitions lost their leaders, which was [the collapse under overload](overload.md). With that mended the rebuild still failed
-in about half of the runs on four cores, for two reasons that a busy leader would meet anywhere:
+There the test's writes are many times what the machine can take. Once overload itself had been mended the rebuild still failed
+in one run of three on four cores, for two reasons that a busy leader would meet anywhere:
 
 - A replay read 64 KiB at a time, and each read waited in the leader's queues. So the busier the leader, the slower the replay, while the writes went on. A read now takes in twice what was logged during the last,
   and the last entries stay in memory. The story is `TestAReplayGainsOnABusyLeadersWrites`: its follower had reached entry 52 of 435.
 - On a late network, old entries are paced. A replay that loses ground costs another whole snapshot, so it no longer is.
 
-RACE
+With the first change alone it failed once in one run. With both, it ended in 32 s and 52 s, but in the second run routers had too little CPU to answer in 5 s: the test's client sends each refused item ten times.
+So under the race detector the test now writes a quarter as fast to a partition four times as large. That is 80 MiB during the rebuild, against 69 without the detector.
 
 The test ignored its large writes' errors. It now wants more of them acknowledged during the rebuild than a leader keeps anyway, and reads every item back.
 
@@ -54,7 +55,10 @@ in one turn, before anything had been minted: once in 25 runs. The key was then 
 Any 503 was excused during any fault and for 5 s after it, which in a full run covered 137,574 of 141,537 bystanders' attempts. The test bed now records when each process was out and each link cut,
 and the rig where each partition was. A bystander may be refused only if its own partition had no majority, or its own router was out or cut from it, then or in the 2 s before. The loss of one replica excuses nothing.
 
-TORTURE
+Two runs of every fault, at ceilings of 500 and 60, passed the new check, and so did 20 light runs on two cores.
+
+At c80e2ca `TestTorture` failed on two cores when a router that had been paused let its backlog go, and bystanders were throttled as `table-budget`.
+A router's window now refuses such a backlog as `busy`. That seed, with the fault 13 times, throttled none.
 
 The new check's first alarm was its own mistake. A node with an empty disk says that it is ready at once, though it counts for nothing until it has been refilled.
 
@@ -62,3 +66,11 @@ The new check's first alarm was its own mistake. A node with an empty disk says 
 
 A signed write's ID now lives 26 minutes, and the long outages lasted under 12. The simulation didn't sign its writes, so it hadn't noticed. It does now, and both outages take their length from the store's constant.
 With the partition's clock made to run through a stall, none of 20 seeds fails at the old length, and 19 do at the new.
+
+**The torture's long outage was run once at its new length (seed 2403), and failed.** No write was lost or doubled. But as the five nodes woke, 1,684 answers took over 5 s, and 339 bystanders were refused
+more than 2 s after the nodes were ready. All was served again after 10 s. Its two cores were shared with another torture just then, which may be the whole cause. That is not shown, and it has not been run again.
+
+## A siege that starved the network
+
+On two cores `TestStrangersCannotFillARoutersMemory` saw ordinary writes refused as `busy`. Its 600 senders ran in the test's process, and so did the relays between the members, which then held every message for up to seconds.
+The test cuts no link, so it now runs without relays. Its siege and its assertions are the same.
