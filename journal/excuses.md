@@ -74,3 +74,8 @@ more than 2 s after the nodes were ready. All was served again after 10 s. Its t
 
 On two cores `TestStrangersCannotFillARoutersMemory` saw ordinary writes refused as `busy`. Its 600 senders ran in the test's process, and so did the relays between the members, which then held every message for up to seconds.
 The test cuts no link, so it now runs without relays. Its siege and its assertions are the same.
+
+## Asks that multiplied
+
+The same run of the suite hung in `TestNoScheduleOverspends` (`-rapid.seed` 0x9797c0b20849ac6a). An account may send one ask to several nodes, and each answer let it ask again, counting from the ask that was answered.
+On a network slower than that gap, every round trip multiplied the asks, and those of an account in debt have no other bound. The gap now counts from the last ask. The test is `TestLateAnswersDoNotMultiplyAsks`.
