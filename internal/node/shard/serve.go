@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"time"
 
 	"heatsink/internal/fairness/admission"
@@ -29,7 +28,7 @@ type call struct {
 	req         *wire.Request
 	client      Client
 	arrived     time.Duration
-	replicating time.Duration // when it last began to wait for followers, or zero. All waits before that are its own
+	replicating time.Duration // when it last began to wait for followers, or zero
 	deadline    time.Duration
 	patience    time.Duration // when a hot key's call gives up on the queue that it is in, or zero
 	// The table that admitted it, while it holds a ticket that must be finished.
@@ -269,9 +268,20 @@ func (s *server) reply(c *call, r *wire.Reply, used uint32) {
 	if g != nil && g.table.recorder != nil {
 		g.record(c, r, used)
 	}
-	r.Id, r.Timing, r.OwnNs = c.req.Id, c.watch.stop(s.now), int64(cmp.Or(c.replicating, s.now)-c.arrived)
+	r.Id, r.Timing, r.OwnNs = c.req.Id, c.watch.stop(s.now), int64(s.ownUntil(c)-c.arrived)
 	s.stats.InFlight--
 	c.client.Reply(r, c.flow())
+}
+
+// ownUntil returns until when a call that ends now has waited only for reasons of its own, by which routers don't judge the node.
+//
+// On a late network, a wait for followers shows that the node has too much to do. On one that is on time it shows
+// only that this partition lacked a majority, and routers would make the node's other partitions pay for it.
+func (s *server) ownUntil(c *call) time.Duration {
+	if c.replicating == 0 || s.host.cfg.Env.Lateness() == 0 {
+		return s.now
+	}
+	return c.replicating
 }
 
 // gatekeeper is the server as its admission.Gate sees it.

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"time"
 
 	"heatsink/internal/fairness/heat"
@@ -94,7 +93,7 @@ func (r *sharedRead) Reply(reply *wire.Reply, flow queue.Flow) {
 			own = &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_HOT_KEY, RetryAfterMs: uint32(heat.RetryAfter.Milliseconds())}
 		}
 		own.Id, own.Timing, own.GatherNs = c.req.Id, c.watch.stop(r.s.now), int64(gap/sendsPerRead)
-		own.OwnNs = int64(cmp.Or(r.call.replicating, r.s.now) - c.arrived)
+		own.OwnNs = int64(r.s.ownUntil(r.call) - c.arrived)
 		r.s.stats.InFlight--
 		c.client.Reply(own, flow)
 	}
