@@ -83,13 +83,22 @@ func (n *node) underWay() int {
 	return len(n.stream.tries) - n.probes.underWay
 }
 
-// windowSize allows for a request's two round trips, and for its waits for the pace, which are on average half of the most.
+// windowSize is how many tries may be under way.
 // A node that doesn't answer at all gives the window nothing to go by, and so gets no more, however late the network is.
 func (n *node) windowSize(now time.Duration) int {
 	if n.link.Silence(now) >= targetDelay+n.link.Pace() {
 		return 0
 	}
-	return n.window.size(2*n.link.Usual(), liveness.PacedHops*n.link.Pace()/2)
+	size := n.window.size(n.unqueued())
+	if n.link.Pace() == 0 && n.underWay() > 0 && n.link.Silence(now) < calmDelay {
+		return n.window.loosened(now, size)
+	}
+	return size
+}
+
+// unqueued returns the parts of a try's delay that are no queue: two round trips, and its waits for the pace, which are on average half of the most.
+func (n *node) unqueued() (path, paced time.Duration) {
+	return 2 * n.link.Usual(), liveness.PacedHops * n.link.Pace() / 2
 }
 
 // offer sends a call to its leader if the window has room. If not, a hot key's is refused, and any other waits.
@@ -101,7 +110,7 @@ func (r *Router) offer(n *node, c *call) {
 		r.turnAway(c)
 	default:
 		r.watch(n)
-		refused := n.window.wait(r.now, c, size)
+		refused := n.window.wait(r.now, c, size, n.window.overloaded(n.unqueued()))
 		if !n.window.stands {
 			n.stream.announce(c)
 		}

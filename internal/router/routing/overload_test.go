@@ -2,6 +2,7 @@ package routing
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -19,6 +20,7 @@ type bench struct {
 	deaf       bool   // the nodes take requests, and say nothing
 	paused     string // likewise, but only this one
 	leaderless bool
+	stuck      uint64 // a table whose requests are taken, and never answered
 	servers    []*server
 	hints      []*wire.HeatHint
 	lastHash   uint64
@@ -33,6 +35,7 @@ type server struct {
 	stream  *Stream
 	unsent  []uint64
 	woken   bool
+	pinged  bool
 	backlog []*wire.Request
 	credit  int
 	closed  bool
@@ -80,14 +83,15 @@ func (b *bench) run(d time.Duration, each func()) {
 }
 
 func (b *bench) serve(s *server) {
-	pinged := false
 	if len(s.unsent) > 0 || s.woken {
 		batch, _ := b.Pack(b.time, s.stream, s.unsent)
-		s.unsent, s.woken, pinged = nil, false, batch.Ping
-		s.backlog = append(s.backlog, batch.Requests...)
+		s.unsent, s.woken, s.pinged = nil, false, s.pinged || batch.Ping
 		b.notices += len(batch.Notices)
 		for _, req := range batch.Requests {
 			b.received[req.Kind]++
+			if req.Table != b.stuck {
+				s.backlog = append(s.backlog, req)
+			}
 		}
 	}
 	if b.deaf || b.paused == s.stream.Address() {
@@ -101,7 +105,8 @@ func (b *bench) serve(s *server) {
 		}
 		out.Replies, s.backlog = append(out.Replies, reply), s.backlog[1:]
 	}
-	if pinged || len(out.Replies) > 0 {
+	if s.pinged || len(out.Replies) > 0 {
+		s.pinged = false
 		b.Receive(b.time, s.stream, out)
 	}
 }
@@ -279,5 +284,38 @@ func TestWhatPilesUpInABlackoutIsNotSentAllAtOnce(t *testing.T) {
 	b.run(2*time.Second, b.offer(table, 0, 350, &after))
 	if after.refused != nil || after.served < 650 || after.longest > 200*ms {
 		t.Errorf("2 s later: %+v", after)
+	}
+}
+
+func TestASmallBacklogIsServedAfterABlackout(t *testing.T) {
+	b := newBench(10_000)
+	var all tally
+	load := b.offer(b.table(1), 0, 100, &all)
+	b.run(time.Second, load)
+	b.deaf = true
+	b.run(2500*ms, load)
+	b.deaf = false
+	for _, s := range slices.Clone(b.servers) { // the machines have rebooted
+		b.Broken(b.time, s.stream)
+	}
+	b.run(time.Second, load)
+	if all.refused != nil {
+		t.Errorf("%+v", all)
+	}
+}
+
+func TestAPartitionWithoutAMajorityDoesNotFillItsLeadersWindow(t *testing.T) {
+	b := newBench(10_000)
+	b.stuck = 1
+	var stuck, others tally
+	load := b.offer(b.table(1), 0, 20, &stuck)
+	b.run(100*ms, load)
+	b.deaf = true // after which the window is small
+	b.run(1500*ms, load)
+	b.deaf = false
+	b.run(500*ms, load)
+	b.run(time.Second, together(load, b.offer(b.table(2), 0, 10, &others)))
+	if others.served < 9 || others.longest > 500*ms {
+		t.Errorf("%+v", others)
 	}
 }

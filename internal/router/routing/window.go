@@ -38,6 +38,7 @@ const (
 type window struct {
 	behind, delay float64 // means over answered tries: how many were under way as each began, and the seconds that it took
 	updated       time.Duration
+	latest        time.Duration // what the last one took
 
 	waiting queue.Queue[*call] // by table, so that the table with the most loses
 	since   time.Duration      // when that last emptied or halved
@@ -51,7 +52,7 @@ func (w *window) observe(now time.Duration, behind int, took time.Duration) {
 	weight := min(1, max(1.0/windowSamples, float64(now-w.updated)/float64(windowMemory)))
 	w.behind += weight * (float64(behind+1) - w.behind)
 	w.delay += weight * (took.Seconds() - w.delay)
-	w.updated = now
+	w.updated, w.latest = now, took
 }
 
 // size returns how many tries may be under way, given the parts of their delay that are no queue.
@@ -68,14 +69,27 @@ func (w *window) size(path, paced time.Duration) int {
 
 // restart is for a node that is back from a long silence. All that has piled up for it is about to come at once.
 func (w *window) restart(now time.Duration) {
-	w.behind, w.delay, w.updated = 1, targetDelay.Seconds(), now
+	w.behind, w.delay, w.updated, w.latest = 1, targetDelay.Seconds(), now, 0
+}
+
+// overloaded reports whether the node's latest answer took too long for the window to grow. Otherwise calls wait here only
+// until it has grown, and refusing them would relieve nobody.
+func (w *window) overloaded(path, paced time.Duration) bool {
+	return w.latest >= targetDelay+path+paced
+}
+
+// loosened doubles a size for each targetDelay without an answer, for a node that is prompt in all else. The tries
+// that it holds are then waiting for something of their own, such as a majority, and must not shut out its other partitions.
+func (w *window) loosened(now time.Duration, size int) int {
+	const doublings = 10
+	return min(size, places) << min((now-w.updated)/targetDelay, doublings)
 }
 
 // wait queues a call that has found the window full, and returns those that must be refused.
 //
 // A queue is of use against a burst, which arrives and then drains. One that stands only makes every request late,
 // and ties up its client's connections. So it is then kept just long enough for tables to take turns in it.
-func (w *window) wait(now time.Duration, c *call, size int) (refused []*call) {
+func (w *window) wait(now time.Duration, c *call, size int, overloaded bool) (refused []*call) {
 	length := w.waiting.Len()
 	if length <= w.longest/2 {
 		w.since, w.longest = now, 0
@@ -83,7 +97,7 @@ func (w *window) wait(now time.Duration, c *call, size int) (refused []*call) {
 	w.longest = max(w.longest, length)
 	w.since = min(w.since, c.began) // what an outage has piled up has stood already
 	room := min(size, places)/2 + standingRoom
-	w.stands = w.stands && (length > 0 || now-w.refused < recovery) || now-w.since >= standsAfter && length > 2*room
+	w.stands = w.stands && (length > 0 || now-w.refused < recovery) || now-w.since >= standsAfter && length > 2*room && overloaded
 	w.waiting.MaxLen = 0
 	if w.stands {
 		w.waiting.MaxLen = room
@@ -96,8 +110,9 @@ func (w *window) wait(now time.Duration, c *call, size int) (refused []*call) {
 }
 
 // sweep removes and returns the calls that pass the test, and those that have waited too long in a standing queue.
+// A wait for a leader is no part of that.
 func (w *window) sweep(now, pace time.Duration, test func(*call) bool) []*call {
-	gone := w.waiting.Sweep(func(c *call) bool { return test(c) || w.stands && now-c.began > standingWait+pace })
+	gone := w.waiting.Sweep(func(c *call) bool { return test(c) || w.stands && now-c.began-c.held > standingWait+pace })
 	for _, c := range gone {
 		w.refused = now
 		w.waiting.Charge(queue.Flow{ID: c.req.Table}, -c.weight) // a table doesn't pay for what it wasn't given
