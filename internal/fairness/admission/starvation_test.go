@@ -66,3 +66,23 @@ func TestABacklogShutsOutNoKey(t *testing.T) {
 func TestACrowdOfBusyKeysYieldsToABacklog(t *testing.T) {
 	want(t, "hot keys served ahead of the backlog", len(behindABacklog(100, pasts["hot"])), 0)
 }
+
+func TestAKeyThatComesAfterAFailoverWaitsBehindOneRequestOfEachOtherKey(t *testing.T) {
+	n := newLone(1e6, 100)
+	n.Lead(n.now, whole, n.now, 0)
+	for i := range uint64(80) { // ten keys have each sent eight in the last second
+		req := write(i%10, 1)
+		req.WaitedMs = uint32(1000 - 10*i)
+		n.offer(req)
+	}
+	newcomer, _ := n.cold(1)
+	for range 15 {
+		n.pass(10 * time.Millisecond)
+		for tk := range n.resolved {
+			n.Finish(n.now, tk, 1)
+		}
+	}
+	if d, resolved := n.resolved[newcomer]; !resolved || d.Verdict != admission.Admitted {
+		t.Errorf("it is not among the first %d", len(n.resolved))
+	}
+}
