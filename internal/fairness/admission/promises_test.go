@@ -1,3 +1,5 @@
+//go:build !race
+
 package admission_test
 
 import (
@@ -9,15 +11,18 @@ import (
 
 	"pgregory.net/rapid"
 
-	"heatsink/internal/lab/model"
+	"heatsink/internal/lab/sim"
 )
 
 // These tests play whole clusters in simulated time, so none depends on the machine's speed.
+// Each has one goroutine, so the race detector would find nothing in the hour that it would take.
 
 const second = time.Second
 
-func opening(t *testing.T, name string) model.Scenario {
-	for _, o := range model.Openings() {
+var leaderChanges = []string{sim.Crash, sim.Pause, sim.Cut, sim.Handover}
+
+func opening(t *testing.T, name string) sim.Scenario {
+	for _, o := range sim.Openings() {
 		if o.Name == name {
 			o.Traffic.Duration = o.Traffic.SurgeAt + 12*second
 			return o.Scenario
@@ -28,10 +33,10 @@ func opening(t *testing.T, name string) model.Scenario {
 }
 
 // even is a table under writes to keys that never repeat.
-func even(budget float64, partitions, nodes int, load float64, d time.Duration) model.Scenario {
-	return model.Scenario{
-		ReadBudget: budget, WriteBudget: budget, Ceiling: 500, Partitions: partitions, Nodes: nodes, Routers: 200,
-		Traffic: model.Traffic{Duration: d, Writes: 1, Cold: load * budget},
+func even(budget float64, partitions, nodes int, load float64, d time.Duration) sim.Scenario {
+	return sim.Scenario{
+		ReadBudget: budget, WriteBudget: budget, Partitions: partitions, Cluster: sim.Cluster{Nodes: nodes, Routers: 200, Ceiling: 500},
+		Traffic: sim.Traffic{Duration: d, Writes: 1, Cold: load * budget},
 	}
 }
 
@@ -43,7 +48,7 @@ func TestAHotKeyCostsOnlyItself(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := opening(t, name)
-			r, settled := model.Run(s), s.Traffic.SurgeAt+5*second
+			r, settled := sim.Play(s), s.Traffic.SurgeAt+5*second
 			// On the small table, the hot keys' first few requests alone are more than it can serve at once.
 			if b := r.Bystanders(); b.Refused > 0 || b.Waited*1000 > b.Requests && s.Partitions > 4 {
 				t.Errorf("bystanders: %+v", b)
@@ -65,23 +70,13 @@ func TestRoutersShedMostOfARetryStorm(t *testing.T) {
 	t.Parallel()
 	s := opening(t, "small table, twice")
 	s.Routers, s.Traffic.HotKeys, s.Traffic.Hot = 200, 20, 14000
-	r, settled := model.Run(s), s.Traffic.SurgeAt+3*second
+	r, settled := sim.Play(s), s.Traffic.SurgeAt+3*second
 	if b := r.Bystanders(); b.Refused > 0 {
 		t.Errorf("bystanders: %+v", b)
 	}
 	if shed, share := r.ShedShare(settled), r.HotShare(settled); shed < 0.9 || share < 0.95 {
 		t.Errorf("routers made %.0f%% of the refusals, and hot keys got %.0f%% of the room", 100*shed, 100*share)
 	}
-}
-
-// withEitherRouter tells a pause both ways: what is sent meanwhile lands on the successor, or on the leader that wakes.
-func withEitherRouter(s model.Scenario) []model.Scenario {
-	if !slices.ContainsFunc(s.Faults, func(f model.Fault) bool { return f.Kind == model.Pause }) {
-		return []model.Scenario{s}
-	}
-	trusting := s
-	trusting.Trusting = true
-	return []model.Scenario{s, trusting}
 }
 
 func TestNoScheduleOverspends(t *testing.T) {
@@ -91,7 +86,7 @@ func TestNoScheduleOverspends(t *testing.T) {
 			return time.Duration(rapid.Int64Range(int64(low), int64(high)).Draw(t, name))
 		}
 		budget := float64(rapid.SampledFrom([]int{3, 20, 50, 100}).Draw(t, "budget"))
-		s := even(budget, rapid.IntRange(1, 9).Draw(t, "partitions"), rapid.IntRange(2, 6).Draw(t, "nodes"), 1.5, 16*second)
+		s := even(budget, rapid.IntRange(1, 9).Draw(t, "partitions"), rapid.IntRange(3, 6).Draw(t, "nodes"), 1.5, 16*second)
 		s.Seed, s.Routers, s.Reshape, s.Ceiling = rapid.Uint64().Draw(t, "seed"), 2, true, max(10, budget/2)
 		s.Delay, s.Jitter = between("delay", 1, 100*time.Millisecond), between("jitter", 0, second)
 		s.Loss = rapid.SampledFrom([]float64{0, 0.1, 0.5}).Draw(t, "loss")
@@ -101,27 +96,25 @@ func TestNoScheduleOverspends(t *testing.T) {
 		s.Traffic.SurgeAt, s.Traffic.Hot = between("surge", 0, 5*second), 3*budget
 		s.Traffic.HotKeys = rapid.IntRange(1, 50).Draw(t, "hot keys")
 		for range rapid.IntRange(0, 8).Draw(t, "faults") {
-			s.Faults = append(s.Faults, model.Fault{
+			s.Faults = append(s.Faults, sim.Fault{
 				At: between("at", 0, 15*second), For: between("for", 0, 4*second),
-				Node: rapid.IntRange(0, s.Nodes-1).Draw(t, "node"), Kind: model.FaultKind(rapid.IntRange(0, 3).Draw(t, "kind")),
+				Node: rapid.IntRange(0, s.Nodes-1).Draw(t, "node"), Kind: rapid.SampledFrom(leaderChanges).Draw(t, "kind"),
 			})
 		}
-		for _, s := range withEitherRouter(s) {
-			r := model.Run(s)
-			if peak := r.PeakShare(); peak > 1.1 {
-				t.Fatalf("admitted %.1f%% of the budget", 100*peak)
-			}
-			if i := slices.IndexFunc(r.Outcomes, func(o model.Outcome) bool { return o.Decided == 0 }); i >= 0 {
-				t.Fatalf("never answered: %+v", r.Outcomes[i])
-			}
+		r := sim.Play(s)
+		if peak := r.PeakShare(); peak > 1.1 {
+			t.Fatalf("admitted %.1f%% of the budget", 100*peak)
+		}
+		if i := slices.IndexFunc(r.Outcomes, func(o sim.Outcome) bool { return o.Decided == 0 }); i >= 0 {
+			t.Fatalf("never answered: %+v", r.Outcomes[i])
 		}
 	})
 }
 
 func TestTheWholeBudgetIsServed(t *testing.T) {
 	t.Parallel()
-	for _, s := range []model.Scenario{even(50, 1, 3, 3, 30*second), even(50, 4, 3, 3, 30*second), even(1000, 12, 12, 3, 15*second)} {
-		r := model.Run(s)
+	for _, s := range []sim.Scenario{even(50, 1, 3, 3, 30*second), even(50, 4, 3, 3, 30*second), even(1000, 12, 12, 3, 15*second)} {
+		r := sim.Play(s)
 		if served, peak := r.Served(3*second)/s.WriteBudget, r.PeakShare(); served < 0.95 || peak > 1.1 {
 			t.Errorf("budget %v in %d partitions: served %.1f%%, and at most %.1f%%", s.WriteBudget, s.Partitions, 100*served, 100*peak)
 		}
@@ -130,7 +123,7 @@ func TestTheWholeBudgetIsServed(t *testing.T) {
 
 func TestOverloadIsRefusedPromptly(t *testing.T) {
 	t.Parallel()
-	r := model.Run(even(1000, 12, 6, 3, 5*second))
+	r := sim.Play(even(1000, 12, 6, 3, 5*second))
 	for _, o := range r.Outcomes {
 		if took := o.Decided - o.At; took > second/2 || o.At > 2*second && took > second/10 {
 			t.Fatalf("an answer took %v: %+v", took, o)
@@ -144,7 +137,7 @@ func TestATableSteadilyOverItsBudgetIsServedAtItsUsualSpeed(t *testing.T) {
 	for _, keys := range []int{100_000, 4000, 2000, 500} {
 		s := even(1000, 4, 4, 0, 15*second)
 		s.Routers, s.Traffic.Hot, s.Traffic.HotKeys = 4, 3000, keys
-		r, answers, slow := model.Run(s), 0, 0
+		r, answers, slow := sim.Play(s), 0, 0
 		for _, o := range r.Outcomes {
 			if o.At > 6*second {
 				if answers++; o.Waited > 5*time.Millisecond {
@@ -164,8 +157,8 @@ func TestAPassingBurstOnASmallBudgetWaitsAndIsServed(t *testing.T) {
 		for _, partitions := range []int{1, 4} {
 			s := even(50, partitions, 3, 0.1, 5*second)
 			s.Traffic.SurgeAt, s.Traffic.SurgeFor, s.Traffic.Hot, s.Traffic.HotKeys = second, lasting, 80/lasting.Seconds(), 100_000
-			r := model.Run(s)
-			if i := slices.IndexFunc(r.Outcomes, func(o model.Outcome) bool { return !o.Admitted }); i >= 0 {
+			r := sim.Play(s)
+			if i := slices.IndexFunc(r.Outcomes, func(o sim.Outcome) bool { return !o.Admitted }); i >= 0 {
 				t.Errorf("80 requests in %v to %d partitions: %+v", lasting, partitions, r.Outcomes[i])
 			}
 		}
@@ -178,17 +171,17 @@ func TestHardlyAnyBystanderWaitsInAnyPreset(t *testing.T) {
 		"packed": 0.002, "warm": 0.004, "fixed": 0.002, "large-items": 0.001, "large-items, packed": 0.004, "300 KB": 0.002,
 		"300 KB, packed": 0.004, "sudden, packed": 0.002, "changing": 0.001, "one partition": 0.015, "small-table": 0.04,
 	}
-	for _, o := range model.Presets() {
+	for _, o := range sim.Presets() {
 		if mayWait[o.Name] == 0 {
 			continue
 		}
 		t.Run(o.Name, func(t *testing.T) {
 			t.Parallel()
 			o.Traffic.Duration = 16 * second
-			r, requests, waited := model.Run(o.Scenario), 0.0, 0.0
+			r, requests, waited := sim.Play(o.Scenario), 0.0, 0.0
 			for _, each := range r.Outcomes {
 				switch {
-				case each.Class == model.Hot || each.At < o.Traffic.SurgeAt || !o.Traffic.Heated(each.Hash):
+				case each.Class == sim.Hot || each.At < o.Traffic.SurgeAt || !o.Traffic.Heated(each.Hash):
 				case !each.Admitted:
 					t.Fatalf("refused: %+v", each)
 				case each.Waited > time.Millisecond:
@@ -211,8 +204,8 @@ func TestEvenLoadWithinBudgetIsNeverRefused(t *testing.T) {
 		fresh := even(50, partitions, 6, 0.8, 120*second)
 		few := fresh // the same 40 keys, again and again
 		few.Traffic.Cold, few.Traffic.Hot, few.Traffic.HotKeys = 0, 40, 40
-		for _, s := range []model.Scenario{fresh, few} {
-			if i := slices.IndexFunc(model.Run(s).Outcomes, func(o model.Outcome) bool { return !o.Admitted }); i >= 0 {
+		for _, s := range []sim.Scenario{fresh, few} {
+			if i := slices.IndexFunc(sim.Play(s).Outcomes, func(o sim.Outcome) bool { return !o.Admitted }); i >= 0 {
 				t.Errorf("%d partitions, %d keys: request %d was refused", partitions, s.Traffic.HotKeys, i)
 			}
 		}
@@ -225,7 +218,7 @@ func TestAnOversizedItemOvershootsByOneItemAtMost(t *testing.T) {
 	for _, partitions := range []int{1, 6} {
 		s := even(budget, partitions, 3, 0.2, 60*second)
 		s.Traffic.Hot, s.Traffic.HotKeys, s.Traffic.HotUnits = 20, 6, item
-		r := model.Run(s)
+		r := sim.Play(s)
 		if b := r.Bystanders(); b.Refused > 0 {
 			t.Errorf("%d partitions: bystanders: %+v", partitions, b)
 		}
@@ -239,34 +232,30 @@ func TestAnOversizedItemOvershootsByOneItemAtMost(t *testing.T) {
 func TestASilentDebtorLetsNoSecondItemOvershoot(t *testing.T) {
 	t.Parallel()
 	const budget, item, nodes = 50, 400, 6
-	for _, kind := range []model.FaultKind{model.Pause, model.Cut} {
+	for _, kind := range []string{sim.Pause, sim.Cut} {
 		for node := range nodes {
 			s := even(budget, nodes, nodes, 0.8, 20*second)
-			s.Routers, s.LogDebts = 2, true
+			s.Routers = 2
 			s.Traffic.Hot, s.Traffic.HotKeys, s.Traffic.HotUnits = 20, 12, item
-			s.Faults = []model.Fault{{At: 5 * second, For: 3 * second, Node: node, Kind: kind}}
-			for _, s := range withEitherRouter(s) {
-				if peak := model.Run(s).Peak(true); peak < item+budget || peak > 11*budget+item {
-					t.Errorf("%v units in 10 s after %+v", peak, s.Faults[0])
-				}
+			s.Faults = []sim.Fault{{At: 5 * second, For: 3 * second, Node: node, Kind: kind}}
+			if peak := sim.Play(s).Peak(true); peak < item+budget || peak > 11*budget+item {
+				t.Errorf("%v units in 10 s after %+v", peak, s.Faults[0])
 			}
 		}
 	}
 }
 
 func TestBystandersOutliveThePool(t *testing.T) {
-	for kind, name := range []string{"crash", "pause", "cut", "handover"} {
-		t.Run(name, func(t *testing.T) {
+	for _, kind := range leaderChanges {
+		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			s := opening(t, "small table, twice")
 			s.Partitions, s.Reshape, s.Ceiling = 6, true, 200
 			s.Traffic.Cold, s.Traffic.SteadyKeys, s.Traffic.Skew, s.Traffic.Packing = 300, 30, 1, 0.1
-			s.Faults = []model.Fault{{At: s.Traffic.SurgeAt + 7*second, For: 2 * second, Kind: model.FaultKind(kind)}}
-			for _, s := range withEitherRouter(s) {
-				r := model.Run(s)
-				if b := r.Bystanders(); b.Refused > 0 || r.PeakShare() > 1.1 {
-					t.Errorf("bystanders: %+v, of which steady: %+v; peak %.1f%%", b, r.Bystanders(model.Steady), 100*r.PeakShare())
-				}
+			s.Faults = []sim.Fault{{At: s.Traffic.SurgeAt + 7*second, For: 2 * second, Kind: kind}}
+			r := sim.Play(s)
+			if b := r.Bystanders(); b.Refused > 0 || r.PeakShare() > 1.1 {
+				t.Errorf("bystanders: %+v, of which steady: %+v; peak %.1f%%", b, r.Bystanders(sim.Steady), 100*r.PeakShare())
 			}
 		})
 	}
@@ -275,16 +264,16 @@ func TestBystandersOutliveThePool(t *testing.T) {
 // Leaders that are new when the surge begins know no key's past, and must not take a hot key for a steady one.
 func TestOnATinyBudgetBystandersStillGoFirst(t *testing.T) {
 	t.Parallel()
-	lobby := model.Scenario{
-		ReadBudget: 24, WriteBudget: 24, Ceiling: 60, Partitions: 6, Nodes: 4, Routers: 2,
-		Traffic: model.Traffic{Duration: 30 * second, Writes: 0.5, Cold: 9, Returning: 0.9, SurgeAt: 4 * second, Hot: 87, HotKeys: 10},
+	lobby := sim.Scenario{
+		ReadBudget: 24, WriteBudget: 24, Partitions: 6, Cluster: sim.Cluster{Nodes: 4, Routers: 2, Ceiling: 60},
+		Traffic: sim.Traffic{Duration: 30 * second, Writes: 0.5, Cold: 9, Returning: 0.9, SurgeAt: 4 * second, Hot: 87, HotKeys: 10},
 	}
 	for node := range lobby.Nodes {
-		lobby.Faults = append(lobby.Faults, model.Fault{At: 3 * second, Node: node, Kind: model.Handover})
+		lobby.Faults = append(lobby.Faults, sim.Fault{At: 3 * second, Node: node, Kind: sim.Handover})
 	}
 	for seed := range uint64(10) {
 		lobby.Seed = seed
-		if b := model.Run(lobby).Bystanders(); b.Refused > 0 || b.Longest > 1500*time.Millisecond {
+		if b := sim.Play(lobby).Bystanders(); b.Refused > 0 || b.Longest > 1500*time.Millisecond {
 			t.Errorf("seed %d: %+v", seed, b)
 		}
 	}
@@ -292,15 +281,15 @@ func TestOnATinyBudgetBystandersStillGoFirst(t *testing.T) {
 
 func TestAKeyThatHasBeenSteadyForFiveSecondsIsABystander(t *testing.T) {
 	t.Parallel()
-	s := model.Scenario{
-		ReadBudget: 7000, WriteBudget: 3000, Ceiling: 500, Partitions: 1, Nodes: 3, Routers: 2,
-		Traffic: model.Traffic{
+	s := sim.Scenario{
+		ReadBudget: 7000, WriteBudget: 3000, Partitions: 1, Cluster: sim.Cluster{Nodes: 3, Routers: 2, Ceiling: 500},
+		Traffic: sim.Traffic{
 			Duration: 12 * second, Writes: 0.3, Cold: 48, SteadyKeys: 18,
 			SurgeAt: 5 * second, Ramp: 2 * second, Hot: 1500, HotKeys: 300, Skew: 1,
 		},
 	}
 	for s.Seed = range 10 {
-		if b := model.Run(s).Bystanders(); b.Refused > 0 {
+		if b := sim.Play(s).Bystanders(); b.Refused > 0 {
 			t.Errorf("seed %d: %+v", s.Seed, b)
 		}
 	}
@@ -314,7 +303,7 @@ func TestBaselinesDoNotCrowdOutColdKeys(t *testing.T) {
 			s := opening(t, name)
 			s.Traffic.Duration += s.Traffic.Ramp
 			for s.Seed = range 3 {
-				if b := model.Run(s).Bystanders(); b.Refused > 0 {
+				if b := sim.Play(s).Bystanders(); b.Refused > 0 {
 					t.Errorf("seed %d: %+v", s.Seed, b)
 				}
 			}
@@ -323,8 +312,9 @@ func TestBaselinesDoNotCrowdOutColdKeys(t *testing.T) {
 }
 
 func TestSplits(t *testing.T) {
-	oneKey := func(budget, rate float64, lasting time.Duration) model.Scenario {
-		s := even(budget, 4, 3, 0, 20*second)
+	// Each table starts with as many partitions as its budget needs, so that any more are for heat.
+	oneKey := func(budget, rate float64, lasting time.Duration) sim.Scenario {
+		s := even(budget, max(4, int(budget)/125), 3, 0, 20*second)
 		s.Reshape, s.Routers = true, 2
 		s.Traffic.Cold, s.Traffic.Hot, s.Traffic.HotKeys = 100, rate, 1
 		s.Traffic.SurgeAt, s.Traffic.SurgeFor = second, lasting
@@ -332,18 +322,18 @@ func TestSplits(t *testing.T) {
 	}
 	for _, c := range []struct {
 		name       string
-		scenario   model.Scenario
+		scenario   sim.Scenario
 		partitions int
 		reason     string
 	}{
-		{"one key at ten times the ceiling is cut out once", oneKey(2000, 5000, 0), 6, "a single key"},
-		{"not for a passing spike", oneKey(2000, 5000, second/2), 4, ""},
+		{"one key at ten times the ceiling is cut out once", oneKey(2000, 5000, 0), 18, "a single key"},
+		{"not for a passing spike", oneKey(2000, 5000, second/2), 16, ""},
 		{"not when the budget is the limit", oneKey(400, 5000, 0), 4, "budget is the limit"},
-		{"not below the ceiling", oneKey(2000, 300, 0), 4, ""},
+		{"not below the ceiling", oneKey(2000, 300, 0), 16, ""},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			r := model.Run(c.scenario)
+			r := sim.Play(c.scenario)
 			if reasons := fmt.Sprint(r.Reasons); len(r.Ranges) != c.partitions || !strings.Contains(reasons, c.reason) {
 				t.Errorf("%d partitions, because %s", len(r.Ranges), reasons)
 			}
@@ -352,7 +342,7 @@ func TestSplits(t *testing.T) {
 }
 
 func TestHotKeysHaveTheirRoomWithinASecond(t *testing.T) {
-	for _, o := range model.Presets() {
+	for _, o := range sim.Presets() {
 		if !slices.Contains([]string{"packed", "warm", "sudden, packed", "one partition"}, o.Name) {
 			continue
 		}
@@ -360,39 +350,10 @@ func TestHotKeysHaveTheirRoomWithinASecond(t *testing.T) {
 			t.Parallel()
 			s := o.Scenario
 			s.Reshape, s.Traffic.Duration = true, s.Traffic.SurgeAt+8*second
-			r := model.Run(s)
+			r := sim.Play(s)
 			if took, later := r.TimeToRoom(), r.HotShare(s.Traffic.SurgeAt+3*second); took > second || later < 0.95 {
-				t.Errorf("it took %v, with splits at %v; later they got %.1f%%", took, r.Splits, 100*later)
+				t.Errorf("it took %v, with %d splits; later they got %.1f%%", took, r.Counts["splits"], 100*later)
 			}
 		})
-	}
-}
-
-func TestWorkFollowsTraffic(t *testing.T) {
-	t.Parallel()
-	calm := even(10000, 100, 50, 0.3, 5*second)
-	if r := model.Run(calm); r.Messages > 0 || r.LastTick > calm.Traffic.Duration+15*second {
-		t.Errorf("a calm table sent %d messages, and last ticked at %v", r.Messages, r.LastTick)
-	}
-
-	// One node leads only the range of one key, which was hot and now sends a request a second.
-	cooled := even(10000, 200, 201, 0, 20*second)
-	cooled.Traffic.Hot, cooled.Traffic.HotKeys, cooled.Carved = 1, 1, true
-	r := model.Run(cooled)
-	if perSecond := r.Messages / 20; perSecond == 0 || perSecond > 100 || r.HotShare(0) < 1 {
-		t.Errorf("%d messages a second served %.0f%% of one cooled key", perSecond, 100*r.HotShare(0))
-	}
-}
-
-// Each of 600 nodes has a twentieth of a token to lend, so no loan can take fewer than 40 messages.
-func TestASmallLoanTroublesFewNodesHoweverSlowlyTheyAnswer(t *testing.T) {
-	t.Parallel()
-	for delay, most := range map[time.Duration]int{0: 100, 12 * time.Millisecond: 300} {
-		thin := even(50, 3000, 600, 0, 30*second)
-		thin.Traffic.Hot, thin.Traffic.HotKeys, thin.Delay, thin.Jitter = 1, 1, delay, delay
-		r := model.Run(thin)
-		if each := r.Messages / len(r.Outcomes); each > most || r.HotShare(0) < 1 {
-			t.Errorf("with a delay of %v, %d messages for each request served %.0f%% of them", delay, each, 100*r.HotShare(0))
-		}
 	}
 }

@@ -39,6 +39,7 @@ func (w *world) absence() {
 	late := w.machines[len(w.machines)-1] // it misses splits and moves, and returns only when it is needed
 	if w.oneIn(2) {
 		late.crash(false)
+		w.troubles.add(late)
 		w.runFor(w.between(time.Second, 4*time.Second))
 	}
 	dead := pick(w, w.machines[:1], w.machines[:1], w.machines[:2])
@@ -51,6 +52,7 @@ func (w *world) absence() {
 		w.log("FAULT %s stays down", m.address)
 		m.crash(w.oneIn(2))
 		m.staysDown = true
+		w.troubles.add(m)
 	}
 	late.start()
 	w.faults = &faults{w: w}
@@ -63,6 +65,7 @@ func (w *world) absence() {
 
 	if w.oneIn(2) {
 		w.log("FAULT the power is cut, and nothing has a proof")
+		w.troubles.add(w.machines...)
 		w.faults.blackout(nil)()
 		w.runFor(w.between(time.Second, 3*time.Second))
 		w.trustDisks()

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"heatsink/internal/data/expr"
@@ -10,39 +11,31 @@ import (
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/fairness/heat"
 	"heatsink/internal/fairness/queue"
-	"heatsink/internal/fairness/share"
 	"heatsink/internal/lab/history"
+	"heatsink/internal/router/routing"
 	"heatsink/internal/rpc/wire"
 )
 
 const (
-	routers      = 3
 	keysPerTable = 12
-	// A try is repeated elsewhere after hedgeAfter, but its own answer still counts until tryLimit.
+	// A try that goes straight to a node is repeated elsewhere after hedgeAfter, but its own answer still counts until tryLimit.
 	// A node that wakes from a pause thus gets the chance to give a stale one.
 	hedgeAfter = 400 * ms
-	tryLimit   = 4 * time.Second
+	tryLimit   = requestTimeout
 	maxTries   = 5
 )
 
-// clients send the load, and record each try at a node as an attempt. They reach every node
-// whatever is cut, so they find any deposed leader that is still willing to answer.
+// clients send the load, and record each try as an attempt. Half of the tries go through a router. The others go straight
+// to any node that believes it leads, whatever is cut, so they find a deposed leader that routers would know better than to ask.
 type clients struct {
 	w       *world
-	routers []*router
 	lastOp  uint64
 	stopped bool
-	cutOff  bool // every node is, on purpose, so there is no failover to time
+	cutOff  bool          // every node is, on purpose, so there is no failover to time
+	hints   *heat.Shedder // what leaders have said of keys, which direct tries pass on as routers do
 	pending map[*try]bool
 	inDoubt []*operation  // once for each try that ended unknown
 	probed  time.Duration // when the latest probe to get through was sent
-}
-
-type router struct {
-	routes  map[*table]*routeMap
-	shedder *heat.Shedder
-	cursors map[*process]*uint64
-	groups  share.Router[*try]
 }
 
 // An operation is a request and its tries.
@@ -50,21 +43,13 @@ type operation struct {
 	history.Request
 	table   *table
 	wire    *wire.Request
-	router  *router
 	tries   int
 	decided bool
 	served  func() // if not nil, called when it is first done
 }
 
-func newClients(w *world) *clients {
-	c := &clients{w: w, pending: map[*try]bool{}}
-	for range routers {
-		r := &router{routes: map[*table]*routeMap{}, shedder: heat.NewShedder(w.rng.Float64), cursors: map[*process]*uint64{}}
-		for _, t := range w.control.tables {
-			r.routes[t] = &routeMap{}
-		}
-		c.routers = append(c.routers, r)
-	}
+func (c *clients) start() {
+	w := c.w
 	writes := []history.Kind{history.Append, history.Append, history.Append, history.Append, history.Reset, history.Put, history.Delete}
 	reads := []history.Kind{history.StrongRead, history.StrongRead, history.StrongRead, history.EventualRead}
 	roomy, tight := w.control.tables[0], w.control.tables[1]
@@ -72,10 +57,11 @@ func newClients(w *world) *clients {
 	c.crowd(roomy, keysPerTable, 50, reads)
 	c.crowd(tight, keysPerTable, 90, pick(w, writes, reads))
 	c.crowd(tight, keysPerTable, 5, slices.Concat(writes, reads))
+	c.bystanders(roomy, 6)
+	c.bystanders(tight, 3)
 	if w.sharesReads {
 		c.watch(w.control.tables[2], writes, reads)
 	}
-	return c
 }
 
 func (c *clients) stop() { c.stopped = true }
@@ -90,7 +76,7 @@ func (c *clients) abandon() {
 func (c *clients) crowd(t *table, keys int, perSecond float64, kinds []history.Kind) {
 	w := c.w
 	w.every(func() time.Duration { return time.Duration(w.rng.ExpFloat64() / perSecond * float64(time.Second)) }, func() bool {
-		if t.uncreated == 0 && !c.stopped {
+		if t.active && !c.stopped {
 			key := w.rng.IntN(1 + w.rng.IntN(keys)) // the low ones are hot
 			c.try(c.newOperation(t, key, pick(w, kinds...)))
 		}
@@ -99,16 +85,22 @@ func (c *clients) crowd(t *table, keys int, perSecond float64, kinds []history.K
 }
 
 func (c *clients) newOperation(t *table, key int, kind history.Kind) *operation {
+	return c.operationOn(t, keyOf(key), hashOf(t, keyOf(key)), kind, 1)
+}
+
+// operationOn makes an operation whose item, if it puts one, costs so many units.
+func (c *clients) operationOn(t *table, key string, hash uint64, kind history.Kind, units uint32) *operation {
 	c.lastOp++
-	o := &operation{table: t, router: pick(c.w, c.routers...)}
-	o.Request = history.Request{Op: c.lastOp, Table: t.name, Key: keyOf(key), Kind: kind}
+	o := &operation{table: t}
+	o.Request = history.Request{Op: c.lastOp, Table: t.name, Key: key, Kind: kind}
 	o.wire = &wire.Request{
-		Table: t.id, Key: encoded(o.Key), Hash: hashOf(t, o.Key),
+		Table: t.id, Key: encoded(o.Key), Hash: hash,
 		Strong: kind == history.StrongRead, Units: 1, TimeoutMs: uint32(tryLimit / ms),
 	}
 	if kind.Writes() {
-		body, err := writeOf(o.Request).MarshalVT()
+		body, err := writeOf(o.Request, units).MarshalVT()
 		must(err)
+		o.wire.Units = units
 		o.wire.Kind, o.wire.Body, o.wire.RequestId = wire.Request_WRITE, body, fmt.Append(nil, "op", o.Op)
 	}
 	return o
@@ -123,7 +115,7 @@ func hashOf(t *table, key string) uint64 {
 }
 
 // writeOf gives an item the list and the counter that package history expects.
-func writeOf(r history.Request) *wire.Write {
+func writeOf(r history.Request, units uint32) *wire.Write {
 	onlyMe, one := item.List(item.Int(int64(r.Op))), item.Int(1)
 	w := &wire.Write{Kind: wire.Write_UPDATE, Returns: wire.Write_ALL_OLD, Item: with(nil, "pk", item.String(r.Key))}
 	list := expr.Const(onlyMe)
@@ -132,6 +124,9 @@ func writeOf(r history.Request) *wire.Write {
 		return &wire.Write{Kind: wire.Write_DELETE, Returns: wire.Write_ALL_OLD}
 	case history.Put:
 		w.Kind, w.Item = wire.Write_PUT, with(with(w.Item, "list", onlyMe), "count", one)
+		if units > 1 {
+			w.Item = with(w.Item, "padding", item.String(strings.Repeat("x", int(units-1)*item.WriteUnitBytes)))
+		}
 		return w
 	case history.Append:
 		list = expr.New(expr.ListAppend, expr.New(expr.IfNotExists, expr.Attr("list"), expr.Const(item.List())), list)
@@ -157,26 +152,27 @@ func valueOf(it item.Item) (v history.Value) {
 	return v
 }
 
-// aim returns the leader that the router knows of, or now and then any member.
-func (c *clients) aim(o *operation) (*wire.Descriptor, *wire.Member) {
-	routes := o.router.routes[o.table]
-	if _, ok := routes.Get(o.wire.Hash); !ok || o.tries > 2 {
-		fresh, _ := o.table.routes.Get(o.wire.Hash)
-		routes.learn(fresh)
+func (c *clients) try(o *operation) {
+	if w := c.w; w.oneIn(2) && o.table.active {
+		c.tryThrough(o, pick(w, w.routers...))
+	} else {
+		c.tryAt(o, c.aim(o))
 	}
-	route, ok := routes.Get(o.wire.Hash)
-	if !ok { // control's is older than a neighbour of it that the router has
-		route, _ = o.table.routes.Get(o.wire.Hash)
-	}
-	if leader := route.Desc.Member(route.Leader); leader != nil && !c.w.oneIn(pick(c.w, 10, max(1, 10-4*o.tries))) {
-		return route.Desc, leader
-	}
-	return route.Desc, pick(c.w, route.Desc.Members...)
 }
 
-func (c *clients) try(o *operation) {
-	desc, member := c.aim(o)
-	c.tryAt(o, desc.Generation, c.w.machine(member.Address))
+// aim returns one of the machines that believe they lead the key, or now and then any.
+func (c *clients) aim(o *operation) *machine {
+	w := c.w
+	var leaders []*machine
+	for _, m := range w.machines {
+		if m.process != nil && m.process.workerOf(o.table.id).shard.Leads(o.table.id, o.wire.Hash) {
+			leaders = append(leaders, m)
+		}
+	}
+	if len(leaders) == 0 || w.oneIn(10) {
+		return pick(w, w.machines...)
+	}
+	return pick(w, leaders...)
 }
 
 // failoverLimit is the longest that one fault may keep a key from being written.
@@ -190,7 +186,7 @@ func (c *clients) probe() {
 		if c.cutOff {
 			return false
 		}
-		if t.uncreated > 0 {
+		if !t.active {
 			served = w.now
 			return true
 		}
@@ -203,27 +199,50 @@ func (c *clients) probe() {
 		o.served = func() { served, c.probed = w.now, max(c.probed, sent) }
 		for _, m := range w.machines {
 			o.tries = maxTries
-			c.tryAt(o, 0, m)
+			c.tryAt(o, m)
 		}
 		return !c.stopped
 	})
 }
 
-func (c *clients) tryAt(o *operation, generation uint64, m *machine) {
-	w := c.w
-	req := o.wire.CloneVT()
-	req.Generation, req.Retry, req.LeaderUnreachable = generation, o.tries > 0 && !w.oneIn(3), o.tries > 1 && w.oneIn(50)
-	if o.Kind.Writes() { // each try is signed afresh, and a signed write's ID is kept longer
-		req.SignedMs = w.wallMs()
-	}
-	o.router.shedder.Stamp(w.now, req)
-	if o.tries++; !o.Kind.Writes() { // each try at a read is a read of its own
+// A try is one sending, to a router or a node.
+type try struct {
+	clients   *clients
+	operation *operation
+	to        string
+	attempt   history.Attempt
+
+	ended, retried bool
+}
+
+func (c *clients) begin(o *operation, to *host) *try {
+	o.tries++
+	if !o.Kind.Writes() { // each try at a read is a read of its own
 		c.lastOp++
 		o.Op = c.lastOp
+	} else { // each try is signed afresh, and a signed write's ID is kept longer
+		o.wire.SignedMs = c.w.wallMs()
 	}
-	t := &try{clients: c, operation: o, at: m.process, attempt: history.Attempt{Request: o.Request, Sent: w.now}}
+	t := &try{clients: c, operation: o, to: to.address, attempt: history.Attempt{Request: o.Request, Sent: c.w.now}}
 	c.pending[t] = true
-	if t.at == nil {
+	return t
+}
+
+func (c *clients) tryThrough(o *operation, r *router) {
+	t := c.begin(o, r.host)
+	if r.sheds(o.table, o.wire.Hash, o.Kind.Writes()) {
+		t.hear(routing.Shed())
+		return
+	}
+	r.send(o.table, o.wire.CloneVT(), t.hear)
+}
+
+func (c *clients) tryAt(o *operation, m *machine) {
+	t := c.begin(o, m.host)
+	w, p, req := c.w, m.process, o.wire.CloneVT()
+	req.Retry, req.LeaderUnreachable = o.tries > 1 && !w.oneIn(3), o.tries > 2 && w.oneIn(50)
+	c.hints.Stamp(w.now, req)
+	if p == nil {
 		t.end(history.Unavailable)
 		t.retry(w.between(10*ms, 300*ms))
 		return
@@ -234,49 +253,14 @@ func (c *clients) tryAt(o *operation, generation uint64, m *machine) {
 			w.after(tryLimit-hedgeAfter, func() { t.end(t.silence()) })
 		}
 	})
-	if !t.gather(req) {
-		t.send(req)
-	}
-}
-
-// A try is one sending to one node, and the shard.Client that takes its reply.
-type try struct {
-	clients   *clients
-	operation *operation
-	at        *process
-	attempt   history.Attempt
-	request   *wire.Request      // once it is sent
-	group     *share.Group[*try] // if it is sent for others too
-
-	replied, ended, retried bool
-}
-
-func (t *try) send(req *wire.Request) {
-	t.request = req.CloneVT()
-	t.at.after(t.clients.w.network.latency(), func() {
-		k := t.at.workerOf(req.Table)
-		t.at.owed++
-		k.post(func() { k.shard.Request(k.now(), t, req) })
-	})
-}
-
-func (t *try) Reply(reply *wire.Reply, _ queue.Flow) {
-	w, r := t.clients.w, t.operation.router
-	if t.replied {
-		w.breach(AnswersOnce, "%v was answered again", &t.attempt)
-	}
-	t.replied = true
-	t.at.owed--
-	if r.cursors[t.at] == nil {
-		r.cursors[t.at] = new(uint64)
-	}
-	hints, reply := t.at.hints.Since(t.at.now(), r.cursors[t.at]), reply.CloneVT()
-	w.after(w.network.latency(), func() {
-		r.shedder.Hear(w.now, hints)
-		for _, route := range reply.Routes {
-			r.routes[t.operation.table].learn(route)
-		}
-		t.spread(reply)
+	p.after(w.network.latency(), func() {
+		p.offer(req, func(reply *wire.Reply, _ queue.Flow) {
+			hints := p.hints.Since(p.now(), &p.hintsTold)
+			w.after(w.network.latency(), func() {
+				c.hints.Hear(w.now, hints)
+				t.hear(reply)
+			})
+		})
 	})
 }
 
@@ -285,21 +269,34 @@ func (t *try) hear(reply *wire.Reply) {
 	if o.served != nil && reply.Status == wire.Reply_DONE && !o.decided {
 		o.served()
 	}
-	switch {
-	case t.ended:
-	case reply.Status == wire.Reply_DONE:
-		t.attempt.Partition, o.decided = keyspace.Format(reply.Partition), true
-		t.end(t.read(reply.Body))
+	if t.ended {
+		return
+	}
+	t.conclude(reply)
+	switch t.attempt.Outcome {
+	case history.Done:
 		if o.Kind.Writes() && w.oneIn(15) { // as if the client had missed the answer
 			w.after(w.between(0, 3*time.Second), func() { t.clients.try(o) })
 		}
+	case history.Unknown:
+		t.retry(w.between(0, 200*ms))
+	case history.Unavailable:
+		t.retry(w.between(0, time.Duration(o.tries)*40*ms))
+	}
+}
+
+// conclude records a reply.
+func (t *try) conclude(reply *wire.Reply) {
+	switch {
+	case reply.Status == wire.Reply_DONE:
+		t.attempt.Partition, t.attempt.Units, t.operation.decided = keyspace.Format(reply.Partition), int(reply.Units), true
+		t.end(t.read(reply.Body))
 	case reply.Status == wire.Reply_UNKNOWN:
 		t.end(history.Unknown)
-		t.retry(w.between(0, 200*ms))
-	case reply.Status == wire.Reply_MISADDRESSED:
+	case reply.Status == wire.Reply_MISADDRESSED, reply.Refusal == wire.Refusal_UNREACHABLE:
 		t.end(history.Unavailable)
-		t.retry(w.between(0, time.Duration(o.tries)*40*ms))
 	case reply.Status == wire.Reply_REFUSED:
+		t.attempt.Detail = reply.Refusal.String()
 		t.end(history.Throttled)
 	default:
 		t.attempt.Detail = reply.String()
@@ -340,8 +337,8 @@ func (t *try) end(outcome history.Outcome) {
 			t.clients.inDoubt = append(t.clients.inDoubt, t.operation)
 		}
 		w.history.Attempts = append(w.history.Attempts, t.attempt)
-		if w.trace != nil && t.at != nil {
-			w.log("%s answers %v %.4s %v", t.at.self.Address, &t.attempt, t.attempt.Partition, t.attempt.Saw)
+		if w.trace != nil {
+			w.log("%s answers %v %.4s %v", t.to, &t.attempt, t.attempt.Partition, t.attempt.Saw)
 		}
 	}
 }

@@ -1,262 +1,259 @@
 package sim
 
 import (
-	"fmt"
+	"cmp"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
-	"heatsink/internal/data/keyspace"
+	"heatsink/internal/control/controller"
 	"heatsink/internal/lab/history"
+	"heatsink/internal/rpc/liveness"
 	"heatsink/internal/rpc/wire"
 )
 
-// ceiling is low enough for the busiest keys to cause splits.
-const ceiling = 120
+// As in packages control and node.
+const (
+	callTimeout   = 3 * time.Second
+	adminPatience = 2 * time.Second
+	reportEvery   = time.Second
+)
 
-// control makes tables, keeps their directories, and splits, merges and moves their partitions at random.
-// Like the real one, it knows only what nodes have reported, and its orders may come late or twice.
+var usualPolicy = controller.Policy{SplitBytes: 1 << 30, Grace: 20 * time.Second, MergeAfter: 5 * time.Minute}
+
+// control is a controller.Controller, and what package control does around it. Its catalog is a map, which never fails.
 type control struct {
-	w      *world
-	tables []*table
+	*controller.Controller
+	*host
+	w       *world
+	policy  controller.Policy
+	catalog map[string][]byte
+	elected time.Duration
+	nudged  bool
+
+	directories map[string][]*wire.AdminOp // that wait for each node's next report
+	tables      []*table
+	creating    map[uint64]*table
 }
 
+// A table is one that has been asked for.
 type table struct {
-	id        uint64
-	name      string
-	settings  *wire.Settings
-	directory *wire.Directory
-	first     []*wire.Descriptor // as created
-	routes    routeMap
-	uncreated int // replicas that have yet to be
+	id     uint64
+	name   string
+	spec   *wire.Table
+	active bool // its creator has been told so
+	routes routeMap
 }
 
-// A routeMap holds the newest route heard of for each hash.
-type routeMap struct{ keyspace.Map[*wire.Route] }
+// A routeMap reads control's map of a table.
+type routeMap struct {
+	control *control
+	name    string
+}
 
-func (m *routeMap) learn(route *wire.Route) {
-	for _, old := range m.Overlapping(route.Desc.Range()) {
-		if old.Supersedes(route) {
-			return
+// all returns the routes, oldest first.
+func (m routeMap) all() []*wire.Route { return m.control.Routes(m.name).Routes }
+
+func (m routeMap) Get(hash uint64) (*wire.Route, bool) {
+	for _, route := range slices.Backward(m.all()) {
+		if route.Desc.Range().Contains(hash) {
+			return route, true
 		}
 	}
-	m.Set(route.Desc.Range(), route)
+	return nil, false
 }
 
-func newControl(w *world) *control {
-	c := &control{w: w}
-	c.addTable("roomy", 150, 0)
-	c.addTable("tight", 50, pick(w, 0, 0, w.between(0, 3*time.Second)))
-	if w.sharesReads {
-		c.addWatchedTable()
-	}
-	for _, m := range w.machines {
-		w.every(w.around(time.Second), func() bool { c.takeReport(m); return true })
-	}
-	w.every(w.around(time.Second), func() bool { c.sendDirectories(); return true })
-	w.every(w.around(pick(w, 300*ms, time.Second, 3*time.Second)), func() bool {
-		c.reshape()
-		return w.now < faultsEnd
-	})
-	w.every(w.around(pick(w, 100*ms, 400*ms, 2*time.Second)), func() bool {
-		c.merge()
-		return w.now < faultsEnd
-	})
+func newControl(w *world, policy controller.Policy) *control {
+	c := &control{host: newHost("control", ampleLink), w: w, policy: policy, catalog: map[string][]byte{}, creating: map[uint64]*table{}}
+	c.failOver()
+	w.every(func() time.Duration { return controller.RetryEvery }, func() bool { c.flush(); return true })
 	return c
 }
 
-func (c *control) addTable(name string, budget int, delay time.Duration) {
-	w := c.w
-	t := &table{id: w.id(), name: name}
-	t.settings = &wire.Settings{Version: 1, ReadBudget: uint64(budget), WriteBudget: uint64(budget), Ceiling: ceiling, ReshapeOff: w.oneIn(3)}
-	t.directory = &wire.Directory{Table: t.id}
-	for _, m := range w.machines {
-		t.directory.Hosts = append(t.directory.Hosts, m.address)
-	}
-	for _, r := range keyspace.All.Divide(1 + w.rng.IntN(3)) {
-		desc := &wire.Descriptor{Table: t.id, Id: w.id(), First: r.First, Last: r.Last, Generation: 1, NextReplica: 4, SplitCredit: 2}
-		for i, index := range w.rng.Perm(machines)[:3] {
-			self := w.machines[index].process.self
-			desc.Members = append(desc.Members, &wire.Member{Replica: uint64(i + 1), Store: self.Store, Address: self.Address, Boot: self.Boot})
-		}
-		t.first = append(t.first, desc)
-		t.routes.learn(&wire.Route{Desc: desc})
-	}
-	t.updateDirectory()
-	for _, desc := range t.first {
-		for _, member := range desc.Members {
-			t.uncreated++
-			w.after(delay+w.between(0, pick(w, ms, 200*ms)), func() { c.create(t, desc, member) })
-		}
-	}
-	c.tables = append(c.tables, t)
-	w.history.Budgets[name] = history.Budget{Read: budget, Write: budget}
+// failOver replaces the controller with one that knows only what was committed.
+func (c *control) failOver() {
+	successor, err := controller.Open(controller.Config{
+		Policy: c.policy, FirstKey: &wire.AccessKey{Id: "first"},
+		Rand: rand.New(rand.NewPCG(c.w.id(), 0)), Log: slog.New(slog.DiscardHandler),
+	}, maps.Clone(c.catalog))
+	must(err)
+	c.Controller, c.elected, c.directories = successor, c.w.now, map[string][]*wire.AdminOp{}
 }
 
-func (c *control) create(t *table, desc *wire.Descriptor, member *wire.Member) {
-	op := &wire.AdminOp{Table: t.id, Kind: &wire.AdminOp_Create{Create: &wire.CreateReplica{Desc: desc, Settings: t.settings, Directory: t.directory}}}
-	created := false
-	c.w.every(c.w.around(500*ms), func() bool {
-		if !created {
-			c.order(member.Address, op, func(*wire.AdminResult) {
-				if !created {
-					created = true
-					t.uncreated--
-				}
+func (c *control) now() time.Duration { return c.w.now - c.elected }
+
+// create asks for a table after the delay, and again until it is active.
+func (c *control) create(spec *wire.Table, delay time.Duration) *table {
+	w := c.w
+	spec.PartitionKey = &wire.KeyAttribute{Name: "pk", Type: "S"}
+	t := &table{id: w.id(), name: spec.Name, spec: spec, routes: routeMap{c, spec.Name}}
+	c.tables, c.creating[t.id] = append(c.tables, t), t
+	w.history.Budgets[t.name] = history.Budget{Read: int(spec.Billing.ReadUnits), Write: int(spec.Billing.WriteUnits)}
+	w.after(delay, func() {
+		w.every(w.around(100*ms), func() bool {
+			if !t.active {
+				_, _ = c.CreateTable(c.now(), t.id, 0, spec) // it is refused until there are nodes enough
+			}
+			return !t.active
+		})
+	})
+	return t
+}
+
+func (c *control) nudge() {
+	if !c.nudged {
+		c.nudged = true
+		c.w.after(c.w.between(ms, 5*ms), c.flush)
+	}
+}
+
+func (c *control) flush() {
+	out := c.Flush(c.now())
+	c.nudged = false
+	for key, value := range out.Records {
+		c.catalog[key] = value
+		if value == nil {
+			delete(c.catalog, key)
+		}
+	}
+	for _, id := range out.Settled {
+		if t := c.creating[id]; t != nil {
+			t.active = true
+			delete(c.creating, id)
+		}
+	}
+	// The controller takes its tables in no order.
+	slices.SortStableFunc(out.Commands, func(a, b controller.Command) int { return cmp.Compare(a.Op.Table, b.Op.Table) })
+	batches := map[string][]controller.Command{}
+	for _, command := range out.Commands {
+		if command.Op.GetSetDirectory() != nil {
+			c.directories[command.Address] = append(c.directories[command.Address], command.Op)
+		} else {
+			batches[command.Address] = append(batches[command.Address], command)
+		}
+	}
+	for _, address := range slices.Sorted(maps.Keys(batches)) {
+		c.send(c.w.machine(address), batches[address])
+	}
+}
+
+// send carries commands to a node. They may be obeyed long after the call has timed out.
+func (c *control) send(m *machine, commands []controller.Command) {
+	w, asker := c.w, c.Controller
+	ops := make([]*wire.AdminOp, len(commands))
+	for i, command := range commands {
+		ops[i] = command.Op.CloneVT()
+	}
+	var results []*wire.AdminResult
+	w.call(c.host, m.host, callTimeout, func(answer func(bytes int)) {
+		if p := m.process; p != nil {
+			p.run(func() {
+				p.administer(ops, func(r *wire.AdminResponse) {
+					results = r.Results
+					answer(r.SizeVT())
+				})
 			})
+		} else if !m.dark {
+			answer(0) // the connection is refused
 		}
-		return !created
+	}, func(ok bool) {
+		if c.Controller != asker {
+			return
+		}
+		if !ok || results == nil {
+			results = make([]*wire.AdminResult, len(commands))
+		}
+		for i, command := range commands {
+			c.Answer(c.now(), command, results[i])
+			if command.Op.GetMove() != nil && results[i].GetStatus() == wire.AdminResult_OK {
+				w.counts["moves"]++
+			}
+		}
+		c.nudge()
 	})
 }
 
-func (c *control) order(address string, op *wire.AdminOp, done func(*wire.AdminResult)) {
-	p := c.w.machine(address).process
-	if p == nil {
-		return
+// call is a remote call. Serve runs at the other end, and done at this one: once, with the answer or without.
+func (w *world) call(from, to *host, timeout time.Duration, serve func(answer func(bytes int)), done func(ok bool)) {
+	finished := false
+	finish := func(ok bool) {
+		if !finished {
+			finished = true
+			done(ok)
+		}
 	}
-	p.after(c.w.network.latency(), func() {
-		k := p.workerOf(op.Table)
-		k.post(func() { k.shard.Admin(k.now(), op.CloneVT(), done) })
-	})
+	lose := func(bool) { w.after(w.network.latency(), func() { finish(false) }) }
+	w.after(timeout, func() { finish(false) })
+	w.network.shared(from, to, calls).write(write{bytes: frameBytes, lose: lose, arrive: func() {
+		serve(func(bytes int) {
+			w.network.shared(to, from, calls).write(write{bytes: frameBytes + bytes, lose: lose, arrive: func() { finish(true) }})
+		})
+	}})
 }
 
-func ignore(*wire.AdminResult) {}
-
-func (c *control) table(id uint64) *table {
-	return c.tables[slices.IndexFunc(c.tables, func(t *table) bool { return t.id == id })]
+// administer answers once all the operations are done, or have had their time.
+func (p *process) administer(ops []*wire.AdminOp, answer func(*wire.AdminResponse)) {
+	response := &wire.AdminResponse{Results: slices.Repeat([]*wire.AdminResult{{Error: "not finished yet"}}, len(ops))}
+	left, answered := len(ops), false
+	conclude := func() {
+		if !answered {
+			answered = true
+			answer(response.CloneVT())
+		}
+	}
+	p.after(adminPatience, conclude)
+	for i, op := range ops {
+		p.order(op, func(r *wire.AdminResult) {
+			response.Results[i] = r
+			left--
+			if left == 0 {
+				conclude()
+			}
+		})
+	}
 }
 
-func (c *control) takeReport(m *machine) {
-	if m.process == nil {
-		return
-	}
-	for _, k := range m.process.workers {
+func (p *process) order(op *wire.AdminOp, done func(*wire.AdminResult)) {
+	k := p.workerOf(op.Table)
+	k.post(func() { k.shard.Admin(k.now(), op, done) })
+}
+
+// report tells control how things stand, now and from then on.
+func (p *process) report(full bool) {
+	report := &wire.NodeReport{Node: p.self, Full: full, Stopping: p.stopping, DiskFull: p.machine.fullness >= wire.Fullness_FULL}
+	report.PaceNs, report.Slow = int64(liveness.Pace(p.tracker.Lateness())), p.tracker.Slow()
+	report.QueueingNs = int64(p.congestion.Queueing(p.now()))
+	left := len(p.workers)
+	for _, k := range p.workers {
 		k.post(func() {
-			var report wire.NodeReport
-			k.shard.Report(k.now(), &report)
-			for _, status := range report.Led {
-				c.table(status.Route.Desc.Table).routes.learn(status.Route)
-			}
-			for _, status := range report.Leaderless {
-				c.table(status.Route.Desc.Table).routes.learn(status.Route) // as the controller does
-				c.collect(m, status.Route.Desc)
-			}
-			for _, dead := range report.Tombstones {
-				c.collect(m, dead)
+			k.shard.Report(k.now(), report)
+			left--
+			if left == 0 {
+				p.sendReport(report.CloneVT())
 			}
 		})
 	}
 }
 
-// collect shows a replica that has lost its group the newest descriptor: it may have been removed or merged away, or need it to recover.
-func (c *control) collect(m *machine, desc *wire.Descriptor) {
-	if route, ok := c.table(desc.Table).routes.Get(desc.First); ok && (route.Desc.Id == desc.Id || route.Desc.Replaces(desc)) {
-		c.order(m.address, &wire.AdminOp{Table: desc.Table, Kind: &wire.AdminOp_Collect{Collect: route.Desc}}, ignore)
-	}
-}
-
-func (t *table) updateDirectory() {
-	lowest, _ := t.routes.Get(0)
-	var homes []string
-	for _, m := range lowest.Desc.Members {
-		homes = append(homes, m.Address)
-	}
-	if !slices.Equal(homes, t.directory.PoolHomes) {
-		t.directory = &wire.Directory{Table: t.id, Version: t.directory.Version + 1, Hosts: t.directory.Hosts, PoolHomes: homes}
-	}
-}
-
-func (c *control) sendDirectories() {
-	for _, t := range c.tables {
-		t.updateDirectory()
-		for _, address := range t.directory.Hosts {
-			c.order(address, &wire.AdminOp{Table: t.id, Kind: &wire.AdminOp_SetDirectory{SetDirectory: t.directory}}, ignore)
+func (p *process) sendReport(report *wire.NodeReport) {
+	w, c, ack := p.w, p.w.control, &wire.NodeReportAck{}
+	w.call(p.machine.host, c.host, callTimeout, func(answer func(bytes int)) {
+		ack.Ops = c.directories[p.self.Address]
+		delete(c.directories, p.self.Address)
+		ack.WantFull = c.Report(c.now(), report)
+		answer(ack.SizeVT())
+	}, func(ok bool) {
+		pause := w.between(reportEvery*9/10, reportEvery*11/10)
+		if ok && ack.WantFull && !report.Full {
+			pause = 0
 		}
-	}
-}
-
-// somePartition favours no partition for its width, since the narrow ones hold the hot keys.
-func (c *control) somePartition() (*table, *wire.Route) {
-	t := pick(c.w, c.tables...)
-	var routes []*wire.Route
-	for _, route := range t.routes.Overlapping(keyspace.All) {
-		routes = append(routes, route)
-	}
-	return t, pick(c.w, routes...)
-}
-
-func (c *control) reshape() {
-	const enoughPartitions = 8
-	w := c.w
-	t, route := c.somePartition()
-	desc, to := route.Desc, pick(w, w.machines...).process
-	op, kind := &wire.AdminOp{Table: t.id, Hash: desc.First}, ""
-	switch member := pick(w, desc.Members...); w.rng.IntN(4) {
-	case 0:
-		if desc.First == desc.Last || t.routes.Len() >= enoughPartitions {
-			return
-		}
-		op.Hash += 1 + w.rng.Uint64N(desc.Last-desc.First)
-		op.Kind, kind = &wire.AdminOp_Split{Split: &wire.Empty{}}, "splits ordered"
-	case 1:
-		op.Kind, kind = &wire.AdminOp_TransferToStore{TransferToStore: member.Store}, "transfers"
-	default:
-		if to == nil || slices.ContainsFunc(desc.Members, func(m *wire.Member) bool { return m.Address == to.self.Address }) {
-			return
-		}
-		op.Generation = desc.Generation
-		op.Kind, kind = &wire.AdminOp_Move{Move: &wire.MoveReplica{FromStore: member.Store, To: to.self}}, "moves"
-	}
-	c.orderLeader(t, desc, op, kind)
-}
-
-// merge joins a partition to the next, or takes a step toward having them on the same nodes.
-func (c *control) merge() {
-	t, route := c.somePartition()
-	next, _ := t.routes.Get(route.Desc.Last + 1)
-	left, right := route.Desc, next.Desc
-	if right.First <= left.Last {
-		return
-	}
-	only := func(in, notIn *wire.Descriptor) *wire.Member {
-		if i := slices.IndexFunc(in.Members, func(m *wire.Member) bool { return notIn.MemberOn(m.Store) == nil }); i >= 0 {
-			return in.Members[i]
-		}
-		return nil
-	}
-	from, to := only(right, left), only(left, right)
-	if from == nil || to == nil {
-		c.orderLeader(t, left, &wire.AdminOp{Table: t.id, Hash: left.First, Kind: &wire.AdminOp_Merge{Merge: &wire.MergeOrder{}}}, "merges ordered")
-	} else if p := c.w.machine(to.Address).process; p != nil {
-		move := &wire.AdminOp_Move{Move: &wire.MoveReplica{FromStore: from.Store, To: p.self}}
-		c.orderLeader(t, right, &wire.AdminOp{Table: t.id, Hash: right.First, Generation: right.Generation, Kind: move}, "moves")
-	}
-}
-
-func (c *control) orderLeader(t *table, desc *wire.Descriptor, op *wire.AdminOp, kind string) {
-	w := c.w
-	for _, m := range desc.Members { // only the leader obeys
-		c.order(m.Address, op, func(r *wire.AdminResult) {
-			if r.Status == wire.AdminResult_OK {
-				w.log("%s obeys: %s of %s", m.Address, kind, describe(desc))
-				w.counts[kind]++
+		if ok {
+			for _, op := range ack.Ops {
+				p.order(op.CloneVT(), func(*wire.AdminResult) {})
 			}
-			for _, status := range r.Partitions {
-				t.routes.learn(status.Route)
-			}
-		})
-	}
-}
-
-func describe(d *wire.Descriptor) string {
-	if d == nil {
-		return "nothing"
-	}
-	text := fmt.Sprintf("p%04x[%04x-%04x g%d", d.Id>>48, d.First>>48, d.Last>>48, d.Generation)
-	for _, m := range d.Members {
-		text += fmt.Sprintf(" %d:%s/%04x%.1s", m.Replica, m.Address, m.Store>>48, m.Role)
-	}
-	if m := d.Merge; m != nil {
-		text += fmt.Sprintf(" merging p%04x+p%04x", m.Left>>48, m.Right>>48)
-	}
-	return text + "]"
+		}
+		p.after(pause, func() { p.report(!ok || ack.WantFull) })
+	})
 }

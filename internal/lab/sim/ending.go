@@ -15,16 +15,14 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-const groupMessages = "messages within groups"
-
 // checkEnding waits for the cluster to be whole, reads everything back, and looks inside.
 func (w *world) checkEnding() {
 	if !w.await(Recovers, w.unsettled) || !w.readBack() {
 		return
 	}
 	w.await(FallsSilent, func() string {
-		before := w.counts[groupMessages]
-		if w.runFor(3 * time.Second); w.counts[groupMessages] != before || len(w.clients.pending) > 0 {
+		before := w.groupMessages
+		if w.runFor(3 * time.Second); w.groupMessages != before || len(w.clients.pending) > 0 {
 			return "messages are still being sent"
 		}
 		return w.unsettled() // a late order may have begun a move, and a long snapshot is silent too
@@ -204,4 +202,18 @@ func describeMessage(m *wire.PeerMessage) string {
 			t.Term, t.LastTerm, t.LastIndex, t.Leading, t.MatchTerm, t.MatchIndex, describe(t.Desc))
 	}
 	return text + "RecoveryRequest"
+}
+
+func describe(d *wire.Descriptor) string {
+	if d == nil {
+		return "nothing"
+	}
+	text := fmt.Sprintf("p%04x[%04x-%04x g%d", d.Id>>48, d.First>>48, d.Last>>48, d.Generation)
+	for _, m := range d.Members {
+		text += fmt.Sprintf(" %d:%s/%04x%.1s", m.Replica, m.Address, m.Store>>48, m.Role)
+	}
+	if m := d.Merge; m != nil {
+		text += fmt.Sprintf(" merging p%04x+p%04x", m.Left>>48, m.Right>>48)
+	}
+	return text + "]"
 }

@@ -47,6 +47,7 @@ var allFaults = []fault{
 	{"full disk", (*faults).fillDisk},
 	{"empty disk", func(f *faults, m *machine) func() { return f.swap(m, disk{Engine: memory.New()}) }},
 	{"old disk", func(f *faults, m *machine) func() { return f.swap(m, pick(f.w, m.backups...)) }},
+	{"new control", func(f *faults, _ *machine) func() { return f.w.control.failOver }},
 	{"betrayal", (*faults).betray},
 	{"blackout with slow disks", (*faults).slowBlackout},
 }
@@ -87,6 +88,7 @@ func (f *faults) schedule(kinds []fault) {
 	w.after(w.between(0, time.Second), func() {
 		w.every(w.around(pick(w, 400*ms, time.Second, 2*time.Second)), func() bool {
 			if !f.ended && (!f.single || f.calm()) {
+				f.reviewTroubles()
 				f.inject(pick(w, kinds...), f.victim(), w.between(ms, longest))
 			}
 			return !f.ended
@@ -94,6 +96,7 @@ func (f *faults) schedule(kinds []fault) {
 	})
 	w.every(w.around(500*ms), func() bool {
 		pick(w, w.machines...).backUp()
+		f.reviewTroubles()
 		if f.damaged != nil && f.damaged.process != nil && w.unwell() == "" {
 			f.damaged = nil
 		}
@@ -103,14 +106,26 @@ func (f *faults) schedule(kinds []fault) {
 
 // calm also waits for a probe that began after the last fault ended, or two failovers would be timed as one.
 func (f *faults) calm() bool {
-	return f.w.clients.probed > f.lastUndo && !slices.ContainsFunc(f.undo, func(undo *func()) bool { return *undo != nil }) && f.w.unwell() == ""
+	return f.w.clients.probed > f.lastUndo && f.over()
+}
+
+// over reports whether every fault so far has been undone, and made good.
+func (f *faults) over() bool {
+	return !slices.ContainsFunc(f.undo, func(undo *func()) bool { return *undo != nil }) && f.w.unwell() == ""
+}
+
+func (f *faults) reviewTroubles() {
+	if f.w.troubles.any() && f.over() {
+		f.w.troubles.end()
+	}
 }
 
 // victim is a leader half of the time.
 func (f *faults) victim() *machine {
-	_, route := f.w.control.somePartition()
-	if leader := route.Desc.Member(route.Leader); leader != nil && f.w.oneIn(2) {
-		return f.w.machine(leader.Address)
+	if route := f.w.somePartition(); route.GetLeader() != 0 && f.w.oneIn(2) {
+		if leader := route.Desc.Member(route.Leader); leader != nil {
+			return f.w.machine(leader.Address)
+		}
 	}
 	return pick(f.w, f.w.machines...)
 }
@@ -119,6 +134,7 @@ func (f *faults) inject(kind fault, m *machine, length time.Duration) {
 	if undo := kind.begin(f, m); undo != nil {
 		f.w.log("FAULT %s of %s for %v", kind.name, m.address, length)
 		f.w.history.Faults = append(f.w.history.Faults, history.Fault{Kind: kind.name, From: f.w.now, To: f.w.now + length})
+		f.w.troubles.begin(kind, m)
 		f.later(length, undo)
 	}
 }
@@ -147,7 +163,7 @@ func (f *faults) end() {
 	}
 }
 
-func raise[T int | time.Duration](value *T, by T) (undo func()) {
+func raise[T int | float64 | time.Duration](value *T, by T) (undo func()) {
 	*value += by
 	return func() { *value -= by }
 }
@@ -160,13 +176,21 @@ func together(undo ...func()) func() {
 	}
 }
 
-// toOthers applies a fault between the machine and each other one.
-func (f *faults) toOthers(m *machine, begin func(other *machine) func()) func() {
+// toOthers applies a fault between the machine and each other one. Each router, and control, may be on either side.
+func (f *faults) toOthers(m *machine, begin func(other *host) func()) func() {
 	var undo []func()
 	for _, other := range f.w.machines {
 		if other != m {
-			undo = append(undo, begin(other))
+			undo = append(undo, begin(other.host))
 		}
+	}
+	for _, r := range f.w.routers {
+		if f.w.oneIn(2) {
+			undo = append(undo, begin(r.host))
+		}
+	}
+	if f.w.oneIn(2) {
+		undo = append(undo, begin(f.w.control.host))
 	}
 	return together(undo...)
 }
@@ -231,38 +255,40 @@ func (f *faults) pause(m *machine) func() {
 	return m.process.resume
 }
 
-func (f *faults) cutBothWays(a, b *machine) func() {
+func (f *faults) cutBothWays(a, b *host) func() {
 	return together(f.w.network.cut(a, b), f.w.network.cut(b, a))
 }
 
 func (f *faults) isolate(m *machine) func() {
-	return f.toOthers(m, func(other *machine) func() { return f.cutBothWays(m, other) })
+	return f.toOthers(m, func(other *host) func() { return f.cutBothWays(m.host, other) })
 }
 
-func (f *faults) cutPair(m *machine) func() { return f.cutBothWays(m, pick(f.w, f.w.machines...)) }
+func (f *faults) cutPair(m *machine) func() {
+	return f.cutBothWays(m.host, pick(f.w, f.w.machines...).host)
+}
 
 func (f *faults) cutOneWay(m *machine) func() {
 	deaf := f.w.oneIn(2)
-	return f.toOthers(m, func(other *machine) func() {
+	return f.toOthers(m, func(other *host) func() {
 		if deaf {
-			return f.w.network.cut(other, m)
+			return f.w.network.cut(other, m.host)
 		}
-		return f.w.network.cut(m, other)
+		return f.w.network.cut(m.host, other)
 	})
 }
 
 // firewall makes the others believe at once that the machine has died, while it has no idea.
 func (f *faults) firewall(m *machine) func() {
-	return f.toOthers(m, func(other *machine) func() {
-		return together(raise(&f.w.network.path(other, m).rejects, 1), f.w.network.cut(m, other))
+	return f.toOthers(m, func(other *host) func() {
+		return together(raise(&f.w.network.path(other, m.host).rejects, 1), f.w.network.cut(m.host, other))
 	})
 }
 
 func (f *faults) degrade(m *machine) func() {
 	n := f.w.network
-	return f.toOthers(m, func(other *machine) func() {
-		path := pick(f.w, n.path(m, other), n.path(other, m))
-		return together(raise(&path.lossy, f.w.rng.IntN(2)), raise(&path.delay, pick(f.w, 0, 30*ms, 700*ms)))
+	return f.toOthers(m, func(other *host) func() {
+		path := pick(f.w, n.path(m.host, other), n.path(other, m.host))
+		return together(raise(&path.lossy, pick(f.w, 0, 0.125)), raise(&path.delay, pick(f.w, 0, 30*ms, 700*ms)))
 	})
 }
 
@@ -289,7 +315,10 @@ func (f *faults) swap(m *machine, d disk) func() {
 // One replica misses some writes. A second forgets them. The third, which has them, is cut off.
 func (f *faults) betray(*machine) func() {
 	w := f.w
-	_, route := w.control.somePartition()
+	route := w.somePartition()
+	if route == nil {
+		return nil
+	}
 	members := slices.Clone(route.Desc.Members)
 	w.rng.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	ignorant, traitor, informed := w.machine(members[0].Address), w.machine(members[1].Address), w.machine(members[2].Address)

@@ -68,6 +68,7 @@ func (w *world) outlastIDs() {
 		heal = append(heal, w.faults.isolate(m))
 	}
 	w.log("FAULT a long outage")
+	w.troubles.add(w.machines...)
 	w.clients.cutOff = true
 	w.faults.end()
 	w.runFor(time.Second)

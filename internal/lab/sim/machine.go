@@ -12,8 +12,8 @@ import (
 
 // A machine is an address, a disk and two clocks, on which one process after another runs.
 type machine struct {
+	*host
 	w       *world
-	address string
 	disk    disk
 	backups []disk
 	mark    []byte // until the power is cut
@@ -22,12 +22,15 @@ type machine struct {
 	dark      bool     // down and without power: nothing answers, not even with a refusal
 	staysDown bool
 
-	rate      float64 // of its monotonic clock
-	wallError time.Duration
-	syncTime  time.Duration
-	stall     time.Duration // how long a shard may take to get round to its work
-	fullness  wire.Fullness
-	logLimits replica.LogLimits
+	rate         float64 // of its monotonic clock
+	wallError    time.Duration
+	syncTime     time.Duration
+	stall        time.Duration // how long a shard may take to get round to its work
+	sluggishness int           // how many times over its work costs, beyond the usual
+	readTime     time.Duration // what each read of the disk adds to a job
+	itemCache    int
+	fullness     wire.Fullness
+	logLimits    replica.LogLimits
 }
 
 type disk struct {
@@ -36,17 +39,25 @@ type disk struct {
 }
 
 func newMachine(w *world, index int) *machine {
-	m := &machine{w: w, address: fmt.Sprint("n", index), disk: disk{Engine: memory.New()}}
+	m := &machine{w: w, host: newHost(fmt.Sprint("n", index), w.NodeLink), disk: disk{Engine: memory.New()}}
 	m.rate = 1 + (w.rng.Float64()-0.5)/500
-	m.syncTime = pick(w, ms/5, 2*ms, 15*ms)
-	// Logs are cut hundreds of times sooner than in production, so that short outages need snapshots.
-	m.logLimits = replica.LogLimits{Cut: pick[uint64](w, 2, 16, 200), Spare: pick[uint64](w, 0, 4), Bytes: pick[uint64](w, 1, 4<<10, 1<<20), InFlight: 8 << 20}
-	if among(w.history.Seed, firstLargeSeed) {
-		m.logLimits = largeLogLimits
+	m.syncTime, m.itemCache = ms, 64<<20
+	if w.extremes {
+		m.drawExtremes()
 	}
 	m.start()
 	m.backUp()
 	return m
+}
+
+// drawExtremes makes the rare common. Logs are cut hundreds of times sooner than in production, so that short outages need snapshots.
+func (m *machine) drawExtremes() {
+	w := m.w
+	m.syncTime, m.itemCache = pick(w, ms/5, 2*ms, 15*ms), 32<<10
+	m.logLimits = replica.LogLimits{Cut: pick[uint64](w, 2, 16, 200), Spare: pick[uint64](w, 0, 4), Bytes: pick[uint64](w, 1, 4<<10, 1<<20), InFlight: 8 << 20}
+	if among(w.history.Seed, firstLargeSeed) {
+		m.logLimits = largeLogLimits
+	}
 }
 
 func (m *machine) start() {
@@ -81,14 +92,17 @@ func (m *machine) crash(powerCut bool) {
 	if m.process == nil {
 		return
 	}
-	m.process.end()
+	p := m.process
+	p.end()
 	m.process, m.dark = nil, powerCut
 	unsynced := m.disk.Unsynced()
 	keep := pick(m.w, 0, unsynced, m.w.rng.IntN(unsynced+1))
 	m.w.log("%s is down, and loses %d batches", m.address, unsynced-keep)
 	m.w.counts["batches lost"] += unsynced - keep
 	m.disk.Engine = m.disk.Crash(keep)
-	m.w.network.closed(m)
+	if !powerCut {
+		p.resetConnections()
+	}
 }
 
 func (m *machine) backUp() disk {

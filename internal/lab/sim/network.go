@@ -3,125 +3,251 @@ package sim
 import (
 	"slices"
 	"time"
+
+	"heatsink/internal/rpc/liveness"
+	"heatsink/internal/rpc/outbox"
 )
 
-// A traffic is one of the connections that a node has to another. Each keeps its own order.
-type traffic int
+// TCP, as Linux has it and package link tunes it.
+const (
+	packetBytes, headerBytes = 1448, 66
+	segmentBytes             = 64 << 10 // what has waited for a connection leaves together, up to this much
+	widestWindow             = 32       // segments that may be unacknowledged
+	unsentBytes              = 2 * outbox.LargeBytes
+	firstRetransmission      = 200 * ms
+	// A link drops what would have to wait longer than this.
+	linkQueue = 100 * ms
+)
+
+// A cargo is what a connection carries. Packets are counted by it.
+type cargo int
 
 const (
-	pings traffic = iota
+	pings cargo = iota
 	messages
 	snapshots
-	traffics
+	calls // to and from control
+	requests
+	replies
+	cargoes
 )
 
-// A network behaves as TCP does. A connection delivers in order; a cut holds its data until it
-// heals or the sender hangs up; and when data is lost the sender finds out, sooner or later.
-type network struct {
-	w     *world
-	paths map[[2]*machine]*path
-	base  time.Duration // the usual delay
-}
+var cargoNames = [cargoes]string{"pings", "peers' messages", "snapshots", "control", "requests", "replies"}
 
-// A path runs one way between two machines.
-type path struct {
-	cuts    int
-	rejects int           // a firewall refuses connections, as if the process had gone
-	lossy   int           // connections keep breaking
-	delay   time.Duration // on top of the usual
+// A Link is the most that one machine can send in a second.
+type Link struct{ Packets, Bytes float64 }
 
-	held    []packet
-	arrival [traffics]time.Duration // of the last packet sent
-}
+// ampleLink is that of a production machine.
+var ampleLink = Link{Packets: 160_000, Bytes: 1e9}
 
-type packet struct {
-	from    *process
-	to      *process // the run that was listening when it was sent, if any
+// A host is anything with a link: a node's machine, a router or control.
+type host struct {
 	address string
-	traffic traffic
-	deliver func(to *process)
+	link    Link
+	free    time.Duration // when the link will have sent what it has queued
+	paths   map[*host]*path
 }
 
-func newNetwork(w *world) *network {
-	return &network{w: w, paths: map[[2]*machine]*path{}, base: pick(w, ms/10, ms, 4*ms)}
+func newHost(address string, link Link) *host {
+	return &host{address: address, link: link, paths: map[*host]*path{}}
 }
 
-func (n *network) path(from, to *machine) *path {
-	key := [2]*machine{from, to}
-	if n.paths[key] == nil {
-		n.paths[key] = &path{}
+// transmit returns when the packets will have left, or false if the link has dropped them.
+func (h *host) transmit(now time.Duration, packets, bytes int) (time.Duration, bool) {
+	if h.free-now > linkQueue {
+		return 0, false
 	}
-	return n.paths[key]
+	seconds := max(float64(packets)/h.link.Packets, float64(bytes+packets*headerBytes)/h.link.Bytes)
+	h.free = max(h.free, now) + time.Duration(seconds*float64(time.Second))
+	return h.free, true
 }
 
-func (n *network) latency() time.Duration { return n.w.around(n.base)() }
+// A network behaves as TCP does. A connection delivers in order; a cut holds its data until it heals or the
+// sender hangs up; what a full link drops is sent again later; and when a connection breaks, the sender finds out.
+type network struct {
+	w    *world
+	base time.Duration // the usual delay
 
-func (n *network) send(from *process, address string, t traffic, deliver func(to *process)) {
-	to := n.w.machine(address)
-	n.transmit(n.path(from.machine, to), packet{from, to.process, address, t, deliver})
+	packets, acks [cargoes]int // bare acknowledgements are counted apart
+	dropped       int
 }
 
-func (n *network) transmit(path *path, p packet) {
-	switch to := n.w.machine(p.address); {
-	case path.cuts > 0:
-		path.held = append(path.held, p)
-	case path.rejects > 0 || p.to == nil && !to.dark:
-		n.lose(p)
-		if p.traffic == pings {
-			n.refuse(p.from, to)
-		}
-	case p.to == nil || path.lossy > 0 && n.w.oneIn(8):
-		n.lose(p)
-	default:
-		at := max(path.arrival[p.traffic], n.w.now+n.latency()+n.w.between(0, path.delay))
-		path.arrival[p.traffic] = at
-		n.w.after(at-n.w.now, func() {
-			if p.to.ended {
-				n.lose(p)
-			}
-			p.to.run(func() { p.deliver(p.to) })
-		})
+// A path runs one way between two hosts.
+type path struct {
+	from, to *host
+	cuts     int
+	rejects  int           // a firewall refuses connections, as if the process had gone
+	lossy    float64       // the chance that a segment breaks its connection
+	delay    time.Duration // on top of the usual
+
+	held   []*connection
+	shared [calls + 1]*connection
+}
+
+func (n *network) path(from, to *host) *path {
+	if from.paths[to] == nil {
+		from.paths[to] = &path{from: from, to: to}
 	}
+	return from.paths[to]
 }
 
-func (n *network) lose(p packet) {
-	if p.traffic == messages {
-		p.from.after(n.w.between(0, 50*ms), func() { p.from.tracker.Lost(p.address) })
+func (n *network) latency() time.Duration { return n.w.between(n.base/2, n.base*3/2) }
+
+func (n *network) connect(from, to *host, t cargo) *connection {
+	return &connection{network: n, path: n.path(from, to), cargo: t, window: widestWindow}
+}
+
+// shared returns the one connection that two hosts have for a kind of cargo. It outlasts their processes,
+// and so keeps the order across a reconnection, as a node does by silencing the earlier stream.
+func (n *network) shared(from, to *host, t cargo) *connection {
+	path := n.path(from, to)
+	if path.shared[t] == nil {
+		path.shared[t] = n.connect(from, to, t)
 	}
-}
-
-func (n *network) refuse(dialler *process, by *machine) {
-	dialler.after(2*n.latency(), func() {
-		dialler.tracker.Refused(dialler.now(), by.address)
-	})
-}
-
-// closed resets the connections to a process that has ended. Those who hear of it redial, and are refused.
-func (n *network) closed(m *machine) {
-	for _, other := range n.w.machines {
-		if !m.dark && other.process != nil && n.path(m, other).cuts == 0 {
-			n.refuse(other.process, m)
-		}
-	}
-}
-
-// hangUp may or may not lose what a cut is holding: the kernel goes on trying for a while.
-func (n *network) hangUp(from *process, address string) {
-	if path := n.path(from.machine, n.w.machine(address)); n.w.oneIn(2) {
-		path.held = slices.DeleteFunc(path.held, func(p packet) bool { return p.from == from })
-	}
+	return path.shared[t]
 }
 
 // cut blocks a path until the function that it returns is called.
-func (n *network) cut(from, to *machine) (heal func()) {
+func (n *network) cut(from, to *host) (heal func()) {
 	path := n.path(from, to)
 	path.cuts++
 	return func() {
 		path.cuts--
 		held := path.held
 		path.held = nil
-		for _, p := range held {
-			n.transmit(path, p)
+		for _, c := range held {
+			c.resume()
 		}
 	}
+}
+
+// A connection is one direction of a TCP connection.
+type connection struct {
+	*network
+	path  *path
+	cargo cargo
+
+	unsent  []write
+	bytes   int      // of those
+	writers []func() // who wait for room
+	stalled bool     // until a cut heals, a retransmission is due, or an acknowledgement arrives
+
+	window, travelling int             // in segments
+	acknowledged       []time.Duration // when the acknowledgements that are on their way will arrive
+	backoff            time.Duration
+	arrival            time.Duration // of the last segment sent
+}
+
+// A write is what a process has given to its socket. Either function may be nil.
+type write struct {
+	by     *process // if it is a node's
+	bytes  int
+	arrive func()
+	lose   func(refused bool) // the connection has broken instead
+}
+
+func (c *connection) hasRoom() bool { return c.bytes < unsentBytes }
+
+func (c *connection) write(data write) {
+	c.unsent = append(c.unsent, data)
+	c.bytes += data.bytes
+	c.send()
+}
+
+// forget drops the writes of a process that has hung up.
+func (c *connection) forget(p *process) {
+	c.unsent = slices.DeleteFunc(c.unsent, func(data write) bool { return data.by == p })
+	c.bytes = 0
+	for _, data := range c.unsent {
+		c.bytes += data.bytes
+	}
+	c.wakeWriters()
+}
+
+func (c *connection) resume() {
+	c.stalled = false
+	c.send()
+}
+
+func (c *connection) stallFor(d time.Duration) {
+	c.stalled = true
+	c.w.after(d, c.resume)
+}
+
+func (c *connection) send() {
+	for len(c.unsent) > 0 && !c.stalled {
+		c.acknowledged = slices.DeleteFunc(c.acknowledged, func(at time.Duration) bool { return at <= c.w.now })
+		if c.path.cuts > 0 {
+			c.stalled = true
+			c.path.held = append(c.path.held, c)
+		} else if c.travelling+len(c.acknowledged) < c.window {
+			c.sendSegment()
+		} else if len(c.acknowledged) > 0 {
+			c.stallFor(c.acknowledged[0] - c.w.now)
+		} else {
+			break // until a segment arrives
+		}
+	}
+	c.wakeWriters()
+}
+
+func (c *connection) wakeWriters() {
+	if c.hasRoom() {
+		for _, wake := range c.writers {
+			c.w.soon(wake)
+		}
+		c.writers = nil
+	}
+}
+
+func (c *connection) sendSegment() {
+	w, count, bytes := c.w, 0, 0
+	for ; count < len(c.unsent) && bytes < segmentBytes; count++ {
+		bytes += c.unsent[count].bytes
+	}
+	packets := 1 + bytes/packetBytes
+	left, ok := c.path.from.transmit(w.now, packets, bytes)
+	if !ok {
+		c.dropped += packets
+		c.window, c.backoff = 1, min(max(2*c.backoff, firstRetransmission), liveness.LongestRetransmission)
+		c.stallFor(c.backoff)
+		return
+	}
+	segment := c.unsent[:count:count]
+	c.unsent, c.bytes, c.backoff = c.unsent[count:], c.bytes-bytes, 0
+	c.packets[c.cargo] += packets
+	if refused := c.path.rejects > 0; refused || c.path.lossy > 0 && w.rng.Float64() < c.path.lossy {
+		for _, data := range segment {
+			if data.lose != nil {
+				data.lose(refused)
+			}
+		}
+		return
+	}
+	c.travelling++
+	c.arrival = max(c.arrival, left+c.latency()+w.between(0, c.path.delay))
+	w.after(c.arrival-w.now, func() {
+		c.acknowledge(packets)
+		for _, data := range segment {
+			if data.arrive != nil {
+				data.arrive()
+			}
+		}
+		c.send()
+	})
+}
+
+// acknowledge takes a packet of its own for every two, unless a reply is about to go the same way.
+func (c *connection) acknowledge(packets int) {
+	left := c.w.now
+	if c.cargo != requests || packets > 1 {
+		acks, ok := (packets+1)/2, false
+		c.acks[c.cargo] += acks
+		if left, ok = c.path.to.transmit(c.w.now, acks, 0); !ok {
+			left = c.w.now + firstRetransmission
+		}
+	}
+	c.travelling--
+	c.window = min(c.window+1, widestWindow)
+	c.acknowledged = append(c.acknowledged, left+c.base)
 }

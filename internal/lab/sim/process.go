@@ -1,17 +1,16 @@
 package sim
 
 import (
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"time"
 
 	"heatsink/internal/fairness/heat"
+	"heatsink/internal/fairness/queue"
 	"heatsink/internal/node/incarnation"
+	"heatsink/internal/node/intake"
 	"heatsink/internal/node/peers"
-	"heatsink/internal/node/replica"
 	"heatsink/internal/node/shard"
-	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -24,10 +23,18 @@ type process struct {
 	started     time.Duration
 	ended       bool
 
-	tracker *peers.Tracker
-	workers []*worker
-	hints   heat.Bulletin
-	syncing bool
+	tracker     *peers.Tracker
+	workers     []*worker
+	hints       heat.Bulletin
+	hintsTold   uint64        // the cursor of the clients that come directly
+	echoed      time.Duration // the latest stamp that a router has
+	congestion  intake.Congestion
+	lines       map[string]*line
+	streams     []*stream
+	short, long runners
+
+	syncing  bool
+	lastSync time.Duration // how long it took
 
 	pauses   int
 	deferred []func() // until the pause ends
@@ -37,20 +44,23 @@ type process struct {
 
 func newProcess(m *machine, self *wire.Identity, run *incarnation.Incarnation) *process {
 	w := m.w
-	p := &process{w: w, machine: m, self: self, incarnation: run, started: w.now - ms}
+	p := &process{w: w, machine: m, self: self, incarnation: run, started: w.now - ms, lines: map[string]*line{}}
+	p.short.init(intake.ShortRunners, intake.ShortJobTime)
+	p.long.init(longRunners, intake.LongJobTime)
 	p.tracker = peers.NewTracker(self.Boot, p)
 	count := pick(w, 1, 2)
 	for i := range count {
-		k := &worker{process: p, view: peers.NewView(self)}
+		k := &worker{process: p, view: peers.NewView(self), requests: intake.NewRequests(), sampler: intake.Sampler{Congestion: &p.congestion, Clock: p.now}}
 		p.workers = append(p.workers, k)
 		k.shard = shard.Open(p.now(), shard.Config{
 			Self: self, FirstBoot: run.First, Index: i, Count: count, Engine: m.disk.Engine, Env: k, Hints: &p.hints, LogLimits: m.logLimits,
-			ItemCache: 32 << 10, Minted: p.minted, TombstoneReview: pick(w, ms, 3*time.Second),
+			ItemCache: m.itemCache, Minted: p.minted, TombstoneReview: pick(w, ms, 3*time.Second),
 			Rand: rand.New(rand.NewPCG(w.id(), 0)), Log: slog.New(slog.DiscardHandler),
 		})
 	}
 	p.tellConditions()
 	p.after(0, p.tick)
+	p.after(0, func() { p.report(true) })
 	return p
 }
 
@@ -109,8 +119,12 @@ func (p *process) resume() {
 }
 
 func (p *process) tick() {
-	wasSlow := p.tracker.Slow()
+	wasSlow, wasLate := p.tracker.Slow(), p.tracker.Lateness()
+	p.tracker.RouterEchoed(p.echoed)
 	p.after(p.until(p.tracker.Tick(p.now())), p.tick)
+	if late := p.tracker.Lateness(); late != wasLate {
+		p.w.log("%s is late by %v", p.self.Address, late)
+	}
 	if p.tracker.Slow() != wasSlow {
 		p.w.counts["changes of fitness to lead"]++
 		p.tellConditions()
@@ -140,7 +154,9 @@ func (p *process) sync() {
 	}
 	mark := p.incarnation.Stamp(disk.Engine)
 	upTo := disk.Committed()
-	p.after(p.w.around(p.machine.syncTime)(), func() {
+	took := p.w.around(p.machine.syncTime)()
+	p.after(took, func() {
+		p.lastSync = took
 		if upTo > disk.Committed()-disk.Unsynced() { // or syncNow has overtaken it
 			disk.SyncTo(upTo)
 			p.machine.mark = mark
@@ -155,206 +171,34 @@ func (p *process) sync() {
 	})
 }
 
-// The three methods below make a process its tracker's peers.Env.
+// gap is what the node leaves between batches.
+func (p *process) gap() time.Duration { return p.congestion.Gap(p.now(), p.tracker.Lateness()) }
 
-func (p *process) Ping(address string, ping *wire.Ping) {
-	ping.WallMs = p.machine.wallMs()
-	p.w.network.send(p, address, pings, func(to *process) { to.tracker.Receive(to.now(), p.self, ping) })
-}
-
-func (p *process) Changed(peer replica.Peer) {
-	p.w.log("%s sees %s: alive %v, boot %04x, epoch %d", p.self.Address, peer.Address, peer.Alive, peer.Boot>>48, peer.Epoch)
-	for _, k := range p.workers {
-		k.post(func() { k.view.Learn(peer) })
+// offer puts a request in its shard's inbox, and sees to it that there is exactly one reply.
+func (p *process) offer(req *wire.Request, reply func(*wire.Reply, queue.Flow)) {
+	k := p.workerOf(req.Table)
+	p.owed++
+	for _, q := range k.requests.Offer(intake.Request{Request: req, From: &debt{p, reply}, Arrived: p.now()}) {
+		q.Refuse()
 	}
-}
-
-func (p *process) HangUp(address string) { p.w.network.hangUp(p, address) }
-
-// A worker owns a shard, and is its shard.Env.
-type worker struct {
-	*process
-	shard *shard.Shard
-	view  *peers.View
-
-	inbox  []func()
-	awake  bool
-	alarm  time.Duration
-	ticket uint64
-}
-
-func (k *worker) post(f func()) {
-	k.inbox = append(k.inbox, f)
 	k.wake()
 }
 
-func (k *worker) wake() {
-	if !k.awake {
-		k.awake = true
-		k.after(k.w.between(10*time.Microsecond, 300*time.Microsecond+k.machine.stall), k.turn)
-	}
+// A debt is a reply that a process owes, and the shard.Client that takes it.
+type debt struct {
+	process *process
+	reply   func(*wire.Reply, queue.Flow) // nil once it is paid
 }
 
-func (k *worker) turn() {
-	inbox := k.inbox
-	k.inbox, k.awake = nil, false
-	for _, f := range inbox {
-		k.tellNews()
-		f()
-	}
-	k.tellNews()
-	next := k.shard.Flush(k.now())
-	if k.view.HasNews() {
-		k.wake()
-	}
-	if next != 0 && (k.alarm <= k.now() || next < k.alarm) {
-		k.alarm = next
-		k.after(k.until(next), k.wake)
-	}
-}
-
-func (k *worker) tellNews() {
-	k.view.Tell(func(p replica.Peer) { k.shard.PeerChanged(k.now(), p) })
-}
-
-func (k *worker) Send(address string, m *wire.PeerMessage) {
-	if m.GetAdmission() == nil {
-		k.w.counts[groupMessages]++
-		k.w.entries += uint64(len(m.GetRaft().GetEntries()))
-	}
-	deliver := func(to *process) {
-		r := to.workerOf(m.Table)
-		r.post(func() {
-			if r.view.Delivers(k.self, m) {
-				if k.w.trace != nil && m.GetAdmission() == nil {
-					k.w.log("%s -> %s %s", k.self.Address, address, describeMessage(m))
-				}
-				r.shard.Deliver(r.now(), k.self, m)
-			}
-		})
-	}
-	if address == k.self.Address {
-		deliver(k.process)
-	} else if k.view.Sends(address, m) {
-		m = m.CloneVT() // as a socket would
-		k.w.network.send(k.process, address, messages, deliver)
-	}
-}
-
-func (k *worker) Watch(address string, on bool) {
-	if k.view.Watch(address, on) {
-		k.tracker.Watch(k.now(), address, on)
-	}
-}
-
-// Run lets time pass before each job reads the disk, and again before its shard hears of it. A few jobs take very long.
-func (k *worker) Run(jobs []*shard.Job) {
-	for _, j := range jobs {
-		k.after(k.jobDelay(), func() {
-			if (j.Deadline == 0 || k.now() <= j.Deadline) && !j.Run(k.machine.disk.Engine) {
-				k.Run([]*shard.Job{j})
-				return
-			}
-			k.after(k.jobDelay(), func() { k.post(func() { k.shard.JobDone(k.now(), j) }) })
-		})
-	}
-}
-
-func (k *worker) jobDelay() time.Duration {
-	limit := 200 * time.Microsecond
-	switch luck := k.w.id() % 1000; {
-	case luck == 0 && (k.w.faults == nil || !k.w.faults.single): // a stall is a fault, and could fall beside another
-		limit = time.Second
-	case luck < 50:
-		limit = 20 * ms
-	}
-	return k.w.between(time.Microsecond, limit)
-}
-
-func (k *worker) Progress() {}
-
-func (k *worker) Need(address string, hold time.Duration) { k.tracker.Need(k.now(), address, hold) }
-
-func (k *worker) Lease(address string) (uint64, time.Duration) { return k.tracker.Lease(address) }
-
-func (k *worker) Lateness() time.Duration { return k.tracker.Lateness() }
-
-func (k *worker) LatenessTo(address string) time.Duration { return k.tracker.LatenessTo(address) }
-
-func (k *worker) WallClock(address string) int64 {
-	if address == k.self.Address {
-		return k.machine.wallMs()
-	}
-	return k.tracker.WallClock(address)
-}
-
-func (k *worker) Sync(ticket uint64) {
-	k.ticket = ticket
-	k.sync()
-}
-
-var errSnapshotLost = errors.New("the connection broke, or the sender is out of touch")
-
-// SendSnapshot offers the snapshot, lets time pass, and installs it. The sender may give up at any point.
-func (k *worker) SendSnapshot(snap *shard.Snapshot) {
-	w, header, finished := k.w, snap.Header.CloneVT(), false
-	finish := func(err error) {
-		if !finished {
-			if finished = true; err == nil {
-				w.rebuilt[rebuildOf(header)] = w.now
-			}
-			w.log("%s -> %s snapshot of %s at %d: %v", k.self.Address, snap.Address, describe(header.State.Desc), header.State.Applied, err)
-			k.post(func() { k.shard.SnapshotSent(k.now(), snap, err) })
-		}
-	}
-	w.snapshotBegun(header)
-	takes := w.snapshotTime()
-	k.after(takes+pick(w, 5*ms, 2*time.Second, 3*time.Second, 3*time.Second), func() { finish(errSnapshotLost) })
-	w.network.send(k.process, snap.Address, snapshots, func(to *process) {
-		r := to.workerOf(header.State.Desc.Table)
-		r.post(func() { r.receiveSnapshot(header, snap, takes, finish) })
-	})
-}
-
-func (k *worker) receiveSnapshot(header *wire.SnapshotHeader, snap *shard.Snapshot, takes time.Duration, finish func(error)) {
-	if !k.view.Current(header.Sender) {
-		finish(errSnapshotLost)
+func (d *debt) Reply(r *wire.Reply, flow queue.Flow) {
+	p, reply := d.process, d.reply
+	if reply == nil {
+		p.w.breach(AnswersOnce, "%s answered again: %v", p.self.Address, r)
 		return
 	}
-	spans, err := k.shard.OfferSnapshot(k.now(), header)
-	if err != nil {
-		finish(err)
-		return
-	}
-	data := k.machine.disk.Stage(spans)
-	snap.View.Each(func(key, value []byte) bool {
-		must(data.Add(key, value))
-		return true
-	})
-	must(data.Finish())
-	k.after(takes+k.w.between(ms, pick(k.w, 5*ms, 50*ms, 500*ms)), func() {
-		k.post(func() { k.installSnapshot(header, data, finish) })
-	})
-}
-
-func (k *worker) installSnapshot(header *wire.SnapshotHeader, staged store.Staged, finish func(error)) {
-	install := func(data store.Installable) {
-		if k.view.Current(header.Sender) {
-			finish(k.shard.InstallSnapshot(k.now(), header, data))
-		} else {
-			data.Discard()
-		}
-	}
-	ingestion := k.shard.BeginIngestion(k.now(), header, staged)
-	if ingestion == nil {
-		install(staged)
-		return
-	}
-	slowly := func(f func()) { k.after(k.w.between(ms, pick(k.w, 5*ms, 5*ms, 300*ms)), f) }
-	slowly(func() {
-		ingestion.Write()
-		slowly(func() { k.post(func() { install(ingestion) }) })
-	})
+	d.reply = nil
+	p.owed--
+	reply(r, flow)
 }
 
 func must(err error) {

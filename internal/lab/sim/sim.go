@@ -9,6 +9,7 @@
 package sim
 
 import (
+	"cmp"
 	"container/heap"
 	"fmt"
 	"io"
@@ -16,6 +17,8 @@ import (
 	"runtime/debug"
 	"time"
 
+	"heatsink/internal/control/controller"
+	"heatsink/internal/fairness/heat"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/rpc/wire"
 )
@@ -23,7 +26,6 @@ import (
 const (
 	ms = time.Millisecond
 
-	machines = 5
 	// The faults last long enough to hold several ten-second windows of the budget.
 	faultsEnd = 20 * time.Second
 	// Once they end, everything must be whole again within this time, with nobody's help.
@@ -66,21 +68,29 @@ type world struct {
 	digest  uint64
 	trace   io.Writer // may be nil
 
+	Cluster
+	extremes    bool // disks, logs and jobs are far from production's
 	sharesReads bool
+	atEnd       []func() // of the event in progress
+	workLimit   uint64
 
-	machines []*machine
-	network  *network
-	control  *control
-	clients  *clients
-	faults   *faults
+	machines  []*machine
+	byAddress map[string]*machine
+	routers   []*router
+	network   *network
+	control   *control
+	clients   *clients
+	troubles  troubles
+	faults    *faults
 
 	lastKnown []*wire.Descriptor // when the machines that stay down went down
 
-	history   history.History
-	counts    map[string]int
-	stretches []stretch
-	rebuilt   map[rebuild]time.Duration // when a snapshot last succeeded
-	breaches  []breach
+	history                     history.History
+	counts                      map[string]int
+	groupMessages, poolMessages int
+	stretches                   []stretch
+	rebuilt                     map[rebuild]time.Duration // when a snapshot last succeeded
+	breaches                    []breach
 }
 
 type breach struct {
@@ -88,15 +98,60 @@ type breach struct {
 	evidence string
 }
 
+// A Cluster is the shape of what is simulated.
+type Cluster struct {
+	Nodes, Routers       int
+	Ceiling              float64
+	Delay                time.Duration // one way, give or take half; by default 250 µs
+	NodeLink, RouterLink Link          // by default ample
+}
+
+func newWorld(seed uint64, trace io.Writer) *world {
+	w := &world{rng: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: map[string]int{}, workLimit: maxWork}
+	w.history = history.History{Seed: seed, Budgets: map[string]history.Budget{}}
+	w.troubles.w = w
+	w.rebuilt, w.byAddress = map[rebuild]time.Duration{}, map[string]*machine{}
+	return w
+}
+
+// build starts a cluster that has no table yet.
+func (w *world) build(c Cluster, policy controller.Policy) {
+	c.NodeLink, c.RouterLink = cmp.Or(c.NodeLink, ampleLink), cmp.Or(c.RouterLink, ampleLink)
+	w.Cluster, w.history.Ceiling, policy.Ceiling = c, int(c.Ceiling), uint64(c.Ceiling)
+	w.network = &network{w: w, base: cmp.Or(c.Delay, ms/4)}
+	w.control = newControl(w, policy)
+	for i := range c.Nodes {
+		m := newMachine(w, i)
+		w.machines, w.byAddress[m.address] = append(w.machines, m), m
+	}
+	for i := range c.Routers {
+		w.routers = append(w.routers, newRouter(w, i))
+	}
+	w.clients = &clients{w: w, hints: heat.NewShedder(w.rng.Float64), pending: map[*try]bool{}}
+}
+
 // Run simulates one seed. If trace isn't nil, it is told of every fault and message.
 func Run(seed uint64, trace io.Writer) Result {
-	w := &world{rng: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: map[string]int{}, sharesReads: seed >= firstSharingSeed}
-	w.history = history.History{Seed: seed, Ceiling: ceiling, Budgets: map[string]history.Budget{}}
-	w.rebuilt = map[rebuild]time.Duration{}
-	w.play()
+	if s, ok := scenarioOf(seed); ok {
+		return play(s, trace).Result
+	}
+	w := newWorld(seed, trace)
+	w.extremes, w.sharesReads = true, seed >= firstSharingSeed
+	return w.judge(w.play)
+}
+
+// judge plays a run, and checks all that it has left.
+func (w *world) judge(play func()) Result {
+	w.survive(play)
 	w.clients.abandon()
 	w.checkMinting()
-	w.counts["events"] = int(w.serial)
+	w.counts["events"], w.counts["messages within groups"] = int(w.serial), w.groupMessages
+	w.counts["packets dropped"] = w.network.dropped
+	for _, r := range w.routers {
+		stats := r.core.Stats(r.now())
+		w.counts["readers shared at routers"] += int(stats.Shared)
+		w.counts["requests held at routers"] += int(stats.Held)
+	}
 	report := history.Check(&w.history)
 	for _, b := range w.breaches {
 		report.Breach(b.promise, b.evidence)
@@ -104,18 +159,22 @@ func Run(seed uint64, trace io.Writer) Result {
 	return Result{report, w.counts, w.digest}
 }
 
-func (w *world) play() {
+func (w *world) survive(play func()) {
 	defer func() {
 		if p := recover(); p != nil {
 			w.breach(DoesNotCrash, "%v\n%s", p, debug.Stack())
 		}
 	}()
-	w.network = newNetwork(w)
-	for i := range machines {
-		w.machines = append(w.machines, newMachine(w, i))
-	}
-	w.control = newControl(w)
-	w.clients = newClients(w)
+	play()
+}
+
+func (w *world) play() {
+	// The ceiling is low enough for the busiest keys to cause splits.
+	w.build(Cluster{Nodes: 5, Routers: 3, Ceiling: 120, Delay: pick(w, ms/10, ms, 4*ms)},
+		controller.Policy{Grace: pick(w, 4*time.Second, usualPolicy.Grace), MergeAfter: pick(w, 2*time.Second, usualPolicy.MergeAfter), SplitBytes: usualPolicy.SplitBytes})
+	w.control.addTables()
+	w.meddle()
+	w.clients.start()
 	if among(w.history.Seed, firstAbsenceSeed) {
 		w.absence()
 	} else {
@@ -136,17 +195,29 @@ func (w *world) play() {
 
 // runFor lets time pass.
 func (w *world) runFor(d time.Duration) {
+	w.finishEvent()
 	end := w.now + d
 	for len(w.events) > 0 && w.events[0].at <= end {
 		e := heap.Pop(&w.events).(*event)
 		const prime = 1099511628211
 		w.now, w.digest = e.at, (w.digest^uint64(e.at)^e.serial)*prime
 		e.do()
-		if w.serial+w.entries > maxWork*uint64(1+w.now/workPeriod) {
+		w.finishEvent()
+		if w.serial+w.entries > w.workLimit*uint64(1+w.now/workPeriod) {
 			panic("the run is making work without end")
 		}
 	}
 	w.now = end
+}
+
+// soon calls do at the end of this event, as a goroutine that it has woken would run.
+func (w *world) soon(do func()) { w.atEnd = append(w.atEnd, do) }
+
+func (w *world) finishEvent() {
+	for i := 0; i < len(w.atEnd); i++ { // one may add another
+		w.atEnd[i]()
+	}
+	w.atEnd = w.atEnd[:0]
 }
 
 func (w *world) after(d time.Duration, do func()) {
@@ -176,14 +247,7 @@ func (w *world) id() uint64 { return max(1, w.rng.Uint64()) }
 
 func pick[T any](w *world, from ...T) T { return from[w.rng.IntN(len(from))] }
 
-func (w *world) machine(address string) *machine {
-	for _, m := range w.machines {
-		if m.address == address {
-			return m
-		}
-	}
-	panic("no machine at " + address)
-}
+func (w *world) machine(address string) *machine { return w.byAddress[address] }
 
 func (w *world) log(format string, args ...any) {
 	if w.trace != nil {

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"flag"
+	"fmt"
 	"io"
 	"maps"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,6 +30,9 @@ func defaultSeeds() uint64 {
 	return 200
 }
 
+// The runs keep little and allocate much, so the collector would otherwise take a quarter of their time.
+func init() { debug.SetGCPercent(400) }
+
 func TestSeeds(t *testing.T) { runSeeds(t, *first, *seeds) }
 
 func TestSeedsThatShareReads(t *testing.T) {
@@ -46,6 +51,17 @@ func TestSeedsWithMachinesThatStayDown(t *testing.T) {
 
 // runSeeds also wants the runs to have met each of the extra things, as often as there are seeds.
 func runSeeds(t *testing.T, first, seeds uint64, extra ...string) {
+	totals := runAll(t, first, seeds)
+	// A simulation in which nothing happens would pass too.
+	for _, name := range append(extra, "elections", "splits", "merges", "moves", "snapshots", "batches lost", "units borrowed", "replays", "attempts done", "attempts unknown", "attempts throttled") {
+		if seeds >= 20 && totals[name] < int(seeds) {
+			t.Errorf("%d seeds made only %d %s", seeds, totals[name], name)
+		}
+	}
+}
+
+// runAll returns the sums of the runs' counts.
+func runAll(t *testing.T, first, seeds uint64) map[string]int {
 	var out io.Writer
 	if *trace {
 		out = os.Stdout
@@ -76,13 +92,7 @@ func runSeeds(t *testing.T, first, seeds uint64, extra ...string) {
 		t.Logf("%12d %s", totals[name], name)
 	}
 	t.Logf("the most of a budget used in 10 s: %.1f%%", 100*peak)
-
-	// A simulation in which nothing happens would pass too.
-	for _, name := range append(extra, "elections", "splits", "merges", "moves", "snapshots", "batches lost", "units borrowed", "replays", "attempts done", "attempts unknown", "attempts throttled") {
-		if seeds >= 20 && totals[name] < int(seeds) {
-			t.Errorf("%d seeds made only %d %s", seeds, totals[name], name)
-		}
-	}
+	return totals
 }
 
 func tally(totals map[string]int, r Result) {
@@ -100,9 +110,18 @@ func tally(totals map[string]int, r Result) {
 
 func TestASeedReplaysExactly(t *testing.T) {
 	for seed := range defaultSeeds() / 20 {
-		seed += seed % 2 * firstSharingSeed
-		if a, b := Run(seed, nil), Run(seed, nil); a.Digest != b.Digest {
-			t.Errorf("seed %d ran in two ways:\n%v\n%v", seed, a, b)
-		}
+		seed += []uint64{0, firstSharingSeed, 0, firstSharingSeed, firstOverloadSeed, 0, firstSharingSeed, firstOpeningSeed, 0, firstSharingSeed}[seed]
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if a, b := Run(seed, nil), Run(seed, nil); a.Digest != b.Digest {
+				t.Errorf("it ran in two ways:\n%v\n%v", a, b)
+			}
+		})
 	}
 }
+
+func TestSeedsWithTheTournamentsOpenings(t *testing.T) {
+	runAll(t, firstOpeningSeed+*first, (*seeds+11)/12)
+}
+
+func TestSeedsWithOverload(t *testing.T) { runAll(t, firstOverloadSeed+*first, (*seeds+19)/20) }

@@ -160,6 +160,9 @@ func (s *Shard) Notice(now time.Duration, n *wire.Notice) {
 	}
 }
 
+// Leads reports whether the shard believes that it leads the hash's partition.
+func (s *Shard) Leads(table, hash uint64) bool { return s.tables.holder(table, hash).leads() }
+
 // PeerChanged takes news of a watched node.
 func (s *Shard) PeerChanged(now time.Duration, is replica.Peer) {
 	s.now = now

@@ -1,10 +1,4 @@
-// Package model runs the production admission code in simulated time: routers that shed,
-// nodes with clocks of their own, and a network that delays and loses. A minute of a
-// tournament takes about a second, and a seed replays it exactly.
-//
-// It leaves out replication, disks and CPU. Admitted work takes a fixed time, and
-// the latency that it reports is only the wait for admission.
-package model
+package sim
 
 import (
 	"cmp"
@@ -24,6 +18,7 @@ const (
 	Burst               // a player who sends several requests in a row
 	Steady              // a key that always sends 2, 5 or 10 a second, beside the hot keys if Beside is set
 	Hot
+	Neighbour // a player of another table
 )
 
 // Traffic is what clients offer, open loop. Rates are requests a second.
@@ -39,7 +34,6 @@ type Traffic struct {
 	SteadyKeys int
 	Beside     bool     // the steady keys lie where the hot ones are packed
 	ColdUnits  []uint32 // a bystander's item costs one of these; by default 1
-	CheapReads bool     // a read costs a quarter of its item's units, as on a real table
 
 	SurgeAt, Ramp time.Duration
 	SurgeFor      time.Duration // zero: to the end
@@ -58,6 +52,7 @@ type Traffic struct {
 type Request struct {
 	At    time.Duration
 	Hash  uint64
+	Table int // zero, unless it is a neighbour's
 	Units uint32
 	Class Class
 	Write bool
@@ -169,8 +164,39 @@ func (g *generator) add(at time.Duration, hash uint64, class Class) {
 	} else if len(g.ColdUnits) > 0 {
 		r.Units = g.ColdUnits[hash%uint64(len(g.ColdUnits))]
 	}
-	if g.CheapReads && !r.Write {
+	if !r.Write { // a unit is four times as large
 		r.Units = (r.Units + 3) / 4
 	}
 	g.requests = append(g.requests, r)
+}
+
+// Neighbours are other tables, each with 1/rank of some calm traffic and a budget of four times that. No key comes twice.
+type Neighbours struct {
+	Tables, Partitions int     // in all
+	Rate               float64 // requests a second, in all
+}
+
+// shares returns each table's part of the traffic.
+func (n Neighbours) shares() []float64 {
+	shares, sum := make([]float64, n.Tables), 0.0
+	for i := range shares {
+		shares[i] = 1 / float64(i+1)
+		sum += shares[i]
+	}
+	for i := range shares {
+		shares[i] /= sum
+	}
+	return shares
+}
+
+// arrivals returns their requests, in no order.
+func (n Neighbours) arrivals(seed uint64, d time.Duration) []Request {
+	const writes = 0.3
+	g := generator{random: rand.New(rand.NewPCG(seed, 2))}
+	for i, share := range n.shares() {
+		g.poisson(share*n.Rate, 0, d, func(at time.Duration) {
+			g.requests = append(g.requests, Request{At: at, Table: i + 1, Hash: g.random.Uint64(), Units: 1, Class: Neighbour, Write: g.random.Float64() < writes})
+		})
+	}
+	return g.requests
 }

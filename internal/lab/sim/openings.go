@@ -1,4 +1,4 @@
-package model
+package sim
 
 import (
 	"slices"
@@ -15,7 +15,7 @@ type Opening struct {
 // and 40 partitions that may not split: 70% of its traffic moves onto 300 keys.
 func Tournament() Scenario {
 	return Scenario{
-		ReadBudget: 7000, WriteBudget: 3000, Ceiling: 500, Partitions: 40, Nodes: 6, Routers: 4,
+		Cluster: Cluster{Nodes: 6, Routers: 4, Ceiling: 500}, ReadBudget: 7000, WriteBudget: 3000, Partitions: 40,
 		Traffic: Traffic{
 			Duration: 25 * time.Second, Writes: 0.3,
 			Cold: 2360, BurstShare: 0.2, BurstSize: 8, Returning: 0.7, SteadyKeys: 60,
@@ -81,7 +81,7 @@ func Presets() []Opening {
 		s.ReadBudget, s.WriteBudget, s.Reshape = 6160, 3840, true
 		t := &s.Traffic
 		t.Duration, t.Cold, t.Crowd, t.Hot, t.SteadyKeys, t.Beside = 20*time.Second, 1818, 4480, 4480, 18, true
-		t.ColdUnits, t.CheapReads = []uint32{1, 1, 1, 1, 1, 1, 1, 1, 2, 6}, true
+		t.ColdUnits = []uint32{1, 1, 1, 1, 1, 1, 1, 1, 2, 6}
 		for _, change := range changes {
 			change(&s)
 		}

@@ -1,4 +1,4 @@
-package model
+package sim
 
 import (
 	"cmp"
@@ -16,21 +16,22 @@ type Outcome struct {
 	Request
 	Admitted bool
 	Shed     bool          // refused by a router
-	Decided  time.Duration // when
-	Waited   time.Duration // at the leader, by the attempt that waited longest
+	Decided  time.Duration // when its client had the last answer
+	Waited   time.Duration // for admission at the leader, by the attempt that waited longest
 	Retries  int
+
+	sent, lastWait time.Duration // of the last attempt
 }
 
 // A Record is all that happened in a run.
 type Record struct {
+	Result
 	Scenario Scenario
 	Outcomes []Outcome
 	Ranges   []keyspace.Range // of the partitions, at the end
-	Splits   []time.Duration
-	Reasons  []string // the partitions' latest decisions on splitting
-	Messages int      // between nodes
-	Ticks    int
-	LastTick time.Duration
+	Reasons  []string         // the partitions' latest decisions on splitting
+	Messages int              // that nodes sent each other for the sake of the pool
+	Packets  map[string]int   // by kind, while there was traffic
 }
 
 // Bystanders sums up the ordinary keys from the surge on.
@@ -56,25 +57,22 @@ func (r *Record) Bystanders(of ...Class) (b Bystanders) {
 	return b
 }
 
-// Peak is the most units of one kind admitted in any 10 seconds.
+// Peak is the most units of one kind that were certainly admitted within any 10 seconds.
 func (r *Record) Peak(write bool) float64 {
-	type spend struct {
-		at    time.Duration
+	type change struct {
+		at    time.Duration // the start of a window
 		units float64
 	}
-	var spends []spend
+	var changes []change
 	for _, o := range r.Outcomes {
-		if o.Admitted && o.Write == write {
-			spends = append(spends, spend{o.Decided, float64(o.Units)})
+		if o.Admitted && o.Write == write && o.Table == 0 {
+			changes = append(changes, change{o.Decided - 10*time.Second, float64(o.Units)}, change{o.sent + o.lastWait, -float64(o.Units)})
 		}
 	}
-	slices.SortFunc(spends, func(a, b spend) int { return int(a.at - b.at) })
+	slices.SortFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
 	var peak, sum float64
-	oldest := 0
-	for _, s := range spends {
-		for sum += s.units; s.at-spends[oldest].at > 10*time.Second; oldest++ {
-			sum -= spends[oldest].units
-		}
+	for _, c := range changes {
+		sum += c.units
 		peak = max(peak, sum)
 	}
 	return peak

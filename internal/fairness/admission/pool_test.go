@@ -1,0 +1,148 @@
+package admission_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/fairness/admission"
+	"heatsink/internal/fairness/budget"
+	"heatsink/internal/fairness/queue"
+	"heatsink/internal/fairness/split"
+	"heatsink/internal/lab/sim"
+	"heatsink/internal/rpc/wire"
+)
+
+// lenders are the gates of one table's nodes, with leases that never lapse. They count what the pool alone costs.
+// A whole cluster sends more, since an idle leader's lease does lapse (journal/simulating-what-ships.md).
+type lenders struct {
+	now, delay time.Duration
+	random     *rand.Rand
+	agenda     queue.Queue[appointment]
+	byName     map[string]*lender
+	leaders    keyspace.Map[*lender]
+
+	messages, requests, served int
+	lastTick                   time.Duration
+}
+
+type appointment struct {
+	at time.Duration
+	do func()
+}
+
+type lender struct {
+	*lenders
+	name    string
+	gate    *admission.Gate
+	alarm   time.Duration
+	arrival map[string]time.Duration // of its last message to each node
+}
+
+// newLenders deals the ranges out to the nodes in turn; a later one takes its hashes from an earlier. The table has been idle for a minute.
+func newLenders(rate uint64, nodes int, ranges []keyspace.Range, delay time.Duration) *lenders {
+	c := &lenders{now: time.Minute, delay: max(delay, 250*time.Microsecond), random: rand.New(rand.NewPCG(0, 1)), byName: map[string]*lender{}}
+	directory := &wire.Directory{Table: 1, Version: 1}
+	for i := range nodes {
+		directory.Hosts = append(directory.Hosts, fmt.Sprint("node", i))
+	}
+	directory.PoolHomes = directory.Hosts[:3]
+	for i, name := range directory.Hosts {
+		n := &lender{lenders: c, name: name, alarm: budget.Never, arrival: map[string]time.Duration{}}
+		n.gate, c.byName[name] = admission.New(admission.Config{Address: name, Boot: uint64(i + 1)}, n), n
+		n.gate.Table(1).SetDirectory(directory)
+		n.gate.Table(1).Configure(0, &wire.Settings{Version: 1, ReadBudget: rate, WriteBudget: rate, Ceiling: 500, ReshapeOff: true})
+	}
+	for i, r := range ranges {
+		n := c.byName[directory.Hosts[i%nodes]]
+		n.gate.Table(1).Lead(0, &wire.Descriptor{Table: 1, Id: uint64(i + 1), First: r.First, Last: r.Last}, 0, 0)
+		c.leaders.Set(r, n)
+	}
+	return c
+}
+
+func (c *lenders) at(at time.Duration, do func()) {
+	c.agenda.Push(queue.Request{Since: at}, appointment{at, do})
+}
+
+// play offers the writes, and returns once everything that follows from them has ended.
+func (c *lenders) play(arrivals []sim.Request) (ended time.Duration) {
+	began := c.now
+	for _, r := range arrivals {
+		ended = began + r.At
+		req, tk := write(r.Hash, 1), new(admission.Ticket)
+		n, _ := c.leaders.Get(req.Hash)
+		c.requests++
+		n.step(ended, func() { n.Resolve(tk, n.gate.Table(1).Admit(c.now, tk, req)) })
+	}
+	for next, ok := c.agenda.Pop(); ok && next.at < ended+time.Minute; next, ok = c.agenda.Pop() {
+		c.now = next.at
+		next.do()
+	}
+	return ended
+}
+
+// step has the node do something at a later time, and then sets its timer.
+func (n *lender) step(at time.Duration, do func()) {
+	n.at(at, func() {
+		do()
+		if due, ok := n.gate.NextTick(); ok && due < n.alarm {
+			n.alarm = max(due, n.now)
+			n.step(n.alarm, n.tick)
+		}
+	})
+}
+
+func (n *lender) tick() {
+	if n.now >= n.alarm {
+		n.alarm, n.lastTick = budget.Never, n.now
+		n.gate.Tick(n.now)
+	}
+}
+
+func (n *lender) MintUntil(_, _ uint64) time.Duration { return budget.Never }
+func (n *lender) Lateness() time.Duration             { return 0 }
+func (n *lender) Split(_, _ uint64, _ split.Plan)     {}
+
+func (n *lender) Send(address string, table uint64, m *wire.AdmissionMessage) {
+	n.messages++
+	to := n.byName[address]
+	n.arrival[address] = max(n.arrival[address], n.now+n.delay+time.Duration(n.random.Int64N(int64(n.delay))))
+	to.step(n.arrival[address], func() { to.gate.Receive(n.now, n.name, table, m) })
+}
+
+func (n *lender) Resolve(tk *admission.Ticket, d admission.Decision) {
+	if d.Verdict == admission.Admitted {
+		n.served++
+		n.step(n.now+3*time.Millisecond, func() { n.gate.Table(1).Finish(n.now, tk, 1) })
+	}
+}
+
+func TestWorkFollowsTraffic(t *testing.T) {
+	calm := newLenders(10000, 50, keyspace.All.Divide(100), 0)
+	if ended := calm.play(sim.Traffic{Duration: 5 * time.Second, Writes: 1, Cold: 3000}.Arrivals(0)); calm.messages > 0 || calm.lastTick > ended+15*time.Second {
+		t.Errorf("a calm table sent %d messages, and last ticked %v after its traffic", calm.messages, calm.lastTick-ended)
+	}
+
+	// One node leads only the range of one key, which was hot and now sends a request a second.
+	arrivals := sim.Traffic{Duration: 20 * time.Second, Writes: 1, Hot: 1, HotKeys: 1}.Arrivals(0)
+	key := arrivals[0].Hash
+	cooled := newLenders(10000, 201, append(keyspace.All.Divide(200), keyspace.Range{First: key, Last: key}), 0)
+	cooled.play(arrivals)
+	if perSecond := cooled.messages / 20; perSecond == 0 || perSecond > 100 || cooled.served < cooled.requests {
+		t.Errorf("%d messages a second served %d of one cooled key's %d requests", perSecond, cooled.served, cooled.requests)
+	}
+}
+
+// Each of 600 nodes has a twentieth of a token to lend, so no loan can take fewer than 40 messages.
+func TestASmallLoanTroublesFewNodesHoweverSlowlyTheyAnswer(t *testing.T) {
+	for delay, most := range map[time.Duration]int{0: 100, 12 * time.Millisecond: 300} {
+		thin := newLenders(50, 600, keyspace.All.Divide(3000), delay)
+		thin.play(sim.Traffic{Duration: 30 * time.Second, Writes: 1, Hot: 1, HotKeys: 1}.Arrivals(0))
+		if each := thin.messages / thin.requests; each > most || thin.served < thin.requests {
+			t.Errorf("with a delay of %v, %d messages for each request served %d of %d", delay, each, thin.served, thin.requests)
+		}
+	}
+}

@@ -1,0 +1,158 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"heatsink/internal/lab/history"
+	"heatsink/internal/rpc/liveness"
+	"heatsink/internal/rpc/wire"
+)
+
+// The promises to bystanders, beside history.NotRefused.
+const (
+	NotKeptWaiting   history.Promise = "a bystander does not wait long"
+	OutlastsOverload history.Promise = "service returns after overload, with the load still on"
+)
+
+const (
+	// A bystander may wait this long while no machine is in trouble, and a failover longer while one is.
+	calmLimit = 1500 * ms
+	// Once the network has its capacity back, it has this long to serve everyone again.
+	overloadLimit = 6 * time.Second
+)
+
+// troubles are the times in which machines couldn't be counted on: from a fault's start until the cluster was whole again,
+// and TCP had tried every connection once more. Before that a router can't know that a cut has healed, or that a machine has rebooted.
+type troubles struct {
+	w     *world
+	spans []trouble
+	// From the start of an overload until overloadLimit after it, nobody is owed service.
+	overloadFrom, overloadTo time.Duration
+}
+
+type trouble struct {
+	machine  *machine
+	from, to time.Duration // to is zero while it lasts
+}
+
+// These touch more than their victim.
+var widespread = []string{"rolling restart", "blackout", "betrayal", "blackout with slow disks"}
+
+func (t *troubles) begin(kind fault, victim *machine) {
+	if slices.Contains(widespread, kind.name) {
+		t.add(t.w.machines...)
+	} else {
+		t.add(victim)
+	}
+}
+
+func (t *troubles) add(machines ...*machine) {
+	for _, m := range machines {
+		t.spans = append(t.spans, trouble{machine: m, from: t.w.now})
+	}
+}
+
+func (t *troubles) any() bool { return len(t.spans) > 0 && t.spans[len(t.spans)-1].to == 0 }
+
+func (t *troubles) end() {
+	for i := range t.spans {
+		if t.spans[i].to == 0 {
+			t.spans[i].to = t.w.now + liveness.LongestRetransmission
+		}
+	}
+}
+
+// since returns the addresses of the machines that have been in trouble at any time since then.
+func (t *troubles) since(then time.Duration) map[string]bool {
+	addresses := map[string]bool{}
+	for _, s := range t.spans {
+		if s.to == 0 || s.to >= then {
+			addresses[s.machine.address] = true
+		}
+	}
+	return addresses
+}
+
+// bystanders send requests to keys that never come again.
+func (c *clients) bystanders(t *table, perSecond float64) {
+	w := c.w
+	w.every(w.around(time.Duration(float64(time.Second)/perSecond)), func() bool {
+		if t.active && !c.stopped {
+			key := fmt.Sprint("bystander", c.lastOp)
+			o := c.operationOn(t, key, hashOf(t, key), pick(w, history.Put, history.StrongRead), 1)
+			c.sendOnce(o, pick(w, w.routers...), true, func(*wire.Reply) {})
+		}
+		return !c.stopped
+	})
+}
+
+// sendOnce makes one attempt, which the router has not shed.
+func (c *clients) sendOnce(o *operation, r *router, bystander bool, then func(*wire.Reply)) {
+	t := c.begin(o, r.host)
+	o.wire.Timed = true
+	r.send(o.table, o.wire, func(reply *wire.Reply) {
+		t.conclude(reply)
+		if bystander {
+			c.w.checkBystander(o.table, o.wire.Hash, &t.attempt, reply)
+		}
+		then(reply)
+	})
+}
+
+// checkBystander takes a bystander's attempt as it ends. It is owed prompt service unless its own partition may have lacked a majority.
+func (w *world) checkBystander(t *table, hash uint64, a *history.Attempt, reply *wire.Reply) {
+	w.counts["bystanders"]++
+	took := a.Ended - a.Sent
+	if a.Outcome == history.Done && took <= calmLimit {
+		return
+	}
+	troubled, limit := w.troubles.since(a.Sent), calmLimit
+	if len(troubled) > 0 {
+		limit += failoverLimit
+	}
+	promise := history.NotRefused
+	if a.Outcome == history.Done {
+		promise = NotKeptWaiting
+	}
+	switch overloaded := w.troubles.overloadTo != 0 && a.Ended >= w.troubles.overloadFrom; {
+	case a.Outcome == history.Done && took <= limit:
+	case overloaded && a.Sent < w.troubles.overloadTo+overloadLimit:
+		w.counts["bystanders failed during overload"]++
+	case overloaded:
+		w.breach(OutlastsOverload, "%v %s", a, describeReply(reply))
+	case w.mayLackMajority(t, hash, troubled):
+		w.counts["bystanders failed for want of a majority"]++
+	default:
+		w.breach(promise, "%v %s, with %v in trouble", a, describeReply(reply), slices.Sorted(maps.Keys(troubled)))
+	}
+}
+
+// mayLackMajority reports whether two members of the hash's partition, in anybody's belief, are among those in trouble.
+func (w *world) mayLackMajority(t *table, hash uint64, troubled map[string]bool) bool {
+	if len(troubled) < 2 {
+		return false
+	}
+	members := map[string]bool{}
+	for _, desc := range w.descriptors(t, hash) {
+		for _, m := range desc.Members {
+			if troubled[m.Address] {
+				members[m.Address] = true
+			}
+		}
+	}
+	return len(members) > 1
+}
+
+// describeReply says who refused a request, and where its last try spent its time.
+func describeReply(r *wire.Reply) string {
+	t := r.Timing
+	if t == nil {
+		return fmt.Sprintf("%v before any shard saw it", r.Refusal)
+	}
+	in := func(ns int64) time.Duration { return time.Duration(ns).Round(ms) }
+	return fmt.Sprintf("%v (disk full: %v) after %v on the network, %v queued, %v for tokens, %v for the log and %v executing",
+		r.Refusal, r.DiskFull, in(t.Network), in(t.Queue), in(t.Tokens), in(t.Disk+t.Log), in(t.Execute))
+}

@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// These families of seeds play a Scenario, with production's settings. Each has a million seeds.
+const (
+	firstOpeningSeed  = 2_000_000_000
+	firstOverloadSeed = 3_000_000_000
+)
+
+// scenarioOf draws the seed's scenario, if it is of a family that has them.
+func scenarioOf(seed uint64) (s Scenario, ok bool) {
+	draw := &world{rng: rand.New(rand.NewPCG(seed, 3))}
+	switch {
+	case among(seed, firstOpeningSeed):
+		s = draw.opening(seed - firstOpeningSeed)
+	case among(seed, firstOverloadSeed):
+		s = draw.overload(seed - firstOverloadSeed)
+	default:
+		return s, false
+	}
+	s.Seed = seed
+	return s, true
+}
+
+// singleFaults each leave every partition a majority.
+var singleFaults = []string{Crash, Pause, Cut, Handover, "power cut", "graceful stop", "one-way cut", "partial cut", "firewall", "empty disk", "new control"}
+
+// opening takes the tournament's openings in turn, beside some quiet tables. A fault falls into two surges of three.
+func (w *world) opening(n uint64) Scenario {
+	presets := Presets()
+	s := presets[n%uint64(len(presets))].shrunk()
+	s.Neighbours = Neighbours{Tables: 3, Partitions: 6, Rate: 60}
+	s.Traffic.Duration = s.Traffic.SurgeAt + s.Traffic.Ramp + 5*time.Second
+	if !w.oneIn(3) {
+		at := s.Traffic.SurgeAt + w.between(0, s.Traffic.Ramp+2*time.Second)
+		s.Faults = []Fault{{At: at, For: w.between(100*ms, 3*time.Second), Node: w.rng.IntN(s.Nodes), Kind: pick(w, singleFaults...)}}
+	}
+	return s
+}
+
+// shrunk returns a quarter of a large table, with a quarter of its keys. Each partition and each key gets about what it did.
+func (s Scenario) shrunk() Scenario {
+	const by = 4
+	if t := &s.Traffic; s.Partitions >= 10*by {
+		s.ReadBudget, s.WriteBudget, s.Partitions = s.ReadBudget/by, s.WriteBudget/by, s.Partitions/by
+		t.Cold, t.Crowd, t.Hot, t.HotKeys = t.Cold/by, t.Crowd/by, t.Hot/by, t.HotKeys/by
+		t.SteadyKeys /= by
+		if t.Packing > 0 {
+			t.Packing = max(t.Packing, 1/float64(s.Partitions))
+		}
+	}
+	return s
+}
+
+// overload takes each way to run out of capacity in turn. The cluster has few requests for each
+// connection, as production has, so that nothing batches by itself. In calm its links are half full or more.
+func (w *world) overload(n uint64) Scenario {
+	const calm, checked = 2 * time.Second, 3 * time.Second
+	kinds := []string{Squeeze, SlowLink, Lag, Burst3, Outage}
+	f := Fault{Kind: kinds[n%uint64(len(kinds))], At: calm, For: w.between(time.Second, 6*time.Second), Share: pick(w, 0.03, 0.1, 0.3)}
+	return Scenario{
+		Cluster:    Cluster{Nodes: 12, Routers: 16, Ceiling: 500, NodeLink: Link{Packets: 1250, Bytes: ampleLink.Bytes}},
+		ReadBudget: 100, WriteBudget: 100, Partitions: 3,
+		Traffic:    Traffic{Duration: calm + f.For + overloadLimit + checked, Writes: 0.3, Cold: 10},
+		Neighbours: Neighbours{Tables: 100, Partitions: 400, Rate: 500},
+		Faults:     []Fault{f},
+	}
+}

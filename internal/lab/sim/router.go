@@ -1,0 +1,226 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"heatsink/internal/fairness/heat"
+	"heatsink/internal/fairness/queue"
+	"heatsink/internal/node/intake"
+	"heatsink/internal/router/routing"
+	"heatsink/internal/rpc/liveness"
+	"heatsink/internal/rpc/outbox"
+	"heatsink/internal/rpc/wire"
+)
+
+// As in packages dynamo and link.
+const requestTimeout, connectTimeout = 4 * time.Second, 3 * time.Second
+
+// A router is a routing.Router and its Env: what package dispatch does with goroutines, done with events.
+type router struct {
+	*host
+	w       *world
+	core    *routing.Router
+	shedder *heat.Shedder
+	tables  map[*table]*routing.Table
+	alarm   time.Duration
+}
+
+func newRouter(w *world, index int) *router {
+	r := &router{host: newHost(fmt.Sprint("r", index), w.RouterLink), w: w, shedder: heat.NewShedder(w.rng.Float64), tables: map[*table]*routing.Table{}}
+	r.core = routing.New(r, r.shedder, rand.New(rand.NewPCG(w.id(), 0)))
+	return r
+}
+
+// now is never zero, which to a router means never.
+func (r *router) now() time.Duration { return r.w.now + time.Second }
+
+// setAlarm follows every call of the core.
+func (r *router) setAlarm() {
+	due := r.core.Due()
+	if due == 0 || r.alarm != 0 && r.alarm <= due {
+		return
+	}
+	r.alarm = due
+	r.w.after(due-r.now(), func() {
+		if r.alarm == due {
+			r.alarm = 0
+			r.core.Tick(r.now())
+			r.setAlarm()
+		}
+	})
+}
+
+// sheds is asked once for each request, before send.
+func (r *router) sheds(t *table, hash uint64, write bool) bool {
+	return r.shedder.Shed(r.now(), t.id, hash, write)
+}
+
+func (r *router) send(t *table, req *wire.Request, answer func(*wire.Reply)) {
+	if r.tables[t] == nil {
+		r.tables[t] = r.core.NewTable(t.id, t.routes.all())
+		r.tables[t].Handle = t
+	}
+	r.core.Send(r.now(), r.tables[t], req, r.now()+requestTimeout, answer)
+	r.setAlarm()
+}
+
+func (r *router) Answer(to func(*wire.Reply), reply *wire.Reply) { r.w.soon(func() { to(reply) }) }
+
+func (r *router) Refresh(t *routing.Table) {
+	const catalogTimeout = time.Second
+	var routes []*wire.Route
+	r.w.call(r.host, r.w.control.host, catalogTimeout, func(answer func(bytes int)) {
+		known := &wire.TableRoutes{Routes: t.Handle.(*table).routes.all()}
+		routes = known.Routes
+		answer(known.SizeVT())
+	}, func(ok bool) {
+		if ok {
+			t.Learn(routes)
+		}
+		r.core.Refreshed(r.now(), t)
+		r.setAlarm()
+	})
+}
+
+// A stream is a router's connection to a node, and its routing.Outbox.
+type stream struct {
+	sender[uint64]
+	router  *router
+	state   *routing.Stream
+	back    *connection
+	process *process // that accepted it
+	unheard bool     // the machine has lost its power
+
+	// The node's end:
+	replies sender[*wire.Reply]
+	echo    intake.Echo
+	cursor  uint64 // in its hints
+}
+
+func (r *router) Dial(state *routing.Stream) routing.Outbox {
+	w, m := r.w, r.w.machine(state.Address())
+	s := &stream{router: r, state: state, back: w.network.connect(m.host, r.host, replies)}
+	s.queue, s.conn, s.pack = outbox.New[uint64](outbox.Requests), w.network.connect(r.host, m.host, requests), s.packRequests
+	s.run = func(f func()) { f() }
+	s.due = true // until it is open
+	open := false
+	w.after(connectTimeout, func() {
+		if !open {
+			s.fail(false)
+		}
+	})
+	s.roundTrip(m, func() { // for TCP, and another for TLS
+		s.roundTrip(m, func() {
+			open = true
+			s.flush()
+		})
+	})
+	return s
+}
+
+func (s *stream) roundTrip(m *machine, then func()) {
+	s.conn.write(write{bytes: frameBytes, lose: s.fail, arrive: func() {
+		if s.process == nil && m.process != nil {
+			s.accept(m.process)
+		}
+		s.atNode(m, func() { s.back.write(write{bytes: frameBytes, lose: s.fail, arrive: then}) })
+	}})
+}
+
+func (s *stream) accept(p *process) {
+	s.process = p
+	s.replies = sender[*wire.Reply]{queue: outbox.New[*wire.Reply](outbox.Replies), conn: s.back, run: p.run, pack: s.packReplies}
+	p.streams = append(p.streams, s)
+}
+
+// atNode has the node take what has arrived. If its process has gone, the machine resets the
+// connection. One without power can't, until it is back and the data has been sent again.
+func (s *stream) atNode(m *machine, take func()) {
+	switch {
+	case s.process != nil && !s.process.ended:
+		s.process.run(take)
+	case !m.dark:
+		s.reset()
+	case !s.unheard:
+		s.unheard = true
+		s.retransmit(m, firstRetransmission)
+	}
+}
+
+func (s *stream) retransmit(m *machine, after time.Duration) {
+	s.router.w.after(after, func() {
+		if !m.dark {
+			s.reset()
+		} else if !s.closed {
+			s.retransmit(m, min(2*after, liveness.LongestRetransmission))
+		}
+	})
+}
+
+func (s *stream) reset() { s.back.write(write{lose: s.fail, arrive: func() { s.fail(false) }}) }
+
+func (s *stream) fail(bool) {
+	r := s.router
+	r.w.after(r.w.network.latency(), func() {
+		r.core.Broken(r.now(), s.state)
+		r.setAlarm()
+	})
+}
+
+// HangUp leaves what the socket holds to arrive, however late.
+func (s *stream) HangUp() { s.closed = true }
+
+func (s *stream) packRequests(ids []uint64, large bool) (write, time.Duration) {
+	r := s.router
+	batch, gap := r.core.Pack(r.now(), s.state, ids)
+	r.setAlarm()
+	batch = batch.CloneVT() // as a socket would
+	if large {
+		batch.StampNs = 0
+	}
+	arrive := func() { s.atNode(s.process.machine, func() { s.takeRequests(batch) }) }
+	return write{bytes: frameBytes + batch.SizeVT(), arrive: arrive, lose: s.fail}, gap
+}
+
+func (s *stream) takeRequests(batch *wire.RequestBatch) {
+	p := s.process
+	s.echo.Hear(p.now(), batch)
+	p.echoed = max(p.echoed, time.Duration(batch.EchoNs))
+	if batch.Ping {
+		s.replies.Wake()
+	}
+	for _, notice := range batch.Notices {
+		k := p.workerOf(notice.Table)
+		k.post(func() { k.shard.Notice(k.now(), notice) })
+	}
+	for i, req := range batch.Requests {
+		if i == 0 {
+			p.workerOf(req.Table).spend(batchCost)
+		}
+		p.offer(req, s.reply)
+	}
+}
+
+func (s *stream) reply(reply *wire.Reply, flow queue.Flow) {
+	reply.OwnNs += 2 * int64(s.process.lastSync)
+	if dropped := s.replies.Put(flow, reply, intake.ReplySize(reply)); len(dropped) > 0 {
+		s.replies.closed = true
+		s.reset()
+	}
+}
+
+func (s *stream) packReplies(queued []*wire.Reply, large bool) (write, time.Duration) {
+	p, r := s.process, s.router
+	batch := &wire.ReplyBatch{Replies: queued, GapNs: int64(p.gap()), LatenessNs: int64(p.tracker.Lateness())}
+	gap := p.gap()
+	if !large {
+		gap = max(gap, s.echo.Stamp(p.now(), batch))
+		batch.Hints = p.hints.Since(p.now(), &s.cursor)
+	}
+	return write{bytes: frameBytes + batch.SizeVT(), lose: s.fail, arrive: func() {
+		r.core.Receive(r.now(), s.state, batch)
+		r.setAlarm()
+	}}, gap
+}

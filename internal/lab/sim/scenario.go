@@ -1,0 +1,269 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/lab/history"
+	"heatsink/internal/router/routing"
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	// retryWait is how long a client that retries waits after a refusal.
+	retryWait = 2 * ms
+	// A scenario's tables are idle for so long before their traffic.
+	idleBefore = 3 * time.Second
+)
+
+// A Scenario is a cluster with production's settings, one table and its traffic, any other tables, and some faults.
+type Scenario struct {
+	Seed uint64
+	Cluster
+	Jitter time.Duration // the most that is added to the delay between nodes, once the traffic begins
+	Loss   float64       // likewise, the chance that a segment breaks its connection
+
+	ReadBudget, WriteBudget float64
+	Partitions              int
+	Reshape                 bool
+	Traffic                 Traffic
+
+	Neighbours Neighbours
+	Faults     []Fault
+}
+
+// A Fault befalls a node. Node 0 starts with the table's pool.
+type Fault struct {
+	At, For time.Duration
+	Node    int
+	Kind    string
+	// Share is what a Squeeze or a SlowLink leaves of a link.
+	Share float64
+}
+
+// Some kinds of fault. Any in allFaults can be named too.
+const (
+	Crash    = "kill"
+	Pause    = "pause"
+	Cut      = "isolation"
+	Handover = "handover" // the node gives its partitions away
+
+	// These leave too little capacity for the traffic.
+	Squeeze  = "squeeze"   // of every node's link
+	SlowLink = "slow link" // of one
+	Lag      = "lag"       // all that nodes send takes up to 600 ms longer
+	Burst3   = "burst"     // the neighbours' traffic triples
+	Outage   = "outage"    // every node is cut off from every other
+)
+
+// Play runs a scenario to its end. The record's times count from the start of the traffic.
+func Play(s Scenario) *Record { return play(s, nil) }
+
+// A performance is one run of a scenario.
+type performance struct {
+	*world
+	*Record
+	tables []*table
+	began  time.Duration // the traffic
+	ranks  []*machine    // by Fault.Node
+}
+
+func play(s Scenario, trace io.Writer) *Record {
+	p := &performance{world: newWorld(s.Seed, trace), Record: &Record{Scenario: s}}
+	p.workLimit = 1 << 40
+	p.Result = p.judge(p.play)
+	return p.Record
+}
+
+func (p *performance) play() {
+	s := p.Scenario
+	p.build(s.Cluster, usualPolicy)
+	p.faults = &faults{w: p.world}
+	arrivals := p.arrivals()
+	if !p.createTables() {
+		return
+	}
+	p.runFor(idleBefore)
+	p.begin()
+	p.Outcomes = make([]Outcome, len(arrivals))
+	for i, r := range arrivals {
+		p.runFor(p.began + r.At - p.now)
+		p.Outcomes[i].Request = r
+		p.arrive(&p.Outcomes[i])
+	}
+	p.runFor(p.began + s.Traffic.Duration - p.now)
+	p.describeEnd()
+	p.faults.end()
+	for end := p.now + history.AnswerLimit; p.now < end && len(p.clients.pending) > 0; {
+		p.runFor(100 * ms)
+	}
+	p.Messages = p.poolMessages
+	for _, m := range p.machines {
+		if m.process != nil {
+			m.process.countStats()
+		}
+	}
+}
+
+func (p *performance) arrivals() []Request {
+	s := p.Scenario
+	all := append(s.Traffic.Arrivals(s.Seed), s.Neighbours.arrivals(s.Seed, s.Traffic.Duration)...)
+	for _, f := range s.Faults {
+		if more := s.Neighbours; f.Kind == Burst3 {
+			more.Rate *= 2
+			for _, r := range more.arrivals(^s.Seed, f.For) {
+				r.At += f.At
+				all = append(all, r)
+			}
+		}
+	}
+	slices.SortStableFunc(all, func(a, b Request) int { return cmp.Compare(a.At, b.At) })
+	return all
+}
+
+func (p *performance) createTables() bool {
+	s := p.Scenario
+	p.runFor(2 * reportEvery) // so that control knows of all the nodes
+	p.tables = append(p.tables, p.control.create(specOf("table", s.ReadBudget, s.WriteBudget, s.Partitions, s.Reshape), 0))
+	for i, share := range s.Neighbours.shares() {
+		budget := max(10, math.Ceil(4*share*s.Neighbours.Rate))
+		partitions := 1 + int(math.Round(share*float64(s.Neighbours.Partitions-s.Neighbours.Tables)))
+		p.tables = append(p.tables, p.control.create(specOf(fmt.Sprint("neighbour", i), budget, budget, partitions, true), 0))
+	}
+	return p.await(Recovers, func() string {
+		if len(p.control.creating) > 0 {
+			return fmt.Sprintf("%d tables are not yet active", len(p.control.creating))
+		}
+		return ""
+	})
+}
+
+// begin starts the clock of the traffic, and of its faults.
+func (p *performance) begin() {
+	s := p.Scenario
+	p.began, p.poolMessages = p.now, 0
+	p.network.packets, p.network.acks = [cargoes]int{}, [cargoes]int{}
+	keeper := max(0, slices.IndexFunc(p.machines, func(m *machine) bool { return m.process.workerOf(p.tables[0].id).shard.Leads(p.tables[0].id, 0) }))
+	p.ranks = slices.Concat(p.machines[keeper:], p.machines[:keeper])
+	if s.Jitter > 0 || s.Loss > 0 {
+		p.betweenNodes(func(path *path) func() {
+			return together(raise(&path.delay, s.Jitter), raise(&path.lossy, s.Loss))
+		})
+	}
+	for _, f := range s.Faults {
+		p.after(f.At, func() { p.inject(f) })
+	}
+	p.every(p.around(500*ms), func() bool {
+		p.faults.reviewTroubles()
+		return true
+	})
+}
+
+func (w *world) betweenNodes(begin func(*path) (undo func())) func() {
+	var undo []func()
+	for _, from := range w.machines {
+		for _, to := range w.machines {
+			if from != to {
+				undo = append(undo, begin(w.network.path(from.host, to.host)))
+			}
+		}
+	}
+	return together(undo...)
+}
+
+func (p *performance) inject(f Fault) {
+	victim := p.ranks[f.Node]
+	if i := slices.IndexFunc(allFaults, func(kind fault) bool { return kind.name == f.Kind }); i >= 0 {
+		p.faults.inject(allFaults[i], victim, f.For)
+	} else if f.Kind == Handover {
+		p.handOver(victim)
+	} else {
+		p.log("FAULT %s for %v", f.Kind, f.For)
+		p.counts["overloads"]++
+		p.troubles.overloadFrom, p.troubles.overloadTo = p.now, p.now+f.For
+		p.faults.later(f.For, p.overload(f, victim))
+	}
+}
+
+func (p *performance) handOver(m *machine) {
+	for _, status := range p.leaders(p.tables[0]) {
+		desc := status.Route.Desc
+		if i := slices.IndexFunc(desc.Members, func(member *wire.Member) bool { return member.Replica == status.Route.Leader }); desc.Members[i].Address == m.address {
+			next := desc.Members[(i+1)%len(desc.Members)]
+			p.orderLeader(desc, &wire.AdminOp{Table: desc.Table, Hash: desc.First, Kind: &wire.AdminOp_TransferToStore{TransferToStore: next.Store}}, "transfers")
+		}
+	}
+}
+
+func (p *performance) overload(f Fault, victim *machine) (undo func()) {
+	squeeze := func(machines ...*machine) func() {
+		for _, m := range machines {
+			m.link = Link{p.NodeLink.Packets * f.Share, p.NodeLink.Bytes * f.Share}
+		}
+		return func() {
+			for _, m := range machines {
+				m.link = p.NodeLink
+			}
+		}
+	}
+	switch f.Kind {
+	case Squeeze:
+		return squeeze(p.machines...)
+	case SlowLink:
+		return squeeze(victim)
+	case Lag:
+		return p.betweenNodes(func(path *path) func() { return raise(&path.delay, 600*ms) })
+	case Outage:
+		return p.betweenNodes(func(path *path) func() { return p.network.cut(path.from, path.to) })
+	case Burst3: // it is among the arrivals
+		return func() {}
+	}
+	panic("no such fault: " + f.Kind)
+}
+
+// arrive makes one attempt at a request, through any router.
+func (p *performance) arrive(o *Outcome) {
+	r, t, kind := pick(p.world, p.routers...), p.tables[o.Table], history.StrongRead
+	if o.Write {
+		kind = history.Put
+	}
+	o.sent, o.Shed = p.now-p.began, r.sheds(t, o.Hash, o.Write)
+	if o.Shed {
+		if o.Class != Hot {
+			request := history.Request{Table: t.name, Key: keyspace.Format(o.Hash), Kind: kind}
+			p.checkBystander(t, o.Hash, &history.Attempt{Request: request, Sent: p.now, Ended: p.now, Outcome: history.Throttled}, routing.Shed())
+		}
+		p.answered(o, routing.Shed())
+		return
+	}
+	op := p.clients.operationOn(t, keyspace.Format(o.Hash), o.Hash, kind, o.Units)
+	p.clients.sendOnce(op, r, o.Class != Hot, func(reply *wire.Reply) { p.answered(o, reply) })
+}
+
+// answered has a hot key's client try again after a refusal, if it has attempts left.
+func (p *performance) answered(o *Outcome, reply *wire.Reply) {
+	o.Admitted, o.Decided, o.lastWait = reply.Status == wire.Reply_DONE, p.now-p.began, time.Duration(reply.Timing.GetTokens())
+	o.Waited = max(o.Waited, o.lastWait)
+	if o.Admitted {
+		o.Units = reply.Units
+	} else if o.Class == Hot && o.Retries < p.Scenario.Traffic.Retries {
+		o.Retries++
+		p.after(retryWait, func() { p.arrive(o) })
+	}
+}
+
+// describeEnd records how things stand as the traffic ends.
+func (p *performance) describeEnd() {
+	for _, status := range p.leaders(p.tables[0]) {
+		p.Ranges, p.Reasons = append(p.Ranges, status.Route.Desc.Range()), append(p.Reasons, status.SplitReason)
+	}
+	p.Packets = map[string]int{}
+	for kind, name := range cargoNames {
+		p.Packets[name], p.Packets[name+", bare acknowledgements"] = p.network.packets[kind], p.network.acks[kind]
+	}
+}
