@@ -110,7 +110,7 @@ func (r *Router) offer(n *node, c *call) {
 		r.turnAway(c)
 	default:
 		r.watch(n)
-		refused := n.window.wait(r.now, c, size, n.window.overloaded(n.unqueued()))
+		refused := n.window.wait(r.now, c, size)
 		if !n.window.stands {
 			n.stream.announce(c)
 		}
@@ -258,7 +258,10 @@ func (r *Router) Receive(now time.Duration, s *Stream, batch *wire.ReplyBatch) {
 			continue
 		}
 		if !c.probe() {
-			n.window.observe(now, c.behind, max(0, now-c.at-time.Duration(reply.OwnNs)))
+			took := max(0, now-c.at-time.Duration(reply.OwnNs))
+			path, paced := n.unqueued()
+			n.window.observe(now, c.behind, took)
+			n.window.judge(now, c.at, took >= targetDelay+path+paced)
 		}
 		r.answered(c, reply)
 	}

@@ -23,6 +23,8 @@ const (
 	// A queue stands once it has neither emptied nor halved for standsAfter. That outlasts the time that
 	// leaders need to find most of a surge's hot keys. It is then cut to half a window and standingRoom more, if it is twice that.
 	standsAfter, standingRoom = 2 * time.Second, 8
+	// That is only before a node that is overloaded, or if it is longer than this.
+	longQueue = 1024
 	// Nobody then waits in it for longer than this and the pace. Clients that are kept waiting send copies, which would be the overload.
 	standingWait = 100 * time.Millisecond
 	// It is a passing burst again once it has had room for everyone for this long. Retries come in waves, with gaps between them.
@@ -38,7 +40,8 @@ const (
 type window struct {
 	behind, delay float64 // means over answered tries: how many were under way as each began, and the seconds that it took
 	updated       time.Duration
-	latest        time.Duration // what the last one took
+	slowSince     time.Duration // see judge
+	overloaded    bool
 
 	waiting queue.Queue[*call] // by table, so that the table with the most loses
 	since   time.Duration      // when that last emptied or halved
@@ -52,7 +55,7 @@ func (w *window) observe(now time.Duration, behind int, took time.Duration) {
 	weight := min(1, max(1.0/windowSamples, float64(now-w.updated)/float64(windowMemory)))
 	w.behind += weight * (float64(behind+1) - w.behind)
 	w.delay += weight * (took.Seconds() - w.delay)
-	w.updated, w.latest = now, took
+	w.updated = now
 }
 
 // size returns how many tries may be under way, given the parts of their delay that are no queue.
@@ -69,13 +72,21 @@ func (w *window) size(path, paced time.Duration) int {
 
 // restart is for a node that is back from a long silence. All that has piled up for it is about to come at once.
 func (w *window) restart(now time.Duration) {
-	w.behind, w.delay, w.updated, w.latest = 1, targetDelay.Seconds(), now, 0
+	w.behind, w.delay, w.updated = 1, targetDelay.Seconds(), now
+	w.slowSince, w.overloaded = 0, false
 }
 
-// overloaded reports whether the node's latest answer took too long for the window to grow. Otherwise calls wait here only
-// until it has grown, and refusing them would relieve nobody.
-func (w *window) overloaded(path, paced time.Duration) bool {
-	return w.latest >= targetDelay+path+paced
+// judge takes an answered try, and whether it took too long for the window to grow.
+//
+// A node is overloaded once a try is slow that began after another was known to be. One round of slow answers may
+// be a pause. Until then calls wait only for the window to grow, and refusing them would relieve nobody.
+func (w *window) judge(now, began time.Duration, slow bool) {
+	if !slow {
+		w.slowSince = 0
+	} else if w.slowSince == 0 {
+		w.slowSince = now
+	}
+	w.overloaded = slow && began >= w.slowSince
 }
 
 // loosened doubles a size for each targetDelay without an answer, for a node that is prompt in all else. The tries
@@ -89,7 +100,7 @@ func (w *window) loosened(now time.Duration, size int) int {
 //
 // A queue is of use against a burst, which arrives and then drains. One that stands only makes every request late,
 // and ties up its client's connections. So it is then kept just long enough for tables to take turns in it.
-func (w *window) wait(now time.Duration, c *call, size int, overloaded bool) (refused []*call) {
+func (w *window) wait(now time.Duration, c *call, size int) (refused []*call) {
 	length := w.waiting.Len()
 	if length <= w.longest/2 {
 		w.since, w.longest = now, 0
@@ -97,7 +108,8 @@ func (w *window) wait(now time.Duration, c *call, size int, overloaded bool) (re
 	w.longest = max(w.longest, length)
 	w.since = min(w.since, c.began) // what an outage has piled up has stood already
 	room := min(size, places)/2 + standingRoom
-	w.stands = w.stands && (length > 0 || now-w.refused < recovery) || now-w.since >= standsAfter && length > 2*room && overloaded
+	excessive := length > 2*room && (w.overloaded || length > longQueue)
+	w.stands = w.stands && (length > 0 || now-w.refused < recovery) || now-w.since >= standsAfter && excessive
 	w.waiting.MaxLen = 0
 	if w.stands {
 		w.waiting.MaxLen = room
