@@ -155,7 +155,7 @@ func (s *server) admit(g *group, c *call) {
 		return
 	}
 	if c.req.Kind == wire.Request_WRITE && !hasRoom(g.replica.AsLeader(), c.req) {
-		s.refuseForRoom(c)
+		s.refuseForRoom(g, c)
 		return
 	}
 	c.admitter = g.table.admission
@@ -166,7 +166,7 @@ func (s *server) admit(g *group, c *call) {
 
 func (s *server) write(g *group, c *call) {
 	if !hasRoom(g.replica.AsLeader(), c.req) { // the disks have filled while it waited
-		s.refuseForRoom(c)
+		s.refuseForRoom(g, c)
 	} else if c.ticket.Hot && g.replica.AsLeader().SlowsHotKeys(s.now) {
 		s.refuse(c, wire.Refusal_HOT_KEY, busyRetry)
 	} else if s.admitBulk(c, g.replica.State()) {
@@ -175,7 +175,13 @@ func (s *server) write(g *group, c *call) {
 	}
 }
 
-func (s *server) refuseForRoom(c *call) {
+// refuseForRoom ends a write that the disks have no room for. If only this one is full, the partition
+// is about to have another leader, and the router is left to find it.
+func (s *server) refuseForRoom(g *group, c *call) {
+	if g.replica.AsLeader().OthersHaveRoom() {
+		s.reply(c, &wire.Reply{Status: wire.Reply_MISADDRESSED}, 0)
+		return
+	}
 	s.stats.Refused[wire.Refusal_BUSY]++
 	s.reply(c, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY, RetryAfterMs: fullRetryMs, DiskFull: true}, 0)
 }
