@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"heatsink/internal/fairness/budget"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/rpc/liveness"
 	"heatsink/internal/rpc/wire"
@@ -18,7 +19,8 @@ const (
 )
 
 const (
-	// A bystander may wait this long while no machine is in trouble, and a failover longer while one is.
+	// A bystander may wait this long while no machine is in trouble, and a failover longer while one is,
+	// or while the leaders that it left are new: they have no savings, and no evidence against any key.
 	calmLimit = 1500 * ms
 	// Once the network has its capacity back, it has this long to serve everyone again.
 	overloadLimit = 6 * time.Second
@@ -110,7 +112,7 @@ func (w *world) checkBystander(t *table, hash uint64, a *history.Attempt, reply 
 		return
 	}
 	troubled, limit := w.troubles.since(a.Sent), calmLimit
-	if len(troubled) > 0 {
+	if len(w.troubles.since(a.Sent-budget.Youth)) > 0 {
 		limit += failoverLimit
 	}
 	promise := history.NotRefused
