@@ -37,27 +37,29 @@ type lender struct {
 	*lenders
 	name    string
 	gate    *admission.Gate
+	offset  time.Duration // of its clock
 	alarm   time.Duration
 	arrival map[string]time.Duration // of its last message to each node
 }
 
 // newLenders deals the ranges out to the nodes in turn; a later one takes its hashes from an earlier. The table has been idle for a minute.
 func newLenders(rate uint64, nodes int, ranges []keyspace.Range, delay time.Duration) *lenders {
-	c := &lenders{now: time.Minute, delay: max(delay, 250*time.Microsecond), random: rand.New(rand.NewPCG(0, 1)), byName: map[string]*lender{}}
+	c := &lenders{now: time.Minute, delay: max(delay, 250*time.Microsecond), random: rand.New(rand.NewPCG(0, 2)), byName: map[string]*lender{}}
 	directory := &wire.Directory{Table: 1, Version: 1}
 	for i := range nodes {
 		directory.Hosts = append(directory.Hosts, fmt.Sprint("node", i))
 	}
 	directory.PoolHomes = directory.Hosts[:3]
-	for i, name := range directory.Hosts {
+	for _, name := range directory.Hosts {
 		n := &lender{lenders: c, name: name, alarm: budget.Never, arrival: map[string]time.Duration{}}
-		n.gate, c.byName[name] = admission.New(admission.Config{Address: name, Boot: uint64(i + 1)}, n), n
+		n.offset = time.Duration(c.random.Int64N(int64(time.Minute)))
+		n.gate, c.byName[name] = admission.New(admission.Config{Address: name, Boot: c.random.Uint64()}, n), n
 		n.gate.Table(1).SetDirectory(directory)
-		n.gate.Table(1).Configure(0, &wire.Settings{Version: 1, ReadBudget: rate, WriteBudget: rate, Ceiling: 500, ReshapeOff: true})
+		n.gate.Table(1).Configure(n.offset, &wire.Settings{Version: 1, ReadBudget: rate, WriteBudget: rate, Ceiling: 500, ReshapeOff: true})
 	}
 	for i, r := range ranges {
 		n := c.byName[directory.Hosts[i%nodes]]
-		n.gate.Table(1).Lead(0, &wire.Descriptor{Table: 1, Id: uint64(i + 1), First: r.First, Last: r.Last}, 0, 0)
+		n.gate.Table(1).Lead(n.offset, &wire.Descriptor{Table: 1, Id: uint64(i + 1), First: r.First, Last: r.Last}, n.offset, 0)
 		c.leaders.Set(r, n)
 	}
 	return c
@@ -75,7 +77,7 @@ func (c *lenders) play(arrivals []sim.Request) (ended time.Duration) {
 		req, tk := write(r.Hash, 1), new(admission.Ticket)
 		n, _ := c.leaders.Get(req.Hash)
 		c.requests++
-		n.step(ended, func() { n.Resolve(tk, n.gate.Table(1).Admit(c.now, tk, req)) })
+		n.step(ended, func() { n.Resolve(tk, n.gate.Table(1).Admit(n.clock(), tk, req)) })
 	}
 	for next, ok := c.agenda.Pop(); ok && next.at < ended+time.Minute; next, ok = c.agenda.Pop() {
 		c.now = next.at
@@ -88,17 +90,19 @@ func (c *lenders) play(arrivals []sim.Request) (ended time.Duration) {
 func (n *lender) step(at time.Duration, do func()) {
 	n.at(at, func() {
 		do()
-		if due, ok := n.gate.NextTick(); ok && due < n.alarm {
-			n.alarm = max(due, n.now)
+		if due, ok := n.gate.NextTick(); ok && due-n.offset < n.alarm {
+			n.alarm = max(due-n.offset, n.now)
 			n.step(n.alarm, n.tick)
 		}
 	})
 }
 
+func (n *lender) clock() time.Duration { return n.now + n.offset }
+
 func (n *lender) tick() {
 	if n.now >= n.alarm {
 		n.alarm, n.lastTick = budget.Never, n.now
-		n.gate.Tick(n.now)
+		n.gate.Tick(n.clock())
 	}
 }
 
@@ -110,13 +114,13 @@ func (n *lender) Send(address string, table uint64, m *wire.AdmissionMessage) {
 	n.messages++
 	to := n.byName[address]
 	n.arrival[address] = max(n.arrival[address], n.now+n.delay+time.Duration(n.random.Int64N(int64(n.delay))))
-	to.step(n.arrival[address], func() { to.gate.Receive(n.now, n.name, table, m) })
+	to.step(n.arrival[address], func() { to.gate.Receive(to.clock(), n.name, table, m) })
 }
 
 func (n *lender) Resolve(tk *admission.Ticket, d admission.Decision) {
 	if d.Verdict == admission.Admitted {
 		n.served++
-		n.step(n.now+3*time.Millisecond, func() { n.gate.Table(1).Finish(n.now, tk, 1) })
+		n.step(n.now+3*time.Millisecond, func() { n.gate.Table(1).Finish(n.clock(), tk, 1) })
 	}
 }
 
