@@ -4,6 +4,7 @@ package admission_test
 
 import (
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -18,6 +19,9 @@ import (
 // Each has one goroutine, so the race detector would find nothing in the hour that it would take.
 
 const second = time.Second
+
+// The runs keep little and allocate much, so the collector would otherwise take a quarter of their time.
+func init() { debug.SetGCPercent(400) }
 
 var leaderChanges = []string{sim.Crash, sim.Pause, sim.Cut, sim.Handover}
 

@@ -723,3 +723,14 @@ func TestWhatARouterHeldIsServedByANewLeaderThatHasRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderWhoseDiskAloneIsFullLeavesAWriteToItsSuccessor(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	st.tell(Conditions{Disk: wire.Fullness_FULL}, "a")
+	if r := st.ask("a", st.increment(1)); r.Status != wire.Reply_MISADDRESSED {
+		t.Errorf("got %v", r)
+	}
+	st.do(st.increment(1))
+	st.wantCount(1, 2)
+}
