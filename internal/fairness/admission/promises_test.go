@@ -4,7 +4,6 @@ package admission_test
 
 import (
 	"fmt"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -19,9 +18,6 @@ import (
 // Each has one goroutine, so the race detector would find nothing in the hour that it would take.
 
 const second = time.Second
-
-// The runs keep little and allocate much, so the collector would otherwise take a quarter of their time.
-func init() { debug.SetGCPercent(400) }
 
 var leaderChanges = []string{sim.Crash, sim.Pause, sim.Cut, sim.Handover}
 
@@ -45,6 +41,7 @@ func even(budget float64, partitions, nodes int, load float64, d time.Duration) 
 }
 
 func TestAHotKeyCostsOnlyItself(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{
 		"within budget, packed", "twice the budget", "twice, packed, splitting", "twice, 200 routers",
 		"twice, hot items of 20 units", "small table, twice, bursts of 8",
@@ -171,6 +168,7 @@ func TestAPassingBurstOnASmallBudgetWaitsAndIsServed(t *testing.T) {
 
 // In the first seconds, a few returning players and steady keys can't yet be told from the hot keys.
 func TestHardlyAnyBystanderWaitsInAnyPreset(t *testing.T) {
+	t.Parallel()
 	mayWait := map[string]float64{
 		"packed": 0.002, "warm": 0.004, "fixed": 0.002, "large-items": 0.001, "large-items, packed": 0.004, "300 KB": 0.002,
 		"300 KB, packed": 0.004, "sudden, packed": 0.002, "changing": 0.001, "one partition": 0.015, "small-table": 0.04,
@@ -250,6 +248,7 @@ func TestASilentDebtorLetsNoSecondItemOvershoot(t *testing.T) {
 }
 
 func TestBystandersOutliveThePool(t *testing.T) {
+	t.Parallel()
 	for _, kind := range leaderChanges {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
@@ -301,6 +300,7 @@ func TestAKeyThatHasBeenSteadyForFiveSecondsIsABystander(t *testing.T) {
 
 // Keys that were warm before, or that heat up slowly, have baselines too. Those must not excuse more than there is.
 func TestBaselinesDoNotCrowdOutColdKeys(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"small table, twice, hot keys were warm", "small table, twice, over 12 s"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -316,6 +316,7 @@ func TestBaselinesDoNotCrowdOutColdKeys(t *testing.T) {
 }
 
 func TestSplits(t *testing.T) {
+	t.Parallel()
 	// Each table starts with as many partitions as its budget needs, so that any more are for heat.
 	oneKey := func(budget, rate float64, lasting time.Duration) sim.Scenario {
 		s := even(budget, max(4, int(budget)/125), 3, 0, 20*second)
@@ -346,6 +347,7 @@ func TestSplits(t *testing.T) {
 }
 
 func TestHotKeysHaveTheirRoomWithinASecond(t *testing.T) {
+	t.Parallel()
 	for _, o := range sim.Presets() {
 		if !slices.Contains([]string{"packed", "warm", "sudden, packed", "one partition"}, o.Name) {
 			continue

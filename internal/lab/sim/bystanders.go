@@ -15,6 +15,8 @@ import (
 // The promises to bystanders, beside history.NotRefused.
 const (
 	NotKeptWaiting   history.Promise = "a bystander does not wait long"
+	HotKeysYield     history.Promise = "a hot key's request queues behind the others"
+	HotKeysLeave     history.Promise = "a hot key's request does not wait long"
 	OutlastsOverload history.Promise = "service returns after overload, with the load still on"
 )
 

@@ -9,6 +9,7 @@ import (
 const (
 	firstOpeningSeed  = 2_000_000_000
 	firstOverloadSeed = 3_000_000_000
+	firstColdSeed     = 4_000_000_000
 )
 
 // scenarioOf draws the seed's scenario, if it is of a family that has them.
@@ -19,6 +20,8 @@ func scenarioOf(seed uint64) (s Scenario, ok bool) {
 		s = draw.opening(seed - firstOpeningSeed)
 	case among(seed, firstOverloadSeed):
 		s = draw.overload(seed - firstOverloadSeed)
+	case among(seed, firstColdSeed):
+		s = draw.coldDisk(seed - firstColdSeed)
 	default:
 		return s, false
 	}
@@ -69,4 +72,24 @@ func (w *world) overload(n uint64) Scenario {
 		Neighbours: Neighbours{Tables: 100, Partitions: 400, Rate: 500},
 		Faults:     []Fault{f},
 	}
+}
+
+// coldDisk gives a table more work for the disk than that can do, in each of three ways in turn. Another table's data is all in memory.
+func (w *world) coldDisk(n uint64) Scenario {
+	s := Scenario{
+		Cluster:    Cluster{Nodes: 3, Routers: 4, Ceiling: 5000},
+		ReadBudget: 3000, WriteBudget: 3000, Partitions: 3, ReadTime: w.between(150*ms, 250*ms),
+		Traffic:    Traffic{Duration: 6 * time.Second, Writes: 0.3, Hot: 1800, HotKeys: 100_000},
+		Neighbours: Neighbours{Tables: 1, Partitions: 1, Rate: 600},
+	}
+	switch n % 3 {
+	case 1: // a few keys flood
+		s.Traffic.Writes, s.Traffic.HotKeys = 1, 6
+		s.ReadTime /= 5
+		s.HotLimit = 10 * s.ReadTime
+	case 2:
+		s.Traffic.Hot = 100
+		s.Faults = []Fault{{At: time.Second, Kind: Retries}}
+	}
+	return s
 }

@@ -5,11 +5,13 @@ import (
 
 	"heatsink/internal/node/intake"
 	"heatsink/internal/node/shard"
-	"heatsink/internal/node/store"
 )
 
 // longRunners is half the cores of a small machine.
 const longRunners = 2
+
+// maxJobs is more than a shard may have handed out in any run: the most searches for request IDs, and what its ceilings admit.
+const maxJobs = 6000
 
 // runners are one of the two halves of a node's executor.
 type runners struct {
@@ -30,6 +32,10 @@ func (k *worker) Run(jobs []*shard.Job) {
 	for _, j := range jobs {
 		k.submit(job{j, k})
 	}
+	k.jobs += len(jobs)
+	if k.jobs > maxJobs && k.jobs-len(jobs) <= maxJobs {
+		k.w.breach(Bounded, "a shard of %s has %d jobs", k.self.Address, k.jobs)
+	}
 }
 
 func (p *process) submit(j job) {
@@ -48,12 +54,16 @@ func (p *process) startJobs(r *runners) {
 		r.idle--
 		began := p.now()
 		p.after(p.jobDelay(), func() {
-			disk := &meteredDisk{Reader: p.machine.disk.Engine}
-			done := j.Deadline != 0 && p.now() > j.Deadline || j.Run(disk)
-			p.after(p.jobDelay()+time.Duration(disk.reads)*p.machine.readTime, func() {
+			done, takes := true, p.jobDelay()
+			if j.Deadline == 0 || p.now() <= j.Deadline {
+				done = j.Run(p.machine.disk.Engine)
+				takes += p.w.readTimes[j.Flow.ID]
+			}
+			p.after(takes, func() {
 				r.idle++
 				r.waiting.Ran(j.Flow, p.now()-began)
 				if done {
+					j.owner.jobs--
 					j.owner.post(func() { j.owner.shard.JobDone(p.now(), j.Job) })
 				} else {
 					p.submit(j)
@@ -75,22 +85,4 @@ func (p *process) jobDelay() time.Duration {
 		limit = 20 * ms
 	}
 	return w.between(time.Microsecond, limit)
-}
-
-// A meteredDisk counts the rows that a job reads.
-type meteredDisk struct {
-	store.Reader
-	reads int
-}
-
-func (d *meteredDisk) Get(key []byte) ([]byte, bool) {
-	d.reads++
-	return d.Reader.Get(key)
-}
-
-func (d *meteredDisk) Scan(span store.Span, reverse bool, visit func(key, value []byte) bool) {
-	d.Reader.Scan(span, reverse, func(key, value []byte) bool {
-		d.reads++
-		return visit(key, value)
-	})
 }

@@ -22,15 +22,13 @@ type machine struct {
 	dark      bool     // down and without power: nothing answers, not even with a refusal
 	staysDown bool
 
-	rate         float64 // of its monotonic clock
-	wallError    time.Duration
-	syncTime     time.Duration
-	stall        time.Duration // how long a shard may take to get round to its work
-	sluggishness int           // how many times over its work costs, beyond the usual
-	readTime     time.Duration // what each read of the disk adds to a job
-	itemCache    int
-	fullness     wire.Fullness
-	logLimits    replica.LogLimits
+	rate      float64 // of its monotonic clock
+	wallError time.Duration
+	syncTime  time.Duration
+	stall     time.Duration // how long a shard may take to get round to its work
+	itemCache int
+	fullness  wire.Fullness
+	logLimits replica.LogLimits
 }
 
 type disk struct {

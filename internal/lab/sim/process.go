@@ -178,7 +178,7 @@ func (p *process) gap() time.Duration { return p.congestion.Gap(p.now(), p.track
 func (p *process) offer(req *wire.Request, reply func(*wire.Reply, queue.Flow)) {
 	k := p.workerOf(req.Table)
 	p.owed++
-	for _, q := range k.requests.Offer(intake.Request{Request: req, From: &debt{p, reply}, Arrived: p.now()}) {
+	for _, q := range k.requests.Offer(intake.Request{Request: req, From: &debt{p, reply, req.Heat > 0 && p.w.floods}, Arrived: p.now()}) {
 		q.Refuse()
 	}
 	k.wake()
@@ -186,8 +186,9 @@ func (p *process) offer(req *wire.Request, reply func(*wire.Reply, queue.Flow)) 
 
 // A debt is a reply that a process owes, and the shard.Client that takes it.
 type debt struct {
-	process *process
-	reply   func(*wire.Reply, queue.Flow) // nil once it is paid
+	process  *process
+	reply    func(*wire.Reply, queue.Flow) // nil once it is paid
+	flooding bool                          // its key floods, and its router knew that
 }
 
 func (d *debt) Reply(r *wire.Reply, flow queue.Flow) {
@@ -195,6 +196,9 @@ func (d *debt) Reply(r *wire.Reply, flow queue.Flow) {
 	if reply == nil {
 		p.w.breach(AnswersOnce, "%s answered again: %v", p.self.Address, r)
 		return
+	}
+	if r.Refusal == wire.Refusal_HOT_KEY && d.flooding && !flow.Hot {
+		p.w.breach(HotKeysYield, "%s queued its refusal as ordinary", p.self.Address)
 	}
 	d.reply = nil
 	p.owed--

@@ -87,11 +87,12 @@ func (r *router) Refresh(t *routing.Table) {
 // A stream is a router's connection to a node, and its routing.Outbox.
 type stream struct {
 	sender[uint64]
-	router  *router
-	state   *routing.Stream
-	back    *connection
-	process *process // that accepted it
-	unheard bool     // the machine has lost its power
+	router   *router
+	state    *routing.Stream
+	back     *connection
+	ordinary map[uint64]bool // the tries that are in the queue as ordinary keys'
+	process  *process        // that accepted it
+	unheard  bool            // the machine has lost its power
 
 	// The node's end:
 	replies sender[*wire.Reply]
@@ -101,7 +102,7 @@ type stream struct {
 
 func (r *router) Dial(state *routing.Stream) routing.Outbox {
 	w, m := r.w, r.w.machine(state.Address())
-	s := &stream{router: r, state: state, back: w.network.connect(m.host, r.host, replies)}
+	s := &stream{router: r, ordinary: map[uint64]bool{}, state: state, back: w.network.connect(m.host, r.host, replies)}
 	s.queue, s.conn, s.pack = outbox.New[uint64](outbox.Requests), w.network.connect(r.host, m.host, requests), s.packRequests
 	s.run = func(f func()) { f() }
 	s.due = true // until it is open
@@ -169,6 +170,13 @@ func (s *stream) fail(bool) {
 	})
 }
 
+func (s *stream) Put(flow queue.Flow, id uint64, size int) (dropped []uint64) {
+	if !flow.Hot {
+		s.ordinary[id] = true
+	}
+	return s.sender.Put(flow, id, size)
+}
+
 // HangUp leaves what the socket holds to arrive, however late.
 func (s *stream) HangUp() { s.closed = true }
 
@@ -176,6 +184,14 @@ func (s *stream) packRequests(ids []uint64, large bool) (write, time.Duration) {
 	r := s.router
 	batch, gap := r.core.Pack(r.now(), s.state, ids)
 	r.setAlarm()
+	for _, req := range batch.Requests {
+		if req.Heat > 0 && s.ordinary[req.Id] {
+			r.w.breach(HotKeysYield, "%s queued one for %s as ordinary", r.address, s.state.Address())
+		}
+	}
+	for _, id := range ids {
+		delete(s.ordinary, id)
+	}
 	batch = batch.CloneVT() // as a socket would
 	if large {
 		batch.StampNs = 0

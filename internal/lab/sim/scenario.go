@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/fairness/queue"
 	"heatsink/internal/lab/history"
+	"heatsink/internal/node/intake"
 	"heatsink/internal/router/routing"
 	"heatsink/internal/rpc/wire"
 )
@@ -33,6 +35,11 @@ type Scenario struct {
 	Reshape                 bool
 	Traffic                 Traffic
 
+	// ReadTime is what the disk adds to each of the table's jobs, as if its data alone were in no cache.
+	ReadTime time.Duration
+	// HotLimit, if not zero, says that the hot keys all flood, and how soon they must have their answers once routers know that.
+	HotLimit time.Duration
+
 	Neighbours Neighbours
 	Faults     []Fault
 }
@@ -52,6 +59,7 @@ const (
 	Pause    = "pause"
 	Cut      = "isolation"
 	Handover = "handover" // the node gives its partitions away
+	Retries  = "retries"  // it is sent at once as many writes in doubt as its inbox holds
 
 	// These leave too little capacity for the traffic.
 	Squeeze  = "squeeze"   // of every node's link
@@ -75,7 +83,7 @@ type performance struct {
 
 func play(s Scenario, trace io.Writer) *Record {
 	p := &performance{world: newWorld(s.Seed, trace), Record: &Record{Scenario: s}}
-	p.workLimit = 1 << 40
+	p.workLimit, p.floods = 1<<40, s.HotLimit != 0
 	p.Result = p.judge(p.play)
 	return p.Record
 }
@@ -147,6 +155,7 @@ func (p *performance) createTables() bool {
 func (p *performance) begin() {
 	s := p.Scenario
 	p.began, p.poolMessages = p.now, 0
+	p.readTimes = map[uint64]time.Duration{p.tables[0].id: s.ReadTime}
 	p.network.packets, p.network.acks = [cargoes]int{}, [cargoes]int{}
 	keeper := max(0, slices.IndexFunc(p.machines, func(m *machine) bool { return m.process.workerOf(p.tables[0].id).shard.Leads(p.tables[0].id, 0) }))
 	p.ranks = slices.Concat(p.machines[keeper:], p.machines[:keeper])
@@ -180,6 +189,8 @@ func (p *performance) inject(f Fault) {
 	victim := p.ranks[f.Node]
 	if i := slices.IndexFunc(allFaults, func(kind fault) bool { return kind.name == f.Kind }); i >= 0 {
 		p.faults.inject(allFaults[i], victim, f.For)
+	} else if f.Kind == Retries {
+		p.retryAll(victim)
 	} else if f.Kind == Handover {
 		p.handOver(victim)
 	} else {
@@ -187,6 +198,16 @@ func (p *performance) inject(f Fault) {
 		p.counts["overloads"]++
 		p.troubles.overloadFrom, p.troubles.overloadTo = p.now, p.now+f.For
 		p.faults.later(f.For, p.overload(f, victim))
+	}
+}
+
+// retryAll is what a large cluster's routers do to a new leader, if its predecessor had stopped answering.
+func (p *performance) retryAll(m *machine) {
+	for i := range intake.MaxQueued {
+		o := p.clients.operationOn(p.tables[0], fmt.Sprint("doubt", i), uint64(i), history.Put, 1)
+		o.wire.Retry = true
+		t := p.clients.begin(o, m.host)
+		m.process.offer(o.wire, func(reply *wire.Reply, _ queue.Flow) { t.conclude(reply) })
 	}
 }
 
@@ -242,7 +263,12 @@ func (p *performance) arrive(o *Outcome) {
 		return
 	}
 	op := p.clients.operationOn(t, keyspace.Format(o.Hash), o.Hash, kind, o.Units)
-	p.clients.sendOnce(op, r, o.Class != Hot, func(reply *wire.Reply) { p.answered(o, reply) })
+	p.clients.sendOnce(op, r, o.Class != Hot, func(reply *wire.Reply) {
+		if took, limit := p.now-p.began-o.sent, p.Scenario.HotLimit; limit != 0 && took > limit && op.wire.Heat > 0 {
+			p.breach(HotKeysLeave, "op %d took %v: %s", op.Op, took, describeReply(reply))
+		}
+		p.answered(o, reply)
+	})
 }
 
 // answered has a hot key's client try again after a refusal, if it has attempts left.

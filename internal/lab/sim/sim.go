@@ -46,6 +46,7 @@ const (
 	AnswersOnce    history.Promise = "a node answers each request exactly once"
 	MintsOnce      history.Promise = "no token is minted twice"
 	FallsSilent    history.Promise = "idle groups send nothing"
+	Bounded        history.Promise = "a shard's jobs are bounded"
 	DoesNotCrash   history.Promise = "no node panics or spins"
 )
 
@@ -70,8 +71,10 @@ type world struct {
 
 	Cluster
 	extremes    bool // disks, logs and jobs are far from production's
+	floods      bool // every key that is hot floods without a pause
 	sharesReads bool
-	atEnd       []func() // of the event in progress
+	atEnd       []func()                 // of the event in progress
+	readTimes   map[uint64]time.Duration // what the disk adds to each job, by table
 	workLimit   uint64
 
 	machines  []*machine

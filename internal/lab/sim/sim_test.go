@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"heatsink/internal/lab/clustertest"
 )
@@ -125,3 +127,31 @@ func TestSeedsWithTheTournamentsOpenings(t *testing.T) {
 }
 
 func TestSeedsWithOverload(t *testing.T) { runAll(t, firstOverloadSeed+*first, (*seeds+19)/20) }
+
+func TestSeedsWithAColdDisk(t *testing.T) { runAll(t, firstColdSeed+*first, (*seeds+69)/70) }
+
+var shape = flag.Float64("shape", 0, "the share of production's size that TestProductionsShape runs; 1 needs 10 minutes and 60 GB")
+
+// The mean table has 3.3 partitions, and each node leads 2,500 requests a second.
+func TestProductionsShape(t *testing.T) {
+	size := cmp.Or(*shape, 0.01)
+	count := func(n float64) int { return int(n * size) }
+	r := Play(Scenario{
+		Cluster:    Cluster{Nodes: count(600), Routers: count(200), Ceiling: 500},
+		ReadBudget: 1, WriteBudget: 1, Partitions: 1, Traffic: Traffic{Duration: 2 * time.Second},
+		Neighbours: Neighbours{Tables: count(30_000), Partitions: count(100_000), Rate: 1_500_000 * size},
+	})
+	if err := r.Err(); err != nil {
+		t.Error(err)
+	}
+	logPackets(t, r)
+}
+
+func logPackets(t *testing.T, r *Record) {
+	requests, sum := float64(len(r.Outcomes)), 0
+	for _, kind := range slices.Sorted(maps.Keys(r.Packets)) {
+		sum += r.Packets[kind]
+		t.Logf("%6.2f %s", float64(r.Packets[kind])/requests, kind)
+	}
+	t.Logf("%6.2f packets in all for each of %.0f requests, and %.2f messages of the pool", float64(sum)/requests, requests, float64(r.Messages)/requests)
+}

@@ -26,6 +26,7 @@ type worker struct {
 	events   []func()
 	requests *intake.Requests
 	sampler  intake.Sampler
+	jobs     int // handed out
 
 	awake     bool
 	busyUntil time.Duration // on the world's clock
@@ -40,7 +41,7 @@ func (k *worker) post(f func()) {
 
 // spend takes some of the thread's time. A turn happens in an instant, and the next waits until it has been paid for.
 func (k *worker) spend(cost time.Duration) {
-	k.busyUntil = max(k.busyUntil, k.w.now) + cost*time.Duration(1+k.machine.sluggishness)
+	k.busyUntil = max(k.busyUntil, k.w.now) + cost
 }
 
 func (k *worker) wake() {
