@@ -57,6 +57,26 @@ func (w *writeQueues) add(c *call) {
 	c.watch.enter(w.l.s.now, phaseExecute)
 	q.waiting = append(q.waiting, c)
 	q.advance()
+	if c.patience != 0 {
+		q.turnAwayExpired()
+	}
+}
+
+// turnAwayExpired spares a hot key's writes the rest of a slow job, and of those that are ahead of them.
+func (q *itemQueue) turnAwayExpired() {
+	s := q.w.l.s
+	var expired []*call
+	q.waiting = slices.DeleteFunc(q.waiting, func(c *call) bool {
+		over := c.expired(s.now)
+		if over {
+			expired = append(expired, c)
+		}
+		return over
+	})
+	if len(expired) > 0 {
+		q.advance()
+		s.turnAway(expired...)
+	}
 }
 
 // advance follows any change to a queue. It has the next writes evaluated if they can be, and drops a queue that is idle.
