@@ -40,6 +40,7 @@ status=0
 for bug in ${bugs:-$(basename -s .patch "$here"/*.patch)}; do
   git apply "$here/$bug.patch"
   for test in $tests; do
+    [ "$test" = simulation ] || [ -n "$(header Torture)" ] || continue # only the simulation looks for this one
     if ! "$test" >"$work/output" 2>&1 && [ -n "$(catches)" ]; then
       catches | awk -v what="$bug, $test" '{ seeds = seeds " " $1; times += $2 }
         END { print what ": caught. Violations: " times ". Seeds (" NR "):" seeds }'

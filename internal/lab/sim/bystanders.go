@@ -17,6 +17,7 @@ const (
 	NotKeptWaiting   history.Promise = "a bystander does not wait long"
 	HotKeysYield     history.Promise = "a hot key's request queues behind the others"
 	HotKeysLeave     history.Promise = "a hot key's request does not wait long"
+	QuietWhenLate    history.Promise = "a late network starts no storm of probes or votes"
 	OutlastsOverload history.Promise = "service returns after overload, with the load still on"
 )
 
@@ -157,6 +158,26 @@ func describeReply(r *wire.Reply) string {
 		return fmt.Sprintf("%v before any shard saw it", r.Refusal)
 	}
 	in := func(ns int64) time.Duration { return time.Duration(ns).Round(ms) }
-	return fmt.Sprintf("%v (disk full: %v) after %v on the network, %v queued, %v for tokens, %v for the log and %v executing",
-		r.Refusal, r.DiskFull, in(t.Network), in(t.Queue), in(t.Tokens), in(t.Disk+t.Log), in(t.Execute))
+	return fmt.Sprintf("%v (disk full: %v) after %v queued, %v for tokens, %v for the log, and %v in jobs and on the network",
+		r.Refusal, r.DiskFull, in(t.Queue), in(t.Tokens), in(t.Disk+t.Log), in(t.Network))
+}
+
+// watchLag checks a time in which the network is late, but loses nothing. No leader needs to be looked for then, or replaced.
+func (w *world) watchLag(d time.Duration, partitions int) {
+	const probesPerSecond = 1.5 // on each stream, which may ask about one overdue try a second
+	probes := func() (n uint64) {
+		for _, r := range w.routers {
+			n += r.core.Stats(r.now()).Probes
+		}
+		return n
+	}
+	probesBefore, votesBefore := probes(), w.votes
+	w.after(d, func() {
+		if rate := float64(probes()-probesBefore) / d.Seconds() / float64(w.Nodes*w.Routers); rate > probesPerSecond {
+			w.breach(QuietWhenLate, "each stream carried %.1f probes a second", rate)
+		}
+		if votes := w.votes - votesBefore; votes > partitions {
+			w.breach(QuietWhenLate, "%d partitions asked for %d votes", partitions, votes)
+		}
+	})
 }

@@ -77,7 +77,7 @@ func (w *world) overload(n uint64) Scenario {
 // coldDisk gives a table more work for the disk than that can do, in each of three ways in turn. Another table's data is all in memory.
 func (w *world) coldDisk(n uint64) Scenario {
 	s := Scenario{
-		Cluster:    Cluster{Nodes: 3, Routers: 4, Ceiling: 5000},
+		Cluster:    Cluster{Nodes: 3, Routers: 4, Ceiling: 20_000},
 		ReadBudget: 3000, WriteBudget: 3000, Partitions: 3, ReadTime: w.between(150*ms, 250*ms),
 		Traffic:    Traffic{Duration: 6 * time.Second, Writes: 0.3, Hot: 1800, HotKeys: 100_000},
 		Neighbours: Neighbours{Tables: 1, Partitions: 1, Rate: 600},
@@ -85,8 +85,7 @@ func (w *world) coldDisk(n uint64) Scenario {
 	switch n % 3 {
 	case 1: // a few keys flood
 		s.Traffic.Writes, s.Traffic.HotKeys = 1, 6
-		s.ReadTime /= 5
-		s.HotLimit = 10 * s.ReadTime
+		s.HotLimit = s.ReadTime + 100*ms // it may wait for one job, but not for that and then its own
 	case 2:
 		s.Traffic.Hot = 100
 		s.Faults = []Fault{{At: time.Second, Kind: Retries}}

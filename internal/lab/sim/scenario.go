@@ -238,7 +238,15 @@ func (p *performance) overload(f Fault, victim *machine) (undo func()) {
 	case SlowLink:
 		return squeeze(victim)
 	case Lag:
-		return p.betweenNodes(func(path *path) func() { return raise(&path.delay, 600*ms) })
+		p.watchLag(f.For+overloadLimit, p.Scenario.Partitions+p.Scenario.Neighbours.Partitions)
+		lag := func(path *path) func() { return raise(&path.delay, 600*ms) }
+		undo := []func(){p.betweenNodes(lag)}
+		for _, m := range p.machines {
+			for _, r := range p.routers {
+				undo = append(undo, lag(p.network.path(m.host, r.host)))
+			}
+		}
+		return together(undo...)
 	case Outage:
 		return p.betweenNodes(func(path *path) func() { return p.network.cut(path.from, path.to) })
 	case Burst3: // it is among the arrivals

@@ -88,12 +88,12 @@ type world struct {
 
 	lastKnown []*wire.Descriptor // when the machines that stay down went down
 
-	history                     history.History
-	counts                      map[string]int
-	groupMessages, poolMessages int
-	stretches                   []stretch
-	rebuilt                     map[rebuild]time.Duration // when a snapshot last succeeded
-	breaches                    []breach
+	history                            history.History
+	counts                             map[string]int
+	groupMessages, poolMessages, votes int
+	stretches                          []stretch
+	rebuilt                            map[rebuild]time.Duration // when a snapshot last succeeded
+	breaches                           []breach
 }
 
 type breach struct {

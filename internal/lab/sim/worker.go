@@ -3,6 +3,8 @@ package sim
 import (
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"heatsink/internal/node/intake"
 	"heatsink/internal/node/peers"
 	"heatsink/internal/node/replica"
@@ -96,6 +98,9 @@ func (k *worker) deliver(from *wire.Identity, m *wire.PeerMessage) {
 func (k *worker) Send(address string, m *wire.PeerMessage) {
 	if m.GetAdmission() == nil {
 		k.w.groupMessages++
+		if kind := raftpb.MessageType(m.GetRaft().GetType()); kind == raftpb.MsgPreVote || kind == raftpb.MsgVote {
+			k.w.votes++
+		}
 		k.w.entries += uint64(len(m.GetRaft().GetEntries()))
 	} else {
 		k.w.poolMessages++
