@@ -69,4 +69,5 @@ wrong answers don't suffer from that. Latencies do.
 **Finding bugs**
 
 - [simulation](simulation.md), [checking-histories](checking-histories.md), [checks](checks.md), [faults-found](faults-found.md), [review](review.md)
+- [simulating-what-ships](simulating-what-ships.md): the real routers and controller in the simulation, bystanders checked there, and what that found
 - [excuses](excuses.md): two seeds, a skipped test and a lenient torture, traced and mended

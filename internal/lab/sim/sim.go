@@ -1,11 +1,16 @@
-// Package sim runs a cluster of production shards in one goroutine, on a fake network,
-// fake disks and separate clocks, under faults that are all drawn from one seed.
+// Package sim runs a whole cluster in one goroutine, on a fake network, fake disks and separate clocks.
 // The same seed and commit give the same run, event for event:
 //
-//	go test ./internal/lab/sim -run Seeds -first 4711 -seeds 1 -events -v
+//	go test ./internal/lab/sim -run 'Seeds$' -first 4711 -seeds 1 -events -v
 //
-// What is real: packages shard, replica, partition, admission and peers. What stands in
-// for the rest: process.go for package node, client.go for routers, control.go for control.
+// Every decision is production's: routing, the controller, the shards and all inside them, and the queues of packages
+// intake and outbox. What is here is the goroutines and sockets around those, as events: router.go for package dispatch,
+// control.go for package control, and process.go, worker.go, mesh.go and jobs.go for package node.
+// Links have limits on packets and bytes (network.go), and work takes time (worker.go).
+//
+// There are two kinds of run. One has a few keys, extreme settings, and faults of any kind and number (faults.go).
+// The other plays a [Scenario]: production's settings, a tournament's traffic or an overload, and the faults that it names.
+// Both check their clients' histories, and what became of each bystander (bystanders.go).
 package sim
 
 import (

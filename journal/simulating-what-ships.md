@@ -1,0 +1,1 @@
+# Simulating what ships
