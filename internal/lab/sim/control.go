@@ -27,11 +27,12 @@ var usualPolicy = controller.Policy{SplitBytes: 1 << 30, Grace: 20 * time.Second
 type control struct {
 	*controller.Controller
 	*host
-	w       *world
-	policy  controller.Policy
-	catalog map[string][]byte
-	elected time.Duration
-	nudged  bool
+	w          *world
+	policy     controller.Policy
+	catalog    map[string][]byte
+	elected    time.Duration
+	nudged     bool
+	restrained bool // its orders to move or merge partitions all fail
 
 	directories map[string][]*wire.AdminOp // that wait for each node's next report
 	tables      []*table
@@ -128,7 +129,9 @@ func (c *control) flush() {
 	slices.SortStableFunc(out.Commands, func(a, b controller.Command) int { return cmp.Compare(a.Op.Table, b.Op.Table) })
 	batches := map[string][]controller.Command{}
 	for _, command := range out.Commands {
-		if command.Op.GetSetDirectory() != nil {
+		if op := command.Op; c.restrained && (op.GetMove() != nil || op.GetMerge() != nil || op.GetTransferToStore() != 0) {
+			c.Answer(c.now(), command, &wire.AdminResult{Status: wire.AdminResult_FAILED})
+		} else if op.GetSetDirectory() != nil {
 			c.directories[command.Address] = append(c.directories[command.Address], command.Op)
 		} else {
 			batches[command.Address] = append(batches[command.Address], command)

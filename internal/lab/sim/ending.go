@@ -20,6 +20,7 @@ func (w *world) checkEnding() {
 	if !w.await(Recovers, w.unsettled) || !w.readBack() {
 		return
 	}
+	w.control.restrained = true // it may have many partitions still to spread, and a group that is being moved is not idle
 	w.await(FallsSilent, func() string {
 		before := w.groupMessages
 		if w.runFor(3 * time.Second); w.groupMessages != before || len(w.clients.pending) > 0 {

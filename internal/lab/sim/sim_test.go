@@ -64,6 +64,7 @@ func runSeeds(t *testing.T, first, seeds uint64, extra ...string) {
 
 // runAll returns the sums of the runs' counts.
 func runAll(t *testing.T, first, seeds uint64) map[string]int {
+	t.Parallel() // so that no family leaves cores idle for its last few seeds
 	var out io.Writer
 	if *trace {
 		out = os.Stdout
@@ -111,6 +112,7 @@ func tally(totals map[string]int, r Result) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	for seed := range defaultSeeds() / 20 {
 		seed += []uint64{0, firstSharingSeed, 0, firstSharingSeed, firstOverloadSeed, 0, firstSharingSeed, firstOpeningSeed, 0, firstSharingSeed}[seed]
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -134,6 +136,7 @@ var shape = flag.Float64("shape", 0, "the share of production's size that TestPr
 
 // The mean table has 3.3 partitions, and each node leads 2,500 requests a second.
 func TestProductionsShape(t *testing.T) {
+	t.Parallel()
 	size := cmp.Or(*shape, 0.01)
 	count := func(n float64) int { return int(n * size) }
 	r := Play(Scenario{
