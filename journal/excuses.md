@@ -56,6 +56,8 @@ Any 503 was excused during any fault and for 5 s after it, which in a full run c
 and the rig where each partition was. A bystander may be refused only if its own partition had no majority, or its own router was out or cut from it, then or in the 2 s before. The loss of one replica excuses nothing.
 
 Two runs of every fault, at ceilings of 500 and 60, passed the new check, and so did 20 light runs on two cores.
+A third full run (seed 2404) refused 132 bystanders of sound partitions as `busy`: requests that waited for another partition's majority had filled their node's window at the routers.
+Once such requests no longer counted against the window, that seed passed.
 
 At c80e2ca `TestTorture` failed on two cores when a router that had been paused let its backlog go, and bystanders were throttled as `table-budget`.
 A router's window now refuses such a backlog as `busy`. That seed, with the fault 13 times, throttled none.
