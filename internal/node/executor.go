@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"heatsink/internal/node/intake"
 	"heatsink/internal/node/shard"
 	"heatsink/internal/node/store"
-	"heatsink/internal/sys/stall"
 	"heatsink/internal/sys/wait"
 )
 
@@ -46,10 +44,7 @@ type jobQueue struct {
 	waking bool
 }
 
-type runner struct {
-	wake chan struct{}
-	busy stall.Activity
-}
+type runner struct{ wake chan struct{} }
 
 func newExecutor(disk store.Reader, now func() time.Duration, cores int) *executor {
 	e := &executor{disk: disk, now: now}
@@ -77,14 +72,6 @@ func (e *executor) run(ctx context.Context) {
 	running.Wait()
 }
 
-// activities are for whoever looks for a disk that has stalled.
-func (e *executor) activities() (all []*stall.Activity) {
-	for _, r := range slices.Concat(e.short.runners, e.long.runners) {
-		all = append(all, &r.busy)
-	}
-	return all
-}
-
 func (e *executor) submit(j pendingJob) {
 	q := &e.short
 	if j.Long {
@@ -110,7 +97,7 @@ func (e *executor) serve(ctx context.Context, q *jobQueue, r *runner) {
 		j, ok := q.next(r, woken, last, took)
 		if woken, took = !ok, 0; ok {
 			last = j.Flow // before the job is its shard's again
-			took = e.do(r, j)
+			took = e.do(j)
 		} else {
 			<-r.wake
 		}
@@ -134,11 +121,9 @@ func (q *jobQueue) next(r *runner, woken bool, last queue.Flow, took time.Durati
 	return j, ok
 }
 
-func (e *executor) do(r *runner, j pendingJob) (took time.Duration) {
+func (e *executor) do(j pendingJob) (took time.Duration) {
 	began := e.now()
-	r.busy.Begin()
 	done := j.Deadline != 0 && began > j.Deadline || j.job.Run(e.disk)
-	r.busy.End()
 	took = e.now() - began
 	if done {
 		j.done()

@@ -25,8 +25,9 @@ const (
 )
 
 // watchStalls notices a disk that stalls. A worker that hangs can only be waiting for the disk too.
+// But a job may take seconds for want of a core, so it is the reads that are watched, and not the jobs.
 func (n *node) watchStalls() {
-	activities := append(n.executor.activities(), &n.syncer.busy)
+	activities := []stall.Work{n.disk.Reads(), &n.syncer.busy}
 	for _, w := range n.workers {
 		activities = append(activities, &w.busy)
 	}

@@ -49,11 +49,48 @@ func (a *Activity) look() int {
 	return a.looks
 }
 
-// Look reports whether any of the activities has stalled. Unless there is an excuse, it exits once one has for long.
-func Look(excused bool, activities ...*Activity) (stalled bool) {
+// Calls are like an Activity, for any number of goroutines at once.
+type Calls struct {
+	era      atomic.Uint32   // moves on at a look, once all calls of the era before have ended
+	underWay [2]atomic.Int32 // of even eras, and of odd ones
+	looks    int             // the onlooker's
+}
+
+// Begin comes before each call.
+func (c *Calls) Begin() (era uint32) {
+	era = c.era.Load()
+	c.underWay[era%2].Add(1)
+	return era
+}
+
+// End comes after it, with what Begin returned.
+func (c *Calls) End(era uint32) { c.underWay[era%2].Add(-1) }
+
+// Forgive is as for an Activity.
+func (c *Calls) Forgive() { c.looks = 0 }
+
+// look returns for how many looks the oldest call has been going on.
+func (c *Calls) look() int {
+	if next := c.era.Load() + 1; c.underWay[next%2].Load() == 0 {
+		c.era.Store(next)
+		c.looks = 0
+	} else {
+		c.looks++
+	}
+	return c.looks
+}
+
+// Work is an Activity, or Calls.
+type Work interface {
+	Forgive()
+	look() int
+}
+
+// Look reports whether any of the work has stalled. Unless there is an excuse, it exits once some has for long.
+func Look(excused bool, work ...Work) (stalled bool) {
 	stuck := 0
-	for _, a := range activities {
-		stuck = max(stuck, a.look())
+	for _, w := range work {
+		stuck = max(stuck, w.look())
 	}
 	if stuck >= looksToExit && !excused {
 		slog.Error("the disk has not answered for too long; exiting", "waited", time.Duration(stuck)*LookEvery)

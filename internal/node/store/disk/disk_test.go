@@ -20,6 +20,7 @@ import (
 
 	"heatsink/internal/node/store"
 	"heatsink/internal/node/store/storetest"
+	"heatsink/internal/sys/stall"
 )
 
 func TestMain(m *testing.M) {
@@ -251,6 +252,28 @@ func TestAHungSyncFreezesTheEngineOnlyOnceACommitWaitsForIt(t *testing.T) {
 	hanging.Unlock()
 	if stuck.Wait(); e.Frozen(limit) {
 		t.Error("still frozen")
+	}
+}
+
+func TestAReadThatHangsIsAStall(t *testing.T) {
+	var hanging sync.RWMutex
+	e := compacted(t, options(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt {
+			hanging.RLock()
+			defer hanging.RUnlock()
+		}
+		return nil
+	}))), 1000)
+	defer e.Close()
+	var stuck sync.WaitGroup
+	hanging.Lock()
+	stuck.Go(func() { e.Get(store.Items.Key(0)) })
+	for !stall.Look(true, e.Reads()) {
+		time.Sleep(time.Millisecond)
+	}
+	hanging.Unlock()
+	if stuck.Wait(); stall.Look(true, e.Reads()) {
+		t.Error("still stalled")
 	}
 }
 

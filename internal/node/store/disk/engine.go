@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heatsink/internal/node/store"
+	"heatsink/internal/sys/stall"
 )
 
 // An Engine is an open store.
@@ -32,6 +33,7 @@ type Engine struct {
 	committing atomic.Int32 // batches
 	logCall    atomic.Int64 // when the write or sync of the log that is in progress began, or zero
 	plodded    atomic.Bool
+	reads      stall.Calls
 
 	// Items are many, and must not crowd a whole table out of the queue for compaction.
 	deletedSpans, deletedItems reclaims

@@ -97,6 +97,16 @@ func (g guardedFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategor
 	return g.guard(category, func() (vfs.File, error) { return g.FS.ReuseForWrite(old, name, category) })
 }
 
+func (g guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	reads := &g.engine.reads
+	defer reads.End(reads.Begin())
+	file, err := g.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return readFile{file, reads}, nil
+}
+
 func (g guardedFS) OpenDir(name string) (vfs.File, error) {
 	return g.guard(vfs.WriteCategoryUnspecified, func() (vfs.File, error) { return g.FS.OpenDir(name) })
 }

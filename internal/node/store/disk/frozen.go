@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heatsink/internal/sys/stall"
 )
 
 // Frozen reports whether a commit waits, while one call on the log has taken longer than the limit.
@@ -20,6 +22,9 @@ const slowSync = 250 * time.Millisecond
 
 // Plodded reports whether a slow sync has ended since the last call: the disk is slow, but it answers.
 func (e *Engine) Plodded() bool { return e.plodded.Swap(false) }
+
+// Reads are the calls that open the store's files and read them.
+func (e *Engine) Reads() *stall.Calls { return &e.reads }
 
 var start = time.Now()
 
@@ -52,4 +57,20 @@ func (f logFile) SyncData() error {
 	f.begin()
 	defer f.began.Store(0)
 	return f.File.SyncData()
+}
+
+// A readFile counts its reads while they are under way.
+type readFile struct {
+	vfs.File
+	reads *stall.Calls
+}
+
+func (f readFile) ReadAt(p []byte, offset int64) (int, error) {
+	defer f.reads.End(f.reads.Begin())
+	return f.File.ReadAt(p, offset)
+}
+
+func (f readFile) Prefetch(offset, length int64) error {
+	defer f.reads.End(f.reads.Begin())
+	return f.File.Prefetch(offset, length)
 }
