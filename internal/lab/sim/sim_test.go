@@ -62,6 +62,9 @@ func runSeeds(t *testing.T, first, seeds uint64, extra ...string) {
 	}
 }
 
+// cores bounds the runs of all families together, and so their memory.
+var cores = make(chan struct{}, runtime.GOMAXPROCS(0))
+
 // runAll returns the sums of the runs' counts.
 func runAll(t *testing.T, first, seeds uint64) map[string]int {
 	t.Parallel() // so that no family leaves cores idle for its last few seeds
@@ -79,7 +82,9 @@ func runAll(t *testing.T, first, seeds uint64) map[string]int {
 	for range runtime.GOMAXPROCS(0) {
 		runners.Go(func() {
 			for n := taken.Add(1); n <= seeds; n = taken.Add(1) {
+				cores <- struct{}{}
 				r := Run(first+n-1, out)
+				<-cores
 				if err := r.Err(); err != nil {
 					t.Error(err)
 				}
@@ -132,7 +137,7 @@ func TestSeedsWithOverload(t *testing.T) { runAll(t, firstOverloadSeed+*first, (
 
 func TestSeedsWithAColdDisk(t *testing.T) { runAll(t, firstColdSeed+*first, (*seeds+69)/70) }
 
-var shape = flag.Float64("shape", 0, "the share of production's size that TestProductionsShape runs; 1 needs 10 minutes and 60 GB")
+var shape = flag.Float64("shape", 0, "the share of production's size that TestProductionsShape runs")
 
 // The mean table has 3.3 partitions, and each node leads 2,500 requests a second.
 func TestProductionsShape(t *testing.T) {
