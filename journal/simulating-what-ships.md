@@ -70,7 +70,7 @@ With 12 nodes, 16 routers, 400 partitions and 500 requests a second, a request t
 The simulation acknowledges every segment between peers at once, which is probably the difference.
 
 Production's shape starts (600 nodes, 200 routers, 30,000 tables, 100,000 partitions, in 12 GB), but at 1.5 million requests a second it takes over 20 minutes for each simulated second.
-We ran only its first third of a second. From 0.15 to 0.26 s, while routers were still connecting:
+We ran only its first quarter of a second. From 0.15 to 0.26 s, while routers were still connecting:
 
 | for each request | packets | bare acknowledgements |
 |---|--:|--:|
