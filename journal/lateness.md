@@ -93,7 +93,7 @@ What is shared is the account and the timers. What a router and a node do about 
 **Retries: 14 of 30.** In the worst case that we looked at, a squeeze of 5 s, the cluster served 7,000 a second from 3 s after its end, which is well over its capacity. That went to the clients' backlog, which was about 5 s of load.
 Meanwhile the routers' two cores were full with refusing up to 20,000 attempts a second, and the generators ran 2 s late. So some of this is the instrument's. It has not been run on a larger machine.
 
-**One slow machine.** While it is slow, 96 to 99.9% is served. The misses come after it is back, as dips to 87–98% while packets are still being dropped at some link. We guessed that a survivor had taken too many leaders, and was late without being late enough to hand them over.
+**One slow machine.** While it is slow, 94 to 99.9% is served. The misses come after it is back, as dips to 87–98% while packets are still being dropped at some link. We guessed that a survivor had taken too many leaders, and was late without being late enough to hand them over.
 So we let control relieve a node for its pace, as it does for its queue ([the patch](../experiments/lateness)). It made no difference that these runs can show, and was left out. **The cause is not known.**
 
 | runs that had not recovered after 15 s | bytes, 1 s | bytes, 5 s | bytes, 30 s | packets, 5 s |
