@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -11,11 +12,16 @@ import (
 // rounding is what converting between two clocks can add to a stretch.
 const rounding = time.Microsecond
 
-// A stretch is an unbroken time, on the world's clock, for which one process minted a range's slice.
+// A slice is a range's part of a table's budget.
+type slice struct {
+	table  uint64
+	hashes keyspace.Range
+}
+
+// A stretch is an unbroken time, on the world's clock, for which one process minted a slice.
 type stretch struct {
+	slice
 	by       *process
-	table    uint64
-	hashes   keyspace.Range
 	from, to time.Duration
 }
 
@@ -26,22 +32,27 @@ func (s stretch) String() string {
 // minted is the process's shard.Config.Minted.
 func (p *process) minted(table uint64, hashes keyspace.Range, from, to time.Duration) {
 	from, to = p.worldTime(from), p.worldTime(to)
-	for i, s := range slices.Backward(p.w.stretches) {
-		if s == (stretch{p, table, hashes, s.from, from}) {
-			p.w.stretches[i].to = to
-			return
-		}
+	s := slice{table, hashes}
+	if last := p.lastMinted[s]; last != nil && last.to == from {
+		last.to = to
+		return
 	}
-	p.w.stretches = append(p.w.stretches, stretch{p, table, hashes, from, to})
+	p.lastMinted[s] = &stretch{s, p, from, to}
+	p.w.stretches = append(p.w.stretches, p.lastMinted[s])
 }
 
 // checkMinting looks for a hash whose slice was minted twice for the same moment.
 func (w *world) checkMinting() {
+	slices.SortStableFunc(w.stretches, func(a, b *stretch) int {
+		return cmp.Or(cmp.Compare(a.table, b.table), cmp.Compare(a.hashes.First, b.hashes.First))
+	})
 	for i, a := range w.stretches {
-		for _, b := range w.stretches[:i] {
-			from, to := max(a.from, b.from), min(a.to, b.to)
-			if a.table == b.table && a.hashes.Last >= b.hashes.First && b.hashes.Last >= a.hashes.First && to-from > rounding {
-				w.breach(MintsOnce, "for %v in table %04x: %v, and %v", to-from, a.table>>48, b, a)
+		for _, b := range w.stretches[i+1:] {
+			if b.table != a.table || b.hashes.First > a.hashes.Last {
+				break
+			}
+			if both := min(a.to, b.to) - max(a.from, b.from); both > rounding {
+				w.breach(MintsOnce, "for %v in table %04x: %v, and %v", both, a.table>>48, a, b)
 			}
 		}
 	}

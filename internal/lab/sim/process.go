@@ -32,6 +32,7 @@ type process struct {
 	lines       map[string]*line
 	streams     []*stream
 	short, long runners
+	lastMinted  map[slice]*stretch
 
 	syncing  bool
 	lastSync time.Duration // how long it took
@@ -44,7 +45,7 @@ type process struct {
 
 func newProcess(m *machine, self *wire.Identity, run *incarnation.Incarnation) *process {
 	w := m.w
-	p := &process{w: w, machine: m, self: self, incarnation: run, started: w.now - ms, lines: map[string]*line{}}
+	p := &process{w: w, machine: m, self: self, incarnation: run, started: w.now - ms, lines: map[string]*line{}, lastMinted: map[slice]*stretch{}}
 	p.short.init(intake.ShortRunners, intake.ShortJobTime)
 	p.long.init(longRunners, intake.LongJobTime)
 	p.tracker = peers.NewTracker(self.Boot, p)

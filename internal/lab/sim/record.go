@@ -31,7 +31,7 @@ type Record struct {
 	Ranges   []keyspace.Range // of the partitions, at the end
 	Reasons  []string         // the partitions' latest decisions on splitting
 	Messages int              // that nodes sent each other for the sake of the pool
-	Packets  map[string]int   // by kind, while there was traffic
+	Packets  map[string]int   // by kind, in the traffic's last second
 }
 
 // Bystanders sums up the ordinary keys from the surge on.

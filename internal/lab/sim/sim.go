@@ -96,7 +96,7 @@ type world struct {
 	history                            history.History
 	counts                             map[string]int
 	groupMessages, poolMessages, votes int
-	stretches                          []stretch
+	stretches                          []*stretch
 	rebuilt                            map[rebuild]time.Duration // when a snapshot last succeeded
 	breaches                           []breach
 }

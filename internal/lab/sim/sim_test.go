@@ -146,7 +146,7 @@ func TestProductionsShape(t *testing.T) {
 	count := func(n float64) int { return int(n * size) }
 	r := Play(Scenario{
 		Cluster:    Cluster{Nodes: count(600), Routers: count(200), Ceiling: 500},
-		ReadBudget: 1, WriteBudget: 1, Partitions: 1, Traffic: Traffic{Duration: 2 * time.Second},
+		ReadBudget: 1, WriteBudget: 1, Partitions: 1, Traffic: Traffic{Duration: 3 * time.Second},
 		Neighbours: Neighbours{Tables: count(30_000), Partitions: count(100_000), Rate: 1_500_000 * size},
 	})
 	if err := r.Err(); err != nil {
@@ -156,10 +156,12 @@ func TestProductionsShape(t *testing.T) {
 }
 
 func logPackets(t *testing.T, r *Record) {
-	requests, sum := float64(len(r.Outcomes)), 0
+	earlier := slices.IndexFunc(r.Outcomes, func(o Outcome) bool { return o.At >= r.Scenario.Traffic.Duration-time.Second })
+	requests, sum := float64(len(r.Outcomes)-earlier), 0
 	for _, kind := range slices.Sorted(maps.Keys(r.Packets)) {
 		sum += r.Packets[kind]
 		t.Logf("%6.2f %s", float64(r.Packets[kind])/requests, kind)
 	}
-	t.Logf("%6.2f packets in all for each of %.0f requests, and %.2f messages of the pool", float64(sum)/requests, requests, float64(r.Messages)/requests)
+	t.Logf("%6.2f packets in all for each of the last second's %.0f requests", float64(sum)/requests, requests)
+	t.Logf("%6.2f messages of the pool for each of all %d", float64(r.Messages)/float64(len(r.Outcomes)), len(r.Outcomes))
 }
