@@ -274,6 +274,10 @@ func (r *Router) Broken(now time.Duration, s *Stream) {
 	if s.node.stream == s {
 		r.now = now
 		r.hangUp(s.node)
+		if s.opened != 0 {
+			// Its node may have restarted, and then the lateness is only the silence of streams like this one. It lasts until they are replaced.
+			s.node.nextDial = now + redialGap
+		}
 		r.settle()
 	}
 }

@@ -319,3 +319,34 @@ func TestAPartitionWithoutAMajorityDoesNotFillItsLeadersWindow(t *testing.T) {
 		t.Errorf("%+v", others)
 	}
 }
+
+// Every machine loses its power. One returns before the rest, and their silence then looks like a late network.
+func TestAStreamThatIsResetIsReplacedHoweverLateTheNetworkSeems(t *testing.T) {
+	b := newBench(1000)
+	var tables []*Table
+	for i, leader := range []string{"a", "b", "c", "d", "e"} {
+		tables = append(tables, b.NewTable(uint64(i+1), []*wire.Route{route(1, keyspace.All, 1, leader)}))
+	}
+	load := func() {
+		if b.time%(10*ms) == 0 {
+			for _, table := range tables {
+				b.send(table, 0, new(tally))
+			}
+		}
+	}
+	b.run(time.Second, load)
+	b.deaf = true
+	b.run(1500*ms, func() {
+		load()
+		b.Receive(b.time, b.nodes["e"].stream, &wire.ReplyBatch{})
+	})
+	if late := b.Stats(b.time).Lateness; late < 300*ms {
+		t.Fatalf("the router is late by only %v", late)
+	}
+	a := b.nodes["a"]
+	b.Broken(b.time, a.stream)
+	b.run(600*ms, load)
+	if a.stream == nil {
+		t.Error("it has not dialled again")
+	}
+}
