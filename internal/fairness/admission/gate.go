@@ -99,16 +99,18 @@ func (g *Gate) Drop(now time.Duration, id uint64) {
 // Receive takes a message from the node at this address.
 func (g *Gate) Receive(now time.Duration, from string, table uint64, m *wire.AdmissionMessage) {
 	g.hear(from, m)
-	if m.Kind == wire.AdmissionMessage_NO_POOL {
-		return
-	}
-	if t := g.tables[table]; t != nil && t.settings != nil && (len(t.led) > 0 || m.StandIn || m.Kind == wire.AdmissionMessage_SPILL) {
+	t := g.tables[table]
+	switch known := t != nil && t.settings != nil; {
+	case m.Kind == wire.AdmissionMessage_NO_POOL:
+	case known && m.Kind == wire.AdmissionMessage_BASELINES:
+		t.adopt(now, m.Baselines)
+	case known && (len(t.led) > 0 || m.StandIn || m.Kind == wire.AdmissionMessage_SPILL):
 		t.wake(now)
 		t.receive(now, from, m)
 		t.exchange(now)
-	} else if m.Kind == wire.AdmissionMessage_CALL {
+	case m.Kind == wire.AdmissionMessage_CALL:
 		g.host.Send(from, table, budget.Decline(m))
-	} else {
+	default:
 		g.lackPool(from, table, m)
 	}
 }

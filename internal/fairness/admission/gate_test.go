@@ -22,6 +22,7 @@ type lone struct {
 	resolved map[*admission.Ticket]admission.Decision
 	fresh    uint64
 	hints    heat.Bulletin
+	sent     []*wire.AdmissionMessage
 }
 
 var whole = &wire.Descriptor{Id: 1, Last: keyspace.All.Last}
@@ -37,7 +38,7 @@ func newLone(rate, ceiling uint64) *lone {
 
 func (n *lone) MintUntil(_, _ uint64) time.Duration                { return n.lease }
 func (n *lone) Lateness() time.Duration                            { return n.lateness }
-func (n *lone) Send(string, uint64, *wire.AdmissionMessage)        {}
+func (n *lone) Send(_ string, _ uint64, m *wire.AdmissionMessage)  { n.sent = append(n.sent, m) }
 func (n *lone) Split(_, _ uint64, _ split.Plan)                    {}
 func (n *lone) Resolve(tk *admission.Ticket, d admission.Decision) { n.resolved[tk] = d }
 
@@ -57,6 +58,15 @@ func (n *lone) offer(req *wire.Request) (*admission.Ticket, admission.Decision) 
 
 func write(hash uint64, units uint32) *wire.Request {
 	return &wire.Request{Hash: hash, Kind: wire.Request_WRITE, Units: units}
+}
+
+// knowsSteady has an earlier leader say that the keys have long come so many times a second.
+func (n *lone) knowsSteady(rate float32, hashes ...uint64) {
+	m := &wire.AdmissionMessage{Kind: wire.AdmissionMessage_BASELINES}
+	for _, hash := range hashes {
+		m.Baselines = append(m.Baselines, &wire.Baseline{Hash: hash, Visits: 15 * rate, Seconds: 15})
+	}
+	n.gate.Receive(n.now, "b", 1, m)
 }
 
 // cold writes to a key never seen before.
@@ -412,16 +422,66 @@ func TestAFullQueueTurnsOutASuspectFirst(t *testing.T) {
 	want(t, "the large one", n.resolved[large].Verdict, admission.Refused)
 }
 
-func TestALeaderThatLeavesInCalmPassesOnItsBaselines(t *testing.T) {
-	n, cursor := newLone(1000, 1000), new(uint64)
-	for range 40 {
+// steadyKey returns a leader with one follower, which has served one key 4 times a second for so long.
+func steadyKey(d time.Duration) *lone {
+	n := newLone(1000, 1000)
+	n.Reshape(n.now, &wire.Descriptor{Id: whole.Id, Last: whole.Last, Members: []*wire.Member{{Address: "a"}, {Address: "b"}}})
+	for end := n.now + d; n.now < end; n.pass(250 * time.Millisecond) {
 		tk, _ := n.offer(write(7, 1))
 		n.Finish(n.now, tk, 1)
-		n.pass(250 * time.Millisecond)
 	}
-	want(t, "hints in calm", len(n.hints.Since(n.now, cursor)), 0)
+	return n
+}
+
+func TestASuccessorKnowsASteadyKeyThoughItsLeaderGaveNoNotice(t *testing.T) {
+	old := steadyKey(10 * time.Second)
+	want(t, "hints to routers", len(old.hints.Since(old.now, new(uint64))), 0)
+	for _, told := range []bool{true, false} {
+		n := newLone(1000, 100)
+		n.Resign(n.now, whole.Id)
+		if told {
+			n.gate.Receive(n.now, "b", 1, old.sent[len(old.sent)-1])
+		}
+		n.pass(4 * time.Second) // since it last told, and until it was given up
+		n.Lead(n.now, whole, n.now, 0)
+		refused := false
+		for step := range 1000 { // a surge holds the partition at its ceiling from the start
+			hashes := []uint64{8, 8}
+			if step%25 == 0 {
+				hashes = append(hashes, 7)
+			}
+			for _, hash := range hashes {
+				tk, d := n.offer(write(hash, 1))
+				n.Finish(n.now, tk, 1)
+				refused = refused || hash == 7 && (tk.Hot || d.Verdict == admission.Refused)
+			}
+			n.pass(10 * time.Millisecond)
+			for tk := range n.resolved {
+				n.Finish(n.now, tk, 1)
+			}
+			clear(n.resolved)
+		}
+		want(t, "taken for a hot key", refused, !told)
+	}
+}
+
+func TestALeaderThatLeavesPassesOnItsBaselines(t *testing.T) {
+	n := steadyKey(10 * time.Second)
+	n.sent = nil
 	n.Resign(n.now, whole.Id)
-	if hints := n.hints.Since(n.now, cursor); len(hints) != 1 || hints[0].Usual < 3 || hints[0].Usual > 5 || hints[0].Heat != 0 {
-		t.Errorf("of a key that sends 4 a second, routers hear %v", hints)
+	if len(n.sent) != 1 || len(n.sent[0].Baselines) != 1 {
+		t.Fatalf("it sent %v", n.sent)
 	}
+	if b := n.sent[0].Baselines[0]; b.Visits < 3*b.Seconds || b.Visits > 5*b.Seconds {
+		t.Errorf("of a key that sends 4 a second, its follower hears %v", b)
+	}
+}
+
+func TestAFollowerForgetsTheBaselinesThatItIsNoLongerTold(t *testing.T) {
+	n := newLone(1000, 100)
+	n.Resign(n.now, whole.Id)
+	n.knowsSteady(4, 7)
+	n.pass(15 * time.Second)
+	_, ticks := n.gate.NextTick()
+	want(t, "it still ticks", ticks, false)
 }

@@ -5,14 +5,18 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/admission"
-	"heatsink/internal/rpc/wire"
 )
 
 // behindABacklog has a new leader's cold keys alone ask for more than its ceiling of 100, while
 // each busy key asks 20 times a second. It counts each one's requests served from 0.75 s to 2 s.
-func behindABacklog(busyKeys uint64, stamp func(*wire.Request)) (served map[uint64]int) {
+func behindABacklog(busyKeys uint64, past string) (served map[uint64]int) {
 	n := newLone(1e6, 100)
 	n.Lead(n.now, whole, n.now, 0)
+	if past == "steady" {
+		for key := range busyKeys {
+			n.knowsSteady(20, key)
+		}
+	}
 	keys, served := map[*admission.Ticket]uint64{}, map[uint64]int{}
 	for step := range 40 {
 		finish := func(tk *admission.Ticket, d admission.Decision) {
@@ -26,7 +30,9 @@ func behindABacklog(busyKeys uint64, stamp func(*wire.Request)) (served map[uint
 		}
 		for key := range busyKeys {
 			req := write(key, 1)
-			stamp(req)
+			if past == "hot" {
+				req.Heat = 100
+			}
 			tk, d := n.offer(req)
 			keys[tk] = key
 			finish(tk, d)
@@ -40,15 +46,9 @@ func behindABacklog(busyKeys uint64, stamp func(*wire.Request)) (served map[uint
 	return served
 }
 
-var pasts = map[string]func(*wire.Request){
-	"unknown": func(*wire.Request) {},
-	"steady":  func(req *wire.Request) { req.Usual = 20 },
-	"hot":     func(req *wire.Request) { req.Heat = 100 },
-}
-
 func TestABacklogShutsOutNoKey(t *testing.T) {
-	for past, stamp := range pasts {
-		served, total := behindABacklog(6, stamp), 0
+	for _, past := range []string{"unknown", "steady", "hot"} {
+		served, total := behindABacklog(6, past), 0
 		for _, n := range served {
 			total += n
 		}
@@ -64,7 +64,7 @@ func TestABacklogShutsOutNoKey(t *testing.T) {
 }
 
 func TestACrowdOfBusyKeysYieldsToABacklog(t *testing.T) {
-	want(t, "hot keys served ahead of the backlog", len(behindABacklog(100, pasts["hot"])), 0)
+	want(t, "hot keys served ahead of the backlog", len(behindABacklog(100, "hot")), 0)
 }
 
 func TestAKeyThatComesAfterAFailoverWaitsBehindOneRequestOfEachOtherKey(t *testing.T) {

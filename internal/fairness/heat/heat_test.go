@@ -140,7 +140,8 @@ func TestANewLeaderCallsHotOnlyWhatRoutersDoOrWhatFloods(t *testing.T) {
 		}
 		return class
 	}
-	doubtful, steady, known := send(30, Offer{Hash: 7}), send(30, Offer{Hash: 8, Baseline: 25}), send(1, Offer{Hash: 9, Heat: 1})
+	s.Adopt(s.now, &wire.Baseline{Hash: 8, Visits: 375, Seconds: 15}, false)
+	doubtful, steady, known := send(30, Offer{Hash: 7}), send(30, Offer{Hash: 8}), send(1, Offer{Hash: 9, Heat: 1})
 	if flood := send(200, Offer{Hash: 7}); doubtful.Hot || steady.Suspect() || !known.Hot || doubtful.Ceiling >= known.Ceiling || !flood.Hot {
 		t.Errorf("doubtful %+v, steady %+v, known %+v, flood %+v", doubtful, steady, known, flood)
 	}

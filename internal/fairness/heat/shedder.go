@@ -71,7 +71,7 @@ func (s *Shedder) Stamp(now time.Duration, req *wire.Request) {
 		return
 	}
 	share := p.share(now, req.Kind == wire.Request_WRITE)
-	req.Heat, req.Usual, req.Shed = p.hint.Heat, p.hint.Usual, share/(1-share)
+	req.Heat, req.Shed = p.hint.Heat, share/(1-share)
 }
 
 // Refused takes the news that the router has refused a hot key's request by itself. While it does, the

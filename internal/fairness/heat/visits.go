@@ -18,7 +18,7 @@ const (
 	coldRate = 0.2
 	hotRate  = 2.5
 
-	// A baseline covers from shortPast to longPast, and excuses at most maxBaseline visits a second.
+	// A baseline covers from about shortPast to longPast, and excuses at most maxBaseline visits a second.
 	shortPast   = 1200 * time.Millisecond
 	longPast    = time.Minute
 	maxBaseline = 25
@@ -95,14 +95,6 @@ func (v *visits) learn(n float64, in time.Duration) {
 	v.past = v.past.plus(v.latest.times(1 - young)).plus(span{0, in.Seconds() - quiet})
 	v.latest = v.latest.times(young).plus(span{n, quiet})
 	v.past = v.past.times(min(1, longPast.Seconds()/v.past.seconds))
-}
-
-// baseline is the key's visits a second, or zero if it has too short a past.
-func (v *visits) baseline() float64 {
-	if v.past.seconds < shortPast.Seconds() {
-		return 0
-	}
-	return v.past.visits / v.past.seconds
 }
 
 // expected is the baseline, and as much more as a count of that size may be too low by chance.

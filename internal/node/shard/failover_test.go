@@ -673,13 +673,15 @@ func TestRetriesAfterAFailoverDoNotHoldUpAnotherKey(t *testing.T) {
 	settings := st.holder("a", 1).replica.State().Settings.CloneVT()
 	settings.Version, settings.Ceiling = 2, 120
 	st.admin(1, &wire.AdminOp{Kind: &wire.AdminOp_Configure{Configure: settings}})
+	for i := range uint64(500) { // eight keys each come 12 times a second, so the followers know them for steady
+		st.send("a", st.increment(100*(1+i%8)))
+		st.run(10 * time.Millisecond)
+	}
 	st.kill("a")
 	st.runUntil(time.Second, func() bool { return st.leader(1) != "" })
 	var retries []*ticket
 	for i := range uint64(80) {
-		retry := st.increment(100 * (1 + i%8))
-		retry.Usual = 15 // its router knows it for a steady key
-		retries = append(retries, st.send(st.leader(1), retry))
+		retries = append(retries, st.send(st.leader(1), st.increment(100*(1+i%8))))
 		st.run(time.Millisecond)
 	}
 	other := st.send(st.leader(1), st.increment(1))

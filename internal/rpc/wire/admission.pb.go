@@ -84,11 +84,12 @@ func (Refusal) EnumDescriptor() ([]byte, []int) {
 type AdmissionMessage_Kind int32
 
 const (
-	AdmissionMessage_ASK     AdmissionMessage_Kind = 0 // a borrower to the pool
-	AdmissionMessage_LOAN    AdmissionMessage_Kind = 1 // the answer
-	AdmissionMessage_CALL    AdmissionMessage_Kind = 2 // the pool to a lender
-	AdmissionMessage_SPILL   AdmissionMessage_Kind = 3 // the answer
-	AdmissionMessage_NO_POOL AdmissionMessage_Kind = 4 // the answer to an ASK, from a node that doesn't keep the pool
+	AdmissionMessage_ASK       AdmissionMessage_Kind = 0 // a borrower to the pool
+	AdmissionMessage_LOAN      AdmissionMessage_Kind = 1 // the answer
+	AdmissionMessage_CALL      AdmissionMessage_Kind = 2 // the pool to a lender
+	AdmissionMessage_SPILL     AdmissionMessage_Kind = 3 // the answer
+	AdmissionMessage_NO_POOL   AdmissionMessage_Kind = 4 // the answer to an ASK, from a node that doesn't keep the pool
+	AdmissionMessage_BASELINES AdmissionMessage_Kind = 5 // a leader to a follower, which may be its successor
 )
 
 // Enum value maps for AdmissionMessage_Kind.
@@ -99,13 +100,15 @@ var (
 		2: "CALL",
 		3: "SPILL",
 		4: "NO_POOL",
+		5: "BASELINES",
 	}
 	AdmissionMessage_Kind_value = map[string]int32{
-		"ASK":     0,
-		"LOAN":    1,
-		"CALL":    2,
-		"SPILL":   3,
-		"NO_POOL": 4,
+		"ASK":       0,
+		"LOAN":      1,
+		"CALL":      2,
+		"SPILL":     3,
+		"NO_POOL":   4,
+		"BASELINES": 5,
 	}
 )
 
@@ -133,7 +136,7 @@ func (x AdmissionMessage_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AdmissionMessage_Kind.Descriptor instead.
 func (AdmissionMessage_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_admission_proto_rawDescGZIP(), []int{1, 0}
+	return file_admission_proto_rawDescGZIP(), []int{2, 0}
 }
 
 // A HeatHint tells a router what a leader knows of a busy key.
@@ -144,9 +147,8 @@ type HeatHint struct {
 	// The share of the key's reads, and of its writes, to refuse at the router.
 	ShedReads  float32 `protobuf:"fixed32,3,opt,name=shed_reads,json=shedReads,proto3" json:"shed_reads,omitempty"`
 	ShedWrites float32 `protobuf:"fixed32,4,opt,name=shed_writes,json=shedWrites,proto3" json:"shed_writes,omitempty"`
-	// Routers repeat these two in their requests, which is how they reach a new leader.
-	Heat          float32 `protobuf:"fixed32,5,opt,name=heat,proto3" json:"heat,omitempty"`   // zero unless the key is hot
-	Usual         float32 `protobuf:"fixed32,6,opt,name=usual,proto3" json:"usual,omitempty"` // requests a second, if the key is steady
+	// Zero unless the key is hot. Routers repeat it in their requests, which is how it reaches a new leader.
+	Heat          float32 `protobuf:"fixed32,5,opt,name=heat,proto3" json:"heat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,9 +218,63 @@ func (x *HeatHint) GetHeat() float32 {
 	return 0
 }
 
-func (x *HeatHint) GetUsual() float32 {
+// A Baseline is how often a steady key has come while no limit was near.
+type Baseline struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hash          uint64                 `protobuf:"fixed64,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Visits        float32                `protobuf:"fixed32,2,opt,name=visits,proto3" json:"visits,omitempty"`
+	Seconds       float32                `protobuf:"fixed32,3,opt,name=seconds,proto3" json:"seconds,omitempty"` // that they took
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Baseline) Reset() {
+	*x = Baseline{}
+	mi := &file_admission_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Baseline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Baseline) ProtoMessage() {}
+
+func (x *Baseline) ProtoReflect() protoreflect.Message {
+	mi := &file_admission_proto_msgTypes[1]
 	if x != nil {
-		return x.Usual
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Baseline.ProtoReflect.Descriptor instead.
+func (*Baseline) Descriptor() ([]byte, []int) {
+	return file_admission_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Baseline) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+func (x *Baseline) GetVisits() float32 {
+	if x != nil {
+		return x.Visits
+	}
+	return 0
+}
+
+func (x *Baseline) GetSeconds() float32 {
+	if x != nil {
+		return x.Seconds
 	}
 	return 0
 }
@@ -247,16 +303,17 @@ type AdmissionMessage struct {
 	Tokens []float64 `protobuf:"fixed64,11,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
 	LifeNs int64     `protobuf:"varint,12,opt,name=life_ns,json=lifeNs,proto3" json:"life_ns,omitempty"`
 	// SPILL: the lender's position when it was called.
-	Slice         float64 `protobuf:"fixed64,13,opt,name=slice,proto3" json:"slice,omitempty"` // tokens minted a second
-	Stock         float64 `protobuf:"fixed64,14,opt,name=stock,proto3" json:"stock,omitempty"` // tokens held, less those owed or waited for
-	Spare         float64 `protobuf:"fixed64,15,opt,name=spare,proto3" json:"spare,omitempty"` // tokens that it would have lent
+	Slice         float64     `protobuf:"fixed64,13,opt,name=slice,proto3" json:"slice,omitempty"`       // tokens minted a second
+	Stock         float64     `protobuf:"fixed64,14,opt,name=stock,proto3" json:"stock,omitempty"`       // tokens held, less those owed or waited for
+	Spare         float64     `protobuf:"fixed64,15,opt,name=spare,proto3" json:"spare,omitempty"`       // tokens that it would have lent
+	Baselines     []*Baseline `protobuf:"bytes,31,rep,name=baselines,proto3" json:"baselines,omitempty"` // BASELINES
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdmissionMessage) Reset() {
 	*x = AdmissionMessage{}
-	mi := &file_admission_proto_msgTypes[1]
+	mi := &file_admission_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -268,7 +325,7 @@ func (x *AdmissionMessage) String() string {
 func (*AdmissionMessage) ProtoMessage() {}
 
 func (x *AdmissionMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_admission_proto_msgTypes[1]
+	mi := &file_admission_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -281,7 +338,7 @@ func (x *AdmissionMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmissionMessage.ProtoReflect.Descriptor instead.
 func (*AdmissionMessage) Descriptor() ([]byte, []int) {
-	return file_admission_proto_rawDescGZIP(), []int{1}
+	return file_admission_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *AdmissionMessage) GetKind() AdmissionMessage_Kind {
@@ -424,11 +481,18 @@ func (x *AdmissionMessage) GetSpare() float64 {
 	return 0
 }
 
+func (x *AdmissionMessage) GetBaselines() []*Baseline {
+	if x != nil {
+		return x.Baselines
+	}
+	return nil
+}
+
 var File_admission_proto protoreflect.FileDescriptor
 
 const file_admission_proto_rawDesc = "" +
 	"\n" +
-	"\x0fadmission.proto\x12\vheatsink.v1\"\x9e\x01\n" +
+	"\x0fadmission.proto\x12\vheatsink.v1\"\x8e\x01\n" +
 	"\bHeatHint\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1d\n" +
@@ -436,8 +500,11 @@ const file_admission_proto_rawDesc = "" +
 	"shed_reads\x18\x03 \x01(\x02R\tshedReads\x12\x1f\n" +
 	"\vshed_writes\x18\x04 \x01(\x02R\n" +
 	"shedWrites\x12\x12\n" +
-	"\x04heat\x18\x05 \x01(\x02R\x04heat\x12\x14\n" +
-	"\x05usual\x18\x06 \x01(\x02R\x05usual\"\xbe\x04\n" +
+	"\x04heat\x18\x05 \x01(\x02R\x04heatJ\x04\b\x06\x10\a\"P\n" +
+	"\bBaseline\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x16\n" +
+	"\x06visits\x18\x02 \x01(\x02R\x06visits\x12\x18\n" +
+	"\aseconds\x18\x03 \x01(\x02R\aseconds\"\x82\x05\n" +
 	"\x10AdmissionMessage\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".heatsink.v1.AdmissionMessage.KindR\x04kind\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\bR\x05write\x12\x12\n" +
@@ -459,13 +526,15 @@ const file_admission_proto_rawDesc = "" +
 	"\alife_ns\x18\f \x01(\x03R\x06lifeNs\x12\x14\n" +
 	"\x05slice\x18\r \x01(\x01R\x05slice\x12\x14\n" +
 	"\x05stock\x18\x0e \x01(\x01R\x05stock\x12\x14\n" +
-	"\x05spare\x18\x0f \x01(\x01R\x05spare\";\n" +
+	"\x05spare\x18\x0f \x01(\x01R\x05spare\x123\n" +
+	"\tbaselines\x18\x1f \x03(\v2\x15.heatsink.v1.BaselineR\tbaselines\"J\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03ASK\x10\x00\x12\b\n" +
 	"\x04LOAN\x10\x01\x12\b\n" +
 	"\x04CALL\x10\x02\x12\t\n" +
 	"\x05SPILL\x10\x03\x12\v\n" +
-	"\aNO_POOL\x10\x04*k\n" +
+	"\aNO_POOL\x10\x04\x12\r\n" +
+	"\tBASELINES\x10\x05*k\n" +
 	"\aRefusal\x12\x0f\n" +
 	"\vNOT_REFUSED\x10\x00\x12\v\n" +
 	"\aHOT_KEY\x10\x01\x12\x15\n" +
@@ -487,20 +556,22 @@ func file_admission_proto_rawDescGZIP() []byte {
 }
 
 var file_admission_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_admission_proto_goTypes = []any{
 	(Refusal)(0),               // 0: heatsink.v1.Refusal
 	(AdmissionMessage_Kind)(0), // 1: heatsink.v1.AdmissionMessage.Kind
 	(*HeatHint)(nil),           // 2: heatsink.v1.HeatHint
-	(*AdmissionMessage)(nil),   // 3: heatsink.v1.AdmissionMessage
+	(*Baseline)(nil),           // 3: heatsink.v1.Baseline
+	(*AdmissionMessage)(nil),   // 4: heatsink.v1.AdmissionMessage
 }
 var file_admission_proto_depIdxs = []int32{
 	1, // 0: heatsink.v1.AdmissionMessage.kind:type_name -> heatsink.v1.AdmissionMessage.Kind
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: heatsink.v1.AdmissionMessage.baselines:type_name -> heatsink.v1.Baseline
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_admission_proto_init() }
@@ -514,7 +585,7 @@ func file_admission_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admission_proto_rawDesc), len(file_admission_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

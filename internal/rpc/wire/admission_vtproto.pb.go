@@ -31,7 +31,6 @@ func (m *HeatHint) CloneVT() *HeatHint {
 	r.ShedReads = m.ShedReads
 	r.ShedWrites = m.ShedWrites
 	r.Heat = m.Heat
-	r.Usual = m.Usual
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -40,6 +39,25 @@ func (m *HeatHint) CloneVT() *HeatHint {
 }
 
 func (m *HeatHint) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Baseline) CloneVT() *Baseline {
+	if m == nil {
+		return (*Baseline)(nil)
+	}
+	r := new(Baseline)
+	r.Hash = m.Hash
+	r.Visits = m.Visits
+	r.Seconds = m.Seconds
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Baseline) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -71,6 +89,13 @@ func (m *AdmissionMessage) CloneVT() *AdmissionMessage {
 		tmpContainer := make([]float64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Tokens = tmpContainer
+	}
+	if rhs := m.Baselines; rhs != nil {
+		tmpContainer := make([]*Baseline, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Baselines = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -104,14 +129,36 @@ func (this *HeatHint) EqualVT(that *HeatHint) bool {
 	if this.Heat != that.Heat {
 		return false
 	}
-	if this.Usual != that.Usual {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *HeatHint) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*HeatHint)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Baseline) EqualVT(that *Baseline) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Hash != that.Hash {
+		return false
+	}
+	if this.Visits != that.Visits {
+		return false
+	}
+	if this.Seconds != that.Seconds {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Baseline) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Baseline)
 	if !ok {
 		return false
 	}
@@ -189,6 +236,23 @@ func (this *AdmissionMessage) EqualVT(that *AdmissionMessage) bool {
 	if this.Fresh != that.Fresh {
 		return false
 	}
+	if len(this.Baselines) != len(that.Baselines) {
+		return false
+	}
+	for i, vx := range this.Baselines {
+		vy := that.Baselines[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Baseline{}
+			}
+			if q == nil {
+				q = &Baseline{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -229,12 +293,6 @@ func (m *HeatHint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Usual != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Usual))))
-		i--
-		dAtA[i] = 0x35
-	}
 	if m.Heat != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Heat))))
@@ -262,6 +320,57 @@ func (m *HeatHint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.Table != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Table))
+		i--
+		dAtA[i] = 0x9
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Baseline) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Baseline) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Baseline) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Seconds != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Seconds))))
+		i--
+		dAtA[i] = 0x1d
+	}
+	if m.Visits != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Visits))))
+		i--
+		dAtA[i] = 0x15
+	}
+	if m.Hash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Hash))
 		i--
 		dAtA[i] = 0x9
 	}
@@ -297,6 +406,20 @@ func (m *AdmissionMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Baselines) > 0 {
+		for iNdEx := len(m.Baselines) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Baselines[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xfa
+		}
 	}
 	if m.Fresh {
 		i--
@@ -476,7 +599,23 @@ func (m *HeatHint) SizeVT() (n int) {
 	if m.Heat != 0 {
 		n += 5
 	}
-	if m.Usual != 0 {
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Baseline) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Hash != 0 {
+		n += 9
+	}
+	if m.Visits != 0 {
+		n += 5
+	}
+	if m.Seconds != 0 {
 		n += 5
 	}
 	n += len(m.unknownFields)
@@ -548,6 +687,12 @@ func (m *AdmissionMessage) SizeVT() (n int) {
 	}
 	if m.Fresh {
 		n += 3
+	}
+	if len(m.Baselines) > 0 {
+		for _, e := range m.Baselines {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -635,9 +780,70 @@ func (m *HeatHint) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.Heat = float32(math.Float32frombits(v))
-		case 6:
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Baseline) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Baseline: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Baseline: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hash", wireType)
+			}
+			m.Hash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Hash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 2:
 			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Usual", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Visits", wireType)
 			}
 			var v uint32
 			if (iNdEx + 4) > l {
@@ -645,7 +851,18 @@ func (m *HeatHint) UnmarshalVT(dAtA []byte) error {
 			}
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
-			m.Usual = float32(math.Float32frombits(v))
+			m.Visits = float32(math.Float32frombits(v))
+		case 3:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Seconds", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Seconds = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1045,6 +1262,40 @@ func (m *AdmissionMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Fresh = bool(v != 0)
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Baselines", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Baselines = append(m.Baselines, &Baseline{})
+			if err := m.Baselines[len(m.Baselines)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

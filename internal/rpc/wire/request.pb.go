@@ -393,7 +393,6 @@ type Request struct {
 	WaitedMs          uint32                 `protobuf:"varint,15,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`                            // how long it has waited already, as for a failover
 	Retry             bool                   `protobuf:"varint,12,opt,name=retry,proto3" json:"retry,omitempty"`                                                  // an earlier attempt may have applied
 	Heat              float32                `protobuf:"fixed32,13,opt,name=heat,proto3" json:"heat,omitempty"`                                                   // what the router was last told of this key; zero if cold
-	Usual             float32                `protobuf:"fixed32,20,opt,name=usual,proto3" json:"usual,omitempty"`                                                 // likewise
 	Shed              float32                `protobuf:"fixed32,21,opt,name=shed,proto3" json:"shed,omitempty"`                                                   // how many requests like this the router refuses for each that it sends
 	LeaderUnreachable bool                   `protobuf:"varint,14,opt,name=leader_unreachable,json=leaderUnreachable,proto3" json:"leader_unreachable,omitempty"` // sent to a follower because the leader doesn't answer this router
 	Readers           uint32                 `protobuf:"varint,30,opt,name=readers,proto3" json:"readers,omitempty"`                                              // the clients that a shared GET is made for; zero if it isn't shared. Units and shed are for each
@@ -534,13 +533,6 @@ func (x *Request) GetRetry() bool {
 func (x *Request) GetHeat() float32 {
 	if x != nil {
 		return x.Heat
-	}
-	return 0
-}
-
-func (x *Request) GetUsual() float32 {
-	if x != nil {
-		return x.Usual
 	}
 	return 0
 }
@@ -893,7 +885,7 @@ const file_request_proto_rawDesc = "" +
 	"\bstamp_ns\x18\a \x01(\x03R\astampNs\x12\x1f\n" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
 	"latenessNs\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xe7\x04\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xd7\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -914,8 +906,7 @@ const file_request_proto_rawDesc = "" +
 	"timeout_ms\x18\v \x01(\rR\ttimeoutMs\x12\x1b\n" +
 	"\twaited_ms\x18\x0f \x01(\rR\bwaitedMs\x12\x14\n" +
 	"\x05retry\x18\f \x01(\bR\x05retry\x12\x12\n" +
-	"\x04heat\x18\r \x01(\x02R\x04heat\x12\x14\n" +
-	"\x05usual\x18\x14 \x01(\x02R\x05usual\x12\x12\n" +
+	"\x04heat\x18\r \x01(\x02R\x04heat\x12\x12\n" +
 	"\x04shed\x18\x15 \x01(\x02R\x04shed\x12-\n" +
 	"\x12leader_unreachable\x18\x0e \x01(\bR\x11leaderUnreachable\x12\x18\n" +
 	"\areaders\x18\x1e \x01(\rR\areaders\x12\x18\n" +
@@ -926,7 +917,7 @@ const file_request_proto_rawDesc = "" +
 	"\x05WRITE\x10\x01\x12\t\n" +
 	"\x05QUERY\x10\x02\x12\b\n" +
 	"\x04SCAN\x10\x03\x12\t\n" +
-	"\x05PROBE\x10\x04\"\xfa\x03\n" +
+	"\x05PROBE\x10\x04J\x04\b\x14\x10\x15\"\xfa\x03\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x19.heatsink.v1.Reply.StatusR\x06status\x12\x12\n" +

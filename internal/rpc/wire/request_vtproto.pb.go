@@ -126,7 +126,6 @@ func (m *Request) CloneVT() *Request {
 	r.WaitedMs = m.WaitedMs
 	r.Retry = m.Retry
 	r.Heat = m.Heat
-	r.Usual = m.Usual
 	r.Shed = m.Shed
 	r.LeaderUnreachable = m.LeaderUnreachable
 	r.Readers = m.Readers
@@ -439,9 +438,6 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.WaitedMs != that.WaitedMs {
-		return false
-	}
-	if this.Usual != that.Usual {
 		return false
 	}
 	if this.Shed != that.Shed {
@@ -891,14 +887,6 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xad
-	}
-	if m.Usual != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Usual))))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa5
 	}
 	if m.WaitedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitedMs))
@@ -1387,9 +1375,6 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.WaitedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitedMs))
-	}
-	if m.Usual != 0 {
-		n += 6
 	}
 	if m.Shed != 0 {
 		n += 6
@@ -2349,17 +2334,6 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 20:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Usual", wireType)
-			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.Usual = float32(math.Float32frombits(v))
 		case 21:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Shed", wireType)
