@@ -86,3 +86,33 @@ func TestAKeyThatComesAfterAFailoverWaitsBehindOneRequestOfEachOtherKey(t *testi
 		t.Errorf("it is not among the first %d", len(n.resolved))
 	}
 }
+
+// Eight steady keys go on asking for nearly all of the ceiling, so their backlog takes seconds to drain.
+func TestAKeyThatKeepsAskingANewLeaderDoesNotWaitOutTheBacklog(t *testing.T) {
+	n := newLone(1e6, 120)
+	n.Lead(n.now, whole, n.now, 0)
+	n.knowsSteady(14, 10, 20, 30, 40, 50, 60, 70, 80)
+	for i := range uint64(90) {
+		req := write(10*(1+i%8), 1)
+		req.WaitedMs = uint32(1000 - 10*i)
+		n.offer(req)
+	}
+	retry := write(1, 1) // it makes the next write a second visit
+	retry.WaitedMs = 1000
+	n.offer(retry)
+	var asked []*admission.Ticket
+	for step := range uint64(40) {
+		n.offer(write(10*(1+step%8), 1))
+		if step%10 == 4 {
+			tk, _ := n.offer(write(1, 1))
+			asked = append(asked, tk)
+		}
+		n.pass(10 * time.Millisecond)
+		for tk := range n.resolved {
+			n.Finish(n.now, tk, 1)
+		}
+	}
+	if d, resolved := n.resolved[asked[0]]; !resolved || d.Verdict != admission.Admitted {
+		t.Errorf("its first write is not among the first %d", len(n.resolved))
+	}
+}
