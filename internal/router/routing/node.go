@@ -342,6 +342,7 @@ func (r *Router) review(n *node, s *Stream) {
 			return false
 		}
 		if leader := c.table.routes.at(c.req.Hash).leader; leader != nil && leader != n {
+			n.probedOverdue = 0 // a node that has lost one partition without knowing it has likely lost more
 			return true
 		}
 		if suspected {

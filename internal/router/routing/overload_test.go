@@ -20,7 +20,8 @@ type bench struct {
 	deaf       bool   // the nodes take requests, and say nothing
 	paused     string // likewise, but only this one
 	leaderless bool
-	stuck      uint64 // a table whose requests are taken, and never answered
+	stuck      uint64        // a table whose requests are taken, and never answered
+	deposed    []*wire.Route // "a" answers only pings, and the others know these routes
 	servers    []*server
 	hints      []*wire.HeatHint
 	lastHash   uint64
@@ -89,7 +90,7 @@ func (b *bench) serve(s *server) {
 		b.notices += len(batch.Notices)
 		for _, req := range batch.Requests {
 			b.received[req.Kind]++
-			if req.Table != b.stuck {
+			if req.Table != b.stuck && (b.deposed == nil || s.stream.Address() != "a") {
 				s.backlog = append(s.backlog, req)
 			}
 		}
@@ -100,7 +101,9 @@ func (b *bench) serve(s *server) {
 	out := &wire.ReplyBatch{Hints: b.hints}
 	for s.credit = min(s.credit, 1000) + b.rate; s.credit >= 1000 && len(s.backlog) > 0; s.credit -= 1000 {
 		reply := &wire.Reply{Id: s.backlog[0].Id, Status: done}
-		if b.leaderless || s.stream.Address() != "a" {
+		if b.deposed != nil {
+			reply.Routes = slices.DeleteFunc(slices.Clone(b.deposed), func(r *wire.Route) bool { return !r.Desc.Range().Contains(s.backlog[0].Hash) })
+		} else if b.leaderless || s.stream.Address() != "a" {
 			reply.Status = wire.Reply_MISADDRESSED
 		}
 		out.Replies, s.backlog = append(out.Replies, reply), s.backlog[1:]
@@ -348,5 +351,25 @@ func TestAStreamThatIsResetIsReplacedHoweverLateTheNetworkSeems(t *testing.T) {
 	b.run(600*ms, load)
 	if a.stream == nil {
 		t.Error("it has not dialled again")
+	}
+}
+
+// The node is cut off from its peers alone, and takes that for a late network.
+func TestEveryPartitionThatANodeHasUnknowinglyLostIsSoonFound(t *testing.T) {
+	b := newBench(1000)
+	var routes []*wire.Route
+	for i, r := range keyspace.All.Divide(6) {
+		routes = append(routes, route(uint64(i+1), r, 1, "a", "b", "c"))
+		next := routes[i].CloneVT()
+		next.Term, next.Leader = next.Term+1, next.Desc.Members[1].Replica
+		b.deposed = append(b.deposed, next)
+	}
+	table, all := b.NewTable(1, routes), new(tally)
+	for _, r := range routes {
+		b.send(table, r.Desc.Last, all)
+	}
+	b.run(time.Second, func() {})
+	if all.served != len(routes) {
+		t.Errorf("%d of %d were served", all.served, len(routes))
 	}
 }
