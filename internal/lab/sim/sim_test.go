@@ -133,6 +133,14 @@ func TestSeedsWithTheTournamentsOpenings(t *testing.T) {
 	runAll(t, firstOpeningSeed+*first, (*seeds+11)/12)
 }
 
+// In these a leader is lost in the surge's first seconds, and steady keys were refused by a successor that had no baselines.
+func TestOpeningsThatLoseALeaderEarly(t *testing.T) {
+	t.Parallel()
+	for _, n := range []uint64{10007, 20500} {
+		t.Run(fmt.Sprint(n), func(t *testing.T) { runAll(t, firstOpeningSeed+n, 1) })
+	}
+}
+
 func TestSeedsWithOverload(t *testing.T) { runAll(t, firstOverloadSeed+*first, (*seeds+19)/20) }
 
 func TestSeedsWithAColdDisk(t *testing.T) { runAll(t, firstColdSeed+*first, (*seeds+69)/70) }
