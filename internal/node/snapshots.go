@@ -119,8 +119,7 @@ func (s *snapshots) stream(snap *shard.Snapshot) error {
 				return err
 			}
 		}
-		// It yields to a late network, but a sixteenth as much as a catch-up does: until it ends, the partition has no copy to spare.
-		wait.For(ctx, liveness.BackgroundPause(s.node.mesh.lateness(), size/16))
+		wait.For(ctx, liveness.SnapshotPause(s.node.mesh.latenessTo(snap.Address), size))
 		progress()
 		chunk, size = &wire.SnapshotChunk{}, 0
 		return nil

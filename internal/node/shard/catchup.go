@@ -11,6 +11,7 @@ import (
 
 // catchUps paces the old entries that are sent to followers who have been away. A node that returns would otherwise be
 // sent all that it has missed at once, by every leader, over links that the requests of the moment may nearly fill.
+// They take turns even in calm, or all would have been sent before the first lateness could be seen.
 type catchUps struct {
 	waiting  []*leadership // each at most once
 	reading  int
@@ -22,7 +23,7 @@ type catchUps struct {
 func (l *leadership) readLog() {
 	switch leader := l.g.replica.AsLeader(); {
 	case !leader.WantsLogRead():
-	case l.lateness() <= liveness.PaceFrom || !leader.HasMajorityInStep() || leader.Rebuilding():
+	case !leader.HasMajorityInStep() || leader.Rebuilding():
 		l.startLogReads()
 	case !l.awaitsCatchUp:
 		l.awaitsCatchUp = true
@@ -81,7 +82,7 @@ func (j logJob) run(disk store.Reader, _ int) bool {
 func (j logJob) finish() {
 	s, g := j.l.s, j.l.g
 	s.catchUps.reading--
-	s.catchUps.pausedTo = max(s.catchUps.pausedTo, s.now+liveness.BackgroundPause(j.lateness, j.read.Bytes()))
+	s.catchUps.pausedTo = max(s.catchUps.pausedTo, s.now+liveness.CatchUpPause(j.lateness, j.read.Bytes()))
 	if g.lead == j.l {
 		g.replica.AsLeader().LogWasRead(j.read)
 		s.runQueue.add(g)

@@ -47,6 +47,7 @@ type Stream struct {
 	tries     map[uint64]*call // under way, by ID
 	lastID    uint64
 	hot       int            // of the tries
+	began     time.Duration  // the sum of when they did, which may wrap around
 	opened    time.Duration  // when it asked for its first batch, or zero
 	quietFrom time.Duration  // its last word, or when it came to have tries if that is later
 	notices   []*wire.Notice // for the next batch
@@ -57,6 +58,15 @@ type Stream struct {
 
 // Address returns where the stream leads.
 func (s *Stream) Address() string { return s.node.address }
+
+// meanAge is for how long its tries have been under way. It accepts a nil stream.
+func (s *Stream) meanAge(now time.Duration) time.Duration {
+	if s == nil || len(s.tries) == 0 {
+		return 0
+	}
+	count := time.Duration(len(s.tries))
+	return (count*now - s.began) / count
+}
 
 // silentFor is for how long the node has owed an answer to a ping, beyond what the network's lateness explains.
 // Neither a ping nor its answer waits for the pace, which stands here only for how late the node says that it is.
@@ -89,8 +99,14 @@ func (n *node) windowSize(now time.Duration) int {
 	if n.link.Silence(now) >= targetDelay+n.link.Pace() {
 		return 0
 	}
-	size := n.window.size(n.unqueued())
-	if n.link.Pace() == 0 && n.underWay() > 0 && n.link.Silence(now) < calmDelay {
+	path, paced := n.unqueued()
+	if paced > 0 {
+		// The first answers to come back are the cheap ones, such as refusals, and by those alone the window would
+		// grow while all else was stuck. A try that is under way is on average halfway through.
+		return n.window.size(path, paced, 2*n.stream.meanAge(now))
+	}
+	size := n.window.size(path, 0, 0)
+	if n.underWay() > 0 && n.link.Silence(now) < calmDelay {
 		return n.window.loosened(now, size)
 	}
 	return size
@@ -110,7 +126,7 @@ func (r *Router) offer(n *node, c *call) {
 		r.turnAway(c)
 	default:
 		r.watch(n)
-		refused := n.window.wait(r.now, c, size)
+		refused := n.window.wait(r.now, c, size, n.link.Congested())
 		if !n.window.stands {
 			n.stream.announce(c)
 		}
@@ -165,6 +181,7 @@ func (r *Router) transmit(n *node, c *call) {
 	c.req.Id, c.req.Generation = s.lastID, c.to.route.Desc.Generation
 	c.at, c.behind, c.sent = r.now, n.underWay(), false
 	s.tries[s.lastID] = c
+	s.began += c.at
 	if c.hot() {
 		s.hot++
 	}
@@ -179,8 +196,12 @@ func (r *Router) transmit(n *node, c *call) {
 // take ends a try and returns its call, or nil if it has ended already.
 func (s *Stream) take(id uint64) *call {
 	c := s.tries[id]
+	if c == nil {
+		return nil
+	}
 	delete(s.tries, id)
-	if c != nil && c.hot() {
+	s.began -= c.at
+	if c.hot() {
 		s.hot--
 	}
 	return c

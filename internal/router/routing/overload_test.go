@@ -24,6 +24,7 @@ type bench struct {
 	deposed    []*wire.Route // "a" answers only pings, and the others know these routes
 	servers    []*server
 	hints      []*wire.HeatHint
+	lateness   time.Duration // of round trips, as the nodes also report
 	lastHash   uint64
 
 	received  map[wire.Request_Kind]int
@@ -98,7 +99,10 @@ func (b *bench) serve(s *server) {
 	if b.deaf || b.paused == s.stream.Address() {
 		return
 	}
-	out := &wire.ReplyBatch{Hints: b.hints}
+	out := &wire.ReplyBatch{Hints: b.hints, LatenessNs: int64(b.lateness)}
+	if b.lateness > 0 {
+		out.EchoNs = int64(b.time - b.lateness)
+	}
 	for s.credit = min(s.credit, 1000) + b.rate; s.credit >= 1000 && len(s.backlog) > 0; s.credit -= 1000 {
 		reply := &wire.Reply{Id: s.backlog[0].Id, Status: done}
 		if b.deposed != nil {
@@ -287,6 +291,32 @@ func TestWhatPilesUpInABlackoutIsNotSentAllAtOnce(t *testing.T) {
 	b.run(2*time.Second, b.offer(table, 0, 350, &after))
 	if after.refused != nil || after.served < 650 || after.longest > 200*ms {
 		t.Errorf("2 s later: %+v", after)
+	}
+}
+
+func TestOnALateNetworkQuickAnswersDoNotHideTriesThatAreStuck(t *testing.T) {
+	b := newBench(10_000)
+	b.lateness, b.stuck = 150*ms, 1
+	var all tally
+	load := together(b.offer(b.table(1), 0, 1000, &all), b.offer(b.table(2), 0, 1000, &all))
+	b.run(time.Second, load)
+	before := len(b.servers[0].stream.tries)
+	b.run(2*time.Second, load)
+	if after := len(b.servers[0].stream.tries); after > before {
+		t.Errorf("%d tries were stuck, and it went on to %d", before, after)
+	}
+}
+
+func TestOnALateNetworkAStandingQueueIsCutThoughNothingIsAnswered(t *testing.T) {
+	b := newBench(10_000)
+	var before, stuck tally
+	for _, b.lateness = range []time.Duration{ms, 150 * ms} {
+		b.run(300*ms, b.offer(b.table(2), 0, 100, &before))
+	}
+	b.stuck = 1
+	b.run(3500*ms, b.offer(b.table(1), 0, 100, &stuck))
+	if queued := b.Stats(b.time).Queued; queued > 50 {
+		t.Errorf("%d requests still wait, and their clients will have sent copies: %+v", queued, stuck)
 	}
 }
 

@@ -23,7 +23,7 @@ const (
 	// A queue stands once it has neither emptied nor halved for standsAfter. That outlasts the time that
 	// leaders need to find most of a surge's hot keys. It is then cut to half a window and standingRoom more, if it is twice that.
 	standsAfter, standingRoom = 2 * time.Second, 8
-	// That is only before a node that is overloaded, or if it is longer than this.
+	// That is only before a node that is overloaded or a link that is congested, or if it is longer than this.
 	longQueue = 1024
 	// Nobody then waits in it for longer than this and the pace. Clients that are kept waiting send copies, which would be the overload.
 	standingWait = 100 * time.Millisecond
@@ -58,12 +58,13 @@ func (w *window) observe(now time.Duration, behind int, took time.Duration) {
 	w.updated = now
 }
 
-// size returns how many tries may be under way, given the parts of their delay that are no queue.
-func (w *window) size(path, paced time.Duration) int {
-	if w.delay < (calmDelay+path).Seconds() && w.waiting.Len() == 0 {
+// size returns how many tries may be under way, given the parts of their delay that are no queue, and the least that the delay is known to be.
+func (w *window) size(path, paced, atLeast time.Duration) int {
+	delay := max(w.delay, atLeast.Seconds())
+	if delay < (calmDelay+path).Seconds() && w.waiting.Len() == 0 {
 		return math.MaxInt
 	}
-	growth := (targetDelay + path + paced).Seconds() / max(w.delay, calmDelay.Seconds())
+	growth := (targetDelay + path + paced).Seconds() / max(delay, calmDelay.Seconds())
 	if w.waiting.Len() > 0 { // a few quick answers don't show that a whole backlog would get them
 		growth = min(growth, backlogGrowth)
 	}
@@ -100,7 +101,7 @@ func (w *window) loosened(now time.Duration, size int) int {
 //
 // A queue is of use against a burst, which arrives and then drains. One that stands only makes every request late,
 // and ties up its client's connections. So it is then kept just long enough for tables to take turns in it.
-func (w *window) wait(now time.Duration, c *call, size int) (refused []*call) {
+func (w *window) wait(now time.Duration, c *call, size int, congested bool) (refused []*call) {
 	length := w.waiting.Len()
 	if length <= w.longest/2 {
 		w.since, w.longest = now, 0
@@ -108,7 +109,7 @@ func (w *window) wait(now time.Duration, c *call, size int) (refused []*call) {
 	w.longest = max(w.longest, length)
 	w.since = min(w.since, c.began) // what an outage has piled up has stood already
 	room := min(size, places)/2 + standingRoom
-	excessive := length > 2*room && (w.overloaded || length > longQueue)
+	excessive := length > 2*room && (w.overloaded || congested || length > longQueue)
 	w.stands = w.stands && (length > 0 || now-w.refused < recovery) || now-w.since >= standsAfter && excessive
 	w.waiting.MaxLen = 0
 	if w.stands {

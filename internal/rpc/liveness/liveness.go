@@ -205,6 +205,12 @@ func (l *Link) Time(now, roundTrip time.Duration) {
 // Usual is the length of a round trip in calm.
 func (l *Link) Usual() time.Duration { return l.trips.usual() }
 
+// Congested reports whether the link is paced, and its own round trips show a queue too.
+// The pace alone doesn't: after an outage it follows from the silence of links that have yet to come back.
+func (l *Link) Congested() bool {
+	return l.Pace() > 0 && l.trips.excess(l.trips.standing.value()) > PaceFrom
+}
+
 // Silence is for how long an answer has been owed.
 func (l *Link) Silence(now time.Duration) time.Duration {
 	if l.owed == 0 {
@@ -234,7 +240,13 @@ func Pace(lateness time.Duration) time.Duration {
 // Whatever is repeated for want of an answer must wait that much longer.
 func Delay(lateness time.Duration) time.Duration { return lateness + 2*Pace(lateness) }
 
-// BackgroundPause is how long to rest after sending so many bytes that no request waits for, such as a snapshot's.
-func BackgroundPause(lateness time.Duration, bytes int) time.Duration {
-	return Pace(lateness) * time.Duration(bytes) / backgroundBytes
+// CatchUpPause is how long to rest after sending a follower so many bytes that no request waits for.
+// It begins with the first lateness, so that requests aren't paced for their sake.
+func CatchUpPause(lateness time.Duration, bytes int) time.Duration {
+	return min(lateness, MaxPace) * time.Duration(bytes) / catchUpBytes
+}
+
+// SnapshotPause is the same for a snapshot. It yields far less: until it ends, the partition has no copy to spare.
+func SnapshotPause(lateness time.Duration, bytes int) time.Duration {
+	return Pace(lateness) * time.Duration(bytes) / snapshotBytes
 }
