@@ -75,9 +75,10 @@ func (n *node) reportTo(control wire.ControlClient) {
 		} else if err == nil {
 			n.acknowledged(ack, failing)
 		}
-		// What a lost report said has to be said again.
+		// What a lost report said has to be said again, but only once a small one has got through. Or a node
+		// on a slow link would try nothing but large ones, and be taken for dead.
 		wasFull := full
-		full, failing = err != nil || ack.WantFull, err != nil
+		full, failing = err == nil && (failing || ack.WantFull), err != nil
 		if full && !wasFull && !failing {
 			continue
 		}

@@ -184,8 +184,7 @@ func (ns *nodeSet) heard(now time.Duration, report *wire.NodeReport) *node {
 		n.synced, n.syncedAt, n.behind = true, now, false
 	}
 	ns.assess(now, n)
-	ns.placement.SetQueueing(address, time.Duration(report.QueueingNs))
-	ns.placement.SetPace(address, time.Duration(report.PaceNs), report.Slow)
+	ns.placement.SetCongestion(address, time.Duration(report.QueueingNs), time.Duration(report.PaceNs), report.Slow)
 	return n
 }
 

@@ -152,9 +152,9 @@ func (pl *plan) transfer(from *node, c choice) {
 	c.p.restUntil = pl.now + leaderRest
 }
 
-// mayLeadMore is false of a node that is busy with a repair, or lately couldn't keep up.
-func (pl *plan) mayLeadMore(n, from *node) bool {
-	return n.condition == Up && n.traffic <= balanceTraffic && pl.now >= n.congestion.sparedUntil && n.congestion.hasNetworkFor(&from.congestion)
+// mayLeadMore is false of a node that is busy with a repair, or whose network is no better.
+func (n *node) mayLeadMore(from *node) bool {
+	return n.condition == Up && n.traffic <= balanceTraffic && n.congestion.hasNetworkFor(&from.congestion)
 }
 
 func (pl *plan) bestTransfer(n *node) (best choice) {
@@ -168,7 +168,7 @@ func (pl *plan) bestTransfer(n *node) (best choice) {
 			}
 			if n.condition == Draining {
 				best.consider(choice{p, to, 1 / (1 + to.led.total()), "its node is being drained"})
-			} else if pl.mayLeadMore(to, n) {
+			} else if to.mayLeadMore(n) && pl.now >= to.congestion.sparedUntil {
 				best.consider(choice{p, to, gain(p.ledWeight(), n.led, to.led), "its node leads more than its share"})
 			}
 		}
@@ -200,13 +200,13 @@ func (pl *plan) bestMove(n *node, targets []*node) (best choice, blocked bool) {
 		if crowded > 0 {
 			candidates = targets
 		}
-		if p.leader == n || !p.Healthy || len(candidates) == 0 {
+		if p.leader == n || !p.Healthy || p.leader.congestion.late() || len(candidates) == 0 {
 			return
 		}
 		others := p.without(n)
 		for _, to := range candidates {
 			c := choice{p, to, gain(p.heldWeight(), n.held, to.held), "its node holds more than its share"}
-			if shared := to.sharesZone(others); shared > crowded || slices.Contains(p.seats, to) {
+			if shared := to.sharesZone(others); shared > crowded || slices.Contains(p.seats, to) || to.congestion.late() {
 				continue
 			} else if shared < crowded {
 				c.gain, c.reason = zoneGain-to.held.total(), "another replica is in the same zone"

@@ -119,11 +119,11 @@ func overwork(t *testing.T, seconds int, capacity func(address string) int) (w *
 	w.settle()
 	for range seconds {
 		for address := range w.zones {
-			queueing := congestedQueueing / 10
+			queueing := congestedDelay / 10
 			if load(w.Usage(address)) > capacity(address) {
-				queueing = 10 * congestedQueueing
+				queueing = 10 * congestedDelay
 			}
-			w.SetQueueing(address, queueing)
+			w.SetCongestion(address, queueing, 0, false)
 		}
 		steps = append(steps, w.second()...)
 	}
@@ -386,11 +386,10 @@ func TestLeadersGoOnlyWhereTheNetworkIsLessLate(t *testing.T) {
 		before := load(w.Usage(name(0)))
 		for range 120 {
 			for address := range w.zones {
-				w.SetQueueing(address, 0)
 				if address == name(0) {
-					w.SetPace(address, c.pace, c.slow)
+					w.SetCongestion(address, 0, c.pace, c.slow)
 				} else {
-					w.SetPace(address, 100*time.Millisecond, false)
+					w.SetCongestion(address, 0, 100*time.Millisecond, false)
 				}
 			}
 			w.second()
@@ -398,5 +397,41 @@ func TestLeadersGoOnlyWhereTheNetworkIsLessLate(t *testing.T) {
 		if given := load(w.Usage(name(0))) > before; given != c.want {
 			t.Errorf("a node that is %s is given leaders: %v", label, given)
 		}
+	}
+}
+
+func TestANodeWhoseLinkIsFullGivesLeadersOnlyToNodesThatAreOnTime(t *testing.T) {
+	for othersPace, want := range map[time.Duration]bool{0: true, 10 * time.Millisecond: false} {
+		w := newWorld(t, 6, 3)
+		for _, id := range w.addTable(6 * 24) {
+			w.edit(id, func(p *Partition) { p.Load = 10 }) // too little for balance to act on
+		}
+		w.settle()
+		before := load(w.Usage(name(0)))
+		for range 5 {
+			for address := range w.zones {
+				pace := othersPace
+				if address == name(0) {
+					pace = 80 * time.Millisecond
+				}
+				w.SetCongestion(address, 0, pace, false)
+			}
+			w.second()
+		}
+		if relieved := load(w.Usage(name(0))) < before; relieved != want {
+			t.Errorf("with the others paced by %v, it is relieved: %v", othersPace, relieved)
+		}
+	}
+}
+
+func TestALateNodeTakesPartInOneRepairAtATime(t *testing.T) {
+	w := newWorld(t, 6, 3)
+	w.fill(120)
+	w.settle()
+	late := name(3) // the only other node in the dead one's zone
+	w.SetCongestion(late, 0, 50*time.Millisecond, false)
+	w.set(name(0), Dead)
+	if steps := slices.DeleteFunc(w.second(), func(s Step) bool { return s.Kind != Move || s.To != late }); len(steps) != 1 {
+		t.Errorf("it is sent %d replicas at once", len(steps))
 	}
 }

@@ -130,9 +130,9 @@ func running(nodes []*node) (count int) {
 	return count
 }
 
-// hasRoom reports whether n may take part in one more move. One is always allowed.
+// hasRoom reports whether n may take part in one more move. One is always allowed, and only one while its network is late.
 func (n *node) hasRoom(p *partition, limit int) bool {
-	return n.traffic == 0 || n.traffic+p.traffic() <= limit
+	return n.traffic == 0 || n.traffic+p.traffic() <= limit && !n.congestion.late()
 }
 
 type evacuee struct {

@@ -3,17 +3,19 @@ package placement
 import "time"
 
 // Weights take all nodes to be alike, and they aren't: one has a slower processor, or a noisy
-// neighbour. That matters only once it falls behind, and then requests queue for it.
+// neighbour, or larger items to send. That matters only once it falls behind, and then requests queue for it or for its link.
 const (
-	// congestedQueueing is several times that of a node that is busy and keeps up.
-	congestedQueueing = time.Millisecond
+	// congestedDelay is several times the queueing of a node that is busy and keeps up.
+	congestedDelay = time.Millisecond
+	// congestedPace is more than a link needs that keeps up by batching.
+	congestedPace = 20 * time.Millisecond
 	// congestedReports, in a row, rule out a passing stall.
 	congestedReports = 2
-	// A leader goes only to a node whose queueing is this many times shorter, so nothing moves when all are behind.
+	// A leader goes only to a node whose delay is this many times shorter, so nothing moves when all are behind.
 	reliefRatio = 3
 	// A node gives up at most this share of its load, in so many steps, until it has reported again.
 	reliefShare, reliefSteps = 1.0 / 3, 8
-	// sparedFor is how long it is then given no leaders, though by weight it has too few.
+	// sparedFor is how long it is then given no leaders for having too few by weight.
 	sparedFor = time.Minute
 )
 
@@ -27,36 +29,37 @@ type congestion struct {
 	slow        bool
 }
 
-// SetQueueing takes a node's report of how long requests wait for it.
-func (c *Cluster) SetQueueing(address string, queueing time.Duration) {
+// SetCongestion takes a node's report of how long requests wait for it, of how late its network is, and of whether it has given up leading for that.
+func (c *Cluster) SetCongestion(address string, queueing, pace time.Duration, slow bool) {
 	g := &c.node(address).congestion
-	g.queueing, g.handled = queueing, false
-	if g.reports++; queueing < congestedQueueing {
+	g.queueing, g.slow, g.handled = queueing, slow, false
+	g.pace = max(pace, g.pace/2) // lateness comes and goes while the load is near a limit
+	g.reports++
+	if queueing < congestedDelay && pace < congestedPace {
 		g.reports = 0
 	}
 }
 
-// SetPace takes a node's report of how late its network is, and of whether it has given up leading for that.
-func (c *Cluster) SetPace(address string, pace time.Duration, slow bool) {
-	g := &c.node(address).congestion
-	g.pace, g.slow = max(pace, g.pace/2), slow // lateness comes and goes while the load is near a limit
-}
+func (g *congestion) delay() time.Duration { return max(g.queueing, g.pace) }
+
+func (g *congestion) late() bool { return g.pace > congestedDelay }
 
 // hasNetworkFor reports whether a leader would be better off here than where it is. When all are late, moving any only adds work.
 func (g *congestion) hasNetworkFor(from *congestion) bool {
-	return !g.slow && g.pace <= max(from.pace/reliefRatio, congestedQueueing)
+	return !g.slow && g.pace <= max(from.pace/reliefRatio, congestedDelay)
 }
 
 // relieve gives some of a congested node's leaders to nodes that keep up.
 func (pl *plan) relieve(n *node) {
 	g := &n.congestion
-	if g.reports < congestedReports || g.handled {
+	if g.reports < congestedReports || g.handled || g.slow { // a slow node hands everything over by itself
 		return
 	}
 	g.handled = true
 	room := reliefShare * n.led.heat
+	least := min(1, room/(4*reliefSteps)) // or it would be no relief
 	for range reliefSteps {
-		c := pl.bestRelief(n, room)
+		c := pl.bestRelief(n, least, room)
 		if c.p == nil {
 			return
 		}
@@ -66,15 +69,16 @@ func (pl *plan) relieve(n *node) {
 	}
 }
 
-// bestRelief prefers a busy partition, and a transferee with a short queue.
-func (pl *plan) bestRelief(n *node, room float64) (best choice) {
+// bestRelief prefers a busy partition, and a transferee with a short delay.
+// One that is late at all has no room: among such nodes, leaders would go round and round.
+func (pl *plan) bestRelief(n *node, least, most float64) (best choice) {
 	pl.search(n, func(p *partition) {
 		heat := p.ledWeight().heat
-		if p.leader != n || heat < 1 || heat > room {
+		if p.leader != n || heat < least || heat > most {
 			return
 		}
 		for _, to := range p.seats {
-			if lead := n.congestion.queueing - reliefRatio*to.congestion.queueing; pl.mayLeadMore(to, n) {
+			if lead := n.congestion.delay() - reliefRatio*to.congestion.delay(); to.mayLeadMore(n) && !to.congestion.late() {
 				best.consider(choice{p, to, heat * lead.Seconds(), "its node can't keep up"})
 			}
 		}

@@ -249,7 +249,9 @@ func (p *process) sendReport(report *wire.NodeReport) {
 		answer(ack.SizeVT())
 	}, func(ok bool) {
 		pause := w.between(reportEvery*9/10, reportEvery*11/10)
-		if ok && ack.WantFull && !report.Full {
+		full := ok && (p.reportLost || ack.WantFull)
+		p.reportLost = !ok
+		if full && !report.Full {
 			pause = 0
 		}
 		if ok {
@@ -257,6 +259,6 @@ func (p *process) sendReport(report *wire.NodeReport) {
 				p.order(op.CloneVT(), func(*wire.AdminResult) {})
 			}
 		}
-		p.after(pause, func() { p.report(!ok || ack.WantFull) })
+		p.after(pause, func() { p.report(full) })
 	})
 }

@@ -37,6 +37,8 @@ type process struct {
 	syncing  bool
 	lastSync time.Duration // how long it took
 
+	reportLost bool // the last one to control
+
 	pauses   int
 	deferred []func() // until the pause ends
 	stopping bool
