@@ -122,6 +122,7 @@ func (n *node) stats(ctx context.Context) (sum shard.Stats) {
 		sum.Shared.Reads += s.Shared.Reads
 		sum.Shared.Readers += s.Shared.Readers
 		sum.Elections += s.Elections
+		sum.Handovers += s.Handovers
 		sum.Splits += s.Splits
 		sum.Merges += s.Merges
 		sum.Snapshots += s.Snapshots

@@ -66,6 +66,7 @@ func (c collector) shards(e emitter) {
 	e.gauge("tombstones", "Records of replicas that have left or been merged away, counted once a minute.", float64(s.Tombstones))
 	e.gauge("requests_in_flight", "Requests admitted or waiting.", float64(s.InFlight))
 	e.counter("elections", "Elections won.", float64(s.Elections))
+	e.counter("handovers", "Those of the elections that the last leader asked for, as it does for balance or before it stops.", float64(s.Handovers))
 	e.counter("splits", "Splits led.", float64(s.Splits))
 	e.counter("merges", "Merges led.", float64(s.Merges))
 	e.counter("snapshots", "Snapshots installed.", float64(s.Snapshots))

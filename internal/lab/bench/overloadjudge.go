@@ -7,6 +7,7 @@ import (
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
+	"heatsink/internal/lab/load"
 	"heatsink/internal/lab/report"
 )
 
@@ -29,9 +30,11 @@ const (
 var firstAttempts = []string{background, ordinary, hot}
 
 // percentServed is of the ordinary requests that were due in the window, at their first attempt and in time.
-func (b *Overload) percentServed(t *trial, w window) float64 {
+func (b *Overload) percentServed(t *trial, w window) float64 { return percentWithin(t, w, b.Within) }
+
+func percentWithin(t *trial, w window, limit time.Duration) float64 {
 	sum := t.Digest.during(w, background, ordinary)
-	return 100 * sum.Latency.upTo(b.Within) / sum.attempts()
+	return 100 * sum.Latency.upTo(limit) / sum.attempts()
 }
 
 func (b *Overload) keptUp(t *trial, w window) bool { return b.percentServed(t, w) >= servedTarget }
@@ -56,10 +59,13 @@ func (b *Overload) capacityOf(search []*trial) float64 {
 }
 
 // recovery returns the whole seconds from the trigger's end until the cluster keeps up in every second that is left. It is infinite if it never does.
-func (b *Overload) recovery(t *trial) float64 {
+func (b *Overload) recovery(t *trial) float64 { return b.recoveryWithin(t, b.Within) }
+
+// recoveryWithin is the same, for requests that may take so long.
+func (b *Overload) recoveryWithin(t *trial, limit time.Duration) float64 {
 	w := b.after()
 	from := w.To
-	for from > w.From && b.keptUp(t, window{from - time.Second, from}) {
+	for from > w.From && percentWithin(t, window{from - time.Second, from}, limit) >= servedTarget {
 		from -= time.Second
 	}
 	if w.To-from < min(staysFor, b.After) {
@@ -170,6 +176,7 @@ func (b *Overload) judgeRecovery(r *report.Report, runs []*trial) {
 	verdict := r.Check(took.most() <= recoveryTarget.Seconds(), "Within 5 s of its end 99% is served in time again, and stays so", "%v", result)
 	r.Headline("recovery", verdict, "%v", took.most())
 	r.Figure("recovery_s", took.most())
+	r.Figure("recovery_however_late_s", spreadOf(runs, func(t *trial) float64 { return b.recoveryWithin(t, load.MaxLatency) }).most())
 }
 
 // judgeSlowMachine allows the cluster as long to lead the machine's partitions elsewhere as it has to recover.
@@ -221,9 +228,11 @@ func (b *Overload) judgePlateau(r *report.Report, runs []*trial) {
 		r.Figure(string(role)+"_mb", most.most())
 	}
 
-	elections := spreadOf(runs, func(t *trial) float64 { return t.Vitals.during(electionsSeries, w).sum() })
-	r.Headline("elections", r.Check(elections.most() == 0, "There is no election", "%v", elections), "%v", elections.most())
+	handovers := spreadOf(runs, func(t *trial) float64 { return t.Vitals.handovers(w) })
+	elections := spreadOf(runs, func(t *trial) float64 { return t.Vitals.during(electionsSeries, w).sum() - t.Vitals.handovers(w) })
+	r.Headline("elections", r.Check(elections.most() == 0, "There is no election", "%v; and %v leaders handed over", elections, handovers), "%v", elections.most())
 	r.Figure("elections", elections.most())
+	r.Figure("handovers", handovers.most())
 }
 
 func (b *Overload) judgeHotKeys(r *report.Report, runs []*trial) {

@@ -23,6 +23,7 @@ const (
 	linkPackets, linkBytes, linkDrops = "link_packets_total", "link_bytes_total", "link_drops_total"
 
 	electionsSeries, probesSeries = "heatsink_node_elections_total", "heatsink_router_probes_total"
+	handoversSeries               = "heatsink_node_handovers_total"
 	poolSeries                    = `heatsink_node_sent_total{kind="pool"}`
 )
 
@@ -51,6 +52,14 @@ func (v vitals) during(name string, w window) spread {
 		return spread{math.NaN()}
 	}
 	return v[name][from:to]
+}
+
+// handovers is zero for a build that doesn't count them, so all its changes of leader are taken for elections.
+func (v vitals) handovers(w window) float64 {
+	if v[handoversSeries] == nil {
+		return 0
+	}
+	return v.during(handoversSeries, w).sum()
 }
 
 // watchVitals reads the links, and the members at these addresses, once a second. Of their series it keeps the usual ones and the extra.
@@ -116,7 +125,7 @@ func readMember(ctx context.Context, address string, extra []string) (reading, e
 		role = cluster.Router
 	}
 	kept := reading{cpuOf(role): all["process_cpu_seconds_total"], memoryOf(role): all["process_resident_memory_bytes"]}
-	for _, name := range append([]string{electionsSeries, probesSeries, poolSeries}, extra...) {
+	for _, name := range append([]string{electionsSeries, handoversSeries, probesSeries, poolSeries}, extra...) {
 		if value, ok := all[name]; ok {
 			kept[name] = value
 		}

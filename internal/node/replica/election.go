@@ -31,6 +31,7 @@ type election struct {
 
 	firstMoment         time.Duration // that its voters have left it to mint for
 	nextTransferRequest time.Duration
+	offeredTerm         uint64 // in which a leader last asked it to take over
 }
 
 // searchInTurn starts a search, in which the live voters whose turns come first get to campaign first.

@@ -73,6 +73,7 @@ func (r *Replica) receiveRaft(now time.Duration, from uint64, m *wire.RaftMessag
 			r.ask(from) // the leader takes this for a no, and serves on at once
 			return
 		}
+		r.election.offeredTerm = m.Term + 1
 	case raftpb.MsgTransferLeader:
 		if r.lead != nil && now >= r.lead.since+transferRequestInterval {
 			r.lead.Transfer(now, from)

@@ -252,6 +252,7 @@ func (r *Replica) handleReady(now time.Duration, rd raft.Ready) {
 
 func (r *Replica) becomeLeader(now time.Duration) {
 	r.lead = newLeader(now, r.election.win(now), r.core)
+	r.lead.HandedOver = r.election.offeredTerm == r.raft.BasicStatus().GetTerm()
 }
 
 // stepDown tells the followers. One that the successor can't reach would otherwise

@@ -115,6 +115,9 @@ func (g *group) track() {
 		g.lead = newLeadership(g, term)
 		g.s.stats.Leaders++
 		g.s.stats.Elections++
+		if g.replica.AsLeader().HandedOver {
+			g.s.stats.Handovers++
+		}
 	}
 }
 

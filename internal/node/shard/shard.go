@@ -99,6 +99,7 @@ type Stats struct {
 
 	RequestStats
 	Elections, Snapshots uint64 // won and installed here
+	Handovers            uint64 // the elections that the last leader asked for
 	Yields               uint64 // of replicas that stood in a newer partition's way
 	Splits, Merges       uint64 // led here
 	Admission            admission.Counters
