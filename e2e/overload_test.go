@@ -23,6 +23,7 @@ func TestServiceReturnsAfterASqueezeWithTheLoadStillOn(t *testing.T) {
 	const (
 		tables, rate     = 100, 30.0
 		packets, squeeze = 400, 0.1
+		promised         = 10 * time.Second
 	)
 	shape := client.Table{ReadBudget: 50, WriteBudget: 50, Partitions: 3}
 	rig := Start(t, cluster.Config{}, shape)
@@ -42,7 +43,7 @@ func TestServiceReturnsAfterASqueezeWithTheLoadStillOn(t *testing.T) {
 		defer rig.Machines.Limit(nodes, 0)
 		for _, limit := range []float64{0, packets} { // the traffic of setting up dies down first
 			rig.Machines.Limit(nodes, limit)
-			if err := awaitService(ctx, rig); err != nil {
+			if _, err := awaitService(ctx, rig); err != nil {
 				return fmt.Errorf("before the squeeze: %w", err)
 			}
 		}
@@ -51,16 +52,18 @@ func TestServiceReturnsAfterASqueezeWithTheLoadStillOn(t *testing.T) {
 		rig.Machines.Limit(nodes, squeeze*packets)
 		wait.For(ctx, 3*time.Second)
 		rig.Machines.Limit(nodes, packets)
-		began := time.Now()
-		err := awaitService(ctx, rig)
-		t.Logf("waited %v after the squeeze", time.Since(began).Round(100*time.Millisecond))
+		after, err := awaitService(ctx, rig)
+		t.Logf("all that was sent from %v after the squeeze was served", after.Round(100*time.Millisecond))
+		if after > promised {
+			t.Errorf("%v are promised", promised)
+		}
 		return err
 	})
 	Verdict(t, rig)
 }
 
-// awaitService waits until many new attempts in a row have been served. Its patience is three times the 10 s that are promised.
-func awaitService(ctx context.Context, rig *torture.Rig) error {
+// awaitService waits until many new attempts in a row have been served. It returns how long after the call the last that wasn't was sent.
+func awaitService(ctx context.Context, rig *torture.Rig) (after time.Duration, err error) {
 	const inARow, patience = 100, 30 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -68,8 +71,13 @@ func awaitService(ctx context.Context, rig *torture.Rig) error {
 	for _, a := range rig.History().Attempts {
 		since = max(since, a.Ended)
 	}
-	return workload.Until(ctx, func() error {
+	err = workload.Until(ctx, func() error {
 		attempts := slices.DeleteFunc(rig.History().Attempts, func(a history.Attempt) bool { return a.Sent < since })
+		for _, a := range attempts {
+			if !a.Outcome.Decided() {
+				after = max(after, a.Sent-since)
+			}
+		}
 		served := 0
 		for _, a := range attempts[max(0, len(attempts)-inARow):] {
 			if a.Outcome.Decided() {
@@ -81,4 +89,5 @@ func awaitService(ctx context.Context, rig *torture.Rig) error {
 		}
 		return nil
 	})
+	return after, err
 }

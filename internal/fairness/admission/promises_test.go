@@ -102,12 +102,14 @@ func TestNoScheduleOverspends(t *testing.T) {
 				Node: rapid.IntRange(0, s.Nodes-1).Draw(t, "node"), Kind: rapid.SampledFrom(leaderChanges).Draw(t, "kind"),
 			})
 		}
-		r := sim.Play(s)
-		if peak := r.PeakShare(); peak > 1.1 {
-			t.Fatalf("admitted %.1f%% of the budget", 100*peak)
-		}
-		if i := slices.IndexFunc(r.Outcomes, func(o sim.Outcome) bool { return o.Decided == 0 }); i >= 0 {
-			t.Fatalf("never answered: %+v", r.Outcomes[i])
+		for _, s.PoolOnly = range []bool{true, false} {
+			r := sim.Play(s)
+			if peak := r.PeakShare(); peak > 1.1 {
+				t.Fatalf("admitted %.1f%% of the budget", 100*peak)
+			}
+			if i := slices.IndexFunc(r.Outcomes, func(o sim.Outcome) bool { return o.Decided == 0 }); i >= 0 {
+				t.Fatalf("never answered: %+v", r.Outcomes[i])
+			}
 		}
 	})
 }

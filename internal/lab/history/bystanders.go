@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// settling is for how long after its end an outage still counts: for an election, and for what it held up to be served.
-const settling = 2 * time.Second
+// Settling is for how long after its end an outage still counts: for an election, and for what it held up to be served.
+const Settling = 2 * time.Second
 
 // checkBystanders finds quiet keys that were refused, for whatever reason, and had no excuse.
 //
@@ -36,11 +36,16 @@ type outages []Outage
 // between returns those that count at some moment between the two.
 func (all outages) between(from, to time.Duration) (some outages) {
 	for _, o := range all {
-		if o.From <= to && from <= o.To+settling {
+		if o.From <= to && from <= o.To+Settling {
 			some = append(some, o)
 		}
 	}
 	return some
+}
+
+// at returns those that are under way at that very moment.
+func (all outages) at(moment time.Duration) outages {
+	return slices.DeleteFunc(slices.Clone(all), func(o Outage) bool { return moment < o.From || o.To < moment })
 }
 
 // part reports whether the outages keep two processes from talking.
@@ -61,7 +66,7 @@ func (all outages) hinder(router string, replicas []string) bool {
 // are more than three, and any three of them may have been the voters.
 func (all outages) takeMajority(replicas []string) bool {
 	for _, latest := range all {
-		together := all.between(latest.From, latest.From)
+		together := all.at(latest.From)
 		for i, a := range replicas {
 			for j, b := range replicas[:i] {
 				for _, c := range replicas[:j] {

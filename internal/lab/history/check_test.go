@@ -99,6 +99,7 @@ func TestABystanderIsExcusedOnlyByWhatBefellItsOwnPartitionOrRouter(t *testing.T
 		"two replicas":                    {[]Outage{during("a", ""), during("c", "")}, both},
 		"one replica and the other link":  {[]Outage{during("a", ""), during("c", "b")}, both},
 		"two replicas, one after another": {outages: []Outage{out("a", "", 0, 8100), out("b", "", 10_200, 12_000)}},
+		"two replicas, in quick turns":    {outages: []Outage{out("a", "", 8000, 9900), out("b", "", 10_000, 10_300)}},
 		"two replicas, just before":       {[]Outage{out("a", "", 0, 8100), out("b", "", 0, 8100)}, both},
 		"two replicas, long before":       {outages: []Outage{out("a", "", 0, 7900), out("b", "", 0, 7900)}},
 		"two replicas, afterwards":        {outages: []Outage{out("a", "", ended+1, 20_000), out("b", "", 0, 20_000)}},

@@ -127,7 +127,7 @@ type Attempt struct {
 	Partition   string `json:",omitempty"`
 	Units       int    `json:",omitempty"` // what a decided attempt cost, if more than one
 	Saw         Value  `json:",omitzero"`  // what a read returned, or a write found
-	// Replicas are the nodes that held the key at about that time. They are looked up only for a bystander that was refused.
+	// Replicas are the nodes that held the key then, or in the Settling time before. They are looked up only for a bystander that was refused.
 	Replicas []string `json:",omitempty"`
 }
 

@@ -29,6 +29,8 @@ type Scenario struct {
 	Cluster
 	Jitter time.Duration // the most that is added to the delay between nodes, once the traffic begins
 	Loss   float64       // likewise, the chance that a segment breaks its connection
+	// PoolOnly spares all but admission's messages those two. Leases then last, so there are tokens to lose or to spend twice.
+	PoolOnly bool
 
 	ReadBudget, WriteBudget float64
 	Partitions              int
@@ -159,7 +161,9 @@ func (p *performance) begin() {
 	p.after(s.Traffic.Duration-time.Second, func() { p.network.packets, p.network.acks = [cargoes]int{}, [cargoes]int{} })
 	keeper := max(0, slices.IndexFunc(p.machines, func(m *machine) bool { return m.process.workerOf(p.tables[0].id).shard.Leads(p.tables[0].id, 0) }))
 	p.ranks = slices.Concat(p.machines[keeper:], p.machines[:keeper])
-	if s.Jitter > 0 || s.Loss > 0 {
+	if s.PoolOnly {
+		p.poolJitter, p.poolLoss = s.Jitter, s.Loss
+	} else if s.Jitter > 0 || s.Loss > 0 {
 		p.betweenNodes(func(path *path) func() {
 			return together(raise(&path.delay, s.Jitter), raise(&path.lossy, s.Loss))
 		})

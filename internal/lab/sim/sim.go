@@ -80,6 +80,8 @@ type world struct {
 	sharesReads bool
 	atEnd       []func()                 // of the event in progress
 	readTimes   map[uint64]time.Duration // what the disk adds to each job, by table
+	poolJitter  time.Duration            // see Scenario.PoolOnly
+	poolLoss    float64
 	workLimit   uint64
 
 	machines  []*machine
