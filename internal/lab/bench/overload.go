@@ -34,6 +34,8 @@ const (
 	leadIn, settled = 2 * time.Second, 3 * time.Second
 	// doubling is the time in which the search for capacity doubles the rate, in each of its trials.
 	doubling = 12 * time.Second
+	// A rate that can't be held is lowered to this share of itself.
+	stepDown = 0.85
 	// overloadPlayers are the keys of one trial. The search for capacity has up to maxDoublings on the same tables.
 	overloadPlayers, maxDoublings = 6_000_000, 15
 
@@ -43,6 +45,7 @@ const (
 
 	retried      = "retries"  // the group of all attempts but the first
 	capacityFact = "capacity" // what a trial's rates were reckoned from
+	heldFact     = "held"     // the steady rate of a trial that tests a capacity
 )
 
 // Overload is the benchmark of a cluster whose links or machines are full, or have been.
@@ -53,6 +56,7 @@ type Overload struct {
 	Capacity float64       `group:"Capacity" help:"Requests a second that the cluster can serve (default: find that first)." placeholder:"N"`
 	From     float64       `group:"Capacity" help:"The search for it starts at this rate." default:"400"`
 	UpTo     float64       `group:"Capacity" help:"It ends at this one, or once the cluster gives way." default:"50000"`
+	Hold     time.Duration `group:"Capacity" help:"What it finds is lowered until it can be served for this long, flushes and compactions included; 0 takes it as found." default:"40s"`
 	Within   time.Duration `group:"Capacity" help:"For capacity and recovery, a request counts as served only if that took no longer." default:"1s"`
 
 	Calm    time.Duration `group:"The trigger" help:"Measured time before it." default:"4s"`
@@ -118,6 +122,7 @@ func (b *Overload) check() error {
 	return cmp.Or(
 		need(b.Runs > 0 && b.Tables > 0 && b.HotKeys > 0 && min(b.Load, b.Share, b.From) > 0 && min(b.Within, b.Delay) > 0,
 			"--runs, --tables, --hot-keys, --load, --share, --from, --within and --delay must be positive"),
+		need(b.Hold == 0 || whole(b.Hold), "--hold must be whole seconds"),
 		need(whole(b.Calm) && whole(b.length()) && whole(b.After), "--calm, --for and --after must be whole seconds"),
 		need(b.TotalPartitions >= b.Tables && b.UpTo > b.From && b.Times > b.Load, "--total-partitions must be at least --tables, --up-to over --from, and --times over --load"),
 		need(isShare(b.Reads) && 0 <= b.Retries && b.Retries < math.MaxUint8, "--reads must be from 0 to 1, and --retries from 0 to 254"),
@@ -180,7 +185,23 @@ func (b *Overload) search(ctx context.Context, r *rig, site *cappedSite) (capaci
 			break
 		}
 	}
-	return b.capacityOf(r.trials), nil
+	if b.Machines == 1 && b.Hold > 0 {
+		err = b.hold(ctx, r, site, tables)
+	}
+	return b.capacityOf(r.trials), err
+}
+
+// hold tries the rate that was found, and then lower ones, until one lasts. A ramp is over before the work that it puts off falls due.
+func (b *Overload) hold(ctx context.Context, r *rig, site *cappedSite, tables []client.Table) error {
+	for rate := b.capacityOf(r.trials); rate >= b.From && len(r.trials) < maxDoublings; rate = math.Round(stepDown * rate) {
+		t := r.newTrial(fmt.Sprintf("at %.0f a second", rate), settled+b.Hold)
+		t.Facts[heldFact] = rate
+		t.addStream(b.players(t, background, tables, load.Ramp{{}, {At: leadIn, Rate: rate}}))
+		if err := b.send(ctx, r, site, t); err != nil || b.held(t) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (b *Overload) playOnce(ctx context.Context, r *rig, site *cappedSite, name string, capacity float64) error {

@@ -127,3 +127,19 @@ func TestVitalsLoseNothingOfAMemberThatIsSilentForASecond(t *testing.T) {
 		t.Errorf("saw %v", seen)
 	}
 }
+
+func TestCapacityIsTheRateThatWasHeld(t *testing.T) {
+	b := &parse(t, "overload capacity").Overload
+	holding := func(rate float64, outcome client.Outcome) *trial {
+		run := imagineOverload(b, func(_ string, s *load.Sample) { s.Outcome = outcome })
+		run.Facts[heldFact] = rate
+		return run
+	}
+	tooHigh := holding(1000, client.Busy)
+	if got := b.capacityOf([]*trial{tooHigh, holding(850, client.Done)}); got != 850 {
+		t.Errorf("capacity is %v", got)
+	}
+	if got := b.capacityOf([]*trial{tooHigh}); !math.IsNaN(got) {
+		t.Errorf("no rate was held, yet capacity is %v", got)
+	}
+}

@@ -42,8 +42,15 @@ func (b *Overload) keptUp(t *trial, w window) bool { return b.percentServed(t, w
 // throughput is counted by when requests were answered, so a queue that is still growing adds nothing to it.
 func throughput(t *trial, w window) float64 { return t.Digest.during(w).Answered / w.seconds() }
 
-// capacityOf returns the highest throughput of any span in which the cluster kept up, or NaN if there was none.
+func (b *Overload) held(t *trial) bool { return b.keptUp(t, window{settled, t.Plan.Duration}) }
+
+// capacityOf returns the rate that was held or, if none was tried, the highest throughput of any span in which the cluster kept up. It is NaN if there is none.
 func (b *Overload) capacityOf(search []*trial) float64 {
+	if last := search[len(search)-1]; last.Facts[heldFact] > 0 && b.held(last) {
+		return last.Facts[heldFact]
+	} else if last.Facts[heldFact] > 0 {
+		return math.NaN()
+	}
 	var rates spread
 	for _, t := range search {
 		for w := (window{settled, settled + capacitySpan}); w.To <= t.Plan.Duration; w = (window{w.From + time.Second, w.To + time.Second}) {
@@ -92,14 +99,21 @@ func (b *Overload) judge(r *report.Report, trials []*trial) {
 }
 
 func (b *Overload) judgeSearch(r *report.Report, search []*trial) {
+	ramp := slices.DeleteFunc(slices.Clone(search), func(t *trial) bool { return t.Facts[heldFact] > 0 })
 	periodTable(r, "A rising rate")
-	for _, t := range search {
+	for _, t := range ramp {
 		for from := settled; from < t.Plan.Duration; from += capacitySpan {
 			w := window{from, from + capacitySpan}
 			b.periodRow(r, report.Sprintf("to %v", math.Round(t.stream(background).Rate.At(w.To))), t, w)
 		}
 	}
-	last, capacity := search[len(search)-1], b.capacityOf(search)
+	if len(ramp) < len(search) {
+		periodTable(r, "A steady rate")
+	}
+	for _, t := range search[len(ramp):] {
+		b.periodRow(r, t.Name, t, window{settled, t.Plan.Duration})
+	}
+	last, capacity := ramp[len(ramp)-1], b.capacityOf(search)
 	if b.keptUp(last, window{last.Plan.Duration - capacitySpan, last.Plan.Duration}) {
 		r.Warn("The cluster never gave way, so its capacity is higher. Raise --up-to.")
 	}
