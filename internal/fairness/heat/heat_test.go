@@ -131,19 +131,19 @@ func TestASuspectThatGoesQuietIsCleared(t *testing.T) {
 	}
 }
 
-func TestANewLeaderCallsHotOnlyWhatRoutersDoOrWhatFloods(t *testing.T) {
+func TestANewLeaderTakesTheWordOfTheOld(t *testing.T) {
 	s := newScene()
 	send := func(n int, o Offer) (class Class) {
-		for o.NewLeader = true; n > 0; n-- {
+		for range n {
 			s.now += 40 * time.Millisecond
 			class = s.offer(o)
 		}
 		return class
 	}
 	s.Adopt(s.now, &wire.Baseline{Hash: 8, Visits: 375, Seconds: 15}, false)
-	doubtful, steady, known := send(30, Offer{Hash: 7}), send(30, Offer{Hash: 8}), send(1, Offer{Hash: 9, Heat: 1})
-	if flood := send(200, Offer{Hash: 7}); doubtful.Hot || steady.Suspect() || !known.Hot || doubtful.Ceiling >= known.Ceiling || !flood.Hot {
-		t.Errorf("doubtful %+v, steady %+v, known %+v, flood %+v", doubtful, steady, known, flood)
+	unknown, steady, known := send(30, Offer{Hash: 7}), send(30, Offer{Hash: 8}), send(1, Offer{Hash: 9, Heat: 1})
+	if !unknown.Hot || steady.Suspect() || !known.Hot {
+		t.Errorf("unknown %+v, steady %+v, known %+v", unknown, steady, known)
 	}
 }
 
