@@ -114,7 +114,7 @@ func (n *node) windowSize(now time.Duration) int {
 
 // unqueued returns the parts of a try's delay that are no queue: two round trips, and its waits for the pace, which are on average half of the most.
 func (n *node) unqueued() (path, paced time.Duration) {
-	return 2 * n.link.Usual(), liveness.PacedHops * n.link.Pace() / 2
+	return n.link.Path(), liveness.PacedHops * n.link.Pace() / 2
 }
 
 // offer sends a call to its leader if the window has room. If not, a hot key's is refused, and any other waits.

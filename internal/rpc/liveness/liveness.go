@@ -202,8 +202,15 @@ func (l *Link) Time(now, roundTrip time.Duration) {
 	l.trips.add(now, max(roundTrip, 0))
 }
 
-// Usual is the length of a round trip in calm.
-func (l *Link) Usual() time.Duration { return l.trips.usual() }
+// Path is how long a round trip to the other process and one from there to its peers take, without their queues.
+// A delay that holds steady is no queue, however long it is, and sending less would not shorten it.
+func (l *Link) Path() time.Duration {
+	if l.trips.steadiness < steadySpans/4 {
+		return 2 * l.trips.usual()
+	}
+	path := max(l.trips.level, l.trips.usual())
+	return path + max(path, min(l.reported, 2*path))
+}
 
 // Congested reports whether the link is paced, and its own round trips show a queue too.
 // The pace alone doesn't: after an outage it follows from the silence of links that have yet to come back.

@@ -170,3 +170,20 @@ func TestPeersAreWaitedForInABlackoutButNotWhenRoutersStillAnswer(t *testing.T) 
 		t.Errorf("with no word from routers the grace is %v, and with one %v", p.BlackoutGrace(p.now, before), p.BlackoutGrace(p.now, p.now-100*ms))
 	}
 }
+
+func TestASteadyDelayIsPathAndAWaveringOneIsAQueue(t *testing.T) {
+	const delay = 300 * time.Millisecond // too long ever to pass for usual
+	for waver, steady := range map[time.Duration]bool{0: true, 10 * time.Millisecond: false} {
+		var a Account
+		l, now := a.Add(), time.Minute
+		l.Time(now, time.Millisecond)
+		for i := range time.Duration(10) {
+			now += PingInterval
+			l.Hear(now, delay)
+			l.Time(now, delay+i%3*waver)
+		}
+		if (l.Path() >= 2*delay) != steady {
+			t.Errorf("wavering by %v, its path takes %v", waver, l.Path())
+		}
+	}
+}

@@ -27,17 +27,13 @@ func (r *roundTrips) judgeLevel(now, trip time.Duration) {
 	const stray = 4 // spans that one which strays from the level counts against
 	switch {
 	case (trip - r.level).Abs() < jitter/2:
-		r.steadiness++
+		r.steadiness = min(r.steadiness+1, steadySpans)
 	case r.steadiness >= stray:
 		r.steadiness -= stray
 	default:
 		r.level, r.steadiness = trip, 0
 	}
-	if r.steadiness < steadySpans {
-		return
-	}
-	r.steadiness = 0
-	if r.level > r.usual()+jitter && r.level <= longestUsual {
+	if r.steadiness == steadySpans && r.level > r.usual()+jitter && r.level <= longestUsual {
 		r.quickest = minimum{r.level, r.level, now + usualMemory}
 	}
 }
