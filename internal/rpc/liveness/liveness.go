@@ -203,13 +203,18 @@ func (l *Link) Time(now, roundTrip time.Duration) {
 }
 
 // Path is how long a round trip to the other process and one from there to its peers take, without their queues.
-// A delay that holds steady is no queue, however long it is, and sending less would not shorten it.
+// Sending less would not shorten a delay that holds steady, or one that neither end has on its other links.
 func (l *Link) Path() time.Duration {
-	if l.trips.steadiness < steadySpans/4 {
-		return 2 * l.trips.usual()
+	usual := l.trips.usual()
+	switch {
+	case l.Lateness() == 0:
+		return usual + max(usual, l.trips.latest)
+	case l.trips.steadiness >= steadySpans/4:
+		path := max(usual, l.trips.level)
+		return path + max(path, min(l.reported, 2*path))
+	default:
+		return 2 * usual
 	}
-	path := max(l.trips.level, l.trips.usual())
-	return path + max(path, min(l.reported, 2*path))
 }
 
 // Congested reports whether the link is paced, and its own round trips show a queue too.
