@@ -23,7 +23,7 @@ Of 1,417 seeds with one fault at a time, those whose longest gap was over:
 | 100 ms for each | 40 | 6 | 1 | 1 |
 | 40 ms apart | 64 | 6 | 2 | 1 |
 
-The one that is left (3073, 1.52 s) is not mended. There a move handed the partition on a quarter of a second after the failover, and the quiet key's writes, which that check never retries, were still waiting. The story is `TestRetriesAfterAFailoverDoNotHoldUpAnotherKey`.
+The one that was left (3073, 1.52 s) was [taken up later](failing-seeds.md#a-key-that-keeps-asking-a-new-leader). There a move handed the partition on a quarter of a second after the failover, and the quiet key's writes, which that check never retries, were still waiting. The story is `TestRetriesAfterAFailoverDoNotHoldUpAnotherKey`.
 
 ## Seed 7000731258: a second snapshot
 

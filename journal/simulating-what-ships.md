@@ -43,11 +43,20 @@ Tries through a router were at first also repeated after 400 ms, which tripled e
 
 The changes to the window were checked in the simulation and by `e2e`'s squeeze, not by `bench overload`.
 
-**What still fails.** Of new seeds, 1 in 600 faulty runs (10455: no write for over 1.5 s), 1 in 50 openings (2000010007: two bystanders refused as hot keys after a fault), and none of 30 overloads. Neither is traced.
-So a change that reshuffles the default seeds may well meet one.
+Of new seeds, 1 in 600 faulty runs and 1 in 50 openings still failed. Those have [a page of their own](failing-seeds.md).
 
-**What the model had hidden.** In a whole cluster the pool sends more: 435 messages for a calm table, where the model sent none; 177 a second for a cooled key, not 87; and 305 and 915 for a small loan, where 100 and 300 were the bounds.
-We think that is because an idle leader's lease lapses, but didn't trace it. Those two tests now run on gates alone, with leases that last. The cooled key's bound of 100 holds for the model's seed, and in 8 others it sent 59 to 103.
+**What the model had hidden.** In a whole cluster the pool sends more: 177 messages a second for a cooled key, not 87; and 305 and 915 for a small loan, where 100 and 300 were the bounds.
+Those two tests now run on gates alone, with leases that last. The cooled key's bound of 100 holds for the model's seed, and in 8 others it sent 59 to 103.
+
+The cause is that an idle leader's lease lapses between its node's pings, and it mints nothing until that is renewed. We ran the whole cluster again, with only that changed:
+
+| messages of the pool | as it is | if no lease lapses |
+|---|--:|--:|
+| a small loan among 600 nodes, for each request | 305 | 78 |
+| the same, with a delay of 12 ms | 739 | 254 |
+| a calm table, in each of 8 seeds | 0 in six, 17 in two | 0 |
+
+An earlier count of 435 for the calm table didn't come back, and the cooled key wasn't run again. We left it so: leases that last would cost every idle pair of nodes ten times the pings.
 
 ## Planted bugs
 
@@ -66,21 +75,32 @@ The last two bugs are caught by their mechanism: we wrote no scenario in which t
 
 ## Packets
 
-With 12 nodes, 16 routers, 400 partitions and 500 requests a second, a request took 36 packets in and out of the nodes in the simulation, and 29 on real processes (`bench overload --by-second`, one run).
-The simulation acknowledges every segment between peers at once, which is probably the difference.
+With 12 nodes, 16 routers, 400 partitions and 500 requests a second, a request first took 36 packets in and out of the nodes in the simulation, and 29 on real processes.
+We blamed the simulation for acknowledging every segment between peers at once. That was wrong: by each socket's own counts (`ss -ti`, over 10 s of `bench overload`), Linux does the same.
+The two had different tables. The benchmark gives each four partitions and a budget of at least 50. The simulation had given the busiest the most, which keeps every pair of nodes pinging.
 
-Production's shape starts (600 nodes, 200 routers, 30,000 tables, 100,000 partitions, in 12 GB), but at 1.5 million requests a second it takes over 20 minutes for each simulated second.
-We ran only its first quarter of a second. From 0.15 to 0.26 s, while routers were still connecting:
+| packets sent for each request | real processes, one run | simulated, same tables, 6 seeds | simulated, its own tables |
+|---|--:|--:|--:|
+| between peers, with pings | 7.0 | 6.2 to 6.5 | 7.8 |
+| their bare acknowledgements | 7.0 | 6.2 to 6.5 | 7.8 |
+| requests and replies, with theirs | 3.0 | 3.0 | 3.0 |
+| **in all, with control's** | **17.0** | **15.6 to 16.0** | **18.6** |
+
+The link counts a packet between peers twice, so 17.0 is 31 there. The 7% that is left was not traced.
+
+Production's shape (600 nodes, 200 routers, 30,000 tables, 100,000 partitions and 1.5 million requests a second) at first took over 20 minutes for each simulated second.
+The ledger that checks for tokens minted twice was searched from its end at each entry: 29% of the time at a tenth of the size. Without that, 3 s take 26 minutes on two cores, with `GOMEMLIMIT=36GiB`.
+What is left is spread out, and the largest part is the fake disks' 17%. All 4,499,461 requests passed the checks. In the third second:
 
 | for each request | packets | bare acknowledgements |
 |---|--:|--:|
-| requests | 1.2 | |
-| replies | 1.2 | 1.2 |
-| between peers | 3.9 | 3.9 |
-| pings | 0.1 | 0.1 |
+| requests | 1.00 | |
+| replies | 1.00 | 1.00 |
+| between peers | 3.94 | 3.94 |
+| pings | 0.10 | 0.10 |
 
-That is 11.5, and real processes at those rates for each stream took 12.0.
+That is 11.1, and real processes at those rates for each stream took 12.0.
 
 ## Not done
 
-No part of admission was tried for deletion. A starved shard that still answers pings is not replaced, and the simulation lacks the node's watch for stalls.
+A starved shard that still answers pings is not replaced, and the simulation lacks the node's watch for stalls.

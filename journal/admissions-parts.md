@@ -1,0 +1,24 @@
+# Which of admission's parts earn their place
+
+In a model without faults, eight parts had seemed to do nothing. Each was [switched off](../experiments/admission/without.patch) in turn at `cd3c5ac`, for the same 340 openings: 20 of each preset, two in three with a fault,
+and 1,980,101 bystanders' requests. Admission's own tests ran too, but for the random schedules. Some parts also met 1,000 seeds with one fault at a time.
+
+| without | seeds failed | refused | waited over 50 ms | over 500 ms | what it is for | |
+|---|--:|--:|--:|--:|---|---|
+| nothing | 1 | 3 | 4,536 | 402 | | |
+| **the benefit of the doubt** | 2 | 4 | 4,490 | 360 | Nothing that we could find: see below | **deleted** |
+| familiarity | 1 | 3 | 4,686 | 495 | Without it no steady key is quite ordinary, and behind a backlog six were served 10 times, where 56 is the least that is fair | kept |
+| leeway | 3 | 4 | 4,628 | 459 | A key that had been steady for 5 s was refused 16 times. It has a price: in a slow surge Jain's index is 0.24 with it, and 0.50 without | kept |
+| the starved fade | 1 | 3 | 4,541 | 403 | The hottest key's longest time unserved has a mean of 1.8 s, and 2.2 s without (510 other openings, which also lacked the doubt) | kept, narrowly |
+| `Unshed` | 1 | 3 | 4,466 | 402 | Without it hot keys have their room after 1.15 and 1.35 s, and a second is promised | kept |
+| the lone key's watermark | 1 | 3 | 4,531 | 402 | A lone key of 32 KB at twice the ceiling gets 99.7% of it, and 92.4% without (4 seeds) | kept |
+| the guaranteed sixteenth | 1 | 3 | 3,956 | 296 | It costs bystanders some waits. But without it a key's writes stop for 1.5 s in 6 of the 1,000 seeds, not 1 | kept |
+| the limit in flight | 1 | 3 | 4,531 | 402 | No benefit in the openings, nor in 1,000 faulty runs. See below | kept |
+
+Two rules for a failover's backlog met only the 1,000 seeds. Without the spacing of a key's requests 2 failed, with 15 gaps over 1.4 s where there had been 6. Without "only one keeps its place", 15 failed.
+
+**The benefit of the doubt.** For its first 3 s a leader called no key hot unless routers did, or the key flooded. That was for steady keys, whose baselines [a successor now has](failing-seeds.md#baselines-that-died-with-their-leader).
+In 510 more openings, 6 bystanders' requests were refused with it and 6 without, and 4 seeds failed against 3. One of the 1,000 failed either way. It is [a patch](../experiments/admission/benefit-of-the-doubt.patch) now.
+
+**The limit in flight** is kept on reasoning alone. It bounds what a stall of the disk can let go at its end. The history's check counts only requests that began and ended within a window, so no seed could show that.
+Its own tests do: 1,000 units in flight without it, and 200 with.
