@@ -70,6 +70,8 @@ An earlier count of 435 for the calm table didn't come back, and the cooled key 
 | Jobs not charged; hot keys that wait in the shard; recalls without bound | a bystander's wait; a hot key's wait; a count of jobs | 1 of 3 each |
 | Hot keys queued as ordinary, by the shard; by the router | looking at the queue | 1 of 3 each |
 
+At `ca400fb` all nine were caught again, but the pool's loop by only 1 seed of 10, and the router's queue by nearly every seed.
+
 Only the pool's loop keeps the simulated cluster down by itself. With the other two, pacing and the windows still bring it back, so they are caught by their traffic.
 The last two bugs are caught by their mechanism: we wrote no scenario in which they harm a bystander.
 
