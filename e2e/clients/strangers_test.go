@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -135,8 +136,11 @@ func TestStrangersCannotFillARoutersMemory(t *testing.T) {
 					time.Sleep(100 * time.Millisecond)
 				}
 				held, err := router.Metric(t.Context(), "process_resident_memory_bytes")
+				if err != nil && runtime.GOOS == "linux" { // elsewhere the metric may be missing
+					t.Fatal(err)
+				}
 				t.Logf("the router holds %.0f MB", held/1e6)
-				if err == nil && held > siege.mostBytes && !clustertest.Raced() {
+				if held > siege.mostBytes && !clustertest.Raced() {
 					t.Error("that is too much")
 				}
 			})

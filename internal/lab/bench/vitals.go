@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"maps"
 	"math"
 	"strings"
 	"sync"
@@ -72,7 +73,10 @@ func watchVitals(t *trial, addresses, extra []string, site *cappedSite) script {
 	for _, machine := range site.links() {
 		sources = append(sources, func(context.Context) (reading, error) {
 			traffic, err := machine.Traffic()
-			return reading{linkPackets: traffic.Packets, linkBytes: traffic.Bytes, linkDrops: traffic.Drops}, err
+			if err != nil {
+				return nil, err
+			}
+			return reading{linkPackets: traffic.Packets, linkBytes: traffic.Bytes, linkDrops: traffic.Drops}, nil
 		})
 	}
 	t.Vitals = vitals{}
@@ -99,11 +103,11 @@ func follow(ctx context.Context, clock clock, length time.Duration, read func(co
 	var last reading
 	for at := time.Duration(0); at <= length && clock.waitUntil(ctx, at-early); at += time.Second {
 		patience, cancel := context.WithTimeout(context.WithoutCancel(ctx), scrapeTimeout)
-		now, err := read(patience)
+		fresh, _ := read(patience)
 		cancel()
-		if err != nil {
-			now = last
-		}
+		now := reading{} // a member that is stalled may give only some of its series, or none
+		maps.Copy(now, last)
+		maps.Copy(now, fresh)
 		for name, before := range last {
 			value := now[name]
 			if strings.Contains(name, "_total") {
@@ -118,8 +122,11 @@ func follow(ctx context.Context, clock clock, length time.Duration, read func(co
 
 func readMember(ctx context.Context, address string, extra []string) (reading, error) {
 	all, err := (&cluster.Member{Metrics: address}).Scrape(ctx)
+	if err != nil {
+		return nil, err
+	}
 	role := cluster.Control
-	if _, ok := all[electionsSeries]; ok {
+	if _, ok := all["heatsink_node_peers_alive"]; ok {
 		role = cluster.Node
 	} else if _, ok := all["heatsink_router_out_of_touch"]; ok {
 		role = cluster.Router
@@ -130,7 +137,7 @@ func readMember(ctx context.Context, address string, extra []string) (reading, e
 			kept[name] = value
 		}
 	}
-	return kept, err
+	return kept, nil
 }
 
 func vitalsCharts(t *trial, extra []string) []report.Chart {
