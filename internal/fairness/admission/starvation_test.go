@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/admission"
+	"heatsink/internal/rpc/wire"
 )
 
 // behindABacklog has a new leader's cold keys alone ask for more than its ceiling of 100, while
@@ -114,5 +115,89 @@ func TestAKeyThatKeepsAskingANewLeaderDoesNotWaitOutTheBacklog(t *testing.T) {
 	}
 	if d, resolved := n.resolved[asked[0]]; !resolved || d.Verdict != admission.Admitted {
 		t.Errorf("its first write is not among the first %d", len(n.resolved))
+	}
+}
+
+// outcomes offers each millisecond's requests, finishes what is admitted, and says what became of the counted ones.
+func (n *lone) outcomes(length time.Duration, offers func(ms int) (counted, others []*wire.Request)) (served int, refused map[wire.Refusal]int, longest time.Duration) {
+	refused = map[wire.Refusal]int{}
+	came := map[*admission.Ticket]time.Duration{}
+	for ms := range int(length / time.Millisecond) {
+		counted, others := offers(ms)
+		for i, req := range append(counted, others...) {
+			tk, d := n.offer(req)
+			if i < len(counted) {
+				came[tk] = n.now
+			}
+			if d.Verdict != admission.Waiting {
+				n.resolved[tk] = d
+			}
+		}
+		n.pass(time.Millisecond)
+		for tk, d := range n.resolved {
+			n.Finish(n.now, tk, 1)
+			if at, counts := came[tk]; counts && d.Verdict == admission.Admitted {
+				served, longest = served+1, max(longest, n.now-at)
+			} else if counts {
+				refused[d.Cause]++
+			}
+		}
+		clear(n.resolved)
+	}
+	return served, refused, longest
+}
+
+// piledUp makes writes to keys never seen before, which have waited so long at a router.
+func (n *lone) piledUp(count int, waited time.Duration) (backlog []*wire.Request) {
+	for range count {
+		n.fresh++
+		req := write(n.fresh, 1)
+		req.WaitedMs = uint32(waited.Milliseconds())
+		backlog = append(backlog, req)
+	}
+	return backlog
+}
+
+// A router lets its backlog go as fast as its window opens, so the queue grows for a while. The leader is not new.
+func TestARoutersBacklogIsNoStandingQueue(t *testing.T) {
+	n := newLone(1000, 1e6)
+	served, refused, _ := n.outcomes(3*time.Second, func(ms int) (counted, others []*wire.Request) {
+		if ms < 500 {
+			others = n.piledUp(4, time.Second)
+		}
+		if ms < 1000 && ms%4 == 0 {
+			counted = n.piledUp(1, 0)
+		}
+		return counted, others
+	})
+	if served != 250 {
+		t.Errorf("%d of 250 fresh writes were served; refused: %v", served, refused)
+	}
+}
+
+// The backlog is 6 s of the limit. Each player comes twice, which is a little evidence against it.
+func TestWhatOutlastedAFailoverTakesOnlyWhatLaterRequestsLeave(t *testing.T) {
+	for limit, fresh := range map[string]func() *lone{"budget": func() *lone { return newLone(100, 1e6) }, "ceiling": func() *lone { return newLone(1e6, 100) }} {
+		story := func(n *lone, ms int) (players, backlog []*wire.Request) {
+			if ms == 0 {
+				backlog = n.piledUp(600, 3*time.Second)
+			} else if ms <= 2000 && ms%50 == 0 {
+				players = append(players, write(uint64(10*(ms/200*2+ms/50%2)), 1))
+			}
+			return players, backlog
+		}
+		n := fresh()
+		served, refused, longest := n.outcomes(6*time.Second, func(ms int) (_, _ []*wire.Request) { return story(n, ms) })
+		if served != 40 || longest > 300*time.Millisecond {
+			t.Errorf("at the %s, %d of 40 players' writes were served, within %v; refused: %v", limit, served, longest, refused)
+		}
+		n = fresh()
+		served, refused, _ = n.outcomes(6*time.Second, func(ms int) (_, _ []*wire.Request) {
+			players, backlog := story(n, ms)
+			return backlog, players
+		})
+		if served < 200 || served+refused[wire.Refusal_BUSY] != 600 {
+			t.Errorf("at the %s, %d of the backlog were served; refused: %v", limit, served, refused)
+		}
 	}
 }

@@ -29,6 +29,7 @@ type bench struct {
 
 	received  map[wire.Request_Kind]int
 	notices   int
+	waitedMs  uint32 // as the last request said
 	refreshes int
 }
 
@@ -91,6 +92,7 @@ func (b *bench) serve(s *server) {
 		b.notices += len(batch.Notices)
 		for _, req := range batch.Requests {
 			b.received[req.Kind]++
+			b.waitedMs = req.WaitedMs
 			if req.Table != b.stuck && (b.deposed == nil || s.stream.Address() != "a") {
 				s.backlog = append(s.backlog, req)
 			}
@@ -401,5 +403,22 @@ func TestEveryPartitionThatANodeHasUnknowinglyLostIsSoonFound(t *testing.T) {
 	b.run(time.Second, func() {})
 	if all.served != len(routes) {
 		t.Errorf("%d of %d were served", all.served, len(routes))
+	}
+}
+
+func TestARouterThatWakesFromAPauseSaysThatItsRequestsHaveWaited(t *testing.T) {
+	b := newBench(10_000)
+	table, all := b.table(1), &tally{}
+	load := func() { b.send(table, 0, all) }
+	b.run(time.Second, load)
+	before := b.waitedMs
+	b.time += 3 * time.Second
+	b.run(ms, load)
+	first := b.waitedMs
+	b.run(500*ms, load) // those that came on new connections are read later
+	later := b.waitedMs
+	b.run(time.Second, load)
+	if before != 0 || first < 2900 || later < 2900 || b.waitedMs != 0 {
+		t.Errorf("requests had waited %d ms before a pause of 3 s, %d and %d ms just after it, and %d ms in the end", before, first, later, b.waitedMs)
 	}
 }

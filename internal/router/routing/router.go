@@ -30,6 +30,8 @@ const (
 	beat = 10 * time.Millisecond
 	// lateBeat is the delay that shows the router itself to have been paused or starved.
 	lateBeat = beat / 2
+	// A router that wakes from a pause has read what came meanwhile within catchUp, handshakes and all.
+	catchUp = time.Second
 )
 
 // An Env carries out a Router's decisions. No method may block, or call the Router.
@@ -81,6 +83,8 @@ type Router struct {
 	watched  []*node       // those that owe an answer, or have a queue
 	nextBeat time.Duration // zero while there are none
 	stirred  []*node       // to be looked at before the present event ends
+
+	woke, slept time.Duration // the end and the length of its latest pause
 }
 
 // New returns a Router that knows no table. It gives the shedder the hints that it hears.
@@ -142,7 +146,25 @@ func (r *Router) watch(n *node) {
 	}
 }
 
+// notePause takes a beat that is later than any delay of a router that keeps up for a pause.
+func (r *Router) notePause() {
+	if late := r.now - r.nextBeat; r.nextBeat != 0 && late > targetDelay {
+		r.woke, r.slept = r.now, late
+	}
+}
+
+// unread returns for how long a request that is read now may have been waiting for that.
+// Leaders must be told, or they would take all that a pause has piled up for a surge.
+func (r *Router) unread() time.Duration {
+	r.notePause() // on waking, requests may come before the beat
+	if r.now-r.woke < min(r.slept, catchUp) {
+		return r.slept
+	}
+	return 0
+}
+
 func (r *Router) beat() {
+	r.notePause()
 	if late := r.now - r.nextBeat; late > lateBeat {
 		r.account.Stalled(r.now, late)
 	}
