@@ -201,3 +201,22 @@ func TestWhatOutlastedAFailoverTakesOnlyWhatLaterRequestsLeave(t *testing.T) {
 		}
 	}
 }
+
+func TestRetriesOfWhatALongOutageHeldUpDoNotMakeAKeyHot(t *testing.T) {
+	n := newLone(1e6, 1e6)
+	for range 8 {
+		req := write(7, 1)
+		req.WaitedMs = 20_000
+		n.offer(req)
+	}
+	visit := func(times int) {
+		for range times {
+			n.pass(100 * time.Millisecond)
+			n.offer(write(7, 1))
+		}
+	}
+	visit(8)
+	want(t, "hot after a retry of each", n.Hot(n.now, 7), false)
+	visit(8)
+	want(t, "hot after as many more", n.Hot(n.now, 7), true)
+}

@@ -41,6 +41,7 @@ type visits struct {
 	visited, seen   time.Duration // its latest visit, and its latest request
 	calm            bool          // at that visit
 	run             int           // requests in that visit
+	stranded        int           // requests that a long outage held up, and that may each come back as a retry
 
 	// The baseline is the past's visits a second. Nothing is learned at a limit,
 	// so the baselines of all keys add up to no more than can be served.
@@ -60,9 +61,16 @@ func (v *visits) add(now time.Duration, o Offer) {
 	n := o.Shed
 	// Requests that an outage has piled up at a router didn't come as they now seem to.
 	if now-v.seen >= burstGap && o.Waited <= queue.HotPatience {
-		n, v.run = n+1, 0
+		if v.run = 0; v.stranded > 0 { // nor are their retries any doing of the key's
+			v.stranded--
+		} else {
+			n++
+		}
 	} else if v.run >= burstRequests {
 		n += min(1, float64(v.run-burstRequests)/(2*burstRequests)) // at first it may only be a long burst
+	}
+	if o.Waited > queue.LongestFailover {
+		v.stranded = min(v.stranded+1, burstRequests)
 	}
 	v.run, v.seen = v.run+1, now
 	if n == 0 {

@@ -23,7 +23,7 @@ type call struct {
 	asker    *hold             // of a probe, if any
 	outcome  outcome
 	held     time.Duration // how long it waited for a leader
-	unread   time.Duration // how long it may have lain in its socket before it began
+	outage   time.Duration // the length of one that it was caught in: its router's pause, or a hold that outlasted a failover
 
 	// Of the latest try:
 	to     target
@@ -52,7 +52,7 @@ func (r *Router) Send(now time.Duration, t *Table, req *wire.Request, deadline t
 	r.now = now
 	req.Table = t.id
 	r.shedder.Stamp(now, req)
-	c := &call{table: t, req: req, began: now, unread: r.unread(), deadline: deadline, weight: weigh(req), answer: answer}
+	c := &call{table: t, req: req, began: now, outage: r.unread(), deadline: deadline, weight: weigh(req), answer: answer}
 	c.outcome.write = req.Kind == wire.Request_WRITE
 	switch {
 	case !r.capacity.enter(c.weight, req.Heat):

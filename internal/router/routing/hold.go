@@ -131,6 +131,9 @@ func (r *Router) endHold(h *hold) {
 	}
 	for _, w := range h.held.Drain() {
 		w.held += r.now - w.since
+		if lasted := r.now - h.began; lasted > queue.LongestFailover {
+			w.outage = lasted
+		}
 		r.route(w.call)
 	}
 }

@@ -138,7 +138,7 @@ func (r *Router) offer(n *node, c *call) {
 
 // announce has the next batch tell of a call that must wait. It causes no batch of its own, and accepts a nil stream.
 func (s *Stream) announce(c *call) {
-	if s != nil && c.unread+c.held == 0 && !c.req.Noticed && c.req.Kind != wire.Request_SCAN && len(s.notices) < maxNotices {
+	if s != nil && max(c.held, c.outage) == 0 && !c.req.Noticed && c.req.Kind != wire.Request_SCAN && len(s.notices) < maxNotices {
 		s.notices = append(s.notices, &wire.Notice{Table: c.req.Table, Hash: c.req.Hash, Write: c.outcome.write})
 		c.req.Noticed = true
 	}
@@ -233,7 +233,7 @@ func (r *Router) Pack(now time.Duration, s *Stream, ids []uint64) (batch *wire.R
 	for _, id := range ids {
 		if c := s.tries[id]; c != nil {
 			c.sent = true
-			c.req.WaitedMs, c.req.TimeoutMs = uint32((c.unread + c.held).Milliseconds()), uint32(max((c.deadline-now).Milliseconds(), 1))
+			c.req.WaitedMs, c.req.TimeoutMs = uint32(max(c.held, c.outage).Milliseconds()), uint32(max((c.deadline-now).Milliseconds(), 1))
 			batch.Requests = append(batch.Requests, c.req)
 		}
 	}

@@ -422,3 +422,19 @@ func TestARouterThatWakesFromAPauseSaysThatItsRequestsHaveWaited(t *testing.T) {
 		t.Errorf("requests had waited %d ms before a pause of 3 s, %d and %d ms just after it, and %d ms in the end", before, first, later, b.waitedMs)
 	}
 }
+
+func TestAllThatWasHeldThroughALongOutageSaysSo(t *testing.T) {
+	for outage, long := range map[time.Duration]bool{time.Second: false, 3 * time.Second: true} {
+		b := newBench(10_000)
+		table, all := b.table(1), &tally{}
+		b.leaderless = true
+		b.send(table, 0, all)
+		b.run(outage, func() {})
+		b.send(table, 0, all)
+		b.leaderless = false
+		b.run(100*ms, func() {})
+		if waited := time.Duration(b.waitedMs) * ms; all.served != 2 || waited > queue.LongestFailover != long {
+			t.Errorf("%d were served after an outage of %v, and the last to come said that it had waited %v", all.served, outage, waited)
+		}
+	}
+}
