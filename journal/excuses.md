@@ -60,7 +60,7 @@ A third full run (seed 2404) refused 132 bystanders of sound partitions as `busy
 Once such requests no longer counted against the window, that seed passed.
 
 At c80e2ca `TestTorture` failed on two cores when a router that had been paused let its backlog go, and bystanders were throttled as `table-budget`.
-A router's window now refuses such a backlog as `busy`. That seed, with the fault 13 times, throttled none.
+A router's window now refuses some of such a backlog as `busy`, and that seed, with the fault 13 times, throttled none. But that [had not mended it](#backlogs-that-displaced-bystanders).
 
 The new check's first alarm was its own mistake. A node with an empty disk says that it is ready at once, though it counts for nothing until it has been refilled.
 
@@ -81,3 +81,26 @@ The test cuts no link, so it now runs without relays. Its siege and its assertio
 
 The same run of the suite hung in `TestNoScheduleOverspends` (`-rapid.seed` 0x9797c0b20849ac6a). An account may send one ask to several nodes, and each answer let it ask again, counting from the ask that was answered.
 On a network slower than that gap, every round trip multiplied the asks, and those of an account in debt have no other bound. The gap now counts from the last ask. The test is `TestLateAnswersDoNotMultiplyAsks`.
+
+## Backlogs that displaced bystanders
+
+An independent check failed two runs of the torture in which an old backlog cost later bystanders their service.
+
+- **Seed 7103, `pause-leader-and-router` for 150 s.** A woken router let about 1,000 writes go. Its window opens by steps, so the leaders' queues kept growing, and were taken for standing ones.
+  Bystanders of sound routers were then refused within 10 ms. Some were told `busy`, probably by the same rule while the budget counted as impaired; that is only reasoned.
+- **Seed 7303, three outages of every node for 20 s, at a ceiling of 60** (the check's own fault, which isn't in the torture). Routers held 4 s of requests, which went first for being oldest and took the whole budget for 4 s.
+  A bystander that came twice was a suspect, and got nothing meanwhile.
+
+Each row adds to the one above, and was run once.
+
+| violations | 7103 | 7303 |
+|---|--:|--:|
+| the check's runs, at 19628ef | 63 | 20 |
+| ca400fb | 9 | 13 |
+| A queue that holds a backlog isn't judged. A woken router says how long it slept. What has waited 2 s takes only spare tokens | 0 | 14 |
+| So does all that was held in an outage of over 2 s, however late it came. The younger half of the backlog had still gone first | not run | 7 |
+| The retries of such requests are no visits. The last 7 were one key's, which they had made hot | 0 | 0 |
+
+The price is that more of the backlog itself is refused: 7303 had 4,141 `busy` answers, against 2,192, and 3% fewer attempts were done. The outage of 26 minutes (seed 2403), which failed in the same way, has not been run again.
+A router that had nothing under way when it was paused doesn't know of the pause, and only the first rule covers its backlog.
+The stories are in `admission/starvation_test.go`, from `TestARoutersBacklogIsNoStandingQueue` on, and the last two of `routing/overload_test.go`.
