@@ -102,5 +102,7 @@ Each row adds to the one above, and was run once.
 | The retries of such requests are no visits. The last 7 were one key's, which they had made hot | 0 | 0 |
 
 The price is that more of the backlog itself is refused: 7303 had 4,141 `busy` answers, against 2,192, and 3% fewer attempts were done. The outage of 26 minutes (seed 2403), which failed in the same way, has not been run again.
+`TestTorture`'s seed 669574661, which [putting old requests last had made worse](failing-seeds.md#the-backlog-of-a-whole-tables-outage), was run ten times with these rules and ten without, side by side on 16 cores.
+**It still failed once**, against four times, with a mean of 4 bystanders throttled against 17. In that run a bystander was refused as hot; it is not traced.
 A router that had nothing under way when it was paused doesn't know of the pause, and only the first rule covers its backlog.
 The stories are in `admission/starvation_test.go`, from `TestARoutersBacklogIsNoStandingQueue` on, and the last two of `routing/overload_test.go`.

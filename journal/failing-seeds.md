@@ -55,7 +55,7 @@ But the backlog took 4 s to drain, and bystanders that came after the outage wai
 | What was held for over 2 s goes last | 11 of 12 | 109 |
 | **Wait 3 s, all that a router can spare** | 2 of 12 | 14 |
 
-So that seed can still fail. Nothing but more budget, or shorter holds at the routers, would serve everyone.
+So that seed can still fail. Nothing but more budget, or shorter holds at the routers, would serve everyone. [Later rules](excuses.md#backlogs-that-displaced-bystanders) put more of the cost on the backlog itself.
 
 ## What still fails
 
