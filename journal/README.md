@@ -22,6 +22,7 @@ wrong answers don't suffer from that. Latencies do.
 - [landing](landing.md): where a lost node's leaders go, and why they all went to one
 - [overload](overload.md): bound the work, not the number of requests
 - [lateness](lateness.md): one account of it, a pace and a window, in place of three loops that kept the cluster down
+- [recovery](recovery.md): why it was slow after retries, a slow machine or a full core
 - [baseline](baseline.md): the first version that did the job, and its figures
 - [earlier-figures](earlier-figures.md): the tournament and failover before the scheduler
 

@@ -106,3 +106,10 @@ The price is that more of the backlog itself is refused: 7303 had 4,141 `busy` a
 **It still failed once**, against four times, with a mean of 4 bystanders throttled against 17. In that run a bystander was refused as hot; it is not traced.
 A router that had nothing under way when it was paused doesn't know of the pause, and only the first rule covers its backlog.
 The stories are in `admission/starvation_test.go`, from `TestARoutersBacklogIsNoStandingQueue` on, and the last two of `routing/overload_test.go`.
+
+## What the second reader found weaker
+
+- The torture lengthened each outage by 2 s before it looked for an overlap, so a rolling restart passed for a lost majority. It now needs a true overlap.
+- It also raised a false alarm (seed 1069816378). A partition that had just got its majority back was moved off a node that had been out, and only the replicas of the request's own time were looked at. Those of the 2 s before now count, as the rule says.
+- In the whole simulation, `TestNoScheduleOverspends` lost its leases with its messages, and so only 49 of 100 schedules came near the budget, where 129 of 161 had. Each schedule now also runs with only the pool's messages disturbed.
+- The test of a squeeze waited 30 s for a promise of 10, and the siege's passed if the router's memory couldn't be read.

@@ -88,7 +88,8 @@ What is shared is the account and the timers. What a router and a node do about 
 
 ## Results
 
-[docs/overload.md](../docs/overload.md#what-was-measured) has the table of 90 cases of recovery. None collapses any more, but only 44 meet the target in all three runs. The machines were virtual, and lost up to 30% of their CPU to their hosts.
+[docs/overload.md](../docs/overload.md#what-was-measured) has the table of 90 cases of recovery. None collapses any more, and 66 meet the target in all three runs. The machines were virtual, and lost up to 30% of their CPU to their hosts.
+At `2e47fca` only 44 did. This section is as we saw it then, and [recovery](recovery.md) has what the causes turned out to be.
 
 **Retries: 14 of 30.** In the worst case that we looked at, a squeeze of 5 s, the cluster served 7,000 a second from 3 s after its end, which is well over its capacity. That went to the clients' backlog, which was about 5 s of load.
 Meanwhile the routers' two cores were full with refusing up to 20,000 attempts a second, and the generators ran 2 s late. So some of this is the instrument's. It has not been run on a larger machine.
