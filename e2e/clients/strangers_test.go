@@ -25,7 +25,7 @@ import (
 func occupy(t *testing.T, address string, connections int, text string, pause time.Duration) {
 	var opened, running sync.WaitGroup
 	t.Cleanup(running.Wait)
-	ctx := t.Context()
+	ctx, data := t.Context(), []byte(text) // a copy for each connection would starve this process, and the clients in it
 	for range connections {
 		opened.Add(1)
 		running.Go(func() {
@@ -37,7 +37,7 @@ func occupy(t *testing.T, address string, connections int, text string, pause ti
 					continue
 				}
 				stop := context.AfterFunc(ctx, func() { conn.Close() })
-				_, _ = io.WriteString(conn, text) // it may be cut off at any time
+				_, _ = conn.Write(data) // it may be cut off at any time
 				_, _ = io.Copy(io.Discard, conn)
 				stop()
 				conn.Close()

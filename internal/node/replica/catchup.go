@@ -27,7 +27,7 @@ type catchUp struct {
 // A LogRead reads applied entries, which never change, on any goroutine.
 type LogRead struct {
 	from          uint64 // the first entry that has yet to be taken
-	logEnd        uint64 // where the log ended when the read started
+	logEnd        uint64 // where the log ended when the read was asked for
 	started, done bool
 
 	span store.Span
@@ -37,14 +37,13 @@ type LogRead struct {
 // Run is the only method that any goroutine may call.
 func (r *LogRead) Run(disk store.Reader) { scanLog(disk, r.span, false, r.run.take) }
 
-// Bytes is how much it has read.
-func (r *LogRead) Bytes() int { return int(r.run.bytes) }
+// Bytes is how much it has read, apart from what it added to keep up with new entries.
+func (r *LogRead) Bytes() int { return int(min(r.run.bytes, catchUpBytes)) }
 
 // take returns entries from an index on if they have been read, and then has the next ones read. Otherwise it has these read.
 //
 // Each read costs a wait in the leader's queues and a round trip, which on a busy leader are long. So a read takes in
 // twice what was logged during the last, and the follower gains ground however long that was.
-// The wait before a read starts doesn't count: that is how a late network is spared.
 func (c *catchUp) take(l *raftLog, from, applied, maxBytes uint64) (entries []*raftpb.Entry) {
 	piece := min(maxBytes, catchUpBytes)
 	readBytes := piece
@@ -59,7 +58,7 @@ func (c *catchUp) take(l *raftLog, from, applied, maxBytes uint64) (entries []*r
 	}
 	if from <= applied && c.find(from) < 0 && c.makeRoom() {
 		run := entryRun{next: from, maxBytes: min(readBytes, l.disk.LogLimits().InFlight/2)}
-		c.reads = append(c.reads, &LogRead{from: from, span: l.span(from, applied+1), run: run})
+		c.reads = append(c.reads, &LogRead{from: from, logEnd: l.last.index, span: l.span(from, applied+1), run: run})
 	}
 	c.postponed = entries == nil
 	return entries
@@ -92,6 +91,13 @@ func (l *Leader) WantsLogRead() bool {
 	return slices.ContainsFunc(l.catchUp.reads, func(r *LogRead) bool { return !r.started })
 }
 
+// LogReadIsOverdue reports whether more has been logged while a read waited than it would bring.
+func (l *Leader) LogReadIsOverdue() bool {
+	return slices.ContainsFunc(l.catchUp.reads, func(r *LogRead) bool {
+		return !r.started && (l.log.last.index-r.logEnd)*l.log.bytesPerEntry() > catchUpBytes
+	})
+}
+
 // HasMajorityInStep reports whether the leader can commit without the followers that are catching up.
 func (l *Leader) HasMajorityInStep() bool {
 	return l.followers.quorum(func(f *follower) bool { return f.confirmed && f.match >= l.state.Applied })
@@ -110,7 +116,7 @@ func (l *Leader) CatchingUp(yield func(address string) bool) {
 func (l *Leader) TakeLogRead() *LogRead {
 	for _, read := range l.catchUp.reads {
 		if !read.started {
-			read.started, read.logEnd = true, l.log.last.index
+			read.started = true
 			return read
 		}
 	}

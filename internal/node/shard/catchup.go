@@ -20,10 +20,11 @@ type catchUps struct {
 
 // readLog starts the reads of old entries that followers need, or has the leadership wait for its turn.
 // One that can't commit without those followers doesn't wait. Nor does a rebuild: if its replay fell behind, the whole snapshot would be sent again.
+// And none waits so long that its follower loses ground.
 func (l *leadership) readLog() {
 	switch leader := l.g.replica.AsLeader(); {
 	case !leader.WantsLogRead():
-	case !leader.HasMajorityInStep() || leader.Rebuilding():
+	case !leader.HasMajorityInStep() || leader.Rebuilding() || leader.LogReadIsOverdue():
 		l.startLogReads()
 	case !l.awaitsCatchUp:
 		l.awaitsCatchUp = true

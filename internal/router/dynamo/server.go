@@ -41,14 +41,15 @@ const itemTimeout = 4 * time.Second
 const maxBody = 16 << 20
 
 var limits = httpd.Limits{
-	Connections: 1 << 16,
-	Strangers:   1 << 12, // each can hold about 100 KiB
-	Body:        maxBody,
-	Bodies:      512 << 20,
-	Responses:   256 << 20,
-	Transfer:    30 * time.Second,
-	Idle:        5 * time.Minute, // outlasts the SDKs' own, so that they don't reuse a connection as we close it
-	Drain:       itemTimeout + time.Second,
+	Connections:  1 << 16,
+	Strangers:    1 << 12, // each can hold about 100 KiB
+	FirstRequest: 500 * time.Millisecond,
+	Body:         maxBody,
+	Bodies:       512 << 20,
+	Responses:    256 << 20,
+	Transfer:     30 * time.Second,
+	Idle:         5 * time.Minute, // outlasts the SDKs' own, so that they don't reuse a connection as we close it
+	Drain:        itemTimeout + time.Second,
 }
 
 // The prefixes of X-Amz-Target.

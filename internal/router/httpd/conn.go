@@ -31,12 +31,13 @@ const (
 // It has one owner at a time: its goroutine while it is attended, and otherwise an event loop, or
 // whoever is to finish its exchange. Only the atomics, and evict, are for others.
 type conn struct {
-	server *Server
-	slot   int32
-	client netip.Addr
-	socket net.Conn
-	polled *polled       // the socket, if the event loops watch it
-	stream io.ReadWriter // the socket, or TLS over it
+	server   *Server
+	slot     int32
+	accepted int64 // by sinceStart
+	client   netip.Addr
+	socket   net.Conn
+	polled   *polled       // the socket, if the event loops watch it
+	stream   io.ReadWriter // the socket, or TLS over it
 
 	x        *Exchange // nil while it is parked with nothing read
 	attended bool      // by a goroutine, which may wait for the socket

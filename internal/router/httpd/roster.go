@@ -49,7 +49,7 @@ func newRoster(limits Limits, files int) *roster {
 
 // add takes the slot that makeRoom found.
 func (r *roster) add(c *conn) {
-	c.slot = <-r.free
+	c.slot, c.accepted = <-r.free, sinceStart()
 	r.strangers.Add(1)
 	r.slots[c.slot].Store(c)
 	r.mu.Lock()
@@ -117,12 +117,12 @@ func (r *roster) full() bool {
 }
 
 // evictSilent evicts those that have been silent longest, and strangers rather than trusted connections.
-// But every connection begins as a stranger, so a few are always left to prove themselves.
+// But every connection begins as a stranger, so a few are always left to prove themselves, and each has the time to.
 func (r *roster) evictSilent() {
 	few, now := max(1, min(len(r.slots), r.limits.Strangers)/evictedShare), sinceStart()
 	trustedToo := len(r.free) == 0 && r.strangers.Load() < int64(2*few)
 	victims := r.worstFirst(func(c *conn) float64 {
-		if c.trusted.Load() && !trustedToo {
+		if c.trusted.Load() && !trustedToo || !c.trusted.Load() && now-c.accepted < int64(r.limits.FirstRequest) {
 			return 0
 		}
 		return c.waited(now)

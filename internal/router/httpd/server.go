@@ -33,10 +33,11 @@ type Handler func(*Exchange) (answered bool)
 
 // Limits bound what clients can take.
 type Limits struct {
-	Connections          int // fewer, if the process may not open so many files
-	Strangers            int // connections that have yet to be trusted
-	ConnectionsPerClient int // from one IP address; zero for no limit
-	Body                 int // bytes
+	Connections          int           // fewer, if the process may not open so many files
+	Strangers            int           // connections that have yet to be trusted
+	FirstRequest         time.Duration // for which a stranger isn't evicted to make room: newer ones wait in the kernel's queue
+	ConnectionsPerClient int           // from one IP address; zero for no limit
+	Body                 int           // bytes
 	// Bodies and Responses are the bytes that may be held for those too large for their connection's own buffer.
 	Bodies, Responses int64
 

@@ -299,6 +299,26 @@ func TestStrangersHaveALimitOfTheirOwn(t *testing.T) {
 	})
 }
 
+func TestARushOfStrangersLeavesANewcomerTheTimeToSpeak(t *testing.T) {
+	limits := roomy
+	limits.Strangers, limits.FirstRequest = 16, time.Hour
+	everyWay(t, limits, echo, func(t *testing.T, s *site) {
+		first := s.dial()
+		for range 2 * limits.Strangers {
+			conn, err := net.Dial("tcp", s.address)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer conn.Close()
+		}
+		for began := time.Now(); !s.roster.full() && time.Since(began) < patience; {
+			time.Sleep(time.Millisecond)
+		}
+		s.roster.evictSilent()
+		first.send(post("still here")).expect(200, "still here")
+	})
+}
+
 func TestIdleTrustedConnectionsMakeWayToo(t *testing.T) {
 	limits := roomy
 	limits.Connections = 32
