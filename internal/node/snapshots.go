@@ -27,6 +27,8 @@ const (
 	chunkBytes = 128 << 10
 	// snapshotPatience is how long a transfer may go without progress.
 	snapshotPatience = 10 * time.Second
+	// A sender sees none while its receiver, whose rate other senders may share, works through what the connection has buffered.
+	drainPatience = time.Minute
 )
 
 var (
@@ -77,11 +79,11 @@ func (d *direction) pass(ctx context.Context, chunk *wire.SnapshotChunk) (err er
 	return err
 }
 
-// impatient returns a context that ends unless progress is called often enough.
-func impatient(parent context.Context) (ctx context.Context, progress, done func()) {
+// impatient returns a context that ends unless allow is called again within the time that it was last given.
+func impatient(parent context.Context) (ctx context.Context, allow func(time.Duration), done func()) {
 	ctx, cancel := context.WithCancelCause(parent)
 	timer := time.AfterFunc(snapshotPatience, func() { cancel(errNoProgress) })
-	return ctx, func() { timer.Reset(snapshotPatience) }, func() { timer.Stop(); cancel(nil) }
+	return ctx, func(d time.Duration) { timer.Reset(d) }, func() { timer.Stop(); cancel(nil) }
 }
 
 // send waits its turn. Those that wait are few, since each shard has only a few out at a time.
@@ -102,7 +104,7 @@ func (s *snapshots) stream(snap *shard.Snapshot) error {
 	if _, until := s.node.mesh.lease(snap.Address); until == 0 {
 		return fmt.Errorf("%s is down", snap.Address)
 	}
-	ctx, progress, done := impatient(s.node.life)
+	ctx, allow, done := impatient(s.node.life)
 	defer done()
 	stream, err := link.Snapshot.Open(ctx, snap.Address, s.node.secrets.TLS(secrets.Node))
 	if err != nil {
@@ -120,7 +122,7 @@ func (s *snapshots) stream(snap *shard.Snapshot) error {
 			}
 		}
 		wait.For(ctx, liveness.SnapshotPause(s.node.mesh.latenessTo(snap.Address), size))
-		progress()
+		allow(snapshotPatience)
 		chunk, size = &wire.SnapshotChunk{}, 0
 		return nil
 	}
@@ -138,6 +140,7 @@ func (s *snapshots) stream(snap *shard.Snapshot) error {
 		return err
 	}
 	chunk.Last = true
+	allow(drainPatience)
 	return flush()
 }
 
@@ -145,10 +148,10 @@ type snapshotStream = link.Stream[wire.SnapshotAck, wire.SnapshotChunk]
 
 // serveSnapshot takes a partition's data from its leader.
 func (n *node) serveSnapshot(ctx context.Context, stream snapshotStream) error {
-	ctx, progress, done := impatient(ctx)
+	ctx, allow, done := impatient(ctx)
 	defer done()
 	result := make(chan error, 1)
-	n.tasks.Go(func() { result <- n.snapshots.receive(ctx, stream, progress) })
+	n.tasks.Go(func() { result <- n.snapshots.receive(ctx, stream, func() { allow(snapshotPatience) }) })
 	select {
 	case err := <-result:
 		return err
