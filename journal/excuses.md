@@ -113,3 +113,23 @@ The stories are in `admission/starvation_test.go`, from `TestARoutersBacklogIsNo
 - It also raised a false alarm (seed 1069816378). A partition that had just got its majority back was moved off a node that had been out, and only the replicas of the request's own time were looked at. Those of the 2 s before now count, as the rule says.
 - In the whole simulation, `TestNoScheduleOverspends` lost its leases with its messages, and so only 49 of 100 schedules came near the budget, where 129 of 161 had. Each schedule now also runs with only the pool's messages disturbed.
 - The test of a squeeze waited 30 s for a promise of 10, and the siege's passed if the router's memory couldn't be read.
+
+A third reader found those repairs wanting. Replicas of the 2 s before had been pooled with the present ones, so that a former one's death could excuse a refusal. They are now judged apart, which nobody else has read.
+With only the pool disturbed, still just 44 of 100 schedules come near the budget, though a planted bug is caught in 85 of 100, not 52. The test of a squeeze stops after 100 are served, and would miss a relapse. Neither is mended.
+
+## The check at `5674ca8`
+
+3.9 million operations had no lost or doubled write, wrong answer or breach of a budget. Seeds 7102 and 7103 now pass. Three runs failed:
+
+- The long outage (2403) refused 67 bystanders as `busy`, 2 to 3 s after the nodes woke. Not traced.
+- Outages of 20 s (8103) had one key taken for hot, whose requests had piled up for under 2 s.
+- A restart under delay (8104) [caught up too slowly](recovery.md#one-slow-machine). It has not been run again.
+
+## Three failures of the whole suite
+
+- **The large rebuild under the race detector never ended**, in about 4 runs of 10. Two leaders shared the receiver's rate, so it took over 10 s to read the 4 MiB that each connection had buffered. The sender gave up, dropped the log, and began again.
+  It now waits a minute for the last acknowledgement, and 14 of 14 runs passed.
+- **A client was evicted before it had spoken**, when 6,000 strangers connected in a rush. A new connection now has half a second. That also bounds a besieged router to about 8,000 new connections a second.
+- **The siege of 600 unknown keys still fails under the race detector**, in 3 of 7 runs or so. At first its own process starved, copying a megabyte for each sender. Without the copy, the router has no CPU left, stalls for up to 2.7 s, and refuses 30 to 160 ordinary requests.
+  With 60 senders it passed 20 of 20, but a second reader rightly called that a weaker test, and it was put back. [Discounting the router's own stalls](../experiments/lateness) cut the refusals to under 10, but 5 of 15 runs still failed, mostly by late answers.
+  The cure is probably to turn an unknown key away before its body is read (only reasoned).

@@ -63,6 +63,9 @@ That is within chance of none. We kept it because with bytes as the limit, where
 
 Snapshots stay fast, since until one ends its partition has no copy to spare.
 
+**The quarter rate did not last.** In the independent check a node that restarted under 100 ms of delay hadn't caught up in 90 s (seed 8104), and in a story a follower lost ground for good. So the rate is as it was, and a read that has waited while more was logged
+than it brings now goes at once. With that, 8 of 14 runs meet the target. A second reader notes that such reads can still hold up quiet partitions' turns, and that items over 64 KiB are charged too little.
+
 **Control gives the machine up for dead** after 20 s, and rebuilds. A lost report was followed by a full one, which could never get through. It is now followed by a small one, but the link is so bad that most runs still declare a node dead.
 So a late node now takes part in one move at a time, and snapshots heed the receiver's lateness.
 

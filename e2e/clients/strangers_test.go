@@ -109,10 +109,6 @@ func TestStrangersCannotFillARoutersMemory(t *testing.T) {
 	const start = "POST / HTTP/1.1\r\nHost: a\r\n"
 	unknownKey := start + "Authorization: AWS4-HMAC-SHA256 Credential=NOBODY/20270101/a/dynamodb/aws4_request, SignedHeaders=host, Signature=a\r\n"
 	connections := Size(2000, 6000)
-	senders := 600
-	if clustertest.Raced() { // reading their bodies then costs ten times the CPU, and a router that has none left refuses the excess
-		senders /= 10
-	}
 	mostBytes, writes := 100e6+100e3*float64(connections), 0
 	rig.Under(t.Context(), Crowd(workload.Keys("player", 50), 50, workload.Sessions), func(context.Context) error {
 		for _, siege := range []struct {
@@ -124,7 +120,7 @@ func TestStrangersCannotFillARoutersMemory(t *testing.T) {
 		}{
 			{"tiny fields", connections, start + strings.Join(names, ":\r\n") + ":\r\nContent-Length: 10\r\n\r\n", time.Second, mostBytes},
 			{"trailers", connections, start + "Transfer-Encoding: chunked\r\nTrailer: " + strings.Join(names, ",") + "\r\n\r\n", time.Second, mostBytes},
-			{"an unknown key", senders, unknownKey + "Connection: close\r\nContent-Length: 1048577\r\n\r\n" + strings.Repeat(" ", 1<<20+1), 0, 2e9},
+			{"an unknown key", 600, unknownKey + "Connection: close\r\nContent-Length: 1048577\r\n\r\n" + strings.Repeat(" ", 1<<20+1), 0, 2e9},
 		} {
 			t.Run(siege.name, func(t *testing.T) {
 				occupy(t, router.Address, siege.connections, siege.text, siege.pause)

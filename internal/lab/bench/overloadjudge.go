@@ -243,8 +243,8 @@ func (b *Overload) judgePlateau(r *report.Report, runs []*trial) {
 	}
 
 	handovers := spreadOf(runs, func(t *trial) float64 { return t.Vitals.handovers(w) })
-	elections := spreadOf(runs, func(t *trial) float64 { return t.Vitals.during(electionsSeries, w).sum() - t.Vitals.handovers(w) })
-	r.Headline("elections", r.Check(elections.most() == 0, "There is no election", "%v; and %v leaders handed over", elections, handovers), "%v", elections.most())
+	elections := spreadOf(runs, func(t *trial) float64 { return t.Vitals.during(electionsSeries, w).sum() })
+	r.Headline("elections", r.Check(elections.most() == 0, "There is no election", "%v, of which %v were handovers", elections, handovers), "%v", elections.most())
 	r.Figure("elections", elections.most())
 	r.Figure("handovers", handovers.most())
 }

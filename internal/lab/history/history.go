@@ -127,8 +127,10 @@ type Attempt struct {
 	Partition   string `json:",omitempty"`
 	Units       int    `json:",omitempty"` // what a decided attempt cost, if more than one
 	Saw         Value  `json:",omitzero"`  // what a read returned, or a write found
-	// Replicas are the nodes that held the key then, or in the Settling time before. They are looked up only for a bystander that was refused.
+	// Replicas are the nodes that held the key at about that time. They are looked up only for a bystander that was refused.
 	Replicas []string `json:",omitempty"`
+	// Former are those that held it Settling before. They are judged apart, and only by outages that were under way then.
+	Former []string `json:",omitempty"`
 }
 
 // RefusedBystander reports whether the attempt needs an excuse.

@@ -94,7 +94,8 @@ func (r *Rig) addCircumstances(ctx context.Context, h *history.History) error {
 			}
 			hashes[key] = hash
 		}
-		a.Replicas = r.placements.replicas(a.Table, hashes[key], a.Sent-history.Settling, a.Ended+surveyLag)
+		a.Replicas = r.placements.replicas(a.Table, hashes[key], a.Sent, a.Ended+surveyLag)
+		a.Former = r.placements.replicas(a.Table, hashes[key], a.Sent-history.Settling, a.Sent-history.Settling)
 	}
 	return nil
 }

@@ -303,6 +303,7 @@ func TestARushOfStrangersLeavesANewcomerTheTimeToSpeak(t *testing.T) {
 	limits := roomy
 	limits.Strangers, limits.FirstRequest = 16, time.Hour
 	everyWay(t, limits, echo, func(t *testing.T, s *site) {
+		s.trusted() // the server has started
 		first := s.dial()
 		for range 2 * limits.Strangers {
 			conn, err := net.Dial("tcp", s.address)
@@ -311,10 +312,7 @@ func TestARushOfStrangersLeavesANewcomerTheTimeToSpeak(t *testing.T) {
 			}
 			defer conn.Close()
 		}
-		for began := time.Now(); !s.roster.full() && time.Since(began) < patience; {
-			time.Sleep(time.Millisecond)
-		}
-		s.roster.evictSilent()
+		time.Sleep(2 * lastWordsTimeout) // in which it would have been evicted
 		first.send(post("still here")).expect(200, "still here")
 	})
 }
