@@ -68,3 +68,18 @@ The rule now is that **every port bounds its connections, and what each may send
 | **Close the oldest once it has had 100 ms** | Kept. Newer ones wait in the kernel's queue, in order |
 
 Rejecting `Trailer` after `net/http` had read it still left the router at 347 MB of garbage with 2,000 connections, against 147 MB when it is rejected before.
+
+## Two sieges that took a router's cores
+
+Two end-to-end tests failed under the race detector, which makes a router 10 to 30 times slower: on 8 cores, 3 runs of 4 and 3 of 4. In both, ordinary requests through the besieged router took up to 5 s, and its window then refused them as `busy`.
+Our first guess was that the window was at fault, for holding the router's own stalls against a node. Discounting them ([a patch](../experiments/lateness/discount-own-stalls.patch)) cured nothing. The stalls were the fault: each siege had found costly work that took no turns.
+
+**Responses that got no turn were written anyway.** Costly work takes turns on half of the cores. But a response that had waited a second went ahead without one, since it had been paid for. So just when there was too much work, all of it began at once: here, 200 responses of 2 MB.
+Now a read waits for its turn until its deadline, and is then refused. A write's response still goes ahead then, since it may be all that tells of the write.
+
+That left the 200 responses too slow for the test's purpose: 93 were made in 4 s. An item of 15,000 numbers such as `1e125` is stored in 75 KB and written as 2 MB, and the buffer had been sized by the former.
+Growing it took 12.8 ms, and writing into one that fits 0.55 ms. The item now says how much room it needs. The 200 take 144 ms (316 with only the first change), and 2.2 s under the race detector.
+
+**A body was read before its key was looked up.** 600 senders with an unknown key had the router read and drop a megabyte each, four times a second.
+Now the key of a large request is settled from its head. That also removed a refusal: a client whose key was a moment old had to send a large request twice.
+The body of a rejected request is still read and thrown away, so that its client sees the reason. A stranger who knows a key's ID, which is no secret, still has its body read, and its signature checked in turn.

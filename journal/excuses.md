@@ -130,6 +130,6 @@ With only the pool disturbed, still just 44 of 100 schedules come near the budge
 - **The large rebuild under the race detector never ended**, in about 4 runs of 10. Two leaders shared the receiver's rate, so it took over 10 s to read the 4 MiB that each connection had buffered. The sender gave up, dropped the log, and began again.
   It now waits a minute for the last acknowledgement, and 14 of 14 runs passed.
 - **A client was evicted before it had spoken**, when 6,000 strangers connected in a rush. A new connection now has half a second. That also bounds a besieged router to about 8,000 new connections a second.
-- **The siege of 600 unknown keys still fails under the race detector**, in 5 of 11 runs. At first its own process starved, copying a megabyte for each sender. Without the copy, the router has no CPU left, stalls for up to 2.7 s, and refuses 30 to 160 ordinary requests.
+- **The siege of 600 unknown keys failed under the race detector**, in 5 of 11 runs. At first its own process starved, copying a megabyte for each sender. Without the copy, the router has no CPU left, stalls for up to 2.7 s, and refuses 30 to 160 ordinary requests.
   With 60 senders it passed 20 of 20, but a second reader rightly called that a weaker test, and it was put back. [Discounting the router's own stalls](../experiments/lateness) cut the refusals to under 10, but 5 of 15 runs still failed, mostly by late answers.
-  The cure is probably to turn an unknown key away before its body is read (only reasoned).
+  It was cured by turning an unknown key away before its body is read: see [the limits on clients](client-limits.md#two-sieges-that-took-a-routers-cores).

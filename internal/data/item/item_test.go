@@ -38,6 +38,9 @@ func TestJSONIsMadeCanonical(t *testing.T) {
 		`{"\u0061":{"S":"\ud83d\ude00\/\n"}}`:                     `{"a":{"S":"😀/\u000a"}}`,
 		`{"m":{"M":{"z":{"S":"` + long + `"},"a":{"N":"1"}}}}`:    `{"m":{"M":{"a":{"N":"1"},"z":{"S":"` + long + `"}}}}`,
 	} {
+		if room := mustParse(t, in).JSONRoom(); room < len(want) && !strings.Contains(want, `\`) {
+			t.Errorf("%s doesn't fit in %d bytes", want, room)
+		}
 		if got := mustParse(t, in).String(); got != want {
 			t.Errorf("%.200s\n got %.200s\nwant %.200s", in, got, want)
 		}

@@ -47,6 +47,36 @@ func (v Value) appendContents(dst []byte) []byte {
 	return append(dst, "true"...) // a true BOOL, or a NULL
 }
 
+// JSONRoom returns enough bytes for AppendJSON, unless the item's text needs escapes. That can be over 60 times its stored size.
+func (it Item) JSONRoom() int {
+	room := len(`{}`)
+	for name, v := range it.All() {
+		room += len(`"":,`) + len(name) + v.jsonRoom()
+	}
+	return room
+}
+
+func (v Value) jsonRoom() int {
+	room := len(`{"N":""}`)
+	switch v.Type {
+	case S:
+		return room + len(v.payload)
+	case N:
+		d := decodeDecimal(v.payload)
+		return room + len(`-.`) + max(d.power, 0) - min(d.power-d.count+1, 0) + 1
+	case B:
+		return room + base64.StdEncoding.EncodedLen(len(v.payload))
+	case SS, NS, BS, L:
+		for e := range v.Elements() {
+			room += e.jsonRoom() + len(`,`)
+		}
+		return room
+	case M:
+		return room + v.Attributes().JSONRoom()
+	}
+	return len(`{"BOOL":false}`)
+}
+
 // closeJSON ends an object or array in which each element is followed by a comma.
 func closeJSON(dst []byte, closer byte) []byte {
 	if dst[len(dst)-1] == ',' {

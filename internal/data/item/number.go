@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"strconv"
+	"strings"
 )
 
 // A number's payload sorts as the number does, so comparisons and sort keys need no arithmetic:
@@ -220,14 +221,20 @@ func appendNumberText(dst, payload []byte) []byte {
 	if d.negative {
 		dst = append(dst, '-')
 	}
-	for power := max(d.power, 0); power >= min(d.power-d.count+1, 0); power-- {
-		if power == -1 {
+	if d.power < 0 {
+		dst = append(append(dst, "0."...), zeros[:-d.power-1]...)
+	}
+	for i, digit := range d.digits[:d.count] {
+		if i > 0 && i == d.power+1 {
 			dst = append(dst, '.')
 		}
-		dst = append(dst, '0'+byte(d.digitAt(power)))
+		dst = append(dst, '0'+digit)
 	}
-	return dst
+	return append(dst, zeros[:max(0, d.power+1-d.count)]...)
 }
+
+// zeros are copied, since two stored bytes can stand for over a hundred of them.
+var zeros = strings.Repeat("0", -minPower)
 
 // numberSize follows DynamoDB, which stores a byte for each pair of digits counted
 // from the decimal point, one for the exponent, and one more for a minus sign.

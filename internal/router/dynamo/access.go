@@ -34,7 +34,7 @@ func (c *call) findSigner() (key *wire.AccessKey, err error) {
 		if !c.mayWait {
 			return nil, errMustWait
 		}
-		if key, err = c.awaitKey(); err != nil {
+		if key, err = c.server.awaitKey(c.auth.KeyID); err != nil {
 			return nil, err
 		}
 	}
@@ -53,25 +53,29 @@ func (c *call) findSigner() (key *wire.AccessKey, err error) {
 	return key, nil
 }
 
-// awaitKey waits for a key that may have been made a moment ago. Anyone can name
-// one, so a large body isn't kept meanwhile. If the key does come, its client must send that again.
-func (c *call) awaitKey() (*wire.AccessKey, error) {
-	large := cap(c.body) > quickBytes
-	if large {
-		c.body = nil
-		c.http.DropBody()
-	}
-	switch key, err := c.server.backend.AccessKey(string(c.auth.KeyID)); {
-	case key == nil:
+// awaitKey waits for a key that may have been made a moment ago.
+func (s *Server) awaitKey(id []byte) (*wire.AccessKey, error) {
+	key, err := s.backend.AccessKey(string(id))
+	if key == nil {
 		return nil, cmp.Or(err, error(errNoSuchKey))
-	case large:
-		return nil, errKeyIsNew
-	default:
-		return key, nil
 	}
+	return key, nil
 }
 
-var errKeyIsNew = &refusal{reason: wire.Refusal_UNREACHABLE, retryAfterMs: 1, detail: "This router has only just heard of the access key"}
+// screen settles whether a large request's key exists before its body is read. Anyone
+// can name a key, and would otherwise cost the router the reading of that body, and its memory for the whole wait.
+func (s *Server) screen(header *httpd.Header) error {
+	auth, err := sigv4.Parse(header.Get("authorization"))
+	if err != nil || s.backend.KnownKey(auth.KeyID) != nil { // an unsigned one may be for a page, and waits for nothing
+		return nil
+	}
+	if _, err := s.awaitKey(auth.KeyID); err != nil {
+		return screenedOut{err}
+	}
+	return nil
+}
+
+type screenedOut struct{ error }
 
 var errDateUnknown = &refusal{
 	reason: wire.Refusal_UNREACHABLE,

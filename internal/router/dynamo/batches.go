@@ -136,7 +136,9 @@ func (c *call) batchGet() error {
 		return err
 	}
 	c.sendAll(parts, 0)
-	c.prepareResponse(&parts[0].table, replyBytes(parts))
+	if err := c.prepareResponse(&parts[0].table, replyBytes(parts)); err != nil {
+		return err
+	}
 
 	var returned uint32
 	c.put(`{"Responses":{`)

@@ -158,23 +158,17 @@ func (c *call) replied(reply *wire.Reply) {
 		return
 	}
 	c.runAside(func(c *call) error {
-		c.prepareResponse(&c.table, len(reply.Body))
+		// A write's response goes ahead even if it gets no turn, since it may be all that tells of the write.
+		if err := c.prepareResponse(&c.table, len(reply.Body)); err != nil && c.sent.Kind != wire.Request_WRITE {
+			return err
+		}
 		return c.conclude(c)
 	})
 }
 
-// prepareResponse waits for a turn to write so many bytes of items as JSON. They have
-// been paid for, and may be all that tells of a write, so it goes ahead even if it gets none.
-func (c *call) prepareResponse(t *table, bytes int) {
-	_ = c.enterLane(t.flow(), bytes)
-	c.reserve(bytes)
-}
-
-// reserve makes room in the response for so many bytes of items, which take somewhat more as JSON.
-func (c *call) reserve(bytes int) {
-	c.http.Out = c.out
-	c.http.Reserve(bytes + bytes/4)
-	c.out = c.http.Out
+// prepareResponse waits for a turn to write so many bytes of items as JSON. They have been paid for, so it waits for as long as the call may.
+func (c *call) prepareResponse(t *table, bytes int) error {
+	return c.enterLaneWithin(itemTimeout, t.flow(), bytes)
 }
 
 func (c *call) deadline() time.Time { return c.start.Add(itemTimeout) }

@@ -87,6 +87,10 @@ func (t *table) flow() queue.Flow { return queue.Flow{ID: t.id} }
 
 // enterLane waits until the call may do so much work.
 func (c *call) enterLane(flow queue.Flow, bytes int) error {
+	return c.enterLaneWithin(laneWait, flow, bytes)
+}
+
+func (c *call) enterLaneWithin(wait time.Duration, flow queue.Flow, bytes int) error {
 	needed := []*lane{&c.server.lanes.huge, &c.server.lanes.large}
 	if bytes <= hugeBytes {
 		needed = needed[1:]
@@ -98,7 +102,7 @@ func (c *call) enterLane(flow queue.Flow, bytes int) error {
 		return errMustWait
 	}
 	c.leaveLane()
-	giveUp := time.Now().Add(min(laneWait, time.Until(c.deadline())))
+	giveUp := time.Now().Add(min(wait, time.Until(c.deadline())))
 	for _, l := range needed {
 		if !l.enter(queue.Request{Flow: flow, Cost: int64(bytes)}, giveUp) {
 			c.leaveLane()

@@ -85,6 +85,9 @@ func errUnknown(why string) *failure {
 
 // errUnreadable is for a request that httpd gave up on. Unless the request was at fault, it may be sent again.
 func errUnreadable(err error) error {
+	if screened, ok := err.(screenedOut); ok {
+		return screened.error
+	}
 	switch err {
 	case httpd.ErrTooLarge:
 		return errTooLarge

@@ -114,7 +114,6 @@ func (p *pager) readOn() error {
 	if err := p.enterLane(p.table.flow(), min(work, expr.MaxEffort)); err != nil {
 		return err
 	}
-	p.reserve(len(reply.Body))
 	taken, err := p.take(result.Items)
 	if err != nil {
 		return err

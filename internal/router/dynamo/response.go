@@ -50,5 +50,7 @@ func (c *call) finish(detail request.Capacity, table string, units uint32) {
 
 // putItem writes an item after a name, if there is one, and then a comma.
 func (c *call) putItem(name string, it item.Item) {
-	c.out = append(it.AppendJSON(append(c.out, name...)), ',')
+	c.http.Out = c.out
+	c.http.Reserve(len(name) + it.JSONRoom() + len(`,}`))
+	c.out = append(it.AppendJSON(append(c.http.Out, name...)), ',')
 }

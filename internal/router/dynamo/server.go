@@ -116,7 +116,7 @@ func NewServer(config Config, backend Backend, registry prometheus.Registerer) (
 		routes: map[string]*route{}, views: map[string]func(*call) error{},
 		auditor: newAuditor(),
 	}
-	s.http = httpd.Server{Handler: s.handle, Limits: limits, Loops: (cores + 1) / 2}
+	s.http = httpd.Server{Handler: s.handle, Screen: s.screen, Limits: limits, Loops: (cores + 1) / 2}
 	s.http.Limits.ConnectionsPerClient = config.ClientConnections
 	if config.TLSCert != "" || config.TLSKey != "" {
 		var err error

@@ -47,10 +47,6 @@ func (x *Exchange) Trust() {
 	}
 }
 
-// DropBody gives up the body. Nothing can evict a request that the handler has,
-// so one that must wait before it is known to be honest should hold no more than BufferBytes.
-func (x *Exchange) DropBody() { x.conn.releaseBody() }
-
 // AddField adds a header field to the response.
 func AddField[Text string | []byte](x *Exchange, name string, value Text) {
 	x.fields = append(append(append(append(x.fields, name...), ": "...), value...), "\r\n"...)

@@ -120,6 +120,11 @@ func (c *conn) receiveBody(from io.Reader, length int) error {
 	} else if length < 0 {
 		end = limit + 1
 	}
+	if screen := c.server.Screen; screen != nil && end > BufferBytes {
+		if err := screen(&x.Header); err != nil {
+			return err
+		}
+	}
 	for len(x.Body) < end {
 		if len(x.Body) == cap(x.Body) {
 			c.growBody(min(max(growth*len(x.Body), BufferBytes), end))

@@ -62,6 +62,10 @@ const acceptPause = 20 * time.Millisecond
 // A Server answers HTTP requests.
 type Server struct {
 	Handler Handler
+	// Screen is shown the head of a request whose body would take memory beyond its connection's own buffer, before any of that
+	// is read. It may wait. An error that it returns is the request's Err. It may be nil.
+	Screen func(*Header) error
+
 	TLS     *tls.Config // nil for plain HTTP
 	Limits  Limits
 	// Loops is the most event loops that may run at once. With none, each connection has a goroutine.
