@@ -4,8 +4,11 @@ package process
 
 import (
 	"fmt"
+	"net/netip"
+	"slices"
 	"syscall"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -39,4 +42,45 @@ func CPUs() (cpus []int) {
 		}
 	}
 	return cpus
+}
+
+// packetsOf borrows each of the process's descriptors for a moment, and asks those that are TCP sockets.
+func packetsOf(pid int, except []string) (sum Activity, err error) {
+	proc, err := procfs.NewProc(pid)
+	if err != nil {
+		return sum, err
+	}
+	descriptors, err := proc.FileDescriptors()
+	if err != nil {
+		return sum, err
+	}
+	handle, err := unix.PidfdOpen(pid, 0)
+	if err != nil {
+		return sum, err
+	}
+	defer unix.Close(handle)
+	for _, theirs := range descriptors {
+		fd, err := unix.PidfdGetfd(handle, int(theirs), 0)
+		if err == unix.EBADF {
+			continue // it has just been closed
+		} else if err != nil {
+			return Activity{}, fmt.Errorf("reading the sockets of process %d: %w", pid, err)
+		}
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && !slices.Contains(except, localAddress(fd)) {
+			sum = sum.Plus(Activity{Packets: int(info.Segs_out), Bare: int(info.Segs_out - info.Data_segs_out)})
+		}
+		unix.Close(fd)
+	}
+	return sum, nil
+}
+
+func localAddress(fd int) string {
+	name, _ := unix.Getsockname(fd)
+	switch name := name.(type) {
+	case *unix.SockaddrInet4:
+		return netip.AddrPortFrom(netip.AddrFrom4(name.Addr), uint16(name.Port)).String()
+	case *unix.SockaddrInet6:
+		return netip.AddrPortFrom(netip.AddrFrom16(name.Addr).Unmap(), uint16(name.Port)).String()
+	}
+	return ""
 }

@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"strings"
@@ -70,5 +71,39 @@ func TestChildDiesWithItsParent(t *testing.T) {
 	_ = output.SetReadDeadline(time.Now().Add(time.Minute))
 	if _, err := io.ReadAll(output); err != nil {
 		t.Errorf("the child lives on: %v", err)
+	}
+}
+
+func TestActivityCountsPacketsButThoseOfExceptedAddresses(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	client, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	server, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	const trips = 50
+	for range trips {
+		for _, step := range []func([]byte) (int, error){client.Write, server.Read, server.Write, client.Read} {
+			if _, err := step([]byte{0}); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	both, err := ActivityOf(os.Getpid())
+	if err != nil {
+		t.Skip("this sandbox doesn't lend sockets:", err)
+	}
+	clients, _ := ActivityOf(os.Getpid(), listener.Addr().String())
+	if both.Packets-both.Bare != 2*trips || clients.Packets-clients.Bare != trips || both.WakeUps == 0 {
+		t.Errorf("%d round trips made %+v, and without the server's side %+v", trips, both, clients)
 	}
 }

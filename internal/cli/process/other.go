@@ -2,7 +2,10 @@
 
 package process
 
-import "syscall"
+import (
+	"errors"
+	"syscall"
+)
 
 func attributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
@@ -10,3 +13,5 @@ func pinThread([]int) error { return nil }
 
 // CPUs lists the CPUs that this process may use, or none if children can't be pinned.
 func CPUs() []int { return nil }
+
+func packetsOf(int, []string) (Activity, error) { return Activity{}, errors.ErrUnsupported }

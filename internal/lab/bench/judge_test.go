@@ -218,7 +218,7 @@ func TestTheTotalIsConstantUnlessItIsToldToGrow(t *testing.T) {
 }
 
 func TestEveryPresetIsValidAndGivesWayToAFlag(t *testing.T) {
-	for command, list := range map[string]presets{"tournament": tournamentPresets, "neighbour": neighbourPresets, "budget": budgetPresets, "failover": failoverPresets, "scale": scalePresets} {
+	for command, list := range map[string]presets{"tournament": tournamentPresets, "neighbour": neighbourPresets, "budget": budgetPresets, "failover": failoverPresets, "scale": scalePresets, "peak": peakPresets} {
 		for _, p := range list {
 			named, spelled := parse(t, command+" --preset="+p.name), parse(t, command+" --preset="+p.name+" "+p.flags)
 			if !reflect.DeepEqual(named.byName(command), spelled.byName(command)) {

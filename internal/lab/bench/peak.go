@@ -13,6 +13,7 @@ import (
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
+	"heatsink/internal/cli/process"
 	"heatsink/internal/lab/load"
 	"heatsink/internal/lab/report"
 )
@@ -50,6 +51,19 @@ type Peak struct {
 	Flags      `embed:"" json:"-"`
 }
 
+// In production a node leads 2,500 requests a second, a router's stream to it carries 12.5, and a partition gets 15.
+// One machine can't have all three with as many peers, so there is a preset for the streams and one for the nodes.
+var peakPresets = presets{
+	{"streams", "--parts=rate --nodes=6 --routers=33 --rate=2475 --tables=55 --partitions=3 --keys=20000", "Production's rate on each stream and partition, which decides the packets."},
+	{"nodes", "--parts=rate --nodes=3 --routers=200 --rate=7500 --tables=167 --partitions=3 --keys=20000", "Its rate on each node too, which decides the wake-ups. Peers' streams are far busier than there."},
+}
+
+// Help lists the presets.
+func (*Peak) Help() string { return peakPresets.help() }
+
+// BeforeResolve applies the presets.
+func (*Peak) BeforeResolve(cli *kong.Context) error { return peakPresets.apply(cli) }
+
 // Run runs the benchmark.
 func (b *Peak) Run(ctx context.Context, cli *kong.Context, s Subject) error {
 	return run(ctx, cli, s, b)
@@ -76,7 +90,7 @@ func (b *Peak) play(ctx context.Context, r *rig) error {
 			t := b.plan(r, part, i)
 			err := r.createTables(ctx, t.Tables)
 			if err == nil {
-				err = r.play(ctx, t)
+				err = r.play(ctx, t, r.countActivity(t, peakWarmUp))
 			}
 			if err == nil {
 				err = r.deleteTables(ctx, t.Tables)
@@ -120,6 +134,24 @@ type speed struct {
 // cost returns the CPU time for each such answer, in microseconds.
 func (s speed) cost(roles ...string) float64 { return 1e6 * s.cores(roles...) / s.rate }
 
+// each returns one of the roles' counts for each such answer, or of all the store's if none is given. It is NaN if they weren't counted.
+func (s speed) each(count func(process.Activity) int, roles ...string) float64 {
+	if len(s.Activity) == 0 {
+		return math.NaN()
+	}
+	sum := 0
+	for role, a := range s.Activity {
+		if len(roles) == 0 || slices.Contains(roles, role) {
+			sum += count(a)
+		}
+	}
+	return float64(sum) / s.Metered.seconds() / s.rate
+}
+
+func packets(a process.Activity) int     { return a.Packets }
+func barePackets(a process.Activity) int { return a.Bare }
+func wakeUps(a process.Activity) int     { return a.WakeUps }
+
 func speedsOf(trials []*trial, part string) (speeds []speed) {
 	for _, t := range trials {
 		if t.Plan.Streams[0].Name != part {
@@ -151,7 +183,23 @@ func (b *Peak) judge(r *report.Report, trials []*trial) {
 			r.Sections = append(r.Sections, report.Section{Title: "Second by second: " + s.Name, Charts: trafficCharts(s.trial)})
 		}
 	}
+	b.tabulateActivity(r, trials)
 	b.summarize(r, speedsOf(trials, saturated), speedsOf(trials, paced), speedsOf(trials, refusing))
+}
+
+func (b *Peak) tabulateActivity(r *report.Report, trials []*trial) {
+	roles := slices.Sorted(maps.Keys(trials[0].Activity))
+	r.Table("For each answer (packets are those sent inside the cluster; a bare one carries no data)",
+		slices.Concat([]string{"packets: all", "bare"}, roles, []string{"wake-ups: all"}, roles)...)
+	for _, part := range b.Parts {
+		for _, s := range speedsOf(trials, part) {
+			sent, woken := []any{s.Name, s.each(packets), s.each(barePackets)}, []any{s.each(wakeUps)}
+			for _, role := range roles {
+				sent, woken = append(sent, s.each(packets, role)), append(woken, s.each(wakeUps, role))
+			}
+			r.Row(append(sent, woken...)...)
+		}
+	}
 }
 
 func (b *Peak) summarize(r *report.Report, peaks, rates, refusals []speed) {
@@ -172,6 +220,8 @@ func (b *Peak) summarize(r *report.Report, peaks, rates, refusals []speed) {
 	figure("rate_p50_ms", rates, func(s speed) float64 { return median(s.measured) })
 	figure("rate_p99_ms", rates, func(s speed) float64 { return s.measured.p99() })
 	figure("rate_cpu_us", rates, costOf())
+	figure("rate_packets", rates, func(s speed) float64 { return s.each(packets) })
+	figure("rate_wakeups", rates, func(s speed) float64 { return s.each(wakeUps) })
 	atRouter, atNode := figure("refusal_router_cpu_us", refusals, costOf(router)), figure("refusal_node_cpu_us", refusals, costOf(node))
 
 	if served := pooled(slices.Concat(peaks, rates), func(s speed) samples { return s.measured }); len(served) > 0 {

@@ -28,11 +28,12 @@ type trial struct {
 	Complaints []string
 	Maps       []partitionMap // of the first table, each time it was seen to differ
 	Hashes     map[uint32]client.Hash
-	Used       map[string]process.Usage // by role
-	Chores     map[string]float64       // by heading, if they were counted
-	Vitals     vitals                   // if they were watched
-	Facts      map[string]float64       // whatever else the benchmark measured
-	Victim     string                   // the address of the node that was made to fail
+	Used       map[string]process.Usage    // by role
+	Activity   map[string]process.Activity // by role, if it was counted
+	Chores     map[string]float64          // by heading, if they were counted
+	Vitals     vitals                      // if they were watched
+	Facts      map[string]float64          // whatever else the benchmark measured
+	Victim     string                      // the address of the node that was made to fail
 	FaultAt    time.Duration
 }
 

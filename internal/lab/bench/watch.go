@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -9,12 +10,16 @@ import (
 	"sync"
 	"time"
 
+	"heatsink/internal/cli/cluster"
 	"heatsink/internal/cli/process"
 	"heatsink/internal/lab/load"
 )
 
 // mapPoll is how often partitions are described, and so how late a split can be seen.
 const mapPoll = 250 * time.Millisecond
+
+// meterMargin ends metering a little early, while the generators are sure to be there.
+const meterMargin = 100 * time.Millisecond
 
 // noteMap adds the first table's present partitions to the trial, if they differ from the last seen.
 func (r *rig) noteMap(ctx context.Context, t *trial, now func() time.Duration) error {
@@ -44,8 +49,7 @@ func (r *rig) meter(t *trial, children []*load.Child) script {
 	for _, child := range children {
 		roles[child.Pid()] = generators
 	}
-	// It ends a little early, while the generators are sure to be there.
-	t.Metered.To = t.Plan.Duration - 100*time.Millisecond
+	t.Metered.To = t.Plan.Duration - meterMargin
 	return func(ctx context.Context, clock clock) error {
 		if clock.waitUntil(ctx, t.Metered.From) {
 			t.Metered.From = clock.now()
@@ -53,6 +57,41 @@ func (r *rig) meter(t *trial, children []*load.Child) script {
 			clock.waitUntil(ctx, t.Metered.To)
 			t.Used, t.Metered.To = used(), clock.now()
 		}
+		return nil
+	}
+}
+
+// countActivity counts each role's wake-ups, and its packets inside the cluster, from the given time until metering ends.
+// It counts nothing unless it can count all: the processes may be another user's.
+func (r *rig) countActivity(t *trial, from time.Duration) script {
+	read := func() (map[string]process.Activity, error) {
+		byRole := map[string]process.Activity{}
+		for _, p := range r.Processes {
+			outside := []string{p.Metrics}
+			if p.Role == cluster.Router {
+				outside = append(outside, p.Address)
+			}
+			a, err := process.ActivityOf(p.Pid, outside...)
+			if err != nil {
+				return nil, err
+			}
+			byRole[string(p.Role)] = byRole[string(p.Role)].Plus(a)
+		}
+		return byRole, nil
+	}
+	return func(ctx context.Context, clock clock) error {
+		clock.waitUntil(ctx, from)
+		before, early := read()
+		clock.waitUntil(ctx, t.Plan.Duration-meterMargin)
+		after, late := read()
+		if err := cmp.Or(early, late); err != nil {
+			r.progress.say("packets and wake-ups can't be counted: %v", err)
+			return nil
+		}
+		for role := range after {
+			after[role] = after[role].Since(before[role])
+		}
+		t.Activity = after
 		return nil
 	}
 }
