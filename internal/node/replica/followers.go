@@ -16,6 +16,9 @@ const (
 	// A follower whose node is alive but which leaves heartbeats unanswered this long is no
 	// longer counted on. It is recovering, or its node is hopelessly behind.
 	silenceLimit = 3 * time.Second
+	// News that entries are committed waits this long for the next append or heartbeat to carry it. No answer depends on
+	// it, and a group that falls idle still settles within a second.
+	commitPatience = 750 * time.Millisecond
 	// A follower is caught up if it trails by no more than this.
 	nearEntries = 256
 	// A follower whose disk is spent is not brought up to date if it trails by more bytes than this.
@@ -40,6 +43,7 @@ type follower struct {
 	// It has caught up only when it reaches where the log ended when it was last doubted.
 	catchUpTo  uint64
 	progressed bool          // since the last inspection
+	progressAt time.Duration // the last inspection that found that it had
 	stalled    bool          // it is being prodded, so no message to it may be held back
 	unanswered time.Duration // since when heartbeats to it have been, or zero
 	silent     bool
@@ -114,9 +118,13 @@ func (fs *followers) doubt(now time.Duration, f *follower) {
 func (fs *followers) probe(f *follower) { fs.raft.ReportSnapshot(f.id, raft.SnapshotFinish) }
 
 // inspect reports whether anyone who is behind has made no progress since the last time: a message may have been lost.
-func (fs *followers) inspect(now time.Duration) (stalled bool) {
+// Entries after the urgent index may wait to be known as committed.
+func (fs *followers) inspect(now time.Duration, urgent uint64) (stalled bool) {
 	for _, f := range fs.list {
-		if fs.behind(f) && !f.progressed {
+		if f.progressed {
+			f.progressAt = now
+		}
+		if !f.progressed && (fs.lacks(f, urgent) || fs.behind(f) && now >= f.progressAt+commitPatience) {
 			stalled, f.stalled = true, true
 			if f.unanswered == 0 {
 				f.unanswered = now
@@ -131,12 +139,19 @@ func (fs *followers) inspect(now time.Duration) (stalled bool) {
 }
 
 // behind reports whether a follower that can be reached has anything left to learn.
-func (fs *followers) behind(f *follower) bool {
-	return (!f.confirmed || f.full() || f.match < fs.log.last.index || f.commit < fs.commit) &&
+func (fs *followers) behind(f *follower) bool { return fs.lacks(f, fs.commit) }
+
+// lacks is like behind, but overlooks news of commits after the given index.
+func (fs *followers) lacks(f *follower, commit uint64) bool {
+	return (!f.confirmed || f.full() || f.match < fs.log.last.index || f.commit < min(commit, fs.commit)) &&
 		!(f.rebuild.snapshotting() && f.match < fs.log.record.Truncated) && fs.alive(fs.member(f))
 }
 
-func (fs *followers) anyBehind() bool { return slices.ContainsFunc(fs.list, fs.behind) }
+func (fs *followers) anyBehind() bool { return fs.anyLacks(fs.commit) }
+
+func (fs *followers) anyLacks(commit uint64) bool {
+	return slices.ContainsFunc(fs.list, func(f *follower) bool { return fs.lacks(f, commit) })
+}
 
 func (fs *followers) caughtUp(f *follower) bool {
 	near := f.match >= max(f.catchUpTo, fs.log.record.Truncated) && f.match+nearEntries >= fs.commit

@@ -49,15 +49,15 @@ func TestOnlyAFollowerThatHasAnsweredSinceItWasDoubtedGivesALease(t *testing.T) 
 
 func TestAFollowerIsSilentOnlyIfItLongIgnoresWhatItLacks(t *testing.T) {
 	fs, b, c := newFollowers(newHost())
-	if fs.inspect(time.Second) || fs.inspect(time.Hour) || fs.anyBehind() {
+	if fs.inspect(time.Second, fs.commit) || fs.inspect(time.Hour, fs.commit) || fs.anyBehind() {
 		t.Fatal("an idle group needs heartbeats")
 	}
 	fs.log.append(entries(founderTerm, firstIndex, 1, 1))
 	fs.acknowledge(c, fs.round)
-	if !fs.inspect(2*time.Hour) || b.silent {
+	if !fs.inspect(2*time.Hour, fs.commit) || b.silent {
 		t.Error("it should be prodded, and not yet be silent")
 	}
-	if fs.inspect(2*time.Hour + silenceLimit); !b.silent || c.silent {
+	if fs.inspect(2*time.Hour + silenceLimit, fs.commit); !b.silent || c.silent {
 		t.Errorf("b is silent: %v, and c: %v", b.silent, c.silent)
 	}
 }
