@@ -27,7 +27,7 @@
 //	Leader            one term as the leader: proposals, transfers, moves (confchange.go)
 //	  followers         how far each has got, and the rebuild of one that needs a snapshot
 //	  lease             until when it may mint tokens
-//	  reads             the rounds that confirm strong reads
+//	  reads             the rounds that confirm strong reads, by the follower that answers first (answers.go)
 //	  partitionClock    the time by which request IDs are forgotten
 //	  lag               whether its own disk holds the group up
 //

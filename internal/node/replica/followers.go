@@ -45,6 +45,7 @@ type follower struct {
 	progressed bool          // since the last inspection
 	progressAt time.Duration // the last inspection that found that it had
 	stalled    bool          // it is being prodded, so no message to it may be held back
+	passedOver bool          // the next heartbeat to it is withheld
 	unanswered time.Duration // since when heartbeats to it have been, or zero
 	silent     bool
 	nextOffer  time.Duration // of leadership: not before, since it left the last one untaken
@@ -166,6 +167,28 @@ func (fs *followers) quorum(test func(*follower) bool) bool {
 		}
 		return 0
 	}) == 1
+}
+
+func (fs *followers) timer(f *follower) *AnswerTimer {
+	return fs.host.AnswerTimer(fs.member(f).GetAddress())
+}
+
+// quickest returns the follower that would answer first, of those that make a majority with the leader alone. It may be nil.
+func (fs *followers) quickest(now time.Duration, except *follower) (best *follower) {
+	for _, f := range fs.list {
+		if f != except && f.confirmed && !f.silent && fs.quorum(func(other *follower) bool { return other == f }) &&
+			(best == nil || fs.timer(f).expected(now) < fs.timer(best).expected(now)) {
+			best = f
+		}
+	}
+	return best
+}
+
+// askOnly has the next heartbeats withheld from all but the chosen follower, and those whose timers pass the test.
+func (fs *followers) askOnly(chosen *follower, also func(*AnswerTimer) bool) {
+	for _, f := range fs.list {
+		f.passedOver = f != chosen && !also(fs.timer(f))
+	}
 }
 
 // haveRoom reports whether the leader and enough live followers to make a majority have disks less full than the limit.

@@ -57,7 +57,7 @@ func TestAFollowerIsSilentOnlyIfItLongIgnoresWhatItLacks(t *testing.T) {
 	if !fs.inspect(2*time.Hour, fs.commit) || b.silent {
 		t.Error("it should be prodded, and not yet be silent")
 	}
-	if fs.inspect(2*time.Hour + silenceLimit, fs.commit); !b.silent || c.silent {
+	if fs.inspect(2*time.Hour+silenceLimit, fs.commit); !b.silent || c.silent {
 		t.Errorf("b is silent: %v, and c: %v", b.silent, c.silent)
 	}
 }

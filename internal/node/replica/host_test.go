@@ -40,6 +40,7 @@ func (h *fakeHost) Batch() store.ReadWriter                      { return h.batc
 func (h *fakeHost) Remembers(uint64) bool                        { return true }
 func (h *fakeHost) Rand() *rand.Rand                             { return rand.New(rand.NewPCG(1, 2)) }
 func (h *fakeHost) Delay() time.Duration                         { return 0 }
+func (h *fakeHost) AnswerTimer(string) *AnswerTimer              { return new(AnswerTimer) }
 func (h *fakeHost) MayLead() bool                                { return true }
 func (h *fakeHost) Fullness() wire.Fullness                      { return h.fullness }
 func (h *fakeHost) Send(_ string, m *wire.PeerMessage)           { h.sent = append(h.sent, m) }

@@ -67,7 +67,7 @@ func (r *Replica) receiveRaft(now time.Duration, from uint64, m *wire.RaftMessag
 			r.adoptTerm(m.Term + 1) // the leader misremembers this log, and only a new term makes it forget
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		r.lead.hear(from, m)
+		r.lead.hear(now, from, m)
 	case raftpb.MsgTimeoutNow:
 		if !r.election.eligible(r.recovery) || !r.host.MayLead() {
 			r.ask(from) // the leader takes this for a no, and serves on at once
@@ -153,6 +153,9 @@ func (r *Replica) sendRaft(now time.Duration, m *raftpb.Message) {
 		out.Commit, out.Fullness = r.commit, r.host.Fullness()
 	} else if f := r.lead.follower(m.GetTo()); f != nil {
 		out.Fullness = f.fullness
+		if m.GetType() == raftpb.MsgHeartbeat && len(m.Context) > 0 {
+			r.lead.followers.timer(f).asked(now, f, m.Context)
+		}
 	}
 	r.contacts.send(m.GetTo(), &wire.PeerMessage{Kind: &wire.PeerMessage_Raft{Raft: out}})
 }

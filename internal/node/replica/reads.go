@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"time"
 
 	"go.etcd.io/raft/v3"
 )
@@ -11,11 +12,24 @@ import (
 // A strong read joins only a round that starts after it arrived, so no clock is involved.
 // Rounds overlap: were there one at a time, a hot key would keep one always under way,
 // and every neighbour's read would wait for that one and then for its own.
+//
+// The leader and one follower are a majority, so only the quickest is asked, and the others if it is late. To Raft,
+// which counts the answers, the heartbeats that are withheld are merely lost. A later round's answer confirms the earlier ones.
 type reads struct {
 	started, confirmed uint64
 	wanted             bool
 	unapplied          []readRound // confirmed, and waiting for the log to be applied
 	inspected          uint64      // the latest round started before the last inspection
+
+	lastAsked *follower // for the latest round, if that has no second ask yet
+	secondAsk secondAsk
+}
+
+// A secondAsk is due if a round for which one follower was asked is still unconfirmed at that time. A leader has one at a time.
+type secondAsk struct {
+	round uint64
+	first *follower
+	due   time.Duration // zero if there is none
 }
 
 type readRound struct{ round, index uint64 }
@@ -65,9 +79,43 @@ func (q *reads) confirm(term, applied uint64, states []raft.ReadState) (round ui
 // ReadRound returns the round that a strong read arriving now must wait for. The leader must be Serving.
 func (l *Leader) ReadRound() uint64 { return l.reads.join() }
 
-func (l *Leader) startReadRound() {
-	if context := l.reads.start(l.term); context != nil {
-		l.raft.ReadIndex(context)
+func (l *Leader) startReadRound(now time.Duration) {
+	context := l.reads.start(l.term)
+	if context == nil {
+		return
+	}
+	if l.reads.lastAsked = l.followers.quickest(now, nil); l.reads.lastAsked != nil {
+		l.followers.askOnly(l.reads.lastAsked, func(t *AnswerTimer) bool { return t.stale(now) })
+	}
+	l.raft.ReadIndex(context)
+}
+
+// awaitReads ends a Flush. It sees to the second ask, and once that is done with, sets one for the latest round.
+func (l *Leader) awaitReads(now time.Duration) {
+	q := &l.reads
+	if q.confirmed >= q.secondAsk.round {
+		q.secondAsk = secondAsk{}
+	} else if q.secondAsk.due <= now { // only now, when the answers of this turn have been counted
+		l.askAgain(now)
+	}
+	if first := q.lastAsked; q.secondAsk.due == 0 && q.waiting() && first != nil {
+		q.secondAsk, q.lastAsked = secondAsk{q.started, first, now + l.followers.timer(first).patience() + l.host.Delay()}, nil
+	}
+}
+
+// askAgain turns to another follower. If that one's node is late too, the fault is most likely
+// the network's or this node's, and more messages would make it worse. It then waits as long again.
+func (l *Leader) askAgain(now time.Duration) {
+	q := &l.reads
+	second := l.followers.quickest(now, q.secondAsk.first)
+	if second == nil {
+		q.secondAsk = secondAsk{} // the next inspection asks everyone
+	} else if t := l.followers.timer(second); t.expected(now) > t.patience() {
+		q.secondAsk.due = now + t.expected(now)
+	} else {
+		q.secondAsk, q.lastAsked = secondAsk{}, nil
+		l.followers.askOnly(second, func(*AnswerTimer) bool { return false })
+		l.raft.Tick() // its heartbeats name the latest round
 	}
 }
 

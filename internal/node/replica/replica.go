@@ -20,6 +20,8 @@ type Host interface {
 	// Delay is how much longer than usual a message and its answer now take. Whatever is repeated, or
 	// called off, for want of an answer waits that much longer, so that a late network is sent less.
 	Delay() time.Duration
+	// AnswerTimer returns the one that all the host's replicas use for that node.
+	AnswerTimer(address string) *AnswerTimer
 	// MayLead is false while the node is stopping, or otherwise unfit.
 	MayLead() bool
 	Fullness() wire.Fullness
@@ -102,11 +104,9 @@ func (r *Replica) Removal() *wire.Tombstone { return r.removal }
 // Flush writes, sends and applies whatever is pending. If it returns true, it left
 // work for another call, so that one partition's backlog can't hold up the rest.
 func (r *Replica) Flush(now time.Duration) (more bool) {
-	if due := r.Due(); due != 0 && due <= now {
-		r.wake(now)
-	}
+	r.wake(now)
 	if r.lead != nil {
-		r.lead.startReadRound()
+		r.lead.startReadRound(now)
 	}
 	// The first pass takes in what arrived; the others, what was proposed on applying it.
 	const passes = 3
@@ -130,15 +130,18 @@ func (r *Replica) Flush(now time.Duration) (more bool) {
 // Due returns when Flush must next be called even if nothing arrives, or zero.
 func (r *Replica) Due() time.Duration {
 	if r.lead != nil {
-		return r.lead.due
+		return r.lead.next()
 	}
 	return r.election.search.due
 }
 
 func (r *Replica) wake(now time.Duration) {
+	passed := func(due time.Duration) bool { return due != 0 && due <= now }
 	if r.lead != nil {
-		r.lead.inspect(now)
-	} else if r.raft.BasicStatus().Lead == raft.None { // one accepted since the last Flush is about to count on this replica
+		if passed(r.lead.due) {
+			r.lead.inspect(now)
+		}
+	} else if passed(r.election.search.due) && r.raft.BasicStatus().Lead == raft.None { // one accepted since the last Flush is about to count on this replica
 		r.seekLeader(now)
 	}
 }

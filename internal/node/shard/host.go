@@ -63,6 +63,8 @@ func (h *host) Delay() time.Duration { return liveness.Delay(h.cfg.Env.Lateness(
 
 func (h *host) Peer(address string) replica.Peer { return h.peers.get(address) }
 
+func (h *host) AnswerTimer(address string) *replica.AnswerTimer { return h.peers.timer(address) }
+
 func (h *host) Reader() store.Reader { return h.Batch() }
 
 func (h *host) Batch() store.ReadWriter {

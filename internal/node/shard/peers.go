@@ -28,6 +28,7 @@ type watched struct {
 	peer   replica.Peer
 	groups map[*group]struct{}
 	heldAt time.Duration // when the Env was last told to keep a close watch
+	timer  replica.AnswerTimer
 }
 
 // traffic is what a table remembers of its use.
@@ -38,6 +39,14 @@ func (p *peerSet) get(address string) replica.Peer {
 		return w.peer
 	}
 	return replica.Peer{}
+}
+
+// timer returns one that knows nothing, and is not kept, for a node that is yet to be watched.
+func (p *peerSet) timer(address string) *replica.AnswerTimer {
+	if w := p.byAddress[address]; w != nil {
+		return &w.timer
+	}
+	return new(replica.AnswerTimer)
 }
 
 func (p *peerSet) watch(address string, g *group) {
