@@ -19,12 +19,29 @@ import (
 // before its port, and only a refusal proves it gone.
 const firstRedial, lastRedial = 2 * time.Millisecond, liveness.PingInterval
 
+// A connection is a stream to another node, whichever of them dialled it.
+type connection struct {
+	peerStream
+	ctx    context.Context
+	hangUp context.CancelCauseFunc
+}
+
+var (
+	errMoved    = errors.New("the stream was finished, and all of it has arrived")
+	errReplaced = errors.New("a later stream has replaced this one")
+)
+
 // A line is the queue and the connection for one kind of traffic to one address.
+//
+// It dials for itself until it is offered a connection that the other node has dialled. Messages and their answers
+// then share one, and carry TCP's acknowledgements, each of which would otherwise be a packet of its own.
 type line[T any] struct {
 	node    *node
 	address string
 	outbox  *link.Outbox[T]
 	fill    func(*wire.PeerBatch, []T)
+	receive func(*connection, *wire.PeerBatch) error // what comes back on a connection that it dialled, from the first batch on
+	offered atomic.Pointer[connection]
 	gap     atomic.Int64 // what the other node last asked for between batches of messages
 	used    atomic.Bool  // since the mesh last looked
 
@@ -35,8 +52,19 @@ type line[T any] struct {
 func newLine[T any](n *node, address string, limits outbox.Limits) *line[T] {
 	l := &line[T]{node: n, address: address, outbox: link.NewOutbox[T](limits)}
 	l.ctx, l.close = context.WithCancel(n.life)
-	context.AfterFunc(l.ctx, func() { l.outbox.Close() })
+	context.AfterFunc(l.ctx, func() {
+		l.outbox.Close()
+		if c := l.offered.Swap(nil); c != nil {
+			c.hangUp(nil) // so that the other node dials again, and the next line gets an offer
+		}
+	})
 	return l
+}
+
+// offer gives the line a connection that somebody else reads.
+func (l *line[T]) offer(c *connection) {
+	l.offered.Store(c)
+	l.outbox.Wake()
 }
 
 // run keeps the line connected until it is closed, and reports each failure.
@@ -48,49 +76,90 @@ func (l *line[T]) run(failed func(error)) {
 		if l.ctx.Err() != nil {
 			return
 		}
-		failed(err)
-		if pause = min(max(2*pause, firstRedial), lastRedial); time.Since(began) > lastRedial {
+		if err != errMoved {
+			failed(err)
+		}
+		if pause = min(max(2*pause, firstRedial), lastRedial); err == errMoved || time.Since(began) > lastRedial {
 			pause = 0
 		}
 	}
 }
 
-// connect sends what is queued, until the connection fails.
+// connect sends what is queued, until the connection fails or the line moves to a better one.
 func (l *line[T]) connect() error {
-	ctx, hangUp := context.WithCancelCause(l.ctx)
-	var sendingLarge sync.WaitGroup
-	defer sendingLarge.Wait() // the next connection will have its own
-	defer hangUp(nil)
-	dialled := int64(l.node.now())
-	batch := wire.PeerBatch{Sender: l.node.self, Dialled: dialled}
-	stream, err := link.Peer.Open(ctx, l.address, l.node.secrets.TLS(secrets.Node))
+	hello := &wire.PeerBatch{Sender: l.node.self, Dialled: int64(l.node.now())}
+	if c := l.offered.Swap(nil); c != nil && c.ctx.Err() == nil {
+		defer context.AfterFunc(l.ctx, func() { c.hangUp(nil) })()
+		defer c.hangUp(nil)
+		l.send(c, hello, func() bool { return false })
+		return context.Cause(c.ctx)
+	}
+	c, err := l.dial()
 	if err != nil {
 		l.outbox.Wake()
 		l.outbox.Take(nil) // it would be stale by the time it could be sent
 		return err
 	}
-	go func() {
-		_, err := stream.Recv() // nothing comes this way but the end
-		hangUp(errors.Join(errors.New("the stream ended"), err))
-		l.outbox.Wake()
-	}()
-	sendingLarge.Go(func() {
-		hangUp(l.outbox.SendLarge(ctx, func(large []T) error {
-			batch := wire.PeerBatch{Sender: l.node.self, Dialled: dialled} // it may be the first to arrive
-			l.fill(&batch, large)
-			return stream.Send(&batch)
-		}))
-	})
-	for queued := []T(nil); ctx.Err() == nil; clear(queued) {
-		if queued, _ = l.outbox.Take(queued[:0]); len(queued) == 0 {
-			continue
+	var receiving sync.WaitGroup
+	defer receiving.Wait() // or its messages could be delivered after the next connection's
+	receiving.Go(func() { c.hangUp(l.listen(c)) })
+	l.send(c, hello, func() bool { return l.offered.Load() != nil })
+	if l.ctx.Err() == nil && c.ctx.Err() == nil {
+		// The two connections have no order between them, so nothing more is sent until this one has been read to its end.
+		hello.Last = true
+		if err := c.Send(hello); err != nil {
+			c.hangUp(err)
 		}
-		l.fill(&batch, queued)
-		if err := stream.Send(&batch); err != nil {
-			return err
-		}
-		batch.Sender, batch.Dialled = nil, 0
-		l.outbox.Linger(time.Duration(max(batch.GapNs, l.gap.Load())))
 	}
-	return context.Cause(ctx)
+	<-c.ctx.Done()
+	return context.Cause(c.ctx)
+}
+
+func (l *line[T]) dial() (*connection, error) {
+	ctx, hangUp := context.WithCancelCause(l.ctx)
+	stream, err := link.Peer.Open(ctx, l.address, l.node.secrets.TLS(secrets.Node))
+	if err != nil {
+		hangUp(nil)
+		return nil, err
+	}
+	return &connection{stream, ctx, hangUp}, nil
+}
+
+// listen returns why a connection that the line dialled has ended.
+func (l *line[T]) listen(c *connection) error {
+	batch, err := c.Recv()
+	if err == nil && batch.Last {
+		return errMoved
+	}
+	if err == nil && l.receive != nil {
+		err = l.receive(c, batch)
+	}
+	return errors.Join(errors.New("the stream ended"), err)
+}
+
+// send writes batches until the connection ends, or it is time to leave that. It returns once no batch is half written.
+func (l *line[T]) send(c *connection, hello *wire.PeerBatch, leave func() bool) {
+	defer context.AfterFunc(c.ctx, l.outbox.Wake)()
+	write := func(batch *wire.PeerBatch, queued []T) error {
+		l.fill(batch, queued)
+		err := c.Send(batch)
+		if err != nil {
+			c.hangUp(err)
+		}
+		return err
+	}
+	ctx, stop := context.WithCancel(c.ctx)
+	var sendingLarge sync.WaitGroup
+	defer sendingLarge.Wait() // the next connection will have its own
+	defer stop()
+	sendingLarge.Go(func() {
+		_ = l.outbox.SendLarge(ctx, func(large []T) error { return write(hello.CloneVT(), large) }) // it may be the first to arrive
+	})
+	batch := hello.CloneVT()
+	for queued := []T(nil); c.ctx.Err() == nil && l.ctx.Err() == nil && !leave(); clear(queued) {
+		if queued, _ = l.outbox.Take(queued[:0]); len(queued) > 0 && write(batch, queued) == nil {
+			batch.Sender, batch.Dialled = nil, 0
+			l.outbox.Linger(time.Duration(max(batch.GapNs, l.gap.Load())))
+		}
+	}
 }

@@ -22,8 +22,8 @@ import (
 // idleLimit is how long an unused connection is kept to a node that is no peer, such as a lender.
 const idleLimit = 30 * time.Second
 
-// The mesh joins a node to the others. It dials each twice, for pings and for everything else,
-// so that no load can delay a ping. It is the peers.Env of its tracker.
+// The mesh joins a node to the others. Pings have connections of their own, one each way, so that no load can
+// delay them. All other messages share the one that the node with the lower address dials. It is the peers.Env of its tracker.
 type mesh struct {
 	node *node
 	sent struct{ pings, replication, pool atomic.Uint64 }
@@ -190,11 +190,13 @@ func (m *mesh) send(address string, message *wire.PeerMessage) {
 	}
 }
 
-func (m *mesh) heedGap(address string, gap int64) {
+// heard takes a batch of messages from the address, and the gap that it asks for.
+func (m *mesh) heard(address string, gap int64) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	if l := m.messages[address]; l != nil {
 		l.gap.Store(gap)
+		l.used.Store(true) // closing it would end the other node's stream too
 	}
 }
 
@@ -221,33 +223,46 @@ func (m *mesh) openPings(address string) *line[*wire.Ping] {
 func (m *mesh) openMessages(address string) *line[*wire.PeerMessage] {
 	l := newLine[*wire.PeerMessage](m.node, address, outbox.Messages)
 	l.fill = func(b *wire.PeerBatch, queued []*wire.PeerMessage) { b.Messages, b.GapNs = queued, int64(m.node.gap()) }
+	l.receive = m.node.takeMessages
+	m.inbound[address].offerTo(l)
 	go l.run(func(error) { m.track(func(time.Duration) { m.tracker.Lost(address) }) })
 	return l
 }
 
 // An inbound is the latest stream of messages from one address.
 type inbound struct {
-	boot     uint64
-	dialled  int64
-	replaced atomic.Bool
+	*connection
+	boot    uint64
+	dialled int64
+	spare   bool // its way back is for this node's messages, and no line has been offered it
 }
 
-// admit keeps messages in order across a reconnection, by silencing the earlier stream.
-func (m *mesh) admit(hello *wire.PeerBatch) (in *inbound, leave func()) {
+// offerTo accepts nil for either.
+func (in *inbound) offerTo(l *line[*wire.PeerMessage]) {
+	if in != nil && in.spare && l != nil {
+		in.spare = false
+		l.offer(in.connection)
+	}
+}
+
+// admit keeps messages in order across a reconnection, by ending the earlier stream.
+// That also frees this node's line, if it was writing to a connection that the other end has given up.
+func (m *mesh) admit(c *connection, hello *wire.PeerBatch) (leave func()) {
 	address := hello.Sender.Address
-	in = &inbound{boot: hello.Sender.Boot, dialled: hello.Dialled}
+	in := &inbound{connection: c, boot: hello.Sender.Boot, dialled: hello.Dialled, spare: address < m.node.self.Address}
 	m.track(func(time.Duration) {
 		old := m.inbound[address]
 		if old != nil && old.boot == in.boot && old.dialled > in.dialled {
-			in.replaced.Store(true)
+			in.hangUp(errReplaced)
 			return
 		}
-		if old != nil && old.boot == in.boot {
-			old.replaced.Store(true)
+		if old != nil {
+			old.hangUp(errReplaced)
 		}
 		m.inbound[address] = in
+		in.offerTo(m.messages[address])
 	})
-	return in, func() {
+	return func() {
 		m.track(func(time.Duration) {
 			if m.inbound[address] == in {
 				delete(m.inbound, address)
@@ -258,6 +273,8 @@ func (m *mesh) admit(hello *wire.PeerBatch) (in *inbound, leave func()) {
 
 type peerStream = link.Stream[wire.PeerBatch, wire.PeerBatch]
 
+var errNameless = errors.New("the first batch must name its sender")
+
 // servePeer takes another node's pings, or its messages.
 func (n *node) servePeer(ctx context.Context, stream peerStream) error {
 	batch, err := stream.Recv()
@@ -266,10 +283,14 @@ func (n *node) servePeer(ctx context.Context, stream peerStream) error {
 	}
 	from := batch.Sender
 	if from.GetBoot() == 0 {
-		return errors.New("the first batch must name its sender")
+		return errNameless
 	}
 	if batch.Ping == nil {
-		return n.takeMessages(ctx, stream, batch)
+		// This runs apart from the handler, since only its return ends the connection.
+		ctx, hangUp := context.WithCancelCause(ctx)
+		go func() { hangUp(n.takeMessages(&connection{stream, ctx, hangUp}, batch)) }()
+		<-ctx.Done()
+		return context.Cause(ctx)
 	}
 	for ; err == nil && batch.Ping != nil; batch, err = stream.Recv() {
 		n.mesh.track(func(now time.Duration) { n.mesh.tracker.Receive(now, from, batch.Ping) })
@@ -277,14 +298,20 @@ func (n *node) servePeer(ctx context.Context, stream peerStream) error {
 	return err
 }
 
-func (n *node) takeMessages(ctx context.Context, stream peerStream, batch *wire.PeerBatch) (err error) {
+// takeMessages delivers what comes on a connection, beginning with its first batch, and returns why that has ended.
+func (n *node) takeMessages(c *connection, batch *wire.PeerBatch) (err error) {
 	from := batch.Sender
-	in, leave := n.mesh.admit(batch)
-	defer leave()
-	for ; err == nil && !in.replaced.Load(); batch, err = stream.Recv() {
-		n.mesh.heedGap(from.Address, batch.GapNs)
+	if from.GetBoot() == 0 {
+		return errNameless
+	}
+	defer n.mesh.admit(c, batch)()
+	for ; err == nil && c.ctx.Err() == nil; batch, err = c.Recv() {
+		if batch.Last {
+			return errors.Join(errMoved, c.Send(&wire.PeerBatch{Last: true}))
+		}
+		n.mesh.heard(from.Address, batch.GapNs)
 		for _, m := range batch.Messages {
-			if err := n.workerOf(m.Table).inbox.deliver(ctx, from, m); err != nil {
+			if err := n.workerOf(m.Table).inbox.deliver(c.ctx, from, m); err != nil {
 				return err
 			}
 		}

@@ -24,6 +24,9 @@ func (p *process) writeTo(m *machine, t cargo, bytes int, deliver func(to *proce
 	lose := func(refused bool) {
 		if t == messages {
 			p.after(p.w.between(0, 50*ms), func() { p.tracker.Lost(m.address) })
+			if to != nil {
+				to.after(p.w.between(0, 50*ms), func() { to.loseLine(p.machine) })
+			}
 		} else if t == pings && refused {
 			p.refusedBy(m)
 		}
@@ -41,6 +44,12 @@ func (p *process) writeTo(m *machine, t cargo, bytes int, deliver func(to *proce
 func (p *process) sendNow(address string, t cargo, bytes int, deliver func(to *process)) {
 	m := p.w.machine(address)
 	p.w.network.shared(p.machine.host, m.host, t).write(p.writeTo(m, t, bytes, deliver))
+}
+
+// loseLine takes the end of the connection that it shares with that machine, which the other side has hung up or lost.
+func (p *process) loseLine(m *machine) {
+	p.w.network.shared(p.machine.host, m.host, messages).forget(p)
+	p.tracker.Lost(m.address)
 }
 
 func (p *process) refusedBy(m *machine) {
@@ -106,10 +115,16 @@ func (p *process) Changed(peer replica.Peer) {
 }
 
 // HangUp may or may not lose what the sockets hold: the kernel goes on trying for a while.
+// It ends the other node's stream of messages too, once that hears of it.
 func (p *process) HangUp(address string) {
 	if l := p.lines[address]; l != nil {
 		l.closed = true
 		delete(p.lines, address)
+		m := p.w.machine(address)
+		if other := m.process; other != nil {
+			reset := func() { other.run(func() { other.loseLine(p.machine) }) }
+			p.w.network.shared(p.machine.host, m.host, messages).write(write{arrive: reset, lose: func(bool) { p.w.after(0, reset) }})
+		}
 	}
 	if p.w.oneIn(2) {
 		for _, t := range []cargo{pings, messages, snapshots} {

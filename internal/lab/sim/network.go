@@ -15,6 +15,7 @@ const (
 	widestWindow             = 32       // segments that may be unacknowledged
 	unsentBytes              = 2 * outbox.LargeBytes
 	firstRetransmission      = 200 * ms
+	delayedAck               = 40 * ms // how long an acknowledgement waits for data to carry it
 	// A link drops what would have to wait longer than this.
 	linkQueue = 100 * ms
 )
@@ -103,6 +104,9 @@ func (n *network) shared(from, to *host, t cargo) *connection {
 	path := n.path(from, to)
 	if path.shared[t] == nil {
 		path.shared[t] = n.connect(from, to, t)
+		if t == messages {
+			path.shared[t].back = n.shared(to, from, t)
+		}
 	}
 	return path.shared[t]
 }
@@ -126,6 +130,9 @@ type connection struct {
 	*network
 	path  *path
 	cargo cargo
+
+	back *connection   // the other direction, if its data can carry acknowledgements
+	owed time.Duration // since when one has waited for that, or zero
 
 	unsent  []write
 	bytes   int      // of those
@@ -216,6 +223,9 @@ func (c *connection) sendSegment() {
 	segment := c.unsent[:count:count]
 	c.unsent, c.bytes, c.backoff = c.unsent[count:], c.bytes-bytes, 0
 	c.packets[c.cargo] += packets
+	if c.back != nil {
+		c.back.stopWaiting()
+	}
 	if refused := c.path.rejects > 0; refused || c.path.lossy > 0 && w.rng.Float64() < c.path.lossy {
 		for _, data := range segment {
 			if data.lose != nil {
@@ -237,17 +247,34 @@ func (c *connection) sendSegment() {
 	})
 }
 
-// acknowledge takes a packet of its own for every two, unless a reply is about to go the same way.
+// acknowledge takes a packet of its own for every two. That for a lone packet waits for data that goes the same way.
 func (c *connection) acknowledge(packets int) {
 	left := c.w.now
-	if c.cargo != requests || packets > 1 {
-		acks, ok := (packets+1)/2, false
-		c.acks[c.cargo] += acks
-		if left, ok = c.path.to.transmit(c.w.now, acks, 0); !ok {
-			left = c.w.now + firstRetransmission
-		}
+	if waiting := c.stopWaiting(); c.back != nil && packets == 1 && !waiting {
+		c.owed = c.w.now
+	} else if c.cargo != requests || packets > 1 {
+		left = c.sendAcks((packets + 1) / 2)
 	}
 	c.travelling--
 	c.window = min(c.window+1, widestWindow)
 	c.acknowledged = append(c.acknowledged, left+c.base)
+}
+
+// stopWaiting reports whether an acknowledgement was still waiting. One that had waited in vain is paid for only now, which spares an event.
+func (c *connection) stopWaiting() (waiting bool) {
+	waiting = c.owed != 0 && c.w.now-c.owed < delayedAck
+	if c.owed != 0 && !waiting {
+		c.sendAcks(1)
+	}
+	c.owed = 0
+	return waiting
+}
+
+// sendAcks returns when they have left.
+func (c *connection) sendAcks(count int) time.Duration {
+	c.acks[c.cargo] += count
+	if left, ok := c.path.to.transmit(c.w.now, count, 0); ok {
+		return left
+	}
+	return c.w.now + firstRetransmission
 }

@@ -267,14 +267,15 @@ func (x *Ping) GetStalling() bool {
 	return false
 }
 
-// Peer streams run one way, from whoever dialled. Pings have a stream to themselves.
+// Pings have a stream to themselves, which runs one way. Messages run both ways on the stream that the node with the lower address dialled.
 type PeerBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sender        *Identity              `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`    // in the first batch
-	Dialled       int64                  `protobuf:"varint,3,opt,name=dialled,proto3" json:"dialled,omitempty"` // likewise: on the sender's clock, so that a later stream can silence an earlier
+	Dialled       int64                  `protobuf:"varint,3,opt,name=dialled,proto3" json:"dialled,omitempty"` // likewise: when the sender took the stream up, on its own clock, so that a later stream can silence an earlier
 	Ping          *Ping                  `protobuf:"bytes,4,opt,name=ping,proto3" json:"ping,omitempty"`
 	Messages      []*PeerMessage         `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
 	GapNs         int64                  `protobuf:"varint,5,opt,name=gap_ns,json=gapNs,proto3" json:"gap_ns,omitempty"` // the sender is congested, and asks for this long between small batches
+	Last          bool                   `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`                // the sender is moving to the other stream. It waits to get this back, as proof that nothing was lost
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,6 +343,13 @@ func (x *PeerBatch) GetGapNs() int64 {
 		return x.GapNs
 	}
 	return 0
+}
+
+func (x *PeerBatch) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
 }
 
 type PeerMessage struct {
@@ -1888,13 +1896,14 @@ const file_node_proto_rawDesc = "" +
 	"\x04held\x18\n" +
 	" \x01(\x03R\x04held\x12\x1a\n" +
 	"\blateness\x18\v \x01(\x03R\blateness\x12\x1a\n" +
-	"\bstalling\x18\x1e \x01(\bR\bstalling\"\xc8\x01\n" +
+	"\bstalling\x18\x1e \x01(\bR\bstalling\"\xdc\x01\n" +
 	"\tPeerBatch\x12-\n" +
 	"\x06sender\x18\x02 \x01(\v2\x15.heatsink.v1.IdentityR\x06sender\x12\x18\n" +
 	"\adialled\x18\x03 \x01(\x03R\adialled\x12%\n" +
 	"\x04ping\x18\x04 \x01(\v2\x11.heatsink.v1.PingR\x04ping\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.heatsink.v1.PeerMessageR\bmessages\x12\x15\n" +
-	"\x06gap_ns\x18\x05 \x01(\x03R\x05gapNs\"\xb1\x03\n" +
+	"\x06gap_ns\x18\x05 \x01(\x03R\x05gapNs\x12\x12\n" +
+	"\x04last\x18\x06 \x01(\bR\x04last\"\xb1\x03\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x12\n" +

@@ -77,6 +77,7 @@ func (m *PeerBatch) CloneVT() *PeerBatch {
 	r.Dialled = m.Dialled
 	r.Ping = m.Ping.CloneVT()
 	r.GapNs = m.GapNs
+	r.Last = m.Last
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*PeerMessage, len(rhs))
 		for k, v := range rhs {
@@ -778,6 +779,9 @@ func (this *PeerBatch) EqualVT(that *PeerBatch) bool {
 		return false
 	}
 	if this.GapNs != that.GapNs {
+		return false
+	}
+	if this.Last != that.Last {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2043,6 +2047,16 @@ func (m *PeerBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Last {
+		i--
+		if m.Last {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.GapNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GapNs))
@@ -3683,6 +3697,9 @@ func (m *PeerBatch) SizeVT() (n int) {
 	if m.GapNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GapNs))
 	}
+	if m.Last {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4888,6 +4905,26 @@ func (m *PeerBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Last", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Last = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
