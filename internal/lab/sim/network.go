@@ -247,12 +247,16 @@ func (c *connection) sendSegment() {
 	})
 }
 
-// acknowledge takes a packet of its own for every two. That for a lone packet waits for data that goes the same way.
+// acknowledge takes a packet of its own for every two. That for small writes waits for data that goes the same way.
 func (c *connection) acknowledge(packets int) {
 	left := c.w.now
-	if waiting := c.stopWaiting(); c.back != nil && packets == 1 && !waiting {
-		c.owed = c.w.now
-	} else if c.cargo != requests || packets > 1 {
+	if c.back != nil && packets == 1 {
+		if !c.waiting() {
+			c.stopWaiting()
+			c.owed = c.w.now
+		}
+	} else {
+		c.stopWaiting()
 		left = c.sendAcks((packets + 1) / 2)
 	}
 	c.travelling--
@@ -260,14 +264,14 @@ func (c *connection) acknowledge(packets int) {
 	c.acknowledged = append(c.acknowledged, left+c.base)
 }
 
-// stopWaiting reports whether an acknowledgement was still waiting. One that had waited in vain is paid for only now, which spares an event.
-func (c *connection) stopWaiting() (waiting bool) {
-	waiting = c.owed != 0 && c.w.now-c.owed < delayedAck
-	if c.owed != 0 && !waiting {
+func (c *connection) waiting() bool { return c.owed != 0 && c.w.now-c.owed < delayedAck }
+
+// stopWaiting is for when a packet goes back. An acknowledgement that had waited in vain is paid for only now, which spares an event.
+func (c *connection) stopWaiting() {
+	if c.owed != 0 && !c.waiting() {
 		c.sendAcks(1)
 	}
 	c.owed = 0
-	return waiting
 }
 
 // sendAcks returns when they have left.

@@ -104,6 +104,7 @@ func (r *router) Dial(state *routing.Stream) routing.Outbox {
 	w, m := r.w, r.w.machine(state.Address())
 	s := &stream{router: r, ordinary: map[uint64]bool{}, state: state, back: w.network.connect(m.host, r.host, replies)}
 	s.queue, s.conn, s.pack = outbox.New[uint64](outbox.Requests), w.network.connect(r.host, m.host, requests), s.packRequests
+	s.conn.back, s.back.back = s.back, s.conn
 	s.run = func(f func()) { f() }
 	s.due = true // until it is open
 	open := false
