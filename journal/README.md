@@ -63,7 +63,7 @@ wrong answers don't suffer from that. Latencies do.
 - [intervals](intervals.md): how many openings it takes to tell 1.1 from 1.2, and what the instrument first showed
 - [game-servers](game-servers.md): shared pools and the SDKs' retries, imitated and checked
 - [capped-links](capped-links.md): measuring overload on one machine
-- [item-cache](item-cache.md), [transport](transport.md), [router-cpu](router-cpu.md), [wakeups](wakeups.md), [tail-latency](tail-latency.md)
+- [item-cache](item-cache.md), [transport](transport.md), [router-cpu](router-cpu.md), [wakeups](wakeups.md), [packets](packets.md), [tail-latency](tail-latency.md)
 - [front-door](front-door.md): event loops, against a goroutine for each connection
 - [congestion](congestion.md): larger batches and fewer leaders for a node that is behind
 - [scale](scale.md)

@@ -1,0 +1,121 @@
+# Half the packets
+
+At the peak, batches make a request cheap. But in production a node's 2,500 requests a second come over 200 streams and go to 24 peers,
+so nothing batches: a request took 11 packets, and 44% of them were bare acknowledgements. The targets were 6 packets, and 0.6 times the CPU of `c80e2ca` at 5,000 a second.
+
+**The first is met, with 5.6. The second is missed by far**: packets were not what the CPU went on.
+
+All figures are from eight cores of a virtual machine whose other cores were busy. The counts repeat to about 0.03. CPU and latency are only indicative: one build's runs differed by a tenth.
+
+## Packets
+
+`heatsink bench peak --preset streams --runs 1 --duration 5s --binary BUILD`, one run each. With 70% reads the floor is 4.6.
+
+| | packets | bare | sent by nodes | by routers |
+|---|--:|--:|--:|--:|
+| `c80e2ca` | 11.08 | 4.87 | 9.08 | 1.88 |
+| `57dfa3b`, on which the rest were built | 11.23 | 4.96 | 9.24 | 1.87 |
+| **1.** A commit index waits, alone | 10.98 | 4.84 | 8.98 | 1.88 |
+| **2.** One follower confirms a read, alone | 9.30 | 4.00 | 7.30 | 1.88 |
+| **3.** One connection for a pair's messages, alone | 8.24 | 2.03 | 6.23 | 1.88 |
+| **4.** Acknowledgements wait, alone | 10.72 | 4.52 | 8.97 | 1.62 |
+| 1 and 2 | 8.42 | 3.59 | 6.44 | 1.86 |
+| 1 to 3 | 6.50 | 1.66 | 4.52 | 1.87 |
+| 1 to 3, and `TCP_QUICKACK` off | 6.24 | 1.42 | 4.51 | 1.62 |
+| **All four** | **5.58** | 0.75 | 3.85 | 1.61 |
+
+What is left over the floor: 0.6 for routers' acknowledgements of replies, which Linux holds for only 40 ms where a stream's requests are 80 ms apart; 0.2 for pings; and 0.15 to and from control,
+which is mostly an artefact of having 33 routers for so few requests.
+
+### 1. A commit index waits
+
+Raft's own message for a commit was already withheld, but a heartbeat followed 100 to 200 ms later, and a partition's writes are 220 ms apart. It now follows after 750 ms.
+This matters more once a read's heartbeat goes to only one follower: 2 alone saves 1.9, and 2.6 on top of 1. Splits, merges and changes of membership are still told at once.
+A wait of a second was tried first. Two stories rely on an idle group's having settled within one, which is a fair thing to promise, so the wait gave way.
+
+### 2. One follower confirms a read
+
+Raft still counts the answers, and to it the other heartbeat is merely lost. So time decides only whom to ask, and a strong read depends on no clock.
+Each shard times one heartbeat at a time to each node, and its leaders ask the quickest. An answer that is still awaited counts for as long as it has taken, so a paused node is avoided within a millisecond or two, by all partitions.
+
+In the simulation ([the patch](../experiments/packets/whom-to-ask.patch)), with one node of three in trouble, three seeds each. These are the strong reads that the other two lead, in ms: p50, p99, and the slowest.
+
+| the follower | ask both | **the quickest, and the other after 4 ms** | after 1 ms | never, until an inspection | always the same one, and the other after 4 ms |
+|---|---|---|---|---|---|
+| is well | 1.73, 2.24, 2.5 | 1.82, 2.36, 2.7 | 1.81, 2.33, 2.7 | 1.82, 2.36, 2.7 | 1.82, 2.37, 2.6 |
+| is slow, by up to 10 ms each way | 1.81, 2.36, 2.6 | 1.81, 2.34, 2.5 | 1.82, 2.35, 2.6 | 1.81, 2.37, 2.5 | **5.74, 6.65**, 7.2 |
+| stops for 20 ms in every 200 | 1.74, 2.26, 2.5 | 1.82, 2.51, 8.4 | 1.82, 2.44, 5.4 | 1.82, **10.6, 21.8** | 1.85, **6.31**, 6.8 |
+| is paused | 1.78, 2.32, 2.6 | 1.81, 2.35, 8.5 | 1.81, 2.36, 4.3 | 1.81, 2.37, **175** | 1.86, **6.51**, 7.1 |
+| is killed | 1.77, 2.30, 2.6 | 1.80, 2.33, 7.2 | 1.81, 2.33, 4.5 | 1.81, 2.36, **92** | 1.82, 2.37, 2.7 |
+| is in one of three zones, 2.5 ms apart there and back | 4.18, 4.80, 5.1 | 4.32, 5.03, 5.3 | 4.32, 5.03, 5.3 | 4.32, 5.04, 5.4 | 4.31, 5.03, 5.4 |
+| is in a zone 30 ms away | 2.82, 3.38, 3.6 | 2.81, 3.35, 3.6 | 2.81, 3.34, 3.5 | 2.81, 3.35, 3.7 | **6.76, 7.65**, 7.9 |
+| packets between nodes, when it is slow | 3.55 | 2.43 | 2.43 | 2.42 | 3.16 |
+
+**It costs about 0.1 ms of every strong read**, which no longer gets the quicker of two answers, and a read or two take 8 ms when a node stops.
+A wait of 1 ms looks better here, where nodes have no hiccups. We kept 4 ms because real ones have them, and because each timer that fires wakes a thread (reasoned; on real processes 50 ms did no better than 4).
+
+The second ask can't add to an overload. There is one at a time for a partition, so a read never costs more than the two heartbeats that it used to. Its wait grows with the first node's usual time
+and with the lateness, and it isn't sent to a node that is late too.
+
+### 3. One connection
+
+Either node still dials when it has something to send, since a lender may be no peer. The one with the higher address moves to the other's connection when there is one.
+It sends a last batch on its own and waits for that to come back, so the move loses and reorders nothing, and changes no epoch. The price is a shared fate: whoever hangs up ends both directions.
+
+Not built:
+
+- **Only the lower address dials**, and the higher asks it to. That needs no move, but a request to dial that crosses a new connection can't be told from news that the old one is dead.
+- **Answers return on the connection that their question came on.** Linux would then never acknowledge by itself, but a group's messages would take two paths, and replicas rely on their order.
+- **Pings that ride on messages** would save 0.2 at most. A ping could then wait behind a full window or a lost packet, and failover rests on its not doing so.
+
+### 4. Acknowledgements wait
+
+The guess was that 3 would leave next to no bare acknowledgements between nodes. It left 0.67, one for every other question.
+Linux acknowledges at once when a read empties the buffer of a second small packet, whatever `TCP_QUICKACK` says, and on a shared connection the packet before a question is as often as not an answer.
+So reads now peek, and what they have seen is consumed after the next write. That took the 0.67 to 0.01, with no retransmission. It needs Linux 6.9; an older kernel gets the 6.24.
+It leans on a habit of the kernel's, and `TestQuestionsInBothDirectionsCarryTheAcknowledgements` will tell if that changes.
+
+## CPU
+
+`heatsink bench peak --parts rate --keys 20000 --runs 1 --duration 5s`, which is 5,000 a second on three nodes, in turn, three runs each.
+
+| | CPU, µs | of which nodes | wake-ups | p50, ms | p99, ms |
+|---|---|---|--:|---|---|
+| `c80e2ca` | 702, 705, 711 | 561 | 18.0 | 0.77, 0.78, 0.82 | 2.20, 2.22, 2.67 |
+| `57dfa3b` | 726, 742, 756 | 591 | 16.7 | 0.86, 0.90, 0.96 | 2.82, 3.07, 3.15 |
+| 1 to 3, and `TCP_QUICKACK` off | 717, 725, 728 | 568 | 16.1 | 0.97, 1.00, 1.04 | 2.70, 2.86, 3.39 |
+| and system calls that Go's scheduler isn't told of | 668, 686, 695 | 535 | 15.8 | 0.85, 0.90, 0.93 | 2.70, 2.89, 3.14 |
+| and `GOMAXPROCS=3` | 653, 657, 711 | 512 | 15.7 | 0.81, 0.81, 1.02 | 2.34, 2.61, 3.06 |
+| and 2 | 641, 644, 652 | 495 | 13.8 | 0.87, 0.88, 0.92 | 2.49, 2.78, 2.92 |
+| and 1 (one run) | 545 | 402 | 10.3 | 1.31 | **7.41** |
+
+Two fifths fewer packets saved 2%. A bare acknowledgement wakes nobody, and wake-ups are the cost. Apart, in one run each:
+
+| | before: CPU on nodes, and their wake-ups | after |
+|---|---|---|
+| strong reads alone, 5,000 a second | 371 µs, 12.2 | 306 µs and 9.5 with 1 and 2; **244 µs and 6.0** with the quiet system calls too |
+| writes alone, 1,500 a second | 1,461 µs, 36.7 | 1,480 µs and 36.1 with 1 to 3 |
+
+So **three quarters of the nodes' CPU goes on the 30% that are writes**, at twelve wake-ups on each replica. A sync passes through the shard, the syncer and Pebble's log writer and back, and Go's monitor thread ticks for as long as it lasts.
+In a profile of all processes, shards took 21%, the scheduler 16%, Pebble's log writer with its system calls 11%, and sending 11%.
+
+The quiet system calls stayed. `Read` and `Write` on a socket tell the scheduler that they may block, which wakes the monitor thread if the process was idle.
+Fewer threads did not: even one misses the target, and two would halve the peak (reasoned). [Run to completion](wakeups.md) lost before, and wasn't tried again.
+What could still reach 0.6 is fewer syncs, by spacing them or by letting the third replica lag. Both would lengthen a write, and neither was built.
+
+A router that gets only 75 requests a second wakes 29 times for each, against 2.5 at 5,000. The likely cause, not checked, is the monitor thread again, while the event loop sleeps in its own `epoll_wait`.
+Production's routers get 7,500, so it was left. It inflates the routers' CPU in both presets, and in any run of 200 routers on one machine.
+
+## Why requests fail at the peak
+
+They still do: 26 to 223 of about 650,000 in eight runs. [A patch](../experiments/packets/longer-write-jobs.patch) counted the causes of those 580.
+
+| | |
+|---|--:|
+| A flooding key's write waited 30 ms behind that key's earlier writes | 362 |
+| A request of such a key waited 30 ms in the shard's inbox | 130 |
+| The rest, in runs in which routers held requests for a change of leader | 88 |
+| A node was silent for 30 ms, which had been the guess | 0 |
+
+The hottest key gets about 2,500 writes a second, a job evaluates at most 16, and at the peak a shard's turns are milliseconds long. With 64 writes to a job and four times its effort, the first cause fell from 184 to 21 in four runs each,
+and all failures from 343 to 49. That makes a short job four times as long for every other table, and still isn't zero, so it was left out. Zero needs a different rule: the same 30 ms are what frees clients' connections from a slow disk.
