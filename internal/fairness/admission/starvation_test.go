@@ -152,7 +152,7 @@ func (n *lone) piledUp(count int, waited time.Duration) (backlog []*wire.Request
 	for range count {
 		n.fresh++
 		req := write(n.fresh, 1)
-		req.WaitedMs = uint32(waited.Milliseconds())
+		req.WaitedMs, req.Stale = uint32(waited.Milliseconds()), waited > 2*time.Second
 		backlog = append(backlog, req)
 	}
 	return backlog
@@ -203,10 +203,11 @@ func TestWhatOutlastedAFailoverTakesOnlyWhatLaterRequestsLeave(t *testing.T) {
 }
 
 func TestRetriesOfWhatALongOutageHeldUpDoNotMakeAKeyHot(t *testing.T) {
-	n := newLone(1e6, 1e6)
+	n := newLone(1e6, 100)
+	n.Lead(n.now, whole, n.now, 0) // so it has no tokens
 	for range 8 {
 		req := write(7, 1)
-		req.WaitedMs = 20_000
+		req.WaitedMs, req.Stale, req.TimeoutMs = 3900, true, 1
 		n.offer(req)
 	}
 	visit := func(times int) {
@@ -215,8 +216,29 @@ func TestRetriesOfWhatALongOutageHeldUpDoNotMakeAKeyHot(t *testing.T) {
 			n.offer(write(7, 1))
 		}
 	}
+	n.pass(5 * time.Millisecond)
+	want(t, "refused", len(n.resolved), 8)
 	visit(8)
 	want(t, "hot after a retry of each", n.Hot(n.now, 7), false)
-	visit(8)
-	want(t, "hot after as many more", n.Hot(n.now, 7), true)
+	visit(9)
+	want(t, "hot after nine more", n.Hot(n.now, 7), true)
+}
+
+// A backlog and then cold keys keep others waiting for the ceiling throughout, about half a second each.
+func TestAPlayerWhoComesBackQuicklyDoesNotWaitOutABacklog(t *testing.T) {
+	n := newLone(1e6, 100)
+	served, refused, longest := n.outcomes(5*time.Second, func(ms int) (player, others []*wire.Request) {
+		switch {
+		case ms == 0:
+			others = n.piledUp(100, time.Second)
+		case ms%10 == 0:
+			others = n.piledUp(1, 0)
+		case ms == 105 || ms == 205 || ms == 305:
+			player = append(player, write(7, 1))
+		}
+		return player, others
+	})
+	if served != 3 || longest > time.Second {
+		t.Errorf("%d of 3 were served, within %v; refused: %v", served, longest, refused)
+	}
 }

@@ -147,13 +147,23 @@ func TestANewLeaderTakesTheWordOfTheOld(t *testing.T) {
 	}
 }
 
-func TestRequestsThatAnOutagePiledUpAreNoEvidence(t *testing.T) {
-	s := newScene()
-	for range 12 {
-		s.now += 40 * time.Millisecond
-		if class := s.offer(Offer{Hash: 7, Waited: time.Second}); class.Suspect() {
-			t.Fatalf("%+v", class)
+func TestRequestsThatAnOutagePiledUpCountAsTheyArose(t *testing.T) {
+	release := func(count int, aroseEvery, arriveEvery time.Duration) (class Class) {
+		s := newScene()
+		s.now += time.Minute
+		for left := time.Duration(count - 1); left >= 0; left-- {
+			s.now += arriveEvery
+			class = s.offer(Offer{Hash: 7, Waited: left * (aroseEvery - arriveEvery)})
 		}
+		return class
+	}
+	for count := 1; count <= 12; count++ {
+		if class := release(count, 1100*time.Millisecond, 40*time.Millisecond); class.Suspect() {
+			t.Fatalf("a player's %d requests: %+v", count, class)
+		}
+	}
+	if class := release(12, 100*time.Millisecond, 0); !class.Hot {
+		t.Errorf("a hot key's: %+v", class)
 	}
 }
 

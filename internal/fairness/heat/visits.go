@@ -3,8 +3,6 @@ package heat
 import (
 	"math"
 	"time"
-
-	"heatsink/internal/fairness/queue"
 )
 
 const (
@@ -41,7 +39,7 @@ type visits struct {
 	visited, seen   time.Duration // its latest visit, and its latest request
 	calm            bool          // at that visit
 	run             int           // requests in that visit
-	stranded        int           // requests that a long outage held up, and that may each come back as a retry
+	retries         int           // that it is expected to make, through no fault of its own
 
 	// The baseline is the past's visits a second. Nothing is learned at a limit,
 	// so the baselines of all keys add up to no more than can be served.
@@ -56,21 +54,19 @@ type span struct{ visits, seconds float64 }
 func (s span) plus(t span) span     { return span{s.visits + t.visits, s.seconds + t.seconds} }
 func (s span) times(f float64) span { return span{s.visits * f, s.seconds * f} }
 
-// add counts a request, and those that routers shed in its place.
+// add counts a request, and those that routers shed in its place. It is dated by when it arose, so a
+// backlog that arrives all at once says of each key just what its requests would have said one by one.
 func (v *visits) add(now time.Duration, o Offer) {
 	n := o.Shed
-	// Requests that an outage has piled up at a router didn't come as they now seem to.
-	if now-v.seen >= burstGap && o.Waited <= queue.HotPatience {
-		if v.run = 0; v.stranded > 0 { // nor are their retries any doing of the key's
-			v.stranded--
+	now = max(now-o.Waited, v.seen) // one that has been overtaken joins the latest visit
+	if now-v.seen >= burstGap {
+		if v.run = 0; v.retries > 0 {
+			v.retries--
 		} else {
 			n++
 		}
 	} else if v.run >= burstRequests {
 		n += min(1, float64(v.run-burstRequests)/(2*burstRequests)) // at first it may only be a long burst
-	}
-	if o.Waited > queue.LongestFailover {
-		v.stranded = min(v.stranded+1, burstRequests)
 	}
 	v.run, v.seen = v.run+1, now
 	if n == 0 {
@@ -86,7 +82,7 @@ func (v *visits) add(now time.Duration, o Offer) {
 }
 
 // certainty caps a sum, so that a key is ordinary again within seconds of a flood's end.
-const certainty = 2 * conviction
+const certainty = 2 * suspicion
 
 // cusum returns a sum after n more visits in so much time.
 func cusum(sum, n float64, in time.Duration, expected float64) float64 {

@@ -21,9 +21,6 @@ const (
 	// HotPatience is the longest that a hot key's request waits in any queue. Each holds one of its
 	// client's connections, which that client's other keys need.
 	HotPatience = 30 * time.Millisecond
-
-	// LongestFailover is the longest that the loss of one replica holds a request up.
-	LongestFailover = 2 * time.Second
 )
 
 // A Flow is the requests that share a turn, and keep their order among themselves.

@@ -22,8 +22,8 @@ type call struct {
 	group    *group            // the readers of a shared read
 	asker    *hold             // of a probe, if any
 	outcome  outcome
-	held     time.Duration // how long it waited for a leader
-	outage   time.Duration // the length of one that it was caught in: its router's pause, or a hold that outlasted a failover
+	held     time.Duration // how long it had been looking for its leader when it last found one
+	unread   time.Duration // how long it may have waited for its router to wake
 
 	// Of the latest try:
 	to     target
@@ -33,6 +33,14 @@ type call struct {
 }
 
 func (c *call) hot() bool { return c.req.Heat > 0 }
+
+// waited is for how long faults have held the call up. A wait for the window alone is none of that: its node is told as it begins.
+func (c *call) waited() time.Duration {
+	if c.held == 0 {
+		return c.unread
+	}
+	return c.unread + c.at - c.began
+}
 
 func (c *call) probe() bool { return c.answer == nil && c.group == nil }
 
@@ -52,8 +60,8 @@ func (r *Router) Send(now time.Duration, t *Table, req *wire.Request, deadline t
 	r.now = now
 	req.Table = t.id
 	r.shedder.Stamp(now, req)
-	c := &call{table: t, req: req, began: now, outage: r.unread(), deadline: deadline, weight: weigh(req), answer: answer}
-	c.outcome.write = req.Kind == wire.Request_WRITE
+	c := &call{table: t, req: req, began: now, unread: r.unread(), deadline: deadline, weight: weigh(req), answer: answer}
+	c.outcome.write, req.Stale = req.Kind == wire.Request_WRITE, c.unread > longestFailover
 	switch {
 	case !r.capacity.enter(c.weight, req.Heat):
 		r.stats.OverCapacity++
@@ -106,6 +114,7 @@ func (r *Router) conclude(c *call, reply *wire.Reply) {
 		return
 	}
 	r.stats.Retries++
+	c.held = r.now - c.began
 	c.req = c.req.CloneVT() // a stream may still be marshalling the last
 	if c.outcome.doubt {
 		c.req.Retry, c.req.Shed = true, 0 // those shed for it are demand only once

@@ -23,6 +23,8 @@ const (
 	// lostAfter is when members that know the range but find no leader may
 	// themselves be out of date, having been removed from it.
 	lostAfter = 2 * time.Second
+	// longestFailover is the longest that the loss of one replica holds a request up.
+	longestFailover = 2 * time.Second
 )
 
 // A hold keeps the requests of a partition whose leader is unknown or silent, and looks for one that isn't.
@@ -37,8 +39,8 @@ type hold struct {
 	until time.Duration
 	ended bool
 
-	held   queue.Queue[waiter] // by key, so that the key with the most loses if it is full
-	former *node               // the leader as it began, which may still have tries; or nil
+	held   queue.Queue[*call] // by key, so that the key with the most loses if it is full
+	former *node              // the leader as it began, which may still have tries; or nil
 	asking []*node
 	known  bool // some member has described the range
 }
@@ -48,18 +50,13 @@ type holdKey struct {
 	within keyspace.Range // of the partition, as believed at the start
 }
 
-type waiter struct {
-	*call
-	since time.Duration
-}
-
 // search returns the hold of a call's partition, and keeps it going for as long as the call may need it.
 func (r *Router) search(c *call) *hold {
 	to := c.table.routes.at(c.req.Hash)
 	key := holdKey{c.table, to.route.Desc.Range()}
 	h := r.holds[key]
 	if h == nil {
-		h = &hold{holdKey: key, hash: c.req.Hash, began: r.now, former: to.leader, held: queue.Queue[waiter]{MaxLen: maxHeld}}
+		h = &hold{holdKey: key, hash: c.req.Hash, began: r.now, former: to.leader, held: queue.Queue[*call]{MaxLen: maxHeld}}
 		r.holds[key] = h
 		r.askRound(h)
 	}
@@ -75,13 +72,14 @@ func (r *Router) hold(c *call) {
 		c.req.Heat = max(c.req.Heat, 1)
 	}
 	if c.hot() && r.now-h.began >= queue.HotPatience {
+		r.shedder.Refused(r.now, c.req.Table, c.req.Hash) // or a long outage would end with its requests held among the others
 		r.conclude(c, leaderless)
 		return
 	}
 	r.stats.Held++
-	for _, evicted := range h.held.Push(queue.Request{Flow: flow, Cost: 1}, waiter{c, r.now}) {
+	for _, evicted := range h.held.Push(queue.Request{Flow: flow, Cost: 1}, c) {
 		r.stats.Evicted++
-		r.finish(evicted.call, evicted.outcome.instead(busy))
+		r.finish(evicted, evicted.outcome.instead(busy))
 	}
 }
 
@@ -112,8 +110,8 @@ func (r *Router) lookAtHold(h *hold) {
 		return
 	}
 	waited := r.now - h.began
-	for _, w := range h.held.Sweep(func(w waiter) bool { return r.now >= w.giveUp() || w.hot() && waited >= queue.HotPatience }) {
-		r.conclude(w.call, leaderless)
+	for _, c := range h.held.Sweep(func(c *call) bool { return r.now >= c.giveUp() || c.hot() && waited >= queue.HotPatience }) {
+		r.conclude(c, leaderless)
 	}
 	r.askRound(h)
 	if late := waited - r.account.Grace(); late >= lostAfter || late >= strangersFor && !h.known {
@@ -129,12 +127,9 @@ func (r *Router) endHold(h *hold) {
 		h.former.nextReview = 0
 		r.stir(h.former)
 	}
-	for _, w := range h.held.Drain() {
-		w.held += r.now - w.since
-		if lasted := r.now - h.began; lasted > queue.LongestFailover {
-			w.outage = lasted
-		}
-		r.route(w.call)
+	for _, c := range h.held.Drain() {
+		c.held, c.req.Stale = r.now-c.began, c.req.Stale || r.now-h.began > longestFailover
+		r.route(c)
 	}
 }
 

@@ -48,6 +48,7 @@ type Stream struct {
 	lastID    uint64
 	hot       int            // of the tries
 	began     time.Duration  // the sum of when they did, which may wrap around
+	dialled   time.Duration  // when it began
 	opened    time.Duration  // when it asked for its first batch, or zero
 	quietFrom time.Duration  // its last word, or when it came to have tries if that is later
 	notices   []*wire.Notice // for the next batch
@@ -138,7 +139,7 @@ func (r *Router) offer(n *node, c *call) {
 
 // announce has the next batch tell of a call that must wait. It causes no batch of its own, and accepts a nil stream.
 func (s *Stream) announce(c *call) {
-	if s != nil && max(c.held, c.outage) == 0 && !c.req.Noticed && c.req.Kind != wire.Request_SCAN && len(s.notices) < maxNotices {
+	if s != nil && c.waited() == 0 && !c.req.Noticed && c.req.Kind != wire.Request_SCAN && len(s.notices) < maxNotices {
 		s.notices = append(s.notices, &wire.Notice{Table: c.req.Table, Hash: c.req.Hash, Write: c.outcome.write})
 		c.req.Noticed = true
 	}
@@ -222,7 +223,7 @@ func (r *Router) recall(s *Stream, test func(*call) bool) {
 }
 
 func (r *Router) dial(n *node) {
-	s := &Stream{node: n, tries: map[uint64]*call{}, quietFrom: r.now}
+	s := &Stream{node: n, tries: map[uint64]*call{}, dialled: r.now, quietFrom: r.now}
 	n.stream, s.outbox = s, r.env.Dial(s)
 }
 
@@ -233,7 +234,7 @@ func (r *Router) Pack(now time.Duration, s *Stream, ids []uint64) (batch *wire.R
 	for _, id := range ids {
 		if c := s.tries[id]; c != nil {
 			c.sent = true
-			c.req.WaitedMs, c.req.TimeoutMs = uint32(max(c.held, c.outage).Milliseconds()), uint32(max((c.deadline-now).Milliseconds(), 1))
+			c.req.WaitedMs, c.req.TimeoutMs = uint32(c.waited().Milliseconds()), uint32(max((c.deadline-now).Milliseconds(), 1))
 			batch.Requests = append(batch.Requests, c.req)
 		}
 	}
@@ -295,9 +296,8 @@ func (r *Router) Broken(now time.Duration, s *Stream) {
 	if s.node.stream == s {
 		r.now = now
 		r.hangUp(s.node)
-		if s.opened != 0 {
-			// Its node may have restarted, and then the lateness is only the silence of streams like this one. It lasts until they are replaced.
-			s.node.nextDial = now + redialGap
+		if s.opened == 0 && now-s.dialled < targetDelay { // the network has carried a refusal, and promptly
+			s.node.link.Absent()
 		}
 		r.settle()
 	}
@@ -305,7 +305,8 @@ func (r *Router) Broken(now time.Duration, s *Stream) {
 
 func (r *Router) hangUp(n *node) {
 	s := n.stream
-	n.stream, n.broken, n.nextDial = nil, true, r.now+redialGap+n.link.Allowance(1)/2
+	// The later the network, the rarer the dials. Time spent waiting on this one counts, or nobody would be dialling when the node came back.
+	n.stream, n.broken, n.nextDial = nil, true, max(r.now, s.dialled+n.link.Allowance(1)/2)+redialGap
 	n.link.Expect(r.now - liveness.SuspectAfter) // a failure tells as much as that silence
 	s.outbox.HangUp()
 	r.recall(s, func(*call) bool { return true })

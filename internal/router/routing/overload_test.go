@@ -30,6 +30,7 @@ type bench struct {
 	received  map[wire.Request_Kind]int
 	notices   int
 	waitedMs  uint32 // as the last request said
+	stale     bool   // likewise
 	refreshes int
 }
 
@@ -92,7 +93,7 @@ func (b *bench) serve(s *server) {
 		b.notices += len(batch.Notices)
 		for _, req := range batch.Requests {
 			b.received[req.Kind]++
-			b.waitedMs = req.WaitedMs
+			b.waitedMs, b.stale = req.WaitedMs, req.Stale
 			if req.Table != b.stuck && (b.deposed == nil || s.stream.Address() != "a") {
 				s.backlog = append(s.backlog, req)
 			}
@@ -433,8 +434,55 @@ func TestAllThatWasHeldThroughALongOutageSaysSo(t *testing.T) {
 		b.send(table, 0, all)
 		b.leaderless = false
 		b.run(100*ms, func() {})
-		if waited := time.Duration(b.waitedMs) * ms; all.served != 2 || waited > queue.LongestFailover != long {
-			t.Errorf("%d were served after an outage of %v, and the last to come said that it had waited %v", all.served, outage, waited)
+		if all.served != 2 || b.stale != long {
+			t.Errorf("%d were served after an outage of %v, and of the last to come, stale was %v", all.served, outage, b.stale)
 		}
+	}
+}
+
+// outOfReach leaves a router one node of four, and fails each dial to the others after so long. It returns the longest time without a dial to one.
+func (b *bench) outOfReach(length, failAfter time.Duration) (longest time.Duration) {
+	b.leaderless = true
+	table, last := b.NewTable(1, []*wire.Route{route(1, keyspace.All, 1, "a", "b", "c", "d")}), b.time
+	for end := b.time + length; b.time < end; {
+		b.time += ms
+		b.send(table, 0, new(tally))
+		b.Tick(b.time)
+		for _, s := range b.servers {
+			switch {
+			case s.closed:
+			case s.stream.Address() == "a":
+				b.serve(s)
+			case b.time-s.stream.dialled >= failAfter:
+				b.Broken(b.time, s.stream)
+			case s.stream.Address() == "b":
+				last = b.time
+			}
+		}
+		longest = max(longest, b.time-last)
+	}
+	return longest
+}
+
+func TestNodesThatAreOutOfReachAreDialledAsSoonAsTheyReturn(t *testing.T) {
+	for why, failAfter := range map[string]time.Duration{"killed": 2 * ms, "paused": 3 * time.Second} {
+		if gap := newBench(10_000).outOfReach(10*time.Second, failAfter); gap > 200*ms {
+			t.Errorf("%s nodes went undialled for %v", why, gap)
+		}
+	}
+}
+
+func TestAKeyThatStaysHotThroughALongOutageLeavesNoBacklog(t *testing.T) {
+	b := newBench(10_000)
+	table, hot := b.table(1), &tally{}
+	b.shedder.Hear(b.time, []*wire.HeatHint{{Table: 1, Hash: 7, Heat: 100}})
+	b.leaderless = true
+	b.run(20*time.Second, func() {
+		if b.time%(100*ms) == 0 {
+			b.send(table, 7, hot)
+		}
+	})
+	if hot.longest > 2*queue.HotPatience {
+		t.Errorf("one of its requests was held for %v", hot.longest)
 	}
 }

@@ -196,6 +196,9 @@ func (l *Link) Hear(now, reported time.Duration) {
 // Gone takes proof that the other process has ended. Its silence then says nothing of the network.
 func (l *Link) Gone() { l.owed, l.used = 0, 0 }
 
+// Absent is Gone for a process that is still waited for. Its silence goes on, but has no say in the account.
+func (l *Link) Absent() { l.used = 0 }
+
 // Time takes the length of a round trip, without the time that the other end held it.
 func (l *Link) Time(now, roundTrip time.Duration) {
 	l.reportedAt = now - roundTrip

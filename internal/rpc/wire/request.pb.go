@@ -390,7 +390,8 @@ type Request struct {
 	Units             uint32                 `protobuf:"varint,9,opt,name=units,proto3" json:"units,omitempty"`                                                   // the least that it can cost
 	Generation        uint64                 `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`                                        // of the router's descriptor; if it is old, the reply corrects it
 	TimeoutMs         uint32                 `protobuf:"varint,11,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`                         // how long the router will still wait
-	WaitedMs          uint32                 `protobuf:"varint,15,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`                            // how long it has waited already, as for a failover
+	WaitedMs          uint32                 `protobuf:"varint,15,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`                            // how long ago it arose, if a failover, a pause or an earlier try has held it up
+	Stale             bool                   `protobuf:"varint,32,opt,name=stale,proto3" json:"stale,omitempty"`                                                  // it was caught in an outage that lasted longer than a failover
 	Retry             bool                   `protobuf:"varint,12,opt,name=retry,proto3" json:"retry,omitempty"`                                                  // an earlier attempt may have applied
 	Heat              float32                `protobuf:"fixed32,13,opt,name=heat,proto3" json:"heat,omitempty"`                                                   // what the router was last told of this key; zero if cold
 	Shed              float32                `protobuf:"fixed32,21,opt,name=shed,proto3" json:"shed,omitempty"`                                                   // how many requests like this the router refuses for each that it sends
@@ -521,6 +522,13 @@ func (x *Request) GetWaitedMs() uint32 {
 		return x.WaitedMs
 	}
 	return 0
+}
+
+func (x *Request) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
 }
 
 func (x *Request) GetRetry() bool {
@@ -885,7 +893,7 @@ const file_request_proto_rawDesc = "" +
 	"\bstamp_ns\x18\a \x01(\x03R\astampNs\x12\x1f\n" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
 	"latenessNs\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xd7\x04\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xed\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -905,6 +913,7 @@ const file_request_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\v \x01(\rR\ttimeoutMs\x12\x1b\n" +
 	"\twaited_ms\x18\x0f \x01(\rR\bwaitedMs\x12\x14\n" +
+	"\x05stale\x18  \x01(\bR\x05stale\x12\x14\n" +
 	"\x05retry\x18\f \x01(\bR\x05retry\x12\x12\n" +
 	"\x04heat\x18\r \x01(\x02R\x04heat\x12\x12\n" +
 	"\x04shed\x18\x15 \x01(\x02R\x04shed\x12-\n" +

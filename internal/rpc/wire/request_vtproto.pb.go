@@ -124,6 +124,7 @@ func (m *Request) CloneVT() *Request {
 	r.Generation = m.Generation
 	r.TimeoutMs = m.TimeoutMs
 	r.WaitedMs = m.WaitedMs
+	r.Stale = m.Stale
 	r.Retry = m.Retry
 	r.Heat = m.Heat
 	r.Shed = m.Shed
@@ -447,6 +448,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.Noticed != that.Noticed {
+		return false
+	}
+	if this.Stale != that.Stale {
 		return false
 	}
 	if this.Timed != that.Timed {
@@ -860,6 +864,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.Stale {
+		i--
+		if m.Stale {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Noticed {
 		i--
@@ -1383,6 +1399,9 @@ func (m *Request) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Readers))
 	}
 	if m.Noticed {
+		n += 3
+	}
+	if m.Stale {
 		n += 3
 	}
 	if m.Timed {
@@ -2384,6 +2403,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Noticed = bool(v != 0)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stale = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Timed", wireType)
