@@ -81,6 +81,18 @@ func (t *troubles) since(then time.Duration) map[string]bool {
 	return addresses
 }
 
+// hadTwoOf reports whether two of the members were in trouble at that very moment.
+func (t *troubles) hadTwoOf(desc *wire.Descriptor, at time.Duration) bool {
+	out := map[string]bool{}
+	for _, s := range t.spans {
+		member := func(m *wire.Member) bool { return m.Votes() && m.Address == s.machine.address }
+		if s.from <= at && (s.to == 0 || s.to >= at) && slices.ContainsFunc(desc.GetMembers(), member) {
+			out[s.machine.address] = true
+		}
+	}
+	return len(out) > 1
+}
+
 // bystanders send requests to keys that never come again.
 func (c *clients) bystanders(t *table, perSecond float64) {
 	w := c.w
@@ -98,17 +110,19 @@ func (c *clients) bystanders(t *table, perSecond float64) {
 func (c *clients) sendOnce(o *operation, r *router, bystander bool, then func(*wire.Reply)) {
 	t := c.begin(o, r.host)
 	o.wire.Timed = true
+	route, _ := o.table.routes.Get(o.wire.Hash)
 	r.send(o.table, o.wire, func(reply *wire.Reply) {
 		t.conclude(reply)
 		if bystander {
-			c.w.checkBystander(o.table, o.wire.Hash, &t.attempt, reply)
+			c.w.checkBystander(o.table, o.wire.Hash, route.GetDesc(), &t.attempt, reply)
 		}
 		then(reply)
 	})
 }
 
 // checkBystander takes a bystander's attempt as it ends. It is owed prompt service unless its own partition may have lacked a majority.
-func (w *world) checkBystander(t *table, hash uint64, a *history.Attempt, reply *wire.Reply) {
+// That may have moved since, so it also takes the descriptor that control had when it was sent, or nil.
+func (w *world) checkBystander(t *table, hash uint64, sentTo *wire.Descriptor, a *history.Attempt, reply *wire.Reply) {
 	w.counts["bystanders"]++
 	took := a.Ended - a.Sent
 	if a.Outcome == history.Done && took <= calmLimit {
@@ -128,7 +142,7 @@ func (w *world) checkBystander(t *table, hash uint64, a *history.Attempt, reply 
 		w.counts["bystanders failed during overload"]++
 	case overloaded:
 		w.breach(OutlastsOverload, "%v %s", a, describeReply(reply))
-	case w.mayLackMajority(t, hash, troubled):
+	case w.mayLackMajority(t, hash, troubled) || w.troubles.hadTwoOf(sentTo, a.Sent):
 		w.counts["bystanders failed for want of a majority"]++
 	default:
 		w.breach(promise, "%v %s, with %v in trouble", a, describeReply(reply), slices.Sorted(maps.Keys(troubled)))

@@ -10,6 +10,7 @@ const (
 	firstOpeningSeed  = 2_000_000_000
 	firstOverloadSeed = 3_000_000_000
 	firstColdSeed     = 4_000_000_000
+	firstBacklogSeed  = 5_000_000_000
 )
 
 // scenarioOf draws the seed's scenario, if it is of a family that has them.
@@ -22,6 +23,8 @@ func scenarioOf(seed uint64) (s Scenario, ok bool) {
 		s = draw.overload(seed - firstOverloadSeed)
 	case among(seed, firstColdSeed):
 		s = draw.coldDisk(seed - firstColdSeed)
+	case among(seed, firstBacklogSeed):
+		s = draw.backlog(seed - firstBacklogSeed)
 	default:
 		return s, false
 	}
@@ -90,5 +93,26 @@ func (w *world) coldDisk(n uint64) Scenario {
 		s.Traffic.Hot = 100
 		s.Faults = []Fault{{At: time.Second, Kind: Retries}}
 	}
+	return s
+}
+
+// backlog stops most nodes for a while, under each of the torture's two tables in turn. Their players come back
+// every few seconds and retry what fails, so the nodes wake to several seconds of all that the table may serve.
+func (w *world) backlog(n uint64) Scenario {
+	const calm, checked = 6 * time.Second, 10 * time.Second
+	s := Scenario{
+		Cluster:    Cluster{Nodes: pick(w, 4, 6), Routers: 3, Ceiling: 60},
+		ReadBudget: 180, WriteBudget: 180, Partitions: 12, Reshape: true,
+		Traffic: Traffic{Writes: 0.55, Cold: 150, Players: 600, Patience: 2, SurgeAt: 2 * time.Second, Hot: 72, HotKeys: 1, Retries: 2},
+	}
+	if t := &s.Traffic; n%2 == 1 {
+		s.ReadBudget, s.WriteBudget, s.Partitions = 24, 24, 6
+		t.Cold, t.Players, t.Hot, t.HotKeys = 9, 60, 87, 10
+	}
+	length, kind := w.between(time.Second, pick(w, 3*time.Second, 6*time.Second, 20*time.Second)), pick(w, Pause, Crash)
+	for _, node := range w.rng.Perm(s.Nodes)[:pick(w, 2, s.Nodes-1, s.Nodes-1)] {
+		s.Faults = append(s.Faults, Fault{At: calm, For: length, Node: node, Kind: kind})
+	}
+	s.Traffic.Duration = calm + length + checked
 	return s
 }

@@ -19,6 +19,8 @@ import (
 const (
 	// retryWait is how long a client that retries waits after a refusal.
 	retryWait = 2 * ms
+	// A bystander's waits as the torture's clients do.
+	patientRetryWait = 50 * ms
 	// A scenario's tables are idle for so long before their traffic.
 	idleBefore = 3 * time.Second
 )
@@ -269,7 +271,7 @@ func (p *performance) arrive(o *Outcome) {
 	if o.Shed {
 		if o.Class != Hot {
 			request := history.Request{Table: t.name, Key: keyspace.Format(o.Hash), Kind: kind}
-			p.checkBystander(t, o.Hash, &history.Attempt{Request: request, Sent: p.now, Ended: p.now, Outcome: history.Throttled}, routing.Shed())
+			p.checkBystander(t, o.Hash, nil, &history.Attempt{Request: request, Sent: p.now, Ended: p.now, Outcome: history.Throttled}, routing.Shed())
 		}
 		p.answered(o, routing.Shed())
 		return
@@ -283,7 +285,7 @@ func (p *performance) arrive(o *Outcome) {
 	})
 }
 
-// answered has a hot key's client try again after a refusal, if it has attempts left.
+// answered has a client try again after a refusal, if it has attempts left.
 func (p *performance) answered(o *Outcome, reply *wire.Reply) {
 	o.Admitted, o.Decided, o.lastWait = reply.Status == wire.Reply_DONE, p.now-p.began, time.Duration(reply.Timing.GetTokens())
 	o.Waited = max(o.Waited, o.lastWait)
@@ -292,6 +294,9 @@ func (p *performance) answered(o *Outcome, reply *wire.Reply) {
 	} else if o.Class == Hot && o.Retries < p.Scenario.Traffic.Retries {
 		o.Retries++
 		p.after(retryWait, func() { p.arrive(o) })
+	} else if o.Class != Hot && o.Retries < p.Scenario.Traffic.Patience && !p.oneIn(4) {
+		o.Retries++
+		p.after(patientRetryWait, func() { p.arrive(o) })
 	}
 }
 

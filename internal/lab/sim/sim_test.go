@@ -143,6 +143,8 @@ func TestOpeningsThatLoseALeaderEarly(t *testing.T) {
 
 func TestSeedsWithOverload(t *testing.T) { runAll(t, firstOverloadSeed+*first, (*seeds+19)/20) }
 
+func TestSeedsWithABacklog(t *testing.T) { runAll(t, firstBacklogSeed+*first, (*seeds+9)/10) }
+
 func TestSeedsWithAColdDisk(t *testing.T) { runAll(t, firstColdSeed+*first, (*seeds+69)/70) }
 
 var shape = flag.Float64("shape", 0, "the share of production's size that TestProductionsShape runs")

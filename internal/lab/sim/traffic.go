@@ -30,6 +30,8 @@ type Traffic struct {
 	BurstShare float64 // of that
 	BurstSize  int     // requests, 10 ms apart
 	Returning  float64 // the share of those players' visits that are by one who has come before
+	Players    int     // if not zero, every visit is by one of so many
+	Patience   int     // further attempts at a bystander's request that fails, though one in four gives up each time
 	Crowd      float64 // more cold players, who leave as the surge builds
 	SteadyKeys int
 	Beside     bool     // the steady keys lie where the hot ones are packed
@@ -96,7 +98,10 @@ type generator struct {
 
 // player picks who visits. Nobody returns in the first seconds, when there are few to choose from.
 func (g *generator) player(at time.Duration) uint64 {
-	if at > 3*time.Second && len(g.players) > 0 && g.random.Float64() < g.Returning {
+	for len(g.players) < g.Players {
+		g.players = append(g.players, g.random.Uint64())
+	}
+	if g.Players > 0 || at > 3*time.Second && len(g.players) > 0 && g.random.Float64() < g.Returning {
 		return g.players[g.random.IntN(len(g.players))]
 	}
 	g.players = append(g.players, g.random.Uint64())
