@@ -19,7 +19,8 @@ func checkBystanders(h *History, breach reporter) {
 			continue
 		}
 		near := outages(h.Outages).between(a.Sent, a.Ended)
-		if near.takeMajority(a.Replicas) || near.at(a.Sent-Settling).takeMajority(a.Former) || a.Outcome == Unavailable && near.hinder(a.Router, a.Replicas) {
+		if slices.ContainsFunc(a.Groups, near.takeMajority) || slices.ContainsFunc(a.Former, near.at(a.Sent-Settling).takeMajority) ||
+			a.Outcome == Unavailable && near.hinder(a.Router, a.Replicas) {
 			continue
 		}
 		breach("%v is a bystander, and was refused by %s: %s; its replicas were %v", a, a.Router, a.Detail, a.Replicas)

@@ -111,6 +111,7 @@ func TestABystanderIsExcusedOnlyByWhatBefellItsOwnPartitionOrRouter(t *testing.T
 		for _, outcome := range both {
 			a := try(1, Append, sent, ended, outcome).bystander()
 			a.Replicas = []string{"a", "b", "c"}
+			a.Groups = [][]string{a.Replicas}
 			h := &History{Faults: []Fault{{To: time.Minute, Itemized: true}}, Outages: c.outages, Attempts: []Attempt{a}}
 			if err := Check(h).Err(); (err == nil) != slices.Contains(c.excused, outcome) {
 				t.Errorf("%s, with an outage of %s: %v", outcome, name, err)
@@ -118,6 +119,51 @@ func TestABystanderIsExcusedOnlyByWhatBefellItsOwnPartitionOrRouter(t *testing.T
 			if h.Faults[0].Itemized = false; Check(h).Err() != nil {
 				t.Errorf("%s, under a fault that may have touched anything", outcome)
 			}
+		}
+	}
+}
+
+func TestAMoveExcusesNoMoreThanItsGroupsLost(t *testing.T) {
+	const sent, ended = 10_000, 11_000
+	before, after := []string{"a", "b", "c"}, []string{"a", "b", "d"}
+	for name, c := range map[string]struct {
+		out            []string
+		from, to       int
+		groups, former [][]string
+		excused        bool
+	}{
+		"the former group, 2 s before":         {[]string{"b", "c"}, 0, 8100, [][]string{after}, [][]string{before}, true},
+		"the former group, earlier":            {[]string{"b", "c"}, 0, 7900, [][]string{after}, [][]string{before}, false},
+		"the former group, after it had left":  {[]string{"b", "c"}, 9000, 12_000, [][]string{after}, [][]string{before}, false},
+		"one that left and one that came":      {[]string{"c", "d"}, 0, 12_000, [][]string{before, after}, [][]string{before, after}, false},
+		"either group, if it moved about then": {[]string{"b", "d"}, 9000, 12_000, [][]string{before, after}, [][]string{before}, true},
+	} {
+		a := try(1, Append, sent, ended, Throttled).bystander()
+		a.Groups, a.Former = c.groups, c.former
+		h := &History{Attempts: []Attempt{a}}
+		for _, node := range c.out {
+			h.Outages = append(h.Outages, Outage{Of: node, From: ms(c.from), To: ms(c.to)})
+		}
+		if err := Check(h).Err(); (err == nil) != c.excused {
+			t.Errorf("an outage of %s: %v", name, err)
+		}
+	}
+}
+
+// At a ceiling of 100 a second holds 150 units, and an item pays at most 25 at once.
+func TestOnlyOneLargeItemsDebtMayPassACeiling(t *testing.T) {
+	for _, c := range []struct {
+		small  int
+		large  []int
+		passes bool
+	}{{125, []int{60}, true}, {126, []int{60}, false}, {65, []int{60, 60}, true}, {66, []int{60, 60}, false}, {126, []int{25}, false}} {
+		h := &History{Ceiling: 100}
+		for i, units := range append(slices.Repeat([]int{1}, c.small), c.large...) {
+			h.Attempts = append(h.Attempts, try(uint64(i+1), EventualRead, i, i+1, Done))
+			h.Attempts[i].Units = units
+		}
+		if err := Check(h).Err(); (err == nil) != c.passes {
+			t.Errorf("%+v: %v", c, err)
 		}
 	}
 }

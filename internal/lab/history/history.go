@@ -129,8 +129,10 @@ type Attempt struct {
 	Saw         Value  `json:",omitzero"`  // what a read returned, or a write found
 	// Replicas are the nodes that held the key at about that time. They are looked up only for a bystander that was refused.
 	Replicas []string `json:",omitempty"`
-	// Former are those that held it Settling before. They are judged apart, and only by outages that were under way then.
-	Former []string `json:",omitempty"`
+	// Groups are the same nodes, as each description of its partition listed them. No majority is counted across two.
+	Groups [][]string `json:",omitempty"`
+	// Former are its groups of Settling before. They are judged only by outages that were under way then.
+	Former [][]string `json:",omitempty"`
 }
 
 // RefusedBystander reports whether the attempt needs an excuse.

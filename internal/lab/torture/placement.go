@@ -40,8 +40,8 @@ func (ps *placements) note(table string, p placement) {
 	ps.byTable[table] = append(ps.byTable[table], p)
 }
 
-// replicas returns the nodes that held a hash in any description from the last before one time to the first after another.
-func (ps *placements) replicas(table string, hash client.Hash, from, to time.Duration) (nodes []string) {
+// groups returns the nodes that held a hash, in each description from the last before one time to the first after another.
+func (ps *placements) groups(table string, hash client.Hash, from, to time.Duration) (groups [][]string) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	all := ps.byTable[table]
@@ -51,12 +51,11 @@ func (ps *placements) replicas(table string, hash client.Hash, from, to time.Dur
 		}
 		for _, p := range seen.partitions {
 			if p.FirstHash <= hash && hash <= p.LastHash {
-				nodes = append(nodes, p.Replicas...)
+				groups = append(groups, slices.Sorted(slices.Values(p.Replicas)))
 			}
 		}
 	}
-	slices.Sort(nodes)
-	return slices.Compact(nodes)
+	return slices.CompactFunc(groups, slices.Equal)
 }
 
 // survey describes a table again and again, until the context ends.
@@ -94,8 +93,9 @@ func (r *Rig) addCircumstances(ctx context.Context, h *history.History) error {
 			}
 			hashes[key] = hash
 		}
-		a.Replicas = r.placements.replicas(a.Table, hashes[key], a.Sent, a.Ended+surveyLag)
-		a.Former = r.placements.replicas(a.Table, hashes[key], a.Sent-history.Settling, a.Sent-history.Settling)
+		a.Groups = r.placements.groups(a.Table, hashes[key], a.Sent, a.Ended+surveyLag)
+		a.Replicas = slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.Groups...))))
+		a.Former = r.placements.groups(a.Table, hashes[key], a.Sent-history.Settling, a.Sent-history.Settling)
 	}
 	return nil
 }
