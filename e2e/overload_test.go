@@ -24,6 +24,7 @@ func TestServiceReturnsAfterASqueezeWithTheLoadStillOn(t *testing.T) {
 		tables, rate     = 100, 30.0
 		packets, squeeze = 400, 0.1
 		promised         = 10 * time.Second
+		watched          = 5 * time.Second // beyond that, for a relapse
 	)
 	shape := client.Table{ReadBudget: 50, WriteBudget: 50, Partitions: 3}
 	rig := Start(t, cluster.Config{}, shape)
@@ -43,7 +44,7 @@ func TestServiceReturnsAfterASqueezeWithTheLoadStillOn(t *testing.T) {
 		defer rig.Machines.Limit(nodes, 0)
 		for _, limit := range []float64{0, packets} { // the traffic of setting up dies down first
 			rig.Machines.Limit(nodes, limit)
-			if _, err := awaitService(ctx, rig); err != nil {
+			if _, err := awaitService(ctx, rig, 0); err != nil {
 				return fmt.Errorf("before the squeeze: %w", err)
 			}
 		}
@@ -52,7 +53,7 @@ func TestServiceReturnsAfterASqueezeWithTheLoadStillOn(t *testing.T) {
 		rig.Machines.Limit(nodes, squeeze*packets)
 		wait.For(ctx, 3*time.Second)
 		rig.Machines.Limit(nodes, packets)
-		after, err := awaitService(ctx, rig)
+		after, err := awaitService(ctx, rig, promised+watched)
 		t.Logf("all that was sent from %v after the squeeze was served", after.Round(100*time.Millisecond))
 		if after > promised {
 			t.Errorf("%v are promised", promised)
@@ -62,8 +63,9 @@ func TestServiceReturnsAfterASqueezeWithTheLoadStillOn(t *testing.T) {
 	Verdict(t, rig)
 }
 
-// awaitService waits until many new attempts in a row have been served. It returns how long after the call the last that wasn't was sent.
-func awaitService(ctx context.Context, rig *torture.Rig) (after time.Duration, err error) {
+// awaitService waits for at least so long, and until many new attempts in a row have been served.
+// It returns how long after the call the last that wasn't was sent.
+func awaitService(ctx context.Context, rig *torture.Rig, atLeast time.Duration) (after time.Duration, err error) {
 	const inARow, patience = 100, 30 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -71,6 +73,7 @@ func awaitService(ctx context.Context, rig *torture.Rig) (after time.Duration, e
 	for _, a := range rig.History().Attempts {
 		since = max(since, a.Ended)
 	}
+	wait.For(ctx, atLeast)
 	err = workload.Until(ctx, func() error {
 		attempts := slices.DeleteFunc(rig.History().Attempts, func(a history.Attempt) bool { return a.Sent < since })
 		for _, a := range attempts {

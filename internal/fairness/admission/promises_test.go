@@ -80,8 +80,11 @@ func TestRoutersShedMostOfARetryStorm(t *testing.T) {
 	}
 }
 
+// A message that is late or lost wastes tokens, and a table that is served half of its budget proves little.
+// So each schedule of faults also runs with only the pool's messages disturbed, and on a sound network.
 func TestNoScheduleOverspends(t *testing.T) {
 	t.Parallel()
+	var schedules, near int
 	rapid.Check(t, func(t *rapid.T) {
 		between := func(name string, low, high time.Duration) time.Duration {
 			return time.Duration(rapid.Int64Range(int64(low), int64(high)).Draw(t, name))
@@ -102,16 +105,24 @@ func TestNoScheduleOverspends(t *testing.T) {
 				Node: rapid.IntRange(0, s.Nodes-1).Draw(t, "node"), Kind: rapid.SampledFrom(leaderChanges).Draw(t, "kind"),
 			})
 		}
-		for _, s.PoolOnly = range []bool{true, false} {
+		poolOnly, sound, peak := s, s, 0.0
+		poolOnly.PoolOnly, sound.Delay, sound.Jitter, sound.Loss = true, 0, 0, 0
+		for _, s := range []sim.Scenario{s, poolOnly, sound} {
 			r := sim.Play(s)
-			if peak := r.PeakShare(); peak > 1.1 {
+			if peak = max(peak, r.PeakShare()); peak > 1.1 {
 				t.Fatalf("admitted %.1f%% of the budget", 100*peak)
 			}
 			if i := slices.IndexFunc(r.Outcomes, func(o sim.Outcome) bool { return o.Decided == 0 }); i >= 0 {
 				t.Fatalf("never answered: %+v", r.Outcomes[i])
 			}
 		}
+		if schedules++; peak >= 0.9 {
+			near++
+		}
 	})
+	if t.Logf("%d of %d schedules came within a tenth of the budget", near, schedules); schedules >= 100 && near < schedules*7/10 {
+		t.Error("that is too few to show an excess")
+	}
 }
 
 func TestTheWholeBudgetIsServed(t *testing.T) {
