@@ -120,7 +120,7 @@ func TestNoScheduleOverspends(t *testing.T) {
 			near++
 		}
 	})
-	if t.Logf("%d of %d schedules came within a tenth of the budget", near, schedules); schedules >= 100 && near < schedules*7/10 {
+	if t.Logf("%d of %d schedules came within a tenth of the budget", near, schedules); schedules >= 100 && near < schedules*8/10 {
 		t.Error("that is too few to show an excess")
 	}
 }
