@@ -135,7 +135,7 @@ func (n *lone) outcomes(length time.Duration, offers func(ms int) (counted, othe
 		}
 		n.pass(time.Millisecond)
 		for tk, d := range n.resolved {
-			n.Finish(n.now, tk, 1)
+			n.Finish(n.now, tk, tk.Units)
 			if at, counts := came[tk]; counts && d.Verdict == admission.Admitted {
 				served, longest = served+1, max(longest, n.now-at)
 			} else if counts {
@@ -240,5 +240,23 @@ func TestAPlayerWhoComesBackQuicklyDoesNotWaitOutABacklog(t *testing.T) {
 	})
 	if served != 3 || longest > time.Second {
 		t.Errorf("%d of 3 were served, within %v; refused: %v", served, longest, refused)
+	}
+}
+
+// Large items ask for four times the ceiling, so their queue stands. Small ones come in bursts, of which some must wait.
+func TestAStandingQueueOfLargeItemsCostsSmallOnesNothing(t *testing.T) {
+	n := newLone(1e6, 100)
+	served, refused, _ := n.outcomes(9*time.Second, func(ms int) (small, large []*wire.Request) {
+		if ms%50 == 0 {
+			n.fresh++
+			large = append(large, write(n.fresh, 20))
+		}
+		if ms%1000 == 0 && ms < 8000 {
+			small = n.piledUp(60, 0)
+		}
+		return small, large
+	})
+	if served != 480 {
+		t.Errorf("%d of 480 were served; refused: %v", served, refused)
 	}
 }
