@@ -73,5 +73,6 @@ wrong answers don't suffer from that. Latencies do.
 - [simulation](simulation.md), [checking-histories](checking-histories.md), [checks](checks.md), [faults-found](faults-found.md), [review](review.md)
 - [admissions-parts](admissions-parts.md): each part switched off in turn, over many seeds with faults, and the one that was deleted
 - [failing-seeds](failing-seeds.md): the seeds that still failed, each traced, and how often new ones do
+- [backlogs](backlogs.md): why bystanders were refused in the seconds after an outage, and the checks that changed
 - [simulating-what-ships](simulating-what-ships.md): the real routers and controller in the simulation, bystanders checked there, and what that found
 - [excuses](excuses.md): two seeds, a skipped test and a lenient torture, traced and mended

@@ -115,13 +115,13 @@ The stories are in `admission/starvation_test.go`, from `TestARoutersBacklogIsNo
 - The test of a squeeze waited 30 s for a promise of 10, and the siege's passed if the router's memory couldn't be read.
 
 A third reader found those repairs wanting. Replicas of the 2 s before had been pooled with the present ones, so that a former one's death could excuse a refusal. They are now judged apart, which nobody else has read.
-With only the pool disturbed, still just 44 of 100 schedules come near the budget, though a planted bug is caught in 85 of 100, not 52. The test of a squeeze stops after 100 are served, and would miss a relapse. Neither is mended.
+With only the pool disturbed, still just 44 of 100 schedules come near the budget, though a planted bug is caught in 85 of 100, not 52. The test of a squeeze stops after 100 are served, and would miss a relapse. [Both were mended later](backlogs.md#checks-that-changed).
 
 ## The check at `5674ca8`
 
 3.9 million operations had no lost or doubled write, wrong answer or breach of a budget. Seeds 7102 and 7103 now pass. Three runs failed:
 
-- The long outage (2403) refused 67 bystanders as `busy`, 2 to 3 s after the nodes woke. Not traced.
+- The long outage (2403) refused 67 bystanders as `busy`, 2 to 3 s after the nodes woke. This and the next were [taken up later](backlogs.md).
 - Outages of 20 s (8103) had one key taken for hot, whose requests had piled up for under 2 s.
 - A restart under delay (8104) [caught up too slowly](recovery.md#one-slow-machine). It has not been run again.
 
