@@ -27,6 +27,9 @@ type Limits struct {
 	// What each may take until it is trusted. Whatever parses its bytes can then hold only some multiple of them.
 	Bytes int
 	Time  time.Duration
+	// Handshakes says that a caller which has stopped sending can never be trusted, and so isn't worth an answer. A process
+	// that was paused for long wakes to thousands of those, and their handshakes would keep the live ones waiting for seconds.
+	Handshakes bool
 }
 
 // ForMembers returns the limits of a port at which members show their certificates.
@@ -37,6 +40,7 @@ func ForMembers() Limits {
 		Unauthenticated: min(2048, files/8), // room for every member of a large cluster to shake hands at once
 		Bytes:           16 << 10,           // a handshake takes about 3 KiB
 		Time:            10 * time.Second,
+		Handshakes:      true,
 	}
 }
 
@@ -81,6 +85,10 @@ func (l *listener) Accept() (net.Conn, error) {
 		if err != nil {
 			l.warn("can't accept a connection", "err", err)
 			time.Sleep(acceptPause)
+			continue
+		}
+		if l.limits.Handshakes && hungUp(socket.(*net.TCPConn)) {
+			socket.Close()
 			continue
 		}
 		c := &conn{TCPConn: socket.(*net.TCPConn), listener: l, accepted: time.Now(), bytesLeft: l.limits.Bytes}
