@@ -62,6 +62,7 @@ type Cluster struct {
 	partitions map[ID]*partition
 	stepping   []*partition // those with a step under way
 	moves      int
+	reports    uint64 // of congestion, so far
 }
 
 type node struct {

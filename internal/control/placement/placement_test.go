@@ -424,6 +424,24 @@ func TestANodeWhoseLinkIsFullGivesLeadersOnlyToNodesThatAreOnTime(t *testing.T) 
 	}
 }
 
+// Nodes report in turn, so the first to tell of an overload of all has reported it twice before the last has once.
+func TestANodeIsNotRelievedOnTheStrengthOfOlderReports(t *testing.T) {
+	w := newWorld(t, 6, 3)
+	for _, id := range w.addTable(6 * 24) {
+		w.edit(id, func(p *Partition) { p.Load = 10 })
+	}
+	w.settle()
+	for address := range w.zones {
+		w.SetCongestion(address, 0, 0, false)
+	}
+	for range congestedReports {
+		w.SetCongestion(name(0), 0, 80*time.Millisecond, false)
+	}
+	if steps := w.second(); len(steps) > 0 {
+		t.Errorf("before the others have reported again: %+v", steps)
+	}
+}
+
 func TestALateNodeTakesPartInOneRepairAtATime(t *testing.T) {
 	w := newWorld(t, 6, 3)
 	w.fill(120)

@@ -21,12 +21,13 @@ const (
 
 // congestion is what a node has lately said of its queue, and of its network.
 type congestion struct {
-	queueing    time.Duration
-	reports     int  // in a row that were congested
-	handled     bool // the last of them
-	sparedUntil time.Duration
-	pace        time.Duration
-	slow        bool
+	queueing         time.Duration
+	reports          int    // in a row that were congested
+	heard, confirmed uint64 // by Cluster.reports: its latest, and the one that made congestedReports
+	handled          bool   // the last of them
+	sparedUntil      time.Duration
+	pace             time.Duration
+	slow             bool
 }
 
 // SetCongestion takes a node's report of how long requests wait for it, of how late its network is, and of whether it has given up leading for that.
@@ -38,11 +39,21 @@ func (c *Cluster) SetCongestion(address string, queueing, pace time.Duration, sl
 	if queueing < congestedDelay && pace < congestedPace {
 		g.reports = 0
 	}
+	c.reports++
+	g.heard = c.reports
+	if g.reports == congestedReports {
+		g.confirmed = g.heard
+	}
 }
 
 func (g *congestion) delay() time.Duration { return max(g.queueing, g.pace) }
 
 func (g *congestion) late() bool { return g.pace > congestedDelay }
+
+// relieves reports whether the node has said that it is on time, since the other was known to be congested.
+// Each reports once a second, so as an overload of all begins, the first to tell of it seems to be alone.
+// And one that is late at all has no room: among such nodes, leaders would go round and round.
+func (g *congestion) relieves(from *congestion) bool { return g.heard > from.confirmed && !g.late() }
 
 // hasNetworkFor reports whether a leader would be better off here than where it is. When all are late, moving any only adds work.
 func (g *congestion) hasNetworkFor(from *congestion) bool {
@@ -70,7 +81,6 @@ func (pl *plan) relieve(n *node) {
 }
 
 // bestRelief prefers a busy partition, and a transferee with a short delay.
-// One that is late at all has no room: among such nodes, leaders would go round and round.
 func (pl *plan) bestRelief(n *node, least, most float64) (best choice) {
 	pl.search(n, func(p *partition) {
 		heat := p.ledWeight().heat
@@ -78,7 +88,7 @@ func (pl *plan) bestRelief(n *node, least, most float64) (best choice) {
 			return
 		}
 		for _, to := range p.seats {
-			if lead := n.congestion.delay() - reliefRatio*to.congestion.delay(); to.mayLeadMore(n) && !to.congestion.late() {
+			if lead := n.congestion.delay() - reliefRatio*to.congestion.delay(); to.mayLeadMore(n) && to.congestion.relieves(&n.congestion) {
 				best.consider(choice{p, to, heat * lead.Seconds(), "its node can't keep up"})
 			}
 		}
