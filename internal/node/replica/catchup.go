@@ -37,8 +37,8 @@ type LogRead struct {
 // Run is the only method that any goroutine may call.
 func (r *LogRead) Run(disk store.Reader) { scanLog(disk, r.span, false, r.run.take) }
 
-// Bytes is how much it has read, apart from what it added to keep up with new entries.
-func (r *LogRead) Bytes() int { return int(min(r.run.bytes, catchUpBytes)) }
+// Bytes is how much it has read.
+func (r *LogRead) Bytes() int { return int(r.run.bytes) }
 
 // take returns entries from an index on if they have been read, and then has the next ones read. Otherwise it has these read.
 //

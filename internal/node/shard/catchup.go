@@ -20,12 +20,12 @@ type catchUps struct {
 
 // readLog starts the reads of old entries that followers need, or has the leadership wait for its turn.
 // One that can't commit without those followers doesn't wait. Nor does a rebuild: if its replay fell behind, the whole snapshot would be sent again.
-// And none waits so long that its follower loses ground.
+// And none waits so long that its follower loses ground. Those that don't wait take no turn, or they could take them all.
 func (l *leadership) readLog() {
 	switch leader := l.g.replica.AsLeader(); {
 	case !leader.WantsLogRead():
 	case !leader.HasMajorityInStep() || leader.Rebuilding() || leader.LogReadIsOverdue():
-		l.startLogReads()
+		l.startLogReads(false)
 	case !l.awaitsCatchUp:
 		l.awaitsCatchUp = true
 		l.s.catchUps.waiting = append(l.s.catchUps.waiting, l)
@@ -41,11 +41,13 @@ func (l *leadership) lateness() (most time.Duration) {
 	return most
 }
 
-func (l *leadership) startLogReads() {
+func (l *leadership) startLogReads(inTurn bool) {
 	leader := l.g.replica.AsLeader()
 	for read := leader.TakeLogRead(); read != nil; read = leader.TakeLogRead() {
-		l.s.catchUps.reading++
-		l.s.jobs = append(l.s.jobs, &Job{Terms{Flow: queue.Flow{ID: l.g.name.Table}}, logJob{l, read, l.lateness()}})
+		if inTurn {
+			l.s.catchUps.reading++
+		}
+		l.s.jobs = append(l.s.jobs, &Job{Terms{Flow: queue.Flow{ID: l.g.name.Table}}, logJob{l, read, inTurn, l.lateness()}})
 	}
 }
 
@@ -56,7 +58,7 @@ func (c *catchUps) release(now time.Duration) {
 		c.waiting[0], c.waiting = nil, c.waiting[1:]
 		l.awaitsCatchUp = false
 		if l.g.lead == l && !l.g.retired {
-			l.startLogReads()
+			l.startLogReads(true)
 		}
 	}
 }
@@ -72,6 +74,7 @@ func (c *catchUps) next() time.Duration {
 type logJob struct {
 	l        *leadership
 	read     *replica.LogRead
+	inTurn   bool
 	lateness time.Duration // as it was handed out
 }
 
@@ -82,8 +85,10 @@ func (j logJob) run(disk store.Reader, _ int) bool {
 
 func (j logJob) finish() {
 	s, g := j.l.s, j.l.g
-	s.catchUps.reading--
-	s.catchUps.pausedTo = max(s.catchUps.pausedTo, s.now+liveness.CatchUpPause(j.lateness, j.read.Bytes()))
+	if j.inTurn {
+		s.catchUps.reading--
+		s.catchUps.pausedTo = max(s.catchUps.pausedTo, s.now+liveness.CatchUpPause(j.lateness, j.read.Bytes()))
+	}
 	if g.lead == j.l {
 		g.replica.AsLeader().LogWasRead(j.read)
 		s.runQueue.add(g)

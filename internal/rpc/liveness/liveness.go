@@ -77,7 +77,16 @@ func (a *Account) Review(now time.Duration) {
 	default:
 		a.lateness = approach(a.lateness, late, elapsed, fallTime)
 	}
-	a.peak = min(max(approach(a.peak, 0, elapsed, peakMemory), late), maxGrace/graceFactor)
+	a.peak = min(max(approach(a.peak, 0, elapsed, peakMemory), late, a.onset(now)), maxGrace/graceFactor)
+}
+
+// onset is the lateness by single round trips, while several links are silent. A queue that fills at once drops packets before any
+// lateness has stood, and their links would be given up for it. With no silence it may be a hiccup, and there is nobody to wait for.
+func (a *Account) onset(now time.Duration) time.Duration {
+	if a.reachedBy(now, 1, func(l *Link) time.Duration { return l.Silence(a.heard) }) <= PaceFrom {
+		return 0
+	}
+	return a.reachedBy(now, 3, func(l *Link) time.Duration { return max(l.trips.excess(l.trips.latest), a.latenessOf(l)) }) - PaceFrom
 }
 
 // latenessOf takes a link's silence for a round trip that is at least so late, but only up to the latest word from anyone.
@@ -226,6 +235,9 @@ func (l *Link) Congested() bool {
 	return l.Pace() > 0 && l.trips.excess(l.trips.standing.value()) > PaceFrom
 }
 
+// Late reports whether the link's latest round trip shows a queue, which need not have lasted.
+func (l *Link) Late() bool { return l.trips.excess(l.trips.latest) > PaceFrom }
+
 // Silence is for how long an answer has been owed.
 func (l *Link) Silence(now time.Duration) time.Duration {
 	if l.owed == 0 {
@@ -236,6 +248,11 @@ func (l *Link) Silence(now time.Duration) time.Duration {
 
 // Lateness is that of whichever end is later.
 func (l *Link) Lateness() time.Duration { return max(l.account.lateness, l.reported) }
+
+// Queueing is the part of the lateness that sending less could cure. What even the quickest recent round trip had is left out.
+func (l *Link) Queueing() time.Duration {
+	return max(0, l.Lateness()-l.trips.excess(l.trips.recent.value()))
+}
 
 // Pace is the gap to leave between batches on this link.
 func (l *Link) Pace() time.Duration { return Pace(l.Lateness()) }

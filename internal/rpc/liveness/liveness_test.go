@@ -187,3 +187,34 @@ func TestASteadyDelayIsPathAndAWaveringOneIsAQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestLinksThatLoseAPacketAsAQueueFillsAreWaitedFor(t *testing.T) {
+	p := newProcess()
+	p.run(PingInterval, func(peer int) time.Duration {
+		if peer < 3 {
+			return lost
+		}
+		return calm
+	})
+	p.run(PingInterval, func(peer int) time.Duration {
+		if peer < 3 {
+			return lost
+		}
+		return 90 * ms
+	})
+	if l := p.peers[0]; l.Allowance(0) < DeadAfter-PunctualDeadAfter-100*ms || l.Pace() != 0 {
+		t.Errorf("an allowance of %v, and a pace of %v", l.Allowance(0), l.Pace())
+	}
+}
+
+func TestBackgroundWorkYieldsToAQueueAndNotToALongPath(t *testing.T) {
+	p := newProcess()
+	p.run(2*time.Second, queued(200*ms))
+	if q := p.peers[0].Queueing(); q < 100*ms {
+		t.Errorf("in a queue: %v", q)
+	}
+	p.run(3*recentMemory, all(200*ms))
+	if l := p.peers[0]; l.Lateness() < 100*ms || l.Queueing() > jitter {
+		t.Errorf("on a long path, %v of a lateness of %v", l.Queueing(), l.Lateness())
+	}
+}

@@ -6,6 +6,7 @@ import "time"
 type roundTrips struct {
 	latest   time.Duration
 	standing minimum // has lasted for a while
+	recent   minimum // over some seconds
 	quickest minimum // over a long time
 
 	// A queue rises and falls, and a longer path doesn't. So round trips that keep to one value show what the path has become.
@@ -19,6 +20,7 @@ func (r *roundTrips) add(now, trip time.Duration) {
 	}
 	r.latest = trip
 	r.standing.add(now, trip, standingFor)
+	r.recent.add(now, trip, recentMemory)
 	r.quickest.add(now, trip, usualMemory)
 }
 

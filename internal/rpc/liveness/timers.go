@@ -17,6 +17,8 @@ const (
 	// One that jitters is accepted in the end too, since the usual round trip is the quickest of the last
 	// usualMemory or two. It is at most longestUsual, or an overload that lasted would come to pass for usual.
 	usualMemory, longestUsual = 10 * time.Minute, 100 * time.Millisecond
+	// A queue that background work fills is empty at some moment in this long, since that work yields to it.
+	recentMemory = 5 * time.Second
 	// A link has a say for this long after its last use.
 	inUseFor = 2 * time.Second
 
@@ -34,8 +36,8 @@ const (
 	MaxPace  = 125 * time.Millisecond
 	// A request waits for the pace on its way to the leader, to a follower, and back over both hops.
 	PacedHops = 4
-	// Background work sends so many bytes between pauses. At the slowest, that is 64 KiB and 1 MiB a second.
-	catchUpBytes, snapshotBytes = 8 << 10, 128 << 10
+	// Background work sends so many bytes between pauses. At the slowest, that is 16 KiB and 1 MiB a second.
+	catchUpBytes, snapshotBytes = 2 << 10, 128 << 10
 	// A node that is this late, and so many times later than its peers, gives up leading.
 	slowAt, slowRatio = 150 * time.Millisecond, 5
 	// Those that are late too have noticed it after this long.
@@ -49,7 +51,7 @@ const (
 // How long a silence lasts, in calm, before something is done about it. Each wait is longer by its link's Allowance.
 const (
 	// A router pings a node that has requests of its own to answer, and has said nothing for this long. A request may rightly
-	// take long; a ping may not. It pings sooner if one of them is a hot key's.
+	// take long; a ping may not. It pings sooner if one of them is a hot key's, or if others wait for the window.
 	PingAfter, HotPingAfter = 70 * time.Millisecond, 10 * time.Millisecond
 	// Counted from that ping, it gives up on hot keys' requests, which would soon tie up all their clients' connections.
 	HotAfter = 20 * time.Millisecond
