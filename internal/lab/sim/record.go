@@ -15,6 +15,7 @@ import (
 type Outcome struct {
 	Request
 	Admitted bool
+	Unknown  bool
 	Shed     bool          // refused by a router
 	Decided  time.Duration // when its client had the last answer
 	Waited   time.Duration // for admission at the leader, by the attempt that waited longest

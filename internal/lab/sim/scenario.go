@@ -55,6 +55,8 @@ type Fault struct {
 	Kind    string
 	// Share is what a Squeeze or a SlowLink leaves of a link.
 	Share float64
+	// Delay is what a Lag adds; by default 600 ms.
+	Delay time.Duration
 }
 
 // Some kinds of fault. Any in allFaults can be named too.
@@ -68,7 +70,7 @@ const (
 	// These leave too little capacity for the traffic.
 	Squeeze  = "squeeze"   // of every node's link
 	SlowLink = "slow link" // of one
-	Lag      = "lag"       // all that nodes send takes up to 600 ms longer
+	Lag      = "lag"       // all that nodes send takes up to its Delay longer
 	Burst3   = "burst"     // the neighbours' traffic triples
 	Outage   = "outage"    // every node is cut off from every other
 )
@@ -245,7 +247,7 @@ func (p *performance) overload(f Fault, victim *machine) (undo func()) {
 		return squeeze(victim)
 	case Lag:
 		p.watchLag(f.For+overloadLimit, p.Scenario.Partitions+p.Scenario.Neighbours.Partitions)
-		lag := func(path *path) func() { return raise(&path.delay, 600*ms) }
+		lag := func(path *path) func() { return raise(&path.delay, cmp.Or(f.Delay, 600*ms)) }
 		undo := []func(){p.betweenNodes(lag)}
 		for _, m := range p.machines {
 			for _, r := range p.routers {
@@ -288,7 +290,7 @@ func (p *performance) arrive(o *Outcome) {
 // answered has a client try again after a refusal, if it has attempts left.
 func (p *performance) answered(o *Outcome, reply *wire.Reply) {
 	o.Admitted, o.Decided, o.lastWait = reply.Status == wire.Reply_DONE, p.now-p.began, time.Duration(reply.Timing.GetTokens())
-	o.Waited = max(o.Waited, o.lastWait)
+	o.Waited, o.Unknown = max(o.Waited, o.lastWait), reply.Status == wire.Reply_UNKNOWN
 	if o.Admitted {
 		o.Units = reply.Units
 	} else if o.Class == Hot && o.Retries < p.Scenario.Traffic.Retries {

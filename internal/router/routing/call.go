@@ -3,6 +3,7 @@ package routing
 import (
 	"time"
 
+	"heatsink/internal/fairness/heat"
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/rpc/wire"
 )
@@ -28,7 +29,7 @@ type call struct {
 	// Of the latest try:
 	to     target
 	at     time.Duration // when it joined the stream
-	behind int           // how many tries were then under way on it
+	behind int           // how many other tries were under way as its batch left
 	sent   bool          // the bytes may have left
 }
 
@@ -40,6 +41,15 @@ func (c *call) waited() time.Duration {
 		return c.unread
 	}
 	return c.unread + c.at - c.began
+}
+
+// shareOfWindow is how full a window may be for the call. As at every limit, hot keys leave room for others. Were they to
+// fill their windows, they would make the node so slow that all routers' windows shrank to less than other keys need.
+func (c *call) shareOfWindow() float64 {
+	if c.hot() {
+		return 1 - heat.HotWatermark
+	}
+	return 1
 }
 
 func (c *call) probe() bool { return c.answer == nil && c.group == nil }

@@ -101,9 +101,10 @@ func (n *node) windowSize(now time.Duration) int {
 		return 0
 	}
 	path, paced := n.unqueued()
-	if paced > 0 {
+	if paced > 0 || n.link.Late() || n.underWay() > 0 && now-n.stream.quietFrom >= calmDelay+path {
 		// The first answers to come back are the cheap ones, such as refusals, and by those alone the window would
 		// grow while all else was stuck. A try that is under way is on average halfway through.
+		// This can't wait for the pace: in the time that it takes to set in, a surge can send seconds of work.
 		return n.window.size(path, paced, 2*n.stream.meanAge(now))
 	}
 	size := n.window.size(path, 0, 0)
@@ -121,10 +122,12 @@ func (n *node) unqueued() (path, paced time.Duration) {
 // offer sends a call to its leader if the window has room. If not, a hot key's is refused, and any other waits.
 func (r *Router) offer(n *node, c *call) {
 	switch size := n.windowSize(r.now); {
-	case n.underWay() < size && n.window.waiting.Len() == 0:
+	case float64(n.underWay()) < c.shareOfWindow()*float64(size) && n.window.waiting.Len() == 0:
 		r.transmit(n, c)
 	case c.hot():
 		r.turnAway(c)
+	case c.outcome.doubt: // it can no longer be refused, and has just given up a place in some window
+		r.transmit(n, c)
 	default:
 		r.watch(n)
 		refused := n.window.wait(r.now, c, size, n.link.Congested())
@@ -180,7 +183,7 @@ func (r *Router) transmit(n *node, c *call) {
 	}
 	s.lastID++
 	c.req.Id, c.req.Generation = s.lastID, c.to.route.Desc.Generation
-	c.at, c.behind, c.sent = r.now, n.underWay(), false
+	c.at, c.sent = r.now, false
 	s.tries[s.lastID] = c
 	s.began += c.at
 	if c.hot() {
@@ -233,7 +236,8 @@ func (r *Router) Pack(now time.Duration, s *Stream, ids []uint64) (batch *wire.R
 	batch = &wire.RequestBatch{Requests: make([]*wire.Request, 0, len(ids)), StampNs: int64(now), EchoNs: s.stamp, Ping: s.ping, LatenessNs: int64(r.account.Lateness())}
 	for _, id := range ids {
 		if c := s.tries[id]; c != nil {
-			c.sent = true
+			// It is under way with all of its batch. Counting only those ahead of it would halve the window on a paced link.
+			c.sent, c.behind = true, max(0, s.node.underWay()-1)
 			c.req.WaitedMs, c.req.TimeoutMs = uint32(c.waited().Milliseconds()), uint32(max((c.deadline-now).Milliseconds(), 1))
 			batch.Requests = append(batch.Requests, c.req)
 		}
@@ -266,9 +270,7 @@ func (r *Router) Receive(now time.Duration, s *Stream, batch *wire.ReplyBatch) {
 	r.now = now
 	n.broken, s.quietFrom, s.gap = false, now, time.Duration(batch.GapNs)
 	s.stamp = max(s.stamp, batch.StampNs)
-	if n.link.Silence(now) >= liveness.DeadAfter {
-		n.window.restart(now)
-	}
+	returned := n.link.Silence(now) >= liveness.DeadAfter
 	n.link.Hear(now, time.Duration(batch.LatenessNs))
 	if batch.EchoNs != 0 {
 		n.link.Time(now, now-time.Duration(batch.EchoNs+batch.HeldNs))
@@ -286,6 +288,9 @@ func (r *Router) Receive(now time.Duration, s *Stream, batch *wire.ReplyBatch) {
 			n.window.judge(now, c.at, took >= targetDelay+path+paced)
 		}
 		r.answered(c, reply)
+	}
+	if returned { // only now, since these answers tell of the silence, and not of what it can carry
+		n.window.restart(now)
 	}
 	r.release(n)
 	r.settle()
@@ -333,7 +338,7 @@ func (r *Router) look(n *node) {
 // ping asks for a sign of life if the node has been quiet for too long. There is one ping at a time.
 func (r *Router) ping(n *node, s *Stream) {
 	wait := liveness.PingAfter
-	if s.hot > 0 {
+	if s.hot > 0 || n.window.waiting.Len() > 0 {
 		wait = liveness.HotPingAfter
 	}
 	if len(s.tries) > 0 && n.link.Silence(r.now) == 0 && r.now-s.quietFrom >= wait+n.link.Allowance(liveness.PacedHops)/2 {

@@ -27,11 +27,12 @@ type bench struct {
 	lateness   time.Duration // of round trips, as the nodes also report
 	lastHash   uint64
 
-	received  map[wire.Request_Kind]int
-	notices   int
-	waitedMs  uint32 // as the last request said
-	stale     bool   // likewise
-	refreshes int
+	received   map[wire.Request_Kind]int
+	notices    int
+	waitedMs   uint32 // as the last request said
+	stale      bool   // likewise
+	refreshes  int
+	complaints int
 }
 
 // A server is one node's end of a stream.
@@ -94,6 +95,9 @@ func (b *bench) serve(s *server) {
 		for _, req := range batch.Requests {
 			b.received[req.Kind]++
 			b.waitedMs, b.stale = req.WaitedMs, req.Stale
+			if req.LeaderUnreachable {
+				b.complaints++
+			}
 			if req.Table != b.stuck && (b.deposed == nil || s.stream.Address() != "a") {
 				s.backlog = append(s.backlog, req)
 			}
@@ -223,6 +227,62 @@ func TestHotKeysPayFirstThoughTheyAreFoundOnlyAfterTheyHaveQueued(t *testing.T) 
 	b.run(20*time.Second, surge) // far longer than a hint is remembered
 	if bystanders.refused != nil || len(hot.refused) != 1 || hot.refused[wire.Refusal_HOT_KEY] == 0 {
 		t.Errorf("bystanders: %+v; the hot key: %+v", bystanders, hot)
+	}
+}
+
+func TestHotKeysDoNotFillTheWindow(t *testing.T) {
+	const hotKey = 1
+	b := newBench(500)
+	b.hints = []*wire.HeatHint{{Table: 1, Hash: hotKey, Heat: 100}}
+	table := b.table(1)
+	var hot, bystanders tally
+	flood := b.offer(table, hotKey, 3000, &hot)
+	b.run(3*time.Second, flood)
+	hot = tally{}
+	b.run(5*time.Second, together(flood, b.offer(table, 0, 100, &bystanders)))
+	if bystanders.refused != nil || bystanders.longest > targetDelay*2/3 || hot.served < 5*350 {
+		t.Errorf("bystanders: %+v; the hot key: %+v", bystanders, hot)
+	}
+}
+
+func TestAWriteInDoubtIsNotTurnedAwayByAStandingQueue(t *testing.T) {
+	b := newBench(500)
+	table := b.table(1)
+	load := b.offer(table, 0, 5000, new(tally))
+	var answer *wire.Reply
+	b.stuck = 1
+	b.Send(b.time, table, &wire.Request{Kind: wire.Request_WRITE}, b.time+time.Minute, func(r *wire.Reply) { answer = r })
+	b.run(ms, func() {})
+	b.stuck = 0
+	b.run(6*time.Second, load)
+	b.Receive(b.time, b.nodes["a"].stream, &wire.ReplyBatch{Replies: []*wire.Reply{{Id: 1, Status: wire.Reply_UNKNOWN}}})
+	b.run(2*time.Second, load)
+	if answer == nil || answer.Status != done {
+		t.Errorf("it ended as %v", answer)
+	}
+}
+
+func TestFollowersAreAskedToTakeOverOnlyFromALeaderThatAloneIsSilent(t *testing.T) {
+	for name, c := range map[string]struct {
+		lateness time.Duration
+		deaf     bool // or else only the leader is
+		length   time.Duration
+		want     bool
+	}{
+		"it alone is silent":          {0, false, 1500 * ms, true},
+		"all are":                     {0, true, 5 * time.Second, false},
+		"briefly, on a full network":  {20 * ms, false, 1500 * ms, false},
+		"for long, on a full network": {20 * ms, false, 3 * time.Second, true},
+	} {
+		b := newBench(1000)
+		load := b.offer(b.table(1), 0, 100, new(tally))
+		b.lateness = c.lateness
+		b.run(time.Second, load)
+		b.paused, b.deaf = "a", c.deaf
+		b.run(c.length, load)
+		if got := b.complaints > 0; got != c.want {
+			t.Errorf("%s: %d complaints", name, b.complaints)
+		}
 	}
 }
 

@@ -71,12 +71,19 @@ func (r *Router) sendProbes(n *node) {
 
 // complains reports whether a follower is to be told that its leader doesn't answer this router.
 // A node may have fallen silent long ago and not been tried since, so it gets some probes first.
+// A router that has heard nobody can't blame any one: its complaints would all arrive as the network came back.
 func (r *Router) complains(h *hold, follower *node) bool {
-	if h == nil || r.now-h.began < strangersFor+r.account.Grace() {
+	if h == nil || r.now-h.began < strangersFor+r.account.Grace() || r.now < r.account.Rejoining(r.now) {
 		return false
 	}
 	leader := h.table.routes.at(h.hash).leader
-	return leader != nil && leader != follower && leader.silentFor(r.now) >= liveness.ComplainAfter
+	if leader == nil || leader == follower {
+		return false
+	}
+	if leader.link.Pace() > 0 { // on a full link, TCP's backoff alone can keep a connection silent until it is replaced
+		return leader.silentFor(r.now) >= liveness.RedialAfter
+	}
+	return leader.silentFor(r.now) >= liveness.ComplainAfter
 }
 
 // probed takes the end of a probe.

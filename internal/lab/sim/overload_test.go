@@ -1,0 +1,47 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// The load leaps from a part of what the links can carry to many times that, and no key is hot.
+func TestTheOnsetOfAPlateauLeavesNoWriteInDoubt(t *testing.T) {
+	t.Parallel()
+	const onset, partitions = 2 * time.Second, 100
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r := Play(Scenario{
+				Seed:       seed,
+				Cluster:    Cluster{Nodes: 3, Routers: 4, Ceiling: 10_000, NodeLink: Link{Packets: 1e5, Bytes: float64(60_000 + seed%4*30_000)}},
+				ReadBudget: 9000, WriteBudget: 9000, Partitions: partitions,
+				Traffic: Traffic{Duration: onset + 7*time.Second, Writes: 0.3, Cold: 100, SurgeAt: onset, Hot: float64(1000 + seed%3*1000), HotKeys: 200_000},
+				Faults:  []Fault{{Kind: Burst3, At: onset, For: 7 * time.Second}}, // for which nobody is owed service
+			})
+			unknown := 0
+			for _, o := range r.Outcomes {
+				if o.Unknown {
+					unknown++
+				}
+			}
+			if elections := r.Counts["elections"] - partitions; unknown > 0 || elections > 0 {
+				t.Errorf("%d writes ended unknown, and there were %d elections", unknown, elections)
+			}
+		})
+	}
+}
+
+func TestAPacedLinkThatIsNotFullCarriesNearlyAllThatIsAsked(t *testing.T) {
+	t.Parallel()
+	r := Play(Scenario{
+		Cluster:    Cluster{Nodes: 3, Routers: 3, Ceiling: 5000},
+		ReadBudget: 4000, WriteBudget: 4000, Partitions: 6,
+		Traffic: Traffic{Duration: 14 * time.Second, Writes: 0.5, Cold: 1000},
+		Faults:  []Fault{{Kind: Lag, At: 2 * time.Second, For: 10 * time.Second, Delay: 100 * ms}},
+	})
+	if b := r.Bystanders(); b.Refused*50 > b.Requests {
+		t.Errorf("%+v", b)
+	}
+}
