@@ -135,6 +135,22 @@ func TestOnlyATableThatIsOverItsBudgetIsToldSo(t *testing.T) {
 	}
 }
 
+// A late network has used up nearly all of these requests' time, and the tokens that they need are on other nodes.
+func TestARequestThatCannotWaitForALoanIsNotToldThatItsTableIsOverBudget(t *testing.T) {
+	m := newMesh(1)
+	m.load(3*time.Second, 1, meshBudget/10)
+	d := m.members["d"]
+	for i := range uint64(meshBudget / 3) {
+		req, tk := write(keyspace.All.Last-m.fresh-1-i, 1), &admission.Ticket{Handle: uint64(0)}
+		req.TimeoutMs = 2
+		d.Resolve(tk, d.gate.Table(0).Admit(m.now, tk, req))
+	}
+	m.load(time.Second, 1, 0)
+	if got := d.outcomes; len(got) != 2 || got[wire.Refusal_BUSY] == 0 {
+		t.Errorf("outcomes: %v", got)
+	}
+}
+
 func TestWhatIsAskedOfSilentNodesDoesNotGrowWithTheTables(t *testing.T) {
 	var sent []int
 	for _, tables := range []uint64{100, 400} {
