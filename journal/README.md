@@ -23,6 +23,7 @@ wrong answers don't suffer from that. Latencies do.
 - [overload](overload.md): bound the work, not the number of requests
 - [lateness](lateness.md): one account of it, a pace and a window, in place of three loops that kept the cluster down
 - [recovery](recovery.md): why it was slow after retries, a slow machine or a full core
+- [plateau](plateau.md): why overload brought handovers, elections and unknown writes, and why hot keys didn't pay for all of it
 - [baseline](baseline.md): the first version that did the job, and its figures
 - [earlier-figures](earlier-figures.md): the tournament and failover before the scheduler
 

@@ -94,6 +94,8 @@ The count of elections there was spoiled by a node whose shards missed a reading
 
 ## Not traced
 
+[They have been since](plateau.md).
+
 - Writes that end as unknown in a plateau. All 100 of the worst run were sent in its first second, and the others are spread out.
 - The elections of a plateau. On one machine they came in its first seconds, and only in runs that also had handovers.
 - Bystanders refused beside hot keys when CPU is the limit.
