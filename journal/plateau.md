@@ -19,7 +19,7 @@ A write that this had put in doubt then met a standing queue, which turned it aw
 
 Simulated, with three nodes, 48 seeds, and 1,000 to 3,000 requests a second on links of 60 to 150 kB/s:
 
-| | served, thousands | writes unknown | runs with a campaign | handovers |
+| | served, thousands | writes unknown | runs with a campaign | handovers begun |
 |---|--:|--:|--:|--:|
 | as it was | 180 | 1,692 | 34 | 1,406 |
 | D: a write in doubt passes the window | 178 | 1,016 | 34 | 1,486 |
@@ -28,7 +28,7 @@ Simulated, with three nodes, 48 seeds, and 1,000 to 3,000 requests a second on l
 | D, L, and R: they count while a ping is out | 227 | 51 | 22 | 898 |
 | D, L, and Q: they count after 25 ms without a word | 263 | 12 | 10 | 63 |
 | D, and A: they always count | 273 | 1 | 3 | 126 |
-| G: patience follows single round trips | 185 | 1,897 | 26 | 992 |
+| G: patience follows single round trips | 185 | 1,897 | 32 | 992 |
 | D, L, Q and G | 278 | 0 | 0 | 0 |
 
 A would let a partition without a majority shut its leader's window (reasoned). G makes every hiccup delay a failover, which a test forbids. So we looked for less, with 96 seeds, and with D, L, Q, K and F (below) in place:
@@ -64,7 +64,7 @@ Simulated, 16 seeds, with 1,000 ordinary requests a second on nearly full links,
 | C, but routers are told only of keys with over 16 requests (no H) | 1,010 | 37,088 |
 
 Y and Ew gain little, and Y would let retries keep an innocent key hot. **On real processes the gain from C can't be told from the noise.** Refusals follow the state of the core, whatever the rule:
-hundreds in the runs whose calm p50 was 140 ms or more, and from none to about a hundred below that. One run in which routers sent no hot request to a paced node (P) still refused 114, so its ordinary load alone was too much.
+over 1,000 in the two runs whose calm p50 was over 140 ms, and from none to 134 in the others at that load. One run in which routers sent no hot request to a paced node (P) still refused 114, so its ordinary load alone was too much.
 
 **`hot-key`: a key is hot by chance.** The benchmark reads each written key up to once a second, at which rate the evidence neither grows nor drains. While a table floods its nodes, routers are told of all its hot keys, and their windows refuse them.
 That was 1 to 8 requests of 6,500 in 6 runs of 9. Naming only keys with over 16 requests ended it, in 6 runs of 6. But the coolest of 300 hot keys come two or three times a second, and are then never named, which is the last row above. We kept the rule that refuses fewer.
@@ -73,14 +73,14 @@ That was 1 to 8 requests of 6,500 in 6 runs of 9. Naming only keys with over 16 
 ## `table-budget` within the budget
 
 It was the cause given for any lack of tokens, unless one of a list of excuses held. A request whose time a late network has used up gives up on a loan at once, and no excuse covered that: 134 of a burst of 333 were told so in a test, on a budget of 1,000.
-Now the table's level must be known to be low. **That this was the check's case is only reasoned.** Its history is gone, and 2,700 simulated runs of its shape gave no such refusal.
+Now the table's level must be known to be low. **That this was the check's case is only reasoned.** Its history is gone, and 2,700 simulated runs like it gave no such refusal.
 
 ## After a slow machine, and after a blackout
 
 At 8 KiB, ten leaders at the slowest pace still send a returning machine half of what its link carries, and most nodes stayed paced by 20 to 80 ms for 15 s. 2 KiB had failed only under a steady delay, which sending less can't cure.
 So catching up is at 2 KiB again, and goes by the lateness less what even the quickest round trip of the last 5 to 10 s had. **The check's run with a steady delay has not been repeated.**
 
-| after 30 s of a slow machine | met the 5 s |
+| after 30 s of a slow machine (2 KiB with the window's new rules too) | met the 5 s |
 |---|--:|
 | bytes, 8 KiB | 1 of 3 |
 | **bytes, 2 KiB** | 4 of 4 |
@@ -91,7 +91,7 @@ Relief also herds: several nodes gave one 24 leaders in 2 s, and it was then the
 
 Reads that can't wait now take no turn, so they can't starve quiet partitions, and a read in turn is charged for all its bytes.
 
-**A blackout of 5 s moved 1,227 leaders.** Routers that heard nobody had asked followers to take over, and those 2,522 requests arrived as the network came back. Control then has to undo that, seconds later.
+**A blackout of 5 s moved about 1,200 leaders.** Routers that heard nobody had asked followers to take over, and those 2,522 requests arrived as the network came back. Control then has to undo that, seconds later.
 Such a router no longer asks (J), and no leader moved for it in the one run since. The dips ten seconds after a blackout or 5 s of a slow machine did not come in any of our five runs, so **that this was their cause is not shown.**
 
 ## A steady delay
