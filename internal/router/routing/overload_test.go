@@ -246,19 +246,26 @@ func TestHotKeysDoNotFillTheWindow(t *testing.T) {
 }
 
 func TestAWriteInDoubtIsNotTurnedAwayByAStandingQueue(t *testing.T) {
+	const writes = 60
 	b := newBench(500)
-	table := b.table(1)
-	load := b.offer(table, 0, 5000, new(tally))
-	var answer *wire.Reply
+	table, served, doubts := b.table(1), 0, new(wire.ReplyBatch)
 	b.stuck = 1
-	b.Send(b.time, table, &wire.Request{Kind: wire.Request_WRITE}, b.time+time.Minute, func(r *wire.Reply) { answer = r })
+	for i := range uint64(writes) {
+		b.Send(b.time, table, &wire.Request{Kind: wire.Request_WRITE, Hash: i}, b.time+time.Minute, func(r *wire.Reply) {
+			if r.Status == done {
+				served++
+			}
+		})
+		doubts.Replies = append(doubts.Replies, &wire.Reply{Id: i + 1, Status: wire.Reply_UNKNOWN})
+	}
 	b.run(ms, func() {})
 	b.stuck = 0
+	load := b.offer(table, 0, 5000, new(tally))
 	b.run(6*time.Second, load)
-	b.Receive(b.time, b.nodes["a"].stream, &wire.ReplyBatch{Replies: []*wire.Reply{{Id: 1, Status: wire.Reply_UNKNOWN}}})
+	b.Receive(b.time, b.nodes["a"].stream, doubts)
 	b.run(2*time.Second, load)
-	if answer == nil || answer.Status != done {
-		t.Errorf("it ended as %v", answer)
+	if served != writes {
+		t.Errorf("%d of %d learned their result", served, writes)
 	}
 }
 
