@@ -107,3 +107,8 @@ A window is reckoned from how many tries were under way as each began. On a pace
 
 The simulated share is of the whole run's 14 s. **The real figure is far worse than the 2% that we had from a lighter load.** The window starts from the one or two tries of calm, needs sixty, and gains little in each round trip of half a second: after 6 s, 6% was still refused.
 At 5 a second on a link, 2 of 8,800 were refused, both for tokens whose loans took too long. The cure would be not to pace a delay that is steady, but every timer of the pool goes by the pace. That was not tried.
+
+## The simulation's seeds
+
+These rules move every event, so other seeds fail. Of 400 fresh ones, one failed with them and one without. With them, seed 1185 has a router cut a queue before a leader on a bad network, and refuse a bystander. A window that closes sooner may be to blame.
+And seed 55 has a key that is written ten times a second wait 3 s in admission after a failover, while its partition serves other keys. **Neither is mended.**
