@@ -89,7 +89,8 @@ So catching up is at 2 KiB again, and goes by the lateness less what even the qu
 The miss was one second at 98.1%, after 9 s, in a run that had declared both nodes dead. Leaders moved back two seconds later, 93 in 3 s, and 99.5% was served meanwhile.
 Relief also herds: several nodes gave one 24 leaders in 2 s, and it was then the latest of all. V lets a node take from only one until it reports again. It was not run.
 
-Reads that can't wait now take no turn, so they can't starve quiet partitions, and a read in turn is charged for all its bytes.
+Reads that can't wait now take no turn, so they can't starve quiet partitions. We also charged a read in turn for all its bytes, and not for at most 64 KiB. After a storm under the race detector, a partition then stayed unhealthy for 90 s.
+A pause is fixed when its read ends, and 400 KB earn 25 s (that this was the cause is reasoned). So **large items are still charged too little**. The cure is a debt in bytes, repaid at the rate of the moment.
 
 **A blackout of 5 s moved about 1,200 leaders.** Routers that heard nobody had asked followers to take over, and those 2,522 requests arrived as the network came back. Control then has to undo that, seconds later.
 Such a router no longer asks (J), and no leader moved for it in the one run since. The dips ten seconds after a blackout or 5 s of a slow machine did not come in any of our five runs, so **that this was their cause is not shown.**

@@ -37,8 +37,9 @@ type LogRead struct {
 // Run is the only method that any goroutine may call.
 func (r *LogRead) Run(disk store.Reader) { scanLog(disk, r.span, false, r.run.take) }
 
-// Bytes is how much it has read.
-func (r *LogRead) Bytes() int { return int(r.run.bytes) }
+// Bytes is how much it has read, up to one piece. The pause that this earns is fixed when the read ends,
+// so charging for all of a large read would stall the follower long after the lateness had passed.
+func (r *LogRead) Bytes() int { return int(min(r.run.bytes, catchUpBytes)) }
 
 // take returns entries from an index on if they have been read, and then has the next ones read. Otherwise it has these read.
 //

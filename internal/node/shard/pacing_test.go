@@ -8,7 +8,6 @@ import (
 
 	"heatsink/internal/data/item"
 	"heatsink/internal/node/replica"
-	"heatsink/internal/rpc/liveness"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -63,7 +62,7 @@ func (st *stage) putOf(hash uint64, kib int) *wire.Request {
 	return req
 }
 
-func TestACatchUpPausesForAllOfALargeItem(t *testing.T) {
+func TestALargeItemDoesNotStallACatchUpForLong(t *testing.T) {
 	const kib = 300
 	st := newStage(t, "a", "b", "c")
 	st.actors["a"].shard.cfg.LogLimits = replica.DefaultLogLimits
@@ -75,8 +74,8 @@ func TestACatchUpPausesForAllOfALargeItem(t *testing.T) {
 	a.runJob(job)
 	handedBack := st.now
 	a.giveBack(job)
-	if got, want := a.shard.server.catchUps.pausedTo-handedBack, liveness.CatchUpPause(time.Second, kib<<10); got < want {
-		t.Errorf("it pauses for %v, not %v", got, want)
+	if got := a.shard.server.catchUps.pausedTo - handedBack; got > 5*time.Second {
+		t.Errorf("it pauses for %v, though the lateness may end at once", got)
 	}
 }
 
