@@ -78,19 +78,20 @@ Now the table's level must be known to be low. **That this was the check's case 
 ## After a slow machine, and after a blackout
 
 At 8 KiB, ten leaders at the slowest pace still send a returning machine half of what its link carries, and most nodes stayed paced by 20 to 80 ms for 15 s. 2 KiB had failed only under a steady delay, which sending less can't cure.
-So catching up is at 2 KiB again, and goes by the lateness less what even the quickest round trip of the last 5 to 10 s had. **The check's run with a steady delay has not been repeated.**
+So catching up now goes by the lateness less what even the quickest round trip of the last 5 to 10 s had, and we tried 2 KiB again (U).
+**It lost again.** After a storm under the race detector, a partition stayed unhealthy for 90 s in two runs of three. We didn't trace that, and the rate stays at 8 KiB, so **this target is still missed**.
 
 | after 30 s of a slow machine (2 KiB with the window's new rules too) | met the 5 s |
 |---|--:|
 | bytes, 8 KiB | 1 of 3 |
-| **bytes, 2 KiB** | 4 of 4 |
-| **packets, 2 KiB** | 1 of 2 |
+| bytes, 2 KiB | 4 of 4 |
+| packets, 2 KiB | 1 of 2 |
 
 The miss was one second at 98.1%, after 9 s, in a run that had declared both nodes dead. Leaders moved back two seconds later, 93 in 3 s, and 99.5% was served meanwhile.
 Relief also herds: several nodes gave one 24 leaders in 2 s, and it was then the latest of all. V lets a node take from only one until it reports again. It was not run.
 
-Reads that can't wait now take no turn, so they can't starve quiet partitions. We also charged a read in turn for all its bytes, and not for at most 64 KiB. After a storm under the race detector, a partition then stayed unhealthy for 90 s.
-A pause is fixed when its read ends, and 400 KB earn 25 s (that this was the cause is reasoned). So **large items are still charged too little**. The cure is a debt in bytes, repaid at the rate of the moment.
+Reads that can't wait now take no turn, so they can't starve quiet partitions. We also charged a read in turn for all its bytes, and not for at most 64 KiB.
+But a pause is fixed when its read ends, and a large read would then earn many seconds, however soon the lateness passed (reasoned). So **large items are still charged too little**. The cure is a debt in bytes, repaid at the rate of the moment.
 
 **A blackout of 5 s moved about 1,200 leaders.** Routers that heard nobody had asked followers to take over, and those 2,522 requests arrived as the network came back. Control then has to undo that, seconds later.
 Such a router no longer asks (J), and no leader moved for it in the one run since. The dips ten seconds after a blackout or 5 s of a slow machine did not come in any of our five runs, so **that this was their cause is not shown.**
