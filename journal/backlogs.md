@@ -2,7 +2,7 @@
 
 Three runs on real processes [had refused bystanders](excuses.md#the-check-at-5674ca8) after a majority came back, each too rarely or too slowly to trace.
 So the simulation got a family of seeds with the torture's two tables: players who return every 4 s and retry twice, and two nodes or all but one killed or paused for 1 to 20 s.
-At `57dfa3b`, **42 of 400 failed. Now 3 of 1,000 do.** Both are seeds that no change was chosen on.
+At `57dfa3b`, **42 of 400 failed. Now 3 of 1,000 do.** Both are seeds that no change was chosen on, and the second count is from before the last three changes to admission.
 
 ## What was wrong
 
@@ -41,9 +41,34 @@ We had hoped to delete the notion of a stale request. It stays: a paused router'
 For three seconds the retries and the new requests together ask for about all of the budget. In the three seeds that fail (20198, 20656 and 20837), a request waited 1.51 s where 1.5 is allowed, or 3.2 s where 3 is, and one was refused after 3 s.
 Woken nodes also act on complaints that routers sent them during the pause, and hand over sound partitions, whose ceilings then start empty.
 
+The other families, on new seeds and before the last two changes below: 0 of 680 openings failed, 0 of 50 overloads, and **6 of 3,000 faulty runs, against 5 of 3,000 before**.
+Four were refused as `busy` by a router whose link to the leader was slow, and in two a key had no write for 1.5 s. In another 3,000, a starved shard failed three. None of those causes is mended.
+Of the nine openings that [had failed](failing-seeds.md#what-still-fails), six still did at `57dfa3b`, and two with one more visit: 2000020253 and 2000050251.
+
+Three default seeds then met the gap of 1.5 s, and each led to a change:
+
+- In seed 13, all the old requests of a former suspect went ahead at once. Now only one does, as with any backlog.
+- In seed 142, a retry had taken its key's one exempt place at a new leader. All of a suspect's requests are now exempt there until it is busy. Seed 55 passed with that too, and was not traced.
+
+Neither shows in the rate. Of 300 seeds with one fault at a time, 9 had a gap of over 1.25 s before all this work, 6 with the first change and 8 with both. So those seeds may pass only because they were reshuffled.
+
 ## On real processes
 
-REAL
+Each was run once, with the first five fixes.
+
+| run | cores | violations before | now |
+|---|--:|--:|--:|
+| `TestTorture`'s disks and cuts, seed 669574661, three at a time | 5 | 1 run in 10 | 0 runs in 12 |
+| outages of 20 s, seed 8103 | 3 | 7 | 0 |
+| a paused leader and router, seed 7103 | 4 | 0 | **23** |
+| the outage of 26 minutes, seed 2403 | 4 | 67 | **14** |
+
+**In 7103** a sound router's window refused bystanders in the first of 29 episodes, when their median answer took 1.5 s. We think that the cores were full, which is not shown.
+Over all episodes that median was lower than without the fixes: about 350 ms against 600.
+
+**In 2403** the nodes answered no router for 1.6 s after they woke. Every dial that was given up in 26 minutes had waited in their accept queues, and each got its half of a TLS handshake.
+A member's port now drops a caller that has already hung up. To try that, we put 3,500 abandoned greetings into each paused node during an outage of 20 s. Without the change the first request
+was served after 4.4 s, with 231 violations; with it after 0.3 s, with none. **The outage of 26 minutes has not been run since.**
 
 ## Checks that changed
 
@@ -56,4 +81,4 @@ None of these has had a second reader.
   so the loss of one node that had left and one that had joined passed for a lost majority. Each description is now judged alone. A description can still be a second behind the truth.
 - **`TestNoScheduleOverspends`** also runs each schedule on a sound network, since lost messages waste tokens. In three runs 93, 95 and 95 of 100 came within a tenth of the budget, and it wants 80.
 - **The test of a squeeze** watches for 15 s, so that a relapse fails it.
-- Two unit tests told the old rules, and tell the new: that a backlog is no evidence, and that every stale request excuses a retry.
+- One unit test needs a ninth visit to make a key hot. Two told the old rules, and tell the new: that a backlog is no evidence, and that every stale request excuses a retry.

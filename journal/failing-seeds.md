@@ -83,4 +83,6 @@ That 0 of 510 is lucky: on the way there, 7 of 1,190 openings failed, and nothin
 | A partition passes the ceiling's check by 8% or 12% | 2000020224, 2000050025 | Items of 293 units, which may go into debt. [That is allowed](../docs/promises.md#where-the-promises-stop), but the check doesn't know it, and was left as it is |
 | A bystander waits 1.6 s with no fault | 2000050072 | A bursting player's write of 6 units, faintly suspect, on the small table. Smaller requests passed it |
 
+[Later work](backlogs.md) mended the full disk, most of the keys that are hot by chance, and the ceiling's check. The faulty runs fail as often as before.
+
 So a change that reshuffles the default seeds meets a failure about one time in four.
