@@ -108,7 +108,7 @@ Production's routers get 7,500, so it was left. It inflates the routers' CPU in 
 
 ## Why requests fail at the peak
 
-They still do: 26 to 223 of about 650,000 in eight runs. [A patch](../experiments/packets/longer-write-jobs.patch) counted the causes of those 580.
+They still do: 26 to 223 in each of eight runs, of over 500,000. [A patch](../experiments/packets/longer-write-jobs.patch) counted the causes of those 580.
 
 | | |
 |---|--:|
