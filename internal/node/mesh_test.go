@@ -53,10 +53,11 @@ func (s slowStream) Recv() (*wire.PeerBatch, error) {
 	return s.peerStream.Recv()
 }
 
-// tell sends a numbered message. Every seventh is large enough for the second sender.
+// tell sends a numbered message. A few are large enough for the second sender. Were many, they would fill
+// the socket, and a backlog would wait in the outbox and not on the connection.
 func (n *bareNode) tell(to *bareNode, number uint64) {
 	raft := &wire.RaftMessage{Index: number}
-	if number%7 == 0 {
+	if number%50 == 0 {
 		raft.Context = make([]byte, 3*outbox.LargeBytes)
 	}
 	n.mesh.send(to.self.Address, &wire.PeerMessage{Table: testTable, Kind: &wire.PeerMessage_Raft{Raft: raft}})
