@@ -66,8 +66,8 @@ type Server struct {
 	// is read. It may wait. An error that it returns is the request's Err. It may be nil.
 	Screen func(*Header) error
 
-	TLS     *tls.Config // nil for plain HTTP
-	Limits  Limits
+	TLS    *tls.Config // nil for plain HTTP
+	Limits Limits
 	// Loops is the most event loops that may run at once. With none, each connection has a goroutine.
 	// GOMAXPROCS should be greater, since the first keeps its thread even while it sleeps.
 	Loops int
