@@ -89,6 +89,10 @@ It leans on a habit of the kernel's, and `TestQuestionsInBothDirectionsCarryTheA
 | and 2 | 641, 644, 652 | 495 | 13.8 | 0.87, 0.88, 0.92 | 2.49, 2.78, 2.92 |
 | and 1 (one run) | 545 | 402 | 10.3 | 1.31 | **7.41** |
 
+The finished build, later, took 664 to 676 µs with a p99 of 2.26 to 3.17 ms in the four runs in which the machine was calmest, where `c80e2ca` took 687 and 690 with 1.97 and 2.06.
+**So its p99 is worse than `c80e2ca`'s**, as that of the build before it already was (2.77).
+**In one run of the finished build's eight, requests took seconds** and 3,208 were not served. The cause is not known, and its logs were not kept. In the run just before it, `c80e2ca` had a p99 of 192 ms, so the machine may have stalled.
+
 Two fifths fewer packets saved 2%. A bare acknowledgement wakes nobody, and wake-ups are the cost. Apart, in one run each:
 
 | | before: CPU on nodes, and their wake-ups | after |
@@ -105,6 +109,25 @@ What could still reach 0.6 is fewer syncs, by spacing them or by letting the thi
 
 A router that gets only 75 requests a second wakes 29 times for each, against 2.5 at 5,000. The likely cause, not checked, is the monitor thread again, while the event loop sleeps in its own `epoll_wait`.
 Production's routers get 7,500, so it was left. It inflates the routers' CPU in both presets, and in any run of 200 routers on one machine.
+
+The preset `nodes` did not fit six cores, for either build. Nor would 50,000 shared reads through 200 routers, which were not run. At 25,000 through four, the leader took 0.80 cores, against 0.91 for `c80e2ca` in a disturbed run.
+
+## Checks
+
+Of the first 4,500 seeds of `TestSeeds`, 5 fail before and 6 after (785, 823, 1117, 1258, 2149 and 4165), all for a bystander or a slow failover and none for a wrong answer. A change of messages draws other faults from the same seed, so they are not the same ones.
+In 785 the new leader was elected in time, and in 1117 one follower was half a second slower than the other to give the old one up. The others were not traced to a cause. The other families, at ten times their usual number, pass before and after.
+The simulation's links now count fewer acknowledgements, as real ones do, so its overloads begin from links that are less full.
+
+`heatsink bench failover --runs 1 --retries 0 --warm-up 3s --fault-at 4s --surge 6s`, in turn. Served again, in ms:
+
+| | before | after |
+|---|---|---|
+| crash | 75, 83, 104, 122, 129 | 67, 71, 104, **159, 196** |
+| pause | 559, 728 | 732, 753 |
+| cut | 833, 857 | 678, 797 |
+
+With the usual retries, which filled the routers' cores, a crash took 65 and 71 ms before and **95 and 181** after, a pause 498 and 579 against 390 and 428, and a cut 445 and 586 against 496 and 544.
+The three slowest crashes are all the new build's. These runs are too few and too noisy to say whether that is chance.
 
 ## Why requests fail at the peak
 
