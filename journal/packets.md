@@ -122,12 +122,12 @@ The simulation's links now count fewer acknowledgements, as real ones do, so its
 
 | | before | after |
 |---|---|---|
-| crash | 75, 83, 104, 122, 129 | 67, 71, 104, **159, 196** |
+| crash, seeds 1 to 11 | 74, 75, 83, 89, 91, 95, 104, 122, 129, 138, 239 | 67, 71, 79, 94, 104, 116, 159, 159, 196, **321, 408** |
 | pause | 559, 728 | 732, 753 |
 | cut | 833, 857 | 678, 797 |
 
 With the usual retries, which filled the routers' cores, a crash took 65 and 71 ms before and **95 and 181** after, a pause 498 and 579 against 390 and 428, and a cut 445 and 586 against 496 and 544.
-The three slowest crashes are all the new build's. These runs are too few and too noisy to say whether that is chance.
+**Failover after a crash may have become slower**: over all 13 runs of each, the median went from 91 to 116 ms, and two passed the target of 300. The machine was noisy. No cause has been looked for, nor which of the changes it would be.
 
 ## Why requests fail at the peak
 
