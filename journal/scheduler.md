@@ -84,7 +84,7 @@ the equality of shares with very large items or a slow ramp; and one refusal in 
   partition had changed leaders just before the surge. Routers had heard baselines only from contended tables, so the new leader had none. In three later runs none was refused.
 - **It isn't the last such case.** In one of three runs of `large-items,packed` at `a6e4dc9` (seed 72), 54 were refused, and in 4 of 16 more with that seed, 101 to 124:
   all as `hot-key`, from about 7.3 s to the end, which looks like one steady key. We guessed that an inherited baseline is taken for more exact than it is.
-  Passing it on with its leeway (`experiments/scheduler/leeway-in-hints.patch`) did not help: 4 runs of 10 refused, against 2 of 10 in turn with them. The cause is not known.
+  Passing it on with its leeway (`experiments/scheduler/leeway-in-hints.patch`) did not help: 4 runs of 10 refused, against 2 of 10 in turn with them. The cause was [found later](a-quiet-past.md).
 - **Giving up on a silent node has a price in calm.** At the closed-loop peak, with keys of skew 0.99 and no limit near, 19 to 107 of about 480,000 requests failed, most as `unreachable` within a few
   milliseconds of each other. That is what a stall of over 30 ms does to keys that flood. The old admission failed none.
 

@@ -60,6 +60,8 @@ func TestWhoIsHot(t *testing.T) {
 		{"a newcomer at 5 a second", []phase{{10, 5}}, true},
 		{"a key that has long sent 10 a second", []phase{{100, 10}}, false},
 		{"the same, doubled", []phase{{100, 10}, {100, 20}}, false},
+		{"a rare visitor that has just become steady", []phase{{20, 0.5}, {10, 10}}, true},
+		{"the same, five seconds later", []phase{{20, 0.5}, {60, 10}}, false},
 		{"a steady key that floods", []phase{{20, 2}, {50, 100}}, true},
 		{"a flood, however steady", []phase{{5000, 100}}, true},
 		{"a flood, a minute later", []phase{{500, 100}, {1, 1.0 / 60}}, false},

@@ -99,6 +99,11 @@ func (v *visits) learn(n float64, in time.Duration) {
 	v.past = v.past.plus(v.latest.times(1 - young)).plus(span{0, in.Seconds() - quiet})
 	v.latest = v.latest.times(young).plus(span{n, quiet})
 	v.past = v.past.times(min(1, longPast.Seconds()/v.past.seconds))
+	// A key that has clearly left its baseline starts a new one, as a newcomer would. Otherwise
+	// a quiet past would count against it for a minute, where having none does for seconds.
+	if v.asUsual >= suspicion {
+		v.past, v.asUsual = span{}, 0
+	}
 }
 
 // expected is the baseline, and as much more as a count of that size may be too low by chance.
