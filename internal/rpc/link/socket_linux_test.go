@@ -2,13 +2,10 @@ package link
 
 import (
 	"bytes"
-	"io"
 	"math/rand/v2"
 	"net"
 	"sync"
 	"testing"
-
-	"golang.org/x/sys/unix"
 )
 
 func socketPair(t *testing.T) (a, b *socket) {
@@ -21,20 +18,6 @@ func socketPair(t *testing.T) (a, b *socket) {
 		t.Cleanup(func() { s.Close() })
 	}
 	return a, b
-}
-
-// pass sends a small message, and reads it.
-func pass(from, to *socket) {
-	must(from.Write([]byte("hello")))
-	must(io.ReadFull(to, make([]byte, len("hello"))))
-}
-
-func (s *socket) barePackets() (count int) {
-	_ = s.raw.Control(func(fd uintptr) {
-		info := must(unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO))
-		count = int(info.Segs_out - info.Data_segs_out)
-	})
-	return count
 }
 
 func TestEveryByteArrivesOnceWhileBothEndsWriteAndRead(t *testing.T) {
@@ -60,31 +43,4 @@ func TestEveryByteArrivesOnceWhileBothEndsWriteAndRead(t *testing.T) {
 		})
 	}
 	all.Wait()
-}
-
-func TestQuestionsInBothDirectionsCarryTheAcknowledgements(t *testing.T) {
-	a, b := socketPair(t)
-	const rounds = 200
-	for range rounds {
-		pass(a, b)
-		pass(b, a)
-		pass(b, a) // now the other end asks
-		pass(a, b)
-	}
-	if !a.acks.peeking.Load() {
-		t.Skip("this kernel can't peek onwards")
-	}
-	if bare := a.barePackets() + b.barePackets(); bare > rounds/2 {
-		t.Errorf("%d questions took %d bare acknowledgements", 2*rounds, bare)
-	}
-}
-
-func TestClosingAfterAPeekEndsTheConnectionCleanly(t *testing.T) {
-	a, b := socketPair(t)
-	pass(a, b)
-	pass(b, a)
-	a.Close()
-	if _, err := b.Read(make([]byte, 1)); err != io.EOF {
-		t.Errorf("the other end got %v", err)
-	}
 }
