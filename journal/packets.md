@@ -3,7 +3,7 @@
 At the peak, batches make a request cheap. But in production a node's 2,500 requests a second come over 200 streams and go to 24 peers,
 so nothing batches: a request took 11 packets, and 44% of them were bare acknowledgements. The targets were 6 packets, and 0.6 times the CPU of `c80e2ca` at 5,000 a second.
 
-**The first is met, with 5.6. The second is missed by far**: packets were not what the CPU went on.
+**The first is just missed, with 6.24: the design that gave 5.58 could hang. The second is missed by far**: packets were not what the CPU went on.
 
 All figures are from eight cores of a virtual machine whose other cores were busy. The counts repeat to about 0.03. CPU and latency are only indicative: one build's runs differed by a tenth.
 
@@ -21,10 +21,10 @@ All figures are from eight cores of a virtual machine whose other cores were bus
 | **4.** Acknowledgements wait, alone | 10.72 | 4.52 | 8.97 | 1.62 |
 | 1 and 2 | 8.42 | 3.59 | 6.44 | 1.86 |
 | 1 to 3 | 6.50 | 1.66 | 4.52 | 1.87 |
-| 1 to 3, and `TCP_QUICKACK` off | 6.24 | 1.42 | 4.51 | 1.62 |
-| **All four** | **5.58** | 0.75 | 3.85 | 1.61 |
+| **1 to 3, and `TCP_QUICKACK` off** | **6.24** | 1.42 | 4.51 | 1.62 |
+| All four, with reads that peek | 5.58 | 0.75 | 3.85 | 1.61 |
 
-What is left over the floor: 0.6 for routers' acknowledgements of replies, which Linux holds for only 40 ms where a stream's requests are 80 ms apart; 0.2 for pings; and 0.15 to and from control,
+What is left over the floor, besides the 0.67 of section 4: 0.6 for routers' acknowledgements of replies, which Linux holds for only 40 ms where a stream's requests are 80 ms apart; 0.2 for pings; and 0.15 to and from control,
 which is mostly an artefact of having 33 routers for so few requests.
 
 ### 1. A commit index waits
@@ -72,8 +72,11 @@ Not built:
 
 The guess was that 3 would leave next to no bare acknowledgements between nodes. It left 0.67, one for every other question.
 Linux acknowledges at once when a read empties the buffer of a second small packet, whatever `TCP_QUICKACK` says, and on a shared connection the packet before a question is as often as not an answer.
-So reads now peek, and what they have seen is consumed after the next write. That took the 0.67 to 0.01, with no retransmission. It needs Linux 6.9; an older kernel gets the 6.24.
-It leans on a habit of the kernel's, and `TestQuestionsInBothDirectionsCarryTheAcknowledgements` will tell if that changes.
+So we made reads peek, and consumed what they had seen after the next write. That took the 0.67 to 0.01, and the whole to 5.58.
+
+**It could hang a connection for good, and is [a patch](../experiments/packets/peek-to-delay-acks.patch) now.** Under the race detector, a follower stayed at the first large entry in about half the runs of one test.
+`ss` showed why: 1,960 bytes that had been peeked at kept a buffer of 109 KB alive, of a socket's 128. So its window was closed, and the reader waited for the rest of a message before it would write, and so consume.
+A rule for that case could be added. But the trick leaned on one habit of the kernel's and had tripped on another, for no gain in CPU. Only `TCP_QUICKACK` stays.
 
 ## CPU
 

@@ -85,12 +85,12 @@ func TestCostlyCallsQueueApart(t *testing.T) {
 	take(&lanes.huge)
 	d.call("PutItem", huge).has("X-Heatsink-Refusal", "busy")
 	d.call("PutItem", large).is(`{}`)
-	d.call("PutItem", strings.Replace(large, "ann", "bob", 1)).is(`{}`)
+	d.call("PutItem", strings.Replace(large, "ann", "wide", 1)).is(`{}`)
 	take(&lanes.large)
 	var costly sync.WaitGroup
 	for call, body := range map[string]string{
 		"PutItem":      large,
-		"GetItem":      strings.Replace(getAnn, "ann", "bob", 1), // only its response is costly
+		"GetItem":      strings.Replace(getAnn, "ann", "wide", 1), // only its response is costly
 		"DeleteItem":   `{` + ann + `,'ConditionExpression':'a IN (:v` + strings.Repeat(",:v", 99) + `)','ExpressionAttributeValues':{':v':` + text(4<<10) + `}}`,
 		"BatchGetItem": `{'RequestItems':{'players':{'Keys':[` + numbered(`{'pk':{'S':'%d'}}`, 100) + `]}}}`,
 	} {
