@@ -79,7 +79,7 @@ Now the table's level must be known to be low. **That this was the check's case 
 
 At 8 KiB, ten leaders at the slowest pace still send a returning machine half of what its link carries, and most nodes stayed paced by 20 to 80 ms for 15 s. 2 KiB had failed only under a steady delay, which sending less can't cure.
 So catching up now goes by the lateness less what even the quickest round trip of the last 5 to 10 s had, and we tried 2 KiB again (U).
-**It lost again.** After a storm under the race detector, a partition stayed unhealthy for 90 s in two runs of three. We didn't trace that, and the rate stays at 8 KiB, so **this target is still missed**.
+A partition then stayed unhealthy for 90 s after a storm, and we blamed the rate and put it back. That was a wrong guess: it was [a connection that hung](packets.md#4-acknowledgements-wait). So the rate is 2 KiB.
 
 | after 30 s of a slow machine (2 KiB with the window's new rules too) | met the 5 s |
 |---|--:|
