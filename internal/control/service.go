@@ -334,16 +334,18 @@ func (s *service) DescribeHistory(ctx context.Context, request *wire.HistoryRequ
 	})
 }
 
-// TrustDisk needs no elected process. One that is elected also names the nodes.
+// TrustDisk needs no elected process. One that is elected also names the nodes: a node that has no replicas names no others.
 func (s *service) TrustDisk(ctx context.Context, _ *wire.Empty) (*wire.DiskTrusted, error) {
 	answer := &wire.DiskTrusted{WasWaiting: s.member.Trust(), Others: slices.Clone(s.cfg.Control)}
 	if s.leader.Load() != nil {
-		cluster, _ := s.DescribeCluster(ctx, nil) // the nodes also name each other
-		for _, n := range cluster.GetNodes() {
-			if n.Up {
-				answer.Others = append(answer.Others, n.Node.Address)
-			}
+		cluster, err := s.DescribeCluster(ctx, nil)
+		answer.AskAgain = err != nil
+		for _, n := range cluster.GetNodes() { // just after an election, those that are up have yet to say so
+			answer.Others = append(answer.Others, n.Node.Address)
 		}
+	} else {
+		elected := s.member.Elected()
+		answer.AskAgain = elected == "" || elected == s.cfg.Advertise
 	}
 	return answer, nil
 }

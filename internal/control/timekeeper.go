@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"sync"
 
 	"heatsink/internal/sys/clock"
@@ -27,5 +26,8 @@ func (k *timekeeper) agreed() int64 {
 	return k.poll.Result(clock.Now())
 }
 
-// date falls back on this machine's clock, which will do for saying when something was made.
-func (k *timekeeper) date() int64 { return cmp.Or(k.agreed(), clock.Now().Wall.UnixMilli()) }
+func (k *timekeeper) date() int64 {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.poll.Date(clock.Now())
+}

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 	"sync"
@@ -15,10 +16,15 @@ import (
 	"heatsink/internal/rpc/link"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/secrets"
+	"heatsink/internal/sys/wait"
 )
 
-// trustTimeout is for one process, which has to sync its disk.
-const trustTimeout = 5 * time.Second
+const (
+	// trustTimeout is for one process, which has to sync its disk.
+	trustTimeout = 5 * time.Second
+	// Only an elected control process knows every node, and control may itself have been waiting. It has so many gaps in which to elect one.
+	electionAsks, electionGap = 20, 250 * time.Millisecond
+)
 
 // TrustDisks ends the wait for a process that is down. It talks to the processes themselves,
 // since control may be among those that wait, and a router that has restarted then serves nobody.
@@ -40,35 +46,51 @@ func (c *TrustDisks) Run(ctx context.Context, cli *kong.Context) error {
 	} else if err != nil {
 		return err
 	}
-	told := 0
-	for known, done := slices.Clone(c.Addresses), 0; done < len(known); {
-		round := known[done:]
+	config := keys.TLS(secrets.Control, secrets.Node)
+	return trustAll(ctx, cli.Stdout, c.Addresses, func(address string) (*wire.DiskTrusted, error) { return trustDisk(ctx, address, config) })
+}
+
+// trustAll asks the given processes, and then all that their answers name.
+func trustAll(ctx context.Context, out io.Writer, round []string, ask func(address string) (*wire.DiskTrusted, error)) error {
+	known, told := slices.Clone(round), map[string]bool{}
+	for patience := electionAsks; len(round) > 0; {
 		answers, failures := make([]*wire.DiskTrusted, len(round)), make([]error, len(round))
 		var asking sync.WaitGroup
 		for i, address := range round {
-			asking.Go(func() { answers[i], failures[i] = trustDisk(ctx, address, keys.TLS(secrets.Control, secrets.Node)) })
+			asking.Go(func() { answers[i], failures[i] = ask(address) })
 		}
 		asking.Wait()
-		done = len(known)
-		for i, answer := range answers {
+		var again []string
+		asked := len(known)
+		for i, address := range round {
 			if failures[i] != nil {
-				fmt.Fprintf(cli.Stdout, "%s didn't answer: %v\n", round[i], failures[i])
+				fmt.Fprintf(out, "%s didn't answer: %v\n", address, failures[i])
 				continue
 			}
-			if told++; answer.WasWaiting {
-				fmt.Fprintf(cli.Stdout, "%s was waiting, and goes on.\n", round[i])
+			if answers[i].WasWaiting && !told[address] {
+				fmt.Fprintf(out, "%s was waiting, and goes on.\n", address)
 			}
-			for _, other := range answer.Others {
+			told[address] = true
+			if answers[i].AskAgain {
+				again = append(again, address)
+			}
+			for _, other := range answers[i].Others {
 				if !slices.Contains(known, other) {
 					known = append(known, other)
 				}
 			}
 		}
+		round = slices.Clone(known[asked:])
+		if len(again) > 0 && patience > 0 && wait.For(ctx, electionGap) {
+			round, patience = append(round, again...), patience-1
+		} else if len(again) > 0 {
+			fmt.Fprintln(out, "No control process is elected, so some nodes may not have been found. Name any that still wait.")
+		}
 	}
-	if told == 0 {
+	if len(told) == 0 {
 		return errors.New("nothing was done. Name a node or control process that is running, and give its cluster's --secrets")
 	}
-	fmt.Fprintf(cli.Stdout, "%d processes trust their disks.\n", told)
+	fmt.Fprintf(out, "%d processes trust their disks.\n", len(told))
 	return nil
 }
 

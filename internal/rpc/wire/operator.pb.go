@@ -26,7 +26,8 @@ const (
 type DiskTrusted struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WasWaiting    bool                   `protobuf:"varint,1,opt,name=was_waiting,json=wasWaiting,proto3" json:"was_waiting,omitempty"`
-	Others        []string               `protobuf:"bytes,2,rep,name=others,proto3" json:"others,omitempty"` // the addresses of the nodes and control processes that it knows of
+	Others        []string               `protobuf:"bytes,2,rep,name=others,proto3" json:"others,omitempty"`                      // the addresses of the nodes and control processes that it knows of
+	AskAgain      bool                   `protobuf:"varint,3,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"` // it is a control process that may yet be elected, and would then name every node
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,16 +76,24 @@ func (x *DiskTrusted) GetOthers() []string {
 	return nil
 }
 
+func (x *DiskTrusted) GetAskAgain() bool {
+	if x != nil {
+		return x.AskAgain
+	}
+	return false
+}
+
 var File_operator_proto protoreflect.FileDescriptor
 
 const file_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoperator.proto\x12\vheatsink.v1\x1a\n" +
-	"node.proto\"F\n" +
+	"node.proto\"c\n" +
 	"\vDiskTrusted\x12\x1f\n" +
 	"\vwas_waiting\x18\x01 \x01(\bR\n" +
 	"wasWaiting\x12\x16\n" +
-	"\x06others\x18\x02 \x03(\tR\x06others2E\n" +
+	"\x06others\x18\x02 \x03(\tR\x06others\x12\x1b\n" +
+	"\task_again\x18\x03 \x01(\bR\baskAgain2E\n" +
 	"\bOperator\x129\n" +
 	"\tTrustDisk\x12\x12.heatsink.v1.Empty\x1a\x18.heatsink.v1.DiskTrustedB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 

@@ -25,6 +25,7 @@ func (m *DiskTrusted) CloneVT() *DiskTrusted {
 	}
 	r := new(DiskTrusted)
 	r.WasWaiting = m.WasWaiting
+	r.AskAgain = m.AskAgain
 	if rhs := m.Others; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -58,6 +59,9 @@ func (this *DiskTrusted) EqualVT(that *DiskTrusted) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.AskAgain != that.AskAgain {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -99,6 +103,16 @@ func (m *DiskTrusted) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AskAgain {
+		i--
+		if m.AskAgain {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Others) > 0 {
 		for iNdEx := len(m.Others) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Others[iNdEx])
@@ -135,6 +149,9 @@ func (m *DiskTrusted) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AskAgain {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -221,6 +238,26 @@ func (m *DiskTrusted) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Others = append(m.Others, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AskAgain", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AskAgain = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -133,3 +133,15 @@ func TestOldVotesDoNotCount(t *testing.T) {
 		}
 	}
 }
+
+func TestDatesFollowTheHoldersClockUnlessThatIsWrong(t *testing.T) {
+	const late = 700 * time.Millisecond // the votes, on their way
+	for own, want := range map[time.Duration]time.Duration{0: 0, year: -late} {
+		m, p := newMachine(own), new(Poll)
+		p.Vote(m.now(), "a", m.truth.Add(-late).UnixMilli())
+		p.Vote(m.now(), "b", m.truth.Add(-late).UnixMilli())
+		if got := time.UnixMilli(p.Date(m.now())).Sub(m.truth); got != want {
+			t.Errorf("with a clock that is off by %v, a date is off by %v", own, got)
+		}
+	}
+}

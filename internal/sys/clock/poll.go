@@ -46,6 +46,15 @@ func (p *Poll) Result(now Instant) int64 {
 	return p.result.carriedTo(now).UnixMilli()
 }
 
+// Date is for saying when something was made. It is this machine's time, unless the nodes agree on quite another.
+// Theirs is only as good as their reports are prompt, and may step back by a second.
+func (p *Poll) Date(now Instant) int64 {
+	if agreed := p.Result(now); agreed != 0 && !agree(now.Wall, time.UnixMilli(agreed)) {
+		return agreed
+	}
+	return now.Wall.UnixMilli()
+}
+
 func (p *Poll) count(now Instant) *sample {
 	maps.DeleteFunc(p.votes, func(_ string, s sample) bool { return now.longAfter(s.heard, voteLife) })
 	majority := max(2, max(p.Voters, len(p.votes))/2+1)
