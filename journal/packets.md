@@ -130,7 +130,9 @@ The simulation's links now count fewer acknowledgements, as real ones do, so its
 | cut | 833, 857 | 678, 797 |
 
 With the usual retries, which filled the routers' cores, a crash took 65 and 71 ms before and **95 and 181** after, a pause 498 and 579 against 390 and 428, and a cut 445 and 586 against 496 and 544.
-**Failover after a crash may have become slower**: over all 13 runs of each, the median went from 91 to 116 ms, and two passed the target of 300. The machine was noisy. No cause has been looked for, nor which of the changes it would be.
+**Failover after a crash may have become slower**: over all 13 runs of each, the median went from 91 to 116 ms, and two passed the target of 300. The machine was noisy. On a quiet machine, in turn with `c80e2ca`, six runs each, it had not: 65 to 108 ms against 65 to 107.
+
+`bench shared --preset many-routers` measured nothing there. With 200 routers on one machine, `c80e2ca` served 4 to 7% of the reads and `bb0afcb` 1 to 2%. Why was not looked for, and whether sharing becomes the default is not decided.
 
 ## Why requests fail at the peak
 

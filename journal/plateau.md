@@ -114,3 +114,27 @@ At 5 a second on a link, 2 of 8,800 were refused, both for tokens whose loans to
 
 These rules move every event, so other seeds fail. Of 400 fresh ones, one failed with them and one without. With them, seed 1185 has a router cut a queue before a leader on a bad network, and refuse a bystander. A window that closes sooner may be to blame.
 And seed 55 has a key that is written ten times a second wait 3 s in admission after a failover, while its partition serves other keys. **Neither is mended.**
+
+## The whole benchmark again
+
+At `9e488d2`, with half the packets and all of the above. [The table](../docs/overload.md#what-was-measured) has every case.
+
+- **Plateaus are far cleaner:** at most 1 unknown write in a run, where there had been 9, and 1 handover in 18 runs.
+- **Recovery is no better:** 62 of 90 cases, against 66. But the load follows the capacity, which has grown by a fifth or more with packets or CPU as the limit. The late dips without retries are still not traced.
+
+**`table-budget` came back, and was true.** Seven runs with retries had it, where none had before. So we logged every admission and every such refusal, in some 35 more runs.
+Eight tables were refused. Each had been admitted its whole budget in every one of the four to nine seconds before: 123, 130, 127, 124 and 131 units on a budget of 129, for one.
+Budgets are twice the load, and an outage's backlog with its copies is more than that. Why earlier builds never got so far was not looked for.
+
+**A paused leader now takes longer to replace**: 444, 553 and 558 ms against 0.2's 365, 378 and 463, in turn on a quiet machine. On eight full cores, ten or twelve runs each, the medians were:
+
+| | ms |
+|---|--:|
+| before packets were halved; after; and with most of [the backlog's changes](backlogs.md) (`9112d71`) | 720, 680, 690 |
+| **all of today's rules** | **860** |
+| without g, or with g only after 80 ms of silence | 840, 880 |
+| without L; without Q; without both | 930, 800, 840 |
+| without C | 910 |
+
+We had guessed g, and then L and Q. **It is none of them, and the cause is not found.** What is left: D, F, J and K, the window's restart, its sooner ping, the last two changes to admission, and [the baseline that starts again](a-quiet-past.md).
+The simulation has likely got worse too: 6 of 2,800 new seeds fail, and 1 of the same at `57dfa3b`, where 5 of another 3,000 did. In three of them (930121, 930586 and 930784) a bystander spent 2.5 to 3.4 s outside its leader.
