@@ -72,7 +72,7 @@ was served after 4.4 s, with 231 violations; with it after 0.3 s, with none. **T
 
 ## Checks that changed
 
-None of these has had a second reader.
+A second reader has [judged them since](#the-check-at-d18c450).
 
 - **The simulation** judged a partition by its members at the time of the answer. One that had lacked a majority, and was moved as soon as it had one, raised a false alarm (seed 5000010022).
   A bystander is now also excused if two of its voters were in trouble at the moment when it was sent.
@@ -82,3 +82,21 @@ None of these has had a second reader.
 - **`TestNoScheduleOverspends`** also runs each schedule on a sound network, since lost messages waste tokens. In three runs 93, 95 and 95 of 100 came within a tenth of the budget, and it wants 80.
 - **The test of a squeeze** watches for 15 s, so that a relapse fails it.
 - One unit test needs a ninth visit to make a key hot. Two told the old rules, and tell the new: that a backlog is no evidence, and that every stale request excuses a retry.
+
+## The check at d18c450
+
+Someone who wrote none of the code made 21 runs of the torture, each once, with 7.07 million operations. **None had a violation**, nor used more than 104.7% of a budget.
+They included the three that had failed: the outage of 26 minutes (2403), outages of 20 s (8103), and restarts on a late network (8104). The simulation caught all 17 planted bugs.
+Bystanders' latency, most of the smaller promises and separate machines were not checked.
+
+- **12 of 6,800 new seeds fail, where `57dfa3b` fails 5.** Five are gaps of over 1.5 s in a key's writes, and seven are bystanders that were refused or kept waiting. They are not traced.
+- Rebuilding a lost disk under 100 ms of delay took 18 to 62 s, of the 90 allowed. With catching up at 8 KiB it had taken 19 to 40.
+- Of the changed checks, two are looser and were found justified: the ceiling's one debt, and a bystander whose own partition lacked a majority when it was sent. The rest are stricter, or follow a changed rule.
+  The simulation counts fewer acknowledgements than real peers send. Its overload seeds pass with all of them too.
+- This build and `57dfa3b` both speak wire version 3, and can't run together. No release has that version.
+
+`go test ./...` failed twice at about that commit, for two older bugs that were mended after the check:
+
+- **`trust-disks` could report success and leave nodes waiting.** It finds nodes through each other and through the elected control process. It was given a node that a drain had emptied, and which so named no peers, while control was itself waiting.
+  It now asks control again until one is elected, and says so if none is within 5 s.
+- **A later backup was dated before an earlier one.** Dates came from the nodes' reports, and the first of those had waited 0.7 s for control's election. Control now uses its own clock, unless the nodes agree that it is wrong.

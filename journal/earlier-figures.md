@@ -136,3 +136,30 @@ A node whose log takes over 12 MiB a second isn't paced, and keeps that tail.
 `pool,pause` is not mended. Thousands of waiting clients open new connections, and [the routers collect garbage](tail-latency.md#when-the-pools-node-is-paused) on a machine that is nearly full.
 [Scale](scale.md#three-zones) has failover across three zones, from before these changes.
 
+
+## The tournament at a6e4dc9
+
+One opening each with seeds 71, 72 and 73†, and one more from game servers with an SDK's pools and retries. The ratio is the bystanders' p99 in the surge to that in the calm, which is about 2 ms.
+The targets are no refusal, a ratio of 1.1, and no wait of 50 ms. One opening's 95% interval is 35 to 50% either way, so **these runs can't tell 1.1 from 1.3**.
+
+| opening | bystanders refused | ratio | with an SDK | at `d4b09e7` | longest wait, ms | hot keys' longest, ms | their share of the room, % | Jain's index |
+|---|---|---|---|--:|--:|--:|--:|--:|
+| `packed` | 0 | 1.00, 1.06, 1.06 | 1.02 | | 8 | 39 | 99 | 1.00 |
+| `warm,packed` | 0 | 1.05, **1.11**, 0.99 | | | 24 | 36 | 99 | 1.00 |
+| `fixed,packed` (once) | 0 | 0.98 | | | 8 | 8 | 99 | 0.99 |
+| `costly` | 0 | 0.96, 1.05, 1.07 | | 32 | 10 | **328** | 98 | 0.95 |
+| `small-table` | 0 | 1.02, 1.10, 1.02 | **1.12** | 11 | 35 | **2,488** | 96 | **0.73** |
+| `large-items,packed` | 0, **54**, 0 | **1.19**, 1.08, 1.02 | 1.02 | 126 | 6 | **1,852** | 97 | **0.70** |
+| `crammed` | 0 | 1.04, 1.02, **1.31** | | | **1,280** | **2,248** | 95 | 0.97 |
+| `twice` | 0 | **1.27, 1.21, 1.16** | **1.22** | | 10 | **185** | 98 | 0.92 |
+| `sudden` | 0 | **1.24, 1.14, 1.66** | | | 23 | 40 | 99 | 0.93 |
+| `shifting` | 0 | **1.23, 1.28, 1.34** | | | **338** | **800** | 100 | **0.51** |
+| `retries` | 0 | **1.69, 1.73, 1.69** | **1.79** | 15 | 19 | 42 | 99 | 0.95 |
+| `huge-items` | 0 | **1.85, 1.77, 1.67** | **1.73** | 296 | **605** | **3,564** | **92** | **0.07** |
+
+The last four columns give the worst run. The figures for `d4b09e7` are single openings, made earlier and not in turn with these.
+
+- Under `twice`, `sudden`, `retries` and `huge-items` a quiet table on the same machine slows about as much, and the extra time is mostly outside the nodes.
+- The long waits are for tokens, in the first seconds, while [hot keys can't yet be told from returning players](../docs/fairness.md#where-it-stops).
+  In those seconds the ratio under `crammed` was **2.4, 102 and 521**.
+- With seed 72, `large-items,packed` refused **54 to 124** bystanders' requests in 5 runs of 17, and its ratio was once **1.39**. [That has been mended since](a-quiet-past.md).

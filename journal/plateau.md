@@ -136,5 +136,5 @@ Budgets are twice the load, and an outage's backlog with its copies is more than
 | without L; without Q; without both | 930, 800, 840 |
 | without C | 910 |
 
-We had guessed g, and then L and Q. **It is none of them, and the cause is not found.** What is left: D, F, J and K, the window's restart, its sooner ping, the last two changes to admission, and [the baseline that starts again](a-quiet-past.md).
-The simulation has likely got worse too: 6 of 2,800 new seeds fail, and 1 of the same at `57dfa3b`, where 5 of another 3,000 did. In three of them (930121, 930586 and 930784) a bystander spent 2.5 to 3.4 s outside its leader.
+These runs had a short warm-up, with which even a quiet machine takes 600 to 940 ms, so they may not show the same thing. We had guessed g, and then L and Q. **No one rule made the difference, and the cause is not found.** Three runs without D and the sooner ping, and three without F, were no better. What is left: J and K, the window's restart, the last two changes to admission, and [the baseline that starts again](a-quiet-past.md).
+The simulation may have got worse too: 12 of 6,800 new seeds fail, and 5 of the same at `57dfa3b`. In three of them (930121, 930586 and 930784) a bystander spent 2.5 to 3.4 s outside its leader.
