@@ -1,0 +1,74 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"heatsink/internal/cli/client"
+	"heatsink/internal/cli/cluster"
+	. "heatsink/internal/lab/e2etest"
+	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/lab/relay"
+	"heatsink/internal/lab/workload"
+)
+
+// "Whatever has a majority of its members up, with their disks intact, serves and repairs itself."
+// Here two of three control processes can be reached by everybody. The third, which is elected, only by those two.
+func TestControlServesThoughOnlyItsPeersReachTheElectedProcess(t *testing.T) {
+	if knownbug.FailsSlowly(t, "H12") {
+		return
+	}
+	t.Parallel()
+	if !relay.Supported {
+		t.Skip("links can't be cut here")
+	}
+	rig := Start(t, cluster.Config{Controls: 3, Ceiling: RoomyCeiling}, Roomy)
+	ms := rig.Machines
+	var described struct{ Elected string }
+	Check(t, rig.Operator.Call(Patiently(t), client.Operator+"DescribeCluster", struct{}{}, &described))
+	elected := ms.MemberAt(described.Elected)
+	if elected == nil {
+		t.Fatalf("no member is at %q", described.Elected)
+	}
+
+	ms.Separate([]*cluster.Member{elected}, ms.Members(cluster.Node, cluster.Router))
+	defer ms.Heal()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	if err := rig.Operator.CreateTable(ctx, client.Table{Name: "during-the-cut", ReadBudget: 10, WriteBudget: 10}); err != nil {
+		t.Errorf("no table could be created in 30 s: %v", err)
+	}
+}
+
+// One control process of three is cut off from routers and nodes, and not from the other two. It is the elected one.
+func TestControlServesThoughItsElectedProcessIsOutOfReach(t *testing.T) {
+	if knownbug.FailsSlowly(t, "H12") {
+		return
+	}
+	t.Parallel()
+	if !relay.Supported {
+		t.Skip("links can't be cut here")
+	}
+	rig := Start(t, cluster.Config{Controls: 3, Ceiling: RoomyCeiling}, Roomy)
+	ms, ctx := rig.Machines, Patiently(t)
+	var elected []*cluster.Member
+	Check(t, workload.Until(ctx, func() error {
+		for _, m := range ms.Members(cluster.Control) {
+			if is, _ := m.Metric(ctx, "heatsink_control_elected"); is == 1 {
+				elected = []*cluster.Member{m}
+				return nil
+			}
+		}
+		return errors.New("none is elected")
+	}))
+	ms.Separate(elected, ms.Others(nil, cluster.Node, cluster.Router))
+	defer ms.Heal()
+	const patience = 45 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if err := workload.Until(ctx, func() error { return rig.Operator.Call(ctx, client.Dynamo+"ListTables", Fields{}, nil) }); err != nil {
+		t.Errorf("two of three control processes can be reached by everyone, and after %v: %v", patience, err)
+	}
+}

@@ -1,0 +1,70 @@
+package disks
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"heatsink/internal/cli/client"
+	"heatsink/internal/cli/cluster"
+	. "heatsink/internal/lab/e2etest"
+	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/lab/workload"
+	"heatsink/internal/sys/wait"
+)
+
+// The path to two nodes' disks is lost for a moment, as with a SAN or a cloud's volumes. No synced byte is harmed.
+func TestAPassingIOErrorOnTwoNodesLosesNoTable(t *testing.T) {
+	if knownbug.FailsSlowly(t, "D2") {
+		return
+	}
+	t.Parallel()
+	rig, traps := StartTrapped(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
+	ms := rig.Machines
+	putKept(t, rig, Table)
+	_, followers := LeaderOf(t, rig)
+	for _, m := range followers {
+		traps[m].FailSyncs(syscall.EIO)
+	}
+	var a client.Answer
+	rig.Operator.Send(client.Request{Target: client.Dynamo + "PutItem", Body: []byte(Put("other", `{"N":"1"}`))}, &a)
+	for _, m := range followers {
+		Check(t, awaitExit(Patiently(t), ms, m))
+		traps[m].MendSyncs()
+	}
+	Check(t, ms.Up(followers...))
+	if err := readsBackKept(Patiently(t), rig, Table); err != nil {
+		t.Fatalf("all three nodes are up, and their disks work: %v", err)
+	}
+}
+
+// The store takes 55% of its disk.
+func TestAStoreThatIsSetAsideLeavesRoomForItsRefill(t *testing.T) {
+	if knownbug.FailsSlowly(t, "H17") {
+		return
+	}
+	t.Parallel()
+	rig := startOnDisks(t, []int{512, 512, 512}, "--reserve", "48")
+	ms, ctx := rig.Machines, Patiently(t)
+	Check(t, rig.AddTable(ctx, client.Table{Name: "hoard", ReadBudget: 100, WriteBudget: 100_000, Partitions: 8, Fixed: true}))
+	put := hoarder(rig, 256)
+	for range 4 * 280 {
+		Check(t, workload.Until(ctx, put))
+	}
+	Check(t, rig.AwaitHealth(ctx))
+	m := ms.Members(cluster.Node)[0]
+	ms.Down(m)
+	tables, _ := filepath.Glob(filepath.Join(m.Dir, "data", "*.sst"))
+	Check(t, errors.Join(os.Remove(tables[len(tables)/2]), ms.Up(m)))
+	wait.For(ctx, 5*time.Second) // until control has heard of the new store
+	if !strings.Contains(m.LogTail(1000), "setting the store aside") {
+		t.Skip("nothing needed the file that was lost")
+	}
+	if err := rig.AwaitHealth(Patiently(t)); err != nil {
+		t.Fatalf("%v\n%s", err, m.LogTail(3))
+	}
+}

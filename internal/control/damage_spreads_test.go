@@ -1,0 +1,128 @@
+package control_test
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"heatsink/internal/cli/cluster"
+	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/rpc/wire"
+)
+
+// One bit flips in one process's database. Then the machines are rebooted one at a time, each once
+// the last is ready again, and the elected one last. Two good copies existed when that began.
+func TestOneCorruptCopyDoesNotSpreadInARollingReboot(t *testing.T) {
+	if knownbug.FailsSlowly(t, "D5") {
+		return
+	}
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 3})
+	r.create()
+	// As in any cluster of some age, the log no longer begins at its first entry, so whoever joins is sent the database.
+	r.cutPower(r.controls...)
+	for _, m := range r.controls {
+		r.must(m.Start())
+	}
+	r.awaitReady(r.controls...)
+	r.wantAllTables()
+
+	elected, others := r.elected()
+	r.damage(elected, database)
+	for _, m := range append(others, elected) {
+		r.must(m.Reboot())
+		ctx, cancel := context.WithTimeout(r.ctx, 30*time.Second)
+		defer cancel()
+		if err := m.WaitReady(ctx); err != nil {
+			for _, m := range r.controls {
+				_, why := m.Get(r.ctx, "/readyz")
+				t.Logf("%s: %v", m.Name, why)
+			}
+			t.Fatal(err)
+		}
+	}
+	r.wantAllTables()
+}
+
+// TestTheOnlyCopyIsNotReplacedByAnEmptyCatalog, but with three processes.
+func TestTheOnlyCopyAmongThreeIsNotReplacedByAnEmptyCatalog(t *testing.T) {
+	if knownbug.FailsSlowly(t, "D11") {
+		return
+	}
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 3})
+	r.create()
+	holder := slices.MaxFunc(r.controls, func(a, b *cluster.Member) int { return strings.Compare(a.Address, b.Address) })
+	r.damage(holder, log)
+	cluster.Each(r.controls, (*cluster.Member).Kill)
+	only, err := filepath.Glob(filepath.Join(holder.Dir, database))
+	r.must(err)
+	for _, m := range r.controls {
+		if m != holder {
+			r.must(m.Wipe())
+		}
+		r.must(m.Start())
+	}
+
+	ctx, cancel := context.WithTimeout(r.ctx, 10*time.Second)
+	defer cancel()
+	if list, err := r.control.ListTables(ctx, &wire.ListTablesRequest{}); err == nil && len(list.Tables) == 0 {
+		t.Error("control serves an empty catalog")
+		r.awaitReady(holder)
+	}
+	if left, _ := filepath.Glob(only[0]); len(left) == 0 {
+		t.Errorf("the only copy, whose database was sound, has been deleted: %s", only[0])
+	}
+}
+
+// One bit flips in one process's database, outside the records that the digest covers, and puts two of bbolt's keys out of order.
+// "It exits or leaves the catalog, and rejoins with another's copy." Something starts it again whenever it exits, as the systemd unit does.
+func TestABitFlippedOutsideTheRecordsCausesNoCrashLoop(t *testing.T) {
+	if knownbug.FailsSlowly(t, "H10") {
+		return
+	}
+	t.Parallel()
+	for _, how := range []string{"a restart", "a power cut"} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			r := start(t, cluster.Config{Controls: 3})
+			r.create()
+			r.wantAllTables()
+			time.Sleep(brief / 4) // so that the logs are equal, and the first address founds
+			victim := slices.MinFunc(r.controls, func(a, b *cluster.Member) int { return strings.Compare(a.Address, b.Address) })
+			if how == "a power cut" {
+				r.cutPower(r.controls...)
+			}
+			victim.Kill()
+			paths, err := filepath.Glob(filepath.Join(victim.Dir, database))
+			r.must(err)
+			data, err := os.ReadFile(paths[0])
+			r.must(err)
+			r.must(os.WriteFile(paths[0], bytes.ReplaceAll(data, []byte("members_removed"), []byte("mem\x22ers_removed")), 0o600))
+
+			starts, ready := 0, false
+			for deadline := time.Now().Add(20 * time.Second); !ready && time.Now().Before(deadline); time.Sleep(time.Second) {
+				for _, m := range r.controls {
+					if !m.Running() {
+						r.must(m.Start())
+						starts++
+					}
+				}
+				ready = !slices.ContainsFunc(r.controls, func(m *cluster.Member) bool { _, err := m.Get(r.ctx, "/readyz"); return err != nil })
+			}
+			if !ready {
+				for _, m := range r.controls {
+					_, why := m.Get(r.ctx, "/readyz")
+					t.Logf("%s: %v", m.Name, why)
+				}
+				t.Fatalf("not ready after %d starts, of which %d ended in a panic", starts, strings.Count(victim.LogTail(1<<20), "\npanic: "))
+			}
+			r.wantAllTables()
+		})
+	}
+}

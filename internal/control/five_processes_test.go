@@ -1,0 +1,66 @@
+package control_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"heatsink/internal/cli/cluster"
+	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/rpc/wire"
+)
+
+// wantThreeOfFiveToServe gives them 30 s, and otherwise says what they wait for.
+func wantThreeOfFiveToServe(r *rig, up ...*cluster.Member) {
+	r.t.Helper()
+	ctx, cancel := context.WithTimeout(r.ctx, 30*time.Second)
+	defer cancel()
+	if _, err := r.control.ListTables(ctx, &wire.ListTablesRequest{}); err != nil {
+		for _, m := range up {
+			_, why := m.Get(r.ctx, "/readyz")
+			r.t.Logf("%s: %v", m.Name, why)
+		}
+		r.t.Fatalf("three of five are up on their own disks, and after 30 s: %v", err)
+	}
+	r.create()
+	r.wantAllTables()
+}
+
+// "If you can't, run the command; a majority must still be up."
+func TestOneCommandEndsTheWaitOfThreeOfFive(t *testing.T) {
+	if knownbug.FailsSlowly(t, "H16") {
+		return
+	}
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 5})
+	r.create()
+	r.cutPower(r.controls...)
+	up := r.controls[2:]
+	for _, m := range up {
+		r.must(m.Start())
+	}
+	r.followAdvice(up[0])
+	wantThreeOfFiveToServe(r, up...)
+}
+
+// One process is stopped while two others reboot, in turn, and rejoin. Then the remaining two die.
+// The one that was stopped has its mark, so it should count at once, and make a majority.
+func TestThreeOfFiveServeThoughOneMissedTheOthersReboots(t *testing.T) {
+	if knownbug.FailsSlowly(t, "H16") {
+		return
+	}
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 5})
+	r.create()
+	stopped, rebooted, dead := r.controls[0], r.controls[1:3], r.controls[3:]
+	r.must(stopped.Stop())
+	for _, m := range rebooted {
+		r.create()
+		r.must(m.Reboot())
+		r.awaitReady(m)
+	}
+	r.create()
+	cluster.Each(dead, (*cluster.Member).Kill)
+	r.must(stopped.Start())
+	wantThreeOfFiveToServe(r, r.controls[:3]...)
+}

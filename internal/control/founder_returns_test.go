@@ -1,0 +1,151 @@
+package control_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"heatsink/internal/cli/cluster"
+	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/rpc/wire"
+)
+
+// readyzComplaint returns what the member's /readyz says, or "" if it is ready.
+func readyzComplaint(r *rig, m *cluster.Member) string {
+	ctx, cancel := context.WithTimeout(r.ctx, time.Second)
+	defer cancel()
+	if _, err := m.Get(ctx, "/readyz"); err != nil {
+		return err.Error()
+	}
+	return ""
+}
+
+// allBecomeReadyIn reports whether all the members become ready in that time.
+func allBecomeReadyIn(r *rig, limit time.Duration, members ...*cluster.Member) bool {
+	ctx, cancel := context.WithTimeout(r.ctx, limit)
+	defer cancel()
+	return !slices.ContainsFunc(members, func(m *cluster.Member) bool { return m.WaitReady(ctx) != nil })
+}
+
+func timesInWholeLog(m *cluster.Member, text string) int {
+	return strings.Count(m.LogTail(1<<20), text)
+}
+
+// catchNextFounder returns whichever member next founds the catalog, as soon as it says so, and the others.
+func catchNextFounder(r *rig, start func()) (founder *cluster.Member, others []*cluster.Member) {
+	const founding = "founding the cluster"
+	before := map[*cluster.Member]int{}
+	for _, m := range r.controls {
+		before[m] = timesInWholeLog(m, founding)
+	}
+	for start(); r.ctx.Err() == nil; time.Sleep(200 * time.Microsecond) {
+		for i, m := range r.controls {
+			if timesInWholeLog(m, founding) > before[m] {
+				return m, slices.Delete(slices.Clone(r.controls), i, i+1)
+			}
+		}
+	}
+	r.t.Fatal("nobody founded the catalog")
+	return nil, nil
+}
+
+// After a power cut, the process that founds the catalog anew freezes before anybody has joined it.
+// The other two wait for it, and the operator does as they advise. No disk is ever old, empty or damaged.
+func pauseAFounderAndDoWithoutIt(r *rig) (founder *cluster.Member, others []*cluster.Member) {
+	r.create()
+	r.wantAllTables()
+	time.Sleep(brief / 4) // so that the logs are equal, and the first address founds
+	r.cutPower(r.controls...)
+	founder, others = catchNextFounder(r, func() {
+		for _, m := range r.controls {
+			r.must(m.Start())
+		}
+	})
+	founder.Pause()
+	r.followAdvice(others[0])
+	r.awaitReady(others...)
+	return founder, others
+}
+
+func TestAFounderThatWasDoneWithoutRejoinsWhenItWakes(t *testing.T) {
+	if knownbug.FailsSlowly(t, "D7") {
+		return
+	}
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 3})
+	founder, _ := pauseAFounderAndDoWithoutIt(r)
+	r.create()
+	founder.Resume()
+	if !allBecomeReadyIn(r, 20*time.Second, founder) {
+		t.Fatalf("20 s after it woke, beside two that serve, %s says: %s", founder.Name, readyzComplaint(r, founder))
+	}
+	r.wantAllTables()
+}
+
+func TestAFounderThatWasDoneWithoutUndoesNoChange(t *testing.T) {
+	if knownbug.FailsSlowly(t, "D7") {
+		return
+	}
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 3})
+	_, err := r.control.CreateAccessKey(r.ctx, &wire.AccessKey{Tables: []string{"*"}, Admin: true})
+	r.must(err)
+	founder, others := pauseAFounderAndDoWithoutIt(r)
+	r.create()
+	revoked := r.Manifest().AccessKey
+	_, err = r.control.RevokeAccessKey(r.ctx, &wire.AccessKeyId{Id: revoked})
+	r.must(err)
+	r.wantAllTables()
+
+	founder.Resume()
+	allBecomeReadyIn(r, 5*time.Second, founder) // it has had its chance
+	r.must(others[0].Reboot())                  // on its own disk, with the other two up
+	if !allBecomeReadyIn(r, 30*time.Second, r.controls...) {
+		t.Errorf("not all are ready: %q, %q, %q", readyzComplaint(r, founder), readyzComplaint(r, others[0]), readyzComplaint(r, others[1]))
+	}
+
+	keys, err := r.control.ListAccessKeys(r.ctx, &wire.Empty{})
+	r.must(err)
+	if slices.ContainsFunc(keys.Keys, func(key *wire.AccessKey) bool { return key.Id == revoked }) {
+		t.Errorf("the revoked key %s is valid again", revoked)
+	}
+	r.wantAllTables()
+}
+
+// The power comes and goes. Twice, one process founds the catalog and dies before anybody has joined it, which raises the term of its log
+// and nothing else. The operator has the other two do without it. It is switched on again only after the next power cut.
+func TestALogThatWasDoneWithoutNeverOutranksLaterChanges(t *testing.T) {
+	if knownbug.FailsSlowly(t, "D7") {
+		return
+	}
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 3})
+	r.create()
+	r.wantAllTables()
+	var founder *cluster.Member
+	var others []*cluster.Member
+	startAll := func() {
+		for _, m := range r.controls {
+			r.must(m.Start())
+		}
+	}
+	for range 2 {
+		r.cutPower(r.controls...)
+		founder, others = catchNextFounder(r, startAll)
+		cluster.Each(others, (*cluster.Member).Pause)
+		r.await("it has founded", func() bool { return strings.Contains(readyzComplaint(r, founder), "waiting for more") })
+	}
+	r.cutPower(r.controls...)
+	r.must(errors.Join(others[0].Start(), others[1].Start()))
+	r.followAdvice(others[0])
+	r.create()
+	r.wantAllTables()
+
+	r.cutPower(others...)
+	startAll()
+	r.awaitReady(r.controls...)
+	r.wantAllTables()
+}

@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"heatsink/internal/lab/knownbug"
+)
+
+// crowdScenario has budgets and ceilings that nothing reaches, and two quiet tables beside the first. Only the nodes' links can bind.
+func crowdScenario(linkBytes float64, traffic Traffic) Scenario {
+	traffic.Duration = 24 * time.Second
+	return Scenario{
+		Cluster:    Cluster{Nodes: 3, Routers: 4, Ceiling: 2000, NodeLink: Link{Packets: 1e5, Bytes: linkBytes}},
+		ReadBudget: 30_000, WriteBudget: 30_000, Partitions: 30,
+		Neighbours: Neighbours{Tables: 2, Partitions: 6, Rate: 40},
+		Traffic:    traffic,
+	}
+}
+
+// crowdTally counts a class's requests from 6 s after the surge began, when its keys have long been hot, and those that weren't served.
+func crowdTally(r *Record, class Class) (asked, refused int) {
+	for _, o := range r.Outcomes {
+		if o.Class == class && o.At >= r.Scenario.Traffic.SurgeAt+6*time.Second {
+			if asked++; !o.Admitted {
+				refused++
+			}
+		}
+	}
+	return asked, refused
+}
+
+// Promises 6 and 9. Hot keys ask for a few times what the links carry, though no one of them is served ten times a second.
+func TestACrowdOfHotKeysThatFillsTheLinksIsRefusedFirst(t *testing.T) {
+	if knownbug.Fails(t, "F1") {
+		return
+	}
+	t.Parallel()
+	const at, ramp = 4 * time.Second, time.Second
+	for name, s := range map[string]Scenario{
+		"120 keys of 24 KiB at 5 a second": crowdScenario(3.5e6, Traffic{Writes: 0.2, Cold: 100, SurgeAt: at, Ramp: ramp, Hot: 600, HotKeys: 120, HotUnits: 24}),
+		"120 keys of 8 KiB at 15 a second": crowdScenario(3.5e6, Traffic{Writes: 0.2, Cold: 100, SurgeAt: at, Ramp: ramp, Hot: 1800, HotKeys: 120, HotUnits: 8}),
+		"the queues stood before they came": crowdScenario(200e3, Traffic{
+			Writes: 0.3, Cold: 50, Crowd: 4000, SurgeAt: 6 * time.Second, Ramp: ramp, Hot: 900, HotKeys: 180, HotUnits: 2,
+		}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := Play(s)
+			if asked, refused := crowdTally(r, Cold); refused*100 > asked {
+				t.Errorf("%d of %d bystanders were refused", refused, asked)
+			}
+			if asked, refused := crowdTally(r, Neighbour); refused*100 > asked {
+				t.Errorf("%d of %d requests of other tables were refused", refused, asked)
+			}
+			if asked, refused := crowdTally(r, Hot); (asked-refused)*10 < asked {
+				t.Errorf("only %d of the hot keys' %d requests were served", asked-refused, asked)
+			}
+		})
+	}
+}
+
+// Promise 9. One table asks for nearly three times what the links carry, and none of its keys is hot. Two others ask for a thirtieth of it.
+func TestQuietTablesKeepTheirTurnsBeforeFullLinks(t *testing.T) {
+	if knownbug.Fails(t, "F1") {
+		return
+	}
+	t.Parallel()
+	r := Play(crowdScenario(100e3, Traffic{Writes: 0.3, Cold: 10, SurgeAt: 4 * time.Second, Hot: 3000, HotKeys: 200_000}))
+	if asked, refused := crowdTally(r, Neighbour); refused*100 > asked {
+		t.Errorf("%d of the quiet tables' %d requests were refused", refused, asked)
+	}
+}
+
+// The other side of the same rule. Nothing is full, so keys must not lose their service for coming three times a second.
+func TestACrowdOfHotKeysIsServedOnANetworkThatIsOnlyLate(t *testing.T) {
+	t.Parallel()
+	s := crowdScenario(1e9, Traffic{Writes: 0.3, Cold: 100, SurgeAt: 4 * time.Second, Hot: 750, HotKeys: 250})
+	s.Faults = []Fault{{Kind: Lag, At: 2 * time.Second, For: 22 * time.Second, Delay: 100 * ms}}
+	if asked, refused := crowdTally(Play(s), Hot); refused*100 > 15*asked {
+		t.Errorf("%d of their %d requests were refused", refused, asked)
+	}
+}

@@ -1,0 +1,152 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"heatsink/internal/lab/knownbug"
+)
+
+func scriptedTable(budget float64, partitions int, length time.Duration) Scenario {
+	return Scenario{
+		Seed: 1, Cluster: Cluster{Nodes: 6, Routers: 2, Ceiling: 500},
+		ReadBudget: 1, WriteBudget: budget, Partitions: partitions, Traffic: Traffic{Duration: length},
+	}
+}
+
+// Promise 6. Each hot key gets its requests together, once a tick, as from a game server's loop or a BatchWriteItem.
+// The bystanders come once each, and ask for a fifth of the budget.
+func TestKeysThatAreHotInTicksRefuseNoBystander(t *testing.T) {
+	if knownbug.Fails(t, "F3") {
+		return
+	}
+	t.Parallel()
+	const surgeAt, end = 5 * time.Second, 25 * time.Second
+	for name, c := range map[string]struct {
+		budget        float64
+		keys, perTick int
+		units         uint32
+	}{
+		"300 keys get 10 small writes a tick": {1000, 300, 10, 1},
+		"3 keys get 16 writes of 8 KiB":       {100, 3, 16, 8},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(1, 1))
+			script := scriptedWrites(random, 0, end, c.budget/5, 0, 1, Cold)
+			for range c.keys {
+				hash, phase := random.Uint64(), time.Duration(random.Int64N(int64(time.Second)))
+				for i := range c.perTick {
+					script = append(script, scriptedWrites(random, surgeAt+phase+time.Duration(i)*ms, end, 1, hash, c.units, Hot)...)
+				}
+			}
+			s := scriptedTable(c.budget, 4, end)
+			s.Reshape = true
+			if asked, refused := scriptedTally(playScripted(s, script), Cold, 0, end); refused > 0 {
+				t.Errorf("%d of %d bystanders were refused", refused, asked)
+			}
+		})
+	}
+}
+
+// Promise 6. Fifty players join 5 s into a surge and write twice a second, which is less than each hot key is being served.
+func TestPlayersWhoJoinDuringASurgeAreNotRefused(t *testing.T) {
+	if knownbug.Fails(t, "F6") {
+		return
+	}
+	t.Parallel()
+	const surgeAt, joinAt, end = 5 * time.Second, 10 * time.Second, 25 * time.Second
+	random := rand.New(rand.NewPCG(1, 1))
+	phase := func() time.Duration { return time.Duration(random.Int64N(int64(time.Second))) }
+	var script []Request
+	for range 50 {
+		script = append(script, scriptedWrites(random, joinAt+phase(), end, 2, random.Uint64(), 1, Steady)...)
+	}
+	for range 300 {
+		script = append(script, scriptedWrites(random, surgeAt+phase(), end, 20, random.Uint64(), 1, Hot)...)
+	}
+	s := scriptedTable(1000, 4, end)
+	s.Reshape = true
+	r := playScripted(s, script)
+	if asked, refused := scriptedTally(r, Steady, 0, end); refused > 0 {
+		hotAsked, hotRefused := scriptedTally(r, Hot, end-10*time.Second, end)
+		t.Errorf("%d of the players' %d writes were refused, while each hot key was served %.1f a second", refused, asked, float64(hotAsked-hotRefused)/300/10)
+	}
+}
+
+// Promise 9. All that nodes send takes up to 200 ms longer. No link, core, ceiling or budget is near full.
+func TestAJitteryDelayThatFillsNothingRefusesLittle(t *testing.T) {
+	if knownbug.Fails(t, "F11") {
+		return
+	}
+	t.Parallel()
+	const from, end = 2 * time.Second, 25 * time.Second
+	s := Scenario{
+		Seed: 1, Cluster: Cluster{Nodes: 3, Routers: 2, Ceiling: 5000}, ReadBudget: 1, WriteBudget: 4000, Partitions: 6,
+		Traffic: Traffic{Duration: end}, Faults: []Fault{{Kind: Lag, At: from, For: end - from, Delay: 200 * ms}},
+	}
+	r := playScripted(s, scriptedWrites(rand.New(rand.NewPCG(1, 1)), 0, end, 1000, 0, 1, Cold))
+	if asked, refused := scriptedTally(r, Cold, from+10*time.Second, end); refused*20 > asked {
+		t.Errorf("%d of %d were refused, from 10 s after the delay began", refused, asked)
+	}
+}
+
+// Promises 6 and 9. No key is hot and nothing is near full. Keys begin, at 2 to 12 writes a second, while the network is up to 30 ms late.
+func TestSteadyKeysThatBeginOnALateNetworkAreServed(t *testing.T) {
+	if knownbug.Fails(t, "F6") {
+		return
+	}
+	t.Parallel()
+	const joinAt, end = 4 * time.Second, 30 * time.Second
+	random := rand.New(rand.NewPCG(1, 1))
+	script := scriptedWrites(random, 0, end, 200, 0, 1, Cold)
+	for i := range 12 {
+		script = append(script, scriptedWrites(random, joinAt+time.Duration(i)*37*ms, end, []float64{2, 5, 12}[i%3], random.Uint64(), 1, Steady)...)
+	}
+	s := scriptedTable(1500, 6, end)
+	s.Faults = []Fault{{Kind: Lag, At: time.Second, For: end, Delay: 30 * ms}}
+	if asked, refused := scriptedTally(playScripted(s, script), Steady, 0, end); refused > 0 {
+		t.Errorf("%d of their %d writes were refused", refused, asked)
+	}
+}
+
+// Promises 6 and 9. A table with a budget of 2 is sent 4 writes a second, so a few of them always wait for tokens.
+// The network is up to 30 ms late, which by itself costs nobody anything. Another table is at a quarter of its budget.
+func TestOneTablesWaitForTokensShutsNoWindowOnAnother(t *testing.T) {
+	if knownbug.Fails(t, "F7") {
+		return
+	}
+	t.Parallel()
+	const from, end = 10 * time.Second, 30 * time.Second
+	s := scriptedTable(2, 1, end)
+	s.Nodes, s.Routers, s.Neighbours = 3, 1, Neighbours{Tables: 1, Partitions: 3, Rate: 300}
+	s.Faults = []Fault{{Kind: Lag, At: time.Second, For: end, Delay: 30 * ms}}
+	script := append(s.Neighbours.arrivals(1, end), scriptedWrites(rand.New(rand.NewPCG(1, 1)), from, end, 4, 0, 1, Hot)...)
+	r := playScripted(s, script)
+	if asked, refused := scriptedTally(r, Neighbour, 0, from); refused > 0 {
+		t.Fatalf("%d of %d were refused for the delay alone", refused, asked)
+	}
+	if asked, refused := scriptedTally(r, Neighbour, from, end); refused > 0 {
+		t.Errorf("%d of the other table's %d requests were refused", refused, asked)
+	}
+}
+
+// Promises 6 and 9. The links carry the calm load whole. Then 300 hot keys ask for several times what they can carry.
+func TestHotKeysThatFillTheNetworkRefuseNoOtherKey(t *testing.T) {
+	if knownbug.Fails(t, "F1") {
+		return
+	}
+	t.Parallel()
+	r := Play(Scenario{
+		Cluster:    Cluster{Nodes: 3, Routers: 4, Ceiling: 500, NodeLink: Link{Packets: 1e5, Bytes: 120e3}},
+		ReadBudget: 1500, WriteBudget: 800, Partitions: 12, Neighbours: Neighbours{Tables: 10, Partitions: 30, Rate: 400},
+		Traffic: Traffic{
+			Duration: 14 * time.Second, Writes: 0.3, Cold: 300,
+			SurgeAt: 4 * time.Second, Ramp: 2 * time.Second, Hot: 3400, HotKeys: 300, Skew: 1, Packing: 0.2,
+		},
+	})
+	if own, others := r.Bystanders(Cold), r.Bystanders(Neighbour); own.Refused+others.Refused > 0 {
+		t.Errorf("%d of %d bystanders were refused, and %d of %d requests of other tables", own.Refused, own.Requests, others.Refused, others.Requests)
+	}
+}

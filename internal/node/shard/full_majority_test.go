@@ -1,0 +1,97 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/rpc/wire"
+)
+
+// leaveBehindWithAFullDisk has the node's disk fall below its reserve, and goes on writing until the log no longer reaches it.
+func (st *stage) leaveBehindWithAFullDisk(name string) {
+	st.t.Helper()
+	for _, a := range st.actors {
+		a.shard.cfg.LogLimits = shortLogs
+	}
+	st.do(st.increment(1))
+	st.tell(Conditions{Disk: wire.Fullness_FULL}, name)
+	st.write(300)
+	st.run(2 * time.Second)
+}
+
+// readsWithin reports whether any node answers a strong read in time.
+func (st *stage) readsWithin(limit time.Duration) bool {
+	for end := st.now + limit; st.now < end; st.run(100 * time.Millisecond) {
+		for _, name := range st.names {
+			if st.actors[name].shard != nil && st.ask(name, get(1)).GetStatus() == wire.Reply_DONE {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// All three nodes are up, and a and c hold the whole log. The leader counts on b's room, and so spares c.
+// But b needs a snapshot, which it refuses. So nothing is ever committed.
+func TestAFullFollowerThatNeedsASnapshotIsNotCountedOnForRoom(t *testing.T) {
+	if knownbug.Fails(t, "H7") {
+		return
+	}
+	start := func(t *testing.T) *stage {
+		st := newStage(t, "a", "b", "c")
+		st.leaveBehindWithAFullDisk("b")
+		st.tell(Conditions{Disk: wire.Fullness_SPENT}, "c")
+		st.run(2 * time.Second)
+		return st
+	}
+	t.Run("the table can be deleted", func(t *testing.T) {
+		st := start(t)
+		settings := st.holder("a", 1).replica.State().Settings.CloneVT()
+		settings.Version, settings.Deleted = settings.Version+1, true
+		result := st.order(1, &wire.AdminOp{Kind: &wire.AdminOp_Configure{Configure: settings}})
+		if !st.runUntil(5*time.Minute, func() bool { return result.Status == wire.AdminResult_OK }) {
+			t.Fatal("with all three nodes up, the deletion was not logged in 5 minutes")
+		}
+	})
+	t.Run("a delete is done or refused", func(t *testing.T) {
+		st := start(t)
+		for i := range 2 { // the first tells the leader of c's disk
+			req := st.increment(1)
+			req.Body, _ = (&wire.Write{Kind: wire.Write_DELETE}).MarshalVT()
+			k := st.send("a", req)
+			if st.run(time.Minute); k.reply == nil || k.reply.Status != wire.Reply_DONE && k.reply.Status != wire.Reply_REFUSED {
+				t.Fatalf("with all three nodes up, delete %d got %v in a minute", i, k.reply)
+			}
+		}
+	})
+	t.Run("reads outlive a restart of the leader", func(t *testing.T) {
+		st := start(t)
+		st.resume("a")
+		if !st.readsWithin(5 * time.Minute) {
+			t.Fatal("with all three nodes up, no read was served in 5 minutes")
+		}
+	})
+}
+
+// Two of three are up, with their disks intact.
+func TestAMajorityServesReadsThoughOneOfItsDisksIsFull(t *testing.T) {
+	if knownbug.Fails(t, "H8") {
+		return
+	}
+	t.Run("below its reserve", func(t *testing.T) {
+		st := newStage(t, "a", "b", "c")
+		st.leaveBehindWithAFullDisk("b")
+		if st.kill("a"); !st.readsWithin(5 * time.Minute) {
+			t.Fatal("no read was served in 5 minutes")
+		}
+	})
+	t.Run("too full for deletes", func(t *testing.T) {
+		st := newStage(t, "a", "b", "c")
+		st.tell(Conditions{Disk: wire.Fullness_SPENT}, "b")
+		st.write(400) // the log still reaches it
+		if st.kill("a"); !st.readsWithin(5 * time.Minute) {
+			t.Fatal("no read was served in 5 minutes")
+		}
+	})
+}

@@ -1,0 +1,113 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"heatsink/internal/data/item"
+	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/rpc/wire"
+)
+
+// controlsWord does what control does for a node's report: it answers the replicas that ask for its descriptor.
+func (st *stage) controlsWord(newest *wire.Descriptor, names ...string) {
+	for _, name := range names {
+		a, report := st.actors[name], new(wire.NodeReport)
+		a.shard.Report(st.now, report)
+		for _, status := range report.Leaderless {
+			removed := newest.MemberOn(a.self.Store).GetReplica() != status.Route.Desc.MemberOn(a.self.Store).GetReplica()
+			if status.NeedsControl || removed {
+				a.do(func() {
+					a.shard.Admin(st.now, &wire.AdminOp{Table: testTable, Kind: &wire.AdminOp_Collect{Collect: newest}}, func(*wire.AdminResult) {})
+				})
+			}
+		}
+	}
+}
+
+// wantNoStaleCount lets time pass with control up, and fails if any of the nodes then serves less than was acknowledged.
+func (st *stage) wantNoStaleCount(newest *wire.Descriptor, acknowledged int64, names ...string) {
+	st.t.Helper()
+	for range 15 {
+		st.run(time.Second)
+		st.controlsWord(newest, names...)
+		for _, name := range names {
+			r := st.ask(name, get(1))
+			if r.GetStatus() != wire.Reply_DONE {
+				continue
+			}
+			var result wire.ReadResult
+			must(result.UnmarshalVT(r.Body))
+			if n, _ := item.Item(result.Items[0]).Get("n").Whole(); n != acknowledged {
+				st.t.Errorf("a strong read on %s finds the counter at %d, after %d acknowledged writes", name, n, acknowledged)
+				return
+			}
+		}
+	}
+}
+
+// This is TestReplicaAsksControlWhenAWitnessHasLostItsDisk, but for what becomes of a after it has left the group.
+// b's is the only old disk. Nobody vouches for it: a was declared lost while b still ran on its latest.
+func TestAnOldDiskAsksControlWhenAWitnessHasBeenDeclaredLost(t *testing.T) {
+	if knownbug.Fails(t, "D6") {
+		return
+	}
+	for _, fate := range []string{"wiped", "declared lost"} {
+		t.Run("a is "+fate, func(t *testing.T) {
+			st := newStage(t, "a", "b", "c", "d")
+			st.do(st.increment(1))
+			st.run(time.Second)
+			old := st.actors["b"].disk.Clone()
+			st.sever("c", "a", "b", "d")
+			st.admin(1, st.moveOp("a", "d"))
+			st.run(5 * time.Second)
+			var conditions Conditions
+			if fate == "wiped" {
+				st.format("a")
+			} else {
+				st.kill("a")
+				conditions.LostStores = []uint64{st.actors["a"].self.Store}
+				st.tell(conditions, "b", "c", "d")
+			}
+			st.do(st.increment(1))
+			newest := st.holder("d", 1).applied()
+
+			st.sever("d", "b")
+			st.restart("b", old)
+			st.tell(conditions, "b")
+			st.heal("c", "b")
+			st.wantNoStaleCount(newest, 2, "b", "c")
+
+			st.heal("d", "b", "c")
+			st.run(time.Minute)
+			st.wantCount(1, 2)
+		})
+	}
+}
+
+// b is the group's only member with an old disk. a has left the group, so its disk is no concern of this partition's.
+func TestAFormerMembersOldDiskDoesNotVouchForAMembers(t *testing.T) {
+	if knownbug.Fails(t, "D9") {
+		return
+	}
+	st := newStage(t, "a", "b", "c", "d")
+	st.do(st.increment(1))
+	st.run(time.Second)
+	oldA, oldB := st.actors["a"].disk.Clone(), st.actors["b"].disk.Clone()
+	st.sever("c", "a", "b", "d")
+	st.admin(1, st.moveOp("a", "d"))
+	st.run(5 * time.Second)
+	st.do(st.increment(1))
+	newest := st.holder("d", 1).applied()
+
+	st.sever("d", "a", "b")
+	st.kill("b")
+	st.restart("a", oldA)
+	st.restart("b", oldB)
+	st.heal("c", "a", "b")
+	st.wantNoStaleCount(newest, 2, "a", "b", "c")
+
+	st.heal("d", "a", "b", "c")
+	st.run(time.Minute)
+	st.wantCount(1, 2)
+}
