@@ -69,10 +69,11 @@ a wiped disk, a voter that was cut off, and the newcomer down). To the replica i
 died. Waiting for an operator would have been safe, and would have made that ordinary accident need one. Control's copy of the
 descriptor tells the two apart, a second or so after control is up.
 
+It has since come to wait for control [whenever another voter may have forgotten too](bug-d9-forgetful-voters.md).
+
 Not covered:
 
-- Two of a group's disks rolled back together, where a former member's counts as one of the group's.
-- That same accident if control also never heard of the move, which takes control being down for all of it, and the newcomer ever since.
+- Two of a group's disks rolled back together.
 - A machine restored with its memory, which is noticed only if a leader's heartbeat points past the end of its log.
 
 ## A reopened vetting slept

@@ -84,6 +84,7 @@ func (s *Controller) takeStep(now time.Duration, step placement.Step) {
 	op := &wire.AdminOp{Table: desc.Table, Hash: desc.First, Generation: desc.Generation}
 	if op.Kind = (&wire.AdminOp_TransferToStore{TransferToStore: to.Store}); step.Kind == placement.Move {
 		op.Kind, what = &wire.AdminOp_Move{Move: &wire.MoveReplica{FromStore: desc.Members[from].Store, To: to}}, "moving a replica"
+		s.partitions.invite(p, to.Address)
 		s.directories.refresh(now, t)
 	}
 	s.cfg.Log.Info(what, "table", t.Table.Name, "partition", keyspace.Format(desc.Id), "from", step.From, "to", step.To, "because", step.Reason)

@@ -115,6 +115,55 @@ func TestNoReplicaIsToldThatNothingIsNewerWhileAReportIsHeld(t *testing.T) {
 	}
 }
 
+// The move ends, and the two voters that made it come back on old disks, before any report has told of it.
+func TestControlVouchesForNoDescriptorThatAMoveMayHaveOutdated(t *testing.T) {
+	for _, moved := range []bool{true, false} {
+		w := newWorld(t, 4)
+		w.activeTable("players", 1)
+		g := w.groups[0]
+		old := g.desc
+		asker := w.host(old.Members[1].Address)
+		newcomer := w.hosts[slices.IndexFunc(w.hosts, func(h *host) bool { return old.MemberOn(h.id.Store) == nil })]
+		if err := w.MovePartition(w.clock, &wire.PartitionMove{Table: "players", Partition: old.Id, From: old.Members[2].Address, To: newcomer.id.Address}); err != nil {
+			t.Fatal(err)
+		}
+		for _, c := range w.commit() {
+			if moved {
+				w.perform(w.host(c.Address), c.Op)
+			}
+		}
+		w.failOver()
+		var told []uint64
+		w.deliver = func(c Command) bool {
+			if desc := c.Op.GetCollect(); desc != nil {
+				told = append(told, desc.Generation)
+			}
+			return true
+		}
+		ask := func() {
+			for range 10 {
+				w.clock += time.Second
+				if !newcomer.down {
+					w.Report(w.clock, &wire.NodeReport{Node: newcomer.id})
+				}
+				w.Report(w.clock, &wire.NodeReport{Node: asker.id, Leaderless: []*wire.PartitionStatus{{Route: &wire.Route{Desc: old}, NeedsControl: true}}})
+				w.round()
+			}
+		}
+		newcomer.down = true
+		if ask(); told != nil {
+			t.Fatalf("with the newcomer down, control vouched for generations %v", told)
+		}
+		if waiting := w.DescribeCluster(w.clock).Waiting; len(waiting) != 1 || !strings.Contains(waiting[0], "word from "+newcomer.id.Address) {
+			t.Errorf("the status says %q", waiting)
+		}
+		newcomer.down = false
+		if ask(); !slices.Equal(slices.Compact(told), []uint64{g.desc.Generation}) {
+			t.Errorf("control vouched for generations %v, want %d", told, g.desc.Generation)
+		}
+	}
+}
+
 func TestASpoiledMapIsRebuiltFromTheNodes(t *testing.T) {
 	w := newWorld(t, 6)
 	table := w.activeTable("players", 1)

@@ -27,6 +27,7 @@ type partition struct {
 	history  split.History // of its load
 	granting uint32        // split credit that it has been sent at this generation
 	merging  string        // why it was last told to take in the next
+	invited  []string      // the nodes to which it has been told to move a replica at this generation
 }
 
 // figures are what a partition's leader last reported.
@@ -43,6 +44,17 @@ func (p *partition) id() placement.ID {
 func (p *partition) isPlaceholder() bool { return p.span != p.route.Desc.Range() }
 
 func (p *partition) leader() string { return p.route.Desc.Member(p.route.Leader).GetAddress() }
+
+// newcomers returns the nodes that may have become voters unknown to control.
+func (p *partition) newcomers() []string {
+	addresses := slices.Clone(p.invited)
+	for _, m := range p.route.Desc.Members {
+		if !m.Votes() {
+			addresses = append(addresses, m.Address)
+		}
+	}
+	return addresses
+}
 
 // The partitionMap follows what replicas say of their partitions. It alone changes
 // a table's spans, routes and figures, and it keeps their records and placement in step.
@@ -118,7 +130,7 @@ func (m *partitionMap) renew(now time.Duration, p *partition, desc *wire.Descrip
 	if before, ok := p.table.partitions.Get(p.span.First - 1); ok && p.span.First > desc.First && before.route.Desc.Generation == desc.Generation {
 		p = m.join(now, before, p)
 	}
-	p.granting = 0
+	p.granting, p.invited = 0, nil
 	m.out.put(partitionKey(p.id()), desc)
 	return p
 }
@@ -145,6 +157,18 @@ func (m *partitionMap) join(now time.Duration, p, next *partition) *partition {
 	p.table.partitions.Set(p.span, p)
 	m.history.note(wire.Event_MERGE, p.table.Table.Name, "merged into %s", because(p.span, p.merging))
 	return p
+}
+
+// invite records a move before it is ordered. The move may end, and both of the voters
+// that made it forget it, before any report tells of it. Only the newcomer would then know.
+func (m *partitionMap) invite(p *partition, address string) {
+	if slices.Contains(p.invited, address) {
+		return
+	}
+	p.invited = append(p.invited, address)
+	record := p.route.Desc.CloneVT()
+	record.Invited = p.invited
+	m.out.put(partitionKey(p.id()), record)
 }
 
 // forgetLeader forgets who leads the partition.

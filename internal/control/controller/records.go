@@ -126,6 +126,7 @@ func (s *Controller) loadPartition(name string, value []byte) error {
 		before.span.Last = first - 1
 	}
 	p := &partition{table: t, span: keyspace.Range{First: first, Last: math.MaxUint64}, route: &wire.Route{Desc: desc}}
+	p.invited, desc.Invited = desc.Invited, nil
 	t.partitions.Set(p.span, p)
 	return nil
 }

@@ -129,14 +129,53 @@ func (s *Controller) helpLeaderless(now time.Duration, n *node, status *wire.Par
 	removed := newest.Generation > desc.Generation && newest.MemberOn(id.Store).GetReplica() != desc.MemberOn(id.Store).GetReplica()
 	// A replica takes control's word that nothing newer is known, so the other nodes must have had their say.
 	same, heardAll := newest.Id == desc.Id, s.nodes.warm(now) && !s.confirmations.awaitsOthers(t, id.Address)
-	if same && removed || (same && status.NeedsControl || newest.Replaces(desc)) && heardAll {
+	if same && removed || newest.Replaces(desc) && heardAll {
 		s.nodes.tell(now, id.Address, collect(newest))
 		return
+	}
+	waitingFor := status.WaitingFor
+	if same && status.NeedsControl && heardAll {
+		absent := s.vouch(now, p, id.Address)
+		if absent == "" {
+			return
+		}
+		waitingFor = "word from " + absent + ", to which the partition may have moved, and then " + waitingFor
 	}
 	if !status.Leading && p.leader() == id.Address && status.Route.Term >= p.route.Term && newest.Generation == desc.Generation {
 		s.partitions.forgetLeader(p)
 	}
-	if status.WaitingFor != "" {
-		n.waiting = fmt.Sprintf("%s, table %s, partition %s: %s", id.Address, t.Table.Name, keyspace.Format(desc.Id), status.WaitingFor)
+	if waitingFor != "" {
+		n.waiting = fmt.Sprintf("%s, table %s, partition %s: %s", id.Address, t.Table.Name, keyspace.Format(desc.Id), waitingFor)
 	}
+}
+
+// vouch tells a recovering replica that the partition has no voters but those in the catalog's descriptor.
+// The catalog may trail a move, so its newcomers are asked first. If one is down, vouch only returns its address.
+// If one fails to answer or knows better, the replica's next report brings another try.
+func (s *Controller) vouch(now time.Duration, p *partition, asker string) (absent string) {
+	desc := p.route.Desc
+	witnesses := slices.DeleteFunc(p.newcomers(), func(address string) bool {
+		n := s.nodes.byAddress[address]
+		return n == nil || s.nodes.isLost(n)
+	})
+	for _, address := range witnesses {
+		if !s.nodes.byAddress[address].up(now) {
+			return address
+		}
+	}
+	if len(witnesses) == 0 {
+		s.nodes.tell(now, asker, collect(desc))
+	}
+	op, pending := &wire.AdminOp{Table: desc.Table, Hash: desc.First, Kind: &wire.AdminOp_Describe{Describe: &wire.Empty{}}}, len(witnesses)
+	for _, address := range witnesses {
+		s.out.send(address, op, func(now time.Duration, result *wire.AdminResult) {
+			if !succeeded(result) {
+				return
+			}
+			if pending--; pending == 0 && p.route.Desc.Generation == desc.Generation {
+				s.nodes.tell(now, asker, collect(desc))
+			}
+		})
+	}
+	return ""
 }

@@ -177,6 +177,8 @@ func (w *world) perform(h *host, op *wire.AdminOp) *wire.AdminResult {
 		delete(h.directories, op.Table)
 	case *wire.AdminOp_Collect:
 		h.collected = append(h.collected, kind.Collect.Id)
+	case *wire.AdminOp_Describe:
+		result.Partitions = append(result.Partitions, w.status(w.group(op.Table, op.Hash), address))
 	case *wire.AdminOp_DescribeTable:
 		for _, g := range w.groups {
 			if g.desc.Table == op.Table && w.leader(g).GetAddress() == address {

@@ -99,7 +99,7 @@ func (r *Replica) respond() {
 		return // the descriptor may be about to change, and with it the voters
 	}
 	for _, a := range r.askers {
-		response := &wire.RecoveryResponse{Nonce: a.nonce, Desc: r.Descriptor(), Term: r.term, Leading: r.lead != nil}
+		response := &wire.RecoveryResponse{Nonce: a.nonce, Desc: r.Descriptor(), Term: r.term, Leading: r.lead != nil, Vouches: !r.recovery.blocks()}
 		// A learner can't campaign, so a floor at its log might be one that nobody can reach.
 		// Until it knows itself a voter, the old voters hold whatever it helped to commit.
 		if r.state.GetDesc().Member(r.name.Replica).Votes() || r.refilling() {

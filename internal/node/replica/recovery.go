@@ -29,8 +29,9 @@ import (
 //   - Any response may name a newer descriptor. Then that one's voters must answer too.
 //   - A replica that hasn't answered is not heeded, but asked: it may be such a newcomer.
 //   - If a voter's node has lost its disk, the new store at that address answers in its place.
-//     If that knows nothing of the group, the lost disk may have been the only one that knew
-//     of a move, and control's descriptor is needed as well. No move follows a merge's freeze.
+//   - A move takes only two of the old voters, and this replica may have been one. If another
+//     is lost, empty or itself still asking, that may have been the second, and control's
+//     descriptor is needed as well. No move follows a merge's freeze.
 //   - At least one of the other voters must still have its disk.
 //
 // A nil *recovery is one that has ended, or was never needed. The methods take the
@@ -141,14 +142,23 @@ func (v *recovery) silent(desc *wire.Descriptor) []*wire.Member {
 
 func (v *recovery) needsControl(desc *wire.Descriptor) bool {
 	return !v.heardControl && !merge.Frozen(desc) && slices.ContainsFunc(desc.GetMembers(), func(m *wire.Member) bool {
-		response := v.responses[m.Replica]
-		return m.Votes() && response != nil && response.Desc == nil && !v.nodes.Lost(m.Store)
+		return m.Votes() && m.Replica != v.replica && v.mayHaveForgotten(m)
 	})
+}
+
+// mayHaveForgotten is false of a voter whose answer is still awaited.
+func (v *recovery) mayHaveForgotten(m *wire.Member) bool {
+	if response := v.responses[m.Replica]; response != nil {
+		return !response.Vouches
+	}
+	return v.nodes.Lost(m.Store)
 }
 
 // A Wait says why a replica can't take part yet. The zero Wait is that of one that can.
 type Wait struct {
 	For string // in an operator's words
+	// Asking is true until it has heard from all who could remind it of what it may have forgotten.
+	Asking bool
 	// Recovering is false if all those whom it would ask are gone: it has most likely been removed.
 	Recovering bool
 	// NeedsControl asks for control's descriptor; see HearControl.
@@ -159,7 +169,7 @@ func (v *recovery) wait(desc *wire.Descriptor) (w Wait) {
 	if !v.blocks() {
 		return w
 	}
-	w.Recovering, w.NeedsControl = desc == nil || len(v.sources(desc)) > 0, v.needsControl(desc)
+	w = Wait{Asking: true, Recovering: desc == nil || len(v.sources(desc)) > 0, NeedsControl: v.needsControl(desc)}
 	var addresses []string
 	for _, m := range v.silent(desc) {
 		addresses = append(addresses, m.Address)
@@ -168,7 +178,7 @@ func (v *recovery) wait(desc *wire.Descriptor) (w Wait) {
 	case len(addresses) > 0:
 		w.For = fmt.Sprintf("word from %s, to rule out that this disk is an old copy", strings.Join(addresses, " and "))
 	case w.NeedsControl:
-		w.For = "word from control, since another voter has lost all knowledge of the partition"
+		w.For = "word from control, since another voter too may have forgotten that the partition has moved"
 	case desc != nil:
 		w.For = "word from the voters that have replaced those it knew, if any have"
 	}

@@ -48,9 +48,9 @@ func wantTerm(t *testing.T, v *recovery, desc *wire.Descriptor, holds func(posit
 func TestRecoveryTakesTheHighestTermAndTheBestLogOfAllVoters(t *testing.T) {
 	desc, v := voters(1, 1, 2, 3), newRecovery(1, neighbours{}, 1)
 	wantWait(t, v, desc, "word from b and c")
-	v.record(desc, 2, &wire.RecoveryResponse{Desc: desc, Term: 7, LastTerm: 4, LastIndex: 90}, false)
+	v.record(desc, 2, &wire.RecoveryResponse{Desc: desc, Vouches: true, Term: 7, LastTerm: 4, LastIndex: 90}, false)
 	wantWait(t, v, desc, "word from c")
-	v.record(desc, 3, &wire.RecoveryResponse{Desc: desc, Term: 5, LastTerm: 5, LastIndex: 20}, false)
+	v.record(desc, 3, &wire.RecoveryResponse{Desc: desc, Vouches: true, Term: 5, LastTerm: 5, LastIndex: 20}, false)
 	wantTerm(t, v, desc, holdsAll, 7)
 
 	if v.mayVoteIn(7) || !v.mayVoteIn(8) {
@@ -63,7 +63,7 @@ func TestRecoveryTakesTheHighestTermAndTheBestLogOfAllVoters(t *testing.T) {
 		t.Error("it must end with an entry of the spent term, and no sooner")
 	}
 
-	v.record(desc, 3, &wire.RecoveryResponse{Desc: desc, Term: 5, LastTerm: 5, LastIndex: 18}, false)
+	v.record(desc, 3, &wire.RecoveryResponse{Desc: desc, Vouches: true, Term: 5, LastTerm: 5, LastIndex: 18}, false)
 	if floor := v.floor(desc); floor != (position{5, 18}) || v.blocks() {
 		t.Errorf("after c lost two entries in a power cut, the floor is %v", floor)
 	}
@@ -72,18 +72,18 @@ func TestRecoveryTakesTheHighestTermAndTheBestLogOfAllVoters(t *testing.T) {
 func TestRecoveryDeposesOnlyALeaderThatOverratesTheReplica(t *testing.T) {
 	for held, want := range map[position]uint64{{5, 20}: 5, {4, 20}: 6} {
 		desc, v := voters(1, 1, 2, 3), newRecovery(1, neighbours{}, 1)
-		v.record(desc, 2, &wire.RecoveryResponse{Desc: desc, Term: 5, Leading: true, MatchTerm: 5, MatchIndex: 20}, false)
-		v.record(desc, 3, &wire.RecoveryResponse{Desc: desc, Term: 5}, false)
+		v.record(desc, 2, &wire.RecoveryResponse{Desc: desc, Vouches: true, Term: 5, Leading: true, MatchTerm: 5, MatchIndex: 20}, false)
+		v.record(desc, 3, &wire.RecoveryResponse{Desc: desc, Vouches: true, Term: 5}, false)
 		wantTerm(t, v, desc, func(entry position) bool { return entry == held }, want)
 	}
 }
 
 func TestANewerDescriptorReopensRecovery(t *testing.T) {
 	old, moved, v := voters(1, 1, 2, 3), voters(2, 1, 2, 4), newRecovery(1, neighbours{}, 1)
-	v.record(old, 2, &wire.RecoveryResponse{Desc: old, Term: 2}, false)
-	v.record(old, 3, &wire.RecoveryResponse{Desc: old, Term: 2}, false)
+	v.record(old, 2, &wire.RecoveryResponse{Desc: old, Vouches: true, Term: 2}, false)
+	v.record(old, 3, &wire.RecoveryResponse{Desc: old, Vouches: true, Term: 2}, false)
 	wantTerm(t, v, old, holdsAll, 2)
-	v.record(old, 2, &wire.RecoveryResponse{Desc: moved, Term: 3}, false)
+	v.record(old, 2, &wire.RecoveryResponse{Desc: moved, Vouches: true, Term: 3}, false)
 	wantWait(t, v, v.heard, "word from d")
 	if v.heeds(4) {
 		t.Error("d is heeded before it has answered")
@@ -99,9 +99,11 @@ func TestRecoveryWhenOtherDisksAreGone(t *testing.T) {
 		}
 		return v
 	}
-	informed := &wire.RecoveryResponse{Desc: desc, Term: 2}
+	informed := &wire.RecoveryResponse{Desc: desc, Vouches: true, Term: 2}
 
 	v := recoverWith(neighbours{lost: []uint64{3}}, map[uint64]*wire.RecoveryResponse{2: informed})
+	wantWait(t, v, desc, "word from control")
+	v.recordControl(desc)
 	wantTerm(t, v, desc, holdsAll, 2)
 
 	v = recoverWith(neighbours{stores: map[string]uint64{"c": 33}}, map[uint64]*wire.RecoveryResponse{2: informed, 3: {}})
@@ -112,4 +114,13 @@ func TestRecoveryWhenOtherDisksAreGone(t *testing.T) {
 	v = recoverWith(neighbours{stores: map[string]uint64{"b": 22, "c": 33}}, map[uint64]*wire.RecoveryResponse{2: {}, 3: {}})
 	v.recordControl(desc)
 	wantWait(t, v, desc, "voters that have replaced")
+}
+
+func TestAVoterThatIsStillAskingVouchesForNobody(t *testing.T) {
+	desc, v := voters(1, 1, 2, 3), newRecovery(1, neighbours{}, 1)
+	v.record(desc, 2, &wire.RecoveryResponse{Desc: desc, Term: 2}, false)
+	v.record(desc, 3, &wire.RecoveryResponse{Desc: desc, Vouches: true, Term: 2}, false)
+	wantWait(t, v, desc, "word from control")
+	v.record(desc, 2, &wire.RecoveryResponse{Desc: desc, Vouches: true, Term: 2}, false)
+	wantTerm(t, v, desc, holdsAll, 2)
 }

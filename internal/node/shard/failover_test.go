@@ -115,6 +115,7 @@ func TestPowerCutEverywhere(t *testing.T) {
 	for _, name := range st.names {
 		st.restart(name, nil)
 	}
+	st.answerFromControl(1)
 	st.wantCount(1, 3)
 	st.wantSettled(1, "a", "b", "c")
 }
@@ -136,6 +137,7 @@ func TestOldDiskWaitsForTheOnlyWitness(t *testing.T) {
 		t.Fatalf("b waits for %q", why)
 	}
 	st.restart("a", nil)
+	st.answerFromControl(1)
 	st.wantCount(1, 1)
 	st.wantSettled(1, "a", "b", "c")
 }
@@ -193,6 +195,7 @@ func TestLostStoreIsNotWaitedFor(t *testing.T) {
 	st.restart("b", nil)
 	st.run(time.Minute)
 	st.tell(Conditions{LostStores: []uint64{st.actors["a"].self.Store}}, "b")
+	st.answerFromControl(1)
 	st.wantCount(1, 1)
 }
 
@@ -390,8 +393,8 @@ func TestCopiesOfAWriteInFlightTogetherApplyOnce(t *testing.T) {
 	st.sever("a", "b", "c")
 	st.actors["b"].shard, st.actors["c"].shard = nil, nil
 	st.run(time.Millisecond)
-	st.restart("b", nil)
-	st.restart("c", nil)
+	st.resume("b")
+	st.resume("c")
 	st.actors["b"].stuck, st.actors["c"].stuck = true, true
 	st.heal("a", "b", "c")
 	st.run(time.Millisecond)
@@ -491,6 +494,7 @@ func TestReplicaAsksControlWhenAWitnessHasLostItsDisk(t *testing.T) {
 			t.Fatalf("%s leads, though only d has the write", st.leader(1))
 		}
 		st.restart("d", nil)
+		st.answerFromControl(1)
 		st.wantCount(1, 1)
 		st.wantSettled(1, "b", "c", "d")
 	})

@@ -4,16 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
 // Only one of the partition's members has an old disk. The other old disk is on a node that the partition has left.
 // All that has ever been acknowledged is on d, which is down for a while.
 func TestAFormerMembersOldDiskRevivesNoOldGroup(t *testing.T) {
-	if knownbug.Fails(t, "D9") {
-		return
-	}
 	st := newStage(t, "a", "b", "c", "d")
 	st.do(st.increment(1))
 	st.run(time.Second)

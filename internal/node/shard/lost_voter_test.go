@@ -1,11 +1,11 @@
 package shard
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"heatsink/internal/data/item"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -22,6 +22,24 @@ func (st *stage) controlsWord(newest *wire.Descriptor, names ...string) {
 				})
 			}
 		}
+	}
+}
+
+// answerFromControl lets the replicas that have restarted ask each other, and then gives control's word to those that need it.
+// Control knows the newest descriptor of the hash that any running node does.
+func (st *stage) answerFromControl(hash uint64) {
+	st.run(0)
+	var newest *wire.Descriptor
+	running := slices.DeleteFunc(slices.Clone(st.names), func(name string) bool { return st.actors[name].shard == nil })
+	for _, name := range running {
+		if g := st.holder(name, hash); g != nil && g.applied().Generation > newest.GetGeneration() {
+			newest = g.applied()
+		}
+	}
+	waits := func(name string) bool { return st.actors[name].shard.Stats().Waiting > 0 }
+	for end := st.now + 5*time.Second; st.now < end && slices.ContainsFunc(running, waits); {
+		st.controlsWord(newest, running...)
+		st.run(100 * time.Millisecond)
 	}
 }
 
@@ -49,9 +67,6 @@ func (st *stage) wantNoStaleCount(newest *wire.Descriptor, acknowledged int64, n
 // This is TestReplicaAsksControlWhenAWitnessHasLostItsDisk, but for what becomes of a after it has left the group.
 // b's is the only old disk. Nobody vouches for it: a was declared lost while b still ran on its latest.
 func TestAnOldDiskAsksControlWhenAWitnessHasBeenDeclaredLost(t *testing.T) {
-	if knownbug.Fails(t, "D6") {
-		return
-	}
 	for _, fate := range []string{"wiped", "declared lost"} {
 		t.Run("a is "+fate, func(t *testing.T) {
 			st := newStage(t, "a", "b", "c", "d")
@@ -87,9 +102,6 @@ func TestAnOldDiskAsksControlWhenAWitnessHasBeenDeclaredLost(t *testing.T) {
 
 // b is the group's only member with an old disk. a has left the group, so its disk is no concern of this partition's.
 func TestAFormerMembersOldDiskDoesNotVouchForAMembers(t *testing.T) {
-	if knownbug.Fails(t, "D9") {
-		return
-	}
 	st := newStage(t, "a", "b", "c", "d")
 	st.do(st.increment(1))
 	st.run(time.Second)

@@ -334,6 +334,7 @@ func TestAnOldDiskAndALaggardCannotReviveACollectedPartition(t *testing.T) {
 		t.Fatal("the dead partition has a leader")
 	}
 	st.drop = nil
+	st.answerFromControl(1)
 	st.wantMerged("a", "b", "c")
 	st.wantCount(200, 2)
 }

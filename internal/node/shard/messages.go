@@ -36,7 +36,7 @@ func (s *Shard) Deliver(now time.Duration, from *wire.Identity, m *wire.PeerMess
 	}
 	if m.ToStore != s.cfg.Self.Store {
 		if m.GetRecoveryRequest() != nil {
-			s.host.Send(from.Address, replica.RemovalNotice(from, m, s.newestDescriptor(m.Table, m.Partition)))
+			s.answerForEarlierStore(from, m)
 		}
 		return
 	}
@@ -45,6 +45,15 @@ func (s *Shard) Deliver(now time.Duration, from *wire.Identity, m *wire.PeerMess
 	} else if !s.tables.dropped(m.Table) {
 		s.deliverToAbsent(from, m)
 	}
+}
+
+// answerForEarlierStore takes a recovery request that was meant for a store which this one has replaced at its address.
+func (s *Shard) answerForEarlierStore(from *wire.Identity, m *wire.PeerMessage) {
+	answer := replica.RemovalNotice(from, m, s.newestDescriptor(m.Table, m.Partition))
+	if g := s.tables.group(m.Table, m.Partition); g != nil {
+		answer.GetRecoveryResponse().Vouches = !g.replica.Wait().Asking
+	}
+	s.host.Send(from.Address, answer)
 }
 
 // newestDescriptor is what this store can say in place of an earlier one at its address. It may be nil.

@@ -40,6 +40,7 @@ func TestAnIDLastsFromWhenItsWriteTakesEffect(t *testing.T) {
 			for _, name := range st.names {
 				st.restart(name, nil)
 			}
+			st.answerFromControl(1)
 		},
 		"a split follows it": func(st *stage, last func()) {
 			loseAnswers(st)

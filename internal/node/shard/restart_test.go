@@ -50,6 +50,7 @@ func TestARestartWithProofDoesNotEndARecovery(t *testing.T) {
 		t.Fatalf("%s leads without the acknowledged write", st.leader(1))
 	}
 	st.restart("a", nil)
+	st.answerFromControl(1)
 	st.wantCount(1, 1)
 }
 

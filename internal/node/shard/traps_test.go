@@ -238,6 +238,7 @@ func TestOldDiskThatKnowsNoLivingWitnessWaits(t *testing.T) {
 	}
 	st.drop = nil
 	st.restart("a", nil)
+	st.answerFromControl(1)
 	st.wantCount(1, 1)
 	st.wantSettled(1, "a", "b", "c")
 }

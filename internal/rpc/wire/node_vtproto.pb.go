@@ -198,6 +198,7 @@ func (m *RecoveryResponse) CloneVT() *RecoveryResponse {
 	r.Leading = m.Leading
 	r.MatchIndex = m.MatchIndex
 	r.MatchTerm = m.MatchTerm
+	r.Vouches = m.Vouches
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1008,6 +1009,9 @@ func (this *RecoveryResponse) EqualVT(that *RecoveryResponse) bool {
 		return false
 	}
 	if this.MatchTerm != that.MatchTerm {
+		return false
+	}
+	if this.Vouches != that.Vouches {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2356,6 +2360,18 @@ func (m *RecoveryResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Vouches {
+		i--
+		if m.Vouches {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.MatchTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MatchTerm))
@@ -3843,6 +3859,9 @@ func (m *RecoveryResponse) SizeVT() (n int) {
 	}
 	if m.MatchTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MatchTerm))
+	}
+	if m.Vouches {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5592,6 +5611,26 @@ func (m *RecoveryResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Vouches", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Vouches = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

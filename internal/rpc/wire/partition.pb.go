@@ -142,9 +142,11 @@ type Descriptor struct {
 	NextReplica uint64    `protobuf:"varint,7,opt,name=next_replica,json=nextReplica,proto3" json:"next_replica,omitempty"` // replica IDs are never reused
 	// How many more partitions this one may become by splitting for heat. A split
 	// divides it, which keeps the table's limit without asking anyone.
-	SplitCredit   uint32         `protobuf:"varint,8,opt,name=split_credit,json=splitCredit,proto3" json:"split_credit,omitempty"`
-	Splits        []*LogPosition `protobuf:"bytes,9,rep,name=splits,proto3" json:"splits,omitempty"` // the latest few in this partition's own log, oldest first
-	Merge         *Merge         `protobuf:"bytes,50,opt,name=merge,proto3" json:"merge,omitempty"`  // that the partition is a side of, if one is under way
+	SplitCredit uint32         `protobuf:"varint,8,opt,name=split_credit,json=splitCredit,proto3" json:"split_credit,omitempty"`
+	Splits      []*LogPosition `protobuf:"bytes,9,rep,name=splits,proto3" json:"splits,omitempty"` // the latest few in this partition's own log, oldest first
+	Merge       *Merge         `protobuf:"bytes,50,opt,name=merge,proto3" json:"merge,omitempty"`  // that the partition is a side of, if one is under way
+	// Only in the catalog's record: the nodes to which control has ordered a move at this generation.
+	Invited       []string `protobuf:"bytes,70,rep,name=invited,proto3" json:"invited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -245,6 +247,13 @@ func (x *Descriptor) GetSplits() []*LogPosition {
 func (x *Descriptor) GetMerge() *Merge {
 	if x != nil {
 		return x.Merge
+	}
+	return nil
+}
+
+func (x *Descriptor) GetInvited() []string {
+	if x != nil {
+		return x.Invited
 	}
 	return nil
 }
@@ -2010,7 +2019,7 @@ var File_partition_proto protoreflect.FileDescriptor
 
 const file_partition_proto_rawDesc = "" +
 	"\n" +
-	"\x0fpartition.proto\x12\vheatsink.v1\"\xcd\x02\n" +
+	"\x0fpartition.proto\x12\vheatsink.v1\"\xe7\x02\n" +
 	"\n" +
 	"Descriptor\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x0e\n" +
@@ -2024,7 +2033,8 @@ const file_partition_proto_rawDesc = "" +
 	"\fnext_replica\x18\a \x01(\x04R\vnextReplica\x12!\n" +
 	"\fsplit_credit\x18\b \x01(\rR\vsplitCredit\x120\n" +
 	"\x06splits\x18\t \x03(\v2\x18.heatsink.v1.LogPositionR\x06splits\x12(\n" +
-	"\x05merge\x182 \x01(\v2\x12.heatsink.v1.MergeR\x05merge\"\x9d\x01\n" +
+	"\x05merge\x182 \x01(\v2\x12.heatsink.v1.MergeR\x05merge\x12\x18\n" +
+	"\ainvited\x18F \x03(\tR\ainvited\"\x9d\x01\n" +
 	"\x05Merge\x12\x12\n" +
 	"\x04left\x18\x01 \x01(\x06R\x04left\x12\x14\n" +
 	"\x05right\x18\x02 \x01(\x06R\x05right\x12'\n" +
