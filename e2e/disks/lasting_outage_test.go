@@ -81,9 +81,6 @@ func startWithTwoDisksFullInTurn(t *testing.T) (*torture.Rig, []*cluster.Member)
 }
 
 func TestATableCanBeDeletedAfterTwoDisksHaveFilledInTurn(t *testing.T) {
-	if knownbug.FailsSlowly(t, "H7") {
-		return
-	}
 	t.Parallel()
 	rig, _ := startWithTwoDisksFullInTurn(t)
 	if err := rig.Operator.DeleteTable(Patiently(t), "hoard"); err != nil {
@@ -92,9 +89,6 @@ func TestATableCanBeDeletedAfterTwoDisksHaveFilledInTurn(t *testing.T) {
 }
 
 func TestReadsOutliveARestartAfterTwoDisksHaveFilledInTurn(t *testing.T) {
-	if knownbug.FailsSlowly(t, "H7") {
-		return
-	}
 	t.Parallel()
 	rig, nodes := startWithTwoDisksFullInTurn(t)
 	Check(t, readsBackKept(Patiently(t), rig, "hoard"))

@@ -191,11 +191,21 @@ func (fs *followers) askOnly(chosen *follower, also func(*AnswerTimer) bool) {
 	}
 }
 
-// haveRoom reports whether the leader and enough live followers to make a majority have disks less full than the limit.
+// haveRoom reports whether the leader and enough followers that take entries to make a majority have disks less full than the limit.
 func (fs *followers) haveRoom(limit wire.Fullness) bool {
-	roomy := func(f *follower) bool { return f.fullness < limit }
-	return fs.host.Fullness() < limit &&
-		(!slices.ContainsFunc(fs.list, func(f *follower) bool { return !roomy(f) }) || fs.quorum(roomy))
+	if fs.host.Fullness() >= limit {
+		return false
+	}
+	if !slices.ContainsFunc(fs.list, func(f *follower) bool { return f.fullness >= limit }) {
+		return true // whatever may hold up a write, it isn't room
+	}
+	return fs.quorum(func(f *follower) bool { return f.fullness < limit && fs.takesEntries(f) })
+}
+
+// takesEntries reports whether the follower could log what comes next. One that is silent, or waits for a snapshot, is no help to a majority.
+func (fs *followers) takesEntries(f *follower) bool {
+	needsSnapshot := f.match < fs.log.record.Truncated && (f.full() || f.rebuild.snapshotting() || f.rebuild.lastFailure != 0)
+	return !f.silent && !needsSnapshot
 }
 
 // spares reports whether a follower's disk is better off without an append.

@@ -35,9 +35,6 @@ func (st *stage) readsWithin(limit time.Duration) bool {
 // All three nodes are up, and a and c hold the whole log. The leader counts on b's room, and so spares c.
 // But b needs a snapshot, which it refuses. So nothing is ever committed.
 func TestAFullFollowerThatNeedsASnapshotIsNotCountedOnForRoom(t *testing.T) {
-	if knownbug.Fails(t, "H7") {
-		return
-	}
 	start := func(t *testing.T) *stage {
 		st := newStage(t, "a", "b", "c")
 		st.leaveBehindWithAFullDisk("b")
@@ -72,6 +69,24 @@ func TestAFullFollowerThatNeedsASnapshotIsNotCountedOnForRoom(t *testing.T) {
 			t.Fatal("with all three nodes up, no read was served in 5 minutes")
 		}
 	})
+}
+
+// b has room, but its snapshot takes long. Meanwhile only c can make a majority.
+func TestAFollowerThatIsBeingRebuiltIsNotCountedOnForRoom(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.leaveBehindWithAFullDisk("b")
+	st.actors["a"].slow = true
+	st.tell(Conditions{}, "b")
+	st.tell(Conditions{Disk: wire.Fullness_FULL}, "c")
+	st.run(2 * time.Second)
+	for i := range 2 { // the first tells the leader of c's disk
+		req := st.increment(1)
+		req.Body, _ = (&wire.Write{Kind: wire.Write_DELETE}).MarshalVT()
+		k := st.send("a", req)
+		if st.run(2 * time.Second); k.reply.GetStatus() != wire.Reply_DONE {
+			t.Fatalf("delete %d got %v", i, k.reply)
+		}
+	}
 }
 
 // Two of three are up, with their disks intact.
