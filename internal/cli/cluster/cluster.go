@@ -122,6 +122,7 @@ func (c *Cluster) newMember(role Role, i int) (*Member, error) {
 	if err != nil {
 		return nil, err
 	}
+	ports.keepFor(filepath.Join(c.cfg.Dir, layoutName))
 	name := fmt.Sprintf("%s-%d", role, i)
 	m := &Member{
 		Name: name, Role: role, Listen: ports.Address(0), Metrics: ports.Address(3),

@@ -15,6 +15,7 @@ const (
 
 	// blockSize covers a guard, the three ports that a control process may use, and one for metrics.
 	blockSize = 5
+	blocks    = (lastPort - firstPort) / blockSize
 )
 
 // Ports is a claim on four consecutive loopback ports. The claim is a socket
@@ -28,15 +29,16 @@ type Ports struct {
 	base int
 }
 
-// ClaimPorts finds a block that nobody is using or has claimed. It prefers one outside the range for
-// outgoing connections, since nothing reserves the ports of a cluster that has stopped and may resume.
-func ClaimPorts() (*Ports, error) {
-	const blocks = (lastPort - firstPort) / blockSize
-	start := rand.IntN(blocks)
+// ClaimPorts finds a block that nobody is using or has claimed. It prefers one outside the range for outgoing connections,
+// since nothing reserves the ports of a cluster that has stopped and may resume, and one that no such cluster has kept.
+func ClaimPorts() (*Ports, error) { return claimFrom(rand.IntN(blocks)) }
+
+func claimFrom(start int) (*Ports, error) {
 	low, high := ephemeralPorts()
 	for _, anywhere := range []bool{false, true} {
 		for i := range blocks {
-			if base := firstPort + (start+i)%blocks*blockSize; anywhere || base+blockSize <= low || base > high {
+			base := firstPort + (start+i)%blocks*blockSize
+			if ephemeral := base+blockSize > low && base <= high; anywhere || !ephemeral && !kept(base) {
 				if ports, err := claimBlock(base); err == nil {
 					return ports, nil
 				}
