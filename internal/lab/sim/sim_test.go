@@ -85,7 +85,7 @@ func runAll(t *testing.T, first, seeds uint64) map[string]int {
 				cores <- struct{}{}
 				r := Run(first+n-1, out)
 				<-cores
-				if err := r.Err(); err != nil {
+				if err := verdict(r); err != nil {
 					t.Error(err)
 				}
 				mu.Lock()
