@@ -118,7 +118,8 @@ spec:
             - {name: HEATSINK_CACHE, value: "4096"}
             - {name: HEATSINK_RESERVE, value: "10240"}
           ports: [{name: metrics, containerPort: 9000}]
-          readinessProbe: {httpGet: {path: /readyz, port: metrics}, periodSeconds: 2}
+          # The disruption budget goes by this. An emptied node passes /readyz long before it has been refilled.
+          readinessProbe: {httpGet: {path: /replicatedz, port: metrics}, periodSeconds: 2}
           resources: {requests: {cpu: "4", memory: 8Gi}}
           securityContext: {readOnlyRootFilesystem: true, allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
           volumeMounts:

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -11,15 +12,15 @@ import (
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
-	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/lab/clustertest"
 	"heatsink/internal/router/dynamo"
 )
 
 // This follows docs/operations.md, under "Adding, retiring and replacing machines": each node gets a new
 // disk, "one zone at a time, and go on only when heatsink status --check succeeds".
 func TestReplacingDisksZoneByZoneLosesNothing(t *testing.T) {
-	if knownbug.FailsSlowly(t, "D4") {
-		return
+	if !clustertest.Long() {
+		t.Skip("balancing takes minutes, so this runs only at full size")
 	}
 	t.Parallel()
 	const items = 60
@@ -107,4 +108,32 @@ func TestReplacingDisksZoneByZoneLosesNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Kubernetes evicts the next node once the last one's readiness probe has passed.
+func TestTheKubernetesProbeWaitsUntilAnEmptiedNodeIsRefilled(t *testing.T) {
+	t.Parallel()
+	_, nodeSet, _ := strings.Cut(source(t, "deploy/kubernetes/heatsink.yaml"), "args: [node]")
+	path := regexp.MustCompile(`readinessProbe: {httpGet: {path: (\S+),`).FindStringSubmatch(nodeSet)[1]
+	s := start(t, cluster.Config{Nodes: 3})
+	check(t, s.client.CreateTable(t.Context(), client.Table{Name: "players", ReadBudget: 100, WriteBudget: 100, Partitions: 20}))
+	nodes := s.Members(cluster.Node)
+	probe := func(m *cluster.Member) error { _, err := m.Get(t.Context(), path); return err }
+	for _, m := range nodes {
+		eventually(t, func() error { return probe(m) })
+	}
+
+	emptied, peer := nodes[0], nodes[1]
+	check(t, emptied.Stop())
+	check(t, emptied.Wipe())
+	check(t, peer.Stop()) // so that the refill can't end
+	check(t, emptied.Start())
+	check(t, emptied.WaitReady(t.Context()))
+	for end := time.Now().Add(6 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		if probe(emptied) == nil {
+			t.Fatalf("%s passes on a node that holds none of its replicas", path)
+		}
+	}
+	check(t, peer.Start())
+	eventually(t, func() error { return probe(emptied) })
 }

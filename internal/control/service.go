@@ -158,6 +158,7 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 	ack, voters := &wire.NodeReportAck{Ops: l.sender.collect(report.Node.Address)}, 0
 	l.with(func(st *controller.Controller, now time.Duration) {
 		ack.WantFull, ack.LostStores = st.Report(now, report), l.lost
+		ack.Replicated = st.Replicated(now, report.Node.Address)
 		voters = st.NodesInService()
 	})
 	s.time.vote(report.Node.Address, report.WallMs, voters)

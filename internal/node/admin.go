@@ -96,6 +96,7 @@ func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAc
 	report := &wire.NodeReport{Node: n.self, Zone: n.cfg.Zone, Full: full, Stopping: c.Stopping, DiskFull: c.DiskFull()}
 	report.PaceNs, report.Slow = int64(liveness.Pace(n.mesh.lateness())), c.Slow
 	report.QueueingNs, report.Version = int64(n.congestion.Queueing(n.now())), version.String()
+	report.AsksIfReplicated = !n.replicated.Load() && n.ready() == nil
 	for _, w := range n.workers {
 		if _, err := ask(n.life, w, func(now time.Duration) any { w.shard.Report(now, report); return nil }); err != nil {
 			return nil, err
@@ -121,6 +122,9 @@ func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAc
 func (n *node) acknowledged(ack *wire.NodeReportAck, afterFailure bool) {
 	if !n.registered.Swap(true) || afterFailure {
 		slog.Info("reporting to control")
+	}
+	if ack.Replicated {
+		n.replicated.Store(true)
 	}
 	for _, op := range ack.Ops {
 		n.order(op, func(*wire.AdminResult) {})

@@ -22,7 +22,7 @@ func (a *Access) describeCluster(ctx context.Context) (s inspect.Cluster, err er
 
 // Status shows the cluster.
 type Status struct {
-	Check  bool `help:"Fail unless every partition, control process and router is healthy, now and 3 s later, as before the next step of a rolling restart."`
+	Check  bool `help:"Fail unless every partition, control process and router is healthy and no partition depends on one zone of three or more, now and 3 s later, as before the next step of a rolling restart."`
 	Access `embed:""`
 }
 
@@ -53,6 +53,9 @@ func faults(s inspect.Cluster) (faults []string) {
 	if s.UnhealthyPartitions > 0 {
 		faults = append(faults, fmt.Sprintf("%d partitions are unhealthy", s.UnhealthyPartitions))
 	}
+	if s.PartitionsInOneZone > 0 {
+		faults = append(faults, fmt.Sprintf("%d partitions have a majority of their replicas in one zone", s.PartitionsInOneZone))
+	}
 	for _, p := range s.Processes {
 		if p.State != "up" {
 			faults = append(faults, fmt.Sprintf("%s %s is %s", p.Role, p.Address, p.State))
@@ -73,6 +76,9 @@ func showSummary(p *page, s inspect.Cluster) {
 	p.line("Tables:      %d, of which %d unavailable and %d with requests refused", s.Tables, s.UnavailableTables, s.RefusedTables)
 	p.line("Requests:    %.0f served, %.0f refused and %.0f unavailable a second", s.Traffic.Served, s.Traffic.Refused, s.Traffic.Unavailable)
 	p.line("Partitions:  %d, of which %d unhealthy and %d leaderless; %d replicas moving", s.Partitions, s.UnhealthyPartitions, s.LeaderlessPartitions, s.Moves)
+	if s.Zones < 3 {
+		p.line("Zones:       %d, too few to lose one: restart or replace one node at a time", s.Zones)
+	}
 	if !s.CanCreateTables {
 		p.line("Tables can't be created just now: too few nodes are up and have room.")
 	}

@@ -59,6 +59,7 @@ type Controller struct {
 	processes     *processSet
 	nextReview    time.Duration
 	nextCensus    time.Duration
+	shortfalls    shortfalls
 }
 
 func newController(cfg Config) *Controller {

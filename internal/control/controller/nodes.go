@@ -37,6 +37,9 @@ type node struct {
 	waiting     string // what one of its replicas waits for
 	version     string
 	condition   placement.Condition
+	// Every report of this run since then has asked whether its partitions are healthy.
+	asksIfReplicated bool
+	askingSince      time.Duration
 }
 
 // These three may be called on a node that isn't known.
@@ -169,6 +172,10 @@ func (ns *nodeSet) heard(now time.Duration, report *wire.NodeReport) *node {
 		ns.byAddress[address] = n
 		ns.log.Info("a node has joined", "node", address, "zone", report.Zone, "version", report.Version)
 	}
+	if !n.asksIfReplicated || !n.record.Node.EqualVT(report.Node) {
+		n.askingSince = now
+	}
+	n.asksIfReplicated = report.AsksIfReplicated
 	if !n.record.Node.EqualVT(report.Node) || n.record.Zone != report.Zone {
 		n.record.Node, n.record.Zone, n.synced = report.Node, report.Zone, false
 		ns.out.put(nodePrefix+address, n.record)

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"slices"
 	"time"
 
 	"heatsink/internal/fairness/traffic"
@@ -61,11 +60,11 @@ type health struct {
 
 func (s *Controller) health(now time.Duration, t *table) (h health) {
 	for p := range t.all() {
-		led := s.nodes.byAddress[p.leader()].up(now)
-		if h.all++; !led {
+		h.all++
+		if !s.nodes.byAddress[p.leader()].up(now) {
 			h.leaderless++
 		}
-		if !led || !p.healthy || slices.ContainsFunc(p.route.Desc.Members, s.nodes.emptied) {
+		if !s.nodes.healthy(now, p) {
 			h.unhealthy++
 		}
 	}
@@ -78,7 +77,13 @@ func (s *Controller) health(now time.Duration, t *table) (h health) {
 // addTrouble fills in what a status says of partitions and traffic. It looks at every partition.
 func (s *Controller) addTrouble(now time.Duration, c *wire.ClusterStatus) {
 	sum := s.processes.rates(now)
+	c.Zones = s.nodes.zones()
 	for _, t := range s.tables.byID {
+		for p := range t.all() {
+			if c.Zones >= zonesForSafety && s.nodes.majorityInOneZone(p.route.Desc) {
+				c.PartitionsInOneZone++
+			}
+		}
 		h := s.health(now, t)
 		c.Partitions += h.all
 		c.UnhealthyPartitions += h.unhealthy

@@ -31,6 +31,7 @@ type world struct {
 
 type host struct {
 	id          *wire.Identity
+	zone        string
 	down, full  bool
 	directories map[uint64]*wire.Directory
 	collected   []uint64
@@ -110,7 +111,7 @@ func (w *world) report() {
 	reports := map[*host]*wire.NodeReport{}
 	for _, h := range w.hosts {
 		if !h.down {
-			reports[h] = &wire.NodeReport{Node: h.id, Full: h.full, Directories: map[uint64]uint64{}}
+			reports[h] = &wire.NodeReport{Node: h.id, Zone: h.zone, Full: h.full, Directories: map[uint64]uint64{}}
 		}
 	}
 	for _, g := range w.groups {

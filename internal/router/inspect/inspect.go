@@ -49,6 +49,9 @@ type Cluster struct {
 	UnhealthyPartitions, LeaderlessPartitions uint32
 	Moves                                     uint32
 
+	Zones               uint32 // that nodes name
+	PartitionsInOneZone uint32 // with a majority there; counted only among three zones or more
+
 	Traffic                          Traffic // requests a second, just now
 	UnavailableTables, RefusedTables uint32
 
@@ -86,6 +89,7 @@ func (c calls) describeCluster(ctx context.Context, scope dynamo.Scope, _ *struc
 		Tables: s.Tables, Partitions: s.Partitions, UnhealthyPartitions: s.UnhealthyPartitions,
 		LeaderlessPartitions: s.LeaderlessPartitions, Moves: s.Moves, Nodes: []Node{}, Waiting: append([]string{}, s.Waiting...),
 		Traffic: showTraffic(s.Traffic, scope.Caller), UnavailableTables: s.UnavailableTables, RefusedTables: s.RefusedTables,
+		Zones: s.Zones, PartitionsInOneZone: s.PartitionsInOneZone,
 	}
 	for _, p := range s.Processes {
 		cluster.Processes = append(cluster.Processes, Process{

@@ -2045,7 +2045,9 @@ type ClusterStatus struct {
 	Processes            []*Process             `protobuf:"bytes,90,rep,name=processes,proto3" json:"processes,omitempty"` // control processes, then routers, by address
 	Traffic              *Traffic               `protobuf:"bytes,91,opt,name=traffic,proto3" json:"traffic,omitempty"`     // a second, just now
 	UnavailableTables    uint32                 `protobuf:"varint,92,opt,name=unavailable_tables,json=unavailableTables,proto3" json:"unavailable_tables,omitempty"`
-	RefusedTables        uint32                 `protobuf:"varint,93,opt,name=refused_tables,json=refusedTables,proto3" json:"refused_tables,omitempty"` // that are available, but have had requests refused
+	RefusedTables        uint32                 `protobuf:"varint,93,opt,name=refused_tables,json=refusedTables,proto3" json:"refused_tables,omitempty"`                       // that are available, but have had requests refused
+	Zones                uint32                 `protobuf:"varint,94,opt,name=zones,proto3" json:"zones,omitempty"`                                                            // that nodes name
+	PartitionsInOneZone  uint32                 `protobuf:"varint,95,opt,name=partitions_in_one_zone,json=partitionsInOneZone,proto3" json:"partitions_in_one_zone,omitempty"` // with a majority there, though there are zones enough
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -2181,6 +2183,20 @@ func (x *ClusterStatus) GetUnavailableTables() uint32 {
 func (x *ClusterStatus) GetRefusedTables() uint32 {
 	if x != nil {
 		return x.RefusedTables
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetZones() uint32 {
+	if x != nil {
+		return x.Zones
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetPartitionsInOneZone() uint32 {
+	if x != nil {
+		return x.PartitionsInOneZone
 	}
 	return 0
 }
@@ -2691,7 +2707,7 @@ const file_control_proto_rawDesc = "" +
 	"\vAccessKeyId\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\";\n" +
 	"\rAccessKeyList\x12*\n" +
-	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\"\xc4\x04\n" +
+	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\"\x8f\x05\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\aelected\x18\x01 \x01(\tR\aelected\x12\x1a\n" +
 	"\bcontrols\x18\x02 \x03(\tR\bcontrols\x12-\n" +
@@ -2710,7 +2726,9 @@ const file_control_proto_rawDesc = "" +
 	"\tprocesses\x18Z \x03(\v2\x14.heatsink.v1.ProcessR\tprocesses\x12.\n" +
 	"\atraffic\x18[ \x01(\v2\x14.heatsink.v1.TrafficR\atraffic\x12-\n" +
 	"\x12unavailable_tables\x18\\ \x01(\rR\x11unavailableTables\x12%\n" +
-	"\x0erefused_tables\x18] \x01(\rR\rrefusedTables\"\xd5\x02\n" +
+	"\x0erefused_tables\x18] \x01(\rR\rrefusedTables\x12\x14\n" +
+	"\x05zones\x18^ \x01(\rR\x05zones\x123\n" +
+	"\x16partitions_in_one_zone\x18_ \x01(\rR\x13partitionsInOneZone\"\xd5\x02\n" +
 	"\n" +
 	"NodeStatus\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +

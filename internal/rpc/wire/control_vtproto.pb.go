@@ -642,6 +642,8 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.Traffic = m.Traffic.CloneVT()
 	r.UnavailableTables = m.UnavailableTables
 	r.RefusedTables = m.RefusedTables
+	r.Zones = m.Zones
+	r.PartitionsInOneZone = m.PartitionsInOneZone
 	if rhs := m.Controls; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1729,6 +1731,12 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 		return false
 	}
 	if this.RefusedTables != that.RefusedTables {
+		return false
+	}
+	if this.Zones != that.Zones {
+		return false
+	}
+	if this.PartitionsInOneZone != that.PartitionsInOneZone {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3607,6 +3615,20 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PartitionsInOneZone != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartitionsInOneZone))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.Zones != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Zones))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.RefusedTables != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefusedTables))
 		i--
@@ -4749,6 +4771,12 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	}
 	if m.RefusedTables != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefusedTables))
+	}
+	if m.Zones != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Zones))
+	}
+	if m.PartitionsInOneZone != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartitionsInOneZone))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9631,6 +9659,44 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RefusedTables |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 94:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Zones", wireType)
+			}
+			m.Zones = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Zones |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartitionsInOneZone", wireType)
+			}
+			m.PartitionsInOneZone = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartitionsInOneZone |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -600,6 +600,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.WallMs = m.WallMs
 	r.QueueingNs = m.QueueingNs
 	r.Version = m.Version
+	r.AsksIfReplicated = m.AsksIfReplicated
 	if rhs := m.Led; rhs != nil {
 		tmpContainer := make([]*PartitionStatus, len(rhs))
 		for k, v := range rhs {
@@ -644,6 +645,7 @@ func (m *NodeReportAck) CloneVT() *NodeReportAck {
 		return (*NodeReportAck)(nil)
 	}
 	r := new(NodeReportAck)
+	r.Replicated = m.Replicated
 	r.WantFull = m.WantFull
 	r.ClusterMs = m.ClusterMs
 	if rhs := m.LostStores; rhs != nil {
@@ -1792,6 +1794,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 	if this.Version != that.Version {
 		return false
 	}
+	if this.AsksIfReplicated != that.AsksIfReplicated {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1838,6 +1843,9 @@ func (this *NodeReportAck) EqualVT(that *NodeReportAck) bool {
 		}
 	}
 	if this.ClusterMs != that.ClusterMs {
+		return false
+	}
+	if this.Replicated != that.Replicated {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3398,6 +3406,18 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AsksIfReplicated {
+		i--
+		if m.AsksIfReplicated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
 	if len(m.Version) > 0 {
 		i -= len(m.Version)
 		copy(dAtA[i:], m.Version)
@@ -3565,6 +3585,18 @@ func (m *NodeReportAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Replicated {
+		i--
+		if m.Replicated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.ClusterMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterMs))
@@ -4326,6 +4358,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AsksIfReplicated {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4350,6 +4385,9 @@ func (m *NodeReportAck) SizeVT() (n int) {
 	}
 	if m.ClusterMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterMs))
+	}
+	if m.Replicated {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8130,6 +8168,26 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Version = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsksIfReplicated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AsksIfReplicated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8306,6 +8364,26 @@ func (m *NodeReportAck) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replicated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Replicated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -34,7 +34,7 @@ func limits(profiles bool) listen.Limits {
 
 // Config holds the flags that every role shares. Embed it with the tag `embed:""`.
 type Config struct {
-	Metrics string `help:"Serve /metrics, /healthz and /readyz here, without authentication." placeholder:"HOST:PORT"`
+	Metrics string `help:"Serve /metrics, /healthz, /readyz and /replicatedz here, without authentication." placeholder:"HOST:PORT"`
 	Pprof   bool   `help:"Also serve Go's profiles under /debug/pprof/ on --metrics. Anyone who reaches that port can then read them."`
 }
 
@@ -43,8 +43,9 @@ type Server struct {
 	// Registry is what /metrics serves. It starts with the Go runtime's and the process's own metrics.
 	Registry *prometheus.Registry
 
-	ready atomic.Pointer[func() error]
-	http  *http.Server
+	ready      atomic.Pointer[func() error]
+	replicated atomic.Pointer[func() bool] // nil in a role that has no replicas
+	http       *http.Server
 }
 
 // Start listens at once, so that a taken port is reported before any work begins.
@@ -53,7 +54,7 @@ func Start(cfg Config) (*Server, error) {
 	s := &Server{Registry: prometheus.NewRegistry()}
 	s.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	s.SetReady(func() error { return errors.New("starting") })
-	s.Registry.MustRegister(Condition("heatsink_ready", "1 while /readyz gives 200.", func() bool { return (*s.ready.Load())() == nil }))
+	s.Registry.MustRegister(Condition("heatsink_ready", "1 while /readyz gives 200.", func() bool { return s.isReady() == nil }))
 	build := prometheus.GaugeOpts{Name: "heatsink_build_info", Help: "Always 1.", ConstLabels: prometheus.Labels{"version": version.String()}}
 	s.Registry.MustRegister(prometheus.NewGaugeFunc(build, func() float64 { return 1 }))
 	slog.Info("starting", "version", version.String())
@@ -81,6 +82,32 @@ func Start(cfg Config) (*Server, error) {
 // or else what it is waiting for. The check is called from any goroutine.
 func (s *Server) SetReady(check func() error) { s.ready.Store(&check) }
 
+// SetReplicated gives the check that /replicatedz adds to that of /readyz. It must come before the first SetReady.
+func (s *Server) SetReplicated(check func() bool) { s.replicated.Store(&check) }
+
+func (s *Server) isReady() error { return (*s.ready.Load())() }
+
+// isReplicated says whether another node may be taken away, as far as this process is concerned.
+func (s *Server) isReplicated() error {
+	if err := s.isReady(); err != nil {
+		return err
+	}
+	if check := s.replicated.Load(); check != nil && !(*check)() {
+		return errors.New("since this node started, control has not seen all of its partitions with three replicas up and caught up")
+	}
+	return nil
+}
+
+func probe(check func() error, good string) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		if err := check(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, good)
+	}
+}
+
 // Condition returns a gauge that is 1 while something holds, and otherwise 0.
 func Condition(name, help string, holds func() bool) prometheus.Collector {
 	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
@@ -104,13 +131,8 @@ func (s *Server) routes(profiles bool) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", newScraper(s.Registry))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if err := (*s.ready.Load())(); err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		fmt.Fprintln(w, "ready")
-	})
+	mux.Handle("GET /readyz", probe(s.isReady, "ready"))
+	mux.Handle("GET /replicatedz", probe(s.isReplicated, "replicated"))
 	if profiles {
 		mux.HandleFunc("/debug/pprof/", pprof.Index)
 		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)

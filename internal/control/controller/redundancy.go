@@ -1,0 +1,85 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+)
+
+// This file answers the two questions that come before planned work on nodes:
+// may a whole zone go now, and has a node that was started got all its replicas back?
+
+// zonesForSafety is the fewest zones among which three replicas can outlive any one.
+const zonesForSafety = 3
+
+// zones counts the zones that nodes name. One whose nodes are all down counts too, since they may return.
+func (ns *nodeSet) zones() uint32 {
+	named := map[string]bool{}
+	for _, n := range ns.byAddress {
+		if n.record.Zone != "" {
+			named[n.record.Zone] = true
+		}
+	}
+	return uint32(len(named))
+}
+
+// majorityInOneZone reports whether the partition would be lost with one zone, now or once its move is over.
+func (ns *nodeSet) majorityInOneZone(desc *wire.Descriptor) bool {
+	var before, after []string
+	for _, m := range desc.Members {
+		n := ns.byAddress[m.Address]
+		if n == nil || n.record.Zone == "" {
+			continue
+		}
+		replaced := slices.ContainsFunc(desc.Members, func(other *wire.Member) bool {
+			return other.Role == wire.Member_LEARNER && other.Replaces == m.Replica
+		})
+		if m.Role == wire.Member_VOTER || m.Role == wire.Member_OUTGOING {
+			before = append(before, n.record.Zone)
+		}
+		if m.Role == wire.Member_VOTER && !replaced || m.Role == wire.Member_INCOMING || m.Role == wire.Member_LEARNER && m.Replaces != 0 {
+			after = append(after, n.record.Zone)
+		}
+	}
+	return repeats(before) || repeats(after)
+}
+
+func repeats(zones []string) bool {
+	slices.Sort(zones)
+	return len(slices.Compact(zones)) < len(zones)
+}
+
+// shortfalls lists the nodes that are members of an unhealthy partition. Finding them
+// takes a look at every partition, so one look serves all the nodes that ask for a while.
+type shortfalls struct {
+	at    time.Duration
+	nodes map[string]bool
+}
+
+// Replicated reports whether every partition that names the node has been seen healthy since the node began to ask.
+// That must have been long enough after for leaders to have told of what the node lacks.
+func (s *Controller) Replicated(now time.Duration, address string) bool {
+	n := s.nodes.byAddress[address]
+	if n == nil || !n.asksIfReplicated {
+		return false
+	}
+	if now-s.shortfalls.at >= time.Second {
+		s.shortfalls = shortfalls{now, map[string]bool{}}
+		for _, t := range s.tables.byID {
+			for p := range t.all() {
+				if !s.nodes.healthy(now, p) {
+					for _, m := range p.route.Desc.Members {
+						s.shortfalls.nodes[m.Address] = true
+					}
+				}
+			}
+		}
+	}
+	return s.shortfalls.at >= n.askingSince+silence && !s.shortfalls.nodes[address]
+}
+
+// healthy reports whether the partition has three replicas that are up and caught up.
+func (ns *nodeSet) healthy(now time.Duration, p *partition) bool {
+	return ns.byAddress[p.leader()].up(now) && p.healthy && !slices.ContainsFunc(p.route.Desc.Members, ns.emptied)
+}

@@ -1,0 +1,87 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+)
+
+func TestStatusCountsThePartitionsThatOneZoneWouldTakeWithIt(t *testing.T) {
+	for _, c := range []struct {
+		name    string
+		zones   [4]string // the last node joins after the table is made
+		doubled bool
+	}{
+		{"three zones, one for each replica", [4]string{"a", "b", "c", "a"}, false},
+		{"three zones, and two replicas in one", [4]string{"a", "a", "b", "c"}, true},
+		{"a node without a zone", [4]string{"a", "", "b", "c"}, false},
+		{"two zones, which can't do better", [4]string{"a", "a", "b", "b"}, false},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			w := newWorld(t, 3)
+			for i, h := range w.hosts {
+				h.zone = c.zones[i]
+			}
+			table := w.activeTable("players", 1000)
+			w.Report(w.clock, &wire.NodeReport{Node: &wire.Identity{Address: "n3", Store: 1, Boot: 1}, Zone: c.zones[3], Full: true})
+			want := uint32(0)
+			if c.doubled {
+				want = table.Partitions
+			}
+			if got := w.DescribeCluster(w.clock); got.PartitionsInOneZone != want || got.UnhealthyPartitions != 0 {
+				t.Errorf("%d partitions depend on one zone, and %d are unhealthy; want %d and none", got.PartitionsInOneZone, got.UnhealthyPartitions, want)
+			}
+		})
+	}
+}
+
+func TestAMoveCountsAgainstAZoneFromItsStartToItsEnd(t *testing.T) {
+	ns := &nodeSet{byAddress: map[string]*node{}}
+	for _, address := range []string{"a1", "a2", "b1", "c1"} {
+		ns.byAddress[address] = &node{record: &wire.NodeRecord{Zone: address[:1]}}
+	}
+	for _, c := range []struct {
+		stays, leaves, joins string
+		doubled              bool
+	}{{"c1", "a1", "a2", false}, {"a1", "c1", "a2", true}, {"a1", "a2", "c1", true}} {
+		for _, roles := range [][2]wire.Member_Role{{wire.Member_VOTER, wire.Member_LEARNER}, {wire.Member_OUTGOING, wire.Member_INCOMING}} {
+			desc := &wire.Descriptor{Members: []*wire.Member{
+				{Replica: 1, Address: "b1"}, {Replica: 2, Address: c.stays},
+				{Replica: 3, Address: c.leaves, Role: roles[0]}, {Replica: 4, Address: c.joins, Role: roles[1], Replaces: 3},
+			}}
+			if got := ns.majorityInOneZone(desc); got != c.doubled {
+				t.Errorf("%v depends on one zone: %v", desc, got)
+			}
+		}
+	}
+}
+
+func TestANodeIsReplicatedOnlyOnNewsFromAfterItsStart(t *testing.T) {
+	w := newWorld(t, 3)
+	w.activeTable("players", 1000)
+	w.run(time.Minute)
+	// untilReplicated has the node ask for a while, as its partitions' leaders go on saying what they last said.
+	untilReplicated := func(id *wire.Identity) time.Duration {
+		began := w.clock
+		for ; w.clock < began+time.Minute; w.clock += time.Second {
+			for _, h := range w.hosts[1:] {
+				w.Report(w.clock, &wire.NodeReport{Node: h.id})
+			}
+			w.Report(w.clock, &wire.NodeReport{Node: id, AsksIfReplicated: true})
+			if w.Replicated(w.clock, id.Address) {
+				break
+			}
+		}
+		return w.clock - began
+	}
+	same := w.hosts[0].id.Store
+	for boot := range uint64(2) {
+		if took := untilReplicated(&wire.Identity{Address: "n0", Store: same, Boot: boot}); took < silence || took > 2*silence {
+			t.Errorf("a restarted node passed after %v", took)
+		}
+	}
+	if took := untilReplicated(&wire.Identity{Address: "n0", Store: 1, Boot: 7}); took < time.Minute {
+		t.Errorf("an emptied node passed after %v", took)
+	}
+}
