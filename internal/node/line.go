@@ -87,7 +87,7 @@ func (l *line[T]) run(failed func(error)) {
 
 // connect sends what is queued, until the connection fails or the line moves to a better one.
 func (l *line[T]) connect() error {
-	hello := &wire.PeerBatch{Sender: l.node.self, Dialled: int64(l.node.now())}
+	hello := &wire.PeerBatch{Sender: l.node.self, Lineage: l.node.lineage, Dialled: int64(l.node.now())}
 	if c := l.offered.Swap(nil); c != nil && c.ctx.Err() == nil {
 		defer context.AfterFunc(l.ctx, func() { c.hangUp(nil) })()
 		defer c.hangUp(nil)
@@ -158,7 +158,7 @@ func (l *line[T]) send(c *connection, hello *wire.PeerBatch, leave func() bool) 
 	batch := hello.CloneVT()
 	for queued := []T(nil); c.ctx.Err() == nil && l.ctx.Err() == nil && !leave(); clear(queued) {
 		if queued, _ = l.outbox.Take(queued[:0]); len(queued) > 0 && write(batch, queued) == nil {
-			batch.Sender, batch.Dialled = nil, 0
+			batch.Sender, batch.Lineage, batch.Dialled = nil, nil, 0
 			l.outbox.Linger(time.Duration(max(batch.GapNs, l.gap.Load())))
 		}
 	}

@@ -163,6 +163,7 @@ func (m *mesh) Ping(address string, p *wire.Ping) {
 		m.pings[address] = l
 	}
 	p.WallMs, p.Stalling = m.node.date.Now().UnixMilli(), m.node.disk.Frozen(frozenWarning)
+	p.DisprovedBoot = m.node.witness.disprovedAt(address)
 	l.outbox.Put(queue.Flow{}, p, 1)
 	m.sent.pings.Add(1)
 }
@@ -292,7 +293,13 @@ func (n *node) servePeer(ctx context.Context, stream peerStream) error {
 		<-ctx.Done()
 		return context.Cause(ctx)
 	}
+	if err := n.witness.admit(batch); err != nil {
+		return err
+	}
 	for ; err == nil && batch.Ping != nil; batch, err = stream.Recv() {
+		if batch.Ping.DisprovedBoot == n.self.Boot {
+			n.marked.disprove()
+		}
 		n.mesh.track(func(now time.Duration) { n.mesh.tracker.Receive(now, from, batch.Ping) })
 	}
 	return err
@@ -303,6 +310,9 @@ func (n *node) takeMessages(c *connection, batch *wire.PeerBatch) (err error) {
 	from := batch.Sender
 	if from.GetBoot() == 0 {
 		return errNameless
+	}
+	if err := n.witness.admit(batch); err != nil {
+		return err
 	}
 	defer n.mesh.admit(c, batch)()
 	for ; err == nil && c.ctx.Err() == nil; batch, err = c.Recv() {

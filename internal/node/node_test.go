@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,6 +39,8 @@ type trio struct {
 	marks string
 	nodes [3]*node
 	stop  [3]func()
+	// disproved counts the runs that have ended because a peer showed their marks to be out of date.
+	disproved atomic.Int32
 }
 
 type noControl struct{ wire.ControlClient }
@@ -79,7 +83,16 @@ func (c *trio) start(i int, address, dir string) {
 	n := must(open(Config{Listen: address, Dir: dir, Cache: 16, SnapshotRate: 32, BackupRate: 32, Shards: 2, Mark: mark.Config{MarkDir: c.marks}}, c.keys))
 	ctx, cancel := context.WithCancel(context.Background())
 	ended, obs := make(chan error), must(observe.Start(observe.Config{}))
-	go func() { ended <- errors.Join(n.serve(ctx, noControl{}, obs), n.close()) }()
+	var over atomic.Bool
+	go func() {
+		err := n.serve(ctx, noControl{}, obs)
+		over.Store(true)
+		if errors.Is(err, errDisproved) {
+			c.disproved.Add(1)
+			err = nil
+		}
+		ended <- errors.Join(err, n.close())
+	}()
 	c.nodes[i], c.stop[i] = n, sync.OnceFunc(func() {
 		cancel()
 		if err := <-ended; err != nil {
@@ -88,7 +101,7 @@ func (c *trio) start(i int, address, dir string) {
 	})
 	c.t.Cleanup(c.stop[i])
 	c.eventually("the node has metrics", func() bool {
-		return strings.Contains(fmt.Sprint(must(obs.Registry.Gather())), "heatsink_node_replicas")
+		return over.Load() || strings.Contains(fmt.Sprint(must(obs.Registry.Gather())), "heatsink_node_replicas")
 	})
 }
 
@@ -215,6 +228,36 @@ func TestAStoppingNodeHandsOverAndComesBackAsTheSameStore(t *testing.T) {
 	c.handTo(after)
 	c.wantItem(1, after)
 	c.wantItem(2, after)
+}
+
+// Node 1 moves to another machine, takes a write, and moves back to the disk and the mark that it left.
+// Node 0 is down, and may hold the only other copy. Node 2 has seen the run in between.
+func TestAPeerThatSawALaterRunVoidsAMarkThatWasLeftBehind(t *testing.T) {
+	t.Parallel()
+	c := newTrio(t)
+	address, home, homeMarks, away := c.nodes[1].self.Address, c.nodes[1].cfg.Dir, c.marks, t.TempDir()
+	c.stop[1]()
+	if err := os.CopyFS(away, os.DirFS(home)); err != nil {
+		t.Fatal(err)
+	}
+	c.marks = t.TempDir()
+	c.start(1, address, away)
+	c.handTo(c.nodes[1])
+	c.put(1, c.nodes[:]...)
+	c.stop[0]()
+	c.stop[1]()
+
+	c.marks = homeMarks
+	c.start(1, address, home)
+	c.eventually("the run on the old disk has ended", func() bool { return c.disproved.Load() > 0 })
+	c.stop[1]()
+	c.start(1, address, home)
+	if c.nodes[1].ready() == nil {
+		t.Error("the next run doesn't wait for node 0")
+	}
+	c.start(0, c.nodes[0].self.Address, c.nodes[0].cfg.Dir)
+	c.handTo(c.nodes[1])
+	c.wantItem(1, c.nodes[1])
 }
 
 // block makes the node's shard hang, as it would in a read of a disk that has stalled.

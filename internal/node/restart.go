@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"math/rand/v2"
@@ -21,10 +22,13 @@ import (
 type markedDisk struct {
 	store.Engine
 	first, boot uint64 // as in the incarnation
+	lineage     *wire.Lineage
 	file        *mark.File
+	disproved   chan struct{} // closed once a peer has shown the mark to be out of date
 
 	mu          sync.Mutex
 	incarnation *incarnation.Incarnation
+	void        bool // no mark may be left any more
 }
 
 // beginRun gives the run its boot ID. A store's first is the store's own ID.
@@ -46,7 +50,7 @@ func beginRun(engine *disk.Engine, markPath string, trust bool) (*markedDisk, er
 	case !trust:
 		slog.Info("nothing proves that the disk is the latest, so each replica will ask its peers", "mark", markPath)
 	}
-	d := &markedDisk{Engine: engine, first: run.First, boot: run.Boot, file: file, incarnation: run}
+	d := &markedDisk{Engine: engine, first: run.First, boot: run.Boot, lineage: run.Lineage(engine), file: file, disproved: make(chan struct{}), incarnation: run}
 	d.Sync()
 	return d, nil
 }
@@ -56,7 +60,58 @@ func (d *markedDisk) Sync() {
 	defer d.mu.Unlock()
 	next := d.incarnation.Stamp(d.Engine)
 	d.Engine.Sync()
-	d.file.Set(next)
+	if !d.void {
+		d.file.Set(next)
+	}
+}
+
+var errDisproved = errors.New("a peer has seen this node run elsewhere, so its mark was out of date and its disk may be an old copy. " +
+	"The mark has been cleared: start the node again, and its replicas will ask their peers what they have missed")
+
+// disprove ends the run, since its replicas have taken part as if they had forgotten nothing. The next run has no proof.
+func (d *markedDisk) disprove() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.void {
+		d.void = true
+		d.file.Set(nil)
+		close(d.disproved)
+	}
+}
+
+// A witness remembers the latest run that it has seen at each address, and so can tell if a later one's proof is false.
+type witness struct {
+	mu   sync.Mutex
+	runs map[string]seenRun
+}
+
+type seenRun struct {
+	lineage   *wire.Lineage
+	disproved uint64 // the boot of one that has come since
+}
+
+var errFalseProof = errors.New("the sender has run elsewhere since its mark was left")
+
+// admit takes the first batch of a stream.
+func (w *witness) admit(hello *wire.PeerBatch) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	from := hello.Sender
+	if seen := w.runs[from.Address].lineage; incarnation.Disproves(seen, hello.Lineage, from.Boot) {
+		w.runs[from.Address] = seenRun{seen, from.Boot}
+		return errFalseProof
+	}
+	if w.runs == nil {
+		w.runs = map[string]seenRun{}
+	}
+	w.runs[from.Address] = seenRun{lineage: hello.Lineage}
+	return nil
+}
+
+func (w *witness) disprovedAt(address string) (boot uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.runs[address].disproved
 }
 
 func (d *markedDisk) trust() {

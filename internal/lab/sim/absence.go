@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"heatsink/internal/data/item"
@@ -85,10 +86,25 @@ func (w *world) trustDisks() {
 	w.log("the operator trusts the disks")
 	for _, m := range w.machines {
 		if p := m.process; p != nil {
-			p.incarnation.Trusted = true
-			p.tellConditions()
-			p.machine.syncNow(p.incarnation)
+			p.trustDisk()
 		}
+	}
+}
+
+func (p *process) trustDisk() {
+	p.incarnation.Trusted = true
+	p.tellConditions()
+	p.machine.syncNow(p.incarnation)
+}
+
+// callOperator ends the one wait that nothing else can: that of a replica which has rebooted while another
+// lost its disk. The operator knows which machine has been given another disk, and never vouches for that one.
+func (p *process) callOperator(report *wire.NodeReport) {
+	asks := func(s *wire.PartitionStatus) bool { return strings.HasPrefix(s.WaitingFor, "an operator's word") }
+	if p.w.swapped != p.machine && slices.ContainsFunc(report.Leaderless, asks) {
+		p.w.log("the operator trusts the disk of %s", p.machine.address)
+		p.w.counts["disks trusted beside an empty one"]++
+		p.trustDisk()
 	}
 }
 

@@ -234,6 +234,7 @@ func (p *process) report(full bool) {
 			k.shard.Report(k.now(), report)
 			left--
 			if left == 0 {
+				p.callOperator(report)
 				p.sendReport(report.CloneVT())
 			}
 		})

@@ -111,7 +111,7 @@ func (m *machine) backUp() disk {
 // swapDisk crashes the machine and gives it a copy of the disk.
 func (m *machine) swapDisk(d disk) {
 	m.crash(m.w.oneIn(2))
-	m.disk = disk{d.Clone(), d.store}
+	m.disk, m.w.swapped = disk{d.Clone(), d.store}, m
 }
 
 func (m *machine) wallMs() int64 { return m.w.wallMs() + m.wallError.Milliseconds() }

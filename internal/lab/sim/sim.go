@@ -94,6 +94,7 @@ type world struct {
 	faults    *faults
 
 	lastKnown []*wire.Descriptor // when the machines that stay down went down
+	swapped   *machine           // the last to be given an old or empty disk
 
 	history                            history.History
 	counts                             map[string]int

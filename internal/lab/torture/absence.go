@@ -71,12 +71,19 @@ func powerCutAndOneStaysDown(e *episode) error {
 			return err
 		}
 		e.wait(3000, 4000) // as an operator would take at the least
-		waiting := e.followers[0]
-		if out, err := exec.CommandContext(e.ctx, waiting.Argv[0], "trust-disks", "--secrets", e.Secrets(), waiting.Address).CombinedOutput(); err != nil {
-			return fmt.Errorf("%w: %s", err, out)
+		if err := e.trustDisks(e.followers[0]); err != nil {
+			return err
 		}
 		return errors.Join(serves(), e.AwaitReady(e.ctx, e.Members(cluster.Router)...))
 	})
+}
+
+// trustDisks gives the command that a waiting member names.
+func (e *episode) trustDisks(waiting member) error {
+	if out, err := exec.CommandContext(e.ctx, waiting.Argv[0], "trust-disks", "--secrets", e.Secrets(), waiting.Address).CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, out)
+	}
+	return nil
 }
 
 func (e *episode) blackout(members ...member) error {

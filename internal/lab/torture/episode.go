@@ -105,14 +105,16 @@ func (e *episode) excuse(members ...member) (over func()) {
 	return e.rig.Begin(history.Fault{Kind: "router-out", Targets: routers, Itemized: true})
 }
 
-// Down kills the members. Each is as likely as not to lose its proof too, as if its machine had rebooted.
-func (e *episode) Down(members ...member) {
+// Down kills the members. Each is as likely as not to lose its proof too, as if its machine had rebooted. It returns those that did.
+func (e *episode) Down(members ...member) (rebooted []member) {
 	e.Machines.Down(members...)
 	for _, m := range members {
 		if e.reboots.IntN(2) == 0 {
 			_ = m.LoseMark() // if it can't, this is a plain kill
+			rebooted = append(rebooted, m)
 		}
 	}
+	return rebooted
 }
 
 // crash kills the members, runs meanwhile, and starts them again.

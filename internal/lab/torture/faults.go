@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -251,15 +252,27 @@ func forgetfulMajority(e *episode) error {
 // One follower has missed the last writes and the leader loses its disk, so they live
 // on only in the other follower, which dies with whatever it has not yet written.
 func lastCopyCrashes(e *episode) error {
+	var rebooted []member
 	e.freeze(func() {
 		e.wait(20, 200)
 		e.freeze(func() {
 			e.wait(50, 50) // what it has acknowledged reaches the clients
-			e.Down(e.leader, e.followers[0], e.followers[1])
+			rebooted = e.Down(e.leader, e.followers[0], e.followers[1])
 		}, e.followers[1])
 	}, e.followers[0])
 	defer e.Refilling(e.leader)()
-	return errors.Join(e.leader.Wipe(), e.Up(e.leader, e.followers[0], e.followers[1]), e.whole())
+	if err := errors.Join(e.leader.Wipe(), e.Up(e.leader, e.followers[0], e.followers[1])); err != nil {
+		return err
+	}
+	// A follower that has no proof can't tell its disk from an old copy, and the leader's is no longer there to say.
+	ctx, cancel := context.WithTimeout(e.ctx, recoveryLimit)
+	defer cancel()
+	for _, m := range slices.DeleteFunc(rebooted, func(m member) bool { return m == e.leader }) {
+		if err := workload.Until(ctx, func() error { return e.trustDisks(m) }); err != nil {
+			return err
+		}
+	}
+	return e.whole()
 }
 
 // lastCopyIsUnsynced is lastCopyCrashes with that follower's syncs hanging, so that it needs

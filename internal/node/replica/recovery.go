@@ -34,6 +34,9 @@ import (
 //     descriptor is needed as well. No move follows a merge's freeze.
 //   - At least one of the other voters must still have its disk.
 //
+// A voter that has lost its disk may have held the only other copy of an entry. Unless the group had already
+// begun to refill it, or an operator has declared it lost, only an operator's word for this disk ends the wait.
+//
 // A nil *recovery is one that has ended, or was never needed. The methods take the
 // newest descriptor that the replica knows.
 type recovery struct {
@@ -82,7 +85,7 @@ func (v *recovery) hear(desc *wire.Descriptor) {
 
 // conclude lets the replica take part, if everyone has answered, and returns the term that it must move to.
 func (v *recovery) conclude(desc *wire.Descriptor, holds func(position) bool) (term uint64, ok bool) {
-	if len(v.silent(desc)) > 0 || len(v.sources(desc)) == 0 || v.needsControl(desc) {
+	if len(v.silent(desc)) > 0 || len(v.sources(desc)) == 0 || v.needsControl(desc) || v.emptied(desc) != nil {
 		return 0, false
 	}
 	for _, response := range v.responses {
@@ -140,6 +143,21 @@ func (v *recovery) silent(desc *wire.Descriptor) []*wire.Member {
 	})
 }
 
+// emptied returns a voter whose disk is gone, and may have taken with it the evidence of an entry. One whose refill has
+// been logged took none: that entry was committed without it, so its two holders had all that came before, and all since.
+func (v *recovery) emptied(desc *wire.Descriptor) *wire.Member {
+	if merge.Frozen(desc) { // nothing takes effect after a freeze
+		return nil
+	}
+	for _, m := range desc.GetMembers() {
+		refills := func(n *wire.Member) bool { return n.Replaces == m.Replica && n.Address == m.Address }
+		if v.mustAnswer(m) && v.responses[m.Replica].GetOtherStore() && !slices.ContainsFunc(desc.Members, refills) {
+			return m
+		}
+	}
+	return nil
+}
+
 func (v *recovery) needsControl(desc *wire.Descriptor) bool {
 	return !v.heardControl && !merge.Frozen(desc) && slices.ContainsFunc(desc.GetMembers(), func(m *wire.Member) bool {
 		return m.Votes() && m.Replica != v.replica && v.mayHaveForgotten(m)
@@ -179,6 +197,8 @@ func (v *recovery) wait(desc *wire.Descriptor) (w Wait) {
 		w.For = fmt.Sprintf("word from %s, to rule out that this disk is an old copy", strings.Join(addresses, " and "))
 	case w.NeedsControl:
 		w.For = "word from control, since another voter too may have forgotten that the partition has moved"
+	case w.Recovering && v.emptied(desc) != nil:
+		w.For = fmt.Sprintf("an operator's word, since %s has lost its disk, and nobody else can rule out that this one is an old copy", v.emptied(desc).Address)
 	case desc != nil:
 		w.For = "word from the voters that have replaced those it knew, if any have"
 	}

@@ -472,7 +472,10 @@ func TestReplicaAsksControlWhenAWitnessHasLostItsDisk(t *testing.T) {
 		if st.actors["b"].shard.Report(st.now, &report); len(report.Leaderless) != 1 || !report.Leaderless[0].NeedsControl {
 			t.Fatalf("b reports %v", &report)
 		}
-		vouch(st, desc, "b", "c")
+		if vouch(st, desc, "b", "c"); st.leader(1) != "" {
+			t.Fatalf("%s leads, though nothing shows that b and c are the latest", st.leader(1))
+		}
+		st.tell(Conditions{TrustDisk: true}, "b", "c")
 		st.wantCount(1, 1)
 		st.wantSettled(1, "a", "b", "c")
 	})

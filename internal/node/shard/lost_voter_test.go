@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -122,4 +123,35 @@ func TestAFormerMembersOldDiskDoesNotVouchForAMembers(t *testing.T) {
 	st.heal("d", "a", "b", "c")
 	st.run(time.Minute)
 	st.wantCount(1, 2)
+}
+
+// Only a and b held the write. A supervisor gives a an empty disk, and b comes back on an old one.
+func TestAnEmptyNodeAtAVotersAddressDoesNotLetAnOldDiskAnswer(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	old := st.actors["b"].disk.Clone()
+	st.sever("c", "a", "b")
+	st.do(st.increment(1))
+	st.kill("b")
+	st.format("a")
+	st.restart("b", old)
+	st.heal("c", "a", "b")
+	st.answerFromControl(1)
+	if st.run(time.Minute); st.leader(1) != "" {
+		t.Fatalf("%s leads without the acknowledged write, and no operator has decided so", st.leader(1))
+	}
+	if status := st.holder("b", 1).status(); !strings.HasPrefix(status.WaitingFor, "an operator's word, since a has lost its disk") || !status.Recovering {
+		t.Fatalf("b reports %v", status)
+	}
+	st.tell(Conditions{TrustDisk: true}, "b")
+	st.wantSettled(1, "a", "b", "c")
+}
+
+func TestARebootDuringARefillWaitsForNobody(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	st.format("c")
+	st.actors["c"].cramped = true
+	st.run(time.Second)
+	st.restart("a", nil)
+	st.wantCount(1, 1)
 }

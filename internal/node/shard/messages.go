@@ -50,6 +50,7 @@ func (s *Shard) Deliver(now time.Duration, from *wire.Identity, m *wire.PeerMess
 // answerForEarlierStore takes a recovery request that was meant for a store which this one has replaced at its address.
 func (s *Shard) answerForEarlierStore(from *wire.Identity, m *wire.PeerMessage) {
 	answer := replica.RemovalNotice(from, m, s.newestDescriptor(m.Table, m.Partition))
+	answer.GetRecoveryResponse().OtherStore = true
 	if g := s.tables.group(m.Table, m.Partition); g != nil {
 		answer.GetRecoveryResponse().Vouches = !g.replica.Wait().Asking
 	}

@@ -69,7 +69,7 @@ func (x AdminResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AdminResult_Status.Descriptor instead.
 func (AdminResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{16, 0}
+	return file_node_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // An Identity names one run of one store.
@@ -143,12 +143,13 @@ type Ping struct {
 	Lease         int64                  `protobuf:"varint,4,opt,name=lease,proto3" json:"lease,omitempty"`   // for so long after the echoed ping arrived, the sender won't give its sender up
 	Breaks        uint64                 `protobuf:"varint,5,opt,name=breaks,proto3" json:"breaks,omitempty"` // changes when the sender gives the receiver up, takes it back, or loses a message to it
 	WallMs        int64                  `protobuf:"varint,6,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`
-	Watching      bool                   `protobuf:"varint,7,opt,name=watching,proto3" json:"watching,omitempty"`  // the sender shares a group with the receiver
-	Urgent        bool                   `protobuf:"varint,8,opt,name=urgent,proto3" json:"urgent,omitempty"`      // answer at once
-	Needless      bool                   `protobuf:"varint,9,opt,name=needless,proto3" json:"needless,omitempty"`  // the sender has no traffic that depends on the receiver; if neither has, they ping less often
-	Held          int64                  `protobuf:"varint,10,opt,name=held,proto3" json:"held,omitempty"`         // since the echoed ping arrived
-	Lateness      int64                  `protobuf:"varint,11,opt,name=lateness,proto3" json:"lateness,omitempty"` // the sender's; see package liveness
-	Stalling      bool                   `protobuf:"varint,30,opt,name=stalling,proto3" json:"stalling,omitempty"` // its disk is slow, and if that lasts it will fall silent on purpose
+	Watching      bool                   `protobuf:"varint,7,opt,name=watching,proto3" json:"watching,omitempty"`                                  // the sender shares a group with the receiver
+	Urgent        bool                   `protobuf:"varint,8,opt,name=urgent,proto3" json:"urgent,omitempty"`                                      // answer at once
+	Needless      bool                   `protobuf:"varint,9,opt,name=needless,proto3" json:"needless,omitempty"`                                  // the sender has no traffic that depends on the receiver; if neither has, they ping less often
+	Held          int64                  `protobuf:"varint,10,opt,name=held,proto3" json:"held,omitempty"`                                         // since the echoed ping arrived
+	Lateness      int64                  `protobuf:"varint,11,opt,name=lateness,proto3" json:"lateness,omitempty"`                                 // the sender's; see package liveness
+	Stalling      bool                   `protobuf:"varint,30,opt,name=stalling,proto3" json:"stalling,omitempty"`                                 // its disk is slow, and if that lasts it will fall silent on purpose
+	DisprovedBoot uint64                 `protobuf:"fixed64,40,opt,name=disproved_boot,json=disprovedBoot,proto3" json:"disproved_boot,omitempty"` // a run of the receiver that can't have the latest disk, whatever its mark says
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,11 +268,72 @@ func (x *Ping) GetStalling() bool {
 	return false
 }
 
+func (x *Ping) GetDisprovedBoot() uint64 {
+	if x != nil {
+		return x.DisprovedBoot
+	}
+	return 0
+}
+
+// A Lineage places a run among the others of its store. See package incarnation.
+type Lineage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstBoot     uint64                 `protobuf:"fixed64,1,opt,name=first_boot,json=firstBoot,proto3" json:"first_boot,omitempty"` // of its incarnation
+	Origins       []uint64               `protobuf:"fixed64,2,rep,packed,name=origins,proto3" json:"origins,omitempty"`               // for this incarnation and a few before it, the run that had last written the disk on which it began
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lineage) Reset() {
+	*x = Lineage{}
+	mi := &file_node_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage) ProtoMessage() {}
+
+func (x *Lineage) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
+func (*Lineage) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Lineage) GetFirstBoot() uint64 {
+	if x != nil {
+		return x.FirstBoot
+	}
+	return 0
+}
+
+func (x *Lineage) GetOrigins() []uint64 {
+	if x != nil {
+		return x.Origins
+	}
+	return nil
+}
+
 // Pings have a stream to themselves, which runs one way. Messages run both ways on the stream that the node with the lower address dialled.
 type PeerBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sender        *Identity              `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`    // in the first batch
 	Dialled       int64                  `protobuf:"varint,3,opt,name=dialled,proto3" json:"dialled,omitempty"` // likewise: when the sender took the stream up, on its own clock, so that a later stream can silence an earlier
+	Lineage       *Lineage               `protobuf:"bytes,20,opt,name=lineage,proto3" json:"lineage,omitempty"` // likewise
 	Ping          *Ping                  `protobuf:"bytes,4,opt,name=ping,proto3" json:"ping,omitempty"`
 	Messages      []*PeerMessage         `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
 	GapNs         int64                  `protobuf:"varint,5,opt,name=gap_ns,json=gapNs,proto3" json:"gap_ns,omitempty"` // the sender is congested, and asks for this long between small batches
@@ -282,7 +344,7 @@ type PeerBatch struct {
 
 func (x *PeerBatch) Reset() {
 	*x = PeerBatch{}
-	mi := &file_node_proto_msgTypes[2]
+	mi := &file_node_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +356,7 @@ func (x *PeerBatch) String() string {
 func (*PeerBatch) ProtoMessage() {}
 
 func (x *PeerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[2]
+	mi := &file_node_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +369,7 @@ func (x *PeerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerBatch.ProtoReflect.Descriptor instead.
 func (*PeerBatch) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{2}
+	return file_node_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PeerBatch) GetSender() *Identity {
@@ -322,6 +384,13 @@ func (x *PeerBatch) GetDialled() int64 {
 		return x.Dialled
 	}
 	return 0
+}
+
+func (x *PeerBatch) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
 }
 
 func (x *PeerBatch) GetPing() *Ping {
@@ -373,7 +442,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_node_proto_msgTypes[3]
+	mi := &file_node_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +454,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[3]
+	mi := &file_node_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +467,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{3}
+	return file_node_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PeerMessage) GetTable() uint64 {
@@ -535,7 +604,7 @@ type RecoveryRequest struct {
 
 func (x *RecoveryRequest) Reset() {
 	*x = RecoveryRequest{}
-	mi := &file_node_proto_msgTypes[4]
+	mi := &file_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +616,7 @@ func (x *RecoveryRequest) String() string {
 func (*RecoveryRequest) ProtoMessage() {}
 
 func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[4]
+	mi := &file_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +629,7 @@ func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
 func (*RecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{4}
+	return file_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RecoveryRequest) GetNonce() uint64 {
@@ -605,13 +674,14 @@ type RecoveryResponse struct {
 	MatchTerm  uint64 `protobuf:"varint,8,opt,name=match_term,json=matchTerm,proto3" json:"match_term,omitempty"`
 	// The sender has forgotten nothing, or has since heard from all who could remind it. So desc shows any move that it had a part in.
 	Vouches       bool `protobuf:"varint,20,opt,name=vouches,proto3" json:"vouches,omitempty"`
+	OtherStore    bool `protobuf:"varint,21,opt,name=other_store,json=otherStore,proto3" json:"other_store,omitempty"` // the store that was asked is gone, and this is from the one that now has its address
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryResponse) Reset() {
 	*x = RecoveryResponse{}
-	mi := &file_node_proto_msgTypes[5]
+	mi := &file_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +693,7 @@ func (x *RecoveryResponse) String() string {
 func (*RecoveryResponse) ProtoMessage() {}
 
 func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[5]
+	mi := &file_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +706,7 @@ func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryResponse.ProtoReflect.Descriptor instead.
 func (*RecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{5}
+	return file_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecoveryResponse) GetNonce() uint64 {
@@ -702,6 +772,13 @@ func (x *RecoveryResponse) GetVouches() bool {
 	return false
 }
 
+func (x *RecoveryResponse) GetOtherStore() bool {
+	if x != nil {
+		return x.OtherStore
+	}
+	return false
+}
+
 type SnapshotHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sender        *Identity              `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
@@ -717,7 +794,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_node_proto_msgTypes[6]
+	mi := &file_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +806,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[6]
+	mi := &file_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +819,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{6}
+	return file_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotHeader) GetSender() *Identity {
@@ -806,7 +883,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_node_proto_msgTypes[7]
+	mi := &file_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +895,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[7]
+	mi := &file_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +908,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{7}
+	return file_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotChunk) GetHeader() *SnapshotHeader {
@@ -863,7 +940,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_node_proto_msgTypes[8]
+	mi := &file_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +952,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[8]
+	mi := &file_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +965,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{8}
+	return file_node_proto_rawDescGZIP(), []int{9}
 }
 
 type AdminRequest struct {
@@ -900,7 +977,7 @@ type AdminRequest struct {
 
 func (x *AdminRequest) Reset() {
 	*x = AdminRequest{}
-	mi := &file_node_proto_msgTypes[9]
+	mi := &file_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +989,7 @@ func (x *AdminRequest) String() string {
 func (*AdminRequest) ProtoMessage() {}
 
 func (x *AdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[9]
+	mi := &file_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1002,7 @@ func (x *AdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminRequest.ProtoReflect.Descriptor instead.
 func (*AdminRequest) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{9}
+	return file_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AdminRequest) GetOps() []*AdminOp {
@@ -944,7 +1021,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1033,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1046,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{10}
+	return file_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AdminResponse) GetResults() []*AdminResult {
@@ -1008,7 +1085,7 @@ type AdminOp struct {
 
 func (x *AdminOp) Reset() {
 	*x = AdminOp{}
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1097,7 @@ func (x *AdminOp) String() string {
 func (*AdminOp) ProtoMessage() {}
 
 func (x *AdminOp) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1110,7 @@ func (x *AdminOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminOp.ProtoReflect.Descriptor instead.
 func (*AdminOp) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{11}
+	return file_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AdminOp) GetTable() uint64 {
@@ -1271,7 +1348,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1360,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1373,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{12}
+	return file_node_proto_rawDescGZIP(), []int{13}
 }
 
 type CreateReplica struct {
@@ -1310,7 +1387,7 @@ type CreateReplica struct {
 
 func (x *CreateReplica) Reset() {
 	*x = CreateReplica{}
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1399,7 @@ func (x *CreateReplica) String() string {
 func (*CreateReplica) ProtoMessage() {}
 
 func (x *CreateReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1412,7 @@ func (x *CreateReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateReplica.ProtoReflect.Descriptor instead.
 func (*CreateReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{13}
+	return file_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CreateReplica) GetDesc() *Descriptor {
@@ -1369,7 +1446,7 @@ type MergeOrder struct {
 
 func (x *MergeOrder) Reset() {
 	*x = MergeOrder{}
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1458,7 @@ func (x *MergeOrder) String() string {
 func (*MergeOrder) ProtoMessage() {}
 
 func (x *MergeOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1471,7 @@ func (x *MergeOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeOrder.ProtoReflect.Descriptor instead.
 func (*MergeOrder) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{14}
+	return file_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MergeOrder) GetRightGeneration() uint64 {
@@ -1421,7 +1498,7 @@ type MoveReplica struct {
 
 func (x *MoveReplica) Reset() {
 	*x = MoveReplica{}
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1510,7 @@ func (x *MoveReplica) String() string {
 func (*MoveReplica) ProtoMessage() {}
 
 func (x *MoveReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1523,7 @@ func (x *MoveReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplica.ProtoReflect.Descriptor instead.
 func (*MoveReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{15}
+	return file_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MoveReplica) GetFromStore() uint64 {
@@ -1475,7 +1552,7 @@ type AdminResult struct {
 
 func (x *AdminResult) Reset() {
 	*x = AdminResult{}
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1564,7 @@ func (x *AdminResult) String() string {
 func (*AdminResult) ProtoMessage() {}
 
 func (x *AdminResult) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1577,7 @@ func (x *AdminResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResult.ProtoReflect.Descriptor instead.
 func (*AdminResult) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{16}
+	return file_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AdminResult) GetStatus() AdminResult_Status {
@@ -1552,7 +1629,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1641,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1654,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{17}
+	return file_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -1689,7 +1766,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1778,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1791,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{18}
+	return file_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeReport) GetNode() *Identity {
@@ -1835,7 +1912,7 @@ type NodeReportAck struct {
 
 func (x *NodeReportAck) Reset() {
 	*x = NodeReportAck{}
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +1924,7 @@ func (x *NodeReportAck) String() string {
 func (*NodeReportAck) ProtoMessage() {}
 
 func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +1937,7 @@ func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReportAck.ProtoReflect.Descriptor instead.
 func (*NodeReportAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{19}
+	return file_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeReportAck) GetReplicated() bool {
@@ -1907,7 +1984,7 @@ const file_node_proto_rawDesc = "" +
 	"\bIdentity\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x06R\x05store\x12\x12\n" +
-	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xb0\x02\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xd7\x02\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12\x1b\n" +
 	"\techo_boot\x18\x02 \x01(\x06R\bechoBoot\x12\x12\n" +
@@ -1921,10 +1998,16 @@ const file_node_proto_rawDesc = "" +
 	"\x04held\x18\n" +
 	" \x01(\x03R\x04held\x12\x1a\n" +
 	"\blateness\x18\v \x01(\x03R\blateness\x12\x1a\n" +
-	"\bstalling\x18\x1e \x01(\bR\bstalling\"\xdc\x01\n" +
+	"\bstalling\x18\x1e \x01(\bR\bstalling\x12%\n" +
+	"\x0edisproved_boot\x18( \x01(\x06R\rdisprovedBoot\"B\n" +
+	"\aLineage\x12\x1d\n" +
+	"\n" +
+	"first_boot\x18\x01 \x01(\x06R\tfirstBoot\x12\x18\n" +
+	"\aorigins\x18\x02 \x03(\x06R\aorigins\"\x8c\x02\n" +
 	"\tPeerBatch\x12-\n" +
 	"\x06sender\x18\x02 \x01(\v2\x15.heatsink.v1.IdentityR\x06sender\x12\x18\n" +
-	"\adialled\x18\x03 \x01(\x03R\adialled\x12%\n" +
+	"\adialled\x18\x03 \x01(\x03R\adialled\x12.\n" +
+	"\alineage\x18\x14 \x01(\v2\x14.heatsink.v1.LineageR\alineage\x12%\n" +
 	"\x04ping\x18\x04 \x01(\v2\x11.heatsink.v1.PingR\x04ping\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.heatsink.v1.PeerMessageR\bmessages\x12\x15\n" +
 	"\x06gap_ns\x18\x05 \x01(\x03R\x05gapNs\x12\x12\n" +
@@ -1947,7 +2030,7 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"later_term\x18\x02 \x01(\x04R\tlaterTerm\x122\n" +
 	"\aapplied\x18\x03 \x01(\v2\x18.heatsink.v1.LogPositionR\aapplied\x12+\n" +
-	"\x04desc\x18\x04 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\"\x99\x02\n" +
+	"\x04desc\x18\x04 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\"\xba\x02\n" +
 	"\x10RecoveryResponse\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12+\n" +
 	"\x04desc\x18\x02 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x12\x12\n" +
@@ -1960,7 +2043,9 @@ const file_node_proto_rawDesc = "" +
 	"matchIndex\x12\x1d\n" +
 	"\n" +
 	"match_term\x18\b \x01(\x04R\tmatchTerm\x12\x18\n" +
-	"\avouches\x18\x14 \x01(\bR\avouches\"\xfb\x01\n" +
+	"\avouches\x18\x14 \x01(\bR\avouches\x12\x1f\n" +
+	"\vother_store\x18\x15 \x01(\bR\n" +
+	"otherStore\"\xfb\x01\n" +
 	"\x0eSnapshotHeader\x12-\n" +
 	"\x06sender\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x06sender\x12\x19\n" +
 	"\bto_store\x18\x02 \x01(\x06R\atoStore\x12\x12\n" +
@@ -2094,90 +2179,92 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
 	(*Identity)(nil),         // 1: heatsink.v1.Identity
 	(*Ping)(nil),             // 2: heatsink.v1.Ping
-	(*PeerBatch)(nil),        // 3: heatsink.v1.PeerBatch
-	(*PeerMessage)(nil),      // 4: heatsink.v1.PeerMessage
-	(*RecoveryRequest)(nil),  // 5: heatsink.v1.RecoveryRequest
-	(*RecoveryResponse)(nil), // 6: heatsink.v1.RecoveryResponse
-	(*SnapshotHeader)(nil),   // 7: heatsink.v1.SnapshotHeader
-	(*SnapshotChunk)(nil),    // 8: heatsink.v1.SnapshotChunk
-	(*SnapshotAck)(nil),      // 9: heatsink.v1.SnapshotAck
-	(*AdminRequest)(nil),     // 10: heatsink.v1.AdminRequest
-	(*AdminResponse)(nil),    // 11: heatsink.v1.AdminResponse
-	(*AdminOp)(nil),          // 12: heatsink.v1.AdminOp
-	(*Empty)(nil),            // 13: heatsink.v1.Empty
-	(*CreateReplica)(nil),    // 14: heatsink.v1.CreateReplica
-	(*MergeOrder)(nil),       // 15: heatsink.v1.MergeOrder
-	(*MoveReplica)(nil),      // 16: heatsink.v1.MoveReplica
-	(*AdminResult)(nil),      // 17: heatsink.v1.AdminResult
-	(*PartitionStatus)(nil),  // 18: heatsink.v1.PartitionStatus
-	(*NodeReport)(nil),       // 19: heatsink.v1.NodeReport
-	(*NodeReportAck)(nil),    // 20: heatsink.v1.NodeReportAck
-	nil,                      // 21: heatsink.v1.NodeReport.DirectoriesEntry
-	(*RaftMessage)(nil),      // 22: heatsink.v1.RaftMessage
-	(*AdmissionMessage)(nil), // 23: heatsink.v1.AdmissionMessage
-	(*LogPosition)(nil),      // 24: heatsink.v1.LogPosition
-	(*Descriptor)(nil),       // 25: heatsink.v1.Descriptor
-	(*PartitionState)(nil),   // 26: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 27: heatsink.v1.Directory
-	(*Settings)(nil),         // 28: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 29: heatsink.v1.HeatQuestion
-	(*HeatReport)(nil),       // 30: heatsink.v1.HeatReport
-	(*Route)(nil),            // 31: heatsink.v1.Route
+	(*Lineage)(nil),          // 3: heatsink.v1.Lineage
+	(*PeerBatch)(nil),        // 4: heatsink.v1.PeerBatch
+	(*PeerMessage)(nil),      // 5: heatsink.v1.PeerMessage
+	(*RecoveryRequest)(nil),  // 6: heatsink.v1.RecoveryRequest
+	(*RecoveryResponse)(nil), // 7: heatsink.v1.RecoveryResponse
+	(*SnapshotHeader)(nil),   // 8: heatsink.v1.SnapshotHeader
+	(*SnapshotChunk)(nil),    // 9: heatsink.v1.SnapshotChunk
+	(*SnapshotAck)(nil),      // 10: heatsink.v1.SnapshotAck
+	(*AdminRequest)(nil),     // 11: heatsink.v1.AdminRequest
+	(*AdminResponse)(nil),    // 12: heatsink.v1.AdminResponse
+	(*AdminOp)(nil),          // 13: heatsink.v1.AdminOp
+	(*Empty)(nil),            // 14: heatsink.v1.Empty
+	(*CreateReplica)(nil),    // 15: heatsink.v1.CreateReplica
+	(*MergeOrder)(nil),       // 16: heatsink.v1.MergeOrder
+	(*MoveReplica)(nil),      // 17: heatsink.v1.MoveReplica
+	(*AdminResult)(nil),      // 18: heatsink.v1.AdminResult
+	(*PartitionStatus)(nil),  // 19: heatsink.v1.PartitionStatus
+	(*NodeReport)(nil),       // 20: heatsink.v1.NodeReport
+	(*NodeReportAck)(nil),    // 21: heatsink.v1.NodeReportAck
+	nil,                      // 22: heatsink.v1.NodeReport.DirectoriesEntry
+	(*RaftMessage)(nil),      // 23: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 24: heatsink.v1.AdmissionMessage
+	(*LogPosition)(nil),      // 25: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 26: heatsink.v1.Descriptor
+	(*PartitionState)(nil),   // 27: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 28: heatsink.v1.Directory
+	(*Settings)(nil),         // 29: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 30: heatsink.v1.HeatQuestion
+	(*HeatReport)(nil),       // 31: heatsink.v1.HeatReport
+	(*Route)(nil),            // 32: heatsink.v1.Route
 }
 var file_node_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
-	2,  // 1: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
-	4,  // 2: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	22, // 3: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
-	5,  // 4: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
-	6,  // 5: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
-	23, // 6: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	24, // 7: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	25, // 8: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	25, // 9: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	1,  // 10: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	26, // 11: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	27, // 12: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
-	7,  // 13: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
-	12, // 14: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	17, // 15: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
-	14, // 16: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	28, // 17: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
-	13, // 18: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	16, // 19: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
-	13, // 20: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
-	13, // 21: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	27, // 22: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
-	13, // 23: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	25, // 24: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	29, // 25: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	15, // 26: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	25, // 27: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	28, // 28: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	27, // 29: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 30: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 31: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	18, // 32: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	30, // 33: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	31, // 34: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	1,  // 35: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	18, // 36: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	18, // 37: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	21, // 38: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	25, // 39: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	12, // 40: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	10, // 41: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	11, // 42: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	42, // [42:43] is the sub-list for method output_type
-	41, // [41:42] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	3,  // 1: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
+	2,  // 2: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
+	5,  // 3: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
+	23, // 4: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	6,  // 5: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
+	7,  // 6: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
+	24, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	25, // 8: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	26, // 9: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	26, // 10: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	1,  // 11: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
+	27, // 12: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	28, // 13: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	8,  // 14: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
+	13, // 15: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
+	18, // 16: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	15, // 17: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
+	29, // 18: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	14, // 19: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
+	17, // 20: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	14, // 21: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
+	14, // 22: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
+	28, // 23: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	14, // 24: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
+	26, // 25: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	30, // 26: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	16, // 27: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	26, // 28: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	29, // 29: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	28, // 30: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 31: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 32: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	19, // 33: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	31, // 34: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	32, // 35: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	1,  // 36: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	19, // 37: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	19, // 38: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	22, // 39: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	26, // 40: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	13, // 41: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	11, // 42: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	12, // 43: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	43, // [43:44] is the sub-list for method output_type
+	42, // [42:43] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -2190,14 +2277,14 @@ func file_node_proto_init() {
 	file_admission_proto_init()
 	file_replica_proto_init()
 	file_heatmap_proto_init()
-	file_node_proto_msgTypes[3].OneofWrappers = []any{
+	file_node_proto_msgTypes[4].OneofWrappers = []any{
 		(*PeerMessage_Raft)(nil),
 		(*PeerMessage_RecoveryRequest)(nil),
 		(*PeerMessage_RecoveryResponse)(nil),
 		(*PeerMessage_Admission)(nil),
 		(*PeerMessage_CannotLog)(nil),
 	}
-	file_node_proto_msgTypes[11].OneofWrappers = []any{
+	file_node_proto_msgTypes[12].OneofWrappers = []any{
 		(*AdminOp_Create)(nil),
 		(*AdminOp_Configure)(nil),
 		(*AdminOp_Split)(nil),
@@ -2218,7 +2305,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

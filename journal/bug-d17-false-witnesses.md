@@ -1,0 +1,39 @@
+# D17: a mark that was left behind, or an empty node at a dead one's address, let an old disk answer
+
+Both were found by reading. This is about nodes; the catalog has its own recovery.
+
+## An empty node
+
+**How it showed.** A write is on a and b. A supervisor gives a a fresh volume, and b comes back on an old copy. b and c then elected a leader, and served without the write. Nobody had decided to give it up.
+
+**Cause.** The new store's "I know nothing" counted as a's answer. Control was asked about moves, but nobody about entries.
+
+**Fix.** A voter whose store is gone keeps a recovery waiting (`emptied` in `replica/recovery.go`), unless the group had already logged that voter's refill. That entry was committed by the other two,
+so from then on either can speak for the other. Otherwise only `trust-disks` ends the wait. The write can't be saved, since both of its copies are gone, but serving without it is now an operator's choice.
+
+**Cost.** A node that merely reboots while another loses its disk looks the same, and waits too. So a power cut that costs one disk now needs one command. It used to need none.
+A node that is restarted with proof doesn't wait, nor does one that reboots once the refill has begun.
+
+**Tests.** `TestAnEmptyNodeAtAVotersAddressDoesNotLetAnOldDiskAnswer`, and `TestARebootDuringARefillWaitsForNobody` for the exception. Three tests had asserted the old choice, and now play the operator:
+`TestReplicaAsksControlWhenAWitnessHasLostItsDisk`, the simulation (only for a node that asks for that, and never for the disk that was swapped), and the torture's `last-copy-crashes` (only if a follower rebooted).
+
+## A mark left behind
+
+**How it showed.** A node runs on a copy of its disk on another machine, and then goes back. The first machine's mark still vouches for the first disk, so its replicas counted at once.
+
+**Cause.** A mark is outdated only by runs that use it, and nothing compared it with what peers had seen.
+
+**Fix.** Each run tells its peers its *lineage*: where its incarnation began, and which runs had last written the disks on which its last 16 incarnations began (`incarnation/lineage.go`).
+A peer remembers the last one from each address. If that run began on a disk of the incarnation that a newcomer claims to be unbroken, the claim is false. The peer then takes nothing
+from the newcomer, and says so in its pings. The newcomer clears its mark and exits. Its next run has no proof, and recovers.
+
+Numbering the runs would have been simpler (reasoned). But an old copy has an old number, so a peer that had missed an honest recovery would later have voided a true mark.
+
+**Cost.** Up to 150 bytes at the start of each connection between nodes, and one more record on the disk. A store from 0.2 has none, which disproves nothing.
+
+**Tests.** `TestAPeerThatSawALaterRunVoidsAMarkThatWasLeftBehind`, `TestARunElsewhereDisprovesTheMarkThatItLeftBehind`, and `TestNoEarlierRunDisprovesATrueMark` against false alarms.
+
+**What can't be fixed** (reasoned). Suppose that the returning node meets only peers which never saw the run in between. All that it and they hold is then just what they would hold had it
+stayed down, and in that case it must count at once, even if the others never return. So it counts until it meets a peer that knows better. The same goes for a machine that is restored with its memory.
+
+**What is left.** A peer keeps what it saw only in memory, so one that has restarted since is no witness. Control is none either. A machine restored with its memory is found out only if it had rebooted in between.
