@@ -98,6 +98,30 @@ func TestReadsOutliveARestartAfterTwoDisksHaveFilledInTurn(t *testing.T) {
 	}
 }
 
+// The same few items are written again and again, so the log passes the full disk by, but a snapshot is small.
+func TestAFullDiskTakesASnapshotThatItsMajorityNeeds(t *testing.T) {
+	t.Parallel()
+	rig := startOnDisks(t, []int{192, 512, 512}, "--reserve", "96")
+	ctx, nodes := Patiently(t), rig.Machines.Members(cluster.Node)
+	Check(t, rig.AddTable(ctx, client.Table{Name: "hoard", ReadBudget: 100, WriteBudget: 40_000, Partitions: 1, Fixed: true}))
+	Check(t, rig.AwaitHealth(ctx))
+	leaveRoom(t, nodes[0], 50) // with its ballast, that is over half of the reserve
+	Check(t, awaitComplaint(ctx, nodes[0], "full"))
+	for i := range 256 {
+		item := Fields{"pk": Fields{"S": fmt.Sprint(i % 4)}, "a": Fields{"B": make([]byte, 256<<10)}}
+		Check(t, workload.Until(ctx, func() error {
+			return rig.Operator.Call(ctx, client.Dynamo+"PutItem", Fields{"TableName": "hoard", "Item": item}, nil)
+		}))
+	}
+	putKept(t, rig, "hoard")
+	partition, err := rig.Locate(ctx, "hoard", 0)
+	Check(t, err)
+	leader, _ := rig.Machines.Group(partition)
+	rig.Machines.Down(leader)
+	Check(t, readsBackKept(Patiently(t), rig, "hoard"))
+}
+
+// The full disk has missed 64 MiB, and has room for less than half of that.
 func TestTwoOfThreeServeReadsThoughOneIsBelowItsReserve(t *testing.T) {
 	if knownbug.FailsSlowly(t, "H8") {
 		return

@@ -56,7 +56,7 @@ func (n *node) watchRoom() {
 			fullUntil = n.now() + staysFull
 		}
 		full = full || n.now() < fullUntil
-		if is := fullness(full, spent); is != n.currentConditions().Disk {
+		if is := fullness(full, spent, n.disk.Exhausted()); is != n.currentConditions().Disk {
 			slog.Warn("the disk's state has changed", "full", full, "too_full_to_delete", spent, "reserve_mib", n.cfg.Reserve)
 			n.changeConditions(func(c *shard.Conditions) { c.Disk = is })
 		}
@@ -69,8 +69,10 @@ func (n *node) watchRoom() {
 	}
 }
 
-func fullness(full, spent bool) wire.Fullness {
+func fullness(full, spent, exhausted bool) wire.Fullness {
 	switch {
+	case spent && exhausted:
+		return wire.Fullness_EXHAUSTED
 	case spent:
 		return wire.Fullness_SPENT
 	case full:

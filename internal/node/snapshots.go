@@ -186,7 +186,10 @@ func (s *snapshots) receive(ctx context.Context, stream snapshotStream, progress
 	if err := errors.Join(refusal, err); err != nil {
 		return err
 	}
-	data := s.node.disk.Stage(spans)
+	data, err := s.makeStage(header, spans)
+	if err != nil {
+		return err
+	}
 	if err := s.stage(ctx, stream, data, progress); err != nil {
 		data.Discard()
 		return err
@@ -195,6 +198,13 @@ func (s *snapshots) receive(ctx context.Context, stream snapshotStream, progress
 		return err
 	}
 	return stream.Send(&wire.SnapshotAck{})
+}
+
+func (s *snapshots) makeStage(header *wire.SnapshotHeader, spans []store.Span) (store.Staged, error) {
+	if header.Needed && s.node.currentConditions().DiskFull() {
+		return s.node.disk.StageInReserve(spans, header.State.Bytes)
+	}
+	return s.node.disk.Stage(spans), nil
 }
 
 // install goes on to the end even if the sender hangs up, since an ingestion keeps its range reserved.

@@ -95,6 +95,21 @@ func TestAMissedDirectoryIsSentAgain(t *testing.T) {
 	}
 }
 
+func TestReplicasLeaveADiskThatStaysFull(t *testing.T) {
+	w := newWorld(t, 5)
+	w.activeTable("players", 1000)
+	full := w.host(w.groups[0].desc.Members[1].Address)
+	held := func() int { return w.placement.Usage(full.id.Address).Replicas }
+	before := held()
+	full.diskFull = true
+	if w.run(w.cfg.Grace - time.Second); held() != before {
+		t.Errorf("within its grace it went from %d replicas to %d", before, held())
+	}
+	if w.run(20 * time.Second); held() != 0 {
+		t.Errorf("it still has %d of %d replicas", held(), before)
+	}
+}
+
 func TestDrainRemoveAndDeclareLost(t *testing.T) {
 	w := newWorld(t, 5)
 	w.activeTable("players", 1000)

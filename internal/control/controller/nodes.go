@@ -34,7 +34,8 @@ type node struct {
 	unreachable bool // by a command, since its last report
 	stopping    bool
 	diskFull    bool
-	waiting     string // what one of its replicas waits for
+	fullSince   time.Duration // while it is
+	waiting     string        // what one of its replicas waits for
 	version     string
 	condition   placement.Condition
 	// Every report of this run since then has asked whether its partitions are healthy.
@@ -143,6 +144,8 @@ func (ns *nodeSet) assess(now time.Duration, n *node) {
 		n.condition = placement.Silent
 	case n.record.Draining:
 		n.condition = placement.Draining
+	case n.diskFull && now-n.fullSince >= ns.grace:
+		n.condition = placement.Full
 	case n.stopping || n.diskFull || n.unreachable || !n.synced:
 		n.condition = placement.Closed
 	default:
@@ -160,6 +163,9 @@ func (ns *nodeSet) assess(now time.Duration, n *node) {
 	case was >= placement.Silent:
 		ns.log.Info("a node is back", "node", address)
 		ns.history.note(wire.Event_MEMBER, "", "node %s is back", address)
+	case n.condition == placement.Full:
+		ns.log.Warn("a node's disk stays full; moving replicas off it until it has room", "node", address)
+		ns.history.note(wire.Event_MEMBER, "", "the disk of node %s stays full, and replicas are moved off it", address)
 	}
 }
 
@@ -183,6 +189,9 @@ func (ns *nodeSet) heard(now time.Duration, report *wire.NodeReport) *node {
 	if ns.isLost(n) {
 		ns.log.Warn("a node that was declared lost has returned", "node", address)
 		ns.setLost(slices.DeleteFunc(slices.Clone(ns.lost), func(store uint64) bool { return store == report.Node.Store }))
+	}
+	if !n.diskFull {
+		n.fullSince = now
 	}
 	n.synced = n.synced && n.up(now)
 	n.heard, n.unreachable, n.stopping, n.diskFull = now, false, report.Stopping, report.DiskFull

@@ -33,6 +33,7 @@ type host struct {
 	id          *wire.Identity
 	zone        string
 	down, full  bool
+	diskFull    bool
 	directories map[uint64]*wire.Directory
 	collected   []uint64
 }
@@ -111,7 +112,7 @@ func (w *world) report() {
 	reports := map[*host]*wire.NodeReport{}
 	for _, h := range w.hosts {
 		if !h.down {
-			reports[h] = &wire.NodeReport{Node: h.id, Zone: h.zone, Full: h.full, Directories: map[uint64]uint64{}}
+			reports[h] = &wire.NodeReport{Node: h.id, Zone: h.zone, Full: h.full, DiskFull: h.diskFull, Directories: map[uint64]uint64{}}
 		}
 	}
 	for _, g := range w.groups {

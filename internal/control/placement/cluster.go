@@ -28,6 +28,7 @@ type Condition int
 const (
 	Up       Condition = iota
 	Closed             // up, but taking nothing new: its disk is full, or it is stopping
+	Full               // up, with a disk that has been full for so long that its replicas are moved
 	Draining           // up, and to be emptied
 	Silent             // down, and expected back
 	Dead               // down for so long that its replicas are rebuilt

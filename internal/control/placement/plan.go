@@ -143,13 +143,13 @@ type evacuee struct {
 
 // risk is what a replica on a node in each condition adds to its partition's danger. One that is being drained
 // works until it is gone. One that is closed may take no more writes, and beside a dead one it stops them all.
-var risk = [...]int{Draining: 1, Closed: 3, Silent: 9, Dead: 9, unlisted: 9}
+var risk = [...]int{Draining: 1, Closed: 3, Full: 3, Silent: 9, Dead: 9, unlisted: 9}
 
 // evacuees returns the replicas that must leave their nodes: first those whose partitions
 // are nearest to losing their quorum, and among equals the busiest.
 func (pl *plan) evacuees() (list []evacuee) {
 	for _, n := range pl.nodes {
-		if n.condition < Dead && n.condition != Draining {
+		if n.condition < Dead && n.condition != Draining && n.condition != Full {
 			continue
 		}
 		for _, p := range n.partitions {
@@ -199,6 +199,8 @@ func (pl *plan) evacuate() {
 			awaited[to] = true
 		case e.from.condition >= Dead:
 			pl.take(Move, e.partition, e.from, to, "its node is dead")
+		case e.from.condition == Full:
+			pl.take(Move, e.partition, e.from, to, "its node's disk is full")
 		default:
 			pl.take(Move, e.partition, e.from, to, "its node is being drained")
 		}

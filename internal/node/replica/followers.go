@@ -21,7 +21,7 @@ const (
 	commitPatience = 750 * time.Millisecond
 	// A follower is caught up if it trails by no more than this.
 	nearEntries = 256
-	// A follower whose disk is spent is not brought up to date if it trails by more bytes than this.
+	// A follower whose disk is spent is not brought up to date if it trails by more bytes than this, unless it is needed.
 	maxSpentBacklog = 16 << 10
 )
 
@@ -30,6 +30,9 @@ type followers struct {
 	*core
 	list  []*follower
 	round uint64 // of doubt (lease.go)
+	// The group is short if the followers that are up to date, or have room, make no majority. One that is full and behind is then needed.
+	short      bool
+	shortSince time.Duration // or zero; short follows it after a while
 }
 
 type follower struct {
@@ -211,7 +214,24 @@ func (fs *followers) takesEntries(f *follower) bool {
 // spares reports whether a follower's disk is better off without an append.
 // A full disk's reserve is for what can't be committed without it.
 func (fs *followers) spares(f *follower, m *raftpb.Message) bool {
-	return f.full() && fs.haveRoom(f.fullness) || f.fullness == wire.Fullness_SPENT && committedBytes(m) > maxSpentBacklog
+	if f.full() && fs.haveRoom(min(f.fullness, wire.Fullness_SPENT)) {
+		return true
+	}
+	takesBacklog := f.fullness < wire.Fullness_SPENT || f.fullness == wire.Fullness_SPENT && fs.short
+	return !takesBacklog && committedBytes(m) > maxSpentBacklog
+}
+
+// reviewShortage notes whether the group has been short for longer than the patience.
+func (fs *followers) reviewShortage(now, patience time.Duration) {
+	enough := fs.quorum(func(f *follower) bool {
+		return fs.takesEntries(f) && (f.fullness < wire.Fullness_SPENT || f.confirmed && f.match >= fs.commit)
+	})
+	if enough {
+		fs.shortSince = 0
+	} else if fs.shortSince == 0 {
+		fs.shortSince = now
+	}
+	fs.short = !enough && now-fs.shortSince >= patience
 }
 
 // committedBytes returns how many of an append's bytes have been committed without its receiver.

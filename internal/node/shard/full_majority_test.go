@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -91,9 +90,6 @@ func TestAFollowerThatIsBeingRebuiltIsNotCountedOnForRoom(t *testing.T) {
 
 // Two of three are up, with their disks intact.
 func TestAMajorityServesReadsThoughOneOfItsDisksIsFull(t *testing.T) {
-	if knownbug.Fails(t, "H8") {
-		return
-	}
 	t.Run("below its reserve", func(t *testing.T) {
 		st := newStage(t, "a", "b", "c")
 		st.leaveBehindWithAFullDisk("b")
@@ -109,4 +105,31 @@ func TestAMajorityServesReadsThoughOneOfItsDisksIsFull(t *testing.T) {
 			t.Fatal("no read was served in 5 minutes")
 		}
 	})
+}
+
+func TestAnExhaustedDiskIsSentNoBacklogEvenIfItIsNeeded(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.tell(Conditions{Disk: wire.Fullness_EXHAUSTED}, "b")
+	st.write(400)
+	applied := st.holder("b", 1).replica.State().Applied
+	st.kill("a")
+	if st.run(time.Minute); st.holder("b", 1).replica.State().Applied != applied {
+		t.Error("it was written to")
+	}
+	if st.tell(Conditions{Disk: wire.Fullness_SPENT}, "b"); !st.readsWithin(10 * time.Second) {
+		t.Error("with a little room, no read was served")
+	}
+}
+
+// The leader lives, but can log no repair without the follower whose disk is full.
+func TestADeadReplicaIsReplacedThoughAnotherIsFullAndBehind(t *testing.T) {
+	st := newStage(t, "a", "b", "c", "d")
+	st.leaveBehindWithAFullDisk("b")
+	st.kill("c")
+	st.run(10 * time.Second)
+	st.admin(1, st.moveOp("c", "d"))
+	st.run(10 * time.Second)
+	if desc := st.holder("a", 1).applied(); len(desc.Members) != 3 || !desc.MemberOn(st.actors["d"].self.Store).Votes() {
+		t.Fatalf("the members are %v", desc.Members)
+	}
 }

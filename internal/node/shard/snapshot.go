@@ -101,7 +101,7 @@ func (s *Shard) receiver(h *wire.SnapshotHeader, data store.Installable) (*group
 	switch g := s.tables.group(desc.Table, desc.Id); {
 	case h.ToStore != s.cfg.Self.Store || g == nil || g.name.Replica != h.To:
 		return nil, errors.New("no such replica here")
-	case s.host.conditions.DiskFull():
+	case s.host.conditions.DiskFull() && !(h.Needed && s.host.conditions.Disk == wire.Fullness_FULL):
 		return nil, errors.New("the disk is full")
 	case slices.ContainsFunc(g.table.othersIn(desc), func(other *group) bool { return !other.yieldsTo(desc) }):
 		return nil, errRangeHeld

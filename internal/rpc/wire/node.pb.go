@@ -788,6 +788,7 @@ type SnapshotHeader struct {
 	Term          uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	State         *PartitionState        `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
 	Directory     *Directory             `protobuf:"bytes,7,opt,name=directory,proto3" json:"directory,omitempty"`
+	Needed        bool                   `protobuf:"varint,20,opt,name=needed,proto3" json:"needed,omitempty"` // the group has no majority without the receiver, so it may use the reserve of a full disk
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -869,6 +870,13 @@ func (x *SnapshotHeader) GetDirectory() *Directory {
 		return x.Directory
 	}
 	return nil
+}
+
+func (x *SnapshotHeader) GetNeeded() bool {
+	if x != nil {
+		return x.Needed
+	}
+	return false
 }
 
 // The first chunk holds only the header, and is acknowledged before any pair is sent.
@@ -2045,7 +2053,7 @@ const file_node_proto_rawDesc = "" +
 	"match_term\x18\b \x01(\x04R\tmatchTerm\x12\x18\n" +
 	"\avouches\x18\x14 \x01(\bR\avouches\x12\x1f\n" +
 	"\vother_store\x18\x15 \x01(\bR\n" +
-	"otherStore\"\xfb\x01\n" +
+	"otherStore\"\x93\x02\n" +
 	"\x0eSnapshotHeader\x12-\n" +
 	"\x06sender\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x06sender\x12\x19\n" +
 	"\bto_store\x18\x02 \x01(\x06R\atoStore\x12\x12\n" +
@@ -2053,7 +2061,8 @@ const file_node_proto_rawDesc = "" +
 	"\x02to\x18\x04 \x01(\x04R\x02to\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x121\n" +
 	"\x05state\x18\x06 \x01(\v2\x1b.heatsink.v1.PartitionStateR\x05state\x124\n" +
-	"\tdirectory\x18\a \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\"n\n" +
+	"\tdirectory\x18\a \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\x12\x16\n" +
+	"\x06needed\x18\x14 \x01(\bR\x06needed\"n\n" +
 	"\rSnapshotChunk\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.heatsink.v1.SnapshotHeaderR\x06header\x12\x14\n" +
 	"\x05pairs\x18\x02 \x03(\fR\x05pairs\x12\x12\n" +

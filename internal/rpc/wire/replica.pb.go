@@ -28,9 +28,10 @@ const (
 type Fullness int32
 
 const (
-	Fullness_ROOMY Fullness = 0
-	Fullness_FULL  Fullness = 1 // down to its reserve, which is only for deleting
-	Fullness_SPENT Fullness = 2 // not even that
+	Fullness_ROOMY     Fullness = 0
+	Fullness_FULL      Fullness = 1 // down to its reserve, which is only for deleting
+	Fullness_SPENT     Fullness = 2 // not even that; only for the entries that a majority can't do without
+	Fullness_EXHAUSTED Fullness = 3 // not even a backlog of those
 )
 
 // Enum value maps for Fullness.
@@ -39,11 +40,13 @@ var (
 		0: "ROOMY",
 		1: "FULL",
 		2: "SPENT",
+		3: "EXHAUSTED",
 	}
 	Fullness_value = map[string]int32{
-		"ROOMY": 0,
-		"FULL":  1,
-		"SPENT": 2,
+		"ROOMY":     0,
+		"FULL":      1,
+		"SPENT":     2,
+		"EXHAUSTED": 3,
 	}
 )
 
@@ -523,11 +526,12 @@ const file_replica_proto_rawDesc = "" +
 	"\fnext_replica\x18\x01 \x01(\x04R\vnextReplica\x12-\n" +
 	"\x05proof\x18\x02 \x01(\v2\x17.heatsink.v1.DescriptorR\x05proof\"B\n" +
 	"\x0fRangeTombstones\x12/\n" +
-	"\x06ranges\x18\x01 \x03(\v2\x17.heatsink.v1.DescriptorR\x06ranges**\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x17.heatsink.v1.DescriptorR\x06ranges*9\n" +
 	"\bFullness\x12\t\n" +
 	"\x05ROOMY\x10\x00\x12\b\n" +
 	"\x04FULL\x10\x01\x12\t\n" +
-	"\x05SPENT\x10\x02B\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
+	"\x05SPENT\x10\x02\x12\r\n" +
+	"\tEXHAUSTED\x10\x03B\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
 var (
 	file_replica_proto_rawDescOnce sync.Once

@@ -73,6 +73,12 @@ func (e *Engine) Fullness() (full, spent bool) {
 // FullnessChanged tells its one reader when to call Fullness at once. A busy node can write its whole reserve within a second.
 func (e *Engine) FullnessChanged() <-chan struct{} { return e.room.changed }
 
+// Exhausted reports whether, at the last look, nothing was left for a backlog that a partition's majority waits for.
+func (e *Engine) Exhausted() bool { return e.room.exhausted(e.Free()) || e.WaitingForRoom() }
+
+// exhausted allows such backlogs a margin's worth of the last room. The rest is for the ballast and the margin itself.
+func (r *room) exhausted(free int64) bool { return free < r.last-r.margin }
+
 // Free returns how many bytes were free at the last look.
 func (e *Engine) Free() int64 { return e.room.free.Load() }
 
@@ -94,7 +100,7 @@ func (r *room) look() int64 {
 		need += need / 4
 	}
 	full, was := free < need, r.free.Swap(free)
-	if r.full.Swap(full) != full || (free < r.last) != (was < r.last) {
+	if r.full.Swap(full) != full || (free < r.last) != (was < r.last) || r.exhausted(free) != r.exhausted(was) {
 		wait.Wake(r.changed)
 	}
 	r.cramped.Store(int64(usage.AvailBytes) < r.margin)

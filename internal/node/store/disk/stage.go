@@ -28,6 +28,16 @@ func (e *Engine) Stage(spans []store.Span) store.Staged {
 	return &staged{engine: e, id: fmt.Sprintf("%016x", rand.Uint64()), spans: spans}
 }
 
+// StageInReserve is Stage for data that may take the reserve of a full disk, though not its last room. It fails if about so many bytes wouldn't fit.
+func (e *Engine) StageInReserve(spans []store.Span, bytes int64) (store.Staged, error) {
+	if e.room.look()-bytes < e.room.last {
+		return nil, errFull
+	}
+	s := e.Stage(spans).(*staged)
+	s.inReserve = true
+	return s, nil
+}
+
 // staged holds pairs in memory until there are too many, and from then on writes a table
 // file for each span. Each file carries a tombstone for its whole span, which hides what
 // was there before but not the file's own pairs.
@@ -36,6 +46,8 @@ type staged struct {
 	id     string
 	spans  []store.Span
 	last   []byte
+
+	inReserve bool
 
 	held []pair
 	size int
@@ -50,7 +62,7 @@ func (s *staged) Add(key, value []byte) error {
 	if bytes.Compare(key, s.last) <= 0 || !slices.ContainsFunc(s.spans, func(s store.Span) bool { return s.Contains(key) }) {
 		return fmt.Errorf("key %x is out of order or outside the staged spans", key)
 	}
-	if s.engine.room.full.Load() {
+	if room := s.engine.room; room.full.Load() && (!s.inReserve || room.free.Load() < room.last) {
 		return errFull
 	}
 	s.last = append(s.last[:0], key...)
