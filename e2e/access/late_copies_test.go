@@ -73,9 +73,6 @@ func lateCopyGold(c *client.Client) string {
 
 // Nobody is hostile here. A router is paused with a DeleteTable in its socket, and the client retries through another, as an SDK does.
 func TestALateCopyOfDeleteTableSparesTheNextTable(t *testing.T) {
-	if knownbug.FailsSlowly(t, "D3") {
-		return
-	}
 	t.Parallel()
 	c, paused, operator := lateCopyCluster(t)
 	const id, drop = "the ID of both attempts", `{"TableName":"scores"}`
@@ -136,9 +133,6 @@ func TestALateCopyOfAWriteSparesTheRestoredTable(t *testing.T) {
 
 // Whoever has seen one CreateAccessKey has no key, and sends it again after the key that it made has been revoked.
 func TestACapturedCreateAccessKeyMakesNoSecondKey(t *testing.T) {
-	if knownbug.FailsSlowly(t, "S2") {
-		return
-	}
 	t.Parallel()
 	c, router, operator := lateCopyCluster(t)
 	captured := lateCopyText(c, router, client.Operator+"CreateAccessKey", "once", `{"Tables":["*"],"Rights":["read","write","admin"]}`)

@@ -26,7 +26,7 @@ func manage[T any](ctx context.Context, s *service, f func(*backups.Manager) (T,
 
 func (s *service) CreateBackup(ctx context.Context, request *wire.NewBackup) (*wire.Backup, error) {
 	return manage(ctx, s, func(m *backups.Manager) (*wire.Backup, error) {
-		return m.Create(ctx, callID(ctx), s.time.date(), request)
+		return m.Create(ctx, client.OriginOf(ctx), s.time.date(), request)
 	})
 }
 
@@ -39,11 +39,11 @@ func (s *service) ListBackups(ctx context.Context, request *wire.ListBackupsRequ
 }
 
 func (s *service) DeleteBackup(ctx context.Context, request *wire.BackupDeletion) (*wire.Backup, error) {
-	return manage(ctx, s, func(m *backups.Manager) (*wire.Backup, error) { return m.Delete(ctx, callID(ctx), request) })
+	return manage(ctx, s, func(m *backups.Manager) (*wire.Backup, error) { return m.Delete(ctx, client.OriginOf(ctx), request) })
 }
 
 func (s *service) RestoreBackup(ctx context.Context, request *wire.RestoreRequest) (*wire.Table, error) {
 	return manage(ctx, s, func(m *backups.Manager) (*wire.Table, error) {
-		return m.Restore(ctx, callID(ctx), s.time.date(), request)
+		return m.Restore(ctx, client.OriginOf(ctx), s.time.date(), request)
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -136,14 +135,14 @@ func call[T any](ctx context.Context, s *service, f func(*controller.Controller,
 	return decide(ctx, l, f)
 }
 
-// callID returns the number that every try of this call carries.
-func callID(ctx context.Context) uint64 {
-	for _, value := range metadata.ValueFromIncomingContext(ctx, client.CallHeader) {
-		if id, err := strconv.ParseUint(value, 10, 64); err == nil && id != 0 {
-			return id
-		}
-	}
-	return max(rand.Uint64(), 1)
+// changeCluster makes a change whose answer is empty.
+func (s *service) changeCluster(ctx context.Context, change func(*controller.Controller, time.Duration) error) (*wire.Empty, error) {
+	origin := client.OriginOf(ctx)
+	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.Empty, error) {
+		return controller.Once(st, now, origin,
+			func() (*wire.Empty, error) { return &wire.Empty{}, change(st, now) },
+			func(*wire.Decision) (*wire.Empty, error) { return &wire.Empty{}, nil })
+	})
 }
 
 // Report doesn't wait for a commit: if what it brings is lost, the next controller asks again.
@@ -181,14 +180,17 @@ func (s *service) ReportMember(ctx context.Context, report *wire.MemberReport) (
 }
 
 // changeTable makes a change, and gives the table's partitions a moment to follow.
-func (s *service) changeTable(ctx context.Context, change func(*controller.Controller, time.Duration) (*wire.Table, error)) (*wire.Table, error) {
+func (s *service) changeTable(ctx context.Context, name string, change func(st *controller.Controller, now time.Duration, call uint64) (*wire.Table, error)) (*wire.Table, error) {
 	l, err := s.elected(ctx)
 	if err != nil {
 		return nil, err
 	}
 	var settled chan struct{}
+	origin := client.OriginOf(ctx)
 	table, err := decide(ctx, l, func(st *controller.Controller, now time.Duration) (*wire.Table, error) {
-		table, err := change(st, now)
+		table, err := controller.Once(st, now, origin,
+			func() (*wire.Table, error) { return change(st, now, origin.Call) },
+			func(first *wire.Decision) (*wire.Table, error) { return st.DescribeDecided(first, name), nil })
 		if err == nil && !st.Settled(table.Id) {
 			if l.settling[table.Id] == nil {
 				l.settling[table.Id] = make(chan struct{})
@@ -206,20 +208,20 @@ func (s *service) changeTable(ctx context.Context, change func(*controller.Contr
 }
 
 func (s *service) CreateTable(ctx context.Context, table *wire.Table) (*wire.Table, error) {
-	return s.changeTable(ctx, func(st *controller.Controller, now time.Duration) (*wire.Table, error) {
-		return st.CreateTable(now, callID(ctx), s.time.date(), table)
+	return s.changeTable(ctx, table.Name, func(st *controller.Controller, now time.Duration, call uint64) (*wire.Table, error) {
+		return st.CreateTable(now, call, s.time.date(), table)
 	})
 }
 
 func (s *service) UpdateTable(ctx context.Context, update *wire.TableUpdate) (*wire.Table, error) {
-	return s.changeTable(ctx, func(st *controller.Controller, now time.Duration) (*wire.Table, error) {
+	return s.changeTable(ctx, update.Name, func(st *controller.Controller, now time.Duration, _ uint64) (*wire.Table, error) {
 		return st.UpdateTable(now, update)
 	})
 }
 
 func (s *service) DeleteTable(ctx context.Context, table *wire.TableName) (*wire.Table, error) {
-	return s.changeTable(ctx, func(st *controller.Controller, now time.Duration) (*wire.Table, error) {
-		return st.DeleteTable(now, callID(ctx), table.Name)
+	return s.changeTable(ctx, table.Name, func(st *controller.Controller, now time.Duration, call uint64) (*wire.Table, error) {
+		return st.DeleteTable(now, call, table.Name)
 	})
 }
 
@@ -303,8 +305,11 @@ func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.
 func (s *service) CreateAccessKey(ctx context.Context, key *wire.AccessKey) (*wire.AccessKey, error) {
 	key.Id, key.Secret = secrets.NewAccessKey()
 	key.CreatedMs = s.time.date()
-	return call(ctx, s, func(st *controller.Controller, _ time.Duration) (*wire.AccessKey, error) {
-		return st.Keys.Create(callID(ctx), key)
+	origin := client.OriginOf(ctx)
+	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.AccessKey, error) {
+		return controller.Once(st, now, origin,
+			func() (*wire.AccessKey, error) { return st.Keys.Create(origin.Call, key) },
+			func(first *wire.Decision) (*wire.AccessKey, error) { return st.Keys.Made(origin.Call, first) })
 	})
 }
 
@@ -315,8 +320,8 @@ func (s *service) ListAccessKeys(ctx context.Context, _ *wire.Empty) (*wire.Acce
 }
 
 func (s *service) RevokeAccessKey(ctx context.Context, key *wire.AccessKeyId) (*wire.Empty, error) {
-	return call(ctx, s, func(st *controller.Controller, _ time.Duration) (*wire.Empty, error) {
-		return &wire.Empty{}, st.Keys.Revoke(callID(ctx), key.Id)
+	return s.changeCluster(ctx, func(st *controller.Controller, _ time.Duration) error {
+		return st.Keys.Revoke(client.OriginOf(ctx).Call, key.Id)
 	})
 }
 
@@ -352,14 +357,14 @@ func (s *service) TrustDisk(ctx context.Context, _ *wire.Empty) (*wire.DiskTrust
 
 func (s *service) ChangeNode(ctx context.Context, change *wire.NodeChange) (*wire.NodeStatus, error) {
 	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.NodeStatus, error) {
-		return st.ChangeNode(now, change)
+		return controller.Once(st, now, client.OriginOf(ctx),
+			func() (*wire.NodeStatus, error) { return st.ChangeNode(now, change) },
+			func(*wire.Decision) (*wire.NodeStatus, error) { return st.DescribeNode(now, change.Address), nil })
 	})
 }
 
 func (s *service) MovePartition(ctx context.Context, move *wire.PartitionMove) (*wire.Empty, error) {
-	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.Empty, error) {
-		return &wire.Empty{}, st.MovePartition(now, move)
-	})
+	return s.changeCluster(ctx, func(st *controller.Controller, now time.Duration) error { return st.MovePartition(now, move) })
 }
 
 func (s *service) RebuildMap(ctx context.Context, table *wire.TableName) (*wire.Table, error) {

@@ -7,6 +7,7 @@ package client
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"encoding/json"
 	"errors"
 	"math"
@@ -107,7 +108,7 @@ func (c *Client) send(r Request, answer *Answer, timeout time.Duration) {
 }
 
 // Call sends in as JSON and decodes the answer into out, unless that is nil.
-// It retries through other routers for a while, so the call must be safe to repeat.
+// It retries through other routers for a while, under one request ID.
 // A failure that came from a router, or from reaching one, is an *Error.
 func (c *Client) Call(ctx context.Context, target string, in, out any) error {
 	body, err := json.Marshal(in)
@@ -115,7 +116,7 @@ func (c *Client) Call(ctx context.Context, target string, in, out any) error {
 		return err
 	}
 	var answer Answer
-	first := rand.IntN(len(c.routers))
+	first, id := rand.IntN(len(c.routers)), []byte(cryptorand.Text())
 	for attempt := 1; ; attempt++ {
 		if err := ctx.Err(); err != nil {
 			return err
@@ -124,7 +125,7 @@ func (c *Client) Call(ctx context.Context, target string, in, out any) error {
 		if deadline, ok := ctx.Deadline(); ok {
 			timeout = min(timeout, time.Until(deadline))
 		}
-		c.send(Request{Router: first + attempt, Target: target, Body: body}, &answer, timeout)
+		c.send(Request{Router: first + attempt, Target: target, ID: id, Body: body}, &answer, timeout)
 		if !answer.Outcome.Retryable() || attempt == callAttempts {
 			break
 		}

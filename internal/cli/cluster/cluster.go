@@ -176,6 +176,8 @@ func (c *Cluster) commandLine(m *Member) []string {
 		}
 	case Node:
 		argv = append(argv, "--dir", m.Dir, "--zone", m.Zone)
+	case Router:
+		argv = append(argv, "--private-network") // it listens on loopback, or in a namespace of its own
 	}
 	return append(argv, c.cfg.Flags[m.Role]...)
 }

@@ -52,15 +52,32 @@ func (m *Manager) change(ctx context.Context, f func(*controller.Controller, tim
 }
 
 // Create starts a backup.
-func (m *Manager) Create(ctx context.Context, call uint64, wallMs int64, request *wire.NewBackup) (backup *wire.Backup, err error) {
+func (m *Manager) Create(ctx context.Context, origin *wire.Origin, wallMs int64, request *wire.NewBackup) (backup *wire.Backup, err error) {
 	if m.store == nil {
 		return nil, errNoStore
 	}
-	err = m.change(ctx, func(c *controller.Controller, _ time.Duration) error {
-		backup, err = c.Backups.Create(call, request.By, request.Table, &wire.Backup{Id: archive.NewID(wallMs, call), Name: request.Name, CreatedMs: wallMs})
+	var made *wire.BackupName // by an earlier attempt
+	err = m.change(ctx, func(c *controller.Controller, now time.Duration) error {
+		backup, err = controller.Once(c, now, origin, func() (*wire.Backup, error) {
+			return c.Backups.Create(origin.Call, request.By, request.Table, &wire.Backup{Id: archive.NewID(wallMs, origin.Call), Name: request.Name, CreatedMs: wallMs})
+		}, func(first *wire.Decision) (*wire.Backup, error) {
+			made = &wire.BackupName{Table: request.Table, Id: first.Made}
+			return nil, nil
+		})
 		return err
 	})
+	if err != nil || made == nil {
+		return backup, err
+	}
+	if backup, err = m.Describe(ctx, made); err == errNotFound {
+		return deleted(made), nil
+	}
 	return backup, err
+}
+
+// deleted returns all that is known of a backup that is gone.
+func deleted(name *wire.BackupName) *wire.Backup {
+	return &wire.Backup{Id: name.Id, Table: &wire.Table{Name: name.Table}, Status: wire.Backup_DELETED}
 }
 
 // unsettled returns, by backup, the jobs that overrule what the archive says of it.
@@ -146,30 +163,40 @@ func listed(request *wire.ListBackupsRequest, published []*wire.BackupName, jobs
 }
 
 // Delete starts to delete a backup, and returns it as it was.
-func (m *Manager) Delete(ctx context.Context, call uint64, request *wire.BackupDeletion) (*wire.Backup, error) {
+func (m *Manager) Delete(ctx context.Context, origin *wire.Origin, request *wire.BackupDeletion) (backup *wire.Backup, err error) {
 	name := &wire.BackupName{Table: request.Table, Id: request.Id}
-	jobs, err := m.unsettled(ctx)
-	if err != nil {
-		return nil, err
-	}
-	job := jobs[name.Id]
-	if job.GetDeletedBy() == call { // a second try
-		return job.Backup, nil
-	}
-	backup, err := m.find(ctx, name, job)
-	if err != nil {
-		return nil, err
-	}
-	backup.Status, backup.Problem = wire.Backup_DELETED, ""
-	return backup, m.change(ctx, func(c *controller.Controller, _ time.Duration) error {
-		return c.Backups.Delete(call, request.By, backup)
+	found, problem := m.Describe(ctx, name)
+	err = m.change(ctx, func(c *controller.Controller, now time.Duration) error {
+		backup, err = controller.Once(c, now, origin, func() (*wire.Backup, error) {
+			if problem != nil {
+				return nil, problem
+			}
+			found.Status, found.Problem = wire.Backup_DELETED, ""
+			return found, c.Backups.Delete(origin.Call, request.By, found)
+		}, func(*wire.Decision) (*wire.Backup, error) { return deleted(name), nil })
+		return err
 	})
+	return backup, err
 }
 
 // Restore starts to fill a new table from a backup. What is missing or cut short is noticed at once.
 // Other damage is found as the files are read, and the table then never opens.
-func (m *Manager) Restore(ctx context.Context, call uint64, wallMs int64, request *wire.RestoreRequest) (table *wire.Table, _ error) {
-	backup, err := m.Describe(ctx, request.Backup)
+func (m *Manager) Restore(ctx context.Context, origin *wire.Origin, wallMs int64, request *wire.RestoreRequest) (table *wire.Table, err error) {
+	backup, problem := m.restorable(ctx, request.Backup)
+	err = m.change(ctx, func(c *controller.Controller, now time.Duration) error {
+		table, err = controller.Once(c, now, origin, func() (*wire.Table, error) {
+			if problem != nil {
+				return nil, problem
+			}
+			return c.RestoreTable(now, origin.Call, wallMs, request, backup)
+		}, func(first *wire.Decision) (*wire.Table, error) { return c.DescribeDecided(first, request.Table), nil })
+		return err
+	})
+	return table, err
+}
+
+func (m *Manager) restorable(ctx context.Context, name *wire.BackupName) (*wire.Backup, error) {
+	backup, err := m.Describe(ctx, name)
 	switch {
 	case err != nil:
 		return nil, err
@@ -178,12 +205,6 @@ func (m *Manager) Restore(ctx context.Context, call uint64, wallMs int64, reques
 	case backup.Status == wire.Backup_DAMAGED:
 		return nil, status.Error(codes.InvalidArgument, backup.Problem)
 	}
-	if _, err := m.store.Manifest(ctx, backup); err != nil {
-		return nil, storeFailure(err)
-	}
-	err = m.change(ctx, func(c *controller.Controller, now time.Duration) error {
-		table, err = c.RestoreTable(now, call, wallMs, request, backup)
-		return err
-	})
-	return table, err
+	_, err = m.store.Manifest(ctx, backup)
+	return backup, storeFailure(err)
 }

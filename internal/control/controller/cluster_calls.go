@@ -31,6 +31,14 @@ func (s *Controller) ChangeNode(now time.Duration, change *wire.NodeChange) (*wi
 	return s.nodes.change(now, change)
 }
 
+// DescribeNode returns a node's status, which is empty if it has been removed.
+func (s *Controller) DescribeNode(now time.Duration, address string) *wire.NodeStatus {
+	if n := s.nodes.byAddress[address]; n != nil {
+		return s.nodes.describe(now, n)
+	}
+	return &wire.NodeStatus{}
+}
+
 // MovePartition starts a move that an operator asked for.
 func (s *Controller) MovePartition(now time.Duration, move *wire.PartitionMove) error {
 	t, err := s.tables.named(move.Table)

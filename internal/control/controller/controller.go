@@ -46,6 +46,7 @@ type Controller struct {
 	cfg           Config
 	out           *outbox
 	changes       *changelog
+	decisions     *decisions
 	placement     *placement.Cluster
 	nodes         *nodeSet
 	tables        *tableSet
@@ -65,6 +66,7 @@ func newController(cfg Config) *Controller {
 	cfg.MergeAfter = max(cfg.MergeAfter, leastMergeAfter)
 	s := &Controller{cfg: cfg, out: new(outbox), changes: newChangelog(), placement: placement.New(cfg.Rand)}
 	s.Keys = &Keyring{out: s.out, changes: s.changes}
+	s.decisions = newDecisions(s.out, cfg.Date)
 	s.history = newHistory(s.out)
 	s.processes = &processSet{byAddress: map[string]*process{}, history: s.history, out: s.out}
 	for _, address := range cfg.Controls {
@@ -94,6 +96,7 @@ func (s *Controller) Flush(now time.Duration) Output {
 	}
 	s.directories.flush(now)
 	s.lifecycle.flush(now)
+	s.decisions.flush(now)
 	return s.out.take()
 }
 

@@ -15,6 +15,7 @@
 //
 //   - outbox: the records and commands for the next Flush.
 //   - changelog: what routers watch. A cursor is a place in it.
+//   - decisions: what became of clients' recent changes, so that each is made [Once].
 //   - Keyring: the access keys.
 //   - history: a day of refusals, hot keys and events, by the minute.
 //   - processSet: the routers and control processes, and the traffic that routers last reported.

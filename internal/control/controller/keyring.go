@@ -104,3 +104,15 @@ func (k *Keyring) save(call uint64, id string) {
 	r.Changed = k.changes.next()
 	k.out.put(keyringKey, r)
 }
+
+// Made answers a repeat of the call that made a key. Only the router that asked is told the secret, since anybody may have sent a copy.
+func (k *Keyring) Made(call uint64, first *wire.Decision) (*wire.AccessKey, error) {
+	switch i := k.index(first.Made); {
+	case i < 0:
+		return nil, status.Error(codes.NotFound, "the key was created, and has already been revoked")
+	case call != first.Call:
+		return nil, status.Errorf(codes.AlreadyExists, "this request has already created the key %s, and its secret is told only once. If that answer was lost, revoke the key and create another", first.Made)
+	default:
+		return k.record.Keys[i], nil
+	}
+}

@@ -18,6 +18,8 @@ import (
 const (
 	keyringKey      = "keys"
 	lostKey         = "lost"
+	forgottenKey    = "forgotten"
+	decisionsPrefix = "decisions/"  // a batch's number
 	nodePrefix      = "node/"       // address
 	tablePrefix     = "table/"      // ID
 	partitionPrefix = "partition/"  // table ID, first hash
@@ -75,6 +77,13 @@ func (s *Controller) load(key string, value []byte) (err error) {
 	case key == lostKey:
 		var lost wire.LostStores
 		err, s.nodes.lost = lost.UnmarshalVT(value), lost.Stores
+	case key == forgottenKey:
+		return s.decisions.forgotten.UnmarshalVT(value)
+	case prefix+"/" == decisionsPrefix:
+		batch := new(wire.DecisionBatch)
+		if err = batch.UnmarshalVT(value); err == nil {
+			s.decisions.load(batch)
+		}
 	case prefix+"/" == nodePrefix:
 		n := &node{record: new(wire.NodeRecord)}
 		if err = n.record.UnmarshalVT(value); err == nil {

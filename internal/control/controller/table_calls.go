@@ -81,6 +81,9 @@ func (s *Controller) mayCreate(now time.Duration, meta *wire.Table) error {
 
 // UpdateTable changes a table. An update may overtake another that is still on its way to the partitions.
 func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*wire.Table, error) {
+	if update.Rejection != nil {
+		return nil, rejectionErr(update.Rejection)
+	}
 	t, err := s.tables.named(update.Name)
 	if err != nil {
 		return nil, err
@@ -138,6 +141,14 @@ func (s *Controller) DescribeTable(name string) (*wire.Table, error) {
 		return nil, err
 	}
 	return t.describe(), nil
+}
+
+// DescribeDecided returns the table that a change was made to. By now it may be gone, and the name another's.
+func (s *Controller) DescribeDecided(first *wire.Decision, name string) *wire.Table {
+	if t := s.tables.byID[first.Table]; t != nil {
+		return t.describe()
+	}
+	return &wire.Table{Name: name, Id: first.Table, Status: wire.Table_DELETING, Billing: &wire.Billing{}}
 }
 
 // ListTables returns a page of tables.

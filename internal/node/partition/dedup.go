@@ -23,7 +23,7 @@ const (
 	volumes = 2
 
 	// promisedMs is how long clients are told that an ID is remembered.
-	promisedMs = 10 * 60_000
+	promisedMs = wire.RetrySpanMs
 	// Records are kept longer than promised. A write may take effect half a minute after its date, by the partition's clock,
 	// which then stops to wait for it. The rest is for clocks' rates, and for a retry that arrives in time to be evaluated.
 	keepMs = promisedMs + 60_000
@@ -111,7 +111,7 @@ func record(w store.Writer, st *wire.PartitionState, cmd *wire.WriteCommand) {
 	volume, keepUntil := st.Dedup.Volumes[open], st.ClockMs+keepMs
 	if cmd.SignedMs != 0 {
 		keepUntil += maxSkewMs + uint64(cmd.SignedAheadMs)
-		volume.Signed = addDates(volume.Signed, cmd.SignedMs, cmd.SignedMs)
+		volume.Signed = wire.AddDates(volume.Signed, cmd.SignedMs, cmd.SignedMs)
 	}
 	volume.KeepUntilMs = max(volume.KeepUntilMs, keepUntil)
 	if date, ok := q.date(); ok {
@@ -139,7 +139,7 @@ func forgetOldRecords(w store.Writer, st *wire.PartitionState) {
 		if volume.KeepUntilMs != 0 && st.ClockMs >= volume.KeepUntilMs {
 			w.DeleteSpan(volumeSpan(st.Desc, uint32(i)))
 			st.Dedup.ForgottenUuidMs = max(st.Dedup.ForgottenUuidMs, volume.NewestUuidMs)
-			st.Dedup.ForgottenSigned = joinDates(st.Dedup.ForgottenSigned, volume.Signed)
+			st.Dedup.ForgottenSigned = wire.JoinDates(st.Dedup.ForgottenSigned, volume.Signed)
 			volume.KeepUntilMs, volume.NewestUuidMs, volume.Signed = 0, 0, nil
 			st.Fence++ // a search that began before now may miss its record, and not know that its date is barred
 		}

@@ -39,13 +39,13 @@ func joinDedup(left, right *wire.PartitionState) {
 		left.Dedup = &wire.Dedup{Volumes: []*wire.Dedup_Volume{{}, {}}, Open: right.Dedup.Open, OpenedMs: left.ClockMs}
 	}
 	left.Dedup.ForgottenUuidMs = max(left.Dedup.ForgottenUuidMs, right.Dedup.ForgottenUuidMs)
-	left.Dedup.ForgottenSigned = joinDates(left.Dedup.ForgottenSigned, right.Dedup.ForgottenSigned)
+	left.Dedup.ForgottenSigned = wire.JoinDates(left.Dedup.ForgottenSigned, right.Dedup.ForgottenSigned)
 	for i, theirs := range right.Dedup.Volumes {
 		if ours := left.Dedup.Volumes[i]; theirs.KeepUntilMs != 0 {
 			remaining := theirs.KeepUntilMs - min(theirs.KeepUntilMs-1, right.ClockMs)
 			ours.KeepUntilMs = max(ours.KeepUntilMs, left.ClockMs+remaining)
 			ours.NewestUuidMs = max(ours.NewestUuidMs, theirs.NewestUuidMs)
-			ours.Signed = joinDates(ours.Signed, theirs.Signed)
+			ours.Signed = wire.JoinDates(ours.Signed, theirs.Signed)
 		}
 	}
 }

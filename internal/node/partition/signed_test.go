@@ -65,7 +65,7 @@ func TestNoSignatureThatARouterAcceptsIsBarred(t *testing.T) {
 		tb.wait(time.Duration(burst) * 30 * time.Second)
 		dedup := tb.parts[0].state.Dedup
 		for _, list := range [][]*wire.DateRange{dedup.ForgottenSigned, dedup.Volumes[0].Signed, dedup.Volumes[1].Signed} {
-			if len(list) > maxDateRanges {
+			if len(list) > wire.MaxDateRanges {
 				t.Fatalf("%d ranges of dates are kept", len(list))
 			}
 		}

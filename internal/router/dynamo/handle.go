@@ -5,6 +5,10 @@ import (
 	"encoding/json"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/control/client"
 	"heatsink/internal/router/audit"
 	"heatsink/internal/router/dynamo/request"
 	"heatsink/internal/router/httpd"
@@ -53,16 +57,25 @@ func Handle[In any](s *Server, op Operation, answer func(context.Context, Scope,
 		if err := authorize(c.caller, needs, scope.Table); err != nil {
 			return err
 		}
+		ctx, cancel := context.WithTimeout(context.Background(), controlTimeout)
+		defer cancel()
 		var change audit.Change
 		if op.Changes {
 			if change, err = s.auditor.describe(c, op, scope, in); err != nil {
 				return err
 			}
+			origin, err := c.origin(op.Target)
+			if err != nil {
+				return err
+			}
+			ctx = client.WithOrigin(ctx, origin)
 		}
 
-		ctx, cancel := context.WithTimeout(context.Background(), controlTimeout)
-		defer cancel()
 		out, err := answer(ctx, scope, in)
+		if status.Code(err) == codes.Aborted {
+			time.Sleep(dateStep) // so that one retry is enough for an honest client
+			return &refusal{reason: wire.Refusal_BUSY, detail: sentence(status.Convert(err).Message())}
+		}
 		err = explain(err)
 		unanswered, unknown := err.(*refusal)
 		if op.Changes && (err == nil || unknown) {

@@ -18,9 +18,6 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// maxRequestID bounds an ID, which is stored with the write. A UUID takes 36 bytes.
-const maxRequestID = 128
-
 // forItems runs a call for items.
 func (c *call) forItems(answer func(*call) error) error {
 	if err := c.params.Read(c.body); err != nil {
@@ -265,19 +262,13 @@ func (c *call) wroteItem() error {
 }
 
 // requestID returns the client's ID for a write, or else a new one, which covers only the router's own retries.
-//
-// An unsigned header never overrides a signed one, or whoever saw a request could apply it again under a new ID.
 func (c *call) requestID() ([]byte, error) {
-	const own, sdks = "x-heatsink-request-id", "amz-sdk-invocation-id"
-	id := c.http.Header.Get(own)
-	if other := c.http.Header.Get(sdks); len(id) == 0 || len(other) > 0 && c.auth.Covers(sdks) && !c.auth.Covers(own) {
-		id = other
-	}
+	id, _, err := c.clientsID()
 	switch {
-	case len(id) == 0:
+	case err != nil:
+		return nil, err
+	case id == nil:
 		return []byte(rand.Text()), nil
-	case len(id) > maxRequestID:
-		return nil, item.Invalidf("A request ID may have at most %d bytes", maxRequestID)
 	}
 	return bytes.Clone(id), nil
 }

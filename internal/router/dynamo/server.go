@@ -63,6 +63,8 @@ type Config struct {
 	TLSCert string `name:"tls-cert" help:"Serve clients over TLS, with this PEM certificate chain. It is read again when it changes." placeholder:"FILE"`
 	TLSKey  string `name:"tls-key" help:"The PEM private key of --tls-cert." placeholder:"FILE"`
 
+	PrivateNetwork bool `help:"Nobody can capture requests on their way to this router, so serve writes that have no signed request ID, such as boto3's, without TLS."`
+
 	ClientConnections int `help:"The most connections from one IP address (default: no limit, since a load balancer has only one)." placeholder:"N"`
 
 	// Cores are divided between the event loops and costly requests. The default is GOMAXPROCS.
@@ -98,6 +100,7 @@ type Server struct {
 	pages    http.Handler
 
 	certificate *reload.Value[tls.Certificate] // nil without TLS
+	private     bool                           // nobody can capture a request on its way here
 }
 
 // A route is one kind of call.
@@ -114,7 +117,7 @@ func NewServer(config Config, backend Backend, registry prometheus.Registerer) (
 	s := &Server{
 		backend: backend, lanes: newLanes(cores), metrics: newMetrics(registry),
 		routes: map[string]*route{}, views: map[string]func(*call) error{},
-		auditor: newAuditor(),
+		auditor: newAuditor(), private: config.PrivateNetwork || config.TLSCert != "",
 	}
 	s.http = httpd.Server{Handler: s.handle, Screen: s.screen, Limits: limits, Loops: (cores + 1) / 2}
 	s.http.Limits.ConnectionsPerClient = config.ClientConnections

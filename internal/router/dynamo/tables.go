@@ -3,6 +3,7 @@ package dynamo
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"maps"
 	"slices"
 
@@ -63,12 +64,20 @@ func (t tableCalls) change(ctx context.Context, scope Scope, in change) (*wire.T
 	if err := in.Check(); err != nil {
 		return nil, err
 	}
-	table, err := t.find(ctx, scope.Table)
-	if err != nil {
-		return nil, err
+	var update *wire.TableUpdate
+	table, err := t.Control().DescribeTable(ctx, &wire.TableName{Name: scope.Table})
+	if err == nil {
+		update, err = in.Build(table)
 	}
-	update, err := in.Build(table)
-	if err != nil {
+	// What is wrong now may not be when a late copy comes, and may be the first attempt's doing. So control has the last word.
+	if invalid, ok := errors.AsType[item.Invalid](err); ok {
+		err = status.Error(codes.InvalidArgument, string(invalid))
+	}
+	switch s := status.Convert(err); s.Code() {
+	case codes.OK:
+	case codes.NotFound, codes.InvalidArgument:
+		update = &wire.TableUpdate{Name: scope.Table, Rejection: &wire.Rejection{Code: uint32(s.Code()), Message: s.Message()}}
+	default:
 		return nil, err
 	}
 	update.By = scope.Caller.Id

@@ -736,6 +736,205 @@ func (x *KeyCall) GetKey() string {
 	return ""
 }
 
+// A Decision is what became of a client's change, or when a change with some contents was last signed.
+type Decision struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // an Origin's ID, or its contents
+	By       string                 `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
+	SignedMs int64                  `protobuf:"varint,3,opt,name=signed_ms,json=signedMs,proto3" json:"signed_ms,omitempty"`
+	ClockMs  int64                  `protobuf:"varint,4,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"` // time elapsed under elected control processes
+	// Under an ID:
+	Call          uint64     `protobuf:"fixed64,5,opt,name=call,proto3" json:"call,omitempty"`
+	Rejection     *Rejection `protobuf:"bytes,6,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	Table         uint64     `protobuf:"fixed64,7,opt,name=table,proto3" json:"table,omitempty"` // that it made, changed or deleted
+	Made          string     `protobuf:"bytes,8,opt,name=made,proto3" json:"made,omitempty"`     // the ID of a backup or an access key
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Decision) Reset() {
+	*x = Decision{}
+	mi := &file_catalog_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Decision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Decision) ProtoMessage() {}
+
+func (x *Decision) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Decision.ProtoReflect.Descriptor instead.
+func (*Decision) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Decision) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *Decision) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *Decision) GetSignedMs() int64 {
+	if x != nil {
+		return x.SignedMs
+	}
+	return 0
+}
+
+func (x *Decision) GetClockMs() int64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
+}
+
+func (x *Decision) GetCall() uint64 {
+	if x != nil {
+		return x.Call
+	}
+	return 0
+}
+
+func (x *Decision) GetRejection() *Rejection {
+	if x != nil {
+		return x.Rejection
+	}
+	return nil
+}
+
+func (x *Decision) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *Decision) GetMade() string {
+	if x != nil {
+		return x.Made
+	}
+	return ""
+}
+
+type DecisionBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Decisions     []*Decision            `protobuf:"bytes,2,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DecisionBatch) Reset() {
+	*x = DecisionBatch{}
+	mi := &file_catalog_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DecisionBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DecisionBatch) ProtoMessage() {}
+
+func (x *DecisionBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DecisionBatch.ProtoReflect.Descriptor instead.
+func (*DecisionBatch) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *DecisionBatch) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *DecisionBatch) GetDecisions() []*Decision {
+	if x != nil {
+		return x.Decisions
+	}
+	return nil
+}
+
+// ForgottenDates says when the changes were signed whose decisions are gone.
+type ForgottenDates struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Signed        []*DateRange           `protobuf:"bytes,1,rep,name=signed,proto3" json:"signed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgottenDates) Reset() {
+	*x = ForgottenDates{}
+	mi := &file_catalog_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgottenDates) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgottenDates) ProtoMessage() {}
+
+func (x *ForgottenDates) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgottenDates.ProtoReflect.Descriptor instead.
+func (*ForgottenDates) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ForgottenDates) GetSigned() []*DateRange {
+	if x != nil {
+		return x.Signed
+	}
+	return nil
+}
+
 type LostStores struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stores        []uint64               `protobuf:"fixed64,1,rep,packed,name=stores,proto3" json:"stores,omitempty"`
@@ -745,7 +944,7 @@ type LostStores struct {
 
 func (x *LostStores) Reset() {
 	*x = LostStores{}
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +956,7 @@ func (x *LostStores) String() string {
 func (*LostStores) ProtoMessage() {}
 
 func (x *LostStores) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +969,7 @@ func (x *LostStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostStores.ProtoReflect.Descriptor instead.
 func (*LostStores) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{10}
+	return file_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LostStores) GetStores() []uint64 {
@@ -844,7 +1043,21 @@ const file_catalog_proto_rawDesc = "" +
 	"\x05calls\x18\x03 \x03(\v2\x14.heatsink.v1.KeyCallR\x05calls\"/\n" +
 	"\aKeyCall\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x06R\x04call\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"$\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\xda\x01\n" +
+	"\bDecision\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x0e\n" +
+	"\x02by\x18\x02 \x01(\tR\x02by\x12\x1b\n" +
+	"\tsigned_ms\x18\x03 \x01(\x03R\bsignedMs\x12\x19\n" +
+	"\bclock_ms\x18\x04 \x01(\x03R\aclockMs\x12\x12\n" +
+	"\x04call\x18\x05 \x01(\x06R\x04call\x124\n" +
+	"\trejection\x18\x06 \x01(\v2\x16.heatsink.v1.RejectionR\trejection\x12\x14\n" +
+	"\x05table\x18\a \x01(\x06R\x05table\x12\x12\n" +
+	"\x04made\x18\b \x01(\tR\x04made\"\\\n" +
+	"\rDecisionBatch\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x123\n" +
+	"\tdecisions\x18\x02 \x03(\v2\x15.heatsink.v1.DecisionR\tdecisions\"@\n" +
+	"\x0eForgottenDates\x12.\n" +
+	"\x06signed\x18\x01 \x03(\v2\x16.heatsink.v1.DateRangeR\x06signed\"$\n" +
 	"\n" +
 	"LostStores\x12\x16\n" +
 	"\x06stores\x18\x01 \x03(\x06R\x06stores2\xc0\x01\n" +
@@ -866,7 +1079,7 @@ func file_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_catalog_proto_goTypes = []any{
 	(BackupJob_Stage)(0),    // 0: heatsink.v1.BackupJob.Stage
 	(*CatalogStanding)(nil), // 1: heatsink.v1.CatalogStanding
@@ -879,38 +1092,46 @@ var file_catalog_proto_goTypes = []any{
 	(*NodeRecord)(nil),      // 8: heatsink.v1.NodeRecord
 	(*Keyring)(nil),         // 9: heatsink.v1.Keyring
 	(*KeyCall)(nil),         // 10: heatsink.v1.KeyCall
-	(*LostStores)(nil),      // 11: heatsink.v1.LostStores
-	(*Table)(nil),           // 12: heatsink.v1.Table
-	(*Settings)(nil),        // 13: heatsink.v1.Settings
-	(*Directory)(nil),       // 14: heatsink.v1.Directory
-	(*Usage)(nil),           // 15: heatsink.v1.Usage
-	(*Backup)(nil),          // 16: heatsink.v1.Backup
-	(*Identity)(nil),        // 17: heatsink.v1.Identity
-	(*AccessKey)(nil),       // 18: heatsink.v1.AccessKey
-	(*Empty)(nil),           // 19: heatsink.v1.Empty
+	(*Decision)(nil),        // 11: heatsink.v1.Decision
+	(*DecisionBatch)(nil),   // 12: heatsink.v1.DecisionBatch
+	(*ForgottenDates)(nil),  // 13: heatsink.v1.ForgottenDates
+	(*LostStores)(nil),      // 14: heatsink.v1.LostStores
+	(*Table)(nil),           // 15: heatsink.v1.Table
+	(*Settings)(nil),        // 16: heatsink.v1.Settings
+	(*Directory)(nil),       // 17: heatsink.v1.Directory
+	(*Usage)(nil),           // 18: heatsink.v1.Usage
+	(*Backup)(nil),          // 19: heatsink.v1.Backup
+	(*Identity)(nil),        // 20: heatsink.v1.Identity
+	(*AccessKey)(nil),       // 21: heatsink.v1.AccessKey
+	(*Rejection)(nil),       // 22: heatsink.v1.Rejection
+	(*DateRange)(nil),       // 23: heatsink.v1.DateRange
+	(*Empty)(nil),           // 24: heatsink.v1.Empty
 }
 var file_catalog_proto_depIdxs = []int32{
 	3,  // 0: heatsink.v1.CatalogRoster.members:type_name -> heatsink.v1.CatalogMember
-	12, // 1: heatsink.v1.TableRecord.table:type_name -> heatsink.v1.Table
-	13, // 2: heatsink.v1.TableRecord.settings:type_name -> heatsink.v1.Settings
-	14, // 3: heatsink.v1.TableRecord.directory:type_name -> heatsink.v1.Directory
-	15, // 4: heatsink.v1.TableRecord.held:type_name -> heatsink.v1.Usage
+	15, // 1: heatsink.v1.TableRecord.table:type_name -> heatsink.v1.Table
+	16, // 2: heatsink.v1.TableRecord.settings:type_name -> heatsink.v1.Settings
+	17, // 3: heatsink.v1.TableRecord.directory:type_name -> heatsink.v1.Directory
+	18, // 4: heatsink.v1.TableRecord.held:type_name -> heatsink.v1.Usage
 	0,  // 5: heatsink.v1.BackupJob.stage:type_name -> heatsink.v1.BackupJob.Stage
-	16, // 6: heatsink.v1.BackupJob.backup:type_name -> heatsink.v1.Backup
-	17, // 7: heatsink.v1.NodeRecord.node:type_name -> heatsink.v1.Identity
-	18, // 8: heatsink.v1.Keyring.keys:type_name -> heatsink.v1.AccessKey
+	19, // 6: heatsink.v1.BackupJob.backup:type_name -> heatsink.v1.Backup
+	20, // 7: heatsink.v1.NodeRecord.node:type_name -> heatsink.v1.Identity
+	21, // 8: heatsink.v1.Keyring.keys:type_name -> heatsink.v1.AccessKey
 	10, // 9: heatsink.v1.Keyring.calls:type_name -> heatsink.v1.KeyCall
-	19, // 10: heatsink.v1.Catalog.Standing:input_type -> heatsink.v1.Empty
-	2,  // 11: heatsink.v1.Catalog.Join:input_type -> heatsink.v1.CatalogJoin
-	3,  // 12: heatsink.v1.Catalog.Promote:input_type -> heatsink.v1.CatalogMember
-	1,  // 13: heatsink.v1.Catalog.Standing:output_type -> heatsink.v1.CatalogStanding
-	4,  // 14: heatsink.v1.Catalog.Join:output_type -> heatsink.v1.CatalogRoster
-	19, // 15: heatsink.v1.Catalog.Promote:output_type -> heatsink.v1.Empty
-	13, // [13:16] is the sub-list for method output_type
-	10, // [10:13] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	22, // 10: heatsink.v1.Decision.rejection:type_name -> heatsink.v1.Rejection
+	11, // 11: heatsink.v1.DecisionBatch.decisions:type_name -> heatsink.v1.Decision
+	23, // 12: heatsink.v1.ForgottenDates.signed:type_name -> heatsink.v1.DateRange
+	24, // 13: heatsink.v1.Catalog.Standing:input_type -> heatsink.v1.Empty
+	2,  // 14: heatsink.v1.Catalog.Join:input_type -> heatsink.v1.CatalogJoin
+	3,  // 15: heatsink.v1.Catalog.Promote:input_type -> heatsink.v1.CatalogMember
+	1,  // 16: heatsink.v1.Catalog.Standing:output_type -> heatsink.v1.CatalogStanding
+	4,  // 17: heatsink.v1.Catalog.Join:output_type -> heatsink.v1.CatalogRoster
+	24, // 18: heatsink.v1.Catalog.Promote:output_type -> heatsink.v1.Empty
+	16, // [16:19] is the sub-list for method output_type
+	13, // [13:16] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -927,7 +1148,7 @@ func file_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,214 @@
+package controller
+
+import (
+	"cmp"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	// lateCopyLife is how long a router can go on accepting a copy of a call: its date may be 15 minutes ahead,
+	// a retry may be signed 10 minutes later, and a signature lasts 15. One minute is to spare.
+	lateCopyLife = 41 * time.Minute
+	// twinWindow is how soon after a call another arrives that was signed in the same second.
+	twinWindow = 2 * time.Second
+
+	// decisionBytes is the room that the access keys share. A decision takes about 70 bytes.
+	decisionBytes = 64 << 20
+	// assuredBytes is what a key may hold whatever the others have taken, so that it can always revoke them.
+	assuredBytes = 16 << 10
+	// maxRejection cuts short the message of a rejection that is remembered.
+	maxRejection = 200
+	// batchesForgottenAtOnce keeps a commit small.
+	batchesForgottenAtOnce = 64
+)
+
+// decisions remembers how each recent change was decided, so that none takes effect twice however late a copy of it comes.
+// Rejections count too: a DeleteTable that was told "not found" must not find the next table of that name.
+//
+// A call is known by its request ID. One whose ID can't be relied on is also known by its contents, and is
+// barred if it was signed no later than the last call with those contents. After lateCopyLife only the dates are kept.
+//
+// Decisions age by a clock that runs only while some process is elected, so it errs toward remembering.
+type decisions struct {
+	byName    map[string]*wire.Decision
+	batches   []*wire.DecisionBatch // oldest first. Each is a record, of the decisions between two flushes
+	open      *wire.DecisionBatch   // the last of them, until the next flush
+	held      map[string]int        // bytes, by access key
+	total     int
+	forgotten *wire.ForgottenDates
+	electedAt time.Duration // by the decisions' clock
+
+	date func() int64
+	out  *outbox
+}
+
+func newDecisions(out *outbox, date func() int64) *decisions {
+	if date == nil {
+		date = func() int64 { return 0 }
+	}
+	return &decisions{byName: map[string]*wire.Decision{}, held: map[string]int{}, forgotten: new(wire.ForgottenDates), date: date, out: out}
+}
+
+// Once makes a change, unless it has been decided before. Then it repeats the rejection,
+// or has again make an answer from the first decision. Nothing else may change the catalog for a client.
+func Once[T any](s *Controller, now time.Duration, origin *wire.Origin, change func() (T, error), again func(first *wire.Decision) (T, error)) (none T, _ error) {
+	d := s.decisions
+	first := d.byName[string(origin.Id)]
+	if first == nil {
+		if err := cmp.Or(d.checkLate(now, origin), d.checkRoom(origin.By)); err != nil {
+			return none, err
+		}
+		answer, err := change()
+		if code := status.Code(err); code != codes.Unavailable && code != codes.ResourceExhausted { // which clients retry
+			d.remember(now, origin, decisionOf(origin, answer, err))
+		}
+		return answer, err
+	}
+	if d.outlasts(origin, first) {
+		if err := d.checkRoom(origin.By); err != nil {
+			return none, status.Error(codes.Unavailable, status.Convert(err).Message()) // the first attempt may have had its effect
+		}
+		d.remember(now, origin, first.CloneVT())
+	}
+	if first.Rejection != nil {
+		return none, rejectionErr(first.Rejection)
+	}
+	return again(first)
+}
+
+func rejectionErr(r *wire.Rejection) error { return status.Error(codes.Code(r.Code), r.Message) }
+
+func decisionOf(origin *wire.Origin, answer any, err error) *wire.Decision {
+	decision := &wire.Decision{Call: origin.Call}
+	if err != nil {
+		s := status.Convert(err)
+		message := s.Message()[:min(len(s.Message()), maxRejection)]
+		decision.Rejection = &wire.Rejection{Code: uint32(s.Code()), Message: strings.Clone(strings.ToValidUTF8(message, ""))}
+		return decision
+	}
+	switch made := answer.(type) {
+	case *wire.Table:
+		decision.Table = made.Id
+	case *wire.Backup:
+		decision.Made = made.Id
+	case *wire.AccessKey:
+		decision.Made = made.Id
+	}
+	return decision
+}
+
+// outlasts reports whether a copy of this attempt could still pass for new once what is known of the first has been forgotten.
+func (d *decisions) outlasts(origin *wire.Origin, first *wire.Decision) bool {
+	return origin.SignedMs > first.SignedMs+wire.RetrySpanMs ||
+		origin.Contents != nil && origin.SignedMs > d.byName[string(origin.Contents)].GetSignedMs()
+}
+
+// checkLate is for a call whose ID isn't known.
+func (d *decisions) checkLate(now time.Duration, origin *wire.Origin) error {
+	if wire.BarsDate(d.forgotten.Signed, origin.SignedMs, d.date()) {
+		return invalid("the call was signed at about the time of changes whose IDs have been forgotten, so it may be a late copy of one. This attempt had no effect; an earlier one may have")
+	}
+	last := d.byName[string(origin.Contents)]
+	if last == nil || origin.SignedMs > last.SignedMs {
+		return nil
+	}
+	// Two honest calls in one second have the same signature. Where nobody can have captured the first, the second is served.
+	if origin.Private && origin.SignedMs == last.SignedMs && d.age(now, last) < twinWindow {
+		return nil
+	}
+	return status.Error(codes.Aborted, "the call has no signed request ID, and the same call has already been made with this date or a later one, so it may be a late copy. This attempt had no effect; sign it anew")
+}
+
+// checkRoom lets an access key hold less than is free. So one key gets half of the room, and the next half of the rest.
+func (d *decisions) checkRoom(by string) error {
+	if held := d.held[by]; held >= assuredBytes && held >= decisionBytes-d.total {
+		return status.Errorf(codes.ResourceExhausted, "this access key has made too many changes in the last %.0f minutes; wait, and try again", lateCopyLife.Minutes())
+	}
+	return nil
+}
+
+func (d *decisions) clock(now time.Duration) time.Duration { return d.electedAt + now }
+
+func (d *decisions) age(now time.Duration, decision *wire.Decision) time.Duration {
+	return d.clock(now) - time.Duration(decision.ClockMs)*time.Millisecond
+}
+
+// remember files the decision under the call's ID, and the call's date under its contents.
+func (d *decisions) remember(now time.Duration, origin *wire.Origin, decision *wire.Decision) {
+	if d.open == nil {
+		d.open = &wire.DecisionBatch{Number: 1}
+		if len(d.batches) > 0 {
+			d.open.Number = d.batches[len(d.batches)-1].Number + 1
+		}
+		d.batches = append(d.batches, d.open)
+	}
+	file := func(name []byte, decision *wire.Decision) {
+		decision.Name, decision.By, decision.ClockMs = name, origin.By, d.clock(now).Milliseconds()
+		decision.SignedMs = max(decision.SignedMs, origin.SignedMs)
+		d.open.Decisions = append(d.open.Decisions, decision)
+		d.index(decision)
+	}
+	file(origin.Id, decision)
+	if origin.Contents != nil && origin.SignedMs > d.byName[string(origin.Contents)].GetSignedMs() {
+		file(origin.Contents, new(wire.Decision))
+	}
+	d.out.put(decisionsKey(d.open.Number), d.open)
+}
+
+func decisionsKey(number uint64) string { return decisionsPrefix + keyspace.Format(number) }
+
+func (d *decisions) index(decision *wire.Decision) {
+	d.byName[string(decision.Name)] = decision
+	d.held[decision.By] += decision.SizeVT()
+	d.total += decision.SizeVT()
+}
+
+// load takes the batches in order. An election ends the window for twins, since nobody knows how long it took.
+func (d *decisions) load(batch *wire.DecisionBatch) {
+	d.batches = append(d.batches, batch)
+	for _, decision := range batch.Decisions {
+		d.index(decision)
+		d.electedAt = time.Duration(decision.ClockMs)*time.Millisecond + twinWindow
+	}
+}
+
+// flush closes the open batch, and forgets those whose time has come.
+func (d *decisions) flush(now time.Duration) {
+	d.open = nil
+	for range batchesForgottenAtOnce {
+		if len(d.batches) == 0 {
+			return
+		}
+		oldest := d.batches[0]
+		if d.age(now, oldest.Decisions[len(oldest.Decisions)-1]) < lateCopyLife {
+			return
+		}
+		d.batches[0], d.batches = nil, d.batches[1:]
+		for _, decision := range oldest.Decisions {
+			d.forget(decision)
+		}
+		d.out.delete(decisionsKey(oldest.Number))
+		d.out.put(forgottenKey, d.forgotten)
+	}
+}
+
+func (d *decisions) forget(decision *wire.Decision) {
+	if d.byName[string(decision.Name)] == decision {
+		delete(d.byName, string(decision.Name))
+	}
+	d.total -= decision.SizeVT()
+	d.held[decision.By] -= decision.SizeVT()
+	if d.held[decision.By] == 0 {
+		delete(d.held, decision.By)
+	}
+	if decision.SignedMs != 0 {
+		d.forgotten.Signed = wire.AddDates(d.forgotten.Signed, decision.SignedMs, decision.SignedMs)
+	}
+}

@@ -1,0 +1,60 @@
+package dynamo
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	"heatsink/internal/data/item"
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	// maxRequestID bounds an ID, which is stored with the write. A UUID takes 36 bytes.
+	maxRequestID = 128
+	// dateStep is how exactly a signature is dated. A retry that is signed this much later has a later date.
+	dateStep = time.Second
+)
+
+// clientsID returns the ID that the client gave its request, if it gave one. It points into the request.
+//
+// An unsigned header never overrides a signed one, or whoever saw a request could apply it again under a new ID.
+func (c *call) clientsID() (id []byte, signed bool, _ error) {
+	const own, sdks = "x-heatsink-request-id", "amz-sdk-invocation-id"
+	for _, header := range [...]string{own, sdks} {
+		value := c.http.Header.Get(header)
+		if len(value) == 0 || signed {
+			continue
+		}
+		if covered := c.auth.Covers(header); covered || id == nil {
+			id, signed = value, covered
+		}
+	}
+	if len(id) > maxRequestID {
+		return nil, false, item.Invalidf("A request ID may have at most %d bytes", maxRequestID)
+	}
+	return id, signed, nil
+}
+
+// origin returns what control knows a change by. The same ID with other contents is another change.
+func (c *call) origin(target string) (*wire.Origin, error) {
+	id, signed, err := c.clientsID()
+	contents := digest([]byte(c.caller.Id), []byte(target), c.body)
+	origin := &wire.Origin{By: c.caller.Id, SignedMs: c.signedMs, Private: c.server.private}
+	if id != nil {
+		origin.Id = digest(contents, id)
+	}
+	if id == nil || !signed && !c.server.private {
+		origin.Contents = contents
+	}
+	return origin, err
+}
+
+func digest(parts ...[]byte) []byte {
+	sum := sha256.New()
+	for _, part := range parts {
+		sum.Write(binary.AppendUvarint(nil, uint64(len(part))))
+		sum.Write(part)
+	}
+	return sum.Sum(nil)[:16]
+}
