@@ -100,9 +100,6 @@ func TestALateCopyOfDeleteTableSparesTheNextTable(t *testing.T) {
 
 // The write's ID is signed. Its table is put back from a backup that holds its effect, and then its first attempt wakes.
 func TestALateCopyOfAWriteSparesTheRestoredTable(t *testing.T) {
-	if knownbug.FailsSlowly(t, "D10") {
-		return
-	}
 	t.Parallel()
 	c, paused, operator := lateCopyCluster(t)
 	paused.Pause()

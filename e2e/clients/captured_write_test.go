@@ -13,15 +13,11 @@ import (
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	. "heatsink/internal/lab/e2etest"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/lab/workload"
 )
 
 // The write's ID is signed. Its table is deleted and made again, and somebody sends the captured bytes once more.
 func TestACapturedWriteDoesNotApplyToATableMadeAgain(t *testing.T) {
-	if knownbug.FailsSlowly(t, "D10") {
-		return
-	}
 	t.Parallel()
 	rig := Start(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
 	ctx, router := Patiently(t), rig.Machines.Members(cluster.Router)[0]

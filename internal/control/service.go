@@ -37,6 +37,8 @@ const (
 	timeHold = 150 * time.Millisecond
 	// routesInAnswer ends an answer to GetRoutes, which holds the controller while it is made.
 	routesInAnswer = 4096
+	// fingerprintsPerRoute take about as many bytes as one route.
+	fingerprintsPerRoute = 32
 	// reopenAfter follows a failure to read the catalog.
 	reopenAfter = time.Second
 )
@@ -254,7 +256,7 @@ func (s *service) GetRoutes(ctx context.Context, request *wire.TableNames) (*wir
 		list := &wire.RoutesList{}
 		for i, routes := 0, 0; i < len(request.Names) && routes < routesInAnswer; i++ {
 			found := st.Routes(request.Names[i])
-			list.Tables, routes = append(list.Tables, found), routes+len(found.Routes)
+			list.Tables, routes = append(list.Tables, found), routes+len(found.Routes)+len(found.Earlier.GetFingerprints())/fingerprintsPerRoute
 		}
 		s.metrics.fetched.Add(float64(len(list.Tables)))
 		return list, nil

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"weak"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -52,6 +53,7 @@ type table struct {
 	*dispatch.Table
 	meta    *wire.Table
 	counter *traffic.Counter
+	earlier atomic.Pointer[wire.EarlierWrites]
 	// doubted is set when its deletion could have been missed. It is served meanwhile: its
 	// nodes would say so. But a request that fails the old key schema never reaches them.
 	doubted atomic.Bool
@@ -152,6 +154,7 @@ func (ts *tables) run(name string, l *load) {
 		l.table = &table{Table: ts.dispatcher.NewTable(found.Table.Id, found.Routes, ts.catalog(found.Table)), meta: found.Table}
 		l.table.counter = ts.meter.Counter(name)
 		l.table.doubted.Store(l.doubted)
+		l.table.inherit(found.Earlier)
 		ts.known[name] = l.table
 	}
 	close(l.done)
@@ -245,6 +248,23 @@ func (ts *tables) recheck(ctx context.Context) {
 
 // Meta implements dynamo.Table.
 func (t *table) Meta() *wire.Table { return t.meta }
+
+// inherit keeps the writes of earlier tables for as long as copies of them can come.
+func (t *table) inherit(earlier *wire.EarlierWrites) {
+	if earlier == nil {
+		return
+	}
+	t.earlier.Store(earlier)
+	forgettable := weak.Make(t) // a table that is loaded again and again must not leave a list behind each time
+	time.AfterFunc(wire.LateCopyLife, func() {
+		if t := forgettable.Value(); t != nil {
+			t.earlier.Store(nil)
+		}
+	})
+}
+
+// EarlierWrites implements dynamo.Table.
+func (t *table) EarlierWrites() *wire.EarlierWrites { return t.earlier.Load() }
 
 // Counter implements dynamo.Table.
 func (t *table) Counter() *traffic.Counter { return t.counter }

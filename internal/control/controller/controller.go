@@ -33,7 +33,7 @@ type Config struct {
 	Rand     *rand.Rand      // also draws hash seeds, so it must be unpredictable in production
 	Log      *slog.Logger
 	Controls []string     // the addresses of all control processes
-	Date     func() int64 // milliseconds since 1970, for the history; nil stops its clock
+	Date     func() int64 // milliseconds since 1970, for the history and for the dates of signatures; nil stops that clock
 }
 
 // A Controller joins the parts that doc.go lists. It holds no state of theirs: it passes
@@ -47,6 +47,8 @@ type Controller struct {
 	out           *outbox
 	changes       *changelog
 	decisions     *decisions
+	earlier       *earlierWrites
+	uptime        uptime
 	placement     *placement.Cluster
 	nodes         *nodeSet
 	tables        *tableSet
@@ -66,7 +68,8 @@ func newController(cfg Config) *Controller {
 	cfg.MergeAfter = max(cfg.MergeAfter, leastMergeAfter)
 	s := &Controller{cfg: cfg, out: new(outbox), changes: newChangelog(), placement: placement.New(cfg.Rand)}
 	s.Keys = &Keyring{out: s.out, changes: s.changes}
-	s.decisions = newDecisions(s.out, cfg.Date)
+	s.decisions = newDecisions(s.out, &s.uptime, s.date)
+	s.earlier = &earlierWrites{byName: map[string]*wire.EarlierWrites{}, uptime: &s.uptime, date: s.date, out: s.out}
 	s.history = newHistory(s.out)
 	s.processes = &processSet{byAddress: map[string]*process{}, history: s.history, out: s.out}
 	for _, address := range cfg.Controls {
@@ -79,7 +82,7 @@ func newController(cfg Config) *Controller {
 	s.directories = &directories{stale: map[*table]struct{}{}, tables: s.tables, nodes: s.nodes, placement: s.placement}
 	s.lifecycle = &lifecycle{
 		unsettled: map[*table]struct{}{}, due: map[*table]struct{}{},
-		policy: cfg.Policy, tables: s.tables, partitions: s.partitions, nodes: s.nodes, out: s.out,
+		policy: cfg.Policy, tables: s.tables, partitions: s.partitions, nodes: s.nodes, earlier: s.earlier, out: s.out,
 	}
 	s.credit = &splitCredit{wanting: map[*table]struct{}{}, tables: s.tables, ask: s.lifecycle.ask}
 	s.merger = &merger{surplus: map[*table]struct{}{}, after: cfg.MergeAfter, tables: s.tables, placement: s.placement, out: s.out, take: s.takeStep}
@@ -106,12 +109,20 @@ func (s *Controller) review(now time.Duration) {
 	s.nodes.review(now)
 	s.recordOutages(now)
 	s.credit.review(now)
+	s.earlier.review(now)
 	if s.nodes.warm(now) {
 		for _, step := range s.placement.Plan(now) {
 			s.takeStep(now, step)
 		}
 		s.merger.review(now)
 	}
+}
+
+func (s *Controller) date() int64 {
+	if s.cfg.Date == nil {
+		return 0
+	}
+	return s.cfg.Date()
 }
 
 func (s *Controller) tickHistory(now time.Duration) {

@@ -13,9 +13,6 @@ import (
 )
 
 const (
-	// lateCopyLife is how long a router can go on accepting a copy of a call: its date may be 15 minutes ahead,
-	// a retry may be signed 10 minutes later, and a signature lasts 15. One minute is to spare.
-	lateCopyLife = 41 * time.Minute
 	// twinWindow is how soon after a call another arrives that was signed in the same second.
 	twinWindow = 2 * time.Second
 
@@ -33,9 +30,7 @@ const (
 // Rejections count too: a DeleteTable that was told "not found" must not find the next table of that name.
 //
 // A call is known by its request ID. One whose ID can't be relied on is also known by its contents, and is
-// barred if it was signed no later than the last call with those contents. After lateCopyLife only the dates are kept.
-//
-// Decisions age by a clock that runs only while some process is elected, so it errs toward remembering.
+// barred if it was signed no later than the last call with those contents. After wire.LateCopyLife only the dates are kept.
 type decisions struct {
 	byName    map[string]*wire.Decision
 	batches   []*wire.DecisionBatch // oldest first. Each is a record, of the decisions between two flushes
@@ -43,17 +38,14 @@ type decisions struct {
 	held      map[string]int        // bytes, by access key
 	total     int
 	forgotten *wire.ForgottenDates
-	electedAt time.Duration // by the decisions' clock
 
-	date func() int64
-	out  *outbox
+	uptime *uptime
+	date   func() int64
+	out    *outbox
 }
 
-func newDecisions(out *outbox, date func() int64) *decisions {
-	if date == nil {
-		date = func() int64 { return 0 }
-	}
-	return &decisions{byName: map[string]*wire.Decision{}, held: map[string]int{}, forgotten: new(wire.ForgottenDates), date: date, out: out}
+func newDecisions(out *outbox, uptime *uptime, date func() int64) *decisions {
+	return &decisions{byName: map[string]*wire.Decision{}, held: map[string]int{}, forgotten: new(wire.ForgottenDates), uptime: uptime, date: date, out: out}
 }
 
 // Once makes a change, unless it has been decided before. Then it repeats the rejection,
@@ -129,15 +121,13 @@ func (d *decisions) checkLate(now time.Duration, origin *wire.Origin) error {
 // checkRoom lets an access key hold less than is free. So one key gets half of the room, and the next half of the rest.
 func (d *decisions) checkRoom(by string) error {
 	if held := d.held[by]; held >= assuredBytes && held >= decisionBytes-d.total {
-		return status.Errorf(codes.ResourceExhausted, "this access key has made too many changes in the last %.0f minutes; wait, and try again", lateCopyLife.Minutes())
+		return status.Errorf(codes.ResourceExhausted, "this access key has made too many changes in the last %.0f minutes; wait, and try again", wire.LateCopyLife.Minutes())
 	}
 	return nil
 }
 
-func (d *decisions) clock(now time.Duration) time.Duration { return d.electedAt + now }
-
 func (d *decisions) age(now time.Duration, decision *wire.Decision) time.Duration {
-	return d.clock(now) - time.Duration(decision.ClockMs)*time.Millisecond
+	return d.uptime.since(now, decision.ClockMs)
 }
 
 // remember files the decision under the call's ID, and the call's date under its contents.
@@ -150,7 +140,7 @@ func (d *decisions) remember(now time.Duration, origin *wire.Origin, decision *w
 		d.batches = append(d.batches, d.open)
 	}
 	file := func(name []byte, decision *wire.Decision) {
-		decision.Name, decision.By, decision.ClockMs = name, origin.By, d.clock(now).Milliseconds()
+		decision.Name, decision.By, decision.ClockMs = name, origin.By, d.uptime.stamp(now)
 		decision.SignedMs = max(decision.SignedMs, origin.SignedMs)
 		d.open.Decisions = append(d.open.Decisions, decision)
 		d.index(decision)
@@ -170,12 +160,12 @@ func (d *decisions) index(decision *wire.Decision) {
 	d.total += decision.SizeVT()
 }
 
-// load takes the batches in order. An election ends the window for twins, since nobody knows how long it took.
+// load takes the batches in order.
 func (d *decisions) load(batch *wire.DecisionBatch) {
 	d.batches = append(d.batches, batch)
 	for _, decision := range batch.Decisions {
 		d.index(decision)
-		d.electedAt = time.Duration(decision.ClockMs)*time.Millisecond + twinWindow
+		d.uptime.loaded(decision.ClockMs)
 	}
 }
 
@@ -187,7 +177,7 @@ func (d *decisions) flush(now time.Duration) {
 			return
 		}
 		oldest := d.batches[0]
-		if d.age(now, oldest.Decisions[len(oldest.Decisions)-1]) < lateCopyLife {
+		if d.age(now, oldest.Decisions[len(oldest.Decisions)-1]) < wire.LateCopyLife {
 			return
 		}
 		d.batches[0], d.batches = nil, d.batches[1:]

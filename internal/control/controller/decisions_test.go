@@ -122,6 +122,6 @@ func TestOneKeysChangesLeaveRoomForAnothers(t *testing.T) {
 		}
 	}
 	w.wantAttempt("another key's change", &wire.Origin{By: "other"}, true, codes.OK)
-	w.pass(lateCopyLife)
-	w.wantAttempt("the first key's, later", signedAt("later", lateCopyLife), true, codes.OK)
+	w.pass(wire.LateCopyLife)
+	w.wantAttempt("the first key's, later", signedAt("later", wire.LateCopyLife), true, codes.OK)
 }

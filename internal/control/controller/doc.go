@@ -16,6 +16,7 @@
 //   - outbox: the records and commands for the next Flush.
 //   - changelog: what routers watch. A cursor is a place in it.
 //   - decisions: what became of clients' recent changes, so that each is made [Once].
+//   - earlierWrites: the last writes of deleted tables, whose copies the next table of that name must refuse.
 //   - Keyring: the access keys.
 //   - history: a day of refusals, hot keys and events, by the minute.
 //   - processSet: the routers and control processes, and the traffic that routers last reported.

@@ -20,6 +20,7 @@ const longestPause = time.Second
 type progress struct {
 	created, creating uint8 // a bit for each of the first members
 	asking            bool
+	listed            bool // its writes, for a table that is being deleted
 	tries             int
 	notBefore         time.Duration
 }
@@ -41,6 +42,7 @@ type lifecycle struct {
 	tables     *tableSet
 	partitions *partitionMap
 	nodes      *nodeSet
+	earlier    *earlierWrites
 	out        *outbox
 }
 
@@ -92,8 +94,11 @@ func (l *lifecycle) advance(now time.Duration, t *table) {
 	}
 	if t.Table.Status != wire.Table_ACTIVE {
 		step, arrived := l.configure, true
-		if t.Table.Status == wire.Table_CREATING {
+		switch t.Table.Status {
+		case wire.Table_CREATING:
 			step = l.create
+		case wire.Table_DELETING:
+			step = l.delete
 		}
 		for p := range t.all() {
 			arrived = step(now, p) && arrived
@@ -105,7 +110,7 @@ func (l *lifecycle) advance(now time.Duration, t *table) {
 			l.finishDeleting(now, t)
 			return
 		}
-		if !t.oldTokensExpired(now) {
+		if !t.oldTokensExpired(now) || t.Table.Status == wire.Table_CREATING && l.earlier.holdsBack(now, t.Table.Name) {
 			return
 		}
 		t.Table, t.Lowered = t.Table.CloneVT(), false
@@ -173,7 +178,7 @@ func (l *lifecycle) create(now time.Duration, p *partition) bool {
 // configure reports whether the partition has logged its table's settings, and otherwise asks it to.
 func (l *lifecycle) configure(now time.Duration, p *partition) bool {
 	settings := p.table.Settings
-	if p.settings >= settings.Version || settings.Deleted && l.nodes.beyondRepair(p.route.Desc) {
+	if p.settings >= settings.Version {
 		return true
 	}
 	if now >= p.notBefore {
@@ -182,9 +187,32 @@ func (l *lifecycle) configure(now time.Duration, p *partition) bool {
 	return false
 }
 
+// delete reports whether the partition has logged its table's deletion and listed its writes, and otherwise asks it to.
+func (l *lifecycle) delete(now time.Duration, p *partition) bool {
+	t := p.table
+	switch {
+	case p.listed:
+	case l.nodes.beyondRepair(p.route.Desc):
+		t.take(&wire.RecentWrites{TooMany: true})
+		p.listed = true
+	case l.configure(now, p) && now >= p.notBefore:
+		l.askFor(now, p, &wire.AdminOp{Kind: &wire.AdminOp_ListWrites{ListWrites: t.listingLimit()}}, func(result *wire.AdminResult) {
+			if writes := result.GetWrites(); writes != nil && writes.First <= p.span.First && p.span.Last <= writes.Last {
+				t.take(writes)
+				p.listed = true
+			}
+		})
+	}
+	return p.listed
+}
+
 // ask sends an operation to the partition's leader, or if that isn't known to each member in turn.
 // Whatever the answer says about the partition is observed.
 func (l *lifecycle) ask(now time.Duration, p *partition, op *wire.AdminOp) {
+	l.askFor(now, p, op, func(*wire.AdminResult) {})
+}
+
+func (l *lifecycle) askFor(now time.Duration, p *partition, op *wire.AdminOp, then func(*wire.AdminResult)) {
 	if p.asking {
 		return
 	}
@@ -198,7 +226,8 @@ func (l *lifecycle) ask(now time.Duration, p *partition, op *wire.AdminOp) {
 		}
 	}
 	op.Table, op.Hash, p.asking = p.table.Table.Id, p.span.First, true
-	l.out.send(to.Address, op, func(now time.Duration, _ *wire.AdminResult) {
+	l.out.send(to.Address, op, func(now time.Duration, result *wire.AdminResult) {
+		then(result)
 		p.asking = false
 		p.tried(now)
 		l.wake(p.table)
@@ -208,6 +237,7 @@ func (l *lifecycle) ask(now time.Duration, p *partition, op *wire.AdminOp) {
 // finishDeleting replaces the table with a tombstone, and frees its space. A node that
 // misses this is told when it next lists its tables.
 func (l *lifecycle) finishDeleting(now time.Duration, t *table) {
+	l.earlier.add(now, t.Table.Name, t.recent)
 	l.partitions.remove(t)
 	l.tables.remove(t)
 	l.settle(t)

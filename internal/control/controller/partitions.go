@@ -140,6 +140,7 @@ func (m *partitionMap) join(now time.Duration, p, next *partition) *partition {
 	m.placement.Remove(next.id())
 	m.out.delete(partitionKey(next.id()))
 	p.span.Last, p.settings = next.span.Last, max(p.settings, next.settings)
+	p.listed = p.listed && next.listed
 	p.bytes, p.items = p.bytes+next.bytes, p.items+next.items
 	p.history.Join(now, m.window, next.history)
 	p.table.partitions.Set(p.span, p)

@@ -16,17 +16,18 @@ import (
 // The catalog's keys. Each partition has a record of its own, so that a split or
 // a move costs the same however large its table is.
 const (
-	keyringKey      = "keys"
-	lostKey         = "lost"
-	forgottenKey    = "forgotten"
-	decisionsPrefix = "decisions/"  // a batch's number
-	nodePrefix      = "node/"       // address
-	tablePrefix     = "table/"      // ID
-	partitionPrefix = "partition/"  // table ID, first hash
-	backupJobPrefix = "backup-job/" // ID
-	tombstonePrefix = "tombstone/"  // ID
-	routerPrefix    = "router/"     // address
-	historyPrefix   = "history/"    // the start of a minute
+	keyringKey          = "keys"
+	lostKey             = "lost"
+	forgottenKey        = "forgotten"
+	decisionsPrefix     = "decisions/"      // a batch's number
+	earlierWritesPrefix = "earlier-writes/" // a table's name
+	nodePrefix          = "node/"           // address
+	tablePrefix         = "table/"          // ID
+	partitionPrefix     = "partition/"      // table ID, first hash
+	backupJobPrefix     = "backup-job/"     // ID
+	tombstonePrefix     = "tombstone/"      // ID
+	routerPrefix        = "router/"         // address
+	historyPrefix       = "history/"        // the start of a minute
 )
 
 func tableKey(id uint64) string { return tablePrefix + keyspace.Format(id) }
@@ -83,6 +84,12 @@ func (s *Controller) load(key string, value []byte) (err error) {
 		batch := new(wire.DecisionBatch)
 		if err = batch.UnmarshalVT(value); err == nil {
 			s.decisions.load(batch)
+		}
+	case prefix+"/" == earlierWritesPrefix:
+		writes := new(wire.EarlierWrites)
+		if err = writes.UnmarshalVT(value); err == nil {
+			s.earlier.load(rest, writes)
+			s.uptime.loaded(writes.StampMs)
 		}
 	case prefix+"/" == nodePrefix:
 		n := &node{record: new(wire.NodeRecord)}

@@ -56,10 +56,15 @@ func (s *Controller) RestoreTable(now time.Duration, call uint64, wallMs int64, 
 		return nil, err
 	}
 	table, err := s.CreateTable(now, call, wallMs, restoredTable(request, backup))
-	if err == nil {
-		s.Backups.save(&wire.BackupJob{Id: call, Stage: wire.BackupJob_RESTORING, Backup: backup, By: request.By})
+	if err != nil {
+		return nil, err
 	}
-	return table, err
+	s.Backups.save(&wire.BackupJob{Id: call, Stage: wire.BackupJob_RESTORING, Backup: backup, By: request.By})
+	// A table of another cluster, or of a catalog that was lost, has listed no writes here.
+	if old := backup.Table; old.Name == table.Name && !s.tables.deleted(old.Id) {
+		s.earlier.add(now, table.Name, &wire.RecentWrites{TooMany: true})
+	}
+	return table, nil
 }
 
 func (s *Controller) mayCreate(now time.Duration, meta *wire.Table) error {
@@ -159,7 +164,9 @@ func (s *Controller) ListTables(request *wire.ListTablesRequest) *wire.TableList
 // Routes returns a table and where its partitions are.
 func (s *Controller) Routes(name string) *wire.TableRoutes {
 	if t := s.tables.byName[name]; t != nil && !t.Table.Restoring() {
-		return t.routes()
+		routes := t.routes()
+		routes.Earlier = s.earlier.byName[name]
+		return routes
 	}
 	return &wire.TableRoutes{}
 }

@@ -24,6 +24,7 @@ type table struct {
 	partitions keyspace.Map[*partition] // without gaps
 	loggedAt   time.Duration            // when all its partitions were first seen to have its settings, or zero
 	reservedAt map[uint64]time.Duration // for each of ReservedSplits that this controller has granted
+	recent     *wire.RecentWrites       // while it is being deleted: what its partitions have told this controller
 	answered   traffic.Outcomes         // as routers have reported to this controller
 }
 

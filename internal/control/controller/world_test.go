@@ -44,6 +44,8 @@ type group struct {
 	wants        bool
 	load         float32
 	reported     *wire.PartitionStatus
+	fingerprints []uint32 // of the writes that it remembers
+	signedMs     int64    // the latest of them
 }
 
 func newWorld(t testing.TB, nodes int) *world {
@@ -177,6 +179,11 @@ func (w *world) perform(h *host, op *wire.AdminOp) *wire.AdminResult {
 		delete(h.directories, op.Table)
 	case *wire.AdminOp_Collect:
 		h.collected = append(h.collected, kind.Collect.Id)
+	case *wire.AdminOp_ListWrites:
+		g := w.group(op.Table, op.Hash)
+		if result.Partitions = append(result.Partitions, w.status(g, address)); g.settings.Deleted {
+			result.Writes = &wire.RecentWrites{First: g.desc.First, Last: g.desc.Last, Fingerprints: g.fingerprints, LatestSignedMs: g.signedMs}
+		}
 	case *wire.AdminOp_DescribeTable:
 		for _, g := range w.groups {
 			if g.desc.Table == op.Table && w.leader(g).GetAddress() == address {

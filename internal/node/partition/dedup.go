@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"time"
 
@@ -46,25 +45,26 @@ const (
 	errFuture    item.Invalid = "The request ID is a UUIDv7 dated more than 5 minutes ahead. This attempt had no effect"
 )
 
+var mismatch = marshal(&wire.WriteResult{Status: wire.WriteResult_MISMATCH})
+
 // Recall returns the recorded result of a write, if it has one, without proposing it.
-// What it finds is final. If it finds nothing, the write may yet turn out to be a replay.
+// What it finds is final. If it finds nothing, the write may yet turn out to be a replay, such as one that must be logged.
 func (b Basis) Recall(r store.Reader, req *wire.Request) (Outcome, bool) {
-	return identify(req.Hash, req.Key, req.RequestId, xxhash.Sum64(req.Body)).recall(r, b)
+	q := identify(req.Hash, req.Key, req.RequestId, xxhash.Sum64(req.Body))
+	first, found := q.recall(r, b)
+	return first, found && !q.mustRecordAgain(r, b, req, first)
 }
 
 // A request is a write as its record knows it.
 type request struct {
 	id     []byte
 	hash   uint64
-	name   [16]byte // stands for the item's key and the ID, which together can run to 3 KiB
-	digest uint64   // of the body; a collision would only replay a result in place of a mismatch
+	name   [16]byte
+	digest uint64 // of the body; a collision would only replay a result in place of a mismatch
 }
 
 func identify(hash uint64, key, id []byte, digest uint64) request {
-	var room [128]byte
-	named := append(append(binary.AppendUvarint(room[:0], uint64(len(key))), key...), id...)
-	sum := sha256.Sum256(named)
-	return request{id: id, hash: hash, name: [16]byte(sum[:]), digest: digest}
+	return request{id: id, hash: hash, name: wire.WriteName(key, id), digest: digest}
 }
 
 func (q request) keyIn(table uint64, volume uint32) []byte {
@@ -89,7 +89,7 @@ func (q request) recall(r store.Reader, b Basis) (Outcome, bool) {
 			continue
 		}
 		if binary.BigEndian.Uint64(record) != q.digest {
-			return Outcome{Body: marshal(&wire.WriteResult{Status: wire.WriteResult_MISMATCH}), Replayed: true}, true
+			return Outcome{Body: mismatch, Replayed: true}, true
 		}
 		units, n := binary.Uvarint(record[8:])
 		return Outcome{Body: record[8+n:], Units: uint32(units), Replayed: true}, true
@@ -112,6 +112,7 @@ func record(w store.Writer, st *wire.PartitionState, cmd *wire.WriteCommand) {
 	if cmd.SignedMs != 0 {
 		keepUntil += maxSkewMs + uint64(cmd.SignedAheadMs)
 		volume.Signed = wire.AddDates(volume.Signed, cmd.SignedMs, cmd.SignedMs)
+		volume.SignedAheadMs = max(volume.SignedAheadMs, cmd.SignedAheadMs)
 	}
 	volume.KeepUntilMs = max(volume.KeepUntilMs, keepUntil)
 	if date, ok := q.date(); ok {
@@ -140,7 +141,7 @@ func forgetOldRecords(w store.Writer, st *wire.PartitionState) {
 			w.DeleteSpan(volumeSpan(st.Desc, uint32(i)))
 			st.Dedup.ForgottenUuidMs = max(st.Dedup.ForgottenUuidMs, volume.NewestUuidMs)
 			st.Dedup.ForgottenSigned = wire.JoinDates(st.Dedup.ForgottenSigned, volume.Signed)
-			volume.KeepUntilMs, volume.NewestUuidMs, volume.Signed = 0, 0, nil
+			volume.KeepUntilMs, volume.NewestUuidMs, volume.Signed, volume.SignedAheadMs = 0, 0, nil, 0
 			st.Fence++ // a search that began before now may miss its record, and not know that its date is barred
 		}
 	}

@@ -45,6 +45,7 @@ func joinDedup(left, right *wire.PartitionState) {
 			remaining := theirs.KeepUntilMs - min(theirs.KeepUntilMs-1, right.ClockMs)
 			ours.KeepUntilMs = max(ours.KeepUntilMs, left.ClockMs+remaining)
 			ours.NewestUuidMs = max(ours.NewestUuidMs, theirs.NewestUuidMs)
+			ours.SignedAheadMs = max(ours.SignedAheadMs, theirs.SignedAheadMs)
 			ours.Signed = wire.JoinDates(ours.Signed, theirs.Signed)
 		}
 	}

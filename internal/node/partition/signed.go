@@ -1,6 +1,12 @@
 package partition
 
-import "heatsink/internal/rpc/wire"
+import (
+	"bytes"
+	"slices"
+
+	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/wire"
+)
 
 // checkSigned bars a write without a record if it might once have had one.
 func (b Basis) checkSigned(signedMs int64) error {
@@ -9,3 +15,92 @@ func (b Basis) checkSigned(signedMs int64) error {
 	}
 	return nil
 }
+
+// signedDates is a copy of a volume's ranges of dates, which change in place.
+type signedDates [wire.MaxDateRanges]struct{ firstMs, lastMs int64 }
+
+func copyDates(list []*wire.DateRange) (dates signedDates) {
+	for i, r := range list {
+		dates[i].firstMs, dates[i].lastMs = r.FirstMs, r.LastMs
+	}
+	return dates
+}
+
+// willBar reports whether the date will be barred once the volume has been forgotten.
+func (d *signedDates) willBar(signedMs int64) bool {
+	for _, r := range d {
+		if r.firstMs-promisedMs <= signedMs && signedMs <= r.lastMs+promisedMs {
+			return true
+		}
+	}
+	return false
+}
+
+// mustRecordAgain reports whether a retry was signed so long after its first attempt that a copy of it
+// would pass for a new write once the record has gone. The new record has its own date.
+func (q request) mustRecordAgain(r store.Reader, b Basis, req *wire.Request, first Outcome) bool {
+	signedMs := req.SignedMs
+	if signedMs == 0 || bytes.Equal(first.Body, mismatch) {
+		return false
+	}
+	inUse, barring := 0, []uint32(nil)
+	for i := range uint32(volumes) {
+		if b.inUse[i] {
+			inUse++
+		}
+		if b.inUse[i] && b.signed[i].willBar(signedMs) {
+			barring = append(barring, i)
+		}
+	}
+	if len(barring) == inUse { // as a rule, and then it doesn't matter which volume has the record
+		return false
+	}
+	return !slices.ContainsFunc(barring, func(volume uint32) bool {
+		_, holds := r.Get(q.keyIn(b.table, volume))
+		return holds
+	})
+}
+
+// A Listing finds the writes that a deleted partition remembers, so that the next table of its name can tell copies of them.
+type Listing struct {
+	writes *wire.RecentWrites
+	spans  []store.Span
+}
+
+// ListWrites takes what it needs of the state.
+func ListWrites(st *wire.PartitionState) Listing {
+	l := Listing{writes: &wire.RecentWrites{First: st.Desc.First, Last: st.Desc.Last}}
+	for i, volume := range st.Dedup.GetVolumes() {
+		if volume.KeepUntilMs != 0 {
+			l.spans = append(l.spans, volumeSpan(st.Desc, uint32(i)))
+			l.writes.AheadMs = max(l.writes.AheadMs, volume.SignedAheadMs)
+		}
+		for _, r := range volume.Signed {
+			l.writes.LatestSignedMs = max(l.writes.LatestSignedMs, r.LastMs)
+		}
+	}
+	return l
+}
+
+// Read lists the writes, unless there are more than the limit. It returns nil if that would take more than the effort.
+func (l Listing) Read(r store.Reader, limit, maxEffort int) *wire.RecentWrites {
+	const nameBytes, effortEach = 16, 50
+	writes, effort := l.writes.CloneVT(), 0
+	for _, span := range l.spans {
+		r.Scan(span, false, func(key, value []byte) bool {
+			effort += effortEach + len(value)/bytesPerEffort
+			writes.Fingerprints = append(writes.Fingerprints, wire.Fingerprint([nameBytes]byte(key[len(key)-nameBytes:])))
+			return len(writes.Fingerprints) <= limit && effort <= min(maxEffort, maxListingEffort)
+		})
+	}
+	switch {
+	case len(writes.Fingerprints) > limit || effort > maxListingEffort:
+		writes.Fingerprints, writes.TooMany = nil, true
+	case effort > maxEffort:
+		return nil
+	}
+	return writes
+}
+
+// maxListingEffort gives up on records that hold large results, after about 100 MB of them.
+const maxListingEffort = 5_000_000

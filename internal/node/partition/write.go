@@ -17,6 +17,7 @@ type Basis struct {
 
 	table           uint64
 	inUse           [volumes]bool
+	signed          [volumes]signedDates
 	forgottenUUIDMs uint64
 	forgottenSigned []*wire.DateRange
 	ttlAttribute    string
@@ -30,7 +31,7 @@ func BasisOf(st *wire.PartitionState, wallMs int64) Basis {
 		forgottenSigned: st.Dedup.GetForgottenSigned(), ttlAttribute: st.Expiry.GetAttribute(), wallMs: wallMs,
 	}
 	for i, volume := range st.Dedup.GetVolumes() {
-		b.inUse[i] = volume.KeepUntilMs != 0
+		b.inUse[i], b.signed[i] = volume.KeepUntilMs != 0, copyDates(volume.Signed)
 	}
 	return b
 }
@@ -54,7 +55,11 @@ const (
 func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, paid uint32, maxEffort int) Evaluation {
 	q := identify(req.Hash, req.Key, req.RequestId, xxhash.Sum64(req.Body))
 	if first, ok := q.recall(disk, b); ok {
-		return Evaluation{Outcome: first, Effort: lookupEffort}
+		replay := Evaluation{Outcome: first, Effort: lookupEffort}
+		if q.mustRecordAgain(disk, b, req, first) {
+			replay.Command = b.command(q, req, first.Units, first.Body)
+		}
+		return replay
 	}
 	if err := cmp.Or(q.checkDate(b), b.checkSigned(req.SignedMs)); err != nil {
 		return Evaluation{Outcome: Outcome{Body: marshal(invalid(err))}, Effort: lookupEffort}
@@ -79,10 +84,7 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 	}
 	// A rejection is logged and recorded like any result. Otherwise a second copy of the
 	// request could succeed on a changed item, after the client was told that nothing happened.
-	cmd := &wire.WriteCommand{
-		Hash: req.Hash, Key: req.Key, Fence: b.Fence, RequestId: req.RequestId, Digest: q.digest, Units: units, Result: marshal(result),
-		SignedMs: req.SignedMs, SignedAheadMs: uint32(min(max(req.SignedMs-b.wallMs, 0), maxSkewMs)),
-	}
+	cmd := b.command(q, req, units, marshal(result))
 	if result.Status == wire.WriteResult_OK && (old.exists() || next.exists()) {
 		cmd.Change = &wire.Change{
 			Row: next.encode(), OldSize: uint32(old.size),
@@ -90,6 +92,14 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 		}
 	}
 	return Evaluation{Outcome{Body: cmd.Result, Units: units}, cmd, effort}
+}
+
+// command returns one that records a result, and changes no item.
+func (b Basis) command(q request, req *wire.Request, units uint32, result []byte) *wire.WriteCommand {
+	return &wire.WriteCommand{
+		Hash: req.Hash, Key: req.Key, Fence: b.Fence, RequestId: req.RequestId, Digest: q.digest, Units: units, Result: result,
+		SignedMs: req.SignedMs, SignedAheadMs: uint32(min(max(req.SignedMs-b.wallMs, 0), maxSkewMs)),
+	}
 }
 
 func applyWrite(w store.Writer, st *wire.PartitionState, cmd *wire.WriteCommand) (took bool) {

@@ -40,6 +40,8 @@ func (s *Shard) Admin(now time.Duration, op *wire.AdminOp, done func(*wire.Admin
 		c.conclude(nil)
 	case *wire.AdminOp_DescribeTable:
 		done(&wire.AdminResult{Status: wire.AdminResult_OK, Partitions: describeTable(s.tables, op.Table)})
+	case *wire.AdminOp_ListWrites:
+		s.server.listWrites(c, kind.ListWrites)
 	case *wire.AdminOp_DescribeHeat:
 		done(&wire.AdminResult{Status: wire.AdminResult_OK, Heat: s.describeHeat(op.Table, kind.DescribeHeat)})
 	default:

@@ -41,6 +41,9 @@ type Table interface {
 	// its name, ID, seed and key schema.
 	Meta() *wire.Table
 
+	// EarlierWrites tells late copies of writes to earlier tables of its name. It is nil if there can be none.
+	EarlierWrites() *wire.EarlierWrites
+
 	// Counter takes every answer that is given for one of its items.
 	Counter() *traffic.Counter
 

@@ -56,6 +56,9 @@ func (c *call) prepare(batch request.Batch, right Right, id []byte) ([]*part, er
 			if right == Write {
 				compiled.SignedMs = c.signedMs
 			}
+			if right == Write && t.EarlierWrites().Bars(compiled) {
+				return nil, errEarlierTable
+			}
 			p.entries = append(p.entries, &entry{text: asked.Entries[i], compiled: compiled})
 		}
 		parts = append(parts, p)

@@ -51,6 +51,7 @@ type fakeCluster struct {
 type fakeTable struct {
 	*fakeCluster
 	meta       *wire.Table
+	earlier    *wire.EarlierWrites
 	partitions keyspace.Map[*wire.PartitionState]
 }
 
@@ -139,6 +140,8 @@ func (controlDown) Invoke(context.Context, string, any, any, ...grpc.CallOption)
 }
 
 func (t *fakeTable) Meta() *wire.Table { return t.meta }
+
+func (t *fakeTable) EarlierWrites() *wire.EarlierWrites { return t.earlier }
 
 var hotKeyReply = &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_HOT_KEY, RetryAfterMs: 40}
 

@@ -239,6 +239,9 @@ func (c *call) writeItem(kind wire.Write_Kind) error {
 		return err
 	}
 	compiled.SignedMs, c.capacity = c.signedMs, write.Capacity
+	if c.table.EarlierWrites().Bars(compiled) {
+		return errEarlierTable
+	}
 	return c.send(compiled, (*call).wroteItem)
 }
 

@@ -16,6 +16,12 @@ const (
 	dateStep = time.Second
 )
 
+// errEarlierTable is a refusal, since an honest client's retry is signed anew.
+var errEarlierTable = &refusal{
+	reason: wire.Refusal_UNREACHABLE, retryAfterMs: uint32(dateStep.Milliseconds()),
+	detail: "The write is dated before the deletion of an earlier table of this name, and may be a late copy of a write to that one. Sign it anew, and check the client's clock",
+}
+
 // clientsID returns the ID that the client gave its request, if it gave one. It points into the request.
 //
 // An unsigned header never overrides a signed one, or whoever saw a request could apply it again under a new ID.

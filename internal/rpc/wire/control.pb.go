@@ -134,7 +134,7 @@ func (x Backup_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Backup_Status.Descriptor instead.
 func (Backup_Status) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19, 0}
+	return file_control_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type Restore_Stage int32
@@ -183,7 +183,7 @@ func (x Restore_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Restore_Stage.Descriptor instead.
 func (Restore_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23, 0}
+	return file_control_proto_rawDescGZIP(), []int{24, 0}
 }
 
 type NodeChange_Action int32
@@ -235,7 +235,7 @@ func (x NodeChange_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeChange_Action.Descriptor instead.
 func (NodeChange_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30, 0}
+	return file_control_proto_rawDescGZIP(), []int{31, 0}
 }
 
 // An Origin goes in the metadata of a call that a router makes for a client. By it control makes each change at most once.
@@ -1082,7 +1082,8 @@ type TableRoutes struct {
 	// They cover every hash. Just after a split, a parent may stand in for pieces not
 	// yet heard of, and overlap the others: where they overlap, Route.Supersedes decides.
 	// Older generations come first.
-	Routes        []*Route `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
+	Routes        []*Route       `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
+	Earlier       *EarlierWrites `protobuf:"bytes,3,opt,name=earlier,proto3" json:"earlier,omitempty"` // if the name was lately another table's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1131,6 +1132,82 @@ func (x *TableRoutes) GetRoutes() []*Route {
 	return nil
 }
 
+func (x *TableRoutes) GetEarlier() *EarlierWrites {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
+// EarlierWrites tells late copies of writes to the deleted tables of one name. Its dates are those of signatures.
+type EarlierWrites struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AllUntilMs    int64                  `protobuf:"varint,1,opt,name=all_until_ms,json=allUntilMs,proto3" json:"all_until_ms,omitempty"`          // any write that was signed by then may be one
+	ListedUntilMs int64                  `protobuf:"varint,2,opt,name=listed_until_ms,json=listedUntilMs,proto3" json:"listed_until_ms,omitempty"` // and so may a listed one that was signed by then
+	Fingerprints  []uint32               `protobuf:"fixed32,3,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`                  // the list, in order
+	StampMs       int64                  `protobuf:"varint,4,opt,name=stamp_ms,json=stampMs,proto3" json:"stamp_ms,omitempty"`                     // when the last of the tables went, in time elapsed under elected control processes
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlierWrites) Reset() {
+	*x = EarlierWrites{}
+	mi := &file_control_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlierWrites) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlierWrites) ProtoMessage() {}
+
+func (x *EarlierWrites) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlierWrites.ProtoReflect.Descriptor instead.
+func (*EarlierWrites) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *EarlierWrites) GetAllUntilMs() int64 {
+	if x != nil {
+		return x.AllUntilMs
+	}
+	return 0
+}
+
+func (x *EarlierWrites) GetListedUntilMs() int64 {
+	if x != nil {
+		return x.ListedUntilMs
+	}
+	return 0
+}
+
+func (x *EarlierWrites) GetFingerprints() []uint32 {
+	if x != nil {
+		return x.Fingerprints
+	}
+	return nil
+}
+
+func (x *EarlierWrites) GetStampMs() int64 {
+	if x != nil {
+		return x.StampMs
+	}
+	return 0
+}
+
 type PartitionList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Partitions    []*PartitionStatus     `protobuf:"bytes,1,rep,name=partitions,proto3" json:"partitions,omitempty"` // in hash order, without gaps or overlaps
@@ -1140,7 +1217,7 @@ type PartitionList struct {
 
 func (x *PartitionList) Reset() {
 	*x = PartitionList{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1229,7 @@ func (x *PartitionList) String() string {
 func (*PartitionList) ProtoMessage() {}
 
 func (x *PartitionList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1242,7 @@ func (x *PartitionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionList.ProtoReflect.Descriptor instead.
 func (*PartitionList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PartitionList) GetPartitions() []*PartitionStatus {
@@ -1185,7 +1262,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1274,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1287,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WatchRequest) GetCursor() uint64 {
@@ -1243,7 +1320,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1332,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1345,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Changes) GetCursor() uint64 {
@@ -1318,7 +1395,7 @@ type TableChange struct {
 
 func (x *TableChange) Reset() {
 	*x = TableChange{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1407,7 @@ func (x *TableChange) String() string {
 func (*TableChange) ProtoMessage() {}
 
 func (x *TableChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1420,7 @@ func (x *TableChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableChange.ProtoReflect.Descriptor instead.
 func (*TableChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TableChange) GetName() string {
@@ -1385,7 +1462,7 @@ type NewBackup struct {
 
 func (x *NewBackup) Reset() {
 	*x = NewBackup{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1474,7 @@ func (x *NewBackup) String() string {
 func (*NewBackup) ProtoMessage() {}
 
 func (x *NewBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1487,7 @@ func (x *NewBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewBackup.ProtoReflect.Descriptor instead.
 func (*NewBackup) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NewBackup) GetTable() string {
@@ -1444,7 +1521,7 @@ type BackupName struct {
 
 func (x *BackupName) Reset() {
 	*x = BackupName{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1533,7 @@ func (x *BackupName) String() string {
 func (*BackupName) ProtoMessage() {}
 
 func (x *BackupName) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1546,7 @@ func (x *BackupName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupName.ProtoReflect.Descriptor instead.
 func (*BackupName) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BackupName) GetTable() string {
@@ -1498,7 +1575,7 @@ type BackupDeletion struct {
 
 func (x *BackupDeletion) Reset() {
 	*x = BackupDeletion{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1587,7 @@ func (x *BackupDeletion) String() string {
 func (*BackupDeletion) ProtoMessage() {}
 
 func (x *BackupDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1600,7 @@ func (x *BackupDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupDeletion.ProtoReflect.Descriptor instead.
 func (*BackupDeletion) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BackupDeletion) GetTable() string {
@@ -1564,7 +1641,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1653,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1666,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Backup) GetId() string {
@@ -1662,7 +1739,7 @@ type ListBackupsRequest struct {
 
 func (x *ListBackupsRequest) Reset() {
 	*x = ListBackupsRequest{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1751,7 @@ func (x *ListBackupsRequest) String() string {
 func (*ListBackupsRequest) ProtoMessage() {}
 
 func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1764,7 @@ func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBackupsRequest.ProtoReflect.Descriptor instead.
 func (*ListBackupsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListBackupsRequest) GetTable() string {
@@ -1742,7 +1819,7 @@ type BackupList struct {
 
 func (x *BackupList) Reset() {
 	*x = BackupList{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1831,7 @@ func (x *BackupList) String() string {
 func (*BackupList) ProtoMessage() {}
 
 func (x *BackupList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1844,7 @@ func (x *BackupList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupList.ProtoReflect.Descriptor instead.
 func (*BackupList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BackupList) GetBackups() []*Backup {
@@ -1796,7 +1873,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1885,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1898,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RestoreRequest) GetBackup() *BackupName {
@@ -1864,7 +1941,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1953,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1966,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Restore) GetStage() Restore_Stage {
@@ -1937,7 +2014,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2026,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2039,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AccessKey) GetId() string {
@@ -2040,7 +2117,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2129,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2142,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Usage) GetTables() uint64 {
@@ -2098,7 +2175,7 @@ type AccessKeyId struct {
 
 func (x *AccessKeyId) Reset() {
 	*x = AccessKeyId{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2187,7 @@ func (x *AccessKeyId) String() string {
 func (*AccessKeyId) ProtoMessage() {}
 
 func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2200,7 @@ func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyId.ProtoReflect.Descriptor instead.
 func (*AccessKeyId) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AccessKeyId) GetId() string {
@@ -2142,7 +2219,7 @@ type AccessKeyList struct {
 
 func (x *AccessKeyList) Reset() {
 	*x = AccessKeyList{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2231,7 @@ func (x *AccessKeyList) String() string {
 func (*AccessKeyList) ProtoMessage() {}
 
 func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2244,7 @@ func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyList.ProtoReflect.Descriptor instead.
 func (*AccessKeyList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AccessKeyList) GetKeys() []*AccessKey {
@@ -2200,7 +2277,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +2289,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2225,7 +2302,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ClusterStatus) GetElected() string {
@@ -2354,7 +2431,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +2443,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +2456,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NodeStatus) GetNode() *Identity {
@@ -2483,7 +2560,7 @@ type NodeChange struct {
 
 func (x *NodeChange) Reset() {
 	*x = NodeChange{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2495,7 +2572,7 @@ func (x *NodeChange) String() string {
 func (*NodeChange) ProtoMessage() {}
 
 func (x *NodeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2508,7 +2585,7 @@ func (x *NodeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeChange.ProtoReflect.Descriptor instead.
 func (*NodeChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NodeChange) GetAddress() string {
@@ -2537,7 +2614,7 @@ type PartitionMove struct {
 
 func (x *PartitionMove) Reset() {
 	*x = PartitionMove{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2549,7 +2626,7 @@ func (x *PartitionMove) String() string {
 func (*PartitionMove) ProtoMessage() {}
 
 func (x *PartitionMove) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2562,7 +2639,7 @@ func (x *PartitionMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionMove.ProtoReflect.Descriptor instead.
 func (*PartitionMove) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PartitionMove) GetTable() string {
@@ -2604,7 +2681,7 @@ type PartitionBoundary struct {
 
 func (x *PartitionBoundary) Reset() {
 	*x = PartitionBoundary{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2616,7 +2693,7 @@ func (x *PartitionBoundary) String() string {
 func (*PartitionBoundary) ProtoMessage() {}
 
 func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2629,7 +2706,7 @@ func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionBoundary.ProtoReflect.Descriptor instead.
 func (*PartitionBoundary) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PartitionBoundary) GetTable() string {
@@ -2752,10 +2829,17 @@ const file_control_proto_rawDesc = "" +
 	"\x05names\x18\x01 \x03(\tR\x05names\">\n" +
 	"\n" +
 	"RoutesList\x120\n" +
-	"\x06tables\x18\x01 \x03(\v2\x18.heatsink.v1.TableRoutesR\x06tables\"c\n" +
+	"\x06tables\x18\x01 \x03(\v2\x18.heatsink.v1.TableRoutesR\x06tables\"\x99\x01\n" +
 	"\vTableRoutes\x12(\n" +
 	"\x05table\x18\x01 \x01(\v2\x12.heatsink.v1.TableR\x05table\x12*\n" +
-	"\x06routes\x18\x02 \x03(\v2\x12.heatsink.v1.RouteR\x06routes\"M\n" +
+	"\x06routes\x18\x02 \x03(\v2\x12.heatsink.v1.RouteR\x06routes\x124\n" +
+	"\aearlier\x18\x03 \x01(\v2\x1a.heatsink.v1.EarlierWritesR\aearlier\"\x98\x01\n" +
+	"\rEarlierWrites\x12 \n" +
+	"\fall_until_ms\x18\x01 \x01(\x03R\n" +
+	"allUntilMs\x12&\n" +
+	"\x0flisted_until_ms\x18\x02 \x01(\x03R\rlistedUntilMs\x12\"\n" +
+	"\ffingerprints\x18\x03 \x03(\aR\ffingerprints\x12\x19\n" +
+	"\bstamp_ms\x18\x04 \x01(\x03R\astampMs\"M\n" +
 	"\rPartitionList\x12<\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1c.heatsink.v1.PartitionStatusR\n" +
@@ -2948,7 +3032,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_control_proto_goTypes = []any{
 	(Table_Status)(0),          // 0: heatsink.v1.Table.Status
 	(Backup_Status)(0),         // 1: heatsink.v1.Backup.Status
@@ -2966,131 +3050,133 @@ var file_control_proto_goTypes = []any{
 	(*TableNames)(nil),         // 13: heatsink.v1.TableNames
 	(*RoutesList)(nil),         // 14: heatsink.v1.RoutesList
 	(*TableRoutes)(nil),        // 15: heatsink.v1.TableRoutes
-	(*PartitionList)(nil),      // 16: heatsink.v1.PartitionList
-	(*WatchRequest)(nil),       // 17: heatsink.v1.WatchRequest
-	(*Changes)(nil),            // 18: heatsink.v1.Changes
-	(*TableChange)(nil),        // 19: heatsink.v1.TableChange
-	(*NewBackup)(nil),          // 20: heatsink.v1.NewBackup
-	(*BackupName)(nil),         // 21: heatsink.v1.BackupName
-	(*BackupDeletion)(nil),     // 22: heatsink.v1.BackupDeletion
-	(*Backup)(nil),             // 23: heatsink.v1.Backup
-	(*ListBackupsRequest)(nil), // 24: heatsink.v1.ListBackupsRequest
-	(*BackupList)(nil),         // 25: heatsink.v1.BackupList
-	(*RestoreRequest)(nil),     // 26: heatsink.v1.RestoreRequest
-	(*Restore)(nil),            // 27: heatsink.v1.Restore
-	(*AccessKey)(nil),          // 28: heatsink.v1.AccessKey
-	(*Usage)(nil),              // 29: heatsink.v1.Usage
-	(*AccessKeyId)(nil),        // 30: heatsink.v1.AccessKeyId
-	(*AccessKeyList)(nil),      // 31: heatsink.v1.AccessKeyList
-	(*ClusterStatus)(nil),      // 32: heatsink.v1.ClusterStatus
-	(*NodeStatus)(nil),         // 33: heatsink.v1.NodeStatus
-	(*NodeChange)(nil),         // 34: heatsink.v1.NodeChange
-	(*PartitionMove)(nil),      // 35: heatsink.v1.PartitionMove
-	(*PartitionBoundary)(nil),  // 36: heatsink.v1.PartitionBoundary
-	nil,                        // 37: heatsink.v1.Table.TagsEntry
-	nil,                        // 38: heatsink.v1.TableUpdate.SetTagsEntry
-	(*TableTraffic)(nil),       // 39: heatsink.v1.TableTraffic
-	(*Route)(nil),              // 40: heatsink.v1.Route
-	(*PartitionStatus)(nil),    // 41: heatsink.v1.PartitionStatus
-	(*BackupFile)(nil),         // 42: heatsink.v1.BackupFile
-	(*Process)(nil),            // 43: heatsink.v1.Process
-	(*Traffic)(nil),            // 44: heatsink.v1.Traffic
-	(*Identity)(nil),           // 45: heatsink.v1.Identity
-	(*NodeReport)(nil),         // 46: heatsink.v1.NodeReport
-	(*MemberReport)(nil),       // 47: heatsink.v1.MemberReport
-	(*Empty)(nil),              // 48: heatsink.v1.Empty
-	(*HistoryRequest)(nil),     // 49: heatsink.v1.HistoryRequest
-	(*NodeReportAck)(nil),      // 50: heatsink.v1.NodeReportAck
-	(*History)(nil),            // 51: heatsink.v1.History
+	(*EarlierWrites)(nil),      // 16: heatsink.v1.EarlierWrites
+	(*PartitionList)(nil),      // 17: heatsink.v1.PartitionList
+	(*WatchRequest)(nil),       // 18: heatsink.v1.WatchRequest
+	(*Changes)(nil),            // 19: heatsink.v1.Changes
+	(*TableChange)(nil),        // 20: heatsink.v1.TableChange
+	(*NewBackup)(nil),          // 21: heatsink.v1.NewBackup
+	(*BackupName)(nil),         // 22: heatsink.v1.BackupName
+	(*BackupDeletion)(nil),     // 23: heatsink.v1.BackupDeletion
+	(*Backup)(nil),             // 24: heatsink.v1.Backup
+	(*ListBackupsRequest)(nil), // 25: heatsink.v1.ListBackupsRequest
+	(*BackupList)(nil),         // 26: heatsink.v1.BackupList
+	(*RestoreRequest)(nil),     // 27: heatsink.v1.RestoreRequest
+	(*Restore)(nil),            // 28: heatsink.v1.Restore
+	(*AccessKey)(nil),          // 29: heatsink.v1.AccessKey
+	(*Usage)(nil),              // 30: heatsink.v1.Usage
+	(*AccessKeyId)(nil),        // 31: heatsink.v1.AccessKeyId
+	(*AccessKeyList)(nil),      // 32: heatsink.v1.AccessKeyList
+	(*ClusterStatus)(nil),      // 33: heatsink.v1.ClusterStatus
+	(*NodeStatus)(nil),         // 34: heatsink.v1.NodeStatus
+	(*NodeChange)(nil),         // 35: heatsink.v1.NodeChange
+	(*PartitionMove)(nil),      // 36: heatsink.v1.PartitionMove
+	(*PartitionBoundary)(nil),  // 37: heatsink.v1.PartitionBoundary
+	nil,                        // 38: heatsink.v1.Table.TagsEntry
+	nil,                        // 39: heatsink.v1.TableUpdate.SetTagsEntry
+	(*TableTraffic)(nil),       // 40: heatsink.v1.TableTraffic
+	(*Route)(nil),              // 41: heatsink.v1.Route
+	(*PartitionStatus)(nil),    // 42: heatsink.v1.PartitionStatus
+	(*BackupFile)(nil),         // 43: heatsink.v1.BackupFile
+	(*Process)(nil),            // 44: heatsink.v1.Process
+	(*Traffic)(nil),            // 45: heatsink.v1.Traffic
+	(*Identity)(nil),           // 46: heatsink.v1.Identity
+	(*NodeReport)(nil),         // 47: heatsink.v1.NodeReport
+	(*MemberReport)(nil),       // 48: heatsink.v1.MemberReport
+	(*Empty)(nil),              // 49: heatsink.v1.Empty
+	(*HistoryRequest)(nil),     // 50: heatsink.v1.HistoryRequest
+	(*NodeReportAck)(nil),      // 51: heatsink.v1.NodeReportAck
+	(*History)(nil),            // 52: heatsink.v1.History
 }
 var file_control_proto_depIdxs = []int32{
 	7,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
 	7,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
 	8,  // 2: heatsink.v1.Table.billing:type_name -> heatsink.v1.Billing
-	37, // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
+	38, // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
 	0,  // 4: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
-	27, // 5: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
-	39, // 6: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
+	28, // 5: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
+	40, // 6: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
 	8,  // 7: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
-	38, // 8: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
+	39, // 8: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
 	5,  // 9: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
 	6,  // 10: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
 	15, // 11: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
 	6,  // 12: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	40, // 13: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
-	41, // 14: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
-	19, // 15: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
-	31, // 16: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
-	1,  // 17: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
-	6,  // 18: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
-	42, // 19: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
-	23, // 20: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
-	21, // 21: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
-	8,  // 22: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
-	2,  // 23: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
-	21, // 24: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
-	29, // 25: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
-	28, // 26: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	33, // 27: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	43, // 28: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	44, // 29: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
-	45, // 30: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	3,  // 31: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	46, // 32: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	47, // 33: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	6,  // 34: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	10, // 35: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	9,  // 36: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	9,  // 37: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	11, // 38: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	13, // 39: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	9,  // 40: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	17, // 41: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	28, // 42: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	48, // 43: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	30, // 44: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	20, // 45: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	21, // 46: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	24, // 47: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	22, // 48: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	26, // 49: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	48, // 50: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	49, // 51: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	34, // 52: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	35, // 53: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	36, // 54: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	9,  // 55: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	36, // 56: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	50, // 57: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	48, // 58: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.Empty
-	6,  // 59: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	6,  // 60: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	6,  // 61: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	6,  // 62: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	12, // 63: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	14, // 64: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	16, // 65: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	18, // 66: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	28, // 67: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	31, // 68: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	48, // 69: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	23, // 70: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	23, // 71: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	25, // 72: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	23, // 73: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	6,  // 74: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	32, // 75: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	51, // 76: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	33, // 77: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	48, // 78: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	48, // 79: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	6,  // 80: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	48, // 81: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	57, // [57:82] is the sub-list for method output_type
-	32, // [32:57] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	41, // 13: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	16, // 14: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
+	42, // 15: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	20, // 16: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
+	32, // 17: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
+	1,  // 18: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
+	6,  // 19: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
+	43, // 20: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
+	24, // 21: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
+	22, // 22: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
+	8,  // 23: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
+	2,  // 24: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
+	22, // 25: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
+	30, // 26: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
+	29, // 27: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	34, // 28: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	44, // 29: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	45, // 30: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	46, // 31: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	3,  // 32: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	47, // 33: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	48, // 34: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	6,  // 35: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	10, // 36: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	9,  // 37: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	9,  // 38: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	11, // 39: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	13, // 40: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	9,  // 41: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	18, // 42: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	29, // 43: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	49, // 44: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	31, // 45: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	21, // 46: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	22, // 47: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	25, // 48: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	23, // 49: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	27, // 50: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	49, // 51: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	50, // 52: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	35, // 53: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	36, // 54: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	37, // 55: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	9,  // 56: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	37, // 57: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	51, // 58: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	49, // 59: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.Empty
+	6,  // 60: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	6,  // 61: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	6,  // 62: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	6,  // 63: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	12, // 64: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	14, // 65: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	17, // 66: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	19, // 67: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	29, // 68: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	32, // 69: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	49, // 70: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	24, // 71: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	24, // 72: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	26, // 73: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	24, // 74: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	6,  // 75: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	33, // 76: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	52, // 77: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	34, // 78: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	49, // 79: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	49, // 80: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	6,  // 81: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	49, // 82: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	58, // [58:83] is the sub-list for method output_type
+	33, // [33:58] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -3109,7 +3195,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

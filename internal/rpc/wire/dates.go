@@ -3,6 +3,7 @@ package wire
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 // A copy of a request can come at any time: somebody captured it, or a router was paused while it held it. Once its
@@ -14,6 +15,9 @@ const (
 	MaxDateRanges = 4
 	// RetrySpanMs is how far apart the attempts of one request may be signed, and still give each other away.
 	RetrySpanMs = 10 * 60_000
+	// LateCopyLife is how long routers can go on accepting copies of a request: its date may be 15 minutes ahead,
+	// a retry may be signed 10 minutes later, and a signature lasts 15. One minute is to spare.
+	LateCopyLife = 41 * time.Minute
 )
 
 // BarsDate reports whether a request that was signed then may be an attempt of one that has been forgotten.

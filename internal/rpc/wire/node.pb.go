@@ -990,6 +990,7 @@ type AdminOp struct {
 	//	*AdminOp_SetDirectory
 	//	*AdminOp_DropTable
 	//	*AdminOp_Collect
+	//	*AdminOp_ListWrites
 	//	*AdminOp_DescribeHeat
 	//	*AdminOp_Merge
 	Kind          isAdminOp_Kind `protobuf_oneof:"kind"`
@@ -1154,6 +1155,15 @@ func (x *AdminOp) GetCollect() *Descriptor {
 	return nil
 }
 
+func (x *AdminOp) GetListWrites() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*AdminOp_ListWrites); ok {
+			return x.ListWrites
+		}
+	}
+	return 0
+}
+
 func (x *AdminOp) GetDescribeHeat() *HeatQuestion {
 	if x != nil {
 		if x, ok := x.Kind.(*AdminOp_DescribeHeat); ok {
@@ -1220,6 +1230,10 @@ type AdminOp_Collect struct {
 	Collect *Descriptor `protobuf:"bytes,14,opt,name=collect,proto3,oneof"` // any host: control's descriptor, for a replica that was removed or is recovering
 }
 
+type AdminOp_ListWrites struct {
+	ListWrites uint32 `protobuf:"varint,15,opt,name=list_writes,json=listWrites,proto3,oneof"` // any replica that has logged the table's deletion: at most so many
+}
+
 type AdminOp_DescribeHeat struct {
 	DescribeHeat *HeatQuestion `protobuf:"bytes,30,opt,name=describe_heat,json=describeHeat,proto3,oneof"` // any host
 }
@@ -1249,6 +1263,8 @@ func (*AdminOp_SetDirectory) isAdminOp_Kind() {}
 func (*AdminOp_DropTable) isAdminOp_Kind() {}
 
 func (*AdminOp_Collect) isAdminOp_Kind() {}
+
+func (*AdminOp_ListWrites) isAdminOp_Kind() {}
 
 func (*AdminOp_DescribeHeat) isAdminOp_Kind() {}
 
@@ -1459,7 +1475,8 @@ type AdminResult struct {
 	Status        AdminResult_Status     `protobuf:"varint,1,opt,name=status,proto3,enum=heatsink.v1.AdminResult_Status" json:"status,omitempty"`
 	Error         string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	Partitions    []*PartitionStatus     `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
-	Heat          *HeatReport            `protobuf:"bytes,30,opt,name=heat,proto3" json:"heat,omitempty"` // for describe_heat, if the node holds the table
+	Heat          *HeatReport            `protobuf:"bytes,30,opt,name=heat,proto3" json:"heat,omitempty"`    // for describe_heat, if the node holds the table
+	Writes        *RecentWrites          `protobuf:"bytes,4,opt,name=writes,proto3" json:"writes,omitempty"` // for list_writes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1522,6 +1539,98 @@ func (x *AdminResult) GetHeat() *HeatReport {
 	return nil
 }
 
+func (x *AdminResult) GetWrites() *RecentWrites {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+// RecentWrites are those whose IDs a deleted partition remembers.
+type RecentWrites struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	First          uint64                 `protobuf:"fixed64,1,opt,name=first,proto3" json:"first,omitempty"` // its hashes
+	Last           uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`
+	Fingerprints   []uint32               `protobuf:"fixed32,3,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	TooMany        bool                   `protobuf:"varint,4,opt,name=too_many,json=tooMany,proto3" json:"too_many,omitempty"` // to list
+	LatestSignedMs int64                  `protobuf:"varint,5,opt,name=latest_signed_ms,json=latestSignedMs,proto3" json:"latest_signed_ms,omitempty"`
+	AheadMs        uint32                 `protobuf:"varint,6,opt,name=ahead_ms,json=aheadMs,proto3" json:"ahead_ms,omitempty"` // the most that any was dated ahead
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RecentWrites) Reset() {
+	*x = RecentWrites{}
+	mi := &file_node_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecentWrites) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecentWrites) ProtoMessage() {}
+
+func (x *RecentWrites) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecentWrites.ProtoReflect.Descriptor instead.
+func (*RecentWrites) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RecentWrites) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *RecentWrites) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *RecentWrites) GetFingerprints() []uint32 {
+	if x != nil {
+		return x.Fingerprints
+	}
+	return nil
+}
+
+func (x *RecentWrites) GetTooMany() bool {
+	if x != nil {
+		return x.TooMany
+	}
+	return false
+}
+
+func (x *RecentWrites) GetLatestSignedMs() int64 {
+	if x != nil {
+		return x.LatestSignedMs
+	}
+	return 0
+}
+
+func (x *RecentWrites) GetAheadMs() uint32 {
+	if x != nil {
+		return x.AheadMs
+	}
+	return 0
+}
+
 // PartitionStatus is a replica's view of its partition. Health and load come only from leaders.
 type PartitionStatus struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1543,7 +1652,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1664,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1677,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{17}
+	return file_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -1679,7 +1788,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1800,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1813,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{18}
+	return file_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeReport) GetNode() *Identity {
@@ -1817,7 +1926,7 @@ type NodeReportAck struct {
 
 func (x *NodeReportAck) Reset() {
 	*x = NodeReportAck{}
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1938,7 @@ func (x *NodeReportAck) String() string {
 func (*NodeReportAck) ProtoMessage() {}
 
 func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1951,7 @@ func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReportAck.ProtoReflect.Descriptor instead.
 func (*NodeReportAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{19}
+	return file_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeReportAck) GetWantFull() bool {
@@ -1951,7 +2060,7 @@ const file_node_proto_rawDesc = "" +
 	"\fAdminRequest\x12&\n" +
 	"\x03ops\x18\x01 \x03(\v2\x14.heatsink.v1.AdminOpR\x03ops\"C\n" +
 	"\rAdminResponse\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.heatsink.v1.AdminResultR\aresults\"\x89\x06\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.heatsink.v1.AdminResultR\aresults\"\xac\x06\n" +
 	"\aAdminOp\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1e\n" +
@@ -1970,7 +2079,9 @@ const file_node_proto_rawDesc = "" +
 	"\rset_directory\x18\f \x01(\v2\x16.heatsink.v1.DirectoryH\x00R\fsetDirectory\x123\n" +
 	"\n" +
 	"drop_table\x18\r \x01(\v2\x12.heatsink.v1.EmptyH\x00R\tdropTable\x123\n" +
-	"\acollect\x18\x0e \x01(\v2\x17.heatsink.v1.DescriptorH\x00R\acollect\x12@\n" +
+	"\acollect\x18\x0e \x01(\v2\x17.heatsink.v1.DescriptorH\x00R\acollect\x12!\n" +
+	"\vlist_writes\x18\x0f \x01(\rH\x00R\n" +
+	"listWrites\x12@\n" +
 	"\rdescribe_heat\x18\x1e \x01(\v2\x19.heatsink.v1.HeatQuestionH\x00R\fdescribeHeat\x12/\n" +
 	"\x05merge\x182 \x01(\v2\x17.heatsink.v1.MergeOrderH\x00R\x05mergeB\x06\n" +
 	"\x04kind\"\a\n" +
@@ -1986,19 +2097,27 @@ const file_node_proto_rawDesc = "" +
 	"\vMoveReplica\x12\x1d\n" +
 	"\n" +
 	"from_store\x18\x01 \x01(\x06R\tfromStore\x12%\n" +
-	"\x02to\x18\x02 \x01(\v2\x15.heatsink.v1.IdentityR\x02to\"\xf7\x01\n" +
+	"\x02to\x18\x02 \x01(\v2\x15.heatsink.v1.IdentityR\x02to\"\xaa\x02\n" +
 	"\vAdminResult\x127\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1f.heatsink.v1.AdminResult.StatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12<\n" +
 	"\n" +
 	"partitions\x18\x03 \x03(\v2\x1c.heatsink.v1.PartitionStatusR\n" +
 	"partitions\x12+\n" +
-	"\x04heat\x18\x1e \x01(\v2\x17.heatsink.v1.HeatReportR\x04heat\".\n" +
+	"\x04heat\x18\x1e \x01(\v2\x17.heatsink.v1.HeatReportR\x04heat\x121\n" +
+	"\x06writes\x18\x04 \x01(\v2\x19.heatsink.v1.RecentWritesR\x06writes\".\n" +
 	"\x06Status\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x00\x12\x06\n" +
 	"\x02OK\x10\x01\x12\x10\n" +
-	"\fMISADDRESSED\x10\x02\"\x86\x03\n" +
+	"\fMISADDRESSED\x10\x02\"\xbc\x01\n" +
+	"\fRecentWrites\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x06R\x04last\x12\"\n" +
+	"\ffingerprints\x18\x03 \x03(\aR\ffingerprints\x12\x19\n" +
+	"\btoo_many\x18\x04 \x01(\bR\atooMany\x12(\n" +
+	"\x10latest_signed_ms\x18\x05 \x01(\x03R\x0elatestSignedMs\x12\x19\n" +
+	"\bahead_ms\x18\x06 \x01(\rR\aaheadMs\"\x86\x03\n" +
 	"\x0fPartitionStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.heatsink.v1.RouteR\x05route\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -2064,7 +2183,7 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
 	(*Identity)(nil),         // 1: heatsink.v1.Identity
@@ -2084,70 +2203,72 @@ var file_node_proto_goTypes = []any{
 	(*MergeOrder)(nil),       // 15: heatsink.v1.MergeOrder
 	(*MoveReplica)(nil),      // 16: heatsink.v1.MoveReplica
 	(*AdminResult)(nil),      // 17: heatsink.v1.AdminResult
-	(*PartitionStatus)(nil),  // 18: heatsink.v1.PartitionStatus
-	(*NodeReport)(nil),       // 19: heatsink.v1.NodeReport
-	(*NodeReportAck)(nil),    // 20: heatsink.v1.NodeReportAck
-	nil,                      // 21: heatsink.v1.NodeReport.DirectoriesEntry
-	(*RaftMessage)(nil),      // 22: heatsink.v1.RaftMessage
-	(*AdmissionMessage)(nil), // 23: heatsink.v1.AdmissionMessage
-	(*LogPosition)(nil),      // 24: heatsink.v1.LogPosition
-	(*Descriptor)(nil),       // 25: heatsink.v1.Descriptor
-	(*PartitionState)(nil),   // 26: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 27: heatsink.v1.Directory
-	(*Settings)(nil),         // 28: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 29: heatsink.v1.HeatQuestion
-	(*HeatReport)(nil),       // 30: heatsink.v1.HeatReport
-	(*Route)(nil),            // 31: heatsink.v1.Route
+	(*RecentWrites)(nil),     // 18: heatsink.v1.RecentWrites
+	(*PartitionStatus)(nil),  // 19: heatsink.v1.PartitionStatus
+	(*NodeReport)(nil),       // 20: heatsink.v1.NodeReport
+	(*NodeReportAck)(nil),    // 21: heatsink.v1.NodeReportAck
+	nil,                      // 22: heatsink.v1.NodeReport.DirectoriesEntry
+	(*RaftMessage)(nil),      // 23: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 24: heatsink.v1.AdmissionMessage
+	(*LogPosition)(nil),      // 25: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 26: heatsink.v1.Descriptor
+	(*PartitionState)(nil),   // 27: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 28: heatsink.v1.Directory
+	(*Settings)(nil),         // 29: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 30: heatsink.v1.HeatQuestion
+	(*HeatReport)(nil),       // 31: heatsink.v1.HeatReport
+	(*Route)(nil),            // 32: heatsink.v1.Route
 }
 var file_node_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
 	2,  // 1: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
 	4,  // 2: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	22, // 3: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	23, // 3: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
 	5,  // 4: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
 	6,  // 5: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
-	23, // 6: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	24, // 7: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	25, // 8: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	25, // 9: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	24, // 6: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	25, // 7: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	26, // 8: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	26, // 9: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
 	1,  // 10: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	26, // 11: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	27, // 12: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	27, // 11: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	28, // 12: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
 	7,  // 13: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
 	12, // 14: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
 	17, // 15: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
 	14, // 16: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	28, // 17: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	29, // 17: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
 	13, // 18: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
 	16, // 19: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
 	13, // 20: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
 	13, // 21: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	27, // 22: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	28, // 22: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
 	13, // 23: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	25, // 24: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	29, // 25: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	26, // 24: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	30, // 25: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
 	15, // 26: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	25, // 27: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	28, // 28: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	27, // 29: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	26, // 27: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	29, // 28: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	28, // 29: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
 	1,  // 30: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
 	0,  // 31: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	18, // 32: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	30, // 33: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	31, // 34: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	1,  // 35: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	18, // 36: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	18, // 37: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	21, // 38: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	25, // 39: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	12, // 40: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	10, // 41: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	11, // 42: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	42, // [42:43] is the sub-list for method output_type
-	41, // [41:42] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	19, // 32: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	31, // 33: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	18, // 34: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	32, // 35: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	1,  // 36: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	19, // 37: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	19, // 38: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	22, // 39: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	26, // 40: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	12, // 41: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	10, // 42: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	11, // 43: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	43, // [43:44] is the sub-list for method output_type
+	42, // [42:43] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -2179,6 +2300,7 @@ func file_node_proto_init() {
 		(*AdminOp_SetDirectory)(nil),
 		(*AdminOp_DropTable)(nil),
 		(*AdminOp_Collect)(nil),
+		(*AdminOp_ListWrites)(nil),
 		(*AdminOp_DescribeHeat)(nil),
 		(*AdminOp_Merge)(nil),
 	}
@@ -2188,7 +2310,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -216,6 +216,7 @@ func (m *Dedup_Volume) CloneVT() *Dedup_Volume {
 	r := new(Dedup_Volume)
 	r.KeepUntilMs = m.KeepUntilMs
 	r.NewestUuidMs = m.NewestUuidMs
+	r.SignedAheadMs = m.SignedAheadMs
 	if rhs := m.Signed; rhs != nil {
 		tmpContainer := make([]*DateRange, len(rhs))
 		for k, v := range rhs {
@@ -1013,6 +1014,9 @@ func (this *Dedup_Volume) EqualVT(that *Dedup_Volume) bool {
 				return false
 			}
 		}
+	}
+	if this.SignedAheadMs != that.SignedAheadMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2319,6 +2323,11 @@ func (m *Dedup_Volume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SignedAheadMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignedAheadMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Signed) > 0 {
 		for iNdEx := len(m.Signed) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Signed[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3624,6 +3633,9 @@ func (m *Dedup_Volume) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SignedAheadMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SignedAheadMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5617,6 +5629,25 @@ func (m *Dedup_Volume) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignedAheadMs", wireType)
+			}
+			m.SignedAheadMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SignedAheadMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9658,6 +9689,25 @@ func (m *Dedup_Volume) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignedAheadMs", wireType)
+			}
+			m.SignedAheadMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SignedAheadMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,26 @@
+package wire
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+)
+
+// WriteName stands for an item's key and a request ID, which together can run to 3 KiB. It is the same in every table.
+func WriteName(key, id []byte) [16]byte {
+	var room [128]byte
+	sum := sha256.Sum256(append(append(binary.AppendUvarint(room[:0], uint64(len(key))), key...), id...))
+	return [16]byte(sum[:])
+}
+
+// Fingerprint shortens a WriteName. Two that collide only make a client sign its write again.
+func Fingerprint(name [16]byte) uint32 { return binary.BigEndian.Uint32(name[:]) }
+
+// Bars reports whether a write may be a late copy of one to an earlier table of the same name.
+func (w *EarlierWrites) Bars(write *Request) bool {
+	if w == nil || write.SignedMs > max(w.AllUntilMs, w.ListedUntilMs) {
+		return false
+	}
+	_, listed := slices.BinarySearch(w.Fingerprints, Fingerprint(WriteName(write.Key, write.RequestId)))
+	return listed || write.SignedMs <= w.AllUntilMs
+}
