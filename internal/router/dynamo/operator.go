@@ -6,6 +6,9 @@ import (
 	"errors"
 	"log/slog"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"heatsink/internal/data/item"
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/router/dynamo/request"
@@ -39,17 +42,34 @@ func (o operatorCalls) addTo(s *Server) {
 	Handle(s, Operation{heatsink + "RevokeAccessKey", Cluster, true}, o.revokeAccessKey)
 }
 
-func (o operatorCalls) open(ctx context.Context, name string) (Table, error) {
+// UseTable calls use with the table of that name. If that turns out to have been deleted,
+// the name may already be another's, so it is looked up once more.
+func UseTable(ctx context.Context, b Backend, name string, use func(Table) error) error {
 	deadline, _ := ctx.Deadline()
-	return o.Table(name, deadline)
+	for first := true; ; first = false {
+		table, err := b.Table(name, deadline)
+		if err != nil {
+			return err
+		}
+		if err := use(table); !first || status.Code(err) != codes.NotFound {
+			return err
+		}
+		b.Forget(name)
+	}
+}
+
+// Survey returns the table of that name, and its partitions.
+func Survey(ctx context.Context, b Backend, name string) (table Table, statuses []*wire.PartitionStatus, err error) {
+	err = UseTable(ctx, b, name, func(found Table) error {
+		table = found
+		statuses, err = found.Partitions(ctx)
+		return err
+	})
+	return table, statuses, err
 }
 
 func (o operatorCalls) describePartitions(ctx context.Context, scope Scope, _ *request.OnTable) (any, error) {
-	table, err := o.open(ctx, scope.Table)
-	if err != nil {
-		return nil, err
-	}
-	statuses, err := table.Partitions(ctx)
+	_, statuses, err := Survey(ctx, o, scope.Table)
 	return Object{"Partitions": ShowPartitions(statuses)}, err
 }
 
@@ -92,11 +112,7 @@ func (o operatorCalls) locateKeys(ctx context.Context, scope Scope, in *struct {
 	if len(in.Keys) > maxLocated {
 		return nil, item.Invalidf("LocateKeys takes at most %d keys", maxLocated)
 	}
-	table, err := o.open(ctx, scope.Table)
-	if err != nil {
-		return nil, err
-	}
-	statuses, err := table.Partitions(ctx)
+	table, statuses, err := Survey(ctx, o, scope.Table)
 	if err != nil {
 		return nil, err
 	}
@@ -153,16 +169,14 @@ func (o operatorCalls) splitPartition(ctx context.Context, scope Scope, in *boun
 	if err != nil {
 		return nil, err
 	}
-	table, err := o.open(ctx, scope.Table)
-	if err != nil {
-		return nil, err
-	}
-	if scope.Caller.Limits.GetPartitions() > 0 { // for other keys, splits need no control
-		if _, err := o.Control().ReserveSplit(ctx, &wire.PartitionBoundary{Table: scope.Table, Hash: hash, By: scope.Caller.Id}); err != nil {
-			return nil, err
+	return Object{}, UseTable(ctx, o, scope.Table, func(table Table) error {
+		if scope.Caller.Limits.GetPartitions() > 0 { // for other keys, splits need no control
+			if _, err := o.Control().ReserveSplit(ctx, &wire.PartitionBoundary{Table: scope.Table, Hash: hash, By: scope.Caller.Id}); err != nil {
+				return err
+			}
 		}
-	}
-	return Object{}, table.Split(ctx, hash)
+		return table.Split(ctx, hash)
+	})
 }
 
 func (o operatorCalls) movePartition(ctx context.Context, scope Scope, in *struct {

@@ -187,12 +187,7 @@ func (c calls) describeHeat(ctx context.Context, scope dynamo.Scope, in *Look) (
 	if in.Keys < 0 || in.Keys > heatmap.MaxKeys {
 		return nil, item.Invalidf("Keys must be from 1 to %d", heatmap.MaxKeys)
 	}
-	deadline, _ := ctx.Deadline()
-	table, err := c.Table(scope.Table, deadline)
-	if err != nil {
-		return nil, err
-	}
-	statuses, err := table.Partitions(ctx) // first, so that the table knows its nodes
+	table, statuses, err := dynamo.Survey(ctx, c.Backend, scope.Table) // first, so that the table knows its nodes
 	if err != nil {
 		return nil, err
 	}
