@@ -56,10 +56,15 @@ func (s *Controller) RestoreTable(now time.Duration, call uint64, wallMs int64, 
 		return nil, err
 	}
 	table, err := s.CreateTable(now, call, wallMs, restoredTable(request, backup))
-	if err == nil {
-		s.Backups.save(&wire.BackupJob{Id: call, Stage: wire.BackupJob_RESTORING, Backup: backup, By: request.By})
+	if err != nil {
+		return nil, err
 	}
-	return table, err
+	s.Backups.save(&wire.BackupJob{Id: call, Stage: wire.BackupJob_RESTORING, Backup: backup, By: request.By})
+	// A table of another cluster, or of a catalog that was lost, has listed no writes here.
+	if old := backup.Table; old.Name == table.Name && !s.tables.deleted(old.Id) {
+		s.earlier.add(now, table.Name, &wire.RecentWrites{TooMany: true})
+	}
+	return table, nil
 }
 
 func (s *Controller) mayCreate(now time.Duration, meta *wire.Table) error {
@@ -81,6 +86,9 @@ func (s *Controller) mayCreate(now time.Duration, meta *wire.Table) error {
 
 // UpdateTable changes a table. An update may overtake another that is still on its way to the partitions.
 func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*wire.Table, error) {
+	if update.Rejection != nil {
+		return nil, rejectionErr(update.Rejection)
+	}
 	t, err := s.tables.named(update.Name)
 	if err != nil {
 		return nil, err
@@ -140,6 +148,14 @@ func (s *Controller) DescribeTable(name string) (*wire.Table, error) {
 	return t.describe(), nil
 }
 
+// DescribeDecided returns the table that a change was made to. By now it may be gone, and the name another's.
+func (s *Controller) DescribeDecided(first *wire.Decision, name string) *wire.Table {
+	if t := s.tables.byID[first.Table]; t != nil {
+		return t.describe()
+	}
+	return &wire.Table{Name: name, Id: first.Table, Status: wire.Table_DELETING, Billing: &wire.Billing{}}
+}
+
 // ListTables returns a page of tables.
 func (s *Controller) ListTables(request *wire.ListTablesRequest) *wire.TableList {
 	return s.tables.list(request)
@@ -148,7 +164,9 @@ func (s *Controller) ListTables(request *wire.ListTablesRequest) *wire.TableList
 // Routes returns a table and where its partitions are.
 func (s *Controller) Routes(name string) *wire.TableRoutes {
 	if t := s.tables.byName[name]; t != nil && !t.Table.Restoring() {
-		return t.routes()
+		routes := t.routes()
+		routes.Earlier = s.earlier.byName[name]
+		return routes
 	}
 	return &wire.TableRoutes{}
 }
