@@ -27,7 +27,7 @@ func (s *Shard) SnapshotItems(now time.Duration, table uint64, hashes keyspace.R
 		}
 		applied := g.held // after a split, the other pieces have logs of their own
 		s.host.afterSync(func() {
-			if g.retired || !applied.Contains(hashes.First) || !g.held.Contains(hashes.First) {
+			if g.held == nil || !applied.Contains(hashes.First) || !g.held.Contains(hashes.First) {
 				done(nil, errNotApplied)
 				return
 			}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"heatsink/internal/data/keyspace"
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/node/store"
 )
@@ -55,12 +56,14 @@ func jobFor(c *call, t task) Job {
 // A holding is a group's hold on its range, while its descriptor stays the same. For that long its hashes' data can't have left the disk.
 type holding struct {
 	g          *group
+	held       *keyspace.Range // a replica that yields and is refilled has a new one
 	generation uint64
 }
 
-func holdingOf(g *group) holding { return holding{g, g.replica.State().Desc.Generation} }
+func holdingOf(g *group) holding { return holding{g, g.held, g.replica.State().Desc.Generation} }
 
-func (t holding) lasts() bool { return !t.g.retired && t == holdingOf(t.g) }
+// lasts is false for a group that has been retired, or has yielded its data.
+func (t holding) lasts() bool { return t.g.held != nil && t == holdingOf(t.g) }
 
 // handOutJobs runs after the batch is committed, when the engine holds all that has been applied.
 func (s *server) handOutJobs() {
