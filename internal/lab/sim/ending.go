@@ -195,6 +195,9 @@ func describeMessage(m *wire.PeerMessage) string {
 		return text + fmt.Sprintf("%v term %d at %d/%d +%d commit %d reject %v",
 			raftpb.MessageType(r.Type), r.Term, r.LogTerm, r.Index, len(r.Entries), r.Commit, r.Reject)
 	}
+	if entry := m.GetCommitted(); entry != nil {
+		return text + fmt.Sprintf("Committed %d/%d", entry.Term, entry.Index)
+	}
 	if index := m.GetCannotLog(); index != 0 {
 		return text + fmt.Sprint("CannotLog ", index)
 	}

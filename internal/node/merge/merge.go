@@ -29,6 +29,7 @@ import (
 	"math"
 	"slices"
 
+	"heatsink/internal/node/lineage"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -101,11 +102,15 @@ func Applies(cmd *wire.MergeCommand, d *wire.Descriptor) bool {
 func After(cmd *wire.MergeCommand, d, right *wire.Descriptor) *wire.Descriptor {
 	next := d.CloneVT()
 	next.Generation, next.Merge = d.Generation+1, nil
+	if len(cmd.Splits) > 0 {
+		next.Splits = cmd.Splits
+	}
 	switch cmd.Step {
 	case wire.MergeCommand_PREPARE, wire.MergeCommand_FREEZE:
 		next.Merge = cmd.Merge
 	case wire.MergeCommand_COMMIT:
 		next.Last, next.Generation = right.Last, max(d.Generation, right.Generation)+1
+		next.Splits = lineage.Join(next, right)
 		next.SplitCredit += right.SplitCredit + 1 // for the partition that the table has fewer
 	}
 	return next
@@ -129,6 +134,7 @@ func EndedBy(d, later *wire.Descriptor) *wire.Descriptor {
 		return nil
 	}
 	last := Ended(d)
+	last.Splits = lineage.Join(d, later) // the replica that it ends may have logged one of them
 	last.Merge = &wire.Merge{Left: later.Id, LeftGeneration: later.Generation - 1, Right: d.Id}
 	return last
 }

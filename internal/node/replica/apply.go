@@ -2,7 +2,6 @@ package replica
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -89,36 +88,4 @@ func (r *Replica) applyMembership(now time.Duration, e *raftpb.Entry) {
 		r.stepDown(now)
 		r.election.leader = 0
 	}
-}
-
-// learnEndOfMove takes the last entry that another replica has applied. That one may be the leaver, and alone
-// in knowing that the joint configuration has ended. It can't campaign, and if its log is the longest it
-// won't vote for those who still think that they need it.
-func (r *Replica) learnEndOfMove(applied *wire.LogPosition) {
-	index := min(applied.GetIndex(), r.log.last.index)
-	if index <= r.commit || r.state == nil || memberAs(r.state.Desc, wire.Member_OUTGOING) == nil {
-		return
-	}
-	// An entry of the same term, and no later, comes from the same leader's log, and so is committed too.
-	if term, err := r.log.Term(index); err == nil && term == applied.Term {
-		r.commitTo(index)
-	}
-}
-
-// mustSplitFirst reports whether the log holds an unapplied split that a later descriptor shows to be
-// committed, and has it applied. Until then neither a snapshot nor a removal may delete the replica's
-// data: it may be half of the only majority that ever held what now belongs to the new pieces.
-func (r *Replica) mustSplitFirst(later *wire.Descriptor) bool {
-	for _, split := range slices.Backward(later.Splits) {
-		if term, err := r.log.Term(split.Index); err != nil || term != split.Term || split.Index <= r.state.GetApplied() {
-			continue
-		}
-		if r.lead != nil { // its successor committed it
-			r.adoptTerm(r.term + 1)
-		} else {
-			r.commitTo(split.Index)
-		}
-		return true
-	}
-	return false
 }

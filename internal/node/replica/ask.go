@@ -56,7 +56,7 @@ func (r *Replica) HearControl(now time.Duration, desc *wire.Descriptor) {
 }
 
 func (r *Replica) ask(of uint64) {
-	request := &wire.RecoveryRequest{Applied: &wire.LogPosition{Term: r.state.GetAppliedTerm(), Index: r.state.GetApplied()}}
+	request := &wire.RecoveryRequest{Applied: r.lastApplied()}
 	if d := r.Descriptor(); d != nil {
 		request.Desc = &wire.Descriptor{Table: d.Table, Id: d.Id, First: d.First, Last: d.Last, Generation: d.Generation}
 	}
@@ -80,8 +80,8 @@ func (r *Replica) receiveRequest(now time.Duration, from uint64, q *wire.Recover
 	if r.lead != nil && q.LaterTerm > r.term {
 		r.adoptTerm(q.LaterTerm)
 		r.election.search.restart(now + candidateGrace + 2*r.host.Delay()) // the asker is about to vote for that term's candidate
-	} else if r.election.leader == 0 {
-		r.learnEndOfMove(q.Applied)
+	} else {
+		r.hearApplied(q.Applied)
 	}
 	if slices.ContainsFunc(r.askers, func(a asker) bool { return a.Replica == from && a.nonce == q.Nonce }) {
 		return // the heartbeats that it would set off bring more requests, and so on
@@ -99,7 +99,7 @@ func (r *Replica) respond() {
 		return // the descriptor may be about to change, and with it the voters
 	}
 	for _, a := range r.askers {
-		response := &wire.RecoveryResponse{Nonce: a.nonce, Desc: r.Descriptor(), Term: r.term, Leading: r.lead != nil}
+		response := &wire.RecoveryResponse{Nonce: a.nonce, Desc: r.Descriptor(), Term: r.term, Leading: r.lead != nil, Applied: r.lastApplied()}
 		// A learner can't campaign, so a floor at its log might be one that nobody can reach.
 		// Until it knows itself a voter, the old voters hold whatever it helped to commit.
 		if r.state.GetDesc().Member(r.name.Replica).Votes() || r.refilling() {
@@ -129,6 +129,7 @@ func (r *Replica) receiveResponse(now time.Duration, from uint64, response *wire
 	} else if !response.Leading {
 		r.hearNotLeading(now, from, response.Term)
 	}
+	r.hearApplied(response.Applied)
 	known := r.Descriptor()
 	if r.state == nil && response.Desc.Member(r.name.Replica) != nil {
 		r.log.record.Heard = newer(r.log.record.Heard, response.Desc)

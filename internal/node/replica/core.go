@@ -91,14 +91,6 @@ func (c *core) adoptTerm(term uint64) {
 	}
 }
 
-// commitTo commits, without a leader's word, an entry that has just been read from the log.
-// It does nothing if Raft's log may differ from that one: the question will come again.
-func (c *core) commitTo(index uint64) {
-	if !c.raft.HasReady() {
-		c.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), To: &c.name.Replica, Term: new(c.term), Commit: &index})
-	}
-}
-
 // storage is the log and the state as the Raft library sees them.
 type storage struct {
 	*raftLog

@@ -1,20 +1,14 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
+	"heatsink/internal/node/lineage"
 	"heatsink/internal/node/merge"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 )
-
-// splitsRemembered is more than a partition makes while one of its pieces is being copied to a follower.
-const splitsRemembered = 8
-
-// ancestorsRemembered is small, since the state is written with every batch of entries.
-const ancestorsRemembered = 4
 
 // A stateMachine holds what the log has made of a partition so far. Package partition does what concerns items.
 type stateMachine struct {
@@ -40,6 +34,10 @@ func (s *stateMachine) applyCommand(batch store.ReadWriter, cmd *wire.Command) (
 	switch kind := cmd.Kind.(type) {
 	case *wire.Command_Split:
 		return s.applySplit(kind.Split)
+	case *wire.Command_Settle:
+		if kind.Settle == st.UnsettledAt {
+			st.UnsettledAt = 0
+		}
 	case *wire.Command_Settings:
 		if kind.Settings.Version > st.Settings.Version {
 			st.Settings = kind.Settings
@@ -59,14 +57,10 @@ func (s *stateMachine) applySplit(cmd *wire.SplitCommand) bool {
 		return false
 	}
 	applied, term := s.state.Applied, s.state.AppliedTerm
-	splits := append(slices.Clip(s.state.Desc.Splits), &wire.LogPosition{Term: term, Index: applied})
-	cmd.Pieces[0].Splits = splits[max(0, len(splits)-splitsRemembered):]
+	lineage.Apply(cmd, s.state.Desc, term, applied)
 	pieces := partition.Divide(s.state, cmd.Pieces)
-	for _, piece := range pieces[1:] {
-		addAncestors(piece, pieces[0].Desc)
-	}
 	s.state = pieces[0]
-	s.state.Applied, s.state.AppliedTerm = applied, term
+	s.state.Applied, s.state.AppliedTerm, s.state.UnsettledAt = applied, term, s.state.Desc.Generation
 	s.owner.Divided(cmd, pieces[1:])
 	return true
 }
@@ -86,24 +80,8 @@ func (s *stateMachine) applyMerge(batch store.ReadWriter, cmd *wire.Command) boo
 		panic("a merge has committed, and its frozen side is missing")
 	}
 	partition.Join(batch, st, right, merge.After(step, st.Desc, right.Desc))
-	addAncestors(st, right.Ancestors...)
-	addAncestors(st, right.Desc)
 	s.owner.Merged(step.Merge)
 	return true
-}
-
-// addAncestors notes where some of the state's hashes have come from. A replica of one of those partitions
-// that has fallen behind learns from this which of its logged splits are committed (yield.go).
-func addAncestors(st *wire.PartitionState, from ...*wire.Descriptor) {
-	for _, d := range from {
-		same := func(known *wire.Descriptor) bool { return known.Id == d.Id }
-		i := slices.IndexFunc(st.Ancestors, same)
-		if d.Id == st.Desc.Id || len(d.Splits) == 0 || i >= 0 && st.Ancestors[i].Generation >= d.Generation {
-			continue
-		}
-		all := append(slices.DeleteFunc(st.Ancestors, same), &wire.Descriptor{Id: d.Id, Generation: d.Generation, Splits: d.Splits})
-		st.Ancestors = all[max(0, len(all)-ancestorsRemembered):]
-	}
 }
 
 func (s *stateMachine) saveState(w store.Writer) {

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"heatsink/internal/fairness/split"
+	"heatsink/internal/node/lineage"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -113,6 +114,9 @@ func (l *Leader) makeWay(now time.Duration) {
 
 // proposeMembership may come to nothing. If so the descriptor stays as it was, and advanceMembership tries again.
 func (l *Leader) proposeMembership(cc *raftpb.ConfChangeV2) {
+	next := descriptorIn(cc)
+	next.Splits = l.settledSplits() // while the partition is still beside the other pieces
+	cc.Context = marshal(next)
 	if l.raft.ProposeConfChange(cc) == nil {
 		l.proposed++
 		l.changing, l.urgent = l.proposed, l.proposed
@@ -138,6 +142,7 @@ func (l *Leader) Split(now time.Duration, proposal uint64, plan split.Plan) erro
 		}
 		cmd.Pieces = append(cmd.Pieces, desc)
 	}
+	lineage.Propose(cmd, l.settledSplits())
 	if !l.Propose(now, &wire.Command{Proposal: proposal, Kind: &wire.Command_Split{Split: cmd}}) {
 		return errBusy
 	}

@@ -11,7 +11,7 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// Siblings is what a replica needs of the others of its table on the same store, for a merge (package merge).
+// Siblings is what a replica needs of the others of its table on the same store, for merges and splits (packages merge and lineage).
 type Siblings interface {
 	// Frozen returns the state of the merge's right side, or nil unless that is here and frozen for it.
 	Frozen(m *wire.Merge) *wire.PartitionState
@@ -21,12 +21,18 @@ type Siblings interface {
 	Displace(w store.Writer, snapshot *wire.Descriptor)
 	// MayEnd takes the proof of the replica's removal, and reports whether it may be destroyed yet.
 	MayEnd(proof *wire.Descriptor) bool
+	// Settled reports whether the store can show that a piece of a split is settled.
+	Settled(split *wire.Split, piece *wire.Split_Piece) bool
 }
 
 // ProposeMerge proposes a step of a merge, and reports whether it could.
 func (l *Leader) ProposeMerge(now time.Duration, cmd *wire.Command) bool {
 	freeze := cmd.GetMerge().Step == wire.MergeCommand_FREEZE
-	if !l.steady() || !merge.Applies(cmd.GetMerge(), l.state.Desc) || freeze && l.lease.takeover.Moment(now) > now || !l.Propose(now, cmd) {
+	if !l.steady() || !merge.Applies(cmd.GetMerge(), l.state.Desc) || freeze && l.lease.takeover.Moment(now) > now {
+		return false
+	}
+	cmd.GetMerge().Splits = l.settledSplits()
+	if !l.Propose(now, cmd) {
 		return false
 	}
 	l.changing, l.urgent = l.proposed, l.proposed

@@ -56,7 +56,8 @@ type Replica struct {
 	recovery *recovery // nil once nothing that it may have forgotten can matter
 	lead     *Leader   // nil unless it leads
 
-	leaderTruncated uint64 // how far its leader had cut the log, when last heard
+	leaderTruncated uint64   // how far its leader had cut the log, when last heard
+	proven          position // an entry that others know to be committed, until Raft has been told (committed.go)
 
 	askers   []asker   // to answer at the next Flush
 	incoming *incoming // the snapshot being installed
@@ -111,11 +112,13 @@ func (r *Replica) Flush(now time.Duration) (more bool) {
 	// The first pass takes in what arrived; the others, what was proposed on applying it.
 	const passes = 3
 	for range passes {
+		r.commitProven()
 		if r.removal != nil || !r.raft.HasReady() {
 			break
 		}
 		r.handleReady(now, r.raft.Ready())
 		if r.lead != nil {
+			r.lead.settle(now)
 			r.lead.advanceMembership(now)
 		}
 	}
@@ -124,7 +127,7 @@ func (r *Replica) Flush(now time.Duration) (more bool) {
 	}
 	r.respond()
 	r.followUp(now)
-	return r.raft.HasReady()
+	return r.raft.HasReady() || r.proven.index != 0
 }
 
 // Due returns when Flush must next be called even if nothing arrives, or zero.
@@ -153,6 +156,9 @@ func (r *Replica) seekLeader(now time.Duration) {
 	switch {
 	case len(r.unsynced) > 0: // its last vote is still on its way to the disk
 	case r.election.mayCampaign(r.recovery):
+		if r.election.search.failing() { // another may know that what it has logged is committed, and have moved on
+			r.askAll()
+		}
 		r.election.campaign(now)
 	default:
 		r.askAll()

@@ -9,6 +9,8 @@ const (
 	// A search that goes unanswered is repeated, less and less often.
 	firstRetry = 40 * time.Millisecond
 	lastRetry  = 2 * time.Second
+	// A search has backed off this far at its fourth try.
+	failingRetry = 16 * firstRetry
 	// How long another candidate is left to get on with it.
 	candidateGrace = 100 * time.Millisecond
 	// How long a replica insists on its turn. It needs one round trip, but a busy node's can outlast several of a rival's polls.
@@ -25,6 +27,9 @@ type search struct {
 func (s *search) restart(at time.Duration) { *s = search{due: max(at, 1), retry: firstRetry} }
 
 func (s *search) stop() { s.due = 0 }
+
+// failing reports whether the search has made more tries than an election needs.
+func (s *search) failing() bool { return s.retry >= failingRetry }
 
 // backOff schedules the try after this one.
 func (s *search) backOff(now time.Duration, random *rand.Rand) {

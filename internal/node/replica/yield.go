@@ -2,31 +2,28 @@ package replica
 
 import (
 	"math"
-	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"heatsink/internal/node/merge"
-	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 )
 
-// Yield takes the state of another partition, which is newer and has some of this replica's hashes. So the replica has
+// Yield takes the descriptor of another partition, which is newer and has some of this replica's hashes. So the replica has
 // missed a split or a merge, and if its own group has no leader it would stand in the other's way for ever.
 //
-// If the log holds the split, Yield has it applied. If not, a majority has committed the split without this replica, and
-// holds all that this log does and more. The replica then gives up its data and its log, and waits for a snapshot as an
-// uninitialized one. It keeps its term, its vote and its grant, and votes as if it still had the log.
+// If the log holds a split that may still need it, the data stays until that is applied. If not, a majority has got past the
+// split without this replica, and holds all that this log does and more.
+// The replica then gives up its data and its log, and waits for a snapshot as an uninitialized one.
+// It keeps its term, its vote and its grant, and votes as if it still had the log.
 // journal/missed-splits.md has the argument.
 //
 // Yield reports whether the data has gone. The caller must Flush in either case, and may try again.
-func (r *Replica) Yield(now time.Duration, to *wire.PartitionState) (yielded bool) {
+func (r *Replica) Yield(now time.Duration, to *wire.Descriptor) (yielded bool) {
 	if r.lead != nil { // it has been replaced, and its followers must be told
 		r.adoptTerm(r.term + 1)
 		return false
 	}
-	if r.raft.HasReady() || r.removal != nil || r.willBeTold() || r.mayHoldCommittedSplit(to.Ancestors) {
+	if r.raft.HasReady() || r.removal != nil || r.willBeTold() || r.mustSplitFirst(to) {
 		return false
 	}
 	old := r.log.record
@@ -51,30 +48,6 @@ func (r *Replica) Yield(now time.Duration, to *wire.PartitionState) (yielded boo
 // majority, so nothing has been committed without one of them. That doesn't hold in a move, nor after a freeze.
 func (r *Replica) willBeTold() bool {
 	return r.election.leader != 0 && !moving(r.state.Desc) && !merge.Frozen(r.state.Desc)
-}
-
-// mayHoldCommittedSplit reports whether the log holds an unapplied split that is committed, or may be.
-// The replica may then be half of the only majority that has the pieces' data.
-func (r *Replica) mayHoldCommittedSplit(ancestors []*wire.Descriptor) bool {
-	i := slices.IndexFunc(ancestors, func(d *wire.Descriptor) bool {
-		return d.Id == r.name.Partition && d.Generation > r.state.Desc.Generation
-	})
-	if i >= 0 {
-		return r.mustSplitFirst(ancestors[i])
-	}
-	return holdsSplit(r.host.Reader(), r.log.span(r.state.Applied+1, math.MaxUint64))
-}
-
-func holdsSplit(disk store.Reader, entries store.Span) (found bool) {
-	scanLog(disk, entries, false, func(e *raftpb.Entry) bool {
-		if e.GetType() == raftpb.EntryNormal {
-			var cmd wire.Command
-			must(cmd.UnmarshalVTUnsafe(e.Data))
-			found = cmd.GetSplit() != nil
-		}
-		return !found
-	})
-	return found
 }
 
 // votingLog returns where a candidate's log must reach: to the end of this replica's, or of one that it has given up.

@@ -80,9 +80,6 @@ func (st *stage) admittedWantTheWriteOnB(hash uint64) {
 
 // A descriptor lists only its last eight splits (splitsRemembered). With seven later ones, b's is still listed, and the story passes.
 func TestALoggedSplitOutlastsLaterSplits(t *testing.T) {
-	if knownbug.Fails(t, "D1") {
-		return
-	}
 	const middle = 1 << 63
 	for _, later := range []uint64{7, 8} {
 		t.Run(fmt.Sprint(later, " later splits"), func(t *testing.T) {
@@ -101,9 +98,6 @@ func TestALoggedSplitOutlastsLaterSplits(t *testing.T) {
 
 // The partition that split is merged away. Its tombstone lists its splits, but a proof from merge.EndedBy lists none.
 func TestALoggedSplitOutlastsAMerge(t *testing.T) {
-	if knownbug.Fails(t, "D1") {
-		return
-	}
 	const quarter, middle = 1 << 62, 1 << 63
 	ends := map[string]func(st *stage){
 		"b hears of it from a tombstone": func(*stage) {},
@@ -135,9 +129,6 @@ func TestALoggedSplitOutlastsAMerge(t *testing.T) {
 // b was killed just after it logged a split. It is started again with its proof, and with a is a majority of the piece.
 // That piece's state names only its last four ancestors (ancestorsRemembered), so with four splits the story passes.
 func TestAMajorityServesThoughItsSplitIsManyAncestorsBack(t *testing.T) {
-	if knownbug.Fails(t, "H4") {
-		return
-	}
 	for _, splits := range []uint64{4, 5} {
 		t.Run(fmt.Sprint(splits, " splits"), func(t *testing.T) {
 			st := newStage(t, "a", "b", "c", "d")

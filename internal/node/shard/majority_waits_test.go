@@ -37,9 +37,6 @@ func TestANodeWithProofCountsForAPieceThatComesBySnapshot(t *testing.T) {
 
 // b stops between logging a split and applying it. The piece that needs it is a piece's piece, so many times over.
 func TestAMajorityServesHoweverDeepItsPieceLiesBelowALoggedSplit(t *testing.T) {
-	if knownbug.Fails(t, "H4") {
-		return
-	}
 	for name, depth := range map[string]uint64{"four splits": 4, "five splits": 5} {
 		t.Run(name, func(t *testing.T) {
 			st := newStage(t, "a", "b", "c", "d")
@@ -73,9 +70,6 @@ func TestAMajorityServesHoweverDeepItsPieceLiesBelowALoggedSplit(t *testing.T) {
 // a and b commit a split, and b stops before it hears so. The first piece moves on, and the second waits to be copied to c.
 // Then a dies. b and c are a majority of the second piece, and b has its data, but nobody tells b to apply the split.
 func TestAMajorityServesAPieceThatOnlyALoggedSplitHolds(t *testing.T) {
-	if knownbug.Fails(t, "H4") {
-		return
-	}
 	st := newStage(t, "a", "b", "c", "d", "e")
 	st.leaveThePieceOnTwoDisks(1)
 	for _, move := range [][2]string{{"a", "d"}, {"c", "e"}} {

@@ -31,6 +31,13 @@ func (s *Shard) Deliver(now time.Duration, from *wire.Identity, m *wire.PeerMess
 		s.server.gate.Receive(now, from.Address, m.Table, am)
 		return
 	}
+	if m.GetCommitted() != nil {
+		s.hearCommitted(m)
+		return
+	}
+	if theirs := m.GetRecoveryRequest().GetDesc(); theirs != nil {
+		s.tellCommitted(from, m.From, theirs)
+	}
 	if m.GetRecoveryRequest() != nil && s.newestDescriptor(m.Table, m.Partition) == nil && s.collector.answer(from, m) {
 		return
 	}

@@ -71,8 +71,9 @@ func TestALongRepairIsNotGivenUp(t *testing.T) {
 func TestAPieceDoesNotWaitForSnapshotsThatItNoLongerNeeds(t *testing.T) {
 	st := newStage(t, "a", "b", "c")
 	st.actors["a"].slow = true
+	split := st.holder("a", 1).replica.State().Applied + 1
 	st.drop = func(from, _ string, m *wire.PeerMessage) bool {
-		return from == "a" && m.Partition == firstPartition && m.GetRaft() != nil && len(m.GetRaft().Entries) == 0
+		return from == "a" && m.Partition == firstPartition && m.GetRaft().GetCommit() >= split
 	}
 	st.admin(100, splitOp())
 	if st.run(time.Second); len(st.actors["a"].sending) != 2 {

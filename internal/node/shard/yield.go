@@ -19,11 +19,13 @@ type obstruction struct {
 
 // clearWay is for a snapshot of the group whose range older replicas hold. Their own groups
 // may have lost their majorities, and this one must not depend on those.
-func (g *group) clearWay(snapshot *wire.PartitionState) {
-	for _, old := range g.table.othersIn(snapshot.Desc) {
-		if old.applied().Generation >= snapshot.Desc.Generation {
+func (g *group) clearWay(snapshot *wire.Descriptor) {
+	for _, old := range g.table.othersIn(snapshot) {
+		if old.applied().Generation >= snapshot.Generation {
 			continue
 		}
+		old.replica.HearOf(snapshot)
+		g.s.runQueue.add(old)
 		// A frozen replica stays for as long as the left side beside it has data, since that may have logged the COMMIT.
 		switch left := old.pendingLeft(old.applied()); {
 		case left.applied() == nil:
@@ -31,14 +33,13 @@ func (g *group) clearWay(snapshot *wire.PartitionState) {
 		case left != g:
 			left.yield(snapshot)
 		default: // the snapshot is of the joined partition, and so proves the merge
-			old.replica.Prove(merge.EndedBy(old.applied(), snapshot.Desc))
-			g.s.runQueue.add(old)
+			old.replica.Prove(merge.EndedBy(old.applied(), snapshot))
 		}
 	}
 }
 
 // yield gives up the group's data, once it has stood in the way for long enough and if that is safe (replica.Yield).
-func (g *group) yield(to *wire.PartitionState) {
+func (g *group) yield(to *wire.Descriptor) {
 	s, st := g.s, g.replica.State()
 	if st == nil { // it has just yielded, for the frozen replica beside it
 		return

@@ -364,6 +364,7 @@ type PeerMessage struct {
 	//	*PeerMessage_RecoveryRequest
 	//	*PeerMessage_RecoveryResponse
 	//	*PeerMessage_Admission
+	//	*PeerMessage_Committed
 	//	*PeerMessage_CannotLog
 	Kind          isPeerMessage_Kind `protobuf_oneof:"kind"`
 	ToStore       uint64             `protobuf:"fixed64,9,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"` // a new store at the same address must not take its predecessor's messages
@@ -472,6 +473,15 @@ func (x *PeerMessage) GetAdmission() *AdmissionMessage {
 	return nil
 }
 
+func (x *PeerMessage) GetCommitted() *LogPosition {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_Committed); ok {
+			return x.Committed
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetCannotLog() uint64 {
 	if x != nil {
 		if x, ok := x.Kind.(*PeerMessage_CannotLog); ok {
@@ -508,6 +518,10 @@ type PeerMessage_Admission struct {
 	Admission *AdmissionMessage `protobuf:"bytes,8,opt,name=admission,proto3,oneof"` // for the table; the other addresses are zero
 }
 
+type PeerMessage_Committed struct {
+	Committed *LogPosition `protobuf:"bytes,28,opt,name=committed,proto3,oneof"` // an entry of the partition's log, from a store that need have no replica of it
+}
+
 type PeerMessage_CannotLog struct {
 	CannotLog uint64 `protobuf:"varint,50,opt,name=cannot_log,json=cannotLog,proto3,oneof"` // to a leader: the entry at this index commits a merge whose right side the sender lacks
 }
@@ -519,6 +533,8 @@ func (*PeerMessage_RecoveryRequest) isPeerMessage_Kind() {}
 func (*PeerMessage_RecoveryResponse) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Admission) isPeerMessage_Kind() {}
+
+func (*PeerMessage_Committed) isPeerMessage_Kind() {}
 
 func (*PeerMessage_CannotLog) isPeerMessage_Kind() {}
 
@@ -601,8 +617,9 @@ type RecoveryResponse struct {
 	LastTerm  uint64                 `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	Leading   bool                   `protobuf:"varint,6,opt,name=leading,proto3" json:"leading,omitempty"`
 	// From a leader: the last entry that it believes the asker to hold.
-	MatchIndex    uint64 `protobuf:"varint,7,opt,name=match_index,json=matchIndex,proto3" json:"match_index,omitempty"`
-	MatchTerm     uint64 `protobuf:"varint,8,opt,name=match_term,json=matchTerm,proto3" json:"match_term,omitempty"`
+	MatchIndex    uint64       `protobuf:"varint,7,opt,name=match_index,json=matchIndex,proto3" json:"match_index,omitempty"`
+	MatchTerm     uint64       `protobuf:"varint,8,opt,name=match_term,json=matchTerm,proto3" json:"match_term,omitempty"`
+	Applied       *LogPosition `protobuf:"bytes,28,opt,name=applied,proto3" json:"applied,omitempty"` // as in the request
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -691,6 +708,13 @@ func (x *RecoveryResponse) GetMatchTerm() uint64 {
 		return x.MatchTerm
 	}
 	return 0
+}
+
+func (x *RecoveryResponse) GetApplied() *LogPosition {
+	if x != nil {
+		return x.Applied
+	}
+	return nil
 }
 
 type SnapshotHeader struct {
@@ -1903,7 +1927,7 @@ const file_node_proto_rawDesc = "" +
 	"\x04ping\x18\x04 \x01(\v2\x11.heatsink.v1.PingR\x04ping\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.heatsink.v1.PeerMessageR\bmessages\x12\x15\n" +
 	"\x06gap_ns\x18\x05 \x01(\x03R\x05gapNs\x12\x12\n" +
-	"\x04last\x18\x06 \x01(\bR\x04last\"\xb1\x03\n" +
+	"\x04last\x18\x06 \x01(\bR\x04last\"\xeb\x03\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x12\n" +
@@ -1912,7 +1936,8 @@ const file_node_proto_rawDesc = "" +
 	"\x04raft\x18\x05 \x01(\v2\x18.heatsink.v1.RaftMessageH\x00R\x04raft\x12I\n" +
 	"\x10recovery_request\x18\x06 \x01(\v2\x1c.heatsink.v1.RecoveryRequestH\x00R\x0frecoveryRequest\x12L\n" +
 	"\x11recovery_response\x18\a \x01(\v2\x1d.heatsink.v1.RecoveryResponseH\x00R\x10recoveryResponse\x12=\n" +
-	"\tadmission\x18\b \x01(\v2\x1d.heatsink.v1.AdmissionMessageH\x00R\tadmission\x12\x1f\n" +
+	"\tadmission\x18\b \x01(\v2\x1d.heatsink.v1.AdmissionMessageH\x00R\tadmission\x128\n" +
+	"\tcommitted\x18\x1c \x01(\v2\x18.heatsink.v1.LogPositionH\x00R\tcommitted\x12\x1f\n" +
 	"\n" +
 	"cannot_log\x182 \x01(\x04H\x00R\tcannotLog\x12\x19\n" +
 	"\bto_store\x18\t \x01(\x06R\atoStoreB\x06\n" +
@@ -1922,7 +1947,7 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"later_term\x18\x02 \x01(\x04R\tlaterTerm\x122\n" +
 	"\aapplied\x18\x03 \x01(\v2\x18.heatsink.v1.LogPositionR\aapplied\x12+\n" +
-	"\x04desc\x18\x04 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\"\xff\x01\n" +
+	"\x04desc\x18\x04 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\"\xb3\x02\n" +
 	"\x10RecoveryResponse\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12+\n" +
 	"\x04desc\x18\x02 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x12\x12\n" +
@@ -1934,7 +1959,8 @@ const file_node_proto_rawDesc = "" +
 	"\vmatch_index\x18\a \x01(\x04R\n" +
 	"matchIndex\x12\x1d\n" +
 	"\n" +
-	"match_term\x18\b \x01(\x04R\tmatchTerm\"\xfb\x01\n" +
+	"match_term\x18\b \x01(\x04R\tmatchTerm\x122\n" +
+	"\aapplied\x18\x1c \x01(\v2\x18.heatsink.v1.LogPositionR\aapplied\"\xfb\x01\n" +
 	"\x0eSnapshotHeader\x12-\n" +
 	"\x06sender\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x06sender\x12\x19\n" +
 	"\bto_store\x18\x02 \x01(\x06R\atoStore\x12\x12\n" +
@@ -2107,47 +2133,49 @@ var file_node_proto_depIdxs = []int32{
 	5,  // 4: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
 	6,  // 5: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
 	23, // 6: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	24, // 7: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	25, // 8: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	25, // 9: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	1,  // 10: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	26, // 11: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	27, // 12: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
-	7,  // 13: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
-	12, // 14: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	17, // 15: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
-	14, // 16: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	28, // 17: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
-	13, // 18: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	16, // 19: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
-	13, // 20: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
-	13, // 21: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	27, // 22: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
-	13, // 23: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	25, // 24: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	29, // 25: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	15, // 26: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	25, // 27: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	28, // 28: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	27, // 29: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 30: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 31: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	18, // 32: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	30, // 33: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	31, // 34: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	1,  // 35: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	18, // 36: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	18, // 37: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	21, // 38: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	25, // 39: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	12, // 40: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	10, // 41: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	11, // 42: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	42, // [42:43] is the sub-list for method output_type
-	41, // [41:42] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	24, // 7: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
+	24, // 8: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	25, // 9: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	25, // 10: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	24, // 11: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	1,  // 12: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
+	26, // 13: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	27, // 14: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	7,  // 15: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
+	12, // 16: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
+	17, // 17: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	14, // 18: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
+	28, // 19: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	13, // 20: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
+	16, // 21: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	13, // 22: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
+	13, // 23: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
+	27, // 24: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	13, // 25: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
+	25, // 26: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	29, // 27: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	15, // 28: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	25, // 29: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	28, // 30: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	27, // 31: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 32: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 33: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	18, // 34: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	30, // 35: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	31, // 36: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	1,  // 37: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	18, // 38: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	18, // 39: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	21, // 40: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	25, // 41: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	12, // 42: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	10, // 43: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	11, // 44: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	44, // [44:45] is the sub-list for method output_type
+	43, // [43:44] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -2165,6 +2193,7 @@ func file_node_proto_init() {
 		(*PeerMessage_RecoveryRequest)(nil),
 		(*PeerMessage_RecoveryResponse)(nil),
 		(*PeerMessage_Admission)(nil),
+		(*PeerMessage_Committed)(nil),
 		(*PeerMessage_CannotLog)(nil),
 	}
 	file_node_proto_msgTypes[11].OneofWrappers = []any{

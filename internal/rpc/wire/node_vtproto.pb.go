@@ -156,6 +156,15 @@ func (m *PeerMessage_Admission) CloneVT() isPeerMessage_Kind {
 	return r
 }
 
+func (m *PeerMessage_Committed) CloneVT() isPeerMessage_Kind {
+	if m == nil {
+		return (*PeerMessage_Committed)(nil)
+	}
+	r := new(PeerMessage_Committed)
+	r.Committed = m.Committed.CloneVT()
+	return r
+}
+
 func (m *PeerMessage_CannotLog) CloneVT() isPeerMessage_Kind {
 	if m == nil {
 		return (*PeerMessage_CannotLog)(nil)
@@ -198,6 +207,7 @@ func (m *RecoveryResponse) CloneVT() *RecoveryResponse {
 	r.Leading = m.Leading
 	r.MatchIndex = m.MatchIndex
 	r.MatchTerm = m.MatchTerm
+	r.Applied = m.Applied.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -935,6 +945,31 @@ func (this *PeerMessage_Admission) EqualVT(thatIface isPeerMessage_Kind) bool {
 	return true
 }
 
+func (this *PeerMessage_Committed) EqualVT(thatIface isPeerMessage_Kind) bool {
+	that, ok := thatIface.(*PeerMessage_Committed)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Committed, that.Committed; p != q {
+		if p == nil {
+			p = &LogPosition{}
+		}
+		if q == nil {
+			q = &LogPosition{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *PeerMessage_CannotLog) EqualVT(thatIface isPeerMessage_Kind) bool {
 	that, ok := thatIface.(*PeerMessage_CannotLog)
 	if !ok {
@@ -1008,6 +1043,9 @@ func (this *RecoveryResponse) EqualVT(that *RecoveryResponse) bool {
 		return false
 	}
 	if this.MatchTerm != that.MatchTerm {
+		return false
+	}
+	if !this.Applied.EqualVT(that.Applied) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2249,6 +2287,27 @@ func (m *PeerMessage_Admission) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
+func (m *PeerMessage_Committed) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *PeerMessage_Committed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Committed != nil {
+		size, err := m.Committed.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *PeerMessage_CannotLog) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -2356,6 +2415,18 @@ func (m *RecoveryResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Applied != nil {
+		size, err := m.Applied.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.MatchTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MatchTerm))
@@ -3780,6 +3851,18 @@ func (m *PeerMessage_Admission) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *PeerMessage_Committed) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Committed != nil {
+		l = m.Committed.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *PeerMessage_CannotLog) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3843,6 +3926,10 @@ func (m *RecoveryResponse) SizeVT() (n int) {
 	}
 	if m.MatchTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MatchTerm))
+	}
+	if m.Applied != nil {
+		l = m.Applied.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5208,6 +5295,47 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ToStore = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 28:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Committed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*PeerMessage_Committed); ok {
+				if err := oneof.Committed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &LogPosition{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &PeerMessage_Committed{Committed: v}
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CannotLog", wireType)
@@ -5592,6 +5720,42 @@ func (m *RecoveryResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 28:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Applied", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Applied == nil {
+				m.Applied = &LogPosition{}
+			}
+			if err := m.Applied.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

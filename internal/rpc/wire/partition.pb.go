@@ -72,7 +72,7 @@ func (x Member_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Member_Role.Descriptor instead.
 func (Member_Role) EnumDescriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{3, 0}
+	return file_partition_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type MergeCommand_Step int32
@@ -124,7 +124,7 @@ func (x MergeCommand_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MergeCommand_Step.Descriptor instead.
 func (MergeCommand_Step) EnumDescriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{15, 0}
+	return file_partition_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // A Descriptor says which hashes a partition holds and who replicates it.
@@ -142,9 +142,9 @@ type Descriptor struct {
 	NextReplica uint64    `protobuf:"varint,7,opt,name=next_replica,json=nextReplica,proto3" json:"next_replica,omitempty"` // replica IDs are never reused
 	// How many more partitions this one may become by splitting for heat. A split
 	// divides it, which keeps the table's limit without asking anyone.
-	SplitCredit   uint32         `protobuf:"varint,8,opt,name=split_credit,json=splitCredit,proto3" json:"split_credit,omitempty"`
-	Splits        []*LogPosition `protobuf:"bytes,9,rep,name=splits,proto3" json:"splits,omitempty"` // the latest few in this partition's own log, oldest first
-	Merge         *Merge         `protobuf:"bytes,50,opt,name=merge,proto3" json:"merge,omitempty"`  // that the partition is a side of, if one is under way
+	SplitCredit   uint32   `protobuf:"varint,8,opt,name=split_credit,json=splitCredit,proto3" json:"split_credit,omitempty"`
+	Splits        []*Split `protobuf:"bytes,9,rep,name=splits,proto3" json:"splits,omitempty"` // that it comes from, oldest first: all that are unsettled, and a few more (package lineage)
+	Merge         *Merge   `protobuf:"bytes,50,opt,name=merge,proto3" json:"merge,omitempty"`  // that the partition is a side of, if one is under way
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,7 +235,7 @@ func (x *Descriptor) GetSplitCredit() uint32 {
 	return 0
 }
 
-func (x *Descriptor) GetSplits() []*LogPosition {
+func (x *Descriptor) GetSplits() []*Split {
 	if x != nil {
 		return x.Splits
 	}
@@ -327,6 +327,83 @@ func (x *Merge) GetReason() string {
 	return ""
 }
 
+// A Split is a committed entry that divided a partition. Release 0.2 gave only the term and the index.
+type Split struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Partition     uint64                 `protobuf:"fixed64,3,opt,name=partition,proto3" json:"partition,omitempty"`  // in whose log it is
+	Generation    uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"` // at which the pieces began
+	Unsettled     []*Split_Piece         `protobuf:"bytes,5,rep,name=unsettled,proto3" json:"unsettled,omitempty"`    // those that may still need a replica that doesn't know of the split
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Split) Reset() {
+	*x = Split{}
+	mi := &file_partition_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Split) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Split) ProtoMessage() {}
+
+func (x *Split) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Split.ProtoReflect.Descriptor instead.
+func (*Split) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Split) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Split) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Split) GetPartition() uint64 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *Split) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Split) GetUnsettled() []*Split_Piece {
+	if x != nil {
+		return x.Unsettled
+	}
+	return nil
+}
+
 type LogPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -337,7 +414,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_partition_proto_msgTypes[2]
+	mi := &file_partition_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +426,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[2]
+	mi := &file_partition_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +439,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{2}
+	return file_partition_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -395,7 +472,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_partition_proto_msgTypes[3]
+	mi := &file_partition_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +484,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[3]
+	mi := &file_partition_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +497,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{3}
+	return file_partition_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Member) GetReplica() uint64 {
@@ -484,7 +561,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_partition_proto_msgTypes[4]
+	mi := &file_partition_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +573,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[4]
+	mi := &file_partition_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +586,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{4}
+	return file_partition_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Settings) GetVersion() uint64 {
@@ -596,7 +673,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_partition_proto_msgTypes[5]
+	mi := &file_partition_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +685,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[5]
+	mi := &file_partition_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +698,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{5}
+	return file_partition_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Directory) GetTable() uint64 {
@@ -654,28 +731,27 @@ func (x *Directory) GetPoolHomes() []string {
 
 // PartitionState is everything replicated about a partition but its keys.
 type PartitionState struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Desc        *Descriptor            `protobuf:"bytes,1,opt,name=desc,proto3" json:"desc,omitempty"`
-	Settings    *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
-	Applied     uint64                 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
-	AppliedTerm uint64                 `protobuf:"varint,4,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
-	ClockMs     uint64                 `protobuf:"varint,5,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"` // time elapsed under this partition's leaders, and its ancestors'
-	Bytes       int64                  `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`                    // of items; an estimate while there is a census
-	Items       int64                  `protobuf:"varint,7,opt,name=items,proto3" json:"items,omitempty"`
-	Debt        uint32                 `protobuf:"varint,20,opt,name=debt,proto3" json:"debt,omitempty"` // as of the last write
-	Dedup       *Dedup                 `protobuf:"bytes,21,opt,name=dedup,proto3" json:"dedup,omitempty"`
-	Census      *Census                `protobuf:"bytes,22,opt,name=census,proto3" json:"census,omitempty"` // absent when none is under way
-	Expiry      *Expiry                `protobuf:"bytes,23,opt,name=expiry,proto3" json:"expiry,omitempty"` // absent when items never expire
-	Fence       uint64                 `protobuf:"varint,24,opt,name=fence,proto3" json:"fence,omitempty"`  // raised by whatever voids the evaluations under way
-	// The latest few partitions that its hashes have come from, oldest first. Each has only its ID, generation and splits.
-	Ancestors     []*Descriptor `protobuf:"bytes,25,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Desc          *Descriptor            `protobuf:"bytes,1,opt,name=desc,proto3" json:"desc,omitempty"`
+	Settings      *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	Applied       uint64                 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
+	AppliedTerm   uint64                 `protobuf:"varint,4,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	ClockMs       uint64                 `protobuf:"varint,5,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"` // time elapsed under this partition's leaders, and its ancestors'
+	Bytes         int64                  `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`                    // of items; an estimate while there is a census
+	Items         int64                  `protobuf:"varint,7,opt,name=items,proto3" json:"items,omitempty"`
+	Debt          uint32                 `protobuf:"varint,20,opt,name=debt,proto3" json:"debt,omitempty"` // as of the last write
+	Dedup         *Dedup                 `protobuf:"bytes,21,opt,name=dedup,proto3" json:"dedup,omitempty"`
+	Census        *Census                `protobuf:"bytes,22,opt,name=census,proto3" json:"census,omitempty"`                               // absent when none is under way
+	Expiry        *Expiry                `protobuf:"bytes,23,opt,name=expiry,proto3" json:"expiry,omitempty"`                               // absent when items never expire
+	Fence         uint64                 `protobuf:"varint,24,opt,name=fence,proto3" json:"fence,omitempty"`                                // raised by whatever voids the evaluations under way
+	UnsettledAt   uint64                 `protobuf:"varint,28,opt,name=unsettled_at,json=unsettledAt,proto3" json:"unsettled_at,omitempty"` // the generation that its own last split began, until the entry that settles it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionState) Reset() {
 	*x = PartitionState{}
-	mi := &file_partition_proto_msgTypes[6]
+	mi := &file_partition_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +763,7 @@ func (x *PartitionState) String() string {
 func (*PartitionState) ProtoMessage() {}
 
 func (x *PartitionState) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[6]
+	mi := &file_partition_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +776,7 @@ func (x *PartitionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionState.ProtoReflect.Descriptor instead.
 func (*PartitionState) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{6}
+	return file_partition_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PartitionState) GetDesc() *Descriptor {
@@ -787,11 +863,11 @@ func (x *PartitionState) GetFence() uint64 {
 	return 0
 }
 
-func (x *PartitionState) GetAncestors() []*Descriptor {
+func (x *PartitionState) GetUnsettledAt() uint64 {
 	if x != nil {
-		return x.Ancestors
+		return x.UnsettledAt
 	}
-	return nil
+	return 0
 }
 
 // A Dedup describes the records of request IDs, which are kept in two volumes.
@@ -808,7 +884,7 @@ type Dedup struct {
 
 func (x *Dedup) Reset() {
 	*x = Dedup{}
-	mi := &file_partition_proto_msgTypes[7]
+	mi := &file_partition_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +896,7 @@ func (x *Dedup) String() string {
 func (*Dedup) ProtoMessage() {}
 
 func (x *Dedup) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[7]
+	mi := &file_partition_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +909,7 @@ func (x *Dedup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dedup.ProtoReflect.Descriptor instead.
 func (*Dedup) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{7}
+	return file_partition_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Dedup) GetVolumes() []*Dedup_Volume {
@@ -882,7 +958,7 @@ type DateRange struct {
 
 func (x *DateRange) Reset() {
 	*x = DateRange{}
-	mi := &file_partition_proto_msgTypes[8]
+	mi := &file_partition_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +970,7 @@ func (x *DateRange) String() string {
 func (*DateRange) ProtoMessage() {}
 
 func (x *DateRange) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[8]
+	mi := &file_partition_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +983,7 @@ func (x *DateRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DateRange.ProtoReflect.Descriptor instead.
 func (*DateRange) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{8}
+	return file_partition_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DateRange) GetFirstMs() int64 {
@@ -937,7 +1013,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_partition_proto_msgTypes[9]
+	mi := &file_partition_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1025,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[9]
+	mi := &file_partition_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1038,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{9}
+	return file_partition_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Census) GetNext() []byte {
@@ -1009,7 +1085,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_partition_proto_msgTypes[10]
+	mi := &file_partition_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1097,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[10]
+	mi := &file_partition_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1110,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{10}
+	return file_partition_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Expiry) GetAttribute() string {
@@ -1091,6 +1167,7 @@ type Command struct {
 	//	*Command_Settings
 	//	*Command_Credit
 	//	*Command_Sweep
+	//	*Command_Settle
 	//	*Command_Merge
 	//	*Command_Load
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
@@ -1100,7 +1177,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_partition_proto_msgTypes[11]
+	mi := &file_partition_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1189,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[11]
+	mi := &file_partition_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1202,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{11}
+	return file_partition_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Command) GetProposal() uint64 {
@@ -1194,6 +1271,15 @@ func (x *Command) GetSweep() *SweepCommand {
 	return nil
 }
 
+func (x *Command) GetSettle() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Settle); ok {
+			return x.Settle
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetMerge() *MergeCommand {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Merge); ok {
@@ -1236,6 +1322,10 @@ type Command_Sweep struct {
 	Sweep *SweepCommand `protobuf:"bytes,7,opt,name=sweep,proto3,oneof"`
 }
 
+type Command_Settle struct {
+	Settle uint64 `protobuf:"varint,28,opt,name=settle,proto3,oneof"` // the generation that a split began, which the proposer has applied
+}
+
 type Command_Merge struct {
 	Merge *MergeCommand `protobuf:"bytes,50,opt,name=merge,proto3,oneof"`
 }
@@ -1253,6 +1343,8 @@ func (*Command_Settings) isCommand_Kind() {}
 func (*Command_Credit) isCommand_Kind() {}
 
 func (*Command_Sweep) isCommand_Kind() {}
+
+func (*Command_Settle) isCommand_Kind() {}
 
 func (*Command_Merge) isCommand_Kind() {}
 
@@ -1279,7 +1371,7 @@ type WriteCommand struct {
 
 func (x *WriteCommand) Reset() {
 	*x = WriteCommand{}
-	mi := &file_partition_proto_msgTypes[12]
+	mi := &file_partition_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1383,7 @@ func (x *WriteCommand) String() string {
 func (*WriteCommand) ProtoMessage() {}
 
 func (x *WriteCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[12]
+	mi := &file_partition_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1396,7 @@ func (x *WriteCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteCommand.ProtoReflect.Descriptor instead.
 func (*WriteCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{12}
+	return file_partition_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WriteCommand) GetHash() uint64 {
@@ -1397,7 +1489,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_partition_proto_msgTypes[13]
+	mi := &file_partition_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1501,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[13]
+	mi := &file_partition_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1514,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{13}
+	return file_partition_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Change) GetRow() []byte {
@@ -1464,7 +1556,7 @@ type SplitCommand struct {
 
 func (x *SplitCommand) Reset() {
 	*x = SplitCommand{}
-	mi := &file_partition_proto_msgTypes[14]
+	mi := &file_partition_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1568,7 @@ func (x *SplitCommand) String() string {
 func (*SplitCommand) ProtoMessage() {}
 
 func (x *SplitCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[14]
+	mi := &file_partition_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1581,7 @@ func (x *SplitCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCommand.ProtoReflect.Descriptor instead.
 func (*SplitCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{14}
+	return file_partition_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SplitCommand) GetGeneration() uint64 {
@@ -1517,13 +1609,14 @@ type MergeCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Step          MergeCommand_Step      `protobuf:"varint,1,opt,name=step,proto3,enum=heatsink.v1.MergeCommand_Step" json:"step,omitempty"`
 	Merge         *Merge                 `protobuf:"bytes,2,opt,name=merge,proto3" json:"merge,omitempty"`
+	Splits        []*Split               `protobuf:"bytes,3,rep,name=splits,proto3" json:"splits,omitempty"` // if any, in place of those in this side's descriptor
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MergeCommand) Reset() {
 	*x = MergeCommand{}
-	mi := &file_partition_proto_msgTypes[15]
+	mi := &file_partition_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1628,7 @@ func (x *MergeCommand) String() string {
 func (*MergeCommand) ProtoMessage() {}
 
 func (x *MergeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[15]
+	mi := &file_partition_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1641,7 @@ func (x *MergeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeCommand.ProtoReflect.Descriptor instead.
 func (*MergeCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{15}
+	return file_partition_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MergeCommand) GetStep() MergeCommand_Step {
@@ -1565,6 +1658,13 @@ func (x *MergeCommand) GetMerge() *Merge {
 	return nil
 }
 
+func (x *MergeCommand) GetSplits() []*Split {
+	if x != nil {
+		return x.Splits
+	}
+	return nil
+}
+
 // A LoadCommand brings in items from a backup.
 type LoadCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1577,7 +1677,7 @@ type LoadCommand struct {
 
 func (x *LoadCommand) Reset() {
 	*x = LoadCommand{}
-	mi := &file_partition_proto_msgTypes[16]
+	mi := &file_partition_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1689,7 @@ func (x *LoadCommand) String() string {
 func (*LoadCommand) ProtoMessage() {}
 
 func (x *LoadCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[16]
+	mi := &file_partition_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1702,7 @@ func (x *LoadCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadCommand.ProtoReflect.Descriptor instead.
 func (*LoadCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{16}
+	return file_partition_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LoadCommand) GetFirst() uint64 {
@@ -1636,7 +1736,7 @@ type CreditCommand struct {
 
 func (x *CreditCommand) Reset() {
 	*x = CreditCommand{}
-	mi := &file_partition_proto_msgTypes[17]
+	mi := &file_partition_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1748,7 @@ func (x *CreditCommand) String() string {
 func (*CreditCommand) ProtoMessage() {}
 
 func (x *CreditCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[17]
+	mi := &file_partition_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1761,7 @@ func (x *CreditCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditCommand.ProtoReflect.Descriptor instead.
 func (*CreditCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{17}
+	return file_partition_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CreditCommand) GetGeneration() uint64 {
@@ -1693,7 +1793,7 @@ type SweepCommand struct {
 
 func (x *SweepCommand) Reset() {
 	*x = SweepCommand{}
-	mi := &file_partition_proto_msgTypes[18]
+	mi := &file_partition_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1805,7 @@ func (x *SweepCommand) String() string {
 func (*SweepCommand) ProtoMessage() {}
 
 func (x *SweepCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[18]
+	mi := &file_partition_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1818,7 @@ func (x *SweepCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepCommand.ProtoReflect.Descriptor instead.
 func (*SweepCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{18}
+	return file_partition_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SweepCommand) GetFence() uint64 {
@@ -1761,7 +1861,7 @@ type SweptItem struct {
 
 func (x *SweptItem) Reset() {
 	*x = SweptItem{}
-	mi := &file_partition_proto_msgTypes[19]
+	mi := &file_partition_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1873,7 @@ func (x *SweptItem) String() string {
 func (*SweptItem) ProtoMessage() {}
 
 func (x *SweptItem) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[19]
+	mi := &file_partition_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1886,7 @@ func (x *SweptItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweptItem.ProtoReflect.Descriptor instead.
 func (*SweptItem) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{19}
+	return file_partition_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SweptItem) GetPlace() []byte {
@@ -1822,7 +1922,7 @@ type CensusStep struct {
 
 func (x *CensusStep) Reset() {
 	*x = CensusStep{}
-	mi := &file_partition_proto_msgTypes[20]
+	mi := &file_partition_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1934,7 @@ func (x *CensusStep) String() string {
 func (*CensusStep) ProtoMessage() {}
 
 func (x *CensusStep) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[20]
+	mi := &file_partition_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1947,7 @@ func (x *CensusStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusStep.ProtoReflect.Descriptor instead.
 func (*CensusStep) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{20}
+	return file_partition_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CensusStep) GetNext() []byte {
@@ -1890,7 +1990,7 @@ type PassStep struct {
 
 func (x *PassStep) Reset() {
 	*x = PassStep{}
-	mi := &file_partition_proto_msgTypes[21]
+	mi := &file_partition_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +2002,7 @@ func (x *PassStep) String() string {
 func (*PassStep) ProtoMessage() {}
 
 func (x *PassStep) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[21]
+	mi := &file_partition_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +2015,7 @@ func (x *PassStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassStep.ProtoReflect.Descriptor instead.
 func (*PassStep) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{21}
+	return file_partition_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PassStep) GetNext() []byte {
@@ -1946,6 +2046,58 @@ func (x *PassStep) GetDue() []*SweptItem {
 	return nil
 }
 
+type Split_Piece struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	First         uint64                 `protobuf:"fixed64,2,opt,name=first,proto3" json:"first,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Split_Piece) Reset() {
+	*x = Split_Piece{}
+	mi := &file_partition_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Split_Piece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Split_Piece) ProtoMessage() {}
+
+func (x *Split_Piece) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Split_Piece.ProtoReflect.Descriptor instead.
+func (*Split_Piece) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *Split_Piece) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Split_Piece) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
 type Dedup_Volume struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	KeepUntilMs   uint64                 `protobuf:"varint,1,opt,name=keep_until_ms,json=keepUntilMs,proto3" json:"keep_until_ms,omitempty"`    // by the partition's clock; zero if it is empty
@@ -1957,7 +2109,7 @@ type Dedup_Volume struct {
 
 func (x *Dedup_Volume) Reset() {
 	*x = Dedup_Volume{}
-	mi := &file_partition_proto_msgTypes[22]
+	mi := &file_partition_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2121,7 @@ func (x *Dedup_Volume) String() string {
 func (*Dedup_Volume) ProtoMessage() {}
 
 func (x *Dedup_Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[22]
+	mi := &file_partition_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2134,7 @@ func (x *Dedup_Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dedup_Volume.ProtoReflect.Descriptor instead.
 func (*Dedup_Volume) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{7, 0}
+	return file_partition_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *Dedup_Volume) GetKeepUntilMs() uint64 {
@@ -2010,7 +2162,7 @@ var File_partition_proto protoreflect.FileDescriptor
 
 const file_partition_proto_rawDesc = "" +
 	"\n" +
-	"\x0fpartition.proto\x12\vheatsink.v1\"\xcd\x02\n" +
+	"\x0fpartition.proto\x12\vheatsink.v1\"\xc7\x02\n" +
 	"\n" +
 	"Descriptor\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x0e\n" +
@@ -2022,15 +2174,26 @@ const file_partition_proto_rawDesc = "" +
 	"generation\x12-\n" +
 	"\amembers\x18\x06 \x03(\v2\x13.heatsink.v1.MemberR\amembers\x12!\n" +
 	"\fnext_replica\x18\a \x01(\x04R\vnextReplica\x12!\n" +
-	"\fsplit_credit\x18\b \x01(\rR\vsplitCredit\x120\n" +
-	"\x06splits\x18\t \x03(\v2\x18.heatsink.v1.LogPositionR\x06splits\x12(\n" +
+	"\fsplit_credit\x18\b \x01(\rR\vsplitCredit\x12*\n" +
+	"\x06splits\x18\t \x03(\v2\x12.heatsink.v1.SplitR\x06splits\x12(\n" +
 	"\x05merge\x182 \x01(\v2\x12.heatsink.v1.MergeR\x05merge\"\x9d\x01\n" +
 	"\x05Merge\x12\x12\n" +
 	"\x04left\x18\x01 \x01(\x06R\x04left\x12\x14\n" +
 	"\x05right\x18\x02 \x01(\x06R\x05right\x12'\n" +
 	"\x0fleft_generation\x18\x03 \x01(\x04R\x0eleftGeneration\x12)\n" +
 	"\x10right_generation\x18\x04 \x01(\x04R\x0frightGeneration\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\"7\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\"\xd6\x01\n" +
+	"\x05Split\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1c\n" +
+	"\tpartition\x18\x03 \x01(\x06R\tpartition\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04R\n" +
+	"generation\x126\n" +
+	"\tunsettled\x18\x05 \x03(\v2\x18.heatsink.v1.Split.PieceR\tunsettled\x1a-\n" +
+	"\x05Piece\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x06R\x05first\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xec\x01\n" +
@@ -2066,7 +2229,7 @@ const file_partition_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05hosts\x18\x03 \x03(\tR\x05hosts\x12\x1d\n" +
 	"\n" +
-	"pool_homes\x18\x04 \x03(\tR\tpoolHomes\"\xdf\x03\n" +
+	"pool_homes\x18\x04 \x03(\tR\tpoolHomes\"\xd1\x03\n" +
 	"\x0ePartitionState\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x12\x18\n" +
@@ -2079,8 +2242,8 @@ const file_partition_proto_rawDesc = "" +
 	"\x05dedup\x18\x15 \x01(\v2\x12.heatsink.v1.DedupR\x05dedup\x12+\n" +
 	"\x06census\x18\x16 \x01(\v2\x13.heatsink.v1.CensusR\x06census\x12+\n" +
 	"\x06expiry\x18\x17 \x01(\v2\x13.heatsink.v1.ExpiryR\x06expiry\x12\x14\n" +
-	"\x05fence\x18\x18 \x01(\x04R\x05fence\x125\n" +
-	"\tancestors\x18\x19 \x03(\v2\x17.heatsink.v1.DescriptorR\tancestorsJ\x04\b\b\x10\t\"\xe1\x02\n" +
+	"\x05fence\x18\x18 \x01(\x04R\x05fence\x12!\n" +
+	"\funsettled_at\x18\x1c \x01(\x04R\vunsettledAtJ\x04\b\b\x10\tJ\x04\b\x19\x10\x1a\"\xe1\x02\n" +
 	"\x05Dedup\x123\n" +
 	"\avolumes\x18\x01 \x03(\v2\x19.heatsink.v1.Dedup.VolumeR\avolumes\x12\x12\n" +
 	"\x04open\x18\x02 \x01(\rR\x04open\x12\x1b\n" +
@@ -2105,7 +2268,7 @@ const file_partition_proto_rawDesc = "" +
 	"\rrest_until_ms\x18\x03 \x01(\x04R\vrestUntilMs\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\fR\x04next\x12'\n" +
 	"\x0fearliest_passed\x18\x05 \x01(\x03R\x0eearliestPassed\x12\x16\n" +
-	"\x06passed\x18\x06 \x01(\x04R\x06passed\"\xaf\x03\n" +
+	"\x06passed\x18\x06 \x01(\x04R\x06passed\"\xc9\x03\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x121\n" +
@@ -2113,7 +2276,8 @@ const file_partition_proto_rawDesc = "" +
 	"\x05split\x18\x04 \x01(\v2\x19.heatsink.v1.SplitCommandH\x00R\x05split\x123\n" +
 	"\bsettings\x18\x05 \x01(\v2\x15.heatsink.v1.SettingsH\x00R\bsettings\x124\n" +
 	"\x06credit\x18\x06 \x01(\v2\x1a.heatsink.v1.CreditCommandH\x00R\x06credit\x121\n" +
-	"\x05sweep\x18\a \x01(\v2\x19.heatsink.v1.SweepCommandH\x00R\x05sweep\x121\n" +
+	"\x05sweep\x18\a \x01(\v2\x19.heatsink.v1.SweepCommandH\x00R\x05sweep\x12\x18\n" +
+	"\x06settle\x18\x1c \x01(\x04H\x00R\x06settle\x121\n" +
 	"\x05merge\x182 \x01(\v2\x19.heatsink.v1.MergeCommandH\x00R\x05merge\x12.\n" +
 	"\x04load\x18F \x01(\v2\x18.heatsink.v1.LoadCommandH\x00R\x04loadB\x06\n" +
 	"\x04kind\"\xcd\x02\n" +
@@ -2142,10 +2306,11 @@ const file_partition_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12/\n" +
 	"\x06pieces\x18\x02 \x03(\v2\x17.heatsink.v1.DescriptorR\x06pieces\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xa4\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xd0\x01\n" +
 	"\fMergeCommand\x122\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1e.heatsink.v1.MergeCommand.StepR\x04step\x12(\n" +
-	"\x05merge\x18\x02 \x01(\v2\x12.heatsink.v1.MergeR\x05merge\"6\n" +
+	"\x05merge\x18\x02 \x01(\v2\x12.heatsink.v1.MergeR\x05merge\x12*\n" +
+	"\x06splits\x18\x03 \x03(\v2\x12.heatsink.v1.SplitR\x06splits\"6\n" +
 	"\x04Step\x12\v\n" +
 	"\aPREPARE\x10\x00\x12\n" +
 	"\n" +
@@ -2198,68 +2363,71 @@ func file_partition_proto_rawDescGZIP() []byte {
 }
 
 var file_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_partition_proto_goTypes = []any{
 	(Member_Role)(0),       // 0: heatsink.v1.Member.Role
 	(MergeCommand_Step)(0), // 1: heatsink.v1.MergeCommand.Step
 	(*Descriptor)(nil),     // 2: heatsink.v1.Descriptor
 	(*Merge)(nil),          // 3: heatsink.v1.Merge
-	(*LogPosition)(nil),    // 4: heatsink.v1.LogPosition
-	(*Member)(nil),         // 5: heatsink.v1.Member
-	(*Settings)(nil),       // 6: heatsink.v1.Settings
-	(*Directory)(nil),      // 7: heatsink.v1.Directory
-	(*PartitionState)(nil), // 8: heatsink.v1.PartitionState
-	(*Dedup)(nil),          // 9: heatsink.v1.Dedup
-	(*DateRange)(nil),      // 10: heatsink.v1.DateRange
-	(*Census)(nil),         // 11: heatsink.v1.Census
-	(*Expiry)(nil),         // 12: heatsink.v1.Expiry
-	(*Command)(nil),        // 13: heatsink.v1.Command
-	(*WriteCommand)(nil),   // 14: heatsink.v1.WriteCommand
-	(*Change)(nil),         // 15: heatsink.v1.Change
-	(*SplitCommand)(nil),   // 16: heatsink.v1.SplitCommand
-	(*MergeCommand)(nil),   // 17: heatsink.v1.MergeCommand
-	(*LoadCommand)(nil),    // 18: heatsink.v1.LoadCommand
-	(*CreditCommand)(nil),  // 19: heatsink.v1.CreditCommand
-	(*SweepCommand)(nil),   // 20: heatsink.v1.SweepCommand
-	(*SweptItem)(nil),      // 21: heatsink.v1.SweptItem
-	(*CensusStep)(nil),     // 22: heatsink.v1.CensusStep
-	(*PassStep)(nil),       // 23: heatsink.v1.PassStep
-	(*Dedup_Volume)(nil),   // 24: heatsink.v1.Dedup.Volume
+	(*Split)(nil),          // 4: heatsink.v1.Split
+	(*LogPosition)(nil),    // 5: heatsink.v1.LogPosition
+	(*Member)(nil),         // 6: heatsink.v1.Member
+	(*Settings)(nil),       // 7: heatsink.v1.Settings
+	(*Directory)(nil),      // 8: heatsink.v1.Directory
+	(*PartitionState)(nil), // 9: heatsink.v1.PartitionState
+	(*Dedup)(nil),          // 10: heatsink.v1.Dedup
+	(*DateRange)(nil),      // 11: heatsink.v1.DateRange
+	(*Census)(nil),         // 12: heatsink.v1.Census
+	(*Expiry)(nil),         // 13: heatsink.v1.Expiry
+	(*Command)(nil),        // 14: heatsink.v1.Command
+	(*WriteCommand)(nil),   // 15: heatsink.v1.WriteCommand
+	(*Change)(nil),         // 16: heatsink.v1.Change
+	(*SplitCommand)(nil),   // 17: heatsink.v1.SplitCommand
+	(*MergeCommand)(nil),   // 18: heatsink.v1.MergeCommand
+	(*LoadCommand)(nil),    // 19: heatsink.v1.LoadCommand
+	(*CreditCommand)(nil),  // 20: heatsink.v1.CreditCommand
+	(*SweepCommand)(nil),   // 21: heatsink.v1.SweepCommand
+	(*SweptItem)(nil),      // 22: heatsink.v1.SweptItem
+	(*CensusStep)(nil),     // 23: heatsink.v1.CensusStep
+	(*PassStep)(nil),       // 24: heatsink.v1.PassStep
+	(*Split_Piece)(nil),    // 25: heatsink.v1.Split.Piece
+	(*Dedup_Volume)(nil),   // 26: heatsink.v1.Dedup.Volume
 }
 var file_partition_proto_depIdxs = []int32{
-	5,  // 0: heatsink.v1.Descriptor.members:type_name -> heatsink.v1.Member
-	4,  // 1: heatsink.v1.Descriptor.splits:type_name -> heatsink.v1.LogPosition
+	6,  // 0: heatsink.v1.Descriptor.members:type_name -> heatsink.v1.Member
+	4,  // 1: heatsink.v1.Descriptor.splits:type_name -> heatsink.v1.Split
 	3,  // 2: heatsink.v1.Descriptor.merge:type_name -> heatsink.v1.Merge
-	0,  // 3: heatsink.v1.Member.role:type_name -> heatsink.v1.Member.Role
-	2,  // 4: heatsink.v1.PartitionState.desc:type_name -> heatsink.v1.Descriptor
-	6,  // 5: heatsink.v1.PartitionState.settings:type_name -> heatsink.v1.Settings
-	9,  // 6: heatsink.v1.PartitionState.dedup:type_name -> heatsink.v1.Dedup
-	11, // 7: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
-	12, // 8: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
-	2,  // 9: heatsink.v1.PartitionState.ancestors:type_name -> heatsink.v1.Descriptor
-	24, // 10: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
-	10, // 11: heatsink.v1.Dedup.forgotten_signed:type_name -> heatsink.v1.DateRange
-	14, // 12: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
-	16, // 13: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
-	6,  // 14: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
-	19, // 15: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
-	20, // 16: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
-	17, // 17: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
-	18, // 18: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
-	15, // 19: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
+	25, // 3: heatsink.v1.Split.unsettled:type_name -> heatsink.v1.Split.Piece
+	0,  // 4: heatsink.v1.Member.role:type_name -> heatsink.v1.Member.Role
+	2,  // 5: heatsink.v1.PartitionState.desc:type_name -> heatsink.v1.Descriptor
+	7,  // 6: heatsink.v1.PartitionState.settings:type_name -> heatsink.v1.Settings
+	10, // 7: heatsink.v1.PartitionState.dedup:type_name -> heatsink.v1.Dedup
+	12, // 8: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
+	13, // 9: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
+	26, // 10: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
+	11, // 11: heatsink.v1.Dedup.forgotten_signed:type_name -> heatsink.v1.DateRange
+	15, // 12: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
+	17, // 13: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
+	7,  // 14: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
+	20, // 15: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
+	21, // 16: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
+	18, // 17: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
+	19, // 18: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
+	16, // 19: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
 	2,  // 20: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
 	1,  // 21: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
 	3,  // 22: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
-	22, // 23: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
-	23, // 24: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
-	21, // 25: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
-	21, // 26: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
-	10, // 27: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	4,  // 23: heatsink.v1.MergeCommand.splits:type_name -> heatsink.v1.Split
+	23, // 24: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
+	24, // 25: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
+	22, // 26: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
+	22, // 27: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
+	11, // 28: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
@@ -2267,12 +2435,13 @@ func file_partition_proto_init() {
 	if File_partition_proto != nil {
 		return
 	}
-	file_partition_proto_msgTypes[11].OneofWrappers = []any{
+	file_partition_proto_msgTypes[12].OneofWrappers = []any{
 		(*Command_Write)(nil),
 		(*Command_Split)(nil),
 		(*Command_Settings)(nil),
 		(*Command_Credit)(nil),
 		(*Command_Sweep)(nil),
+		(*Command_Settle)(nil),
 		(*Command_Merge)(nil),
 		(*Command_Load)(nil),
 	}
@@ -2282,7 +2451,7 @@ func file_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_partition_proto_rawDesc), len(file_partition_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

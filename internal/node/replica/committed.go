@@ -1,0 +1,114 @@
+package replica
+
+import (
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"heatsink/internal/node/lineage"
+	"heatsink/internal/rpc/wire"
+)
+
+// Raft tells a replica what is committed only through a leader. But a group may be unable to elect one, or its leader
+// to commit, until a split or a change of members that it has logged takes effect. So anybody who knows an entry to be
+// committed may say so, by its term and index: another replica of what it has applied, and any descriptor of the
+// splits that it comes from (package lineage). A log that has that entry agrees with the committed one up to there.
+
+// HearCommitted takes word of a committed entry, and acts on it at the next Flush.
+func (r *Replica) HearCommitted(entry *wire.LogPosition) {
+	p := position{entry.GetTerm(), entry.GetIndex()}
+	if r.state != nil && r.awaitsCommit(p) && (p.index > r.proven.index || !r.awaitsCommit(r.proven)) {
+		r.proven = p
+	}
+}
+
+// HearOf takes any descriptor of the table, or nil, for the splits that it shows to be committed.
+func (r *Replica) HearOf(desc *wire.Descriptor) {
+	for _, entry := range lineage.Committed(desc, r.name.Partition) {
+		r.HearCommitted(entry)
+	}
+}
+
+// hearApplied takes the last entry that another replica has applied. That is seldom needed: a leader will say the
+// same, and so this is only for a replica that has none. It would end a campaign, so one that may yet succeed goes first.
+func (r *Replica) hearApplied(entry *wire.LogPosition) {
+	if r.election.leader == 0 && (r.raft.BasicStatus().RaftState == raft.StateFollower || r.election.search.failing()) {
+		// An entry of the same term, and no later, comes from the same leader's log, and so is committed too.
+		r.HearCommitted(&wire.LogPosition{Term: entry.GetTerm(), Index: min(entry.GetIndex(), r.log.last.index)})
+	}
+}
+
+func (r *Replica) lastApplied() *wire.LogPosition {
+	return &wire.LogPosition{Term: r.state.GetAppliedTerm(), Index: r.state.GetApplied()}
+}
+
+// awaitsCommit reports whether the log holds the entry, and Raft doesn't know it to be committed.
+func (r *Replica) awaitsCommit(p position) bool {
+	if p.index <= r.commit {
+		return false
+	}
+	term, err := r.log.Term(p.index)
+	return err == nil && term == p.term
+}
+
+// commitProven passes on to Raft what HearCommitted has found.
+func (r *Replica) commitProven() {
+	switch {
+	case r.proven.index == 0 || r.raft.HasReady(): // Raft's log may differ from the one on the disk
+	case !r.awaitsCommit(r.proven):
+		r.proven = position{}
+	case r.lead != nil: // Raft takes a commit index only as a follower
+		r.adoptTerm(r.term + 1)
+	default:
+		r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), To: &r.name.Replica, Term: new(r.term), Commit: new(r.proven.index)})
+		r.proven = position{}
+	}
+}
+
+// mustSplitFirst takes a descriptor that is newer than the replica's data and has some of its hashes. It reports
+// whether the log holds an unapplied split that is committed, or may be, and so whether the data must stay: the
+// replica may be half of the only majority that ever held it. Every deletion of a replica's data asks this first.
+func (r *Replica) mustSplitFirst(later *wire.Descriptor) (must bool) {
+	if r.state == nil {
+		return false
+	}
+	r.HearOf(later)
+	committed := max(r.commit, r.proven.index)
+	scanLog(r.host.Reader(), r.log.span(r.state.Applied+1, math.MaxUint64), false, func(e *raftpb.Entry) bool {
+		if split := splitIn(e); split != nil {
+			must = e.GetIndex() <= committed || !lineage.Excludes(later, split, e.GetIndex())
+		}
+		return !must
+	})
+	return must
+}
+
+// splitIn returns the split that an entry holds, or nil.
+func splitIn(e *raftpb.Entry) *wire.SplitCommand {
+	var cmd wire.Command
+	if e.GetType() == raftpb.EntryNormal {
+		must(cmd.UnmarshalVTUnsafe(e.Data))
+	}
+	return cmd.GetSplit()
+}
+
+// Settled reports whether the replica shows a piece of this generation, with one of its hashes, to be settled (package lineage).
+func (r *Replica) Settled(generation uint64) bool {
+	st := r.state
+	return st.GetDesc().GetGeneration() > generation ||
+		st.GetDesc().GetGeneration() == generation && st.Applied > firstIndex && st.UnsettledAt != generation
+}
+
+// settle logs an entry after a split, which tells each follower that logs it that the split is committed.
+// That settles the first piece. Each of the others has a new log, and is settled by the first entry in that.
+func (l *Leader) settle(now time.Duration) {
+	generation := l.state.Desc.Generation
+	if l.state.UnsettledAt == generation && l.settling != generation && l.Propose(now, &wire.Command{Kind: &wire.Command_Settle{Settle: generation}}) {
+		l.settling = generation
+	}
+}
+
+// settledSplits returns the partition's splits, as its next descriptor may list them.
+func (l *Leader) settledSplits() []*wire.Split { return lineage.Settle(l.state.Desc, l.owner.Settled) }
