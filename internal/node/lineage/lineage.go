@@ -1,4 +1,4 @@
-// Package lineage keeps, in every descriptor, the splits that the partition comes from.
+// Package lineage keeps, in every descriptor, the splits and merges that the partition comes from.
 //
 // A replica may have logged a split without hearing that it was committed. It may then be half of the only majority
 // that ever held the pieces' data, so it must apply the split, and not delete anything. But a logged split may also have
@@ -11,6 +11,9 @@
 // A split is settled once all its pieces are. So if a later descriptor doesn't list a logged split, that split was
 // either never committed or is safe elsewhere, and in both cases the replica's data may go.
 //
+// A merge deletes nothing, and so counts as settled from the start. It is listed for a replica that has logged its
+// COMMIT, and can't commit that because the other survivor lacks the right side. Nothing can have followed such a merge.
+//
 // The list is as long as it has to be. It is shortened whenever a partition splits, merges or moves,
 // by what its leader's store knows of the pieces.
 package lineage
@@ -22,72 +25,88 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// settledKept is how many settled splits stay listed. Nothing depends on them:
-// they only let a replica that is a little behind apply its log, and save it some snapshots.
+// settledKept is how many settled entries stay listed. Only the latest is needed. The others
+// let a replica that is a little behind apply its log, which saves it some snapshots.
 const settledKept = 4
 
 // legacyKept is how many of a partition's own splits release 0.2 listed. It dropped older ones, settled or not.
 const legacyKept = 8
 
 // legacy reports whether 0.2 proposed the split. It is then in the log of the partition that lists it.
-func legacy(s *wire.Split) bool { return s.Partition == 0 }
+func legacy(s *wire.Reshaping) bool { return s.Partition == 0 }
 
-// Propose lists a split in its pieces, after the parent's splits. Its place in the log is left for Apply.
-func Propose(cmd *wire.SplitCommand, parents []*wire.Split) {
-	parent := cmd.Pieces[0]
-	split := &wire.Split{Partition: parent.Id, Generation: parent.Generation}
+// ProposeSplit lists a split in its first piece, after the parent's lineage. ApplySplit does the rest.
+func ProposeSplit(cmd *wire.SplitCommand, lineage []*wire.Reshaping) {
+	first := cmd.Pieces[0]
+	split := &wire.Reshaping{Partition: first.Id, Generation: first.Generation}
 	for _, piece := range cmd.Pieces {
-		split.Unsettled = append(split.Unsettled, &wire.Split_Piece{Id: piece.Id, First: piece.First})
+		split.Unsettled = append(split.Unsettled, &wire.Reshaping_Piece{Id: piece.Id, First: piece.First})
 	}
-	parent.Splits = append(slices.Clip(parents), split) // Apply copies them to the other pieces
+	first.Lineage = append(slices.Clip(lineage), split)
 }
 
-// Apply completes the pieces' lists, given the parent as it was and the command's place in its log.
-func Apply(cmd *wire.SplitCommand, parent *wire.Descriptor, term, index uint64) {
+// ProposeMerge gives a step of a merge its side's lineage, and lists a COMMIT after that.
+func ProposeMerge(cmd *wire.MergeCommand, lineage []*wire.Reshaping) {
+	cmd.Lineage = lineage
+	if m := cmd.Merge; cmd.Step == wire.MergeCommand_COMMIT {
+		cmd.Lineage = append(slices.Clip(lineage), &wire.Reshaping{Partition: m.Left, Generation: max(m.LeftGeneration, m.RightGeneration) + 1})
+	}
+}
+
+// ApplyCommit notes the place of a merge's COMMIT in its log. One that 0.2 proposed isn't listed.
+func ApplyCommit(cmd *wire.MergeCommand, term, index uint64) {
+	if len(cmd.Lineage) > 0 {
+		commit := cmd.Lineage[len(cmd.Lineage)-1]
+		commit.Term, commit.Index = term, index
+	}
+}
+
+// ApplySplit completes the pieces' lists, given the parent as it was and the command's place in its log.
+func ApplySplit(cmd *wire.SplitCommand, parent *wire.Descriptor, term, index uint64) {
 	first := cmd.Pieces[0]
-	if len(first.Splits) == 0 { // others may have applied it under 0.2, and all must agree
-		all := append(slices.Clip(parent.Splits), &wire.Split{Term: term, Index: index})
-		first.Splits = all[max(0, len(all)-legacyKept):]
+	if len(first.Lineage) == 0 { // others may have applied it under 0.2, and all must agree
+		all := append(slices.Clip(parent.Lineage), &wire.Reshaping{Term: term, Index: index})
+		first.Lineage = all[max(0, len(all)-legacyKept):]
 		return
 	}
-	split := first.Splits[len(first.Splits)-1]
+	split := first.Lineage[len(first.Lineage)-1]
 	split.Term, split.Index = term, index
 	for _, piece := range cmd.Pieces[1:] {
-		piece.Splits = Bequest(first)
+		piece.Lineage = bequest(first)
 	}
 }
 
-// Bequest returns the splits that a partition passes on to another.
-func Bequest(d *wire.Descriptor) []*wire.Split {
-	return slices.DeleteFunc(slices.Clone(d.Splits), legacy)
+// bequest returns the lineage that a partition passes on to another.
+func bequest(d *wire.Descriptor) []*wire.Reshaping {
+	return slices.DeleteFunc(slices.Clone(d.Lineage), legacy)
 }
 
-// Join returns the splits of the partition that a merge makes.
-func Join(left, right *wire.Descriptor) []*wire.Split {
-	all := slices.Clone(left.Splits)
-	for _, s := range Bequest(right) {
-		i := slices.IndexFunc(all, func(o *wire.Split) bool { return o.Partition == s.Partition && o.Index == s.Index })
+// Join returns the lineage of two partitions together.
+func Join(left, right *wire.Descriptor) []*wire.Reshaping {
+	all := slices.Clone(left.Lineage)
+	for _, s := range bequest(right) {
+		i := slices.IndexFunc(all, func(o *wire.Reshaping) bool { return o.Partition == s.Partition && o.Index == s.Index })
 		if i < 0 {
 			all = append(all, s)
 		} else if len(s.Unsettled) < len(all[i].Unsettled) {
 			all[i] = s
 		}
 	}
-	slices.SortStableFunc(all, func(a, b *wire.Split) int { return cmp.Compare(a.Generation, b.Generation) })
+	slices.SortStableFunc(all, func(a, b *wire.Reshaping) int { return cmp.Compare(a.Generation, b.Generation) })
 	return trim(all)
 }
 
-// Settle returns a descriptor's splits, less what a store can show to be settled.
-func Settle(d *wire.Descriptor, settled func(*wire.Split, *wire.Split_Piece) bool) []*wire.Split {
-	splits := d.CloneVT().Splits
+// Settle returns a descriptor's lineage, less what a store can show to be settled.
+func Settle(d *wire.Descriptor, settled func(*wire.Reshaping, *wire.Reshaping_Piece) bool) []*wire.Reshaping {
+	splits := d.CloneVT().Lineage
 	for _, s := range splits {
-		s.Unsettled = slices.DeleteFunc(s.Unsettled, func(piece *wire.Split_Piece) bool { return settled(s, piece) })
+		s.Unsettled = slices.DeleteFunc(s.Unsettled, func(piece *wire.Reshaping_Piece) bool { return settled(s, piece) })
 	}
 	return trim(splits)
 }
 
-// trim drops the older of the settled splits.
-func trim(splits []*wire.Split) (kept []*wire.Split) {
+// trim drops the older of the settled entries.
+func trim(splits []*wire.Reshaping) (kept []*wire.Reshaping) {
 	room := settledKept
 	for _, s := range slices.Backward(splits) {
 		if legacy(s) || len(s.Unsettled) > 0 {
@@ -100,9 +119,9 @@ func trim(splits []*wire.Split) (kept []*wire.Split) {
 	return kept
 }
 
-// Committed returns where the splits that a descriptor lists lie in one partition's log.
+// Committed returns those entries of one partition's log that a descriptor lists.
 func Committed(d *wire.Descriptor, partition uint64) (entries []*wire.LogPosition) {
-	for _, s := range d.GetSplits() {
+	for _, s := range d.GetLineage() {
 		if cmp.Or(s.Partition, d.Id) == partition {
 			entries = append(entries, &wire.LogPosition{Term: s.Term, Index: s.Index})
 		}
@@ -114,12 +133,12 @@ func Committed(d *wire.Descriptor, partition uint64) (entries []*wire.LogPositio
 // uncommitted or settled. That holds of every split but one that 0.2 proposed: such a split is listed
 // only by its own partition, and only among the last few.
 func Excludes(later *wire.Descriptor, cmd *wire.SplitCommand, index uint64) bool {
-	if len(cmd.Pieces[0].Splits) > 0 {
+	if len(cmd.Pieces[0].Lineage) > 0 {
 		return true
 	}
 	madeUp := len(later.Members) == 0 && later.Generation <= cmd.Generation // by merge.EndedBy, from the replica's own
 	if later.Id != cmd.Pieces[0].Id || madeUp {
 		return false
 	}
-	return len(later.Splits) < legacyKept || !legacy(later.Splits[legacyKept-1]) || later.Splits[0].Index <= index
+	return len(later.Lineage) < legacyKept || !legacy(later.Lineage[legacyKept-1]) || later.Lineage[0].Index <= index
 }

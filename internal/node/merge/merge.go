@@ -102,15 +102,15 @@ func Applies(cmd *wire.MergeCommand, d *wire.Descriptor) bool {
 func After(cmd *wire.MergeCommand, d, right *wire.Descriptor) *wire.Descriptor {
 	next := d.CloneVT()
 	next.Generation, next.Merge = d.Generation+1, nil
-	if len(cmd.Splits) > 0 {
-		next.Splits = cmd.Splits
+	if len(cmd.Lineage) > 0 {
+		next.Lineage = cmd.Lineage
 	}
 	switch cmd.Step {
 	case wire.MergeCommand_PREPARE, wire.MergeCommand_FREEZE:
 		next.Merge = cmd.Merge
 	case wire.MergeCommand_COMMIT:
 		next.Last, next.Generation = right.Last, max(d.Generation, right.Generation)+1
-		next.Splits = lineage.Join(next, right)
+		next.Lineage = lineage.Join(next, right)
 		next.SplitCredit += right.SplitCredit + 1 // for the partition that the table has fewer
 	}
 	return next
@@ -134,7 +134,7 @@ func EndedBy(d, later *wire.Descriptor) *wire.Descriptor {
 		return nil
 	}
 	last := Ended(d)
-	last.Splits = lineage.Join(d, later) // the replica that it ends may have logged one of them
+	last.Lineage = lineage.Join(d, later) // the replica that it ends may have logged one of them
 	last.Merge = &wire.Merge{Left: later.Id, LeftGeneration: later.Generation - 1, Right: d.Id}
 	return last
 }

@@ -12,9 +12,9 @@ import (
 )
 
 // Raft tells a replica what is committed only through a leader. But a group may be unable to elect one, or its leader
-// to commit, until a split or a change of members that it has logged takes effect. So anybody who knows an entry to be
+// to commit, until a split, a merge or a change of members that it has logged takes effect. So anybody who knows an entry to be
 // committed may say so, by its term and index: another replica of what it has applied, and any descriptor of the
-// splits that it comes from (package lineage). A log that has that entry agrees with the committed one up to there.
+// splits and merges that it comes from (package lineage). A log that has that entry agrees with the committed one up to there.
 
 // HearCommitted takes word of a committed entry, and acts on it at the next Flush.
 func (r *Replica) HearCommitted(entry *wire.LogPosition) {
@@ -24,7 +24,7 @@ func (r *Replica) HearCommitted(entry *wire.LogPosition) {
 	}
 }
 
-// HearOf takes any descriptor of the table, or nil, for the splits that it shows to be committed.
+// HearOf takes any descriptor of the table, for the entries that it shows to be committed.
 func (r *Replica) HearOf(desc *wire.Descriptor) {
 	for _, entry := range lineage.Committed(desc, r.name.Partition) {
 		r.HearCommitted(entry)
@@ -110,5 +110,7 @@ func (l *Leader) settle(now time.Duration) {
 	}
 }
 
-// settledSplits returns the partition's splits, as its next descriptor may list them.
-func (l *Leader) settledSplits() []*wire.Split { return lineage.Settle(l.state.Desc, l.owner.Settled) }
+// settledLineage returns the partition's lineage, as its next descriptor may have it.
+func (l *Leader) settledLineage() []*wire.Reshaping {
+	return lineage.Settle(l.state.Desc, l.owner.Settled)
+}

@@ -147,9 +147,8 @@ func (r *Replica) found(now time.Duration, parent *Replica) {
 	}
 }
 
-// Prove tells the replica of a descriptor, which may be nil, and reports whether that shows it to have been removed.
+// Prove tells the replica of a descriptor, and reports whether that shows it to have been removed.
 func (r *Replica) Prove(desc *wire.Descriptor) (removed bool) {
-	r.HearOf(desc)
 	removed = desc.GetId() == r.name.Partition && removes(desc, r.name.Replica)
 	if removed && !r.mustSplitFirst(desc) && r.owner.MayEnd(desc) {
 		r.removal = &wire.Tombstone{NextReplica: r.name.Replica + 1, Proof: desc}

@@ -57,7 +57,7 @@ func (s *stateMachine) applySplit(cmd *wire.SplitCommand) bool {
 		return false
 	}
 	applied, term := s.state.Applied, s.state.AppliedTerm
-	lineage.Apply(cmd, s.state.Desc, term, applied)
+	lineage.ApplySplit(cmd, s.state.Desc, term, applied)
 	pieces := partition.Divide(s.state, cmd.Pieces)
 	s.state = pieces[0]
 	s.state.Applied, s.state.AppliedTerm, s.state.UnsettledAt = applied, term, s.state.Desc.Generation
@@ -79,6 +79,7 @@ func (s *stateMachine) applyMerge(batch store.ReadWriter, cmd *wire.Command) boo
 	if right == nil {
 		panic("a merge has committed, and its frozen side is missing")
 	}
+	lineage.ApplyCommit(step, st.AppliedTerm, st.Applied)
 	partition.Join(batch, st, right, merge.After(step, st.Desc, right.Desc))
 	s.owner.Merged(step.Merge)
 	return true

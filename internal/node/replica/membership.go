@@ -115,7 +115,7 @@ func (l *Leader) makeWay(now time.Duration) {
 // proposeMembership may come to nothing. If so the descriptor stays as it was, and advanceMembership tries again.
 func (l *Leader) proposeMembership(cc *raftpb.ConfChangeV2) {
 	next := descriptorIn(cc)
-	next.Splits = l.settledSplits() // while the partition is still beside the other pieces
+	next.Lineage = l.settledLineage() // while the partition is still beside the other pieces
 	cc.Context = marshal(next)
 	if l.raft.ProposeConfChange(cc) == nil {
 		l.proposed++
@@ -135,14 +135,14 @@ func (l *Leader) Split(now time.Duration, proposal uint64, plan split.Plan) erro
 	cmd := &wire.SplitCommand{Generation: l.state.Desc.Generation, Reason: plan.Reason}
 	for i, piece := range plan.Pieces {
 		desc := successor(l.state.Desc)
-		desc.First, desc.Last, desc.SplitCredit, desc.Splits = piece.Range.First, piece.Range.Last, piece.Credit, nil
+		desc.First, desc.Last, desc.SplitCredit, desc.Lineage = piece.Range.First, piece.Range.Last, piece.Credit, nil
 		if i > 0 {
 			desc.Id = max(l.host.Rand().Uint64(), 1)
 			desc.Members = l.founding(desc.Members)
 		}
 		cmd.Pieces = append(cmd.Pieces, desc)
 	}
-	lineage.Propose(cmd, l.settledSplits())
+	lineage.ProposeSplit(cmd, l.settledLineage())
 	if !l.Propose(now, &wire.Command{Proposal: proposal, Kind: &wire.Command_Split{Split: cmd}}) {
 		return errBusy
 	}

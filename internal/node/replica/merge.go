@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"heatsink/internal/node/lineage"
 	"heatsink/internal/node/merge"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
@@ -22,7 +23,7 @@ type Siblings interface {
 	// MayEnd takes the proof of the replica's removal, and reports whether it may be destroyed yet.
 	MayEnd(proof *wire.Descriptor) bool
 	// Settled reports whether the store can show that a piece of a split is settled.
-	Settled(split *wire.Split, piece *wire.Split_Piece) bool
+	Settled(split *wire.Reshaping, piece *wire.Reshaping_Piece) bool
 }
 
 // ProposeMerge proposes a step of a merge, and reports whether it could.
@@ -31,7 +32,7 @@ func (l *Leader) ProposeMerge(now time.Duration, cmd *wire.Command) bool {
 	if !l.steady() || !merge.Applies(cmd.GetMerge(), l.state.Desc) || freeze && l.lease.takeover.Moment(now) > now {
 		return false
 	}
-	cmd.GetMerge().Splits = l.settledSplits()
+	lineage.ProposeMerge(cmd.GetMerge(), l.settledLineage())
 	if !l.Propose(now, cmd) {
 		return false
 	}

@@ -65,6 +65,7 @@ func (s *Shard) collect(newest *wire.Descriptor) {
 	if t == nil {
 		return
 	}
+	s.hearOf(newest)
 	s.collector.collect(newest)
 	for _, g := range t.sorted() {
 		if g.name.Partition == newest.Id {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"heatsink/internal/node/lineage"
@@ -8,8 +9,18 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
+// hearOf takes a descriptor from anywhere, or nil. Replicas here may have logged the splits and merges that it lists.
+func (s *Shard) hearOf(desc *wire.Descriptor) {
+	for _, entry := range desc.GetLineage() {
+		if g := s.tables.group(desc.Table, cmp.Or(entry.Partition, desc.Id)); g != nil {
+			g.replica.HearOf(desc)
+			s.runQueue.add(g)
+		}
+	}
+}
+
 // tellCommitted is for a replica on another store that has shown its descriptor, by asking around or by offering a snapshot.
-// If this store has newer partitions in that range, the replica is told of its splits that they come from.
+// If this store has newer partitions in that range, the replica is told which of its entries they come from.
 // It may have logged one, and this store need have no replica of its partition that could say so.
 func (s *Shard) tellCommitted(node *wire.Identity, to uint64, theirs *wire.Descriptor) {
 	t := s.tables.byID[theirs.Table]
@@ -41,7 +52,7 @@ func (s *Shard) hearCommitted(m *wire.PeerMessage) {
 }
 
 // Settled is part of replica.Siblings. A later descriptor with the piece's first hash comes of an entry that the piece has committed.
-func (g *group) Settled(split *wire.Split, piece *wire.Split_Piece) bool {
+func (g *group) Settled(split *wire.Reshaping, piece *wire.Reshaping_Piece) bool {
 	if holder, _ := g.table.ranges.Get(piece.First); holder != nil && holder.replica.Settled(split.Generation) {
 		return true
 	}

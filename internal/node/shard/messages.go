@@ -35,6 +35,7 @@ func (s *Shard) Deliver(now time.Duration, from *wire.Identity, m *wire.PeerMess
 		s.hearCommitted(m)
 		return
 	}
+	s.hearOf(m.GetRecoveryResponse().GetDesc())
 	if theirs := m.GetRecoveryRequest().GetDesc(); theirs != nil {
 		s.tellCommitted(from, m.From, theirs)
 	}

@@ -73,6 +73,10 @@ func TestAPieceDoesNotWaitForSnapshotsThatItNoLongerNeeds(t *testing.T) {
 	st.actors["a"].slow = true
 	split := st.holder("a", 1).replica.State().Applied + 1
 	st.drop = func(from, _ string, m *wire.PeerMessage) bool {
+		if r := m.GetRecoveryResponse(); r.GetDesc() != nil { // the piece's descriptor would tell them too
+			r.Desc = r.Desc.CloneVT()
+			r.Desc.Lineage = nil
+		}
 		return from == "a" && m.Partition == firstPartition && m.GetRaft().GetCommit() >= split
 	}
 	st.admin(100, splitOp())

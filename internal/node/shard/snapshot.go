@@ -64,6 +64,7 @@ func (s *Shard) SnapshotSent(now time.Duration, snap *Snapshot, err error) {
 // OfferSnapshot decides whether a snapshot is worth receiving, and returns the spans to stage it in.
 func (s *Shard) OfferSnapshot(now time.Duration, h *wire.SnapshotHeader) ([]store.Span, error) {
 	s.now = now
+	s.hearOf(h.State.Desc)
 	s.tellCommitted(h.Sender, h.From, h.State.Desc)
 	_, err := s.receiver(h, nil)
 	if errors.Is(err, errRangeHeld) {

@@ -72,7 +72,7 @@ func (c *collector) collect(later *wire.Descriptor) {
 	for _, d := range dead {
 		replica.DeleteTombstone(c.host.Batch(), d)
 	}
-	kept := append(c.ranges(later.Table), &wire.Descriptor{Id: later.Id, First: later.First, Last: later.Last, Generation: later.Generation, Splits: later.Splits})
+	kept := append(c.ranges(later.Table), &wire.Descriptor{Id: later.Id, First: later.First, Last: later.Last, Generation: later.Generation, Lineage: later.Lineage})
 	value, err := (&wire.RangeTombstones{Ranges: uncovered(kept)}).MarshalVT()
 	must(err)
 	c.host.Batch().Set(tableKey(later.Table, kindRangeTombstones), value)
@@ -106,7 +106,7 @@ func (c *collector) dismiss(g *group) bool {
 		if g.s.now >= g.started+orphanPatience { // it has promised nothing and written nothing
 			g.retire()
 		}
-	} else if proof := c.proofAgainst(desc); proof != nil && g.MayEnd(proof) { // the left side of its merge may need it filled
+	} else if proof := c.proofAgainst(desc); proof != nil {
 		g.destroy(proof)
 	}
 	return g.retired

@@ -317,8 +317,9 @@ func TestReplicaAppliesALoggedSplitBeforeGivingUpItsData(t *testing.T) {
 			st.transfer(1, "a")
 
 			// b logs the split and never hears that it is committed. c then gets the parent's snapshot, and not yet the piece's.
+			logged := st.holder("a", 1).replica.State().Applied + 1
 			st.drop = func(_, to string, m *wire.PeerMessage) bool {
-				return m.Partition != firstPartition || to == "b" && len(m.GetRaft().GetEntries()) == 0
+				return m.Partition != firstPartition || to == "b" && (len(m.GetRaft().GetEntries()) == 0 || m.GetRaft().Commit >= logged)
 			}
 			st.admin(middle, splitOp())
 			st.sever("b", "a", "d")

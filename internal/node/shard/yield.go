@@ -24,8 +24,6 @@ func (g *group) clearWay(snapshot *wire.Descriptor) {
 		if old.applied().Generation >= snapshot.Generation {
 			continue
 		}
-		old.replica.HearOf(snapshot)
-		g.s.runQueue.add(old)
 		// A frozen replica stays for as long as the left side beside it has data, since that may have logged the COMMIT.
 		switch left := old.pendingLeft(old.applied()); {
 		case left.applied() == nil:
@@ -34,6 +32,7 @@ func (g *group) clearWay(snapshot *wire.Descriptor) {
 			left.yield(snapshot)
 		default: // the snapshot is of the joined partition, and so proves the merge
 			old.replica.Prove(merge.EndedBy(old.applied(), snapshot))
+			g.s.runQueue.add(old)
 		}
 	}
 }

@@ -142,9 +142,9 @@ type Descriptor struct {
 	NextReplica uint64    `protobuf:"varint,7,opt,name=next_replica,json=nextReplica,proto3" json:"next_replica,omitempty"` // replica IDs are never reused
 	// How many more partitions this one may become by splitting for heat. A split
 	// divides it, which keeps the table's limit without asking anyone.
-	SplitCredit   uint32   `protobuf:"varint,8,opt,name=split_credit,json=splitCredit,proto3" json:"split_credit,omitempty"`
-	Splits        []*Split `protobuf:"bytes,9,rep,name=splits,proto3" json:"splits,omitempty"` // that it comes from, oldest first: all that are unsettled, and a few more (package lineage)
-	Merge         *Merge   `protobuf:"bytes,50,opt,name=merge,proto3" json:"merge,omitempty"`  // that the partition is a side of, if one is under way
+	SplitCredit   uint32       `protobuf:"varint,8,opt,name=split_credit,json=splitCredit,proto3" json:"split_credit,omitempty"`
+	Lineage       []*Reshaping `protobuf:"bytes,9,rep,name=lineage,proto3" json:"lineage,omitempty"` // that it comes from, oldest first: every unsettled split, and the latest few others (package lineage)
+	Merge         *Merge       `protobuf:"bytes,50,opt,name=merge,proto3" json:"merge,omitempty"`    // that the partition is a side of, if one is under way
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,9 +235,9 @@ func (x *Descriptor) GetSplitCredit() uint32 {
 	return 0
 }
 
-func (x *Descriptor) GetSplits() []*Split {
+func (x *Descriptor) GetLineage() []*Reshaping {
 	if x != nil {
-		return x.Splits
+		return x.Lineage
 	}
 	return nil
 }
@@ -327,32 +327,32 @@ func (x *Merge) GetReason() string {
 	return ""
 }
 
-// A Split is a committed entry that divided a partition. Release 0.2 gave only the term and the index.
-type Split struct {
+// A Reshaping is a committed entry that split a partition, or merged two. Release 0.2 gave only the terms and indexes of splits.
+type Reshaping struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Partition     uint64                 `protobuf:"fixed64,3,opt,name=partition,proto3" json:"partition,omitempty"`  // in whose log it is
-	Generation    uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"` // at which the pieces began
-	Unsettled     []*Split_Piece         `protobuf:"bytes,5,rep,name=unsettled,proto3" json:"unsettled,omitempty"`    // those that may still need a replica that doesn't know of the split
+	Generation    uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"` // that it began
+	Unsettled     []*Reshaping_Piece     `protobuf:"bytes,5,rep,name=unsettled,proto3" json:"unsettled,omitempty"`    // those of a split that may still need a replica which doesn't know of it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Split) Reset() {
-	*x = Split{}
+func (x *Reshaping) Reset() {
+	*x = Reshaping{}
 	mi := &file_partition_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Split) String() string {
+func (x *Reshaping) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Split) ProtoMessage() {}
+func (*Reshaping) ProtoMessage() {}
 
-func (x *Split) ProtoReflect() protoreflect.Message {
+func (x *Reshaping) ProtoReflect() protoreflect.Message {
 	mi := &file_partition_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -364,40 +364,40 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Split.ProtoReflect.Descriptor instead.
-func (*Split) Descriptor() ([]byte, []int) {
+// Deprecated: Use Reshaping.ProtoReflect.Descriptor instead.
+func (*Reshaping) Descriptor() ([]byte, []int) {
 	return file_partition_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Split) GetTerm() uint64 {
+func (x *Reshaping) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *Split) GetIndex() uint64 {
+func (x *Reshaping) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
 	}
 	return 0
 }
 
-func (x *Split) GetPartition() uint64 {
+func (x *Reshaping) GetPartition() uint64 {
 	if x != nil {
 		return x.Partition
 	}
 	return 0
 }
 
-func (x *Split) GetGeneration() uint64 {
+func (x *Reshaping) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
 	}
 	return 0
 }
 
-func (x *Split) GetUnsettled() []*Split_Piece {
+func (x *Reshaping) GetUnsettled() []*Reshaping_Piece {
 	if x != nil {
 		return x.Unsettled
 	}
@@ -1609,7 +1609,7 @@ type MergeCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Step          MergeCommand_Step      `protobuf:"varint,1,opt,name=step,proto3,enum=heatsink.v1.MergeCommand_Step" json:"step,omitempty"`
 	Merge         *Merge                 `protobuf:"bytes,2,opt,name=merge,proto3" json:"merge,omitempty"`
-	Splits        []*Split               `protobuf:"bytes,3,rep,name=splits,proto3" json:"splits,omitempty"` // if any, in place of those in this side's descriptor
+	Lineage       []*Reshaping           `protobuf:"bytes,3,rep,name=lineage,proto3" json:"lineage,omitempty"` // if any, in place of that in this side's descriptor
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1658,9 +1658,9 @@ func (x *MergeCommand) GetMerge() *Merge {
 	return nil
 }
 
-func (x *MergeCommand) GetSplits() []*Split {
+func (x *MergeCommand) GetLineage() []*Reshaping {
 	if x != nil {
-		return x.Splits
+		return x.Lineage
 	}
 	return nil
 }
@@ -2046,7 +2046,7 @@ func (x *PassStep) GetDue() []*SweptItem {
 	return nil
 }
 
-type Split_Piece struct {
+type Reshaping_Piece struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	First         uint64                 `protobuf:"fixed64,2,opt,name=first,proto3" json:"first,omitempty"`
@@ -2054,20 +2054,20 @@ type Split_Piece struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Split_Piece) Reset() {
-	*x = Split_Piece{}
+func (x *Reshaping_Piece) Reset() {
+	*x = Reshaping_Piece{}
 	mi := &file_partition_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Split_Piece) String() string {
+func (x *Reshaping_Piece) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Split_Piece) ProtoMessage() {}
+func (*Reshaping_Piece) ProtoMessage() {}
 
-func (x *Split_Piece) ProtoReflect() protoreflect.Message {
+func (x *Reshaping_Piece) ProtoReflect() protoreflect.Message {
 	mi := &file_partition_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2079,19 +2079,19 @@ func (x *Split_Piece) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Split_Piece.ProtoReflect.Descriptor instead.
-func (*Split_Piece) Descriptor() ([]byte, []int) {
+// Deprecated: Use Reshaping_Piece.ProtoReflect.Descriptor instead.
+func (*Reshaping_Piece) Descriptor() ([]byte, []int) {
 	return file_partition_proto_rawDescGZIP(), []int{2, 0}
 }
 
-func (x *Split_Piece) GetId() uint64 {
+func (x *Reshaping_Piece) GetId() uint64 {
 	if x != nil {
 		return x.Id
 	}
 	return 0
 }
 
-func (x *Split_Piece) GetFirst() uint64 {
+func (x *Reshaping_Piece) GetFirst() uint64 {
 	if x != nil {
 		return x.First
 	}
@@ -2162,7 +2162,7 @@ var File_partition_proto protoreflect.FileDescriptor
 
 const file_partition_proto_rawDesc = "" +
 	"\n" +
-	"\x0fpartition.proto\x12\vheatsink.v1\"\xc7\x02\n" +
+	"\x0fpartition.proto\x12\vheatsink.v1\"\xcd\x02\n" +
 	"\n" +
 	"Descriptor\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x0e\n" +
@@ -2174,23 +2174,23 @@ const file_partition_proto_rawDesc = "" +
 	"generation\x12-\n" +
 	"\amembers\x18\x06 \x03(\v2\x13.heatsink.v1.MemberR\amembers\x12!\n" +
 	"\fnext_replica\x18\a \x01(\x04R\vnextReplica\x12!\n" +
-	"\fsplit_credit\x18\b \x01(\rR\vsplitCredit\x12*\n" +
-	"\x06splits\x18\t \x03(\v2\x12.heatsink.v1.SplitR\x06splits\x12(\n" +
+	"\fsplit_credit\x18\b \x01(\rR\vsplitCredit\x120\n" +
+	"\alineage\x18\t \x03(\v2\x16.heatsink.v1.ReshapingR\alineage\x12(\n" +
 	"\x05merge\x182 \x01(\v2\x12.heatsink.v1.MergeR\x05merge\"\x9d\x01\n" +
 	"\x05Merge\x12\x12\n" +
 	"\x04left\x18\x01 \x01(\x06R\x04left\x12\x14\n" +
 	"\x05right\x18\x02 \x01(\x06R\x05right\x12'\n" +
 	"\x0fleft_generation\x18\x03 \x01(\x04R\x0eleftGeneration\x12)\n" +
 	"\x10right_generation\x18\x04 \x01(\x04R\x0frightGeneration\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\"\xd6\x01\n" +
-	"\x05Split\x12\x12\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\"\xde\x01\n" +
+	"\tReshaping\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1c\n" +
 	"\tpartition\x18\x03 \x01(\x06R\tpartition\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\x126\n" +
-	"\tunsettled\x18\x05 \x03(\v2\x18.heatsink.v1.Split.PieceR\tunsettled\x1a-\n" +
+	"generation\x12:\n" +
+	"\tunsettled\x18\x05 \x03(\v2\x1c.heatsink.v1.Reshaping.PieceR\tunsettled\x1a-\n" +
 	"\x05Piece\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x06R\x05first\"7\n" +
@@ -2306,11 +2306,11 @@ const file_partition_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12/\n" +
 	"\x06pieces\x18\x02 \x03(\v2\x17.heatsink.v1.DescriptorR\x06pieces\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xd0\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xd6\x01\n" +
 	"\fMergeCommand\x122\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1e.heatsink.v1.MergeCommand.StepR\x04step\x12(\n" +
-	"\x05merge\x18\x02 \x01(\v2\x12.heatsink.v1.MergeR\x05merge\x12*\n" +
-	"\x06splits\x18\x03 \x03(\v2\x12.heatsink.v1.SplitR\x06splits\"6\n" +
+	"\x05merge\x18\x02 \x01(\v2\x12.heatsink.v1.MergeR\x05merge\x120\n" +
+	"\alineage\x18\x03 \x03(\v2\x16.heatsink.v1.ReshapingR\alineage\"6\n" +
 	"\x04Step\x12\v\n" +
 	"\aPREPARE\x10\x00\x12\n" +
 	"\n" +
@@ -2365,39 +2365,39 @@ func file_partition_proto_rawDescGZIP() []byte {
 var file_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_partition_proto_goTypes = []any{
-	(Member_Role)(0),       // 0: heatsink.v1.Member.Role
-	(MergeCommand_Step)(0), // 1: heatsink.v1.MergeCommand.Step
-	(*Descriptor)(nil),     // 2: heatsink.v1.Descriptor
-	(*Merge)(nil),          // 3: heatsink.v1.Merge
-	(*Split)(nil),          // 4: heatsink.v1.Split
-	(*LogPosition)(nil),    // 5: heatsink.v1.LogPosition
-	(*Member)(nil),         // 6: heatsink.v1.Member
-	(*Settings)(nil),       // 7: heatsink.v1.Settings
-	(*Directory)(nil),      // 8: heatsink.v1.Directory
-	(*PartitionState)(nil), // 9: heatsink.v1.PartitionState
-	(*Dedup)(nil),          // 10: heatsink.v1.Dedup
-	(*DateRange)(nil),      // 11: heatsink.v1.DateRange
-	(*Census)(nil),         // 12: heatsink.v1.Census
-	(*Expiry)(nil),         // 13: heatsink.v1.Expiry
-	(*Command)(nil),        // 14: heatsink.v1.Command
-	(*WriteCommand)(nil),   // 15: heatsink.v1.WriteCommand
-	(*Change)(nil),         // 16: heatsink.v1.Change
-	(*SplitCommand)(nil),   // 17: heatsink.v1.SplitCommand
-	(*MergeCommand)(nil),   // 18: heatsink.v1.MergeCommand
-	(*LoadCommand)(nil),    // 19: heatsink.v1.LoadCommand
-	(*CreditCommand)(nil),  // 20: heatsink.v1.CreditCommand
-	(*SweepCommand)(nil),   // 21: heatsink.v1.SweepCommand
-	(*SweptItem)(nil),      // 22: heatsink.v1.SweptItem
-	(*CensusStep)(nil),     // 23: heatsink.v1.CensusStep
-	(*PassStep)(nil),       // 24: heatsink.v1.PassStep
-	(*Split_Piece)(nil),    // 25: heatsink.v1.Split.Piece
-	(*Dedup_Volume)(nil),   // 26: heatsink.v1.Dedup.Volume
+	(Member_Role)(0),        // 0: heatsink.v1.Member.Role
+	(MergeCommand_Step)(0),  // 1: heatsink.v1.MergeCommand.Step
+	(*Descriptor)(nil),      // 2: heatsink.v1.Descriptor
+	(*Merge)(nil),           // 3: heatsink.v1.Merge
+	(*Reshaping)(nil),       // 4: heatsink.v1.Reshaping
+	(*LogPosition)(nil),     // 5: heatsink.v1.LogPosition
+	(*Member)(nil),          // 6: heatsink.v1.Member
+	(*Settings)(nil),        // 7: heatsink.v1.Settings
+	(*Directory)(nil),       // 8: heatsink.v1.Directory
+	(*PartitionState)(nil),  // 9: heatsink.v1.PartitionState
+	(*Dedup)(nil),           // 10: heatsink.v1.Dedup
+	(*DateRange)(nil),       // 11: heatsink.v1.DateRange
+	(*Census)(nil),          // 12: heatsink.v1.Census
+	(*Expiry)(nil),          // 13: heatsink.v1.Expiry
+	(*Command)(nil),         // 14: heatsink.v1.Command
+	(*WriteCommand)(nil),    // 15: heatsink.v1.WriteCommand
+	(*Change)(nil),          // 16: heatsink.v1.Change
+	(*SplitCommand)(nil),    // 17: heatsink.v1.SplitCommand
+	(*MergeCommand)(nil),    // 18: heatsink.v1.MergeCommand
+	(*LoadCommand)(nil),     // 19: heatsink.v1.LoadCommand
+	(*CreditCommand)(nil),   // 20: heatsink.v1.CreditCommand
+	(*SweepCommand)(nil),    // 21: heatsink.v1.SweepCommand
+	(*SweptItem)(nil),       // 22: heatsink.v1.SweptItem
+	(*CensusStep)(nil),      // 23: heatsink.v1.CensusStep
+	(*PassStep)(nil),        // 24: heatsink.v1.PassStep
+	(*Reshaping_Piece)(nil), // 25: heatsink.v1.Reshaping.Piece
+	(*Dedup_Volume)(nil),    // 26: heatsink.v1.Dedup.Volume
 }
 var file_partition_proto_depIdxs = []int32{
 	6,  // 0: heatsink.v1.Descriptor.members:type_name -> heatsink.v1.Member
-	4,  // 1: heatsink.v1.Descriptor.splits:type_name -> heatsink.v1.Split
+	4,  // 1: heatsink.v1.Descriptor.lineage:type_name -> heatsink.v1.Reshaping
 	3,  // 2: heatsink.v1.Descriptor.merge:type_name -> heatsink.v1.Merge
-	25, // 3: heatsink.v1.Split.unsettled:type_name -> heatsink.v1.Split.Piece
+	25, // 3: heatsink.v1.Reshaping.unsettled:type_name -> heatsink.v1.Reshaping.Piece
 	0,  // 4: heatsink.v1.Member.role:type_name -> heatsink.v1.Member.Role
 	2,  // 5: heatsink.v1.PartitionState.desc:type_name -> heatsink.v1.Descriptor
 	7,  // 6: heatsink.v1.PartitionState.settings:type_name -> heatsink.v1.Settings
@@ -2417,7 +2417,7 @@ var file_partition_proto_depIdxs = []int32{
 	2,  // 20: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
 	1,  // 21: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
 	3,  // 22: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
-	4,  // 23: heatsink.v1.MergeCommand.splits:type_name -> heatsink.v1.Split
+	4,  // 23: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
 	23, // 24: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
 	24, // 25: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
 	22, // 26: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem

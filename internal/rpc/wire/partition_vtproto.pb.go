@@ -41,12 +41,12 @@ func (m *Descriptor) CloneVT() *Descriptor {
 		}
 		r.Members = tmpContainer
 	}
-	if rhs := m.Splits; rhs != nil {
-		tmpContainer := make([]*Split, len(rhs))
+	if rhs := m.Lineage; rhs != nil {
+		tmpContainer := make([]*Reshaping, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Splits = tmpContainer
+		r.Lineage = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -80,11 +80,11 @@ func (m *Merge) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Split_Piece) CloneVT() *Split_Piece {
+func (m *Reshaping_Piece) CloneVT() *Reshaping_Piece {
 	if m == nil {
-		return (*Split_Piece)(nil)
+		return (*Reshaping_Piece)(nil)
 	}
-	r := new(Split_Piece)
+	r := new(Reshaping_Piece)
 	r.Id = m.Id
 	r.First = m.First
 	if len(m.unknownFields) > 0 {
@@ -94,21 +94,21 @@ func (m *Split_Piece) CloneVT() *Split_Piece {
 	return r
 }
 
-func (m *Split_Piece) CloneMessageVT() proto.Message {
+func (m *Reshaping_Piece) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Split) CloneVT() *Split {
+func (m *Reshaping) CloneVT() *Reshaping {
 	if m == nil {
-		return (*Split)(nil)
+		return (*Reshaping)(nil)
 	}
-	r := new(Split)
+	r := new(Reshaping)
 	r.Term = m.Term
 	r.Index = m.Index
 	r.Partition = m.Partition
 	r.Generation = m.Generation
 	if rhs := m.Unsettled; rhs != nil {
-		tmpContainer := make([]*Split_Piece, len(rhs))
+		tmpContainer := make([]*Reshaping_Piece, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -121,7 +121,7 @@ func (m *Split) CloneVT() *Split {
 	return r
 }
 
-func (m *Split) CloneMessageVT() proto.Message {
+func (m *Reshaping) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -562,12 +562,12 @@ func (m *MergeCommand) CloneVT() *MergeCommand {
 	r := new(MergeCommand)
 	r.Step = m.Step
 	r.Merge = m.Merge.CloneVT()
-	if rhs := m.Splits; rhs != nil {
-		tmpContainer := make([]*Split, len(rhs))
+	if rhs := m.Lineage; rhs != nil {
+		tmpContainer := make([]*Reshaping, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Splits = tmpContainer
+		r.Lineage = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -768,17 +768,17 @@ func (this *Descriptor) EqualVT(that *Descriptor) bool {
 	if this.SplitCredit != that.SplitCredit {
 		return false
 	}
-	if len(this.Splits) != len(that.Splits) {
+	if len(this.Lineage) != len(that.Lineage) {
 		return false
 	}
-	for i, vx := range this.Splits {
-		vy := that.Splits[i]
+	for i, vx := range this.Lineage {
+		vy := that.Lineage[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &Split{}
+				p = &Reshaping{}
 			}
 			if q == nil {
-				q = &Split{}
+				q = &Reshaping{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -829,7 +829,7 @@ func (this *Merge) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Split_Piece) EqualVT(that *Split_Piece) bool {
+func (this *Reshaping_Piece) EqualVT(that *Reshaping_Piece) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -844,14 +844,14 @@ func (this *Split_Piece) EqualVT(that *Split_Piece) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Split_Piece) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Split_Piece)
+func (this *Reshaping_Piece) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Reshaping_Piece)
 	if !ok {
 		return false
 	}
 	return this.EqualVT(that)
 }
-func (this *Split) EqualVT(that *Split) bool {
+func (this *Reshaping) EqualVT(that *Reshaping) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -876,10 +876,10 @@ func (this *Split) EqualVT(that *Split) bool {
 		vy := that.Unsettled[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &Split_Piece{}
+				p = &Reshaping_Piece{}
 			}
 			if q == nil {
-				q = &Split_Piece{}
+				q = &Reshaping_Piece{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -889,8 +889,8 @@ func (this *Split) EqualVT(that *Split) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Split) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Split)
+func (this *Reshaping) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Reshaping)
 	if !ok {
 		return false
 	}
@@ -1627,17 +1627,17 @@ func (this *MergeCommand) EqualVT(that *MergeCommand) bool {
 	if !this.Merge.EqualVT(that.Merge) {
 		return false
 	}
-	if len(this.Splits) != len(that.Splits) {
+	if len(this.Lineage) != len(that.Lineage) {
 		return false
 	}
-	for i, vx := range this.Splits {
-		vy := that.Splits[i]
+	for i, vx := range this.Lineage {
+		vy := that.Lineage[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &Split{}
+				p = &Reshaping{}
 			}
 			if q == nil {
-				q = &Split{}
+				q = &Reshaping{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -1880,9 +1880,9 @@ func (m *Descriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
-	if len(m.Splits) > 0 {
-		for iNdEx := len(m.Splits) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Splits[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Lineage) > 0 {
+		for iNdEx := len(m.Lineage) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Lineage[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -2008,7 +2008,7 @@ func (m *Merge) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Split_Piece) MarshalVT() (dAtA []byte, err error) {
+func (m *Reshaping_Piece) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2021,12 +2021,12 @@ func (m *Split_Piece) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Split_Piece) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Reshaping_Piece) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Split_Piece) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Reshaping_Piece) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2053,7 +2053,7 @@ func (m *Split_Piece) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Split) MarshalVT() (dAtA []byte, err error) {
+func (m *Reshaping) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2066,12 +2066,12 @@ func (m *Split) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Split) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Reshaping) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Split) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Reshaping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -3273,9 +3273,9 @@ func (m *MergeCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Splits) > 0 {
-		for iNdEx := len(m.Splits) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Splits[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Lineage) > 0 {
+		for iNdEx := len(m.Lineage) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Lineage[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -3668,8 +3668,8 @@ func (m *Descriptor) SizeVT() (n int) {
 	if m.SplitCredit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SplitCredit))
 	}
-	if len(m.Splits) > 0 {
-		for _, e := range m.Splits {
+	if len(m.Lineage) > 0 {
+		for _, e := range m.Lineage {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -3708,7 +3708,7 @@ func (m *Merge) SizeVT() (n int) {
 	return n
 }
 
-func (m *Split_Piece) SizeVT() (n int) {
+func (m *Reshaping_Piece) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3724,7 +3724,7 @@ func (m *Split_Piece) SizeVT() (n int) {
 	return n
 }
 
-func (m *Split) SizeVT() (n int) {
+func (m *Reshaping) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -4260,8 +4260,8 @@ func (m *MergeCommand) SizeVT() (n int) {
 		l = m.Merge.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.Splits) > 0 {
-		for _, e := range m.Splits {
+	if len(m.Lineage) > 0 {
+		for _, e := range m.Lineage {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -4564,7 +4564,7 @@ func (m *Descriptor) UnmarshalVT(dAtA []byte) error {
 			}
 		case 9:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Splits", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4591,8 +4591,8 @@ func (m *Descriptor) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Splits = append(m.Splits, &Split{})
-			if err := m.Splits[len(m.Splits)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Lineage = append(m.Lineage, &Reshaping{})
+			if err := m.Lineage[len(m.Lineage)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4795,7 +4795,7 @@ func (m *Merge) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Split_Piece) UnmarshalVT(dAtA []byte) error {
+func (m *Reshaping_Piece) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4818,10 +4818,10 @@ func (m *Split_Piece) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Split_Piece: wiretype end group for non-group")
+			return fmt.Errorf("proto: Reshaping_Piece: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Split_Piece: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Reshaping_Piece: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4866,7 +4866,7 @@ func (m *Split_Piece) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Split) UnmarshalVT(dAtA []byte) error {
+func (m *Reshaping) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4889,10 +4889,10 @@ func (m *Split) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Split: wiretype end group for non-group")
+			return fmt.Errorf("proto: Reshaping: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Split: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Reshaping: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4991,7 +4991,7 @@ func (m *Split) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Unsettled = append(m.Unsettled, &Split_Piece{})
+			m.Unsettled = append(m.Unsettled, &Reshaping_Piece{})
 			if err := m.Unsettled[len(m.Unsettled)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -7839,7 +7839,7 @@ func (m *MergeCommand) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Splits", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7866,8 +7866,8 @@ func (m *MergeCommand) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Splits = append(m.Splits, &Split{})
-			if err := m.Splits[len(m.Splits)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Lineage = append(m.Lineage, &Reshaping{})
+			if err := m.Lineage[len(m.Lineage)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -8847,7 +8847,7 @@ func (m *Descriptor) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 9:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Splits", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -8874,8 +8874,8 @@ func (m *Descriptor) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Splits = append(m.Splits, &Split{})
-			if err := m.Splits[len(m.Splits)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.Lineage = append(m.Lineage, &Reshaping{})
+			if err := m.Lineage[len(m.Lineage)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -9082,7 +9082,7 @@ func (m *Merge) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Split_Piece) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *Reshaping_Piece) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -9105,10 +9105,10 @@ func (m *Split_Piece) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Split_Piece: wiretype end group for non-group")
+			return fmt.Errorf("proto: Reshaping_Piece: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Split_Piece: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Reshaping_Piece: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -9153,7 +9153,7 @@ func (m *Split_Piece) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Split) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *Reshaping) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -9176,10 +9176,10 @@ func (m *Split) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Split: wiretype end group for non-group")
+			return fmt.Errorf("proto: Reshaping: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Split: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Reshaping: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -9278,7 +9278,7 @@ func (m *Split) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Unsettled = append(m.Unsettled, &Split_Piece{})
+			m.Unsettled = append(m.Unsettled, &Reshaping_Piece{})
 			if err := m.Unsettled[len(m.Unsettled)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -12132,7 +12132,7 @@ func (m *MergeCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Splits", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -12159,8 +12159,8 @@ func (m *MergeCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Splits = append(m.Splits, &Split{})
-			if err := m.Splits[len(m.Splits)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.Lineage = append(m.Lineage, &Reshaping{})
+			if err := m.Lineage[len(m.Lineage)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
