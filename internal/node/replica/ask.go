@@ -34,6 +34,9 @@ func (r *Replica) remembersAll() bool {
 	return desc != nil && (r.host.Remembers(desc.Member(r.name.Replica).GetBoot()) || r.host.Remembers(r.log.record.RecoveredIn))
 }
 
+// Recovered reports whether nothing that the disk may have forgotten can matter any more.
+func (r *Replica) Recovered() bool { return r.recovery == nil }
+
 // Wait says what keeps the replica from taking part.
 func (r *Replica) Wait() Wait {
 	w := r.recovery.wait(r.Descriptor())
@@ -155,6 +158,8 @@ func (r *Replica) concludeRecovery(now time.Duration) {
 	switch {
 	case r.recovery != nil && r.remembersAll():
 		r.recovery = nil
+	case r.recovery != nil && r.state == nil && r.log.record.Heard != nil && r.owner.Newborn(r.log.record.Heard):
+		r.recovery, r.log.record.RecoveredIn = nil, r.host.Self().Boot
 	case r.recovery.blocks():
 		term, ok := r.recovery.conclude(r.Descriptor(), holds)
 		if !ok {

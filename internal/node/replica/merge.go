@@ -22,6 +22,8 @@ type Siblings interface {
 	Displace(w store.Writer, snapshot *wire.Descriptor)
 	// MayEnd takes the proof of the replica's removal, and reports whether it may be destroyed yet.
 	MayEnd(proof *wire.Descriptor) bool
+	// Newborn reports whether the store can show that a partition began in this incarnation of its node.
+	Newborn(desc *wire.Descriptor) bool
 	// Settled reports whether the store can show that a piece of a split is settled.
 	Settled(split *wire.Reshaping, piece *wire.Reshaping_Piece) bool
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/replica"
 	"heatsink/internal/rpc/wire"
 )
@@ -159,9 +158,6 @@ func TestAMajorityServesThoughItsSplitIsManyAncestorsBack(t *testing.T) {
 
 // b has its proof, and its disk is untouched. The leader that split has never seen b run, and b's machine rebooted long before.
 func TestAProofCountsForAPieceThatComesBySnapshot(t *testing.T) {
-	if knownbug.Fails(t, "H13") {
-		return
-	}
 	const middle = 1 << 63
 	st := newStage(t, "a", "b", "c")
 	st.do(st.increment(middle))

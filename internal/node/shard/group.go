@@ -176,6 +176,7 @@ func (g *group) resign() {
 func (g *group) destroy(proof *wire.Descriptor) {
 	g.s.cfg.Log.Debug("replica removed", g.logAttrs()...)
 	if st := g.replica.State(); st != nil {
+		g.vacate(st.Desc, proof)
 		replica.Discard(g.s.host.Batch(), st)
 		g.reclaim(st)
 	}

@@ -166,6 +166,7 @@ func (m *merger) Merged(plan *wire.Merge) {
 
 func (m *merger) Displace(w store.Writer, snapshot *wire.Descriptor) {
 	for _, other := range m.g.table.othersIn(snapshot) {
+		other.vacate(other.applied(), snapshot)
 		replica.DiscardBeyond(w, other.applied(), snapshot)
 		other.dissolve(w, other.ended)
 	}

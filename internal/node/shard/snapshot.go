@@ -80,6 +80,9 @@ func (s *Shard) OfferSnapshot(now time.Duration, h *wire.SnapshotHeader) ([]stor
 // InstallSnapshot installs finished data, or discards it and says why.
 // Time has passed since it was offered, so every check is made again.
 func (s *Shard) InstallSnapshot(now time.Duration, h *wire.SnapshotHeader, data store.Installable) error {
+	if g := s.tables.group(h.State.Desc.Table, h.State.Desc.Id); g != nil {
+		g.vacate(g.applied(), h.State.Desc)
+	}
 	s.Flush(now) // nothing written earlier may land on top of it
 	g, err := s.receiver(h, data)
 	if err != nil {

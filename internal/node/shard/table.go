@@ -20,6 +20,7 @@ const (
 	kindIngestion       = 'i' // one for each range, whose first hash comes before this
 	kindRangeTombstones = 'r'
 	kindSplits          = 's'
+	kindVacated         = 'v'
 	kindDropped         = 'x' // for good, so that no late message brings a deleted table back
 )
 
@@ -149,6 +150,7 @@ func (ts *tableSet) drop(now time.Duration, id uint64) {
 	ts.gate.Drop(now, id)
 	batch.Delete(tableKey(id, kindDirectory))
 	batch.Delete(tableKey(id, kindSplits))
+	batch.Delete(tableKey(id, kindVacated))
 	batch.Delete(tableKey(id, kindRangeTombstones))
 	for _, span := range store.TableSpans(id) {
 		batch.DeleteSpan(span)

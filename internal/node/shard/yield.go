@@ -53,6 +53,7 @@ func (g *group) yield(to *wire.Descriptor) {
 	if g.replica.Yield(s.now, to) {
 		s.cfg.Log.Info("a replica that missed a split or a merge has given up its data", g.logAttrs()...)
 		s.stats.Yields++
+		g.vacate(st.Desc, to)
 		g.hold(nil)
 		g.reclaim(st)
 	}

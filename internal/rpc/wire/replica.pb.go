@@ -481,6 +481,59 @@ func (x *RangeTombstones) GetRanges() []*Descriptor {
 	return nil
 }
 
+// VacatedRanges are those that a table's replicas on a store gave up, once recovered, because they had missed a split or a merge.
+type VacatedRanges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Boot          uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`   // the run in which the first was noted; they say nothing in a later incarnation
+	Ranges        []*Descriptor          `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"` // each has only its ID, range and generation
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VacatedRanges) Reset() {
+	*x = VacatedRanges{}
+	mi := &file_replica_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VacatedRanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VacatedRanges) ProtoMessage() {}
+
+func (x *VacatedRanges) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VacatedRanges.ProtoReflect.Descriptor instead.
+func (*VacatedRanges) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *VacatedRanges) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *VacatedRanges) GetRanges() []*Descriptor {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
 var File_replica_proto protoreflect.FileDescriptor
 
 const file_replica_proto_rawDesc = "" +
@@ -523,7 +576,10 @@ const file_replica_proto_rawDesc = "" +
 	"\fnext_replica\x18\x01 \x01(\x04R\vnextReplica\x12-\n" +
 	"\x05proof\x18\x02 \x01(\v2\x17.heatsink.v1.DescriptorR\x05proof\"B\n" +
 	"\x0fRangeTombstones\x12/\n" +
-	"\x06ranges\x18\x01 \x03(\v2\x17.heatsink.v1.DescriptorR\x06ranges**\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x17.heatsink.v1.DescriptorR\x06ranges\"T\n" +
+	"\rVacatedRanges\x12\x12\n" +
+	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12/\n" +
+	"\x06ranges\x18\x02 \x03(\v2\x17.heatsink.v1.DescriptorR\x06ranges**\n" +
 	"\bFullness\x12\t\n" +
 	"\x05ROOMY\x10\x00\x12\b\n" +
 	"\x04FULL\x10\x01\x12\t\n" +
@@ -542,7 +598,7 @@ func file_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_replica_proto_goTypes = []any{
 	(Fullness)(0),           // 0: heatsink.v1.Fullness
 	(*RaftMessage)(nil),     // 1: heatsink.v1.RaftMessage
@@ -550,21 +606,23 @@ var file_replica_proto_goTypes = []any{
 	(*ReplicaRecord)(nil),   // 3: heatsink.v1.ReplicaRecord
 	(*Tombstone)(nil),       // 4: heatsink.v1.Tombstone
 	(*RangeTombstones)(nil), // 5: heatsink.v1.RangeTombstones
-	(*Descriptor)(nil),      // 6: heatsink.v1.Descriptor
-	(*LogPosition)(nil),     // 7: heatsink.v1.LogPosition
+	(*VacatedRanges)(nil),   // 6: heatsink.v1.VacatedRanges
+	(*Descriptor)(nil),      // 7: heatsink.v1.Descriptor
+	(*LogPosition)(nil),     // 8: heatsink.v1.LogPosition
 }
 var file_replica_proto_depIdxs = []int32{
 	2, // 0: heatsink.v1.RaftMessage.entries:type_name -> heatsink.v1.LogEntry
 	0, // 1: heatsink.v1.RaftMessage.fullness:type_name -> heatsink.v1.Fullness
-	6, // 2: heatsink.v1.ReplicaRecord.heard:type_name -> heatsink.v1.Descriptor
-	7, // 3: heatsink.v1.ReplicaRecord.floor:type_name -> heatsink.v1.LogPosition
-	6, // 4: heatsink.v1.Tombstone.proof:type_name -> heatsink.v1.Descriptor
-	6, // 5: heatsink.v1.RangeTombstones.ranges:type_name -> heatsink.v1.Descriptor
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 2: heatsink.v1.ReplicaRecord.heard:type_name -> heatsink.v1.Descriptor
+	8, // 3: heatsink.v1.ReplicaRecord.floor:type_name -> heatsink.v1.LogPosition
+	7, // 4: heatsink.v1.Tombstone.proof:type_name -> heatsink.v1.Descriptor
+	7, // 5: heatsink.v1.RangeTombstones.ranges:type_name -> heatsink.v1.Descriptor
+	7, // 6: heatsink.v1.VacatedRanges.ranges:type_name -> heatsink.v1.Descriptor
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -579,7 +637,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
