@@ -26,6 +26,15 @@ func (st *stage) splitOnwards(from uint64, times uint64) {
 	}
 }
 
+// leaveBOnlyADistantPiece splits the second piece ten times over, and moves all but the last off b.
+func (st *stage) leaveBOnlyADistantPiece() {
+	st.splitOnwards(loggedSplitAt, 10)
+	for i := range uint64(10) {
+		st.admin(loggedSplitAt+i<<56, st.moveOp("b", "d"))
+		st.run(time.Second)
+	}
+}
+
 func TestAnUnsettledSplitOutlastsAnyNumberOfSplitsAndMerges(t *testing.T) {
 	const middle = 1 << 62
 	st := newStage(t, "a", "b", "c", "d")
@@ -52,7 +61,7 @@ func TestAnUnsettledSplitOutlastsAnyNumberOfSplitsAndMerges(t *testing.T) {
 
 // c gives up the first partition to take the second piece, which thus settles. The first piece's write is on a and b only.
 func TestASplitIsListedUntilItsFirstPieceIsSettledToo(t *testing.T) {
-	st := newStage(t, "a", "b", "c")
+	st := newStage(t, "a", "b", "c", "d")
 	st.kill("c")
 	st.do(st.increment(1))
 	st.withholdCommit()
@@ -63,7 +72,7 @@ func TestASplitIsListedUntilItsFirstPieceIsSettledToo(t *testing.T) {
 	if st.run(10 * time.Second); st.holder("c", 1) != nil || st.holder("c", loggedSplitAt) == nil {
 		t.Fatal("c should have given up the first partition for the second piece")
 	}
-	st.splitOnwards(loggedSplitAt, 10)
+	st.leaveBOnlyADistantPiece()
 	st.kill("a")
 	st.resume("b")
 	st.run(time.Minute)
@@ -81,11 +90,7 @@ func TestAReplicaYieldsThoughItHasLoggedASplitThatIsLongSettled(t *testing.T) {
 	st.admin(loggedSplitAt, splitOp())
 	st.run(time.Second)
 	st.kill("b")
-	st.splitOnwards(loggedSplitAt, 10)
-	for i := range uint64(10) {
-		st.admin(loggedSplitAt+i<<56, st.moveOp("b", "d"))
-		st.run(time.Second)
-	}
+	st.leaveBOnlyADistantPiece()
 	st.kill("c")
 	st.drop = dropFirstPartition
 	st.resume("b")
@@ -116,53 +121,61 @@ func TestALineageStaysShort(t *testing.T) {
 }
 
 // b knows that the split is committed, and can't apply it until its disk has synced it.
-func TestASnapshotWaitsForACommittedSplitToBeApplied(t *testing.T) {
-	st := newStage(t, "a", "b", "c")
-	st.run(time.Second)
-	b := st.actors["b"]
-	b.stuck = true
-	st.admin(loggedSplitAt, splitOp())
-	st.run(10 * time.Millisecond)
-	if st.holder("b", loggedSplitAt) != st.holder("b", 1) {
-		t.Fatal("b should not have applied the split")
+func TestNothingDeletesAReplicasDataAheadOfACommittedSplit(t *testing.T) {
+	deletions := map[string]func(st *stage) (deletes bool){
+		"a snapshot": func(st *stage) bool {
+			leader, b := st.holder("a", 1), st.actors["b"]
+			_, term := leader.replica.Leader()
+			_, err := b.shard.OfferSnapshot(st.now, &wire.SnapshotHeader{
+				Sender: st.actors["a"].self, ToStore: b.self.Store, From: leader.name.Replica, To: st.holder("b", 1).name.Replica,
+				Term: term, State: leader.replica.State().CloneVT(),
+			})
+			return err == nil
+		},
+		"a removal": func(st *stage) bool {
+			st.admin(1, st.moveOp("b", "d"))
+			st.run(time.Second)
+			return st.holder("b", 1) == nil
+		},
+		"a yield": func(st *stage) bool {
+			st.sever("b", "a", "c")
+			st.run(time.Second)
+			return st.holder("b", 1).replica.Yield(st.now, st.holder("a", loggedSplitAt).applied())
+		},
 	}
-	leader := st.holder("a", 1)
-	_, term := leader.replica.Leader()
-	header := &wire.SnapshotHeader{
-		Sender: st.actors["a"].self, ToStore: b.self.Store, From: leader.name.Replica, To: st.holder("b", 1).name.Replica,
-		Term: term, State: leader.replica.State().CloneVT(),
-	}
-	if _, err := b.shard.OfferSnapshot(st.now, header); err == nil {
-		t.Fatal("b would take a snapshot that deletes the second piece")
+	for name, deletes := range deletions {
+		t.Run(name, func(t *testing.T) {
+			st := newStage(t, "a", "b", "c", "d")
+			st.actors["b"].stuck = true
+			st.admin(loggedSplitAt, splitOp())
+			st.run(10 * time.Millisecond)
+			if st.holder("b", loggedSplitAt) != st.holder("b", 1) {
+				t.Fatal("b should not have applied the split")
+			}
+			if deletes(st) {
+				t.Fatal("b gives up the second piece's data")
+			}
+		})
 	}
 }
 
-// b's disk is a copy from before the split, and has forgotten a write to the piece that only a and b had.
-func TestAnOldDiskDoesNotCountForAPieceThatItHasForgotten(t *testing.T) {
+// a's disk is a copy from between logging a split and applying it. It has led the piece in the founder's term already.
+func TestAnOldDiskDoesNotFoundAPieceAgain(t *testing.T) {
 	st := newStage(t, "a", "b", "c")
-	st.cutLogsEarly()
-	st.rebootAll()
-	old := st.actors["b"].disk.Clone()
-	st.cutLogsEarly()
-	st.admin(loggedSplitAt, splitOp())
+	st.drop = func(_, to string, _ *wire.PeerMessage) bool { return to == "a" }
+	st.order(loggedSplitAt, splitOp())
+	st.run(time.Millisecond)
+	old := st.actors["a"].disk.Clone()
+	st.drop = nil
 	st.run(time.Second)
-	piece := st.holder("a", loggedSplitAt).name.Partition
-	st.handOver(loggedSplitAt, "a")
-	st.drop = func(_, to string, m *wire.PeerMessage) bool { return m.Partition == piece && to == "c" }
 	st.do(st.increment(loggedSplitAt))
-	st.kill("b")
-	st.outrunLog(1)
 
-	// The first piece recovers and comes by snapshot. Of the second, b hears only from c.
-	st.drop = func(from, to string, m *wire.PeerMessage) bool {
-		return m.Partition == piece && (from == "a" || to == "a")
+	st.drop = func(_, _ string, m *wire.PeerMessage) bool { return m.Partition != firstPartition }
+	st.restart("a", old)
+	if !st.runUntil(time.Minute, func() bool { return st.holder("a", loggedSplitAt) != st.holder("a", 1) }) {
+		t.Fatal("a should have applied the split")
 	}
-	st.restart("b", old)
-	if st.run(5 * time.Second); st.holder("b", 1) == nil || st.holder("b", loggedSplitAt) != nil {
-		t.Fatal("b should have the first piece, and not the second")
-	}
-	st.kill("a")
-	if st.run(time.Minute); st.leader(loggedSplitAt) != "" {
-		t.Fatalf("%s leads without an acknowledged write", st.leader(loggedSplitAt))
+	if st.holder("a", loggedSplitAt).replica.AsLeader() != nil {
+		t.Fatal("a leads the founder's term for a second time")
 	}
 }
