@@ -56,4 +56,4 @@ Not run: a yield on real processes.
 
 ## What is left
 
-X still waits if it has logged a split that it can't place: P is more than four ancestors back, or Q's state was made by 0.2, which kept none. That needs X to have stopped between logging a split and applying it.
+X waited if it had logged a split that it couldn't place, and lists of four and eight could even [lose data](bug-d1-logged-split-deleted.md). A lineage has since replaced both.

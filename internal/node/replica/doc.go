@@ -44,6 +44,7 @@
 //     follower stops counting on it until it has answered again.
 //   - A recovery request asks a replica what it knows of the group (ask.go). The best log
 //     in the responses is the floor of a replica that is recovering.
+//   - A replica may be told by anybody that an entry in its log is committed (committed.go).
 //   - A stranger is a replica that has written to this one, and that its descriptor doesn't name.
 //   - A tombstone is what a removed replica leaves, and its proof is the descriptor that removed it.
 //     A store keeps one for each partition that has left it, for as long as that exists: an old disk may
