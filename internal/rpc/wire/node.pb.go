@@ -364,6 +364,7 @@ type PeerMessage struct {
 	//	*PeerMessage_RecoveryRequest
 	//	*PeerMessage_RecoveryResponse
 	//	*PeerMessage_Admission
+	//	*PeerMessage_Committed
 	//	*PeerMessage_CannotLog
 	Kind          isPeerMessage_Kind `protobuf_oneof:"kind"`
 	ToStore       uint64             `protobuf:"fixed64,9,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"` // a new store at the same address must not take its predecessor's messages
@@ -472,6 +473,15 @@ func (x *PeerMessage) GetAdmission() *AdmissionMessage {
 	return nil
 }
 
+func (x *PeerMessage) GetCommitted() *LogPosition {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_Committed); ok {
+			return x.Committed
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetCannotLog() uint64 {
 	if x != nil {
 		if x, ok := x.Kind.(*PeerMessage_CannotLog); ok {
@@ -508,6 +518,10 @@ type PeerMessage_Admission struct {
 	Admission *AdmissionMessage `protobuf:"bytes,8,opt,name=admission,proto3,oneof"` // for the table; the other addresses are zero
 }
 
+type PeerMessage_Committed struct {
+	Committed *LogPosition `protobuf:"bytes,28,opt,name=committed,proto3,oneof"` // an entry of the partition's log, from a store that need have no replica of it
+}
+
 type PeerMessage_CannotLog struct {
 	CannotLog uint64 `protobuf:"varint,50,opt,name=cannot_log,json=cannotLog,proto3,oneof"` // to a leader: the entry at this index commits a merge whose right side the sender lacks
 }
@@ -519,6 +533,8 @@ func (*PeerMessage_RecoveryRequest) isPeerMessage_Kind() {}
 func (*PeerMessage_RecoveryResponse) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Admission) isPeerMessage_Kind() {}
+
+func (*PeerMessage_Committed) isPeerMessage_Kind() {}
 
 func (*PeerMessage_CannotLog) isPeerMessage_Kind() {}
 
@@ -601,8 +617,9 @@ type RecoveryResponse struct {
 	LastTerm  uint64                 `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	Leading   bool                   `protobuf:"varint,6,opt,name=leading,proto3" json:"leading,omitempty"`
 	// From a leader: the last entry that it believes the asker to hold.
-	MatchIndex    uint64 `protobuf:"varint,7,opt,name=match_index,json=matchIndex,proto3" json:"match_index,omitempty"`
-	MatchTerm     uint64 `protobuf:"varint,8,opt,name=match_term,json=matchTerm,proto3" json:"match_term,omitempty"`
+	MatchIndex    uint64       `protobuf:"varint,7,opt,name=match_index,json=matchIndex,proto3" json:"match_index,omitempty"`
+	MatchTerm     uint64       `protobuf:"varint,8,opt,name=match_term,json=matchTerm,proto3" json:"match_term,omitempty"`
+	Applied       *LogPosition `protobuf:"bytes,28,opt,name=applied,proto3" json:"applied,omitempty"` // as in the request
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -691,6 +708,13 @@ func (x *RecoveryResponse) GetMatchTerm() uint64 {
 		return x.MatchTerm
 	}
 	return 0
+}
+
+func (x *RecoveryResponse) GetApplied() *LogPosition {
+	if x != nil {
+		return x.Applied
+	}
+	return nil
 }
 
 type SnapshotHeader struct {
@@ -2028,7 +2052,7 @@ const file_node_proto_rawDesc = "" +
 	"\x04ping\x18\x04 \x01(\v2\x11.heatsink.v1.PingR\x04ping\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.heatsink.v1.PeerMessageR\bmessages\x12\x15\n" +
 	"\x06gap_ns\x18\x05 \x01(\x03R\x05gapNs\x12\x12\n" +
-	"\x04last\x18\x06 \x01(\bR\x04last\"\xb1\x03\n" +
+	"\x04last\x18\x06 \x01(\bR\x04last\"\xeb\x03\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x12\n" +
@@ -2037,7 +2061,8 @@ const file_node_proto_rawDesc = "" +
 	"\x04raft\x18\x05 \x01(\v2\x18.heatsink.v1.RaftMessageH\x00R\x04raft\x12I\n" +
 	"\x10recovery_request\x18\x06 \x01(\v2\x1c.heatsink.v1.RecoveryRequestH\x00R\x0frecoveryRequest\x12L\n" +
 	"\x11recovery_response\x18\a \x01(\v2\x1d.heatsink.v1.RecoveryResponseH\x00R\x10recoveryResponse\x12=\n" +
-	"\tadmission\x18\b \x01(\v2\x1d.heatsink.v1.AdmissionMessageH\x00R\tadmission\x12\x1f\n" +
+	"\tadmission\x18\b \x01(\v2\x1d.heatsink.v1.AdmissionMessageH\x00R\tadmission\x128\n" +
+	"\tcommitted\x18\x1c \x01(\v2\x18.heatsink.v1.LogPositionH\x00R\tcommitted\x12\x1f\n" +
 	"\n" +
 	"cannot_log\x182 \x01(\x04H\x00R\tcannotLog\x12\x19\n" +
 	"\bto_store\x18\t \x01(\x06R\atoStoreB\x06\n" +
@@ -2047,7 +2072,7 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"later_term\x18\x02 \x01(\x04R\tlaterTerm\x122\n" +
 	"\aapplied\x18\x03 \x01(\v2\x18.heatsink.v1.LogPositionR\aapplied\x12+\n" +
-	"\x04desc\x18\x04 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\"\xff\x01\n" +
+	"\x04desc\x18\x04 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\"\xb3\x02\n" +
 	"\x10RecoveryResponse\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12+\n" +
 	"\x04desc\x18\x02 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x12\x12\n" +
@@ -2059,7 +2084,8 @@ const file_node_proto_rawDesc = "" +
 	"\vmatch_index\x18\a \x01(\x04R\n" +
 	"matchIndex\x12\x1d\n" +
 	"\n" +
-	"match_term\x18\b \x01(\x04R\tmatchTerm\"\xfb\x01\n" +
+	"match_term\x18\b \x01(\x04R\tmatchTerm\x122\n" +
+	"\aapplied\x18\x1c \x01(\v2\x18.heatsink.v1.LogPositionR\aapplied\"\xfb\x01\n" +
 	"\x0eSnapshotHeader\x12-\n" +
 	"\x06sender\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x06sender\x12\x19\n" +
 	"\bto_store\x18\x02 \x01(\x06R\atoStore\x12\x12\n" +
@@ -2247,48 +2273,50 @@ var file_node_proto_depIdxs = []int32{
 	5,  // 4: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
 	6,  // 5: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
 	24, // 6: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	25, // 7: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	26, // 8: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	26, // 9: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	1,  // 10: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	27, // 11: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	28, // 12: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
-	7,  // 13: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
-	12, // 14: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	17, // 15: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
-	14, // 16: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	29, // 17: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
-	13, // 18: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	16, // 19: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
-	13, // 20: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
-	13, // 21: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	28, // 22: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
-	13, // 23: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	26, // 24: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	30, // 25: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	15, // 26: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	26, // 27: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	29, // 28: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	28, // 29: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 30: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 31: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	19, // 32: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	31, // 33: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	18, // 34: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	32, // 35: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	1,  // 36: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	19, // 37: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	19, // 38: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	22, // 39: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	26, // 40: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	12, // 41: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	10, // 42: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	11, // 43: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	43, // [43:44] is the sub-list for method output_type
-	42, // [42:43] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	25, // 7: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
+	25, // 8: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	26, // 9: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	26, // 10: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	25, // 11: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	1,  // 12: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
+	27, // 13: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	28, // 14: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	7,  // 15: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
+	12, // 16: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
+	17, // 17: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	14, // 18: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
+	29, // 19: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	13, // 20: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
+	16, // 21: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	13, // 22: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
+	13, // 23: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
+	28, // 24: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	13, // 25: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
+	26, // 26: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	30, // 27: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	15, // 28: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	26, // 29: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	29, // 30: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	28, // 31: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 32: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 33: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	19, // 34: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	31, // 35: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	18, // 36: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	32, // 37: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	1,  // 38: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	19, // 39: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	19, // 40: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	22, // 41: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	26, // 42: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	12, // 43: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	10, // 44: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	11, // 45: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	45, // [45:46] is the sub-list for method output_type
+	44, // [44:45] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -2306,6 +2334,7 @@ func file_node_proto_init() {
 		(*PeerMessage_RecoveryRequest)(nil),
 		(*PeerMessage_RecoveryResponse)(nil),
 		(*PeerMessage_Admission)(nil),
+		(*PeerMessage_Committed)(nil),
 		(*PeerMessage_CannotLog)(nil),
 	}
 	file_node_proto_msgTypes[11].OneofWrappers = []any{
