@@ -4,15 +4,10 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
-
-	"heatsink/internal/lab/knownbug"
 )
 
 // Promise 9. The load is within the limits and is served whole, until an overload of 6 s. It goes on unchanged after that.
 func TestALimitThatHasStoodServesItsUsualLoadAgain(t *testing.T) {
-	if knownbug.Fails(t, "F2") {
-		return
-	}
 	t.Parallel()
 	const from, to, end = 10 * time.Second, 16 * time.Second, 60 * time.Second
 	for name, c := range map[string]struct {
@@ -43,5 +38,26 @@ func TestALimitThatHasStoodServesItsUsualLoadAgain(t *testing.T) {
 				t.Errorf("%d of %d were refused from 10 s to %v after the overload", refused, asked, end-to)
 			}
 		})
+	}
+}
+
+// The same, while hot keys take all that the others leave, so that the table never saves up in full.
+func TestALimitThatHasStoodServesItsUsualLoadAgainBesideHotKeys(t *testing.T) {
+	t.Parallel()
+	const from, to, end = 10 * time.Second, 16 * time.Second, 40 * time.Second
+	for budget, units := range map[float64]uint32{25: 4, 100: 16} {
+		random := rand.New(rand.NewPCG(1, 1))
+		script := scriptedWrites(random, 0, end, 2, 0, units, Cold)
+		script = append(script, scriptedWrites(random, from, to, 3*budget/float64(units), 0, units, Hot)...)
+		for i := range script {
+			script[i].Hash >>= 3
+		}
+		for i := range 30 {
+			script = append(script, scriptedWrites(random, time.Second+time.Duration(i)*3*ms, end, 10, 1<<63|random.Uint64(), 1, Hot)...)
+		}
+		r := playScripted(scriptedTable(budget, 6, end), script)
+		if asked, refused := scriptedTally(r, Cold, to+10*time.Second, end); refused > 0 {
+			t.Errorf("%d of %d writes of %d units were refused from 10 s to %v after the overload", refused, asked, units, end-to)
+		}
 	}
 }
