@@ -19,9 +19,6 @@ import (
 
 // The path to two nodes' disks is lost for a moment, as with a SAN or a cloud's volumes. No synced byte is harmed.
 func TestAPassingIOErrorOnTwoNodesLosesNoTable(t *testing.T) {
-	if knownbug.FailsSlowly(t, "D2") {
-		return
-	}
 	t.Parallel()
 	rig, traps := StartTrapped(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
 	ms := rig.Machines
@@ -40,6 +37,34 @@ func TestAPassingIOErrorOnTwoNodesLosesNoTable(t *testing.T) {
 	if err := readsBackKept(Patiently(t), rig, Table); err != nil {
 		t.Fatalf("all three nodes are up, and their disks work: %v", err)
 	}
+}
+
+// These are the steps of "The way back from a store that was set aside" in docs/operations.md.
+func TestStoresThatWereSetAsideCanBePutBack(t *testing.T) {
+	t.Parallel()
+	rig := Start(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
+	ms := rig.Machines
+	putKept(t, rig, Table)
+	Check(t, rig.AwaitHealth(Patiently(t)))
+	two := ms.Members(cluster.Node)[:2]
+	for _, m := range two {
+		ms.Down(m)
+		Check(t, os.WriteFile(filepath.Join(m.Dir, "DAMAGED"), []byte("a block failed its checksum"), 0o600))
+	}
+	Check(t, ms.Up(two...))
+	wait.For(t.Context(), 5*time.Second) // until everybody has heard of the new stores
+	for _, m := range two {
+		ms.Down(m)
+		data := filepath.Join(m.Dir, "data")
+		aside, _ := filepath.Glob(filepath.Join(m.Dir, "damaged-*"))
+		if len(aside) != 1 {
+			t.Fatalf("%s has set aside %q", m.Name, aside)
+		}
+		Check(t, errors.Join(os.Rename(data, data+".new"), os.Rename(aside[0], data)))
+	}
+	Check(t, ms.Up(two...))
+	Check(t, readsBackKept(Patiently(t), rig, Table))
+	Check(t, rig.AwaitHealth(Patiently(t)))
 }
 
 // The store takes 55% of its disk.

@@ -21,11 +21,11 @@ import (
 	"heatsink/internal/sys/wait"
 )
 
-func TestANodeWhoseSyncFailsLeavesAndIsRefilled(t *testing.T) {
+func TestANodeWhoseSyncFailsLeavesAndReturnsWithItsStore(t *testing.T) {
 	t.Parallel()
 	rig, traps := StartTrapped(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
 	ms, ctx := rig.Machines, Patiently(t)
-	fail := func(m *cluster.Member, errno syscall.Errno, setAside int) error {
+	fail := func(m *cluster.Member, errno syscall.Errno) error {
 		defer rig.Fault("failed-sync")()
 		wait.For(ctx, time.Second)
 		traps[m].FailSyncs(errno)
@@ -34,15 +34,15 @@ func TestANodeWhoseSyncFailsLeavesAndIsRefilled(t *testing.T) {
 		traps[m].MendSyncs()
 		err = errors.Join(err, ms.Up(m), ms.AwaitReady(ctx, m), rig.AwaitHealth(ctx))
 		ms.Pardon(m)
-		if aside, _ := filepath.Glob(filepath.Join(m.Dir, "damaged-*")); len(aside) != setAside {
+		if aside, _ := filepath.Glob(filepath.Join(m.Dir, "damaged-*")); len(aside) > 0 {
 			err = errors.Join(err, fmt.Errorf("after %q, %s has set aside %q", errno, m.Name, aside))
 		}
 		return err
 	}
 	leader, followers := LeaderOf(t, rig)
 	rig.Under(t.Context(), Players(), func(context.Context) error {
-		// A lack of room can strike every node at once, so it must not cost the store.
-		return errors.Join(fail(leader, syscall.EIO, 1), fail(followers[0], syscall.EIO, 1), fail(followers[1], syscall.ENOSPC, 0))
+		// Either error can strike every node at once, so neither may cost the store.
+		return errors.Join(fail(leader, syscall.EIO), fail(followers[0], syscall.EIO), fail(followers[1], syscall.ENOSPC))
 	})
 	Verdict(t, rig)
 }

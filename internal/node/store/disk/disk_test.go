@@ -29,7 +29,8 @@ func TestMain(m *testing.M) {
 }
 
 func options(fs vfs.FS) Options {
-	return Options{Dir: "/node", Address: "here:1", Cache: 8 << 20, fs: fs, exit: func() { panic("the engine ended the process") }}
+	return Options{Dir: "/node", Address: "here:1", Cache: 8 << 20, fs: fs, sleep: func(time.Duration) {},
+		exit: func() { panic("the engine ended the process") }}
 }
 
 func open(t testing.TB, o Options) *Engine {
@@ -124,22 +125,6 @@ func wantNewStore(t *testing.T, o Options, old uint64) {
 	if _, ok := e.Get(store.Items.Key(0)); ok || e.ID() == old || !e.Fresh() || !strings.Contains(strings.Join(names, " "), "damaged-") {
 		t.Errorf("the damaged store %x was not set aside: opened %x among %v", old, e.ID(), names)
 	}
-}
-
-func TestAFailedSyncEndsTheProcessAndTheStore(t *testing.T) {
-	var broken atomic.Bool
-	fs := vfs.NewCrashableMem()
-	e, ended := openMortal(t, options(failing(fs, &broken, errorfs.OpFileSyncData, errors.New("lost"))))
-	fill(e, store.Items, 1, nil)
-	broken.Store(true)
-	returned := make(chan struct{})
-	go func() { e.Sync(); close(returned) }()
-	select {
-	case <-returned:
-		t.Fatal("a failed sync returned")
-	case <-ended:
-	}
-	wantNewStore(t, options(fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})), e.ID())
 }
 
 // spoil flips a byte a quarter of the way into each file that matches.

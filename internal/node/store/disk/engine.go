@@ -34,6 +34,8 @@ type Engine struct {
 	logCall    atomic.Int64 // when the write or sync of the log that is in progress began, or zero
 	plodded    atomic.Bool
 	reads      stall.Calls
+	readFailed atomic.Bool // in this run
+	suspected  atomic.Bool // and a note names the file
 
 	// Items are many, and must not crowd a whole table out of the queue for compaction.
 	deletedSpans, deletedItems reclaims

@@ -4,7 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
+	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -18,42 +21,62 @@ func (e *Engine) check(err error) {
 	}
 }
 
-// fail ends the process. If the files are to blame, it tells the next run not to use them.
-// Other errors, such as too many open files, must not cost the store: they can strike
-// all three replicas at once.
+// fail ends the process. Only evidence in the bytes tells the next run not to use the files. An error from
+// the system, be it a failed read, a failed sync or too many open files, says nothing about them, and can strike
+// all three replicas at once. Pebble reports some failed reads as corruption, so after one its word doesn't count.
 func (e *Engine) fail(err error) {
-	if isDamage(err) {
+	if isDamage(err) && !e.readFailed.Load() {
 		slog.Error("the store is damaged; when restarted, this node will set it aside and be refilled", "dir", e.path(), "err", err)
-		e.markDamaged(err)
+		e.leaveNote(damagedNote, err.Error())
 	} else {
 		slog.Error("the store can't go on", "dir", e.path(), "err", err)
 	}
 	e.options.exit()
 }
 
-func isDamage(err error) bool {
-	return errors.Is(err, errDamaged) || errors.Is(err, syscall.EIO) || pebble.IsCorruptionError(err)
+func isDamage(err error) bool { return errors.Is(err, errDamaged) || pebble.IsCorruptionError(err) }
+
+// isSystemError reports whether a call failed, for another reason than that its file is missing.
+func isSystemError(err error) bool {
+	_, failed := errors.AsType[syscall.Errno](err)
+	return failed && !errors.Is(err, fs.ErrNotExist)
 }
 
-// markDamaged does its best on a disk that is failing. Should the mark be lost,
-// the next run still meets the checksums, and treats the store as possibly rolled back.
-func (e *Engine) markDamaged(why error) {
-	note, err := e.options.fs.Create(e.path("DAMAGED"), vfs.WriteCategoryUnspecified)
-	if err == nil {
-		_, err = io.WriteString(note, why.Error())
-		err = errors.Join(err, note.Sync(), note.Close())
+// The files by which a run tells the next what it met.
+const damagedNote, suspectNote = "DAMAGED", "SUSPECT"
+
+// leaveNote does its best on a disk that is failing. Should the note be lost, the next run meets the same fault.
+func (e *Engine) leaveNote(name, text string) {
+	if err := e.writeSynced(e.path(name), text); err != nil {
+		slog.Error("a note for the next start could not be written", "note", e.path(name), "err", err)
 	}
+}
+
+func (e *Engine) writeSynced(path, text string) error {
+	file, err := e.options.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
-		slog.Error("the store could not be marked as damaged; empty its folder before restarting", "err", err)
+		return err
 	}
+	_, err = io.WriteString(file, text)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+func (e *Engine) readNote(name string) (text string, ok bool) {
+	note, err := e.options.fs.Open(e.path(name))
+	if err != nil {
+		return "", false
+	}
+	defer note.Close()
+	raw, _ := io.ReadAll(note) // that it is there says the most
+	return string(raw), true
 }
 
 // backgroundError hears of failed flushes and compactions, which Pebble would retry for ever.
 func (e *Engine) backgroundError(err error) {
-	if isDamage(err) {
-		e.fail(err)
-	} else if isNoRoom(err) {
+	if isNoRoom(err) {
 		e.scheduler.pause()
+	} else if isDamage(err) || isDiskError(err) {
+		e.fail(err)
 	}
 	slog.Warn("a flush or compaction failed", "err", err)
 }
@@ -73,24 +96,42 @@ func (l logger) Fatalf(format string, args ...any) {
 	l.engine.fail(err)
 }
 
-// synced never lets a failed sync return. The kernel has marked the lost pages clean,
-// so a second try would succeed without writing them.
+// synced never lets a failed sync return. The kernel has marked the lost pages clean, so a second try would
+// succeed without writing them. Nothing that was acknowledged is among them, and the next start makes
+// durable whatever it still sees of them ([Engine.adopt]).
 func (e *Engine) synced(err error) error {
-	if err != nil && !isNoRoom(err) {
-		err = fmt.Errorf("%w: a sync failed: %w", errDamaged, err)
+	if err != nil {
+		e.fail(fmt.Errorf("a sync failed: %w", err))
 	}
-	e.check(err)
 	return nil
 }
 
-// A guardedFS stands under Pebble, and decides what a lack of room or a failed sync means for each file that it writes.
+// A guardedFS stands under Pebble, and decides what a lack of room, a failed sync or a failed read means for each file.
 type guardedFS struct {
 	vfs.FS
 	engine *Engine
 }
 
 func (g guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return g.guard(category, func() (vfs.File, error) { return g.FS.Create(name, category) })
+	create := func() (vfs.File, error) {
+		return g.guard(category, func() (vfs.File, error) { return g.FS.Create(name, category) })
+	}
+	if !strings.HasPrefix(filepath.Base(name), "marker.") {
+		return create()
+	}
+	// Pebble makes a manifest, makes a marker that names it, and removes the old marker, with no sync of
+	// the folder between. A power cut must not keep a later step without the one before it.
+	if err := g.engine.syncDir(filepath.Dir(name)); err != nil {
+		return nil, err
+	}
+	marker, err := create()
+	if err != nil {
+		return nil, err
+	}
+	if err := g.engine.syncDir(filepath.Dir(name)); err != nil {
+		return nil, errors.Join(err, marker.Close())
+	}
+	return marker, nil
 }
 
 func (g guardedFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -98,13 +139,28 @@ func (g guardedFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategor
 }
 
 func (g guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	// Pebble reads its last options only to compare them with the present ones, which the label's format
+	// already settles. The file has no checksum, so a flipped bit would pass for a mismatch at every start.
+	if strings.HasPrefix(filepath.Base(name), "OPTIONS-") {
+		return vfs.NewMemFile(nil), nil
+	}
 	reads := &g.engine.reads
 	defer reads.End(reads.Begin())
 	file, err := g.FS.Open(name, options...)
 	if err != nil {
-		return nil, err
+		return nil, g.engine.noteRead(name, err)
 	}
-	return readFile{file, reads}, nil
+	return readFile{file, g.engine, name}, nil
+}
+
+func (g guardedFS) List(dir string) ([]string, error) {
+	names, err := g.FS.List(dir)
+	return names, g.engine.noteRead(dir, err)
+}
+
+func (g guardedFS) Stat(name string) (vfs.FileInfo, error) {
+	info, err := g.FS.Stat(name)
+	return info, g.engine.noteRead(name, err)
 }
 
 func (g guardedFS) OpenDir(name string) (vfs.File, error) {

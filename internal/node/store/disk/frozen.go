@@ -59,18 +59,30 @@ func (f logFile) SyncData() error {
 	return f.File.SyncData()
 }
 
-// A readFile counts its reads while they are under way.
+// A readFile counts its reads while they are under way, and notes those that fail.
 type readFile struct {
 	vfs.File
-	reads *stall.Calls
+	engine *Engine
+	name   string
+}
+
+func (f readFile) Read(p []byte) (int, error) {
+	n, err := f.File.Read(p)
+	return n, f.engine.noteRead(f.name, err)
 }
 
 func (f readFile) ReadAt(p []byte, offset int64) (int, error) {
-	defer f.reads.End(f.reads.Begin())
-	return f.File.ReadAt(p, offset)
+	defer f.engine.reads.End(f.engine.reads.Begin())
+	n, err := f.File.ReadAt(p, offset)
+	return n, f.engine.noteRead(f.name, err)
+}
+
+func (f readFile) Stat() (vfs.FileInfo, error) {
+	info, err := f.File.Stat()
+	return info, f.engine.noteRead(f.name, err)
 }
 
 func (f readFile) Prefetch(offset, length int64) error {
-	defer f.reads.End(f.reads.Begin())
+	defer f.engine.reads.End(f.engine.reads.Begin())
 	return f.File.Prefetch(offset, length)
 }

@@ -8,8 +8,9 @@
 //	data/         Pebble's files
 //	staging/      snapshots on their way in, and dead files on their way out; emptied at start
 //	BALLAST       holds some room, once the disk is nearly full; see room
+//	SUSPECT       names a file that a run failed to read; the next start tries it again
 //	DAMAGED       left by a run that found data/ untrustworthy
-//	damaged-*/    an earlier data/, set aside; the operator may delete it
+//	damaged-*/    an earlier data/, set aside whole
 package disk
 
 import (
@@ -17,7 +18,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"log/slog"
 	"math"
@@ -45,8 +45,10 @@ type Options struct {
 	Cache   int64  // bytes for blocks and memtables together
 	Reserve int64  // the disk counts as full with fewer bytes free than this
 
-	fs   vfs.FS // tests replace the disk
-	exit func() // and the end of the process; it must not return
+	fs      vfs.FS              // tests replace the disk
+	exit    func()              // and the end of the process; it must not return
+	sleep   func(time.Duration) // and the wait for a file to become readable
+	noStats bool                // and spare themselves Pebble's table statistics, whose goroutine panics if it outlives a failed opening
 }
 
 // A label is the first thing written to a store. It lives among the data, so that
@@ -70,6 +72,9 @@ func Open(o Options) (*Engine, error) {
 	}
 	if o.exit == nil {
 		o.exit = func() { os.Exit(1) }
+	}
+	if o.sleep == nil {
+		o.sleep = time.Sleep
 	}
 	e := &Engine{options: o, room: newRoom(o)}
 	e.deletedSpans.queue, e.deletedItems.queue = make(chan []store.Span, maxReclaims), make(chan []store.Span, maxReclaims)
@@ -123,18 +128,20 @@ func (e *Engine) syncDir(path string) error {
 }
 
 func (e *Engine) openData() (err error) {
-	if note, err := e.fs.Open(e.path("DAMAGED")); err == nil {
-		defer note.Close()
-		why, _ := io.ReadAll(note)
+	if why, ok := e.readNote(damagedNote); ok {
 		return fmt.Errorf("%w: %s", errDamaged, why)
+	}
+	if err := e.retrySuspect(); err != nil {
+		return err
+	}
+	if err := e.inspect(); err != nil {
+		return err
 	}
 	e.scheduler = newScheduler()
 	e.pebble = e.pebbleOptions()
-	e.db, err = pebble.Open(e.path("data"), e.pebble)
-	if isDamage(err) || filesDisagree(err) {
-		return fmt.Errorf("%w: %w", errDamaged, err)
-	} else if err != nil {
-		return err
+	e.pebble.Experimental.CompactionScheduler = e.scheduler
+	if e.db, err = pebble.Open(e.path("data"), e.pebble); err != nil {
+		return err // if the files are to blame, the next start's inspection finds that
 	}
 	if err = e.adopt(); err != nil {
 		e.db.Close()
@@ -142,23 +149,66 @@ func (e *Engine) openData() (err error) {
 	return err
 }
 
-// filesDisagree reports whether Pebble refused to open because a file is missing, or is not the one that
-// its manifest describes. It gives no type to the error about a size.
-func filesDisagree(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) ||
-		err != nil && strings.Contains(err.Error(), "size mismatch")
+// inspect judges the files without changing them. Once Pebble may write, it deletes every file that
+// its manifest doesn't name, and so a store that is set aside would hold less than the folder did.
+func (e *Engine) inspect() (err error) {
+	if written, err := e.everWritten(); err != nil || !written {
+		return err
+	}
+	o := e.pebbleOptions()
+	o.ReadOnly = true
+	if e.db, err = pebble.Open(e.path("data"), o); err != nil {
+		return e.blame(err)
+	}
+	defer e.db.Close()
+	if _, labelled := e.Get(labelKey); !labelled {
+		return fmt.Errorf("%w: it has data but no label", errDamaged)
+	}
+	_, err = e.verify()
+	return err
 }
 
-// adopt checks that the store is this node's, and whole, before anything is written to it.
-func (e *Engine) adopt() error {
+// everWritten reports whether some table or log holds anything. The first thing to be written is the label.
+func (e *Engine) everWritten() (bool, error) {
+	names, err := e.fs.List(e.path("data"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	for _, name := range names {
+		if kind := filepath.Ext(name); kind != ".sst" && kind != ".log" {
+			continue
+		}
+		if info, err := e.fs.Stat(e.path("data", name)); err != nil || info.Size() > 0 {
+			return true, err
+		}
+	}
+	return false, err
+}
+
+// blame says why Pebble refused to read the store. It gives no type to most of what can be wrong with its
+// files, so that is whatever remains: the system did all that it was asked, and no later release wrote them.
+func (e *Engine) blame(err error) error {
+	if e.readFailed.Load() || isSystemError(err) || strings.Contains(err.Error(), "unknown format major version") {
+		return err
+	}
+	return fmt.Errorf("%w: %w", errDamaged, err)
+}
+
+// verify checks that the store is this node's, and whole.
+func (e *Engine) verify() (label, error) {
 	l, err := e.readLabel()
 	if err != nil {
-		return err
+		return l, err
 	}
-	if err := e.chain.resume(e, l.Chained); err != nil {
-		return err
-	}
-	if err := e.checkReceipts(); err != nil {
+	return l, errors.Join(e.chain.resume(e, l.Chained), e.checkReceipts())
+}
+
+// adopt makes the store ready for use. It verifies it again, because pages that a failed sync left only in
+// the kernel's cache may have gone since the inspection. Pebble has by now written what it replayed to new
+// files, under a new manifest, and synced them: so what is seen here is durable, whatever became of the old ones.
+func (e *Engine) adopt() error {
+	l, err := e.verify()
+	if err != nil {
 		return err
 	}
 	e.id = l.Store
@@ -212,7 +262,8 @@ func (e *Engine) setAside(why error) error {
 	if err := e.syncDir(e.path()); err != nil {
 		return err
 	}
-	return e.fs.RemoveAll(e.path("DAMAGED"))
+	e.readFailed.Store(false)
+	return errors.Join(e.fs.RemoveAll(e.path(suspectNote)), e.fs.RemoveAll(e.path(damagedNote)))
 }
 
 func (e *Engine) pebbleOptions() *pebble.Options {
@@ -229,6 +280,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       maxTopLayers,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		DisableTableStats:           e.options.noStats,
 		MaxOpenFiles:                10_000,
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { e.fail(fmt.Errorf("%w: %s", errDamaged, info)) },
@@ -237,7 +289,6 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		},
 	}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the lower levels inherit it
-	o.Experimental.CompactionScheduler = e.scheduler
 	o.EnsureDefaults()
 	return o
 }

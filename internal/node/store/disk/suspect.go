@@ -1,0 +1,94 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// A failed read may come from a bad sector, which lasts, or from a path to the disk that was lost for a while.
+// The first must cost the store, or the node would exit for ever. The second must not. So a run that fails to read
+// a file only names it, and the next start tells the two apart: a sector is bad if its file stays
+// unreadable for all of these tries, while the disk works between each and the next.
+const suspectTries, suspectPause = 11, time.Second
+
+// isDiskError reports whether a call failed for a reason that may lie in the disk or its file system.
+// They have many ways to say so, and the other reasons are few.
+func isDiskError(err error) bool {
+	for _, other := range []error{fs.ErrPermission, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM} {
+		if errors.Is(err, other) {
+			return false
+		}
+	}
+	return isSystemError(err)
+}
+
+// noteRead passes on the outcome of a read.
+func (e *Engine) noteRead(path string, err error) error {
+	if err == nil || !isSystemError(err) {
+		return err
+	}
+	e.readFailed.Store(true)
+	name, _ := filepath.Rel(e.path(), path) // the folder may be mounted elsewhere next time
+	if isDiskError(err) && strings.HasPrefix(name, "data") && !e.suspected.Swap(true) {
+		e.leaveNote(suspectNote, name)
+	}
+	return err
+}
+
+// retrySuspect reads the file that an earlier run could not.
+func (e *Engine) retrySuspect() error {
+	name, _ := e.readNote(suspectNote)
+	if name == "" {
+		return nil
+	}
+	for try := 1; ; try++ {
+		err := e.readWhole(e.path(name))
+		if !isDiskError(err) {
+			return e.fs.RemoveAll(e.path(suspectNote))
+		}
+		if err := e.probe(); err != nil {
+			return fmt.Errorf("the disk doesn't work: %w", err)
+		}
+		if try == suspectTries {
+			return fmt.Errorf("%w: %s stays unreadable on a disk that otherwise works: %w", errDamaged, name, err)
+		}
+		slog.Warn("a file still can't be read", "file", e.path(name), "err", err)
+		e.options.sleep(suspectPause)
+	}
+}
+
+func (e *Engine) readWhole(path string) error {
+	disk := e.options.fs
+	info, err := disk.Stat(path)
+	if err != nil {
+		return err
+	}
+	if path == e.path("data") && info.IsDir() {
+		_, err := disk.List(path)
+		return err
+	}
+	file, err := disk.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	uncache(file)
+	_, err = io.Copy(io.Discard, io.NewSectionReader(file, 0, max(info.Size(), 1)))
+	return err
+}
+
+// probe writes a new file to the disk, and reads it back from there.
+func (e *Engine) probe() error {
+	path := e.path("staging", "probe")
+	if err := e.writeSynced(path, "probe"); err != nil {
+		return err
+	}
+	return errors.Join(e.readWhole(path), e.options.fs.Remove(path))
+}
