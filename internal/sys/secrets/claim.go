@@ -6,32 +6,49 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
+	"syscall"
 )
 
 const (
-	claimFile     = "HEATSINK"
-	formatVersion = 1 // of a data folder
+	claimFile = "HEATSINK"
+	// A data folder of an earlier format is marked with this one, so that the release which made it refuses it.
+	oldestFormat, formatVersion = 1, 2
 )
 
-// Claim makes sure that a data folder belongs to this cluster and this role.
-// It creates and marks a folder that has no mark, and refuses anyone else's.
+// A claim says whose a data folder is. Its file has it twice, so that damage to one line can't pass for another cluster's claim.
+var claimLine = regexp.MustCompile(`\w+ data of cluster \w+, format \d+`)
+
+func (s *Secrets) claim(format int) string {
+	return fmt.Sprintf("%s data of cluster %s, format %d", s.role, s.ClusterID, format)
+}
+
+// Claim makes sure that a data folder belongs to this cluster and this role. It refuses
+// anyone else's, and creates and marks a folder that has no mark, or none that can be read.
 func (s *Secrets) Claim(dir string) error {
 	path := filepath.Join(dir, claimFile)
-	ours := fmt.Sprintf("%s data of cluster %s, format %d", s.role, s.ClusterID, formatVersion)
 	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		if err := os.MkdirAll(dir, 0o700); err != nil {
-			return err
-		}
-		return WriteFile(path, []byte(ours+"\n"))
-	} else if err != nil {
+	if errors.Is(err, syscall.EIO) { // it may pass, and if it lasts it mustn't stop every start
+		text, err = os.ReadFile(path)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
 		return err
 	}
-	if found := strings.TrimSpace(string(text)); found != ours {
-		return fmt.Errorf("%s holds %s, but this process needs %s: check --dir and --secrets", dir, found, ours)
+	ours := s.claim(formatVersion)
+	whole := strings.Repeat(ours+"\n", 2)
+	if string(text) == whole {
+		return nil
 	}
-	return nil
+	found := claimLine.FindAllString(string(text), -1)
+	if len(found) > 0 && !slices.Contains(found, ours) && !slices.Contains(found, s.claim(oldestFormat)) {
+		return fmt.Errorf("%s holds %s, but this process needs %s: check --dir and --secrets", dir, found[0], ours)
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return WriteFile(path, []byte(whole))
 }
 
 // WriteFile replaces a file that only its owner may read. After a power cut the file

@@ -141,7 +141,7 @@ func formatUnchained(t *testing.T, fs vfs.FS) {
 		t.Fatal(err)
 	}
 	defer db.Close()
-	raw, _ := json.Marshal(map[string]any{"format": format, "store": unchainedStore, "address": options(fs).Address})
+	raw, _ := json.Marshal(map[string]any{"format": oldestFormat, "store": unchainedStore, "address": options(fs).Address})
 	if err := db.Set(labelKey, raw, pebble.Sync); err != nil {
 		t.Fatal(err)
 	}

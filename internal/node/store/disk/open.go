@@ -35,8 +35,11 @@ import (
 	"heatsink/internal/node/store"
 )
 
-// format numbers the layout of keys and values. A store of another format is refused.
-const format = 2
+// format numbers the layout of keys and values. A store of an earlier one, back to oldestFormat, is relabelled
+// before anything else is written to it, so that the release which made it refuses it. Any other is refused.
+//
+// Format 3 only adds to 2, which is 0.2's. But 0.2 would ignore what it adds, and break the promises that this records.
+const oldestFormat, format = 2, 3
 
 // Options say which store to open.
 type Options struct {
@@ -212,9 +215,8 @@ func (e *Engine) adopt() error {
 		return err
 	}
 	e.id = l.Store
-	if !l.Chained {
-		l.Chained = true
-		raw, _ := json.Marshal(l) // it can't fail
+	if current := (label{Format: format, Store: l.Store, Address: l.Address, Chained: true}); l != current {
+		raw, _ := json.Marshal(current) // it can't fail
 		e.put(labelKey, raw)
 	}
 	e.settleInstalls()
@@ -229,8 +231,8 @@ func (e *Engine) readLabel() (l label, err error) {
 	switch err := json.Unmarshal(raw, &l); {
 	case err != nil:
 		return l, fmt.Errorf("its label can't be read: %w", err)
-	case l.Format != format:
-		return l, fmt.Errorf("it is in format %d, and this version of heatsink reads format %d", l.Format, format)
+	case l.Format < oldestFormat || l.Format > format:
+		return l, fmt.Errorf("it is in format %d, and this version of heatsink reads formats %d to %d", l.Format, oldestFormat, format)
 	case l.Address != e.options.Address:
 		return l, fmt.Errorf("it belongs to the node at %s, not %s; a node at a new address needs an empty folder", l.Address, e.options.Address)
 	}
