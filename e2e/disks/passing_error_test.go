@@ -12,7 +12,6 @@ import (
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	. "heatsink/internal/lab/e2etest"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/lab/workload"
 	"heatsink/internal/sys/wait"
 )
@@ -69,9 +68,6 @@ func TestStoresThatWereSetAsideCanBePutBack(t *testing.T) {
 
 // The store takes 55% of its disk.
 func TestAStoreThatIsSetAsideLeavesRoomForItsRefill(t *testing.T) {
-	if knownbug.FailsSlowly(t, "H17") {
-		return
-	}
 	t.Parallel()
 	rig := startOnDisks(t, []int{512, 512, 512}, "--reserve", "48")
 	ms, ctx := rig.Machines, Patiently(t)

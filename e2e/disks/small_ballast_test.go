@@ -11,7 +11,6 @@ import (
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	. "heatsink/internal/lab/e2etest"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/lab/workload"
 )
 
@@ -23,10 +22,10 @@ func sizeOfNewestLog(m *cluster.Member) int64 {
 	return 0
 }
 
-// The default reserve has a ballast of 48 MiB. From a cache of 512 MiB on, a memtable holds 64, and nothing is freed before it is flushed.
+// With the default cache and reserve, the ballast is 48 MiB. From a cache of 512 MiB on, a memtable holds 64, and nothing is freed before it is flushed.
 func TestTheBallastIsEnoughToDeleteATableWithALargerCache(t *testing.T) {
-	if knownbug.FailsSlowly(t, "H17") {
-		return
+	if !Long {
+		t.Skip("its disks take 4 GiB of memory, so it runs only at full size")
 	}
 	t.Parallel()
 	rig := startOnDisks(t, []int{1400, 1400, 1400})

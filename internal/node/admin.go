@@ -97,6 +97,7 @@ func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAc
 	report.PaceNs, report.Slow = int64(liveness.Pace(n.mesh.lateness())), c.Slow
 	report.QueueingNs, report.Version = int64(n.congestion.Queueing(n.now())), version.String()
 	report.AsksIfReplicated = !n.replicated.Load() && n.ready() == nil
+	report.CrowdedBySetAside = n.disk.CrowdedBySetAside()
 	for _, w := range n.workers {
 		if _, err := ask(n.life, w, func(now time.Duration) any { w.shard.Report(now, report); return nil }); err != nil {
 			return nil, err
@@ -128,6 +129,9 @@ func (n *node) acknowledged(ack *wire.NodeReportAck, afterFailure bool) {
 	}
 	for _, op := range ack.Ops {
 		n.order(op, func(*wire.AdminResult) {})
+	}
+	if ack.SetAsideUnneeded {
+		n.tasks.Go(n.disk.DeleteSetAside)
 	}
 	if !slices.Equal(ack.LostStores, n.currentConditions().LostStores) {
 		n.changeConditions(func(c *shard.Conditions) { c.LostStores = ack.LostStores })

@@ -6,10 +6,14 @@ import (
 	"fmt"
 	"net/url"
 	"path/filepath"
+	"time"
 )
 
+// transferTimeout ends one try at one object, so that a store that has gone silent is noticed.
+const transferTimeout = 2 * time.Minute
+
 // A Bucket holds objects of a few megabytes, under names whose parts are joined by slashes.
-// It is safe for concurrent use.
+// It is safe for concurrent use. Every call returns when its context ends, though a change may yet take effect.
 type Bucket interface {
 	// Put returns once the object is durable. Nobody sees a part of it.
 	Put(ctx context.Context, name string, data []byte) error
@@ -31,7 +35,7 @@ func Open(ctx context.Context, location string) (Bucket, error) {
 	case u.User != nil:
 		return nil, fmt.Errorf("%s holds a secret: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY instead", u.Redacted())
 	case u.Scheme == "file" && u.Host == "" && filepath.IsAbs(u.Path):
-		return folder(filepath.Clean(u.Path)), nil
+		return limit(folder(filepath.Clean(u.Path)), transferTimeout), nil
 	case u.Scheme == "s3" && u.Host != "":
 		return openS3(ctx, u)
 	}

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 )
 
-// A folder is a Bucket on a file system. Since control names the files that nodes open, no name may lead out of it.
+// A folder is a Bucket on a file system, once it is [limited]. Since control names the files that nodes open, no name may lead out of it.
 type folder string
 
 func (f folder) path(name string) (string, error) {
@@ -16,7 +16,7 @@ func (f folder) path(name string) (string, error) {
 	return filepath.Join(string(f), local), err
 }
 
-func (f folder) Put(_ context.Context, name string, data []byte) error {
+func (f folder) Put(ctx context.Context, name string, data []byte) error {
 	path, err := f.path(name)
 	if err != nil {
 		return err
@@ -33,6 +33,9 @@ func (f folder) Put(_ context.Context, name string, data []byte) error {
 	_, err = file.Write(data)
 	// The owner's group may read it, so that control and the nodes can be different users.
 	if err := errors.Join(err, file.Chmod(0o660), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := ctx.Err(); err != nil { // it was given up, and another process may since have deleted the backup
 		return err
 	}
 	if err := os.Rename(file.Name(), path); err != nil {

@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"net/url"
 	"strings"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
@@ -18,9 +17,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 )
-
-// transferTimeout ends one try at one object, so that a store that has gone silent is noticed.
-const transferTimeout = 2 * time.Minute
 
 type s3Bucket struct {
 	client *s3.Client

@@ -1658,24 +1658,25 @@ func (x *PartitionStatus) GetNeedsControl() bool {
 // A NodeReport goes to control about once a second. Unless it is full, it names
 // only what has changed, so idle partitions cost nothing.
 type NodeReport struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Node             *Identity              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Zone             string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
-	Full             bool                   `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
-	Led              []*PartitionStatus     `protobuf:"bytes,4,rep,name=led,proto3" json:"led,omitempty"`
-	Leaderless       []*PartitionStatus     `protobuf:"bytes,5,rep,name=leaderless,proto3" json:"leaderless,omitempty"`                                                                                // for some seconds: waiting, or removed without knowing
-	Directories      map[uint64]uint64      `protobuf:"bytes,6,rep,name=directories,proto3" json:"directories,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // in a full report: every table held, and its directory's version
-	Tombstones       []*Descriptor          `protobuf:"bytes,50,rep,name=tombstones,proto3" json:"tombstones,omitempty"`                                                                               // some of those that it keeps, in case their partitions have been merged away
-	Stopping         bool                   `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
-	DiskFull         bool                   `protobuf:"varint,8,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
-	PaceNs           int64                  `protobuf:"varint,9,opt,name=pace_ns,json=paceNs,proto3" json:"pace_ns,omitempty"`              // between its batches, because its network is late
-	Slow             bool                   `protobuf:"varint,10,opt,name=slow,proto3" json:"slow,omitempty"`                               // it is much later than its peers, and leaves leading to them
-	WallMs           int64                  `protobuf:"varint,15,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`             // by the machine's own clock, uncorrected
-	QueueingNs       int64                  `protobuf:"varint,12,opt,name=queueing_ns,json=queueingNs,proto3" json:"queueing_ns,omitempty"` // how long cold requests wait to be taken up; zero unless there are a great many
-	Version          string                 `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
-	AsksIfReplicated bool                   `protobuf:"varint,91,opt,name=asks_if_replicated,json=asksIfReplicated,proto3" json:"asks_if_replicated,omitempty"` // it is ready, and has not yet been told so in this run
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Node              *Identity              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Zone              string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	Full              bool                   `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
+	Led               []*PartitionStatus     `protobuf:"bytes,4,rep,name=led,proto3" json:"led,omitempty"`
+	Leaderless        []*PartitionStatus     `protobuf:"bytes,5,rep,name=leaderless,proto3" json:"leaderless,omitempty"`                                                                                // for some seconds: waiting, or removed without knowing
+	Directories       map[uint64]uint64      `protobuf:"bytes,6,rep,name=directories,proto3" json:"directories,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // in a full report: every table held, and its directory's version
+	Tombstones        []*Descriptor          `protobuf:"bytes,50,rep,name=tombstones,proto3" json:"tombstones,omitempty"`                                                                               // some of those that it keeps, in case their partitions have been merged away
+	Stopping          bool                   `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	DiskFull          bool                   `protobuf:"varint,8,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	CrowdedBySetAside bool                   `protobuf:"varint,71,opt,name=crowded_by_set_aside,json=crowdedBySetAside,proto3" json:"crowded_by_set_aside,omitempty"` // it would delete the stores that it has set aside, if they aren't needed
+	PaceNs            int64                  `protobuf:"varint,9,opt,name=pace_ns,json=paceNs,proto3" json:"pace_ns,omitempty"`                                       // between its batches, because its network is late
+	Slow              bool                   `protobuf:"varint,10,opt,name=slow,proto3" json:"slow,omitempty"`                                                        // it is much later than its peers, and leaves leading to them
+	WallMs            int64                  `protobuf:"varint,15,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`                                      // by the machine's own clock, uncorrected
+	QueueingNs        int64                  `protobuf:"varint,12,opt,name=queueing_ns,json=queueingNs,proto3" json:"queueing_ns,omitempty"`                          // how long cold requests wait to be taken up; zero unless there are a great many
+	Version           string                 `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
+	AsksIfReplicated  bool                   `protobuf:"varint,91,opt,name=asks_if_replicated,json=asksIfReplicated,proto3" json:"asks_if_replicated,omitempty"` // it is ready, and has not yet been told so in this run
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -1771,6 +1772,13 @@ func (x *NodeReport) GetDiskFull() bool {
 	return false
 }
 
+func (x *NodeReport) GetCrowdedBySetAside() bool {
+	if x != nil {
+		return x.CrowdedBySetAside
+	}
+	return false
+}
+
 func (x *NodeReport) GetPaceNs() int64 {
 	if x != nil {
 		return x.PaceNs
@@ -1814,14 +1822,15 @@ func (x *NodeReport) GetAsksIfReplicated() bool {
 }
 
 type NodeReportAck struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replicated    bool                   `protobuf:"varint,91,opt,name=replicated,proto3" json:"replicated,omitempty"` // every partition that names the node has been healthy since it began to ask
-	WantFull      bool                   `protobuf:"varint,1,opt,name=want_full,json=wantFull,proto3" json:"want_full,omitempty"`
-	LostStores    []uint64               `protobuf:"fixed64,2,rep,packed,name=lost_stores,json=lostStores,proto3" json:"lost_stores,omitempty"` // declared lost for good by an operator; nobody waits for their responses
-	ClusterMs     int64                  `protobuf:"varint,15,opt,name=cluster_ms,json=clusterMs,proto3" json:"cluster_ms,omitempty"`           // the time that most nodes agree on, or zero
-	Ops           []*AdminOp             `protobuf:"bytes,3,rep,name=ops,proto3" json:"ops,omitempty"`                                          // that could wait for this report, and need no answer
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Replicated       bool                   `protobuf:"varint,91,opt,name=replicated,proto3" json:"replicated,omitempty"` // every partition that names the node has been healthy since it began to ask
+	WantFull         bool                   `protobuf:"varint,1,opt,name=want_full,json=wantFull,proto3" json:"want_full,omitempty"`
+	SetAsideUnneeded bool                   `protobuf:"varint,71,opt,name=set_aside_unneeded,json=setAsideUnneeded,proto3" json:"set_aside_unneeded,omitempty"` // all that the node's earlier stores held is safe on other nodes
+	LostStores       []uint64               `protobuf:"fixed64,2,rep,packed,name=lost_stores,json=lostStores,proto3" json:"lost_stores,omitempty"`              // declared lost for good by an operator; nobody waits for their responses
+	ClusterMs        int64                  `protobuf:"varint,15,opt,name=cluster_ms,json=clusterMs,proto3" json:"cluster_ms,omitempty"`                        // the time that most nodes agree on, or zero
+	Ops              []*AdminOp             `protobuf:"bytes,3,rep,name=ops,proto3" json:"ops,omitempty"`                                                       // that could wait for this report, and need no answer
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeReportAck) Reset() {
@@ -1864,6 +1873,13 @@ func (x *NodeReportAck) GetReplicated() bool {
 func (x *NodeReportAck) GetWantFull() bool {
 	if x != nil {
 		return x.WantFull
+	}
+	return false
+}
+
+func (x *NodeReportAck) GetSetAsideUnneeded() bool {
+	if x != nil {
+		return x.SetAsideUnneeded
 	}
 	return false
 }
@@ -2031,7 +2047,7 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"recovering\x18\x15 \x01(\bR\n" +
 	"recovering\x12#\n" +
-	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\"\xfa\x04\n" +
+	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\"\xab\x05\n" +
 	"\n" +
 	"NodeReport\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +
@@ -2046,7 +2062,8 @@ const file_node_proto_rawDesc = "" +
 	"tombstones\x182 \x03(\v2\x17.heatsink.v1.DescriptorR\n" +
 	"tombstones\x12\x1a\n" +
 	"\bstopping\x18\a \x01(\bR\bstopping\x12\x1b\n" +
-	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12\x17\n" +
+	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12/\n" +
+	"\x14crowded_by_set_aside\x18G \x01(\bR\x11crowdedBySetAside\x12\x17\n" +
 	"\apace_ns\x18\t \x01(\x03R\x06paceNs\x12\x12\n" +
 	"\x04slow\x18\n" +
 	" \x01(\bR\x04slow\x12\x17\n" +
@@ -2057,12 +2074,13 @@ const file_node_proto_rawDesc = "" +
 	"\x12asks_if_replicated\x18[ \x01(\bR\x10asksIfReplicated\x1a>\n" +
 	"\x10DirectoriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb4\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe2\x01\n" +
 	"\rNodeReportAck\x12\x1e\n" +
 	"\n" +
 	"replicated\x18[ \x01(\bR\n" +
 	"replicated\x12\x1b\n" +
-	"\twant_full\x18\x01 \x01(\bR\bwantFull\x12\x1f\n" +
+	"\twant_full\x18\x01 \x01(\bR\bwantFull\x12,\n" +
+	"\x12set_aside_unneeded\x18G \x01(\bR\x10setAsideUnneeded\x12\x1f\n" +
 	"\vlost_stores\x18\x02 \x03(\x06R\n" +
 	"lostStores\x12\x1d\n" +
 	"\n" +

@@ -595,6 +595,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.Full = m.Full
 	r.Stopping = m.Stopping
 	r.DiskFull = m.DiskFull
+	r.CrowdedBySetAside = m.CrowdedBySetAside
 	r.PaceNs = m.PaceNs
 	r.Slow = m.Slow
 	r.WallMs = m.WallMs
@@ -647,6 +648,7 @@ func (m *NodeReportAck) CloneVT() *NodeReportAck {
 	r := new(NodeReportAck)
 	r.Replicated = m.Replicated
 	r.WantFull = m.WantFull
+	r.SetAsideUnneeded = m.SetAsideUnneeded
 	r.ClusterMs = m.ClusterMs
 	if rhs := m.LostStores; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -1791,6 +1793,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 			}
 		}
 	}
+	if this.CrowdedBySetAside != that.CrowdedBySetAside {
+		return false
+	}
 	if this.Version != that.Version {
 		return false
 	}
@@ -1843,6 +1848,9 @@ func (this *NodeReportAck) EqualVT(that *NodeReportAck) bool {
 		}
 	}
 	if this.ClusterMs != that.ClusterMs {
+		return false
+	}
+	if this.SetAsideUnneeded != that.SetAsideUnneeded {
 		return false
 	}
 	if this.Replicated != that.Replicated {
@@ -3427,6 +3435,18 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.CrowdedBySetAside {
+		i--
+		if m.CrowdedBySetAside {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
 	if len(m.Tombstones) > 0 {
 		for iNdEx := len(m.Tombstones) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Tombstones[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3597,6 +3617,18 @@ func (m *NodeReportAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xd8
+	}
+	if m.SetAsideUnneeded {
+		i--
+		if m.SetAsideUnneeded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.ClusterMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterMs))
@@ -4354,6 +4386,9 @@ func (m *NodeReport) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.CrowdedBySetAside {
+		n += 3
+	}
 	l = len(m.Version)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4385,6 +4420,9 @@ func (m *NodeReportAck) SizeVT() (n int) {
 	}
 	if m.ClusterMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterMs))
+	}
+	if m.SetAsideUnneeded {
+		n += 3
 	}
 	if m.Replicated {
 		n += 3
@@ -8136,6 +8174,26 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CrowdedBySetAside", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CrowdedBySetAside = bool(v != 0)
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
@@ -8364,6 +8422,26 @@ func (m *NodeReportAck) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetAsideUnneeded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SetAsideUnneeded = bool(v != 0)
 		case 91:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Replicated", wireType)

@@ -28,6 +28,7 @@ type Engine struct {
 	chain   chain
 
 	room      *room
+	aside     atomic.Pointer[asideStores] // nil if there are none
 	scheduler *scheduler
 
 	committing atomic.Int32 // batches

@@ -10,7 +10,7 @@
 //	BALLAST       holds some room, once the disk is nearly full; see room
 //	SUSPECT       names a file that a run failed to read; the next start tries it again
 //	DAMAGED       left by a run that found data/ untrustworthy
-//	damaged-*/    an earlier data/, set aside whole
+//	damaged-*/    an earlier data/, set aside whole; see aside.go
 package disk
 
 import (
@@ -95,6 +95,7 @@ func Open(o Options) (*Engine, error) {
 		e.lock.Close()
 		return nil, fmt.Errorf("%s: %w", o.Dir, err)
 	}
+	e.aside.Store(e.findSetAside())
 	e.pacer.watch(e.db)
 	ctx, stop := context.WithCancel(context.Background())
 	e.stop = stop
@@ -254,23 +255,8 @@ func (e *Engine) newLabel() (label, error) {
 	return l, nil
 }
 
-// setAside keeps the files: if every replica were damaged at once, they would be all that is left.
-func (e *Engine) setAside(why error) error {
-	aside := e.path("damaged-" + time.Now().UTC().Format("20060102T150405.000"))
-	slog.Error("setting the store aside, to rejoin as a new one", "why", why, "moved_to", aside)
-	if err := e.fs.Rename(e.path("data"), aside); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := e.syncDir(e.path()); err != nil {
-		return err
-	}
-	e.readFailed.Store(false)
-	return errors.Join(e.fs.RemoveAll(e.path(suspectNote)), e.fs.RemoveAll(e.path(damagedNote)))
-}
-
 func (e *Engine) pebbleOptions() *pebble.Options {
-	const minMemTable, maxMemTable = 1 << 20, 64 << 20
-	memTableSize := uint64(min(max(e.options.Cache/8, minMemTable), maxMemTable))
+	memTableSize := uint64(e.room.memTable)
 	o := &pebble.Options{
 		FS:     pacedFS{e.fs, &e.pacer, memTableSize, e.path("staging")},
 		Logger: logger{e},

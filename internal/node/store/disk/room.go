@@ -34,9 +34,10 @@ const (
 // Others may take the room too. So part of the last room is held by a file, the
 // ballast, until it is needed. It counts as free.
 type room struct {
-	fs                    vfs.FS
-	dir                   string
-	reserve, last, margin int64
+	fs                      vfs.FS
+	dir                     string
+	reserve, last, margin   int64
+	memTable, ballastWanted int64
 
 	free    atomic.Int64 // at the last look
 	credit  atomic.Int64 // bytes that may be written before the next look
@@ -52,12 +53,25 @@ type room struct {
 func newRoom(o Options) *room {
 	last := min(o.Reserve/2, maxLastRoom)
 	r := &room{fs: o.fs, dir: o.Dir, reserve: o.Reserve, last: last, margin: last / 8, changed: make(chan struct{}, 1)}
+	r.memTable, r.ballastWanted = sizeMemTableAndBallast(o.Cache, last)
 	r.free.Store(math.MaxInt64)
 	r.credit.Store(lookEveryBytes)
 	if info, err := r.fs.Stat(r.ballastPath()); err == nil {
 		r.ballast = info.Size()
 	}
 	return r
+}
+
+// sizeMemTableAndBallast makes the ballast half as large again as a memtable. A deletion frees nothing until the memtable
+// has been flushed, and the log and a compaction need room meanwhile. The last room must hold the ballast and the margin.
+func sizeMemTableAndBallast(cache, last int64) (memTable, ballast int64) {
+	const minMemTable, maxMemTable = 1 << 20, 64 << 20
+	memTable = min(max(cache/8, minMemTable), maxMemTable)
+	if last/2 < minMemTable {
+		return memTable, 0
+	}
+	memTable = min(memTable, last/2)
+	return memTable, max(last*3/8, memTable*3/2)
 }
 
 // Fullness looks at the disk. The store does so itself as it writes, but only regular calls notice what others write.
@@ -147,15 +161,15 @@ func isNoRoom(err error) bool {
 
 func (r *room) ballastPath() string { return filepath.Join(r.dir, "BALLAST") }
 
-// takeBallast does its best: some file systems can't set room aside.
+// takeBallast does its best: some file systems can't set room aside. It replaces one that an earlier run made too small.
 func (r *room) takeBallast() {
-	const least = 1 << 20
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	size := r.last/2 - r.margin
-	if r.ballast > 0 || size < least {
+	size := r.ballastWanted
+	if r.ballast >= size {
 		return
 	}
+	r.ballast = 0
 	file, err := r.fs.Create(r.ballastPath(), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return
