@@ -40,6 +40,8 @@ func (s *Shard) Admin(now time.Duration, op *wire.AdminOp, done func(*wire.Admin
 		c.conclude(nil)
 	case *wire.AdminOp_DescribeTable:
 		done(&wire.AdminResult{Status: wire.AdminResult_OK, Partitions: describeTable(s.tables, op.Table)})
+	case *wire.AdminOp_ListWrites:
+		s.server.listWrites(c, kind.ListWrites)
 	case *wire.AdminOp_DescribeHeat:
 		done(&wire.AdminResult{Status: wire.AdminResult_OK, Heat: s.describeHeat(op.Table, kind.DescribeHeat)})
 	default:
@@ -65,6 +67,7 @@ func (s *Shard) collect(newest *wire.Descriptor) {
 	if t == nil {
 		return
 	}
+	s.hearOf(newest)
 	s.collector.collect(newest)
 	for _, g := range t.sorted() {
 		if g.name.Partition == newest.Id {
