@@ -17,6 +17,8 @@ If one of them is down, the replica waits, and `heatsink status` names that node
 **Cost.**
 
 - When two of a partition's nodes reboot together, it serves only once control does. `trust-disks` ends that wait like any other, without control. A process that is restarted with proof asks nobody, as before.
+- So a power cut takes longer to get over. On six nodes and three control processes, all started at once with no marks, 48 partitions all had leaders after 2.1 to 2.5 s, where it had been 0.6 s.
+  For 1,000 partitions it was 3.0 to 4.5 s, where it had been 0.7 s. (Three runs each, on four cores of a busy machine.) A shard asks for at most 256 replicas a second, so more partitions take longer still.
 - A partition that was being moved when the power failed also waits for its newcomer. So does one whose move was ordered and never began, until its descriptor next changes.
 - One more write to the catalog for each move.
 
