@@ -18,9 +18,6 @@ import (
 // One bit flips in one process's database. Then the machines are rebooted one at a time, each once
 // the last is ready again, and the elected one last. Two good copies existed when that began.
 func TestOneCorruptCopyDoesNotSpreadInARollingReboot(t *testing.T) {
-	if knownbug.FailsSlowly(t, "D5") {
-		return
-	}
 	t.Parallel()
 	r := start(t, cluster.Config{Controls: 3})
 	r.create()
@@ -51,9 +48,6 @@ func TestOneCorruptCopyDoesNotSpreadInARollingReboot(t *testing.T) {
 
 // TestTheOnlyCopyIsNotReplacedByAnEmptyCatalog, but with three processes.
 func TestTheOnlyCopyAmongThreeIsNotReplacedByAnEmptyCatalog(t *testing.T) {
-	if knownbug.FailsSlowly(t, "D11") {
-		return
-	}
 	t.Parallel()
 	r := start(t, cluster.Config{Controls: 3})
 	r.create()
@@ -125,4 +119,42 @@ func TestABitFlippedOutsideTheRecordsCausesNoCrashLoop(t *testing.T) {
 			r.wantAllTables()
 		})
 	}
+}
+
+// A damaged folder is kept whole when its process takes another's copy. Here it is later all that is
+// left, and the operator has mended it. This is the way back that docs/operations.md gives.
+func TestALogThatWasSetAsideCanBePutBack(t *testing.T) {
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 3})
+	r.create()
+	r.wantAllTables()
+	time.Sleep(brief / 4)
+	holder := r.controls[0]
+	holder.Kill()
+	paths, err := filepath.Glob(filepath.Join(holder.Dir, database))
+	r.must(err)
+	r.must(os.Rename(paths[0], paths[0]+".astray"))
+	r.must(holder.Start())
+	r.awaitReady(holder)
+	aside, err := filepath.Glob(filepath.Join(holder.Dir, "damaged-*"))
+	r.must(err)
+	if len(aside) != 1 {
+		t.Fatalf("it has set aside %v", aside)
+	}
+
+	cluster.Each(r.controls, (*cluster.Member).Kill)
+	mended := filepath.Join(aside[0], "member/snap/db")
+	r.must(os.Rename(mended+".astray", mended))
+	for _, m := range r.controls {
+		logs, err := filepath.Glob(filepath.Join(m.Dir, "etcd-*"))
+		r.must(err)
+		for _, dir := range logs {
+			r.must(os.RemoveAll(dir))
+		}
+	}
+	r.must(os.Rename(aside[0], filepath.Join(holder.Dir, "etcd-back")))
+	for _, m := range r.controls {
+		r.must(m.Start())
+	}
+	r.wantAllTables()
 }

@@ -9,12 +9,11 @@ import (
 	"time"
 
 	"heatsink/internal/cli/cluster"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
-// readyzComplaint returns what the member's /readyz says, or "" if it is ready.
-func readyzComplaint(r *rig, m *cluster.Member) string {
+// complaint returns what the member's /readyz says, or "" if it is ready.
+func (r *rig) complaint(m *cluster.Member) string {
 	ctx, cancel := context.WithTimeout(r.ctx, time.Second)
 	defer cancel()
 	if _, err := m.Get(ctx, "/readyz"); err != nil {
@@ -23,8 +22,8 @@ func readyzComplaint(r *rig, m *cluster.Member) string {
 	return ""
 }
 
-// allBecomeReadyIn reports whether all the members become ready in that time.
-func allBecomeReadyIn(r *rig, limit time.Duration, members ...*cluster.Member) bool {
+// becomeReadyIn reports whether all the members become ready in that time.
+func (r *rig) becomeReadyIn(limit time.Duration, members ...*cluster.Member) bool {
 	ctx, cancel := context.WithTimeout(r.ctx, limit)
 	defer cancel()
 	return !slices.ContainsFunc(members, func(m *cluster.Member) bool { return m.WaitReady(ctx) != nil })
@@ -35,7 +34,7 @@ func timesInWholeLog(m *cluster.Member, text string) int {
 }
 
 // catchNextFounder returns whichever member next founds the catalog, as soon as it says so, and the others.
-func catchNextFounder(r *rig, start func()) (founder *cluster.Member, others []*cluster.Member) {
+func (r *rig) catchNextFounder(start func()) (founder *cluster.Member, others []*cluster.Member) {
 	const founding = "founding the cluster"
 	before := map[*cluster.Member]int{}
 	for _, m := range r.controls {
@@ -54,12 +53,12 @@ func catchNextFounder(r *rig, start func()) (founder *cluster.Member, others []*
 
 // After a power cut, the process that founds the catalog anew freezes before anybody has joined it.
 // The other two wait for it, and the operator does as they advise. No disk is ever old, empty or damaged.
-func pauseAFounderAndDoWithoutIt(r *rig) (founder *cluster.Member, others []*cluster.Member) {
+func (r *rig) pauseAFounderAndDoWithoutIt() (founder *cluster.Member, others []*cluster.Member) {
 	r.create()
 	r.wantAllTables()
 	time.Sleep(brief / 4) // so that the logs are equal, and the first address founds
 	r.cutPower(r.controls...)
-	founder, others = catchNextFounder(r, func() {
+	founder, others = r.catchNextFounder(func() {
 		for _, m := range r.controls {
 			r.must(m.Start())
 		}
@@ -71,29 +70,23 @@ func pauseAFounderAndDoWithoutIt(r *rig) (founder *cluster.Member, others []*clu
 }
 
 func TestAFounderThatWasDoneWithoutRejoinsWhenItWakes(t *testing.T) {
-	if knownbug.FailsSlowly(t, "D7") {
-		return
-	}
 	t.Parallel()
 	r := start(t, cluster.Config{Controls: 3})
-	founder, _ := pauseAFounderAndDoWithoutIt(r)
+	founder, _ := r.pauseAFounderAndDoWithoutIt()
 	r.create()
 	founder.Resume()
-	if !allBecomeReadyIn(r, 20*time.Second, founder) {
-		t.Fatalf("20 s after it woke, beside two that serve, %s says: %s", founder.Name, readyzComplaint(r, founder))
+	if !r.becomeReadyIn(20*time.Second, founder) {
+		t.Fatalf("20 s after it woke, beside two that serve, %s says: %s", founder.Name, r.complaint(founder))
 	}
 	r.wantAllTables()
 }
 
 func TestAFounderThatWasDoneWithoutUndoesNoChange(t *testing.T) {
-	if knownbug.FailsSlowly(t, "D7") {
-		return
-	}
 	t.Parallel()
 	r := start(t, cluster.Config{Controls: 3})
 	_, err := r.control.CreateAccessKey(r.ctx, &wire.AccessKey{Tables: []string{"*"}, Admin: true})
 	r.must(err)
-	founder, others := pauseAFounderAndDoWithoutIt(r)
+	founder, others := r.pauseAFounderAndDoWithoutIt()
 	r.create()
 	revoked := r.Manifest().AccessKey
 	_, err = r.control.RevokeAccessKey(r.ctx, &wire.AccessKeyId{Id: revoked})
@@ -101,10 +94,10 @@ func TestAFounderThatWasDoneWithoutUndoesNoChange(t *testing.T) {
 	r.wantAllTables()
 
 	founder.Resume()
-	allBecomeReadyIn(r, 5*time.Second, founder) // it has had its chance
-	r.must(others[0].Reboot())                  // on its own disk, with the other two up
-	if !allBecomeReadyIn(r, 30*time.Second, r.controls...) {
-		t.Errorf("not all are ready: %q, %q, %q", readyzComplaint(r, founder), readyzComplaint(r, others[0]), readyzComplaint(r, others[1]))
+	r.becomeReadyIn(5*time.Second, founder) // it has had its chance
+	r.must(others[0].Reboot())              // on its own disk, with the other two up
+	if !r.becomeReadyIn(30*time.Second, r.controls...) {
+		t.Errorf("not all are ready: %q, %q, %q", r.complaint(founder), r.complaint(others[0]), r.complaint(others[1]))
 	}
 
 	keys, err := r.control.ListAccessKeys(r.ctx, &wire.Empty{})
@@ -118,9 +111,6 @@ func TestAFounderThatWasDoneWithoutUndoesNoChange(t *testing.T) {
 // The power comes and goes. Twice, one process founds the catalog and dies before anybody has joined it, which raises the term of its log
 // and nothing else. The operator has the other two do without it. It is switched on again only after the next power cut.
 func TestALogThatWasDoneWithoutNeverOutranksLaterChanges(t *testing.T) {
-	if knownbug.FailsSlowly(t, "D7") {
-		return
-	}
 	t.Parallel()
 	r := start(t, cluster.Config{Controls: 3})
 	r.create()
@@ -134,9 +124,9 @@ func TestALogThatWasDoneWithoutNeverOutranksLaterChanges(t *testing.T) {
 	}
 	for range 2 {
 		r.cutPower(r.controls...)
-		founder, others = catchNextFounder(r, startAll)
+		founder, others = r.catchNextFounder(startAll)
 		cluster.Each(others, (*cluster.Member).Pause)
-		r.await("it has founded", func() bool { return strings.Contains(readyzComplaint(r, founder), "waiting for more") })
+		r.await("it has founded", func() bool { return strings.Contains(r.complaint(founder), "waiting for more") })
 	}
 	r.cutPower(r.controls...)
 	r.must(errors.Join(others[0].Start(), others[1].Start()))
@@ -147,5 +137,20 @@ func TestALogThatWasDoneWithoutNeverOutranksLaterChanges(t *testing.T) {
 	r.cutPower(others...)
 	startAll()
 	r.awaitReady(r.controls...)
+	r.wantAllTables()
+}
+
+// The founder wakes beside a process whose disk has been replaced. Those two are a majority, and know nothing of the later changes.
+func TestAFounderThatWasDoneWithoutAdmitsNoEmptyDisk(t *testing.T) {
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 3})
+	founder, others := r.pauseAFounderAndDoWithoutIt()
+	r.create()
+	cluster.Each(others, (*cluster.Member).Kill)
+	founder.Resume()
+	r.must(errors.Join(others[0].Wipe(), others[0].Start()))
+	time.Sleep(brief)
+	r.wantNoAnswer()
+	r.must(others[1].Start())
 	r.wantAllTables()
 }

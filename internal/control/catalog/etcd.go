@@ -42,29 +42,27 @@ type etcd struct {
 	peers  *http.Server
 }
 
-func startFounder(cfg Config, marker *marker, best log) (*etcd, error) {
-	dir := newLogDir(cfg.Dir)
-	if best.index > 0 {
-		if err := transplant(best, dir, peerURL(cfg.Advertise)); err != nil {
-			return nil, errors.Join(err, os.RemoveAll(dir))
-		}
+func (m *Member) startFounder(best log, founding uint64) (*etcd, error) {
+	dir := newLogDir(m.cfg.Dir)
+	if err := transplant(best, dir, peerURL(m.cfg.Advertise), firstTerm(founding)); err != nil {
+		return nil, errors.Join(err, os.RemoveAll(dir))
 	}
-	return start(cfg, marker, etcdConfig(cfg, marker, dir))
+	return m.start(etcdConfig(m.cfg, m.marker, dir))
 }
 
-func startLearner(cfg Config, marker *marker, roster *wire.CatalogRoster) (*etcd, error) {
-	c := etcdConfig(cfg, marker, newLogDir(cfg.Dir))
+func (m *Member) startLearner(roster *wire.CatalogRoster) (*etcd, error) {
+	c := etcdConfig(m.cfg, m.marker, newLogDir(m.cfg.Dir))
 	c.ClusterState = embed.ClusterStateFlagExisting
 	for _, member := range roster.Members {
-		if member.PeerUrl != peerURL(cfg.Advertise) {
+		if member.PeerUrl != peerURL(m.cfg.Advertise) {
 			c.InitialCluster += fmt.Sprintf(",%x=%s", member.Id, member.PeerUrl)
 		}
 	}
-	return start(cfg, marker, c)
+	return m.start(c)
 }
 
-func start(cfg Config, marker *marker, c *embed.Config) (*etcd, error) {
-	address, _ := peerAddress(cfg.Listen) // New has checked it
+func (m *Member) start(c *embed.Config) (*etcd, error) {
+	address, _ := peerAddress(m.cfg.Listen) // New has checked it
 	listener, err := listenForPeers(address, c)
 	if err != nil {
 		return nil, err
@@ -74,7 +72,7 @@ func start(cfg Config, marker *marker, c *embed.Config) (*etcd, error) {
 		listener.Close()
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
-	e := &etcd{embedded, c.Dir, marker, servePeers(listener, embedded, marker.advance)}
+	e := &etcd{Etcd: embedded, dir: c.Dir, marker: m.marker, peers: servePeers(listener, embedded, m.marker.advance, m.suspectLeader)}
 	if err := syncFolders(c.Dir); err != nil {
 		e.stop()
 		return nil, err

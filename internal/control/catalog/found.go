@@ -22,11 +22,12 @@ import (
 
 // transplant makes, in a new folder, a new cluster of one member that holds all of an old
 // member's data: its database, and every write in its log, committed or not. That is what
-// electing the old member would have kept. Indexes and terms carry on, so logs stay comparable.
+// electing the old member would have kept. Indexes carry on, and terms go on from the one given.
+// The zero log makes an empty cluster.
 //
 // etcd's own ways won't do. Restoring a snapshot drops the log. --force-new-cluster drops what
 // lies beyond a commit index that is never synced, and panics if the member was a learner.
-func transplant(old log, to, peerURL string) error {
+func transplant(old log, to, peerURL string, term uint64) error {
 	id := rand.Uint64() | 1
 	if err := copyDatabase(old, to); err != nil {
 		return err
@@ -52,10 +53,8 @@ func transplant(old log, to, peerURL string) error {
 	if err != nil {
 		return err
 	}
-	if applied > 0 {
-		err = w.SaveSnapshot(&walpb.Snapshot{Index: &applied, Term: &appliedTerm, ConfState: &raftpb.ConfState{Voters: []uint64{id}}})
-	}
-	state := &raftpb.HardState{Term: new(max(old.term, appliedTerm)), Commit: new(max(old.index, applied))}
+	err = w.SaveSnapshot(&walpb.Snapshot{Index: &applied, Term: &appliedTerm, ConfState: &raftpb.ConfState{Voters: []uint64{id}}})
+	state := &raftpb.HardState{Term: new(max(term, old.term, appliedTerm)), Commit: new(max(old.index, applied))}
 	return errors.Join(err, w.Save(state, entries), w.Sync(), w.Close())
 }
 
@@ -69,14 +68,14 @@ func onlyData(e *raftpb.Entry) *raftpb.Entry {
 }
 
 func copyDatabase(old log, to string) error {
+	if err := os.MkdirAll(datadir.ToSnapDir(to), 0o700); err != nil || old.index == 0 {
+		return err
+	}
 	source, err := os.Open(old.database())
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	if err := os.MkdirAll(datadir.ToSnapDir(to), 0o700); err != nil {
-		return err
-	}
 	target, err := os.OpenFile(datadir.ToBackendFileName(to), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
@@ -95,17 +94,28 @@ func resetMembers(dir string, only *membership.Member) (index, term uint64, err 
 	err = members.TrimMembershipFromBackend()
 	members.MustSaveMemberToBackend(only)
 	index, term = schema.ReadConsistentIndex(db.ReadTx())
+	if index == 0 {
+		// The log must begin with a snapshot, since no entry says who the members are. A first entry never holds data.
+		index, term = 1, 1
+		db.BatchTx().LockOutsideApply()
+		schema.UnsafeUpdateConsistentIndex(db.BatchTx(), index, term)
+		db.BatchTx().Unlock()
+	}
 	return index, term, errors.Join(err, db.Close())
 }
 
 // syncFolders makes the names on the way to a member's files survive a power cut.
 func syncFolders(dir string) (err error) {
 	for _, path := range []string{datadir.ToSnapDir(dir), datadir.ToMemberDir(dir), dir, filepath.Dir(dir)} {
-		f, openErr := os.Open(path)
-		if openErr != nil {
-			return openErr
-		}
-		err = errors.Join(err, f.Sync(), f.Close())
+		err = errors.Join(err, syncPath(path))
 	}
 	return err
+}
+
+func syncPath(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
 }

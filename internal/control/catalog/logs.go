@@ -20,8 +20,8 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// Each etcd member that a process has run has a folder of its own.
-const logPrefix = "etcd-"
+// Each etcd member that a process has run has a folder of its own. One that is set aside gets the second prefix in place of the first.
+const logPrefix, asidePrefix = "etcd-", "damaged-"
 
 // A log is one member's write-ahead log. The zero log is an empty disk.
 type log struct {
@@ -67,19 +67,43 @@ func bestLog(root string) (best log, damaged string) {
 			l, best = best, l
 		}
 		if l.dir != "" {
-			_ = os.RemoveAll(l.dir) // only frees space; discardLogs tries again
+			_ = removeLog(l.dir) // only frees space; discardLogs tries again
 		}
 	}
 	return best, damaged
 }
 
+// discardLogs removes the logs that one has replaced.
 func discardLogs(root, keep string) (err error) {
 	for _, dir := range logDirs(root) {
 		if dir != keep {
-			err = errors.Join(err, os.RemoveAll(dir))
+			err = errors.Join(err, discardLog(dir))
 		}
 	}
 	return err
+}
+
+// discardLog keeps whole, for an operator, a log that can't be read: nothing shows that it held no more than the others.
+func discardLog(dir string) error {
+	_, damage := readLog(dir)
+	if damage == nil {
+		return removeLog(dir)
+	}
+	aside := filepath.Join(filepath.Dir(dir), asidePrefix+strings.TrimPrefix(filepath.Base(dir), logPrefix))
+	slog.Warn("catalog: setting aside a log that can't be read; delete it once the cluster is healthy", "dir", aside, "err", damage)
+	return os.Rename(dir, aside)
+}
+
+// removeLog first takes the folder out of sight, or what a crash left of it would pass for a damaged log.
+func removeLog(dir string) error {
+	trash := filepath.Join(filepath.Dir(dir), "discarded")
+	if err := os.RemoveAll(trash); err != nil {
+		return err
+	}
+	if os.Rename(dir, trash) != nil { // the disk may be too full even for that
+		return os.RemoveAll(dir)
+	}
+	return os.RemoveAll(trash)
 }
 
 // readLog reads a log to its end, but for a last record that a crash left unfinished.

@@ -121,7 +121,7 @@ func TestALogThatCanBeReadHasNoHole(t *testing.T) {
 				t.Fatal("it passes for an empty disk")
 			}
 			founded := t.TempDir()
-			must(0, transplant(l, founded, embed.DefaultInitialAdvertisePeerURLs))
+			must(0, transplant(l, founded, embed.DefaultInitialAdvertisePeerURLs, firstTerm(1)))
 			if keys := keysIn(t, founded); l.index == whole.index && keys != len(moments)*keysBetween {
 				t.Errorf("its log is the latest, and it founds a catalog of %d keys", keys)
 			}

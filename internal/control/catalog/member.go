@@ -7,7 +7,7 @@
 //
 //   - Someone leads: it has its old member removed, and joins as an empty learner.
 //   - Everyone waits: the one with the best log founds the cluster anew, alone and
-//     with that whole log, and the others join it.
+//     with that whole log, and the others join it. Foundings are numbered (pledge.go).
 //
 // A running member that can never again be part of a quorum gives up its proof, and waits too.
 // Nothing is written until a quorum of the voters is a majority of all the processes.
@@ -92,6 +92,7 @@ type Member struct {
 	awaited  atomic.Pointer[string]               // what it waits for; empty once it is a voter
 	stalled  atomic.Bool
 	door     door
+	pledges  pledges
 }
 
 // New prepares a member, and registers the calls that members make to each other.
@@ -111,7 +112,7 @@ func New(cfg Config, server grpc.ServiceRegistrar) (*Member, error) {
 	if m.lock, err = fileutil.TryLockFile(filepath.Join(cfg.Dir, "lock"), os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
 		return nil, fmt.Errorf("%s can't be locked; is another process using it? %w", cfg.Dir, err)
 	}
-	if err := m.prove(); err != nil {
+	if err := errors.Join(m.pledges.load(cfg.Dir), m.prove()); err != nil {
 		return nil, err
 	}
 	m.trusted.Store(cfg.TrustDisk)
@@ -148,7 +149,10 @@ func (m *Member) prove() (err error) {
 // Trust lets a majority found the cluster anew without hearing from the rest, and reports whether
 // that was needed. If one of that majority has an old disk, the latest changes may be lost.
 func (m *Member) Trust() (waiting bool) {
-	if s := m.standing.Load(); m.Elected() != "" || waits(s) && s.LastIndex == 0 { // nobody can vouch for an empty disk
+	if e := m.etcd.Load(); e != nil && m.Elected() != "" && m.redundant(e) {
+		return false
+	}
+	if s := m.standing.Load(); waits(s) && s.LastIndex == 0 { // nobody can vouch for an empty disk
 		return false
 	}
 	m.trusted.Store(true)
@@ -204,7 +208,7 @@ func (m *Member) Ready() error {
 		return errors.New(awaited)
 	case e == nil || e.Server.Lead() == 0:
 		return errors.New(noLeader)
-	case !redundant(len(e.voters()), len(m.cfg.Controls)):
+	case !m.redundant(e):
 		return errors.New(tooFew)
 	}
 	return nil
@@ -230,6 +234,8 @@ func (m *Member) Bytes() int64 {
 	return 0
 }
 
+func (m *Member) redundant(e *etcd) bool { return redundant(len(e.voters()), len(m.cfg.Controls)) }
+
 func (m *Member) indexOf(url string) int {
 	return slices.IndexFunc(m.cfg.Controls, func(address string) bool { return peerURL(address) == url })
 }
@@ -241,10 +247,19 @@ func (m *Member) waitsFor(what string) {
 }
 
 func (m *Member) waitsForAbsent(v view) {
-	if absent := v.absent(m.cfg.Controls); len(absent) > 0 {
-		m.waitsFor("waiting for " + strings.Join(absent, " and ") +
-			", which may hold the latest changes, or may have another --control or --secrets. " + m.cfg.Remedy)
+	if advice := m.adviceOnAbsent(v); advice != "" {
+		m.waitsFor(advice)
 	}
+}
+
+// adviceOnAbsent returns "" if nobody is.
+func (m *Member) adviceOnAbsent(v view) string {
+	absent := v.absent(m.cfg.Controls)
+	if len(absent) == 0 {
+		return ""
+	}
+	return "waiting for " + strings.Join(absent, " and ") +
+		", which may hold the latest changes, or may have another --control or --secrets. " + m.cfg.Remedy
 }
 
 func (m *Member) run(e *etcd) {
@@ -260,7 +275,7 @@ func (m *Member) enter(ctx context.Context) (*etcd, error) {
 	trusted := m.trusted.Load()
 	m.standing.Store(&wire.CatalogStanding{
 		Controls: m.cfg.Controls, Spell: rand.Uint64() | 1,
-		LastTerm: best.term, LastIndex: best.index, TrustDisk: trusted, NoRoom: noRoom != nil,
+		LastTerm: best.term, LastIndex: best.index, TrustDisk: trusted, NoRoom: noRoom != nil, Damaged: damaged,
 	})
 	defer m.standing.Store(nil)
 	for before := (view)(nil); wait.For(ctx, lookEvery); {
@@ -273,23 +288,27 @@ func (m *Member) enter(ctx context.Context) (*etcd, error) {
 			continue
 		}
 		now := m.look(ctx)
-		if leader := now.leader(); leader >= 0 {
-			if roster, err := m.knock(ctx, leader); err == nil {
-				m.standing.Store(nil)
-				return m.join(ctx, roster)
+		switch leader, holder, pledged := now.leader(), now.onlyCopy(), now[m.self].Pledged; {
+		case leader >= 0:
+			roster, err := m.knock(ctx, leader, pledged)
+			if err != nil {
+				m.waitsFor("waiting for its turn to join")
+				break
 			}
-			m.waitsFor("waiting for its turn to join")
-		} else if now.founder() == m.self && best.index == 0 && damaged != "" {
-			m.waitsFor("the only copy of the catalog, in " + damaged + ", is damaged; put back a copy of that folder, or remove it to start with no tables, and restart")
-		} else if now.founder() == m.self && now.sameSpells(before) {
+			if err := m.stopWaiting(pledged); err != nil {
+				return nil, err
+			}
+			return m.join(ctx, roster)
+		case now.founder() >= 0 && holder >= 0:
+			m.waitsFor("the only copy of the catalog, in " + now[holder].Damaged + " at " + m.cfg.Controls[holder] +
+				", is damaged; put back a copy of that folder, or remove it to start with no tables, and restart that process")
+		case now.founder() == m.self && now.sameSpells(before):
 			// Two looks that agree prove an instant at which everyone was waiting.
-			m.standing.Store(nil)
-			// A third, now that it is seen to have stopped, shuts out one that has since found room and outranks it.
-			if now[m.self] = nil; !m.look(ctx).sameSpells(now) {
-				return nil, errors.New("another process has moved meanwhile")
+			if err := m.stopWaiting(pledged); err != nil {
+				return nil, err
 			}
-			return m.found(ctx, best)
-		} else {
+			return m.found(ctx, best, now)
+		default:
 			m.waitsForAbsent(now)
 		}
 		before = now
@@ -297,15 +316,25 @@ func (m *Member) enter(ctx context.Context) (*etcd, error) {
 	return nil, ctx.Err()
 }
 
-func (m *Member) knock(ctx context.Context, leader int) (*wire.CatalogRoster, error) {
+func (m *Member) knock(ctx context.Context, leader int, pledged uint64) (*wire.CatalogRoster, error) {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
-	return wire.NewCatalogClient(m.others[leader]).Join(ctx, &wire.CatalogJoin{Address: m.cfg.Advertise})
+	return wire.NewCatalogClient(m.others[leader]).Join(ctx, &wire.CatalogJoin{Address: m.cfg.Advertise, Pledged: pledged})
 }
 
-func (m *Member) found(ctx context.Context, best log) (*etcd, error) {
-	slog.Info("catalog: founding the cluster on this process's log", "term", best.term, "index", best.index)
-	e, err := startFounder(m.cfg, m.marker, best)
+// found makes a new cluster on the best log of the view.
+func (m *Member) found(ctx context.Context, best log, v view) (*etcd, error) {
+	founding := v.nextFounding()
+	// A third look, now that it is seen to have stopped, shuts out one that has since found room and outranks it.
+	v[m.self] = nil
+	if !m.look(ctx).sameSpells(v) {
+		return nil, errors.New("another process has moved meanwhile")
+	}
+	if err := m.gatherPledges(ctx, v, founding); err != nil {
+		return nil, err
+	}
+	slog.Info("catalog: founding the cluster on this process's log", "founding", founding, "term", best.term, "index", best.index)
+	e, err := m.startFounder(best, founding)
 	if err != nil {
 		return nil, err
 	}
@@ -319,7 +348,7 @@ func (m *Member) found(ctx context.Context, best log) (*etcd, error) {
 // join keeps the older logs until the new one has caught up, since the leader may be alone.
 func (m *Member) join(ctx context.Context, roster *wire.CatalogRoster) (*etcd, error) {
 	m.waitsFor("copying the catalog from its leader")
-	e, err := startLearner(m.cfg, m.marker, roster)
+	e, err := m.startLearner(roster)
 	if err != nil {
 		return nil, err
 	}
@@ -372,12 +401,13 @@ func (m *Member) look(ctx context.Context) view {
 }
 
 func (m *Member) ownStanding() *wire.CatalogStanding {
-	if s := m.standing.Load(); s != nil {
-		return s
+	s := m.standing.Load().CloneVT()
+	if s == nil {
+		s = &wire.CatalogStanding{Controls: m.cfg.Controls, Member: m.id.Load(), TrustDisk: m.trusted.Load()}
+		if e := m.etcd.Load(); e != nil {
+			s.Leading, s.LastTerm = e.leading(), e.Server.Term()
+		}
 	}
-	s := &wire.CatalogStanding{Controls: m.cfg.Controls, Member: m.id.Load(), TrustDisk: m.trusted.Load()}
-	if e := m.etcd.Load(); e != nil {
-		s.Leading = e.leading()
-	}
+	s.LastFounding, s.Pledged = m.pledges.highest.Load(), m.pledges.current.Load()
 	return s
 }

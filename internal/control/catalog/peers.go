@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"crypto/tls"
+	"errors"
 	"io"
 	stdlog "log"
 	"net"
@@ -69,7 +70,8 @@ func (c timeoutConn) Write(p []byte) (int, error) {
 // A member sends Raft's messages in its responses to the streams that its peers have opened. While it has none
 // it would post them instead, unseen, so posts are turned away; Raft takes them for lost. Snapshots are
 // still posted, and promise nothing: they hold only what is committed, and their receiver keeps it too.
-func servePeers(listener net.Listener, e *embed.Etcd, beforeSending func()) *http.Server {
+// Those are verified first (copies.go).
+func servePeers(listener net.Listener, e *embed.Etcd, beforeSending func(), onBadCopy func(error)) *http.Server {
 	handler := etcdhttp.NewPeerHandler(e.GetLogger(), e.Server)
 	server := &http.Server{ReadTimeout: snapshotTimeout, ErrorLog: stdlog.New(io.Discard, "", 0)}
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
@@ -78,11 +80,20 @@ func servePeers(listener net.Listener, e *embed.Etcd, beforeSending func()) *htt
 		}
 	}
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == rafthttp.RaftPrefix {
+		switch w := (watchedWriter{w, beforeSending}); r.URL.Path {
+		case rafthttp.RaftPrefix:
 			http.Error(w, "use a stream", http.StatusServiceUnavailable)
-			return
+		case rafthttp.RaftSnapshotPrefix:
+			err := receiveSnapshot(e.Config().Dir, handler, w, r)
+			if errors.Is(err, errBadCopy) {
+				onBadCopy(err)
+			}
+			if err != nil {
+				http.Error(w, err.Error(), http.StatusInternalServerError)
+			}
+		default:
+			handler.ServeHTTP(w, r)
 		}
-		handler.ServeHTTP(watchedWriter{w, beforeSending}, r)
 	})
 	go func() { _ = server.Serve(listener) }() // it returns only when it is closed
 	return server

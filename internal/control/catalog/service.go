@@ -49,6 +49,19 @@ func (s service) Standing(context.Context, *wire.Empty) (*wire.CatalogStanding, 
 	return s.m.ownStanding(), nil
 }
 
+func (s service) Verify(context.Context, *wire.Empty) (*wire.Empty, error) {
+	e := s.m.etcd.Load()
+	if e == nil || !s.m.door.TryLock() { // nobody is let in meanwhile
+		return nil, errNotNow
+	}
+	defer s.m.door.Unlock()
+	return &wire.Empty{}, e.verify()
+}
+
+func (s service) Pledge(_ context.Context, request *wire.CatalogPledge) (*wire.Empty, error) {
+	return &wire.Empty{}, s.m.pledges.give(request.Founding, func() bool { return s.m.standing.Load().GetSpell() == request.Spell })
+}
+
 func (s service) Join(ctx context.Context, request *wire.CatalogJoin) (*wire.CatalogRoster, error) {
 	e, d, url := s.m.etcd.Load(), &s.m.door, peerURL(request.Address)
 	if e == nil || !e.leading() || s.m.indexOf(url) < 0 || !d.TryLock() {
@@ -59,6 +72,9 @@ func (s service) Join(ctx context.Context, request *wire.CatalogJoin) (*wire.Cat
 	defer cancel()
 	if err := e.catchUp(ctx); err != nil {
 		return nil, err
+	}
+	if !s.m.redundant(e) && request.Pledged != e.founding() {
+		return nil, status.Error(codes.FailedPrecondition, "the process has not pledged itself to this founding")
 	}
 	members := e.Server.Cluster().Members()
 	joining := slices.ContainsFunc(members, func(m *membership.Member) bool { return m.IsLearner && m.PeerURLs[0] == d.holder })

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"strings"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 
@@ -28,7 +29,7 @@ func (m *Member) resume(ctx context.Context, last log) (_ *etcd, err error) {
 			panic(cause)
 		}
 	}()
-	e, err := start(m.cfg, m.marker, etcdConfig(m.cfg, m.marker, last.dir))
+	e, err := m.start(etcdConfig(m.cfg, m.marker, last.dir))
 	if err != nil {
 		return nil, err
 	}
@@ -44,12 +45,17 @@ func (m *Member) stay(ctx context.Context, e *etcd) error {
 			return errRemoved
 		default:
 		}
-		if e.Server.Lead() != 0 {
+		led := e.Server.Lead() != 0
+		if led && m.redundant(e) {
 			m.settle(e)
 			continue
 		}
 		v := m.look(ctx)
 		switch leader := v.leader(); {
+		case led && e.leading() && v.forsaken(e.founding()) && !m.redundant(e):
+			return errors.New("the others have gone on without this founding")
+		case led:
+			m.waitsFor(strings.TrimSuffix(tooFew+"; "+m.adviceOnAbsent(v), "; "))
 		case v.doomed(m.voters(e)):
 			return errors.New("too many voters have restarted with no proof of their disks")
 		case leader >= 0 && e.Server.Cluster().Member(types.ID(v[leader].Member)) == nil:
@@ -63,13 +69,9 @@ func (m *Member) stay(ctx context.Context, e *etcd) error {
 	return ctx.Err()
 }
 
-// settle is for a member that has a leader. A founder gets no mark while it is alone, or it could
+// settle is for a member of a redundant cluster that has a leader. A founder gets no mark while it is alone, or it could
 // resume as the leader of a second cluster, after the others had been told to do without it.
 func (m *Member) settle(e *etcd) {
-	if !redundant(len(e.voters()), len(m.cfg.Controls)) {
-		m.waitsFor(tooFew)
-		return
-	}
 	m.marker.follow(e.dir)
 	m.trusted.Store(false) // it was for one wait
 	m.waitsFor("")

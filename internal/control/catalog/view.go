@@ -13,8 +13,44 @@ type view []*wire.CatalogStanding
 
 func waits(s *wire.CatalogStanding) bool { return s.GetSpell() != 0 }
 
-// leader returns a process that believes that it leads, or -1.
-func (v view) leader() int { return slices.IndexFunc(v, (*wire.CatalogStanding).GetLeading) }
+// leader returns the latest of the processes that believe that they lead, or -1.
+func (v view) leader() int {
+	latest := -1
+	for i, s := range v {
+		if s.GetLeading() && (latest < 0 || s.LastTerm > v[latest].LastTerm) {
+			latest = i
+		}
+	}
+	return latest
+}
+
+// nextFounding returns a number above that of every founding that these processes have a record of.
+func (v view) nextFounding() uint64 {
+	var last uint64
+	for _, s := range v {
+		last = max(last, s.GetLastFounding(), foundingOf(s.GetLastTerm()))
+	}
+	return last + 1
+}
+
+// forsaken reports whether too few processes are still pledged to a founding for it ever to serve.
+func (v view) forsaken(founding uint64) bool {
+	possible := 0
+	for _, s := range v {
+		if s != nil && s.Pledged == founding || s == nil && !v.trusting() {
+			possible++
+		}
+	}
+	return possible <= len(v)/2
+}
+
+// onlyCopy returns a process whose damaged log is all that is left of the catalog, or -1.
+func (v view) onlyCopy() int {
+	if slices.ContainsFunc(v, func(s *wire.CatalogStanding) bool { return s != nil && (!waits(s) || s.LastIndex > 0) }) {
+		return -1
+	}
+	return slices.IndexFunc(v, func(s *wire.CatalogStanding) bool { return s.GetDamaged() != "" })
+}
 
 // founder returns the process that may found the cluster anew, or -1 if none may.
 //

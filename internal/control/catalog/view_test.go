@@ -68,3 +68,32 @@ func TestWhenARunningMemberGivesUp(t *testing.T) {
 		}
 	}
 }
+
+func TestWhenAFounderGivesUp(t *testing.T) {
+	pledged := func(founding uint64) *wire.CatalogStanding { return &wire.CatalogStanding{Pledged: founding} }
+	for name, c := range map[string]struct {
+		view view
+		want bool
+	}{
+		"one may yet join":              {view{pledged(4), pledged(4), pledged(0)}, false},
+		"one has restarted, one silent": {view{pledged(4), pledged(0), nil}, false},
+		"the same, and trusted":         {view{pledged(4), trusting(1, 1), nil}, true},
+		"both have moved on":            {view{pledged(4), pledged(5), pledged(0)}, true},
+	} {
+		if got := c.view.forsaken(4); got != c.want {
+			t.Errorf("%s: forsaken is %v", name, got)
+		}
+	}
+}
+
+func TestAPledgeOutlivesItsProcess(t *testing.T) {
+	root, free := t.TempDir(), func() bool { return true }
+	var first, second pledges
+	must(0, first.load(root))
+	must(0, first.give(9, free))
+	must(0, first.give(10, free))
+	must(0, second.load(root))
+	if second.give(10, free) == nil || second.current.Load() != 0 {
+		t.Error("the next process pledges itself to the same number again, or counts as still pledged")
+	}
+}

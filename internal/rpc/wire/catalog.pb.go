@@ -72,7 +72,7 @@ func (x BackupJob_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BackupJob_Stage.Descriptor instead.
 func (BackupJob_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{6, 0}
+	return file_catalog_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type CatalogStanding struct {
@@ -81,11 +81,15 @@ type CatalogStanding struct {
 	Member   uint64                 `protobuf:"fixed64,2,opt,name=member,proto3" json:"member,omitempty"`   // the etcd member that it runs or is about to resume, or zero while it waits
 	Leading  bool                   `protobuf:"varint,3,opt,name=leading,proto3" json:"leading,omitempty"`
 	// While it waits:
-	Spell         uint64 `protobuf:"fixed64,4,opt,name=spell,proto3" json:"spell,omitempty"`                      // drawn anew each time that it starts waiting
-	LastTerm      uint64 `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"` // of the best log on its disk
-	LastIndex     uint64 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	TrustDisk     bool   `protobuf:"varint,7,opt,name=trust_disk,json=trustDisk,proto3" json:"trust_disk,omitempty"` // also while it runs
-	NoRoom        bool   `protobuf:"varint,8,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`          // while it waits: its disk is too full to run a member
+	Spell     uint64 `protobuf:"fixed64,4,opt,name=spell,proto3" json:"spell,omitempty"`                      // drawn anew each time that it starts waiting
+	LastTerm  uint64 `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"` // of the best log on its disk; while it runs, its present term
+	LastIndex uint64 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	TrustDisk bool   `protobuf:"varint,7,opt,name=trust_disk,json=trustDisk,proto3" json:"trust_disk,omitempty"` // also while it runs
+	NoRoom    bool   `protobuf:"varint,8,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`          // while it waits: its disk is too full to run a member
+	Damaged   string `protobuf:"bytes,9,opt,name=damaged,proto3" json:"damaged,omitempty"`                       // while it waits: a folder on its disk with a log that can't be read
+	// At any time:
+	LastFounding  uint64 `protobuf:"varint,10,opt,name=last_founding,json=lastFounding,proto3" json:"last_founding,omitempty"` // the highest number of a founding that its disk records
+	Pledged       uint64 `protobuf:"varint,11,opt,name=pledged,proto3" json:"pledged,omitempty"`                               // the founding that it last pledged itself to, since it was started
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -176,16 +180,90 @@ func (x *CatalogStanding) GetNoRoom() bool {
 	return false
 }
 
+func (x *CatalogStanding) GetDamaged() string {
+	if x != nil {
+		return x.Damaged
+	}
+	return ""
+}
+
+func (x *CatalogStanding) GetLastFounding() uint64 {
+	if x != nil {
+		return x.LastFounding
+	}
+	return 0
+}
+
+func (x *CatalogStanding) GetPledged() uint64 {
+	if x != nil {
+		return x.Pledged
+	}
+	return 0
+}
+
+type CatalogPledge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Founding      uint64                 `protobuf:"varint,1,opt,name=founding,proto3" json:"founding,omitempty"`
+	Spell         uint64                 `protobuf:"fixed64,2,opt,name=spell,proto3" json:"spell,omitempty"` // in which the founder saw it waiting
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatalogPledge) Reset() {
+	*x = CatalogPledge{}
+	mi := &file_catalog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogPledge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogPledge) ProtoMessage() {}
+
+func (x *CatalogPledge) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogPledge.ProtoReflect.Descriptor instead.
+func (*CatalogPledge) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CatalogPledge) GetFounding() uint64 {
+	if x != nil {
+		return x.Founding
+	}
+	return 0
+}
+
+func (x *CatalogPledge) GetSpell() uint64 {
+	if x != nil {
+		return x.Spell
+	}
+	return 0
+}
+
 type CatalogJoin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Pledged       uint64                 `protobuf:"varint,2,opt,name=pledged,proto3" json:"pledged,omitempty"` // as in its standing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CatalogJoin) Reset() {
 	*x = CatalogJoin{}
-	mi := &file_catalog_proto_msgTypes[1]
+	mi := &file_catalog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -197,7 +275,7 @@ func (x *CatalogJoin) String() string {
 func (*CatalogJoin) ProtoMessage() {}
 
 func (x *CatalogJoin) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[1]
+	mi := &file_catalog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -210,7 +288,7 @@ func (x *CatalogJoin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogJoin.ProtoReflect.Descriptor instead.
 func (*CatalogJoin) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{1}
+	return file_catalog_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CatalogJoin) GetAddress() string {
@@ -218,6 +296,13 @@ func (x *CatalogJoin) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *CatalogJoin) GetPledged() uint64 {
+	if x != nil {
+		return x.Pledged
+	}
+	return 0
 }
 
 type CatalogMember struct {
@@ -230,7 +315,7 @@ type CatalogMember struct {
 
 func (x *CatalogMember) Reset() {
 	*x = CatalogMember{}
-	mi := &file_catalog_proto_msgTypes[2]
+	mi := &file_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -242,7 +327,7 @@ func (x *CatalogMember) String() string {
 func (*CatalogMember) ProtoMessage() {}
 
 func (x *CatalogMember) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[2]
+	mi := &file_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -255,7 +340,7 @@ func (x *CatalogMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogMember.ProtoReflect.Descriptor instead.
 func (*CatalogMember) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{2}
+	return file_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CatalogMember) GetId() uint64 {
@@ -281,7 +366,7 @@ type CatalogRoster struct {
 
 func (x *CatalogRoster) Reset() {
 	*x = CatalogRoster{}
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +378,7 @@ func (x *CatalogRoster) String() string {
 func (*CatalogRoster) ProtoMessage() {}
 
 func (x *CatalogRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +391,7 @@ func (x *CatalogRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogRoster.ProtoReflect.Descriptor instead.
 func (*CatalogRoster) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{3}
+	return file_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CatalogRoster) GetMembers() []*CatalogMember {
@@ -333,7 +418,7 @@ type TableRecord struct {
 
 func (x *TableRecord) Reset() {
 	*x = TableRecord{}
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +430,7 @@ func (x *TableRecord) String() string {
 func (*TableRecord) ProtoMessage() {}
 
 func (x *TableRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +443,7 @@ func (x *TableRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableRecord.ProtoReflect.Descriptor instead.
 func (*TableRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{4}
+	return file_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TableRecord) GetTable() *Table {
@@ -430,7 +515,7 @@ type TableTombstone struct {
 
 func (x *TableTombstone) Reset() {
 	*x = TableTombstone{}
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +527,7 @@ func (x *TableTombstone) String() string {
 func (*TableTombstone) ProtoMessage() {}
 
 func (x *TableTombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +540,7 @@ func (x *TableTombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableTombstone.ProtoReflect.Descriptor instead.
 func (*TableTombstone) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{5}
+	return file_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TableTombstone) GetId() uint64 {
@@ -500,7 +585,7 @@ type BackupJob struct {
 
 func (x *BackupJob) Reset() {
 	*x = BackupJob{}
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +597,7 @@ func (x *BackupJob) String() string {
 func (*BackupJob) ProtoMessage() {}
 
 func (x *BackupJob) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +610,7 @@ func (x *BackupJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupJob.ProtoReflect.Descriptor instead.
 func (*BackupJob) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{6}
+	return file_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BackupJob) GetId() uint64 {
@@ -574,7 +659,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +671,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +684,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7}
+	return file_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeRecord) GetNode() *Identity {
@@ -635,7 +720,7 @@ type Keyring struct {
 
 func (x *Keyring) Reset() {
 	*x = Keyring{}
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +732,7 @@ func (x *Keyring) String() string {
 func (*Keyring) ProtoMessage() {}
 
 func (x *Keyring) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +745,7 @@ func (x *Keyring) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keyring.ProtoReflect.Descriptor instead.
 func (*Keyring) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{8}
+	return file_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Keyring) GetKeys() []*AccessKey {
@@ -694,7 +779,7 @@ type KeyCall struct {
 
 func (x *KeyCall) Reset() {
 	*x = KeyCall{}
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +791,7 @@ func (x *KeyCall) String() string {
 func (*KeyCall) ProtoMessage() {}
 
 func (x *KeyCall) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +804,7 @@ func (x *KeyCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyCall.ProtoReflect.Descriptor instead.
 func (*KeyCall) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{9}
+	return file_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KeyCall) GetCall() uint64 {
@@ -745,7 +830,7 @@ type LostStores struct {
 
 func (x *LostStores) Reset() {
 	*x = LostStores{}
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +842,7 @@ func (x *LostStores) String() string {
 func (*LostStores) ProtoMessage() {}
 
 func (x *LostStores) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +855,7 @@ func (x *LostStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostStores.ProtoReflect.Descriptor instead.
 func (*LostStores) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{10}
+	return file_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LostStores) GetStores() []uint64 {
@@ -785,7 +870,7 @@ var File_catalog_proto protoreflect.FileDescriptor
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\rcatalog.proto\x12\vheatsink.v1\x1a\rcontrol.proto\x1a\n" +
-	"node.proto\x1a\x0fpartition.proto\"\xe9\x01\n" +
+	"node.proto\x1a\x0fpartition.proto\"\xc2\x02\n" +
 	"\x0fCatalogStanding\x12\x1a\n" +
 	"\bcontrols\x18\x01 \x03(\tR\bcontrols\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x06R\x06member\x12\x18\n" +
@@ -796,9 +881,17 @@ const file_catalog_proto_rawDesc = "" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12\x1d\n" +
 	"\n" +
 	"trust_disk\x18\a \x01(\bR\ttrustDisk\x12\x17\n" +
-	"\ano_room\x18\b \x01(\bR\x06noRoom\"'\n" +
+	"\ano_room\x18\b \x01(\bR\x06noRoom\x12\x18\n" +
+	"\adamaged\x18\t \x01(\tR\adamaged\x12#\n" +
+	"\rlast_founding\x18\n" +
+	" \x01(\x04R\flastFounding\x12\x18\n" +
+	"\apledged\x18\v \x01(\x04R\apledged\"A\n" +
+	"\rCatalogPledge\x12\x1a\n" +
+	"\bfounding\x18\x01 \x01(\x04R\bfounding\x12\x14\n" +
+	"\x05spell\x18\x02 \x01(\x06R\x05spell\"A\n" +
 	"\vCatalogJoin\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\":\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
+	"\apledged\x18\x02 \x01(\x04R\apledged\":\n" +
 	"\rCatalogMember\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
 	"\bpeer_url\x18\x02 \x01(\tR\apeerUrl\"E\n" +
@@ -847,11 +940,13 @@ const file_catalog_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"$\n" +
 	"\n" +
 	"LostStores\x12\x16\n" +
-	"\x06stores\x18\x01 \x03(\x06R\x06stores2\xc0\x01\n" +
+	"\x06stores\x18\x01 \x03(\x06R\x06stores2\xac\x02\n" +
 	"\aCatalog\x12<\n" +
 	"\bStanding\x12\x12.heatsink.v1.Empty\x1a\x1c.heatsink.v1.CatalogStanding\x12<\n" +
 	"\x04Join\x12\x18.heatsink.v1.CatalogJoin\x1a\x1a.heatsink.v1.CatalogRoster\x129\n" +
-	"\aPromote\x12\x1a.heatsink.v1.CatalogMember\x1a\x12.heatsink.v1.EmptyB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
+	"\aPromote\x12\x1a.heatsink.v1.CatalogMember\x1a\x12.heatsink.v1.Empty\x120\n" +
+	"\x06Verify\x12\x12.heatsink.v1.Empty\x1a\x12.heatsink.v1.Empty\x128\n" +
+	"\x06Pledge\x12\x1a.heatsink.v1.CatalogPledge\x1a\x12.heatsink.v1.EmptyB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
 var (
 	file_catalog_proto_rawDescOnce sync.Once
@@ -866,48 +961,53 @@ func file_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_catalog_proto_goTypes = []any{
 	(BackupJob_Stage)(0),    // 0: heatsink.v1.BackupJob.Stage
 	(*CatalogStanding)(nil), // 1: heatsink.v1.CatalogStanding
-	(*CatalogJoin)(nil),     // 2: heatsink.v1.CatalogJoin
-	(*CatalogMember)(nil),   // 3: heatsink.v1.CatalogMember
-	(*CatalogRoster)(nil),   // 4: heatsink.v1.CatalogRoster
-	(*TableRecord)(nil),     // 5: heatsink.v1.TableRecord
-	(*TableTombstone)(nil),  // 6: heatsink.v1.TableTombstone
-	(*BackupJob)(nil),       // 7: heatsink.v1.BackupJob
-	(*NodeRecord)(nil),      // 8: heatsink.v1.NodeRecord
-	(*Keyring)(nil),         // 9: heatsink.v1.Keyring
-	(*KeyCall)(nil),         // 10: heatsink.v1.KeyCall
-	(*LostStores)(nil),      // 11: heatsink.v1.LostStores
-	(*Table)(nil),           // 12: heatsink.v1.Table
-	(*Settings)(nil),        // 13: heatsink.v1.Settings
-	(*Directory)(nil),       // 14: heatsink.v1.Directory
-	(*Usage)(nil),           // 15: heatsink.v1.Usage
-	(*Backup)(nil),          // 16: heatsink.v1.Backup
-	(*Identity)(nil),        // 17: heatsink.v1.Identity
-	(*AccessKey)(nil),       // 18: heatsink.v1.AccessKey
-	(*Empty)(nil),           // 19: heatsink.v1.Empty
+	(*CatalogPledge)(nil),   // 2: heatsink.v1.CatalogPledge
+	(*CatalogJoin)(nil),     // 3: heatsink.v1.CatalogJoin
+	(*CatalogMember)(nil),   // 4: heatsink.v1.CatalogMember
+	(*CatalogRoster)(nil),   // 5: heatsink.v1.CatalogRoster
+	(*TableRecord)(nil),     // 6: heatsink.v1.TableRecord
+	(*TableTombstone)(nil),  // 7: heatsink.v1.TableTombstone
+	(*BackupJob)(nil),       // 8: heatsink.v1.BackupJob
+	(*NodeRecord)(nil),      // 9: heatsink.v1.NodeRecord
+	(*Keyring)(nil),         // 10: heatsink.v1.Keyring
+	(*KeyCall)(nil),         // 11: heatsink.v1.KeyCall
+	(*LostStores)(nil),      // 12: heatsink.v1.LostStores
+	(*Table)(nil),           // 13: heatsink.v1.Table
+	(*Settings)(nil),        // 14: heatsink.v1.Settings
+	(*Directory)(nil),       // 15: heatsink.v1.Directory
+	(*Usage)(nil),           // 16: heatsink.v1.Usage
+	(*Backup)(nil),          // 17: heatsink.v1.Backup
+	(*Identity)(nil),        // 18: heatsink.v1.Identity
+	(*AccessKey)(nil),       // 19: heatsink.v1.AccessKey
+	(*Empty)(nil),           // 20: heatsink.v1.Empty
 }
 var file_catalog_proto_depIdxs = []int32{
-	3,  // 0: heatsink.v1.CatalogRoster.members:type_name -> heatsink.v1.CatalogMember
-	12, // 1: heatsink.v1.TableRecord.table:type_name -> heatsink.v1.Table
-	13, // 2: heatsink.v1.TableRecord.settings:type_name -> heatsink.v1.Settings
-	14, // 3: heatsink.v1.TableRecord.directory:type_name -> heatsink.v1.Directory
-	15, // 4: heatsink.v1.TableRecord.held:type_name -> heatsink.v1.Usage
+	4,  // 0: heatsink.v1.CatalogRoster.members:type_name -> heatsink.v1.CatalogMember
+	13, // 1: heatsink.v1.TableRecord.table:type_name -> heatsink.v1.Table
+	14, // 2: heatsink.v1.TableRecord.settings:type_name -> heatsink.v1.Settings
+	15, // 3: heatsink.v1.TableRecord.directory:type_name -> heatsink.v1.Directory
+	16, // 4: heatsink.v1.TableRecord.held:type_name -> heatsink.v1.Usage
 	0,  // 5: heatsink.v1.BackupJob.stage:type_name -> heatsink.v1.BackupJob.Stage
-	16, // 6: heatsink.v1.BackupJob.backup:type_name -> heatsink.v1.Backup
-	17, // 7: heatsink.v1.NodeRecord.node:type_name -> heatsink.v1.Identity
-	18, // 8: heatsink.v1.Keyring.keys:type_name -> heatsink.v1.AccessKey
-	10, // 9: heatsink.v1.Keyring.calls:type_name -> heatsink.v1.KeyCall
-	19, // 10: heatsink.v1.Catalog.Standing:input_type -> heatsink.v1.Empty
-	2,  // 11: heatsink.v1.Catalog.Join:input_type -> heatsink.v1.CatalogJoin
-	3,  // 12: heatsink.v1.Catalog.Promote:input_type -> heatsink.v1.CatalogMember
-	1,  // 13: heatsink.v1.Catalog.Standing:output_type -> heatsink.v1.CatalogStanding
-	4,  // 14: heatsink.v1.Catalog.Join:output_type -> heatsink.v1.CatalogRoster
-	19, // 15: heatsink.v1.Catalog.Promote:output_type -> heatsink.v1.Empty
-	13, // [13:16] is the sub-list for method output_type
-	10, // [10:13] is the sub-list for method input_type
+	17, // 6: heatsink.v1.BackupJob.backup:type_name -> heatsink.v1.Backup
+	18, // 7: heatsink.v1.NodeRecord.node:type_name -> heatsink.v1.Identity
+	19, // 8: heatsink.v1.Keyring.keys:type_name -> heatsink.v1.AccessKey
+	11, // 9: heatsink.v1.Keyring.calls:type_name -> heatsink.v1.KeyCall
+	20, // 10: heatsink.v1.Catalog.Standing:input_type -> heatsink.v1.Empty
+	3,  // 11: heatsink.v1.Catalog.Join:input_type -> heatsink.v1.CatalogJoin
+	4,  // 12: heatsink.v1.Catalog.Promote:input_type -> heatsink.v1.CatalogMember
+	20, // 13: heatsink.v1.Catalog.Verify:input_type -> heatsink.v1.Empty
+	2,  // 14: heatsink.v1.Catalog.Pledge:input_type -> heatsink.v1.CatalogPledge
+	1,  // 15: heatsink.v1.Catalog.Standing:output_type -> heatsink.v1.CatalogStanding
+	5,  // 16: heatsink.v1.Catalog.Join:output_type -> heatsink.v1.CatalogRoster
+	20, // 17: heatsink.v1.Catalog.Promote:output_type -> heatsink.v1.Empty
+	20, // 18: heatsink.v1.Catalog.Verify:output_type -> heatsink.v1.Empty
+	20, // 19: heatsink.v1.Catalog.Pledge:output_type -> heatsink.v1.Empty
+	15, // [15:20] is the sub-list for method output_type
+	10, // [10:15] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -927,7 +1027,7 @@ func file_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,8 @@ const (
 	Catalog_Standing_FullMethodName = "/heatsink.v1.Catalog/Standing"
 	Catalog_Join_FullMethodName     = "/heatsink.v1.Catalog/Join"
 	Catalog_Promote_FullMethodName  = "/heatsink.v1.Catalog/Promote"
+	Catalog_Verify_FullMethodName   = "/heatsink.v1.Catalog/Verify"
+	Catalog_Pledge_FullMethodName   = "/heatsink.v1.Catalog/Pledge"
 )
 
 // CatalogClient is the client API for Catalog service.
@@ -35,6 +37,10 @@ type CatalogClient interface {
 	Join(ctx context.Context, in *CatalogJoin, opts ...grpc.CallOption) (*CatalogRoster, error)
 	// Promote makes that learner a voter, if it has caught up. It may be repeated.
 	Promote(ctx context.Context, in *CatalogMember, opts ...grpc.CallOption) (*Empty, error)
+	// Verify has a running member check its own database, and leave the catalog if that is damaged.
+	Verify(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
+	// Pledge has a waiting process record a founding's number, and forsake all earlier foundings.
+	Pledge(ctx context.Context, in *CatalogPledge, opts ...grpc.CallOption) (*Empty, error)
 }
 
 type catalogClient struct {
@@ -75,6 +81,26 @@ func (c *catalogClient) Promote(ctx context.Context, in *CatalogMember, opts ...
 	return out, nil
 }
 
+func (c *catalogClient) Verify(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Catalog_Verify_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *catalogClient) Pledge(ctx context.Context, in *CatalogPledge, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Catalog_Pledge_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CatalogServer is the server API for Catalog service.
 // All implementations must embed UnimplementedCatalogServer
 // for forward compatibility.
@@ -84,6 +110,10 @@ type CatalogServer interface {
 	Join(context.Context, *CatalogJoin) (*CatalogRoster, error)
 	// Promote makes that learner a voter, if it has caught up. It may be repeated.
 	Promote(context.Context, *CatalogMember) (*Empty, error)
+	// Verify has a running member check its own database, and leave the catalog if that is damaged.
+	Verify(context.Context, *Empty) (*Empty, error)
+	// Pledge has a waiting process record a founding's number, and forsake all earlier foundings.
+	Pledge(context.Context, *CatalogPledge) (*Empty, error)
 	mustEmbedUnimplementedCatalogServer()
 }
 
@@ -102,6 +132,12 @@ func (UnimplementedCatalogServer) Join(context.Context, *CatalogJoin) (*CatalogR
 }
 func (UnimplementedCatalogServer) Promote(context.Context, *CatalogMember) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Promote not implemented")
+}
+func (UnimplementedCatalogServer) Verify(context.Context, *Empty) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method Verify not implemented")
+}
+func (UnimplementedCatalogServer) Pledge(context.Context, *CatalogPledge) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method Pledge not implemented")
 }
 func (UnimplementedCatalogServer) mustEmbedUnimplementedCatalogServer() {}
 func (UnimplementedCatalogServer) testEmbeddedByValue()                 {}
@@ -178,6 +214,42 @@ func _Catalog_Promote_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Catalog_Verify_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).Verify(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_Verify_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).Verify(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Catalog_Pledge_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CatalogPledge)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).Pledge(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_Pledge_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).Pledge(ctx, req.(*CatalogPledge))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Catalog_ServiceDesc is the grpc.ServiceDesc for Catalog service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -196,6 +268,14 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Promote",
 			Handler:    _Catalog_Promote_Handler,
+		},
+		{
+			MethodName: "Verify",
+			Handler:    _Catalog_Verify_Handler,
+		},
+		{
+			MethodName: "Pledge",
+			Handler:    _Catalog_Pledge_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -32,6 +32,9 @@ func (m *CatalogStanding) CloneVT() *CatalogStanding {
 	r.LastIndex = m.LastIndex
 	r.TrustDisk = m.TrustDisk
 	r.NoRoom = m.NoRoom
+	r.Damaged = m.Damaged
+	r.LastFounding = m.LastFounding
+	r.Pledged = m.Pledged
 	if rhs := m.Controls; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -48,12 +51,31 @@ func (m *CatalogStanding) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *CatalogPledge) CloneVT() *CatalogPledge {
+	if m == nil {
+		return (*CatalogPledge)(nil)
+	}
+	r := new(CatalogPledge)
+	r.Founding = m.Founding
+	r.Spell = m.Spell
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *CatalogPledge) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *CatalogJoin) CloneVT() *CatalogJoin {
 	if m == nil {
 		return (*CatalogJoin)(nil)
 	}
 	r := new(CatalogJoin)
 	r.Address = m.Address
+	r.Pledged = m.Pledged
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -300,11 +322,42 @@ func (this *CatalogStanding) EqualVT(that *CatalogStanding) bool {
 	if this.NoRoom != that.NoRoom {
 		return false
 	}
+	if this.Damaged != that.Damaged {
+		return false
+	}
+	if this.LastFounding != that.LastFounding {
+		return false
+	}
+	if this.Pledged != that.Pledged {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *CatalogStanding) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*CatalogStanding)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *CatalogPledge) EqualVT(that *CatalogPledge) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Founding != that.Founding {
+		return false
+	}
+	if this.Spell != that.Spell {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *CatalogPledge) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*CatalogPledge)
 	if !ok {
 		return false
 	}
@@ -317,6 +370,9 @@ func (this *CatalogJoin) EqualVT(that *CatalogJoin) bool {
 		return false
 	}
 	if this.Address != that.Address {
+		return false
+	}
+	if this.Pledged != that.Pledged {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -644,6 +700,23 @@ func (m *CatalogStanding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Pledged != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Pledged))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.LastFounding != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastFounding))
+		i--
+		dAtA[i] = 0x50
+	}
+	if len(m.Damaged) > 0 {
+		i -= len(m.Damaged)
+		copy(dAtA[i:], m.Damaged)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Damaged)))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if m.NoRoom {
 		i--
 		if m.NoRoom {
@@ -708,6 +781,50 @@ func (m *CatalogStanding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *CatalogPledge) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *CatalogPledge) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *CatalogPledge) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Spell != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Spell))
+		i--
+		dAtA[i] = 0x11
+	}
+	if m.Founding != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Founding))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *CatalogJoin) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -737,6 +854,11 @@ func (m *CatalogJoin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Pledged != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Pledged))
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Address) > 0 {
 		i -= len(m.Address)
@@ -1313,6 +1435,32 @@ func (m *CatalogStanding) SizeVT() (n int) {
 	if m.NoRoom {
 		n += 2
 	}
+	l = len(m.Damaged)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LastFounding != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastFounding))
+	}
+	if m.Pledged != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Pledged))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *CatalogPledge) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Founding != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Founding))
+	}
+	if m.Spell != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1326,6 +1474,9 @@ func (m *CatalogJoin) SizeVT() (n int) {
 	l = len(m.Address)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Pledged != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Pledged))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1707,6 +1858,156 @@ func (m *CatalogStanding) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NoRoom = bool(v != 0)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Damaged", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Damaged = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastFounding", wireType)
+			}
+			m.LastFounding = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastFounding |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pledged", wireType)
+			}
+			m.Pledged = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Pledged |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *CatalogPledge) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: CatalogPledge: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: CatalogPledge: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Founding", wireType)
+			}
+			m.Founding = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Founding |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spell", wireType)
+			}
+			m.Spell = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Spell = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1790,6 +2091,25 @@ func (m *CatalogJoin) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Address = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pledged", wireType)
+			}
+			m.Pledged = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Pledged |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

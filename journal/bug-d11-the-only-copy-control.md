@@ -1,0 +1,13 @@
+# D11: control replaced the only copy of the catalog with an empty one
+
+**How it showed.** Two control processes had empty disks, and the third a damaged log beside a sound database. One of the two founded an empty catalog, in which the first access key was valid again. The third joined it, and deleted its folder.
+
+**The cause.** Only the would-be founder asked whether it had a damaged log. And a process that had joined deleted all its other folders, whether or not it could read them.
+
+**The fix.** A waiting process tells the others of a damaged folder, and nobody founds an empty catalog while one does. Each says in its `/readyz` where that folder is.
+A folder that can't be read is never deleted: it is renamed `damaged-*`, and `docs/operations.md` gives the way back. A sound log is renamed before it is deleted, so that what a crash leaves of it doesn't pass for a damaged one.
+
+**The cost.** A folder that is set aside takes about 130 MB and its database until an operator deletes it. An old log is read once more before it is deleted.
+`trust-disks` doesn't end this wait, as it never did with one process: an operator puts back a copy, or removes the folder. No command makes a catalog from a sound database whose log is damaged.
+
+**The tests.** `TestTheOnlyCopyAmongThreeIsNotReplacedByAnEmptyCatalog`, `TestALogThatWasSetAsideCanBePutBack`.
