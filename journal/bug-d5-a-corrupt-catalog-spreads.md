@@ -14,4 +14,4 @@ The first idea was to check in `Join`: the leader before it admits a process, an
 **The cost.** Each snapshot is written and read once more by its receiver, and needs room for one more copy of the database while it arrives. With a damaged leader, control is down until the catalog has been founded anew, which takes a few seconds.
 Damage that nobody reads is still found only at that process's next start or election.
 
-**The tests.** `TestOneCorruptCopyDoesNotSpreadInARollingReboot`.
+**The tests.** `TestOneCorruptCopyDoesNotSpreadInARollingReboot`, `TestACorruptCopyDoesNotSpreadToAFollowerThatIsBehind`.

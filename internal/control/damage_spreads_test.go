@@ -3,6 +3,7 @@ package control_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,7 +12,7 @@ import (
 	"time"
 
 	"heatsink/internal/cli/cluster"
-	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/lab/clustertest"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -77,9 +78,6 @@ func TestTheOnlyCopyAmongThreeIsNotReplacedByAnEmptyCatalog(t *testing.T) {
 // One bit flips in one process's database, outside the records that the digest covers, and puts two of bbolt's keys out of order.
 // "It exits or leaves the catalog, and rejoins with another's copy." Something starts it again whenever it exits, as the systemd unit does.
 func TestABitFlippedOutsideTheRecordsCausesNoCrashLoop(t *testing.T) {
-	if knownbug.FailsSlowly(t, "H10") {
-		return
-	}
 	t.Parallel()
 	for _, how := range []string{"a restart", "a power cut"} {
 		t.Run(how, func(t *testing.T) {
@@ -156,5 +154,30 @@ func TestALogThatWasSetAsideCanBePutBack(t *testing.T) {
 	for _, m := range r.controls {
 		r.must(m.Start())
 	}
+	r.wantAllTables()
+}
+
+// A follower that has fallen behind the log is sent the database too, and etcd would put it in the place of its own.
+func TestACorruptCopyDoesNotSpreadToAFollowerThatIsBehind(t *testing.T) {
+	if !clustertest.Long() {
+		t.Skip("it takes most of a minute; set HEATSINK_LONG_TESTS")
+	}
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 3})
+	r.create()
+	r.wantAllTables()
+	elected, others := r.elected()
+	behind := others[0]
+	r.must(behind.Stop())
+	time.Sleep(31 * time.Second) // etcd keeps its whole log for 30 s after it has sent a snapshot, as it did to each that joined
+	for i := range 400 {         // more entries than the leader keeps
+		_, err := r.control.CreateAccessKey(r.ctx, &wire.AccessKey{Tables: []string{fmt.Sprint("t", i)}, Read: true})
+		r.must(err)
+	}
+	r.damage(elected, database)
+	r.must(behind.Start())
+	r.await("it has refused a copy", func() bool { return timesInWholeLog(behind, "refused the leader's copy") > 0 })
+	r.await("the sender has set its own aside", func() bool { return timesInWholeLog(elected, "setting aside") > 0 })
+	r.awaitReady(r.controls...)
 	r.wantAllTables()
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
@@ -109,7 +110,7 @@ func (s *service) ready() error {
 		return err
 	}
 	if s.member.Elected() == s.cfg.Advertise && s.leader.Load() == nil {
-		return errors.New("reading the catalog")
+		return errors.New(cmp.Or(s.member.Obstacle(), "reading the catalog"))
 	}
 	return nil
 }

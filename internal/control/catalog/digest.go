@@ -1,24 +1,36 @@
 package catalog
 
 import (
+	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
+	"regexp"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/version"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 )
 
 // digestKey holds a digest of all the records, and is rewritten with every change to them. etcd's
 // database has no checksums, and one flipped bit in a table's seed would hide all of its items.
 const digestKey = "digest"
+
+var etcdVersion = regexp.MustCompile(`^3\.\d+\.0$`)
 
 var errDamaged = errors.New("the catalog's records don't match their digest")
 
@@ -68,7 +80,20 @@ func checkDatabase(path string) (applied uint64, err error) {
 		return 0, err
 	}
 	defer db.Close()
+	file, err := os.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
 	err = db.View(func(tx *bbolt.Tx) error {
+		pageSize := db.Info().PageSize
+		tree := pageTree{file: file, pageSize: pageSize, seen: make([]bool, tx.Size()/int64(pageSize))}
+		if err := tree.check(uint64(tx.Cursor().Bucket().Root()), nil, nil); err != nil {
+			return fmt.Errorf("%s is damaged: %w", path, err)
+		}
+		if err := checkOwnRecords(tx); err != nil {
+			return fmt.Errorf("%s is damaged: %w", path, err)
+		}
 		if meta := tx.Bucket(schema.Meta.Name()); meta != nil {
 			if index := meta.Get(schema.MetaConsistentIndexKeyName); index != nil {
 				applied = binary.BigEndian.Uint64(index)
@@ -82,12 +107,50 @@ func checkDatabase(path string) (applied uint64, err error) {
 	return applied, err
 }
 
+// checkOwnRecords reads what etcd keeps about the cluster, as it does at a start, where it panics at any fault.
+func checkOwnRecords(tx *bbolt.Tx) error {
+	return tx.ForEach(func(name []byte, bucket *bbolt.Bucket) error {
+		members, removed := bytes.Equal(name, schema.Members.Name()), bytes.Equal(name, schema.MembersRemoved.Name())
+		if bytes.Equal(name, schema.Key.Name()) {
+			return nil
+		}
+		// etcd would make an empty bucket in the place of one whose name has changed, and an empty catalog has no digest.
+		if !slices.ContainsFunc(schema.AllBuckets, func(b backend.Bucket) bool { return bytes.Equal(name, b.Name()) }) {
+			return fmt.Errorf("it has an unknown bucket, %q", name)
+		}
+		return bucket.ForEach(func(key, value []byte) (err error) {
+			switch {
+			case members:
+				var member membership.Member
+				if json.Unmarshal(value, &member) != nil || member.ID.String() != string(key) || len(member.PeerURLs) != 1 {
+					return fmt.Errorf("the record of the member %q can't be read", key)
+				}
+				_, err = types.NewURLs(member.PeerURLs)
+			case removed:
+				_, err = types.IDFromString(string(key))
+			case bytes.Equal(key, schema.ClusterClusterVersionKeyName), bytes.Equal(key, schema.MetaStorageVersionName):
+				if !etcdVersion.Match(value) || string(value) > version.Version {
+					return fmt.Errorf("it is of version %q", value)
+				}
+			case bytes.Equal(key, schema.MetaConfStateName):
+				err = json.Unmarshal(value, new(raftpb.ConfState))
+			case bytes.Equal(key, schema.ScheduledCompactKeyName), bytes.Equal(key, schema.FinishedCompactKeyName):
+				mvcc.BytesToRev(value)
+			}
+			return err
+		})
+	})
+}
+
 func checkRevisions(revisions *bbolt.Bucket) error {
 	var d digest
 	var stored []byte
 	err := revisions.ForEach(func(revision, raw []byte) error {
 		var kv mvccpb.KeyValue
 		err := proto.Unmarshal(raw, &kv)
+		if at := mvcc.BytesToRev(revision); !mvcc.IsTombstone(revision) && at.Main != kv.ModRevision {
+			return fmt.Errorf("revision %d is filed under %d", kv.ModRevision, at.Main)
+		}
 		switch name, isRecord := strings.CutPrefix(string(kv.Key), recordPrefix); {
 		case isRecord && mvcc.IsTombstone(revision):
 			d.set(name, nil)

@@ -28,10 +28,12 @@ const (
 	heartbeatMs, electionMs = 50, 750
 	// maxRequestBytes holds a commit that rewrites every record of the largest cluster.
 	maxRequestBytes = 128 << 20
-	// quotaBytes is etcd's own suggested maximum, some hundred times what 100,000 partitions need.
-	quotaBytes = 8 << 30
-	// snapshotEvery keeps short the log that a joining member replays.
-	snapshotEvery = 2000
+	// noQuota turns off etcd's limit on its file. At that limit it refuses every write, so nothing
+	// could be revoked or deleted to mend matters. The controller bounds what each access key writes.
+	noQuota = -1
+	// logEntries is how many entries pass between snapshots, and how many stay in memory for a follower
+	// that is behind. etcd can't bound either by bytes, and an entry can have megabytes.
+	logEntries = 256
 )
 
 // etcd is one run of one member. It has no client port: control calls it directly.
@@ -40,6 +42,8 @@ type etcd struct {
 	dir    string
 	marker *marker
 	peers  *http.Server
+
+	cannotShrink bool // a try has failed; only stay uses it
 }
 
 func (m *Member) startFounder(best log, founding uint64) (*etcd, error) {
@@ -91,8 +95,9 @@ func etcdConfig(cfg Config, marker *marker, dir string) *embed.Config {
 	c.PeerTLSInfo = peerTLS(cfg.Secrets)
 	c.TlsMinVersion = "TLS1.3"
 	c.TickMs, c.ElectionMs = heartbeatMs, electionMs
-	c.MaxRequestBytes, c.QuotaBackendBytes, c.SnapshotCount = maxRequestBytes, quotaBytes, snapshotEvery
-	c.AutoCompactionMode, c.AutoCompactionRetention = "revision", "100"
+	c.MaxRequestBytes, c.QuotaBackendBytes = maxRequestBytes, noQuota
+	c.SnapshotCount, c.SnapshotCatchUpEntries = logEntries, logEntries
+	c.AutoCompactionMode, c.AutoCompactionRetention = "revision", "100" // every five minutes; also see trimHistory
 	// That check refuses changes for seconds after any member connects. Ours need no such
 	// care: they remove only members that have stopped for good, and add only learners.
 	c.StrictReconfigCheck = false

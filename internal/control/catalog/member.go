@@ -90,6 +90,7 @@ type Member struct {
 	etcd     atomic.Pointer[etcd]                 // nil while it waits
 	standing atomic.Pointer[wire.CatalogStanding] // nil between waiting and running
 	awaited  atomic.Pointer[string]               // what it waits for; empty once it is a voter
+	obstacle atomic.Pointer[string]               // to its latest term; nil if that began
 	stalled  atomic.Bool
 	door     door
 	pledges  pledges

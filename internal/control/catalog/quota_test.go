@@ -12,7 +12,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/link"
 	"heatsink/internal/sys/secrets"
 )
@@ -49,18 +48,10 @@ func runSoleMember(t *testing.T, cfg Config, after func(*etcd)) (committed bool)
 	return committed
 }
 
-// When its file reaches quotaBytes, etcd logs an alarm, which every member stores, and refuses every write for as long as that is
+// When its file reached the quota of release 0.2, etcd logged an alarm, which every member stores. It refuses every write for as long as that is
 // stored. The test logs the same entry, to spare writing 8 GiB. The catalog is tiny, as it would be after the next compaction.
 func TestTheCatalogOutlivesItsQuota(t *testing.T) {
-	if knownbug.FailsSlowly(t, "S1") {
-		return
-	}
-	keys, address := filepath.Join(t.TempDir(), "secrets"), addressWithFreePeerPort(t)
-	must(secrets.Init(keys, "", ""))
-	cfg := Config{
-		Dir: t.TempDir(), Listen: address, Advertise: address, Controls: []string{address},
-		Secrets: must(secrets.Load(keys, secrets.Control)), Mark: filepath.Join(t.TempDir(), "mark"),
-	}
+	cfg := soleConfig(t)
 	if !runSoleMember(t, cfg, func(e *etcd) {
 		must(e.Server.Alarm(t.Context(), &etcdserverpb.AlarmRequest{
 			Action: etcdserverpb.AlarmRequest_ACTIVATE, Alarm: etcdserverpb.AlarmType_NOSPACE, MemberID: uint64(e.Server.MemberID()),
@@ -74,5 +65,45 @@ func TestTheCatalogOutlivesItsQuota(t *testing.T) {
 	must(0, os.Remove(cfg.Mark))
 	if !runSoleMember(t, cfg, func(*etcd) {}) {
 		t.Error("after founding the catalog anew, no term begins")
+	}
+}
+
+func soleConfig(t *testing.T) Config {
+	keys, address := filepath.Join(t.TempDir(), "secrets"), addressWithFreePeerPort(t)
+	must(secrets.Init(keys, "", ""))
+	return Config{
+		Dir: t.TempDir(), Listen: address, Advertise: address, Controls: []string{address},
+		Secrets: must(secrets.Load(keys, secrets.Control)), Mark: filepath.Join(t.TempDir(), "mark"),
+	}
+}
+
+// The catalog holds 80 MiB for a while, and then one record that is written over and over.
+func TestHistoryIsCompactedByItsBytesAndTheFileShrinks(t *testing.T) {
+	cfg, value := soleConfig(t), make([]byte, 1<<20)
+	m := must(New(cfg, link.NewServer(cfg.Secrets.TLS(secrets.Control))))
+	ctx, stop := context.WithTimeout(t.Context(), 2*time.Minute) // well short of a compaction by the clock
+	defer stop()
+	var running sync.WaitGroup
+	running.Go(func() { m.Run(ctx) })
+	size, shrunk := int64(0), false
+	m.Lead(ctx, func(ctx context.Context, term *Term) {
+		_, err := term.Load(ctx)
+		for _, value := range [][]byte{value, nil} {
+			for i := 0; i < 80 && err == nil; i++ {
+				err = term.Commit(ctx, map[string][]byte{fmt.Sprint(i): value})
+			}
+		}
+		for ; err == nil && !shrunk; time.Sleep(100 * time.Millisecond) {
+			err = term.Commit(ctx, map[string][]byte{"record": value})
+			size = term.etcd.Server.Backend().Size()
+			shrunk = size < leastWaste
+		}
+		if shrunk {
+			stop()
+		}
+	})
+	running.Wait()
+	if !shrunk {
+		t.Errorf("the file has %d MiB", size>>20)
 	}
 }

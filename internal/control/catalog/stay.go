@@ -48,6 +48,7 @@ func (m *Member) stay(ctx context.Context, e *etcd) error {
 		led := e.Server.Lead() != 0
 		if led && m.redundant(e) {
 			m.settle(e)
+			e.shrink()
 			continue
 		}
 		v := m.look(ctx)

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -31,6 +32,7 @@ type Term struct {
 	processes int
 	revision  int64
 	digest    digest
+	history   int64 // bytes written since the last compaction
 }
 
 // Lead calls serve for each term that this member leads, until the context ends. The
@@ -43,18 +45,42 @@ func (m *Member) Lead(ctx context.Context, serve func(context.Context, *Term)) {
 			continue
 		}
 		ctx, end := e.whileLeading(ctx)
-		if term, err := e.beginTerm(ctx, len(m.cfg.Controls)); err == nil {
+		term, err := e.beginTerm(ctx, len(m.cfg.Controls))
+		if err == nil {
+			m.obstacle.Store(nil)
 			serve(ctx, term)
+		} else if ctx.Err() == nil {
+			m.noteObstacle("elected, but can't write to the catalog: " + err.Error())
 		}
 		end()
 	}
 }
 
+func (m *Member) noteObstacle(why string) {
+	if old := m.obstacle.Swap(&why); old == nil || *old != why {
+		slog.Error("catalog: " + why)
+	}
+}
+
+// Obstacle says why this member could not begin a term when it last tried, or returns "".
+func (m *Member) Obstacle() string {
+	if why := m.obstacle.Load(); why != nil {
+		return *why
+	}
+	return ""
+}
+
 func (e *etcd) beginTerm(ctx context.Context, processes int) (*Term, error) {
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
+	if err := e.clearAlarms(ctx); err != nil {
+		return nil, err
+	}
 	put, err := e.Server.Put(ctx, &etcdserverpb.PutRequest{Key: []byte(termKey)})
 	if err != nil {
+		return nil, err
+	}
+	if err := e.compact(ctx, put.Header.Revision); err != nil { // nobody knows how much the terms before have left
 		return nil, err
 	}
 	e.marker.advance()
@@ -127,10 +153,13 @@ func (t *Term) Commit(ctx context.Context, records map[string][]byte) error {
 	if len(records) > 0 {
 		t.etcd.marker.advance()
 	}
-	if err == nil && !response.Succeeded {
+	if err != nil {
+		return err
+	}
+	if !response.Succeeded {
 		return ErrDeposed
 	}
-	return err
+	return t.trimHistory(ctx, records, response.Header.Revision)
 }
 
 func write(key string, value []byte) *etcdserverpb.RequestOp {
