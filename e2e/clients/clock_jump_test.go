@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -8,16 +9,13 @@ import (
 
 	"heatsink/internal/cli/cluster"
 	. "heatsink/internal/lab/e2etest"
-	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/lab/workload"
 )
 
 // A bad time server steps every node's clock a month ahead, and is put right a few seconds later. Each node can see that its clock
 // has jumped, and the clocks of routers, control and clients stay right. An item with a week to live must outlast that.
 // (TestEveryNodesClockJumps jumps by 50 years, where nothing is deleted because dates over five years old are ignored.)
 func TestAJumpOfTheNodesClocksDeletesNoItem(t *testing.T) {
-	if knownbug.FailsSlowly(t, "D8") {
-		return
-	}
 	t.Parallel()
 	const day = 24 * time.Hour
 	rig, traps := startWithClocks(t)
@@ -38,11 +36,8 @@ func TestAJumpOfTheNodesClocksDeletesNoItem(t *testing.T) {
 	}
 }
 
-// After a jump of over five years a pass keeps the item, as DynamoDB does, but drops the entry by which it would be found again.
+// A pass that believed a jump of over five years would keep the item, as DynamoDB does, and drop the entry by which it is found.
 func TestAnItemStillExpiresAfterTheNodesClocksHaveJumped(t *testing.T) {
-	if knownbug.FailsSlowly(t, "D8") {
-		return
-	}
 	t.Parallel()
 	rig, traps := startWithClocks(t)
 	expires := time.Now().Add(20 * time.Second)
@@ -61,5 +56,38 @@ func TestAnItemStillExpiresAfterTheNodesClocksHaveJumped(t *testing.T) {
 		if late := time.Since(expires); late > 30*time.Second {
 			t.Fatalf("the item is still there %v after its time, and every clock is right", late.Round(time.Second))
 		}
+	}
+}
+
+// The nodes and control restart while their clocks are a month ahead, so none of them sees a jump. Only the routers know the time.
+func TestNodesThatRestartWithWrongClocksDeleteOnlyWhatIsDue(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	rig, traps := startWithClocks(t)
+	ms, ctx := rig.Machines, Patiently(t)
+	put := func(key string, life time.Duration) error {
+		return Send(rig.Operator, 0, "PutItem", "", Put(key, fmt.Sprintf(`{"N":"%d"}`, time.Now().Add(life).Unix()))).Err()
+	}
+	read := func(key string) (exists bool, err error) {
+		answer := Send(rig.Operator, 0, "GetItem", "", fmt.Sprintf(`{"TableName":%q,"ConsistentRead":true,"Key":{"pk":{"S":%q}}}`, Table, key))
+		return strings.Contains(string(answer.Body()), key), answer.Err()
+	}
+	Check(t, put("lasting", 7*day))
+	restarted := append(ms.Members(cluster.Node), ms.Members(cluster.Control)...)
+	ms.Down(restarted...)
+	for _, m := range restarted {
+		traps[m].SetClock(30 * day)
+	}
+	Check(t, errors.Join(ms.Up(restarted...), ms.AwaitReady(ctx, restarted...)))
+	Check(t, workload.Until(ctx, func() error { return put("passing", time.Second) }))
+	Check(t, workload.Until(ctx, func() error {
+		if exists, err := read("passing"); exists || err != nil {
+			return errors.Join(err, errors.New("an item outlives its time"))
+		}
+		return nil
+	}))
+	exists, err := read("lasting")
+	if Check(t, err); !exists {
+		t.Error("an acknowledged item with a week to live is gone")
 	}
 }

@@ -160,8 +160,7 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 		ack.WantFull, ack.LostStores = st.Report(now, report), l.lost
 		voters = st.NodesInService()
 	})
-	s.time.vote(report.Node.Address, report.WallMs, voters)
-	ack.ClusterMs = s.time.agreed()
+	s.time.hearNode(report, voters, ack)
 	s.metrics.reports.Inc()
 	s.metrics.reported.Add(float64(len(report.Led) + len(report.Leaderless)))
 	return ack, nil
@@ -279,6 +278,7 @@ func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.
 	if err != nil {
 		return nil, err
 	}
+	s.time.hearRouter(request)
 	if request.Cursor != 0 {
 		l.await(ctx, nil, watchGap)
 	}
@@ -295,7 +295,7 @@ func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.
 	}
 	return decide(ctx, l, func(st *controller.Controller, _ time.Duration) (*wire.Changes, error) {
 		changes := st.Changes(request.Cursor)
-		changes.ClusterMs = s.time.agreed()
+		s.time.tellRouter(changes)
 		return changes, nil
 	})
 }

@@ -1,29 +1,44 @@
 package control
 
 import (
+	"strconv"
 	"sync"
 
+	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/clock"
 )
 
-// A timekeeper works out the cluster's time from nodes' reports.
+// A timekeeper works out the cluster's time from nodes' reports, and with routers' calls the date that has surely passed.
 type timekeeper struct {
-	mu   sync.Mutex
-	poll clock.Poll
+	mu    sync.Mutex
+	poll  clock.Poll
+	tally clock.Tally
 }
 
-func (k *timekeeper) vote(node string, wallMs int64, voters int) {
+// hearNode takes a node's votes, and puts the results in its answer.
+func (k *timekeeper) hearNode(report *wire.NodeReport, nodes int, ack *wire.NodeReportAck) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.poll.Voters = voters
-	k.poll.Vote(clock.Now(), node, wallMs)
+	now := clock.Now()
+	k.poll.Voters, k.tally.Nodes = nodes, nodes
+	k.poll.Vote(now, report.Node.Address, report.WallMs)
+	k.tally.NodeVotes(now, report.Node.Address, report.SteadyMs)
+	ack.ClusterMs = k.poll.Result(now)
+	ack.NodesReachedMs, ack.RoutersReachedMs = k.tally.Reached(now)
 }
 
-// agreed returns the cluster's time in Unix milliseconds, or zero.
-func (k *timekeeper) agreed() int64 {
+func (k *timekeeper) hearRouter(request *wire.WatchRequest) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.poll.Result(clock.Now())
+	k.tally.RouterVotes(clock.Now(), strconv.FormatUint(request.Voter, 16), request.SteadyMs)
+}
+
+func (k *timekeeper) tellRouter(changes *wire.Changes) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	now := clock.Now()
+	changes.ClusterMs = k.poll.Result(now)
+	changes.NodesReachedMs, _ = k.tally.Reached(now)
 }
 
 func (k *timekeeper) date() int64 {

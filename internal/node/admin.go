@@ -112,9 +112,12 @@ func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAc
 	ctx, cancel := context.WithTimeout(n.life, reportTimeout)
 	defer cancel()
 	asked := clock.Now()
-	report.WallMs = asked.Wall.UnixMilli()
+	report.WallMs, report.SteadyMs = asked.Wall.UnixMilli(), n.steady.Vote(asked)
 	ack, err := control.Report(ctx, report)
-	n.date.Hear(asked, clock.Now(), ack.GetClusterMs())
+	now := clock.Now()
+	n.date.Hear(asked, now, ack.GetClusterMs())
+	n.steady.Hear(now, ack.GetRoutersReachedMs())
+	n.passed.Hear(now, n.date.Read(now), ack.GetNodesReachedMs(), ack.GetRoutersReachedMs())
 	return ack, err
 }
 

@@ -125,6 +125,12 @@ func (m *mesh) wallClock(address string) int64 {
 	return m.tracker.WallClock(address)
 }
 
+func (m *mesh) passedDate(address string) int64 {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.tracker.PassedDate(address)
+}
+
 func (m *mesh) census() (alive, dead []string) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
@@ -162,7 +168,8 @@ func (m *mesh) Ping(address string, p *wire.Ping) {
 		l = m.openPings(address)
 		m.pings[address] = l
 	}
-	p.WallMs, p.Stalling = m.node.date.Now().UnixMilli(), m.node.disk.Frozen(frozenWarning)
+	p.WallMs, p.PassedMs = m.node.date.Now().UnixMilli(), m.node.passedMs()
+	p.Stalling = m.node.disk.Frozen(frozenWarning)
 	l.outbox.Put(queue.Flow{}, p, 1)
 	m.sent.pings.Add(1)
 }

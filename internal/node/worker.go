@@ -170,6 +170,13 @@ func (w *worker) WallClock(address string) int64 {
 	return w.node.mesh.wallClock(address)
 }
 
+func (w *worker) PassedDate(address string) int64 {
+	if address == w.node.self.Address {
+		return w.node.passedMs()
+	}
+	return w.node.mesh.passedDate(address)
+}
+
 func (w *worker) Sync(ticket uint64) {
 	w.ticket.Store(ticket)
 	wait.Wake(w.node.syncer.wake)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -50,10 +51,13 @@ func (b *backend) Clock() *clock.Clock { return &b.date }
 // watch is all that an idle router does: one long poll, whatever the number of tables.
 func (b *backend) watch(ctx context.Context) {
 	var cursor uint64
+	var steady clock.Steady
+	voter := rand.Uint64()
 	for ctx.Err() == nil {
 		pollCtx, cancel := context.WithTimeout(ctx, watchTimeout)
 		asked := clock.Now()
-		changes, err := b.control.Watch(pollCtx, &wire.WatchRequest{Cursor: cursor, WantsTime: !b.date.Read(asked).Checked})
+		request := &wire.WatchRequest{Cursor: cursor, WantsTime: !b.date.Read(asked).Checked, Voter: voter, SteadyMs: steady.Vote(asked)}
+		changes, err := b.control.Watch(pollCtx, request)
 		cancel()
 		if err != nil {
 			if !b.outOfTouch.Swap(true) && ctx.Err() == nil {
@@ -67,6 +71,7 @@ func (b *backend) watch(ctx context.Context) {
 		}
 		cursor = changes.Cursor
 		b.date.Hear(asked, clock.Now(), changes.ClusterMs) // before the keys, which let requests in
+		steady.Hear(clock.Now(), changes.NodesReachedMs)
 		b.apply(changes)
 	}
 }

@@ -21,6 +21,8 @@ const (
 	stepGapMs = 50
 	// maxWallWaitMs bounds a wait for a date, because wall clocks get corrected.
 	maxWallWaitMs = 60_000
+	// noDateWaitMs is the same while no date is known, as for a few seconds after a start.
+	noDateWaitMs = 1000
 )
 
 // A Sweeper tells a leader when to propose a sweep. What is to be done, and how far
@@ -33,8 +35,7 @@ type Sweeper struct {
 // if there is nothing to wait for. A write or a change of settings may bring that
 // time forward. Asking reads nothing from disk, and asking too often does no harm.
 //
-// clockMs is the partition's clock now. wallMs is a time that a majority of the
-// group's wall clocks have reached, so that one wrong clock deletes nothing early.
+// clockMs is the partition's clock now. wallMs is a date that has surely passed, or zero if none is known.
 func (s *Sweeper) Next(st *wire.PartitionState, clockMs uint64, wallMs int64) (step *Step, again time.Duration) {
 	waitMs, ok := untilSweep(st, clockMs, wallMs)
 	if !ok {
@@ -63,6 +64,9 @@ func untilSweep(st *wire.PartitionState, clockMs uint64, wallMs int64) (ms int64
 	}
 	if wait, ok := untilPass(st.Expiry, clockMs, wallMs); ok {
 		ms = min(ms, wait, maxWallWaitMs)
+		if wallMs == 0 {
+			ms = min(ms, noDateWaitMs)
+		}
 	}
 	return ms, ms != math.MaxInt64
 }

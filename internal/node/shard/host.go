@@ -112,3 +112,8 @@ func (h *host) localWallClock() int64 { return h.cfg.Env.WallClock(h.cfg.Self.Ad
 func (h *host) wallClock(desc *wire.Descriptor) int64 {
 	return replica.Majority(desc, func(m *wire.Member) int64 { return h.cfg.Env.WallClock(m.Address) })
 }
+
+// passedDate returns a date that a majority of the group is sure has passed, or zero.
+func (h *host) passedDate(desc *wire.Descriptor) int64 {
+	return replica.Majority(desc, func(m *wire.Member) int64 { return h.cfg.Env.PassedDate(m.Address) })
+}

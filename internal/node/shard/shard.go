@@ -34,6 +34,8 @@ type Env interface {
 	// WallClock returns the Unix milliseconds that a node last reported, or zero.
 	// For this node's own address it returns the present time.
 	WallClock(address string) int64
+	// PassedDate is the same for a date that has surely passed, whatever the clocks have done (package clock). It is zero if none is known.
+	PassedDate(address string) int64
 	// Sync asks for a call of Synced with this ticket, or a later one, once
 	// everything committed so far is durable.
 	Sync(ticket uint64)

@@ -211,6 +211,8 @@ func (a *actor) LatenessTo(address string) time.Duration { return a.st.actors[ad
 
 func (a *actor) WallClock(string) int64 { return a.st.now.Milliseconds() }
 
+func (a *actor) PassedDate(string) int64 { return a.st.now.Milliseconds() }
+
 func (a *actor) Sync(ticket uint64) {
 	if a.ticket = ticket; !a.stuck {
 		a.do(func() { a.disk.Sync(); a.shard.Synced(a.st.now, ticket) })

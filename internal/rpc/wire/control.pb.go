@@ -1031,6 +1031,8 @@ type WatchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cursor        uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`                        // from the last Changes; zero at first
 	WantsTime     bool                   `protobuf:"varint,2,opt,name=wants_time,json=wantsTime,proto3" json:"wants_time,omitempty"` // the caller has yet to hear a cluster_ms, so don't keep it long
+	Voter         uint64                 `protobuf:"fixed64,40,opt,name=voter,proto3" json:"voter,omitempty"`                        // random, for each run of a router
+	SteadyMs      int64                  `protobuf:"varint,41,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`   // its date, ignoring jumps: see clock.Steady
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1079,6 +1081,20 @@ func (x *WatchRequest) GetWantsTime() bool {
 	return false
 }
 
+func (x *WatchRequest) GetVoter() uint64 {
+	if x != nil {
+		return x.Voter
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetSteadyMs() int64 {
+	if x != nil {
+		return x.SteadyMs
+	}
+	return 0
+}
+
 type Changes struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Cursor uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
@@ -1087,10 +1103,11 @@ type Changes struct {
 	// Tables that were updated or deleted. New tables and changed routes aren't announced.
 	Tables []*TableChange `protobuf:"bytes,3,rep,name=tables,proto3" json:"tables,omitempty"`
 	// Every valid key, with its secret. Present if any has changed, and with lost_track.
-	Keys          *AccessKeyList `protobuf:"bytes,4,opt,name=keys,proto3" json:"keys,omitempty"`
-	ClusterMs     int64          `protobuf:"varint,5,opt,name=cluster_ms,json=clusterMs,proto3" json:"cluster_ms,omitempty"` // the time that most nodes agree on, or zero
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Keys           *AccessKeyList `protobuf:"bytes,4,opt,name=keys,proto3" json:"keys,omitempty"`
+	ClusterMs      int64          `protobuf:"varint,5,opt,name=cluster_ms,json=clusterMs,proto3" json:"cluster_ms,omitempty"`                   // the time that most nodes agree on, or zero
+	NodesReachedMs int64          `protobuf:"varint,40,opt,name=nodes_reached_ms,json=nodesReachedMs,proto3" json:"nodes_reached_ms,omitempty"` // the steady date that most nodes have reached, or zero
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Changes) Reset() {
@@ -1154,6 +1171,13 @@ func (x *Changes) GetKeys() *AccessKeyList {
 func (x *Changes) GetClusterMs() int64 {
 	if x != nil {
 		return x.ClusterMs
+	}
+	return 0
+}
+
+func (x *Changes) GetNodesReachedMs() int64 {
+	if x != nil {
+		return x.NodesReachedMs
 	}
 	return 0
 }
@@ -2600,11 +2624,13 @@ const file_control_proto_rawDesc = "" +
 	"\rPartitionList\x12<\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1c.heatsink.v1.PartitionStatusR\n" +
-	"partitions\"E\n" +
+	"partitions\"x\n" +
 	"\fWatchRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x1d\n" +
 	"\n" +
-	"wants_time\x18\x02 \x01(\bR\twantsTime\"\xc1\x01\n" +
+	"wants_time\x18\x02 \x01(\bR\twantsTime\x12\x14\n" +
+	"\x05voter\x18( \x01(\x06R\x05voter\x12\x1b\n" +
+	"\tsteady_ms\x18) \x01(\x03R\bsteadyMs\"\xeb\x01\n" +
 	"\aChanges\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x1d\n" +
 	"\n" +
@@ -2612,7 +2638,8 @@ const file_control_proto_rawDesc = "" +
 	"\x06tables\x18\x03 \x03(\v2\x18.heatsink.v1.TableChangeR\x06tables\x12.\n" +
 	"\x04keys\x18\x04 \x01(\v2\x1a.heatsink.v1.AccessKeyListR\x04keys\x12\x1d\n" +
 	"\n" +
-	"cluster_ms\x18\x05 \x01(\x03R\tclusterMs\"l\n" +
+	"cluster_ms\x18\x05 \x01(\x03R\tclusterMs\x12(\n" +
+	"\x10nodes_reached_ms\x18( \x01(\x03R\x0enodesReachedMs\"l\n" +
 	"\vTableChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +

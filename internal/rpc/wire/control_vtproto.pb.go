@@ -310,6 +310,8 @@ func (m *WatchRequest) CloneVT() *WatchRequest {
 	r := new(WatchRequest)
 	r.Cursor = m.Cursor
 	r.WantsTime = m.WantsTime
+	r.Voter = m.Voter
+	r.SteadyMs = m.SteadyMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -330,6 +332,7 @@ func (m *Changes) CloneVT() *Changes {
 	r.LostTrack = m.LostTrack
 	r.Keys = m.Keys.CloneVT()
 	r.ClusterMs = m.ClusterMs
+	r.NodesReachedMs = m.NodesReachedMs
 	if rhs := m.Tables; rhs != nil {
 		tmpContainer := make([]*TableChange, len(rhs))
 		for k, v := range rhs {
@@ -1187,6 +1190,12 @@ func (this *WatchRequest) EqualVT(that *WatchRequest) bool {
 	if this.WantsTime != that.WantsTime {
 		return false
 	}
+	if this.Voter != that.Voter {
+		return false
+	}
+	if this.SteadyMs != that.SteadyMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1230,6 +1239,9 @@ func (this *Changes) EqualVT(that *Changes) bool {
 		return false
 	}
 	if this.ClusterMs != that.ClusterMs {
+		return false
+	}
+	if this.NodesReachedMs != that.NodesReachedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2681,6 +2693,21 @@ func (m *WatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SteadyMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SteadyMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.Voter != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Voter))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc1
+	}
 	if m.WantsTime {
 		i--
 		if m.WantsTime {
@@ -2728,6 +2755,13 @@ func (m *Changes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NodesReachedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NodesReachedMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.ClusterMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterMs))
@@ -4333,6 +4367,12 @@ func (m *WatchRequest) SizeVT() (n int) {
 	if m.WantsTime {
 		n += 2
 	}
+	if m.Voter != 0 {
+		n += 10
+	}
+	if m.SteadyMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SteadyMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4361,6 +4401,9 @@ func (m *Changes) SizeVT() (n int) {
 	}
 	if m.ClusterMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterMs))
+	}
+	if m.NodesReachedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NodesReachedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6993,6 +7036,35 @@ func (m *WatchRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WantsTime = bool(v != 0)
+		case 40:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Voter", wireType)
+			}
+			m.Voter = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Voter = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SteadyMs", wireType)
+			}
+			m.SteadyMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SteadyMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7168,6 +7240,25 @@ func (m *Changes) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClusterMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodesReachedMs", wireType)
+			}
+			m.NodesReachedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NodesReachedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -143,12 +143,13 @@ type Ping struct {
 	Lease         int64                  `protobuf:"varint,4,opt,name=lease,proto3" json:"lease,omitempty"`   // for so long after the echoed ping arrived, the sender won't give its sender up
 	Breaks        uint64                 `protobuf:"varint,5,opt,name=breaks,proto3" json:"breaks,omitempty"` // changes when the sender gives the receiver up, takes it back, or loses a message to it
 	WallMs        int64                  `protobuf:"varint,6,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`
-	Watching      bool                   `protobuf:"varint,7,opt,name=watching,proto3" json:"watching,omitempty"`  // the sender shares a group with the receiver
-	Urgent        bool                   `protobuf:"varint,8,opt,name=urgent,proto3" json:"urgent,omitempty"`      // answer at once
-	Needless      bool                   `protobuf:"varint,9,opt,name=needless,proto3" json:"needless,omitempty"`  // the sender has no traffic that depends on the receiver; if neither has, they ping less often
-	Held          int64                  `protobuf:"varint,10,opt,name=held,proto3" json:"held,omitempty"`         // since the echoed ping arrived
-	Lateness      int64                  `protobuf:"varint,11,opt,name=lateness,proto3" json:"lateness,omitempty"` // the sender's; see package liveness
-	Stalling      bool                   `protobuf:"varint,30,opt,name=stalling,proto3" json:"stalling,omitempty"` // its disk is slow, and if that lasts it will fall silent on purpose
+	PassedMs      int64                  `protobuf:"varint,12,opt,name=passed_ms,json=passedMs,proto3" json:"passed_ms,omitempty"` // a date that has surely passed, or zero: see clock.Passed
+	Watching      bool                   `protobuf:"varint,7,opt,name=watching,proto3" json:"watching,omitempty"`                  // the sender shares a group with the receiver
+	Urgent        bool                   `protobuf:"varint,8,opt,name=urgent,proto3" json:"urgent,omitempty"`                      // answer at once
+	Needless      bool                   `protobuf:"varint,9,opt,name=needless,proto3" json:"needless,omitempty"`                  // the sender has no traffic that depends on the receiver; if neither has, they ping less often
+	Held          int64                  `protobuf:"varint,10,opt,name=held,proto3" json:"held,omitempty"`                         // since the echoed ping arrived
+	Lateness      int64                  `protobuf:"varint,11,opt,name=lateness,proto3" json:"lateness,omitempty"`                 // the sender's; see package liveness
+	Stalling      bool                   `protobuf:"varint,30,opt,name=stalling,proto3" json:"stalling,omitempty"`                 // its disk is slow, and if that lasts it will fall silent on purpose
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +222,13 @@ func (x *Ping) GetBreaks() uint64 {
 func (x *Ping) GetWallMs() int64 {
 	if x != nil {
 		return x.WallMs
+	}
+	return 0
+}
+
+func (x *Ping) GetPassedMs() int64 {
+	if x != nil {
+		return x.PassedMs
 	}
 	return 0
 }
@@ -1671,6 +1679,7 @@ type NodeReport struct {
 	PaceNs        int64                  `protobuf:"varint,9,opt,name=pace_ns,json=paceNs,proto3" json:"pace_ns,omitempty"`              // between its batches, because its network is late
 	Slow          bool                   `protobuf:"varint,10,opt,name=slow,proto3" json:"slow,omitempty"`                               // it is much later than its peers, and leaves leading to them
 	WallMs        int64                  `protobuf:"varint,15,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`             // by the machine's own clock, uncorrected
+	SteadyMs      int64                  `protobuf:"varint,40,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`       // the same, ignoring jumps: see clock.Steady
 	QueueingNs    int64                  `protobuf:"varint,12,opt,name=queueing_ns,json=queueingNs,proto3" json:"queueing_ns,omitempty"` // how long cold requests wait to be taken up; zero unless there are a great many
 	Version       string                 `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1791,6 +1800,13 @@ func (x *NodeReport) GetWallMs() int64 {
 	return 0
 }
 
+func (x *NodeReport) GetSteadyMs() int64 {
+	if x != nil {
+		return x.SteadyMs
+	}
+	return 0
+}
+
 func (x *NodeReport) GetQueueingNs() int64 {
 	if x != nil {
 		return x.QueueingNs
@@ -1806,13 +1822,15 @@ func (x *NodeReport) GetVersion() string {
 }
 
 type NodeReportAck struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	WantFull      bool                   `protobuf:"varint,1,opt,name=want_full,json=wantFull,proto3" json:"want_full,omitempty"`
-	LostStores    []uint64               `protobuf:"fixed64,2,rep,packed,name=lost_stores,json=lostStores,proto3" json:"lost_stores,omitempty"` // declared lost for good by an operator; nobody waits for their responses
-	ClusterMs     int64                  `protobuf:"varint,15,opt,name=cluster_ms,json=clusterMs,proto3" json:"cluster_ms,omitempty"`           // the time that most nodes agree on, or zero
-	Ops           []*AdminOp             `protobuf:"bytes,3,rep,name=ops,proto3" json:"ops,omitempty"`                                          // that could wait for this report, and need no answer
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	WantFull         bool                   `protobuf:"varint,1,opt,name=want_full,json=wantFull,proto3" json:"want_full,omitempty"`
+	LostStores       []uint64               `protobuf:"fixed64,2,rep,packed,name=lost_stores,json=lostStores,proto3" json:"lost_stores,omitempty"`              // declared lost for good by an operator; nobody waits for their responses
+	ClusterMs        int64                  `protobuf:"varint,15,opt,name=cluster_ms,json=clusterMs,proto3" json:"cluster_ms,omitempty"`                        // the time that most nodes agree on, or zero
+	NodesReachedMs   int64                  `protobuf:"varint,40,opt,name=nodes_reached_ms,json=nodesReachedMs,proto3" json:"nodes_reached_ms,omitempty"`       // the steady date that most nodes have reached, or zero
+	RoutersReachedMs int64                  `protobuf:"varint,41,opt,name=routers_reached_ms,json=routersReachedMs,proto3" json:"routers_reached_ms,omitempty"` // likewise
+	Ops              []*AdminOp             `protobuf:"bytes,3,rep,name=ops,proto3" json:"ops,omitempty"`                                                       // that could wait for this report, and need no answer
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeReportAck) Reset() {
@@ -1866,6 +1884,20 @@ func (x *NodeReportAck) GetClusterMs() int64 {
 	return 0
 }
 
+func (x *NodeReportAck) GetNodesReachedMs() int64 {
+	if x != nil {
+		return x.NodesReachedMs
+	}
+	return 0
+}
+
+func (x *NodeReportAck) GetRoutersReachedMs() int64 {
+	if x != nil {
+		return x.RoutersReachedMs
+	}
+	return 0
+}
+
 func (x *NodeReportAck) GetOps() []*AdminOp {
 	if x != nil {
 		return x.Ops
@@ -1882,14 +1914,15 @@ const file_node_proto_rawDesc = "" +
 	"\bIdentity\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x06R\x05store\x12\x12\n" +
-	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xb0\x02\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xcd\x02\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12\x1b\n" +
 	"\techo_boot\x18\x02 \x01(\x06R\bechoBoot\x12\x12\n" +
 	"\x04echo\x18\x03 \x01(\x03R\x04echo\x12\x14\n" +
 	"\x05lease\x18\x04 \x01(\x03R\x05lease\x12\x16\n" +
 	"\x06breaks\x18\x05 \x01(\x04R\x06breaks\x12\x17\n" +
-	"\awall_ms\x18\x06 \x01(\x03R\x06wallMs\x12\x1a\n" +
+	"\awall_ms\x18\x06 \x01(\x03R\x06wallMs\x12\x1b\n" +
+	"\tpassed_ms\x18\f \x01(\x03R\bpassedMs\x12\x1a\n" +
 	"\bwatching\x18\a \x01(\bR\bwatching\x12\x16\n" +
 	"\x06urgent\x18\b \x01(\bR\x06urgent\x12\x1a\n" +
 	"\bneedless\x18\t \x01(\bR\bneedless\x12\x12\n" +
@@ -2015,7 +2048,7 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"recovering\x18\x15 \x01(\bR\n" +
 	"recovering\x12#\n" +
-	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\"\xcc\x04\n" +
+	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\"\xe9\x04\n" +
 	"\n" +
 	"NodeReport\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +
@@ -2034,19 +2067,22 @@ const file_node_proto_rawDesc = "" +
 	"\apace_ns\x18\t \x01(\x03R\x06paceNs\x12\x12\n" +
 	"\x04slow\x18\n" +
 	" \x01(\bR\x04slow\x12\x17\n" +
-	"\awall_ms\x18\x0f \x01(\x03R\x06wallMs\x12\x1f\n" +
+	"\awall_ms\x18\x0f \x01(\x03R\x06wallMs\x12\x1b\n" +
+	"\tsteady_ms\x18( \x01(\x03R\bsteadyMs\x12\x1f\n" +
 	"\vqueueing_ns\x18\f \x01(\x03R\n" +
 	"queueingNs\x12\x18\n" +
 	"\aversion\x18Z \x01(\tR\aversion\x1a>\n" +
 	"\x10DirectoriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x94\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xec\x01\n" +
 	"\rNodeReportAck\x12\x1b\n" +
 	"\twant_full\x18\x01 \x01(\bR\bwantFull\x12\x1f\n" +
 	"\vlost_stores\x18\x02 \x03(\x06R\n" +
 	"lostStores\x12\x1d\n" +
 	"\n" +
-	"cluster_ms\x18\x0f \x01(\x03R\tclusterMs\x12&\n" +
+	"cluster_ms\x18\x0f \x01(\x03R\tclusterMs\x12(\n" +
+	"\x10nodes_reached_ms\x18( \x01(\x03R\x0enodesReachedMs\x12,\n" +
+	"\x12routers_reached_ms\x18) \x01(\x03R\x10routersReachedMs\x12&\n" +
 	"\x03ops\x18\x03 \x03(\v2\x14.heatsink.v1.AdminOpR\x03ops2F\n" +
 	"\x04Node\x12>\n" +
 	"\x05Admin\x12\x19.heatsink.v1.AdminRequest\x1a\x1a.heatsink.v1.AdminResponseB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"

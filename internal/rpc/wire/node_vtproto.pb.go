@@ -51,6 +51,7 @@ func (m *Ping) CloneVT() *Ping {
 	r.Lease = m.Lease
 	r.Breaks = m.Breaks
 	r.WallMs = m.WallMs
+	r.PassedMs = m.PassedMs
 	r.Watching = m.Watching
 	r.Urgent = m.Urgent
 	r.Needless = m.Needless
@@ -598,6 +599,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.PaceNs = m.PaceNs
 	r.Slow = m.Slow
 	r.WallMs = m.WallMs
+	r.SteadyMs = m.SteadyMs
 	r.QueueingNs = m.QueueingNs
 	r.Version = m.Version
 	if rhs := m.Led; rhs != nil {
@@ -646,6 +648,8 @@ func (m *NodeReportAck) CloneVT() *NodeReportAck {
 	r := new(NodeReportAck)
 	r.WantFull = m.WantFull
 	r.ClusterMs = m.ClusterMs
+	r.NodesReachedMs = m.NodesReachedMs
+	r.RoutersReachedMs = m.RoutersReachedMs
 	if rhs := m.LostStores; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -731,6 +735,9 @@ func (this *Ping) EqualVT(that *Ping) bool {
 		return false
 	}
 	if this.Lateness != that.Lateness {
+		return false
+	}
+	if this.PassedMs != that.PassedMs {
 		return false
 	}
 	if this.Stalling != that.Stalling {
@@ -1772,6 +1779,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 	if this.WallMs != that.WallMs {
 		return false
 	}
+	if this.SteadyMs != that.SteadyMs {
+		return false
+	}
 	if len(this.Tombstones) != len(that.Tombstones) {
 		return false
 	}
@@ -1838,6 +1848,12 @@ func (this *NodeReportAck) EqualVT(that *NodeReportAck) bool {
 		}
 	}
 	if this.ClusterMs != that.ClusterMs {
+		return false
+	}
+	if this.NodesReachedMs != that.NodesReachedMs {
+		return false
+	}
+	if this.RoutersReachedMs != that.RoutersReachedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1943,6 +1959,11 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.PassedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassedMs))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.Lateness != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lateness))
@@ -3421,6 +3442,13 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x92
 		}
 	}
+	if m.SteadyMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SteadyMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.WallMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallMs))
 		i--
@@ -3566,6 +3594,20 @@ func (m *NodeReportAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RoutersReachedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoutersReachedMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.NodesReachedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NodesReachedMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.ClusterMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterMs))
 		i--
@@ -3663,6 +3705,9 @@ func (m *Ping) SizeVT() (n int) {
 	}
 	if m.Lateness != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Lateness))
+	}
+	if m.PassedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PassedMs))
 	}
 	if m.Stalling {
 		n += 3
@@ -4316,6 +4361,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.WallMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WallMs))
 	}
+	if m.SteadyMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SteadyMs))
+	}
 	if len(m.Tombstones) > 0 {
 		for _, e := range m.Tombstones {
 			l = e.SizeVT()
@@ -4350,6 +4398,12 @@ func (m *NodeReportAck) SizeVT() (n int) {
 	}
 	if m.ClusterMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterMs))
+	}
+	if m.NodesReachedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NodesReachedMs))
+	}
+	if m.RoutersReachedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RoutersReachedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4686,6 +4740,25 @@ func (m *Ping) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Lateness |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedMs", wireType)
+			}
+			m.PassedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PassedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8064,6 +8137,25 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SteadyMs", wireType)
+			}
+			m.SteadyMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SteadyMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Tombstones", wireType)
@@ -8302,6 +8394,44 @@ func (m *NodeReportAck) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClusterMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodesReachedMs", wireType)
+			}
+			m.NodesReachedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NodesReachedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoutersReachedMs", wireType)
+			}
+			m.RoutersReachedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RoutersReachedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

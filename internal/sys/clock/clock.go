@@ -1,10 +1,12 @@
 // Package clock tells the date in a way that one wrong wall clock can't disturb.
 //
-// Nothing that keeps data safe reads a date. But signatures, sessions, time to live and
+// Replication reads no date. But signatures, sessions, time to live and
 // UUIDv7s carry dates that others wrote, and those have to be compared with something.
 // So nodes tell control what their wall clocks say, a [Poll] there finds the time that
 // most agree on, and each process checks its own [Clock] against that. Between checks,
 // and for as long as control is down, the monotonic clock shows up any jump.
+//
+// Time to live deletes by a more cautious date: see passed.go.
 package clock
 
 import (
@@ -51,6 +53,14 @@ type sample struct {
 }
 
 func (s sample) carriedTo(now Instant) time.Time { return s.said.Add(now.Mono - s.heard.Mono) }
+
+// msAt returns the carried date in Unix milliseconds, or zero if there is no sample.
+func (s *sample) msAt(now Instant) int64 {
+	if s == nil {
+		return 0
+	}
+	return s.carriedTo(now).UnixMilli()
+}
 
 // A Clock is one process's idea of the date. The zero Clock has heard nothing yet.
 // One goroutine may call Hear, and any may read.

@@ -1,13 +1,12 @@
 package clock
 
 import (
-	"maps"
 	"slices"
 	"time"
 )
 
 const (
-	// voteLife outlasts a few of a node's reports.
+	// voteLife outlasts a few of a node's reports, and two of a router's calls.
 	voteLife = 5 * time.Second
 	// countEvery spares a large cluster a sort for each of its reports.
 	countEvery = 250 * time.Millisecond
@@ -20,19 +19,12 @@ type Poll struct {
 	// would be a majority, and they may all be on the one machine whose clock is wrong.
 	Voters int
 
-	votes  map[string]sample
+	votes  ballots
 	result *sample // of the latest count, if that found a majority
 }
 
 // Vote takes what a node's wall clock says, in Unix milliseconds. Zero abstains.
-func (p *Poll) Vote(now Instant, node string, wallMs int64) {
-	if p.votes == nil {
-		p.votes = map[string]sample{}
-	}
-	if wallMs != 0 {
-		p.votes[node] = sample{time.UnixMilli(wallMs), now}
-	}
-}
+func (p *Poll) Vote(now Instant, node string, wallMs int64) { p.votes.cast(now, node, wallMs) }
 
 // Result returns the cluster's time in Unix milliseconds, or zero unless at least
 // two nodes, and more than half of all, have lately agreed on it.
@@ -40,10 +32,7 @@ func (p *Poll) Result(now Instant) int64 {
 	if p.result == nil || now.longAfter(p.result.heard, countEvery) {
 		p.result = p.count(now)
 	}
-	if p.result == nil {
-		return 0
-	}
-	return p.result.carriedTo(now).UnixMilli()
+	return p.result.msAt(now)
 }
 
 // Date is for saying when something was made. It is this machine's time, unless the nodes agree on quite another.
@@ -56,14 +45,10 @@ func (p *Poll) Date(now Instant) int64 {
 }
 
 func (p *Poll) count(now Instant) *sample {
-	maps.DeleteFunc(p.votes, func(_ string, s sample) bool { return now.longAfter(s.heard, voteLife) })
+	times := p.votes.dates(now)
 	majority := max(2, max(p.Voters, len(p.votes))/2+1)
 	if len(p.votes) < majority {
 		return nil
-	}
-	times := make([]time.Time, 0, len(p.votes))
-	for _, w := range p.votes {
-		times = append(times, w.carriedTo(now))
 	}
 	slices.SortFunc(times, time.Time.Compare)
 	median := times[len(times)/2]

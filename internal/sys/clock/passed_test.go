@@ -1,0 +1,180 @@
+package clock
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+const month = 30 * 24 * time.Hour
+
+// A process is a node, a router or control, with all that it forgets when it restarts.
+type process struct {
+	off time.Duration // of its wall clock
+	memory
+}
+
+type memory struct {
+	date   Clock
+	steady Steady
+	passed Passed
+	poll   Poll
+	tally  Tally
+}
+
+// A fleet passes dates around as a cluster does, once a second.
+type fleet struct {
+	t              *testing.T
+	elapsed        time.Duration
+	nodes, routers []*process
+	control        *process
+	controlDown    bool
+}
+
+func newFleet(t *testing.T, routers int) *fleet {
+	f := &fleet{t: t, nodes: []*process{{}, {}, {}}, control: new(process)}
+	for range routers {
+		f.routers = append(f.routers, new(process))
+	}
+	return f
+}
+
+func (f *fleet) all() []*process { return slices.Concat(f.nodes, f.routers, []*process{f.control}) }
+func (f *fleet) truth() time.Time {
+	return time.Date(2027, 1, 4, 12, 0, 0, 0, time.UTC).Add(f.elapsed)
+}
+func (f *fleet) now(p *process) Instant { return Instant{f.truth().Add(p.off), f.elapsed} }
+
+// lag returns how far a node's date for deleting is behind the true one.
+func (f *fleet) lag(n *process) time.Duration {
+	return f.truth().Sub(time.UnixMilli(n.passed.Ms(f.now(n), n.date.Read(f.now(n)))))
+}
+
+func (f *fleet) exchange() {
+	c, at := f.control, f.now(f.control)
+	c.poll.Voters, c.tally.Nodes = len(f.nodes), len(f.nodes)
+	for i, r := range f.routers {
+		c.tally.RouterVotes(at, fmt.Sprint(i), r.steady.Vote(f.now(r)))
+		byNodes, _ := c.tally.Reached(at)
+		r.steady.Hear(f.now(r), byNodes)
+	}
+	for i, n := range f.nodes {
+		now := f.now(n)
+		c.poll.Vote(at, fmt.Sprint(i), now.Wall.UnixMilli())
+		c.tally.NodeVotes(at, fmt.Sprint(i), n.steady.Vote(now))
+		byNodes, byRouters := c.tally.Reached(at)
+		n.date.Hear(now, now, c.poll.Result(at))
+		n.steady.Hear(now, byRouters)
+		n.passed.Hear(now, n.date.Read(now), byNodes, byRouters)
+	}
+}
+
+// run lets ten seconds pass, in which no node's date may be early.
+func (f *fleet) run() {
+	f.t.Helper()
+	for range 10 {
+		if f.elapsed += time.Second; !f.controlDown {
+			f.exchange()
+		}
+		for i, n := range f.nodes {
+			if lag := f.lag(n); lag < 0 {
+				f.t.Fatalf("after %v, node %d would delete %v early", f.elapsed, i, -lag)
+			}
+		}
+	}
+}
+
+func (f *fleet) set(off time.Duration, ps ...*process) {
+	f.t.Helper()
+	for _, p := range ps {
+		p.off = off
+	}
+	f.run()
+}
+
+func (f *fleet) restart(off time.Duration, ps ...*process) {
+	f.t.Helper()
+	for _, p := range ps {
+		*p = process{off: off}
+	}
+	f.run()
+}
+
+func TestNoJumpMakesTheDateEarlyOrLeavesItLate(t *testing.T) {
+	for name, story := range map[string]func(f *fleet, by time.Duration){
+		"the nodes jump": func(f *fleet, by time.Duration) { f.set(by, f.nodes...) },
+		"all jump":       func(f *fleet, by time.Duration) { f.set(by, f.all()...) },
+		"all jump while control is down": func(f *fleet, by time.Duration) {
+			f.controlDown = true
+			f.set(by, f.all()...)
+			f.restart(by, f.nodes...)
+			f.controlDown = false
+			f.restart(by, f.control)
+		},
+		"all jump, and all but the routers restart": func(f *fleet, by time.Duration) {
+			f.set(by, f.all()...)
+			for _, p := range append(f.nodes, f.control) {
+				f.restart(by, p)
+			}
+		},
+		"all jump, and all but the nodes restart": func(f *fleet, by time.Duration) {
+			f.set(by, f.all()...)
+			f.restart(by, append(f.routers, f.control)...)
+		},
+		"the router that calls first has restarted too": func(f *fleet, by time.Duration) {
+			all := f.routers
+			f.routers, f.nodes[0], f.nodes[1], f.control = []*process{{off: by}}, &process{off: by}, &process{off: by}, &process{off: by}
+			for range 2 {
+				f.elapsed += time.Second
+				f.exchange()
+			}
+			f.routers = append(f.routers, all[1:]...)
+			f.run()
+		},
+		"the nodes start wrong":   func(f *fleet, by time.Duration) { f.restart(by, f.nodes...) },
+		"the routers start wrong": func(f *fleet, by time.Duration) { f.restart(by, f.routers...) },
+	} {
+		for _, by := range []time.Duration{30 * time.Second, month, 50 * year, -month} {
+			t.Run(fmt.Sprint(name, " by ", by), func(t *testing.T) {
+				f := newFleet(t, 3)
+				f.run()
+				story(f, by)
+				f.set(0, f.all()...)
+				for i, n := range f.nodes {
+					if lag := f.lag(n); lag != 0 {
+						t.Errorf("every clock is right again, and node %d deletes %v late", i, lag)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestOneMachineThatStartsBehindDelaysNoDeletion(t *testing.T) {
+	for _, routers := range []int{2, 3} {
+		f := newFleet(t, routers)
+		f.restart(-month, f.nodes[0], f.routers[0])
+		for i, n := range f.nodes {
+			if lag := f.lag(n); lag != 0 {
+				t.Errorf("with %d routers, node %d deletes %v late", routers, i, lag)
+			}
+		}
+	}
+}
+
+// That looks just like a bad time server, so it takes an operator to say that the new time is right.
+func TestClocksThatAllStartedBehindAreBelievedAfterARollingRestart(t *testing.T) {
+	f := newFleet(t, 3)
+	f.restart(-month, f.all()...)
+	f.set(0, f.all()...)
+	if lag := f.lag(f.nodes[0]); lag != month {
+		t.Errorf("before the restart, the date is %v late", lag)
+	}
+	for _, p := range slices.Concat(f.nodes, f.routers) {
+		f.restart(0, p)
+	}
+	if lag := f.lag(f.nodes[0]); lag != 0 {
+		t.Errorf("after it, the date is %v late", lag)
+	}
+}
