@@ -25,6 +25,7 @@ type chaos struct {
 	truth   keyspace.Map[*wire.Route]
 	nodes   map[string]*chaosNode
 	calm    bool
+	woke    time.Duration   // from the router's latest pause
 	waiting int             // requests without an answer
 	logged  map[string]bool // the IDs of writes that may have reached a log
 	barred  map[string]bool // and of those that were said to have had no effect
@@ -64,7 +65,7 @@ func (c *chaos) run(length time.Duration) {
 			c.router.Tick(c.now)
 		} else {
 			next := heap.Pop(&c.events).(appointment)
-			c.now = next.at
+			c.now = max(c.now, next.at)
 			next.do()
 		}
 	}
@@ -192,7 +193,7 @@ func (s *chaosStream) decide(req *wire.Request) *wire.Reply {
 
 // request sends one, and checks its answer.
 func (c *chaos) request(hash uint64, patience time.Duration) {
-	req, deadline, answered := &wire.Request{Hash: hash}, c.now+patience, false
+	req, sent, deadline, answered := &wire.Request{Hash: hash}, c.now, c.now+patience, false
 	id, write, calm := fmt.Sprintf("%x", c.random.Uint64()), c.random.IntN(2) == 0, c.calm
 	if write {
 		req.Kind, req.RequestId = wire.Request_WRITE, []byte(id)
@@ -202,8 +203,8 @@ func (c *chaos) request(hash uint64, patience time.Duration) {
 		switch {
 		case answered:
 			c.t.Fatal("a request was answered twice")
-		case c.now > deadline:
-			c.t.Fatalf("a request was answered %v after its deadline", c.now-deadline)
+		case c.now > deadline && !(c.woke > sent && c.now <= c.woke+wakingTakes):
+			c.t.Fatalf("a request of %v was answered at %v, %v after its deadline: %v. The router last woke at %v", sent, c.now, c.now-deadline, reply, c.woke)
 		case reply.Status != done && calm:
 			c.t.Fatalf("long after the last fault, a request got %v", reply)
 		case reply.Status == refused && c.logged[id]:
@@ -256,19 +257,50 @@ func (c *chaos) inflictFault() {
 	}
 }
 
+// wakingTakes is how soon after a pause the router must have answered the requests whose deadlines it slept through.
+const wakingTakes = reviewGap + beat
+
+// pauseRouter stops the router for up to twice as long as a stream may be idle. As it wakes,
+// requests and what the nodes have sent come before its timer or after it, in any order.
+func (c *chaos) pauseRouter() {
+	c.now += c.upTo(2 * idleAfter)
+	c.woke = c.now
+	for range c.random.IntN(20) {
+		if c.random.IntN(2) == 0 && c.events.Len() > 0 && c.events.items[0].at <= c.now {
+			heap.Pop(&c.events).(appointment).do()
+		} else {
+			c.request(c.anyHash(), 4*time.Second)
+		}
+	}
+}
+
 func (c *chaos) elect(old *wire.Route) {
 	c.truth.Set(old.Desc.Range(), &wire.Route{Desc: old.Desc, Leader: old.Desc.Members[c.random.IntN(3)].Replica, Term: old.Term + 1})
 }
 
 // Every request is answered once, truthfully and in time. After the faults all are served, and then nothing is left behind.
 func TestNoFaultLeavesARequestOrTheRouterInTheWrongState(t *testing.T) {
+	runChaos(t, (*chaos).inflictFault)
+}
+
+func TestNoPauseOfTheRouterLeavesARequestOrItselfInTheWrongState(t *testing.T) {
+	runChaos(t, func(c *chaos) {
+		if c.oneIn(5) {
+			c.pauseRouter()
+		} else {
+			c.inflictFault()
+		}
+	})
+}
+
+func runChaos(t *testing.T, inflictFault func(*chaos)) {
 	for seed := range uint64(100) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			c := newChaos(t, seed)
 			for range 3000 {
 				if c.oneIn(60) {
-					c.inflictFault()
+					inflictFault(c)
 				}
 				c.request(c.anyHash(), c.upTo(5*time.Second))
 				c.run(c.upTo(10 * ms))

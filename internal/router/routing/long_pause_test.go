@@ -8,7 +8,6 @@ import (
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/fairness/heat"
 	"heatsink/internal/fairness/queue"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -61,11 +60,8 @@ func (e *pausedEnv) deliverReplies(now time.Duration) {
 }
 
 // A router is paused for longer than idleAfter with one try under way. As it wakes it reads a request
-// before its timer has run, which Router.unread allows for. The timer then takes the stream for idle.
+// before its timer has run, which Router.unread allows for. The timer must not take the stream for idle.
 func TestARequestThatFollowsALongPauseIsAnswered(t *testing.T) {
-	if knownbug.Fails(t, "H6") {
-		return
-	}
 	e, random, now := &pausedEnv{}, rand.New(rand.NewPCG(1, 1)), time.Second
 	e.router = New(e, heat.NewShedder(random.Float64), random)
 	table := e.router.NewTable(1, []*wire.Route{route(1, keyspace.All, 1, "a")})
@@ -89,11 +85,8 @@ func TestARequestThatFollowsALongPauseIsAnswered(t *testing.T) {
 	}
 }
 
-// If what is dropped with the stream is a probe, its round never ends, and the router never again asks that node who leads.
+// Were a probe dropped with the stream, its round would never end, and the router would never again ask that node who leads.
 func TestARouterStillFindsLeadersAfterALongPause(t *testing.T) {
-	if knownbug.Fails(t, "H6") {
-		return
-	}
 	e, random, now := &pausedEnv{}, rand.New(rand.NewPCG(1, 1)), time.Second
 	e.router = New(e, heat.NewShedder(random.Float64), random)
 	electing := route(2, keyspace.All, 1, "a")

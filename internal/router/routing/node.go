@@ -83,8 +83,8 @@ func (n *node) silent(now time.Duration, hot bool) bool {
 	return n.broken || n.silentFor(now) >= liveness.SuspectAfter
 }
 
-func (n *node) busy(now time.Duration) bool {
-	return n.stream != nil && (len(n.stream.tries) > 0 || n.link.Silence(now) > 0) || n.window.waiting.Len() > 0 || len(n.probes.waiting) > 0
+func (n *node) busy() bool {
+	return n.stream != nil && (len(n.stream.tries) > 0 || n.link.Owes()) || n.window.waiting.Len() > 0 || len(n.probes.waiting) > 0
 }
 
 func (n *node) underWay() int {
@@ -244,21 +244,32 @@ func (r *Router) Pack(now time.Duration, s *Stream, ids []uint64) (batch *wire.R
 	}
 	if s.opened == 0 {
 		r.now, s.opened = now, max(now, 1)
-		r.closeWhenIdle(s)
+		r.at(s.quietFrom+idleAfter, func() { r.closeWhenIdle(s) })
 	}
 	batch.Notices, s.notices, s.ping = s.notices, nil, false
 	return batch, max(s.gap, s.node.link.Pace())
 }
 
+// closeWhenIdle ends a stream that has been quiet for idleAfter, and that nothing waits for.
+// Quiet alone isn't enough: a router that wakes from a pause may take new requests before it hears any answer.
 func (r *Router) closeWhenIdle(s *Stream) {
-	switch n := s.node; {
-	case n.stream != s:
+	switch {
+	case s.node.stream != s:
 	case r.now < s.quietFrom+idleAfter:
 		r.at(s.quietFrom+idleAfter, func() { r.closeWhenIdle(s) })
+	case s.node.busy():
+		r.at(r.now+idleAfter, func() { r.closeWhenIdle(s) })
 	default:
-		n.stream = nil
-		s.outbox.HangUp()
+		r.end(s)
 	}
+}
+
+// end is the only way in which a stream ends. Nothing looks at it afterwards, so all that it carried is recalled.
+func (r *Router) end(s *Stream) {
+	s.node.stream = nil
+	s.outbox.HangUp()
+	r.recall(s, func(*call) bool { return true })
+	r.release(s.node)
 }
 
 // Receive takes a batch from a node.
@@ -308,14 +319,13 @@ func (r *Router) Broken(now time.Duration, s *Stream) {
 	}
 }
 
+// hangUp ends a stream that has failed, and holds that against its node.
 func (r *Router) hangUp(n *node) {
 	s := n.stream
 	// The later the network, the rarer the dials. Time spent waiting on this one counts, or nobody would be dialling when the node came back.
-	n.stream, n.broken, n.nextDial = nil, true, max(r.now, s.dialled+n.link.Allowance(1)/2)+redialGap
+	n.broken, n.nextDial = true, max(r.now, s.dialled+n.link.Allowance(1)/2)+redialGap
 	n.link.Expect(r.now - liveness.SuspectAfter) // a failure tells as much as that silence
-	s.outbox.HangUp()
-	r.recall(s, func(*call) bool { return true })
-	r.release(n)
+	r.end(s)
 }
 
 // look does what a node's silence calls for, and sends it what has been waiting.

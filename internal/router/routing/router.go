@@ -173,7 +173,7 @@ func (r *Router) beat() {
 		r.look(r.watched[i])
 	}
 	r.watched = slices.DeleteFunc(r.watched, func(n *node) bool {
-		n.watched = n.busy(r.now)
+		n.watched = n.busy()
 		return !n.watched
 	})
 	r.nextBeat = 0

@@ -246,6 +246,9 @@ func (l *Link) Silence(now time.Duration) time.Duration {
 	return max(0, now-l.owed)
 }
 
+// Owes reports whether an answer is owed. Its Silence may still be zero, just after this process has stalled.
+func (l *Link) Owes() bool { return l.owed != 0 }
+
 // Lateness is that of whichever end is later.
 func (l *Link) Lateness() time.Duration { return max(l.account.lateness, l.reported) }
 
