@@ -131,12 +131,16 @@ func (s *server) route(c *call) {
 			s.runQueue.add(g)
 		}
 		s.reply(c, &wire.Reply{Status: wire.Reply_MISADDRESSED}, 0)
-	case c.req.Kind == wire.Request_PROBE:
+	case c.req.Kind == wire.Request_PROBE && (len(c.req.RequestId) == 0 || c.recalled):
 		s.reply(c, &wire.Reply{Status: wire.Reply_DONE}, 0)
 	case c.expired(s.now):
 		s.turnAway(c)
 	case !g.lead.open():
 		g.lead.hold(c)
+	case c.req.Kind == wire.Request_PROBE && g.lead.writes.awaitsRecord(c):
+		s.refuse(c, wire.Refusal_BUSY, busyRetry)
+	case c.req.Kind == wire.Request_PROBE:
+		s.recall(g, c)
 	case c.admitter == nil:
 		s.admit(g, c)
 	case c.req.Kind == wire.Request_WRITE:

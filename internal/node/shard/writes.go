@@ -102,6 +102,12 @@ func (q *itemQueue) repeats(c *call, ahead []*call) bool {
 		slices.ContainsFunc(ahead, func(c *call) bool { return bytes.Equal(c.req.RequestId, id) }))
 }
 
+// awaitsRecord reports whether a write with the call's ID is queued for its item, or logged and not yet applied.
+func (w *writeQueues) awaitsRecord(c *call) bool {
+	q := w.byPlace[string(partition.Place(c.req.Table, c.req.Hash, c.req.Key))]
+	return q != nil && q.repeats(c, q.waiting)
+}
+
 // mayLog reports whether the call is still this leader's to log.
 func (w *writeQueues) mayLog(c *call) bool {
 	l := w.l

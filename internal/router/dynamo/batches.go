@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"heatsink/internal/router/dynamo/request"
@@ -174,6 +175,7 @@ func (c *call) batchGet() error {
 // called unprocessed only if it is sure never to have been written under this one.
 // If any item's outcome is unknown, so is the call's. And when an SDK says that this
 // is a retry, a refusal isn't enough: the earlier attempt may have written the item.
+// A call that could be a retry without saying so has its items' leaders asked.
 func (c *call) batchWrite() error {
 	if err := c.enterBatch(Write); err != nil {
 		return err
@@ -190,8 +192,8 @@ func (c *call) batchWrite() error {
 	if err != nil {
 		return err
 	}
-	repeated, retries := c.isRetry(), 0
-	if repeated {
+	attempt, retries := c.attempt(), 0
+	if attempt == laterAttempt {
 		retries = insistence
 	}
 	c.sendAll(parts, retries)
@@ -215,11 +217,9 @@ func (c *call) batchWrite() error {
 		return errWriteUnknown
 	case !processed:
 		return cmp.Or(rejected, firstError)
-	case rejected != nil:
-		partial := *rejected.(*failure)
-		partial.message += ". Other items of the batch were written"
-		return &partial
-	case repeated && firstError != nil:
+	case rejected != nil: // a rejection would promise that nothing was written
+		return errUnknown("Some items of the batch were written, and at least one was rejected. For that item: " + rejected.Error())
+	case firstError != nil && (attempt == laterAttempt || attempt == anyAttempt && c.mayBeRecorded(parts)):
 		return errWriteUnknown
 	}
 	c.put("{")
@@ -228,14 +228,52 @@ func (c *call) batchWrite() error {
 	return nil
 }
 
-// isRetry reads a header such as "amz-sdk-request: attempt=2; max=3".
-func (c *call) isRetry() bool {
-	for field := range bytes.SplitSeq(c.http.Header.Get("amz-sdk-request"), []byte(";")) {
-		if number, ok := bytes.CutPrefix(bytes.TrimSpace(field), []byte("attempt=")); ok {
-			return string(number) != "1"
+// An attempt is what a call tells of earlier ones under its request ID.
+type attempt int
+
+const (
+	firstAttempt attempt = iota // there was none
+	laterAttempt                // there was one
+	anyAttempt                  // it doesn't tell
+)
+
+// attempt reads a header such as "amz-sdk-request: attempt=2; max=3". An SDK counts only the attempts that it has made itself.
+func (c *call) attempt() attempt {
+	header, counted := &c.http.Header, false
+	for field := range bytes.SplitSeq(header.Get("amz-sdk-request"), []byte(";")) {
+		number, ok := bytes.CutPrefix(bytes.TrimSpace(field), []byte("attempt="))
+		if ok && string(number) != "1" {
+			return laterAttempt
+		}
+		counted = counted || ok
+	}
+	if len(header.Get("x-heatsink-request-id")) > 0 || len(header.Get("amz-sdk-invocation-id")) > 0 && !counted {
+		return anyAttempt
+	}
+	return firstAttempt
+}
+
+// mayBeRecorded reports false only if the leader of each item that was refused has no record of the request ID on it.
+func (c *call) mayBeRecorded(parts []*part) bool {
+	var asking sync.WaitGroup
+	var doubt atomic.Bool
+	for _, p := range parts {
+		for _, e := range p.entries {
+			if e.reply.Status != wire.Reply_REFUSED {
+				continue
+			}
+			asking.Add(1)
+			probe := &wire.Request{Kind: wire.Request_PROBE, Hash: e.compiled.Hash, Key: e.compiled.Key, RequestId: e.compiled.RequestId}
+			p.table.Send(probe, c.deadline(), func(reply *wire.Reply) {
+				if reply.Status != wire.Reply_DONE || len(reply.Body) > 0 {
+					doubt.Store(true)
+				}
+				asking.Done()
+			})
 		}
 	}
-	return false
+	asking.Wait()
+	return doubt.Load()
 }
 
 // tally reports whether any entry was processed, and why the first one that wasn't, wasn't.

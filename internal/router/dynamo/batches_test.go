@@ -2,6 +2,7 @@ package dynamo
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -84,5 +85,43 @@ func TestABatchIsCutShortByTheSizeOfItsJSON(t *testing.T) {
 	got := d.call("BatchGetItem", `{'RequestItems':{'players':{'Keys':[`+numbered(`{'pk':{'S':'%d'}}`, items)+`]}}}`)
 	if _, rest, _ := strings.Cut(got.body, `"UnprocessedKeys"`); rest != `:{"players":{"Keys":[{"pk":{"S":"2"}}]}}}` {
 		t.Errorf("%d bytes, which end %.200s", len(got.body), rest)
+	}
+}
+
+// A rejection promises that the call had no effect.
+func TestABatchThatIsRejectedHasWrittenNothing(t *testing.T) {
+	d := openDoor(t)
+	const id, value = "X-Heatsink-Request-Id", "used"
+	d.call("PutItem", `{'TableName':'players','Item':{'pk':{'S':'ann'},'gold':{'N':'7'}}}`, id, value).is(`{}`)
+	batch := d.call("BatchWriteItem", putBoth, id, value)
+	if bob := d.call("GetItem", getBob); batch.status == http.StatusBadRequest && bob.body != `{}` {
+		t.Errorf("the batch got 400 %s\nand yet it wrote %s", batch.body, bob.body)
+	}
+}
+
+// Only an SDK says that a call is a retry. A client that repeats one under an ID of its own doesn't.
+func TestAnItemThatAnEarlierAttemptWroteIsNeverCalledUnprocessed(t *testing.T) {
+	d := openDoor(t)
+	for _, header := range []string{"X-Heatsink-Request-Id", "amz-sdk-invocation-id"} {
+		d.with(func() { clear(d.hot); d.hot[hashOf("bob")] = true })
+		d.call("BatchWriteItem", putBoth, header, header).is(`{'UnprocessedItems':{'players':[` + putBobEntry + `]}}`)
+
+		// That answer is lost. Now bob is written for the first time, so nothing about him shows that this is a retry.
+		d.with(func() { clear(d.hot); d.hot[hashOf("ann")] = true })
+		d.call("BatchWriteItem", putBoth, header, header).fails(500, "InternalServerError", "")
+
+		// Nor is she called unprocessed while her leader can't be asked.
+		d.with(func() {
+			d.intercept = func(r *wire.Request) *wire.Reply {
+				if r.Hash != hashOf("ann") {
+					return nil
+				}
+				return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_UNREACHABLE}
+			}
+		})
+		d.call("BatchWriteItem", putBoth, header, header).fails(500, "InternalServerError", "")
+
+		d.with(func() { clear(d.hot); d.intercept = func(*wire.Request) *wire.Reply { return nil } })
+		d.call("BatchWriteItem", putBoth, header, header).is(`{'UnprocessedItems':{}}`)
 	}
 }

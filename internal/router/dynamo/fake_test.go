@@ -170,10 +170,11 @@ func (t *fakeTable) do(r *wire.Request, deadline time.Time) *wire.Reply {
 }
 
 func (t *fakeTable) serve(r *wire.Request) *wire.Reply {
-	if r.Kind == wire.Request_PROBE {
-		return &wire.Reply{Status: wire.Reply_DONE}
-	}
 	state, _ := t.partitions.Get(r.Hash)
+	if r.Kind == wire.Request_PROBE {
+		recorded, _ := partition.BasisOf(state, 0).Recall(t.disk, r)
+		return &wire.Reply{Status: wire.Reply_DONE, Body: recorded.Body}
+	}
 	stored, _ := t.disk.Get(partition.Place(state.Desc.Table, r.Hash, r.Key))
 	var result partition.Outcome
 	if r.Kind == wire.Request_WRITE {

@@ -327,7 +327,7 @@ func TestAnUpdateMakesOnlyNamesThatAPutCould(t *testing.T) {
 		set := func(name string) answer {
 			return d.call("UpdateItem", `{`+ann+`,'ReturnValues':'UPDATED_NEW',`+fmt.Sprintf(update, name)+`}`)
 		}
-		set("\xff").mentions("\ufffd") // as it was, no JSON parser need read the item again
+		set("\xff").fails(400, "ValidationException", "not valid Unicode") // as it was, no JSON parser need read the item again
 		set(strings.Repeat("x", 1<<16)).fails(400, "ValidationException", "name is too large")
 	}
 }

@@ -26,6 +26,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"heatsink/internal/data/item"
 	"heatsink/internal/router/dynamo/request"
 	"heatsink/internal/router/httpd"
 	"heatsink/internal/rpc/sigv4"
@@ -190,6 +191,9 @@ func (c *call) begin() error {
 		return err
 	}
 	if err := mayEver(c.caller, c.route.needs); err != nil {
+		return err
+	}
+	if err := item.CheckUnicode(c.body); err != nil {
 		return err
 	}
 	return c.route.answer(c)

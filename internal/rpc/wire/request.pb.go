@@ -31,7 +31,8 @@ const (
 	Request_QUERY Request_Kind = 2 // the body is a RangeRead within one partition key
 	Request_SCAN  Request_Kind = 3 // the body is a RangeRead from hash onward, within one partition
 	// Who leads here? No key, body, cost or effect: DONE from the leader, MISADDRESSED
-	// from anyone else, at once and with the route either way.
+	// from anyone else, at once and with the route either way. One with a key and a request ID also asks
+	// whether the leader has a record of that ID on that item. Only then has the reply a body.
 	Request_PROBE Request_Kind = 4
 )
 

@@ -76,7 +76,7 @@ func (p *Params) placeholderNames() map[string]string {
 	}
 	names := map[string]string{}
 	for _, m := range p.entries(p.raw(param)) {
-		names[string(m.name)] = validUTF8(scalar(p, param, m.value, (*jx.Decoder).Str))
+		names[string(m.name)] = scalar(p, param, m.value, (*jx.Decoder).Str)
 	}
 	if len(names) == 0 {
 		p.fail(item.Invalid(param + " must not be empty"))

@@ -111,7 +111,7 @@ func (p *Params) attributeName(name []byte) string {
 	} else if len(name) > item.MaxNameBytes {
 		p.fail(item.ErrNameTooLong)
 	}
-	return validUTF8(string(name))
+	return string(name)
 }
 
 func (p *Params) value(text []byte) item.Value {

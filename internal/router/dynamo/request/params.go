@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"unicode/utf8"
 
 	"github.com/go-faster/jx"
 
@@ -121,14 +120,6 @@ func scalar[T any](p *Params, what string, value []byte, decode func(*jx.Decoder
 		p.failJSON(what, err)
 	}
 	return result
-}
-
-// validUTF8 mends an attribute's name as item.ParseItem does. Stored as it came, it would spoil every response that held it.
-func validUTF8(name string) string {
-	if utf8.ValidString(name) {
-		return name
-	}
-	return string([]rune(name))
 }
 
 func (p *Params) text(name string) string {

@@ -1,0 +1,22 @@
+# D13: a batch that was "rejected" had written items, and a retry could call a written item unprocessed
+
+**How it showed.** A `BatchWriteItem` whose request ID had been used for another write to one of its items got a 400, which promises no effect. Its other items were written.
+And a client that repeated a batch under its own ID, while one key was hot, was told that this item was unprocessed, though the first attempt had written it.
+
+**Cause.** The router passed one item's rejection on as the call's. And it knew a retry only by `amz-sdk-request`, which only SDKs send, and which counts only their own attempts.
+
+**Fix.** A call that has written some items and had another rejected is *unknown*, with a message that says why.
+
+A call that could be a retry without saying so, and is partly refused, asks the leader of each refused item whether the ID is on record there. The question is a probe with a key and an ID,
+which admission doesn't refuse. The item is unprocessed only if the leader has no record, and no write with that ID in the item's queue or log. Otherwise, or if it can't be asked, the call is unknown.
+
+Two simpler ways lost. Looking for a replay among the other items misses a retry in which those are written for the first time. Calling every partly refused batch with such an ID unknown would be exact,
+but its client could then never learn which items a hot key has held up.
+
+**What is left** (reasoned). The answer is true of the leader as it is asked. An earlier attempt that is still on its way, as in a paused router, may write the item afterwards, and a leader that has just been
+deposed without knowing it lacks its successor's records. So the reference still says to send unprocessed items under the same ID, which is safe in every case.
+
+**Cost.** For such a call, one more round trip, and a search for the ID for each refused item, which no budget pays for. A batch must have had an item admitted to cause any.
+If one of its partitions is unreachable, such a call is now unknown, where it used to list that partition's items as unprocessed.
+
+**Tests.** `TestABatchThatIsRejectedHasWrittenNothing`, `TestAnItemThatAnEarlierAttemptWroteIsNeverCalledUnprocessed` and `TestAProbeTellsWhetherARequestIDIsOnRecord`.
