@@ -3,7 +3,6 @@ package expr
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"heatsink/internal/data/item"
 )
@@ -58,7 +57,7 @@ func resolve(v item.Value, attrs []*Expr, depth int) {
 		return len(attrs) > 0
 	}
 	for name, part := range v.Attributes().All() {
-		if len(name) > 0 && !offer(part, func(s step) int { return strings.Compare(s.name, string(name)) }) {
+		if len(name) > 0 && !offer(part, func(s step) int { return compareNames(s.name, name) }) {
 			return
 		}
 	}
@@ -71,4 +70,15 @@ func resolve(v item.Value, attrs []*Expr, depth int) {
 			index++
 		}
 	}
+}
+
+// compareNames copies neither. A conversion that is passed to a function might, and one name may be compared with thousands.
+func compareNames(a string, b []byte) int {
+	switch {
+	case a < string(b):
+		return -1
+	case a == string(b):
+		return 0
+	}
+	return 1
 }

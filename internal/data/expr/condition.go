@@ -56,7 +56,7 @@ func relates(left item.Value, op Op, right item.Value) bool {
 				return true
 			}
 		}
-		return bothBytes(left, right) && bytes.Contains(left.Bytes(), right.Bytes())
+		return bothBytes(left, right) && contains(left.Bytes(), right.Bytes())
 	}
 	return false
 }

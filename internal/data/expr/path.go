@@ -183,9 +183,9 @@ func pickElements(list item.Value, wanted []edit, depth int) item.Value {
 // taking returns those of the sorted edits, all longer than depth, that take the step there.
 func taking(s step, edits []edit, depth int) []edit {
 	from := sort.Search(len(edits), func(i int) bool { return edits[i].path[depth].compare(s) >= 0 })
-	to := from
-	for to < len(edits) && edits[to].path[depth] == s {
-		to++
+	edits = edits[from:]
+	if len(edits) == 0 || edits[0].path[depth] != s {
+		return nil
 	}
-	return edits[from:to]
+	return edits[:sort.Search(len(edits), func(i int) bool { return edits[i].path[depth] != s })]
 }

@@ -24,6 +24,7 @@ type pager struct {
 	*call
 	page   request.Page
 	cursor request.Cursor
+	cost   expr.Cost // of the filter
 
 	reads, scanned, matched uint32
 	bytes, units            uint32
@@ -58,6 +59,7 @@ func (c *call) readPage(kind wire.Request_Kind) error {
 		return errMustWait
 	}
 
+	p.cost = p.page.Filter.Cost()
 	c.put("{")
 	if !p.page.CountOnly {
 		c.put(`"Items":[`)
@@ -109,7 +111,7 @@ func (p *pager) readOn() error {
 	}
 	work := len(reply.Body)
 	for _, it := range result.Items {
-		work += p.page.Filter.Effort(it) // a step takes about as long as a byte
+		work += p.cost.Effort(it) // a step takes about as long as a byte
 	}
 	if err := p.enterLane(p.table.flow(), min(work, expr.MaxEffort)); err != nil {
 		return err
@@ -142,7 +144,7 @@ func (p *pager) await(compiled *wire.Request) *wire.Reply {
 // take filters items into the page for as long as its size and the filter's effort allow, and returns how many.
 func (p *pager) take(items [][]byte) (taken int, err error) {
 	for _, it := range items {
-		if p.effort += p.page.Filter.Effort(it); p.effort > expr.MaxEffort || p.stored >= pageBytes {
+		if p.effort += p.cost.Effort(it); p.effort > expr.MaxEffort || p.stored >= pageBytes {
 			break
 		}
 		p.stored += uint32(p.table.schema.StoredSize(it))

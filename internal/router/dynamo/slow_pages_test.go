@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"heatsink/internal/data/item"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -18,9 +17,6 @@ const answerPromisedWithin = 5 * time.Second
 // One Scan of one item, whose filter is within every limit, must be answered in time, and must not shut out another table.
 // See TestContainsCostsNoMoreThanItsEffortSays in package expr for the strings.
 func TestAFilterOfContainsIsAnsweredInTimeAndHoldsUpNobody(t *testing.T) {
-	if knownbug.FailsSlowly(t, "S4") {
-		return
-	}
 	d := startDoor(t, Config{Cores: 8}, func(*Server) {})
 	d.call("PutItem", fmt.Sprintf(`{'TableName':'bags','Item':{'pk':{'S':'p'},'sk':{'N':'1'},'whole':{'S':'%s'},'part':{'S':'%sasuxxtqd'}}}`,
 		strings.Repeat("a", 270_000), strings.Repeat("a", 130_000))).is(`{}`)
@@ -43,11 +39,8 @@ func TestAFilterOfContainsIsAnsweredInTimeAndHoldsUpNobody(t *testing.T) {
 	}
 }
 
-// A page's filter is weighed against every item of a reply before MaxEffort or a lane has any say, and each weighing walks the whole filter.
+// A page's filter is weighed against every item of a reply before MaxEffort or a lane has any say, so a weighing mustn't walk the whole filter.
 func TestALongFilterOnManySmallItemsIsAnsweredInTime(t *testing.T) {
-	if knownbug.FailsSlowly(t, "S4") {
-		return
-	}
 	d := startDoor(t, Config{}, func(*Server) {})
 	d.with(func() {
 		d.pageUnits = 125 // as at the default ceiling
