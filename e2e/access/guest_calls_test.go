@@ -11,10 +11,9 @@ import (
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/clustertest"
 	. "heatsink/internal/lab/e2etest"
-	"heatsink/internal/lab/knownbug"
 )
 
-// Calls that aren't for items have no budget, no turns and no limit on how many are in hand. In these tests
+// No table's budget pays for a call that isn't for items. In these tests
 // a guest makes only valid calls on its own tables, stays within its limits, and waits for each answer.
 
 // guestAndHost starts a cluster with two routers and the host's table, which both routers know.
@@ -43,9 +42,6 @@ func guestsHostWrites(attribute string) func(int) client.Request {
 
 // Each MergePartitions makes control survey the whole table, and keep the result, even if there is nothing to merge.
 func TestAGuestKeyCannotExhaustControl(t *testing.T) {
-	if knownbug.FailsSlowly(t, "S5") {
-		return
-	}
 	const connections, most = 4000, 2 << 30
 	c, g := guestAndHost(t, 480)
 	control := c.Members(cluster.Control)[0]
@@ -64,9 +60,6 @@ func TestAGuestKeyCannotExhaustControl(t *testing.T) {
 // Each LocateKeys, DescribePartitions or DescribeHeat copies the table's map several times, under the lock that every request for items needs.
 // The second router shares the machine's cores and the nodes, and shows that those aren't at fault.
 func TestAGuestKeysOperatorCallsRefuseNobodyElse(t *testing.T) {
-	if knownbug.FailsSlowly(t, "S5") {
-		return
-	}
 	const connections = 3000
 	c, g := guestAndHost(t, 480)
 	stop := guestLoops(t, g.Client, connections, guestsCall(client.Operator+"LocateKeys", `{"TableName":"guest.a","Keys":[]}`))
@@ -84,9 +77,6 @@ func TestAGuestKeysOperatorCallsRefuseNobodyElse(t *testing.T) {
 // A body counts against the router's 512 MiB until its call has been answered, and meanwhile can't be evicted: the newcomer is.
 // While a table is UPDATING, every change to it waits for two seconds, and its owner can keep it so.
 func TestAGuestKeysSlowCallsLeaveRoomForLargeWrites(t *testing.T) {
-	if knownbug.FailsSlowly(t, "S5") {
-		return
-	}
 	c, g := guestAndHost(t, 1)
 	for range 8 {
 		guestLoops(t, g.Client, 1, func(int) client.Request {

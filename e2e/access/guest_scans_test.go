@@ -13,17 +13,13 @@ import (
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/clustertest"
 	. "heatsink/internal/lab/e2etest"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/lab/workload"
 	"heatsink/internal/rpc/sigv4"
 )
 
-// A response counts against the router's 256 MiB only once it is whole. A Scan's grows over many reads, and
-// is held between them. Each item here counts as 30 KB, and is 2 MB of JSON: so a full page is 70 MB.
+// A Scan's response grows over many reads, and is held between them. Each item here counts as 30 KB,
+// and is 2 MB of JSON: so a page of 1 MiB would be 70 MB.
 func TestAGuestKeysScansCannotExhaustARouter(t *testing.T) {
-	if knownbug.FailsSlowly(t, "S6") {
-		return
-	}
 	const scansPerSecond, seconds, most = 200, 10, 2 << 30 // the limit of TestOneClientCannotStopARouter
 	c := clustertest.Start(t, cluster.Config{})
 	g, router := newGuestKey(t, c, "read", "write", "admin"), c.Members(cluster.Router)[0]

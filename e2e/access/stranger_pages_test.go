@@ -11,15 +11,11 @@ import (
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/clustertest"
 	. "heatsink/internal/lab/e2etest"
-	"heatsink/internal/lab/knownbug"
 )
 
 // Strangers, with no key, send one short burst of requests for the console's files, and read the answers. Each
-// connection has a goroutine that takes no turns. The second router shares the machine's cores, and shows that those aren't at fault.
+// connection has a goroutine. The second router shares the machine's cores, and shows that those aren't at fault.
 func TestStrangersAskingForPagesCannotStopARouter(t *testing.T) {
-	if knownbug.FailsSlowly(t, "S3") {
-		return
-	}
 	const connections = 2000
 	for name, text := range map[string]string{
 		"one request with many ranges": "GET /console/table.js HTTP/1.1\r\nHost: x\r\nRange: bytes=" + strings.Repeat("-0,", 5000) + "0-0\r\n\r\n",

@@ -13,16 +13,12 @@ import (
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/clustertest"
 	. "heatsink/internal/lab/e2etest"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/sigv4"
 )
 
-// A replay costs the budget nothing and the ceiling one unit, whatever its recorded result holds. Here that is an item
-// of 400 KB, whose JSON is 18 MB. A router makes a write's response even if it gets no lane, so nothing bounds how many it makes at once.
+// A replay costs the budget nothing, whatever its recorded result holds. Here that is an item of 400 KB, whose JSON is 18 MB.
+// The ceiling must bound how many a partition gives, and the lanes how many a router makes at once.
 func TestReplaysOfALargeResultAreBounded(t *testing.T) {
-	if knownbug.FailsSlowly(t, "S6") {
-		return
-	}
 	const ceiling, itemBytes, perSecond, replays = 500, 400_000, 400, 3000
 	rig, c := StartDirect(t, cluster.Config{Ceiling: ceiling}, client.Table{ReadBudget: 5, WriteBudget: 200, Partitions: 1, Fixed: true})
 	router := c.Members(cluster.Router)[0]

@@ -12,15 +12,11 @@ import (
 	"heatsink/internal/cli/cluster"
 	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/history"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/lab/workload"
 )
 
 // A router has just started, and hears the keys from control 1.5 s after a large write has come in full. The write's partition has no majority.
 func TestALargeWriteToAStartingRouterIsAnsweredInFiveSeconds(t *testing.T) {
-	if knownbug.FailsSlowly(t, "H19") {
-		return
-	}
 	t.Parallel()
 	rig := Start(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
 	ms, ctx := rig.Machines, Patiently(t)

@@ -34,6 +34,7 @@ type leader struct {
 	backups *backups.Manager
 	metrics *metrics
 	wake    chan struct{}
+	surveys chan struct{} // a semaphore
 
 	mu             sync.Mutex
 	controller     *controller.Controller

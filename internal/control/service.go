@@ -32,6 +32,8 @@ const (
 	settleWait = 2 * time.Second
 	// surveyWait is how long a paused leader can delay DescribePartitions or RebuildMap.
 	surveyWait = 500 * time.Millisecond
+	// maxSurveys is how many surveys may be under way, each of which holds a table's whole map. Routers bound those that wait.
+	maxSurveys = 32
 	// watchGap bounds each router's calls while tables are changing fast.
 	watchGap = 50 * time.Millisecond
 	// timeHold paces a router that asks for the time until the nodes have agreed on it.
@@ -70,6 +72,7 @@ func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
 	l := &leader{
 		ctx: ctx, term: term, metrics: s.metrics, controller: st, lastTick: time.Now(), lost: st.Lost(),
 		wake: make(chan struct{}, 1), changed: make(chan struct{}), settling: map[uint64]chan struct{}{},
+		surveys: make(chan struct{}, maxSurveys),
 	}
 	l.sender = newSender(ctx, s.secrets.TLS(secrets.Node), l.answer)
 	l.backups = backups.NewManager(s.backups, l.decide, l.sender.backupAgent)
@@ -263,6 +266,12 @@ func (s *service) DescribePartitions(ctx context.Context, table *wire.TableName)
 	l, err := s.elected(ctx)
 	if err != nil {
 		return nil, err
+	}
+	select {
+	case l.surveys <- struct{}{}:
+		defer func() { <-l.surveys }()
+	case <-ctx.Done():
+		return nil, status.FromContextError(ctx.Err()).Err()
 	}
 	survey, err := decide(ctx, l, func(st *controller.Controller, _ time.Duration) (*controller.Survey, error) {
 		return st.Survey(table.Name)

@@ -54,6 +54,10 @@ const (
 func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, paid uint32, maxEffort int) Evaluation {
 	q := identify(req.Hash, req.Key, req.RequestId, xxhash.Sum64(req.Body))
 	if first, ok := q.recall(disk, b); ok {
+		// A replay is a read of its record, and the ceiling must pay for that. It never costs more than the write did.
+		if units := min(item.ReadUnits(len(first.Body)), first.Units); units > paid {
+			return Evaluation{Outcome: Outcome{Underpaid: true, Units: units}, Effort: lookupEffort}
+		}
 		return Evaluation{Outcome: first, Effort: lookupEffort}
 	}
 	if err := cmp.Or(q.checkDate(b), b.checkSigned(req.SignedMs)); err != nil {

@@ -67,6 +67,15 @@ func TestAWriteCostsTheLargestOfItsRequestAndItsItemBeforeAndAfter(t *testing.T)
 	}
 }
 
+func TestAReplayCostsAsMuchAsReadingItsResult(t *testing.T) {
+	tb := newTable()
+	tb.do(put(key, padding(100<<10)))
+	once := remove(key).returning(wire.Write_ALL_OLD).as("once")
+	tb.do(once)
+	expect(t, describe(tb.evaluate(once.request(), 1, unlimited).Outcome), "underpaid: costs 26")
+	expect(t, tb.evaluate(once.request(), 26, unlimited).Replayed, true)
+}
+
 func TestACostlyWriteSaysSoBeforeItDoesTheWork(t *testing.T) {
 	const allowed = 10_000
 	nulls := item.List(slices.Repeat([]item.Value{item.Int(0)}, allowed)...)

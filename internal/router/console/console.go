@@ -71,6 +71,7 @@ func New(door Door, keys Keys, now func() time.Time) http.Handler {
 		h.Set("Cross-Origin-Resource-Policy", "same-origin")
 		h.Set("Referrer-Policy", "same-origin")
 		h.Set("Cache-Control", "no-store")
+		r.Header.Del("Range") // one such field can ask for thousands of parts, and no file here is large
 		sameOrigin.ServeHTTP(w, r)
 	})
 }

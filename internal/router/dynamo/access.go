@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"heatsink/internal/router/httpd"
 	"heatsink/internal/rpc/sigv4"
 	"heatsink/internal/rpc/wire"
@@ -18,7 +20,7 @@ func (c *call) authenticate() (err error) {
 		return nil
 	}
 	if c.caller, err = c.findSigner(); err == nil {
-		c.http.Trust()
+		c.http.Trust(xxhash.Sum64String(c.caller.Id))
 	} else if err != errMustWait {
 		c.tellDate()
 	}
@@ -39,7 +41,7 @@ func (c *call) findSigner() (key *wire.AccessKey, err error) {
 		}
 	}
 	// A body that waits here can't be evicted, so it is weighed by the memory that it holds.
-	if err := c.enterLane(bySize(len(c.body)), cap(c.body)); err != nil {
+	if err := c.enterLane(unverifiedFlow(c.http), cap(c.body)); err != nil {
 		return nil, err
 	}
 	signedAt, err := c.server.verifier.Verify(&c.auth, key.Secret, header, c.body)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"heatsink/internal/router/dynamo/request"
+	"heatsink/internal/router/httpd"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -192,7 +193,7 @@ func (c *call) batchWrite() error {
 	if err != nil {
 		return err
 	}
-	attempt, retries := c.attempt(), 0
+	attempt, retries := attemptOf(&c.http.Header), 0
 	if attempt == laterAttempt {
 		retries = insistence
 	}
@@ -219,7 +220,7 @@ func (c *call) batchWrite() error {
 		return cmp.Or(rejected, firstError)
 	case rejected != nil: // a rejection would promise that nothing was written
 		return errUnknown("Some items of the batch were written, and at least one was rejected. For that item: " + rejected.Error())
-	case firstError != nil && (attempt == laterAttempt || attempt == anyAttempt && c.mayBeRecorded(parts)):
+	case firstError != nil && (attempt == laterAttempt || attempt == anyAttempt && mayBeRecorded(parts, c.deadline())):
 		return errWriteUnknown
 	}
 	c.put("{")
@@ -237,9 +238,9 @@ const (
 	anyAttempt                  // it doesn't tell
 )
 
-// attempt reads a header such as "amz-sdk-request: attempt=2; max=3". An SDK counts only the attempts that it has made itself.
-func (c *call) attempt() attempt {
-	header, counted := &c.http.Header, false
+// attemptOf reads a header such as "amz-sdk-request: attempt=2; max=3". An SDK counts only the attempts that it has made itself.
+func attemptOf(header *httpd.Header) attempt {
+	counted := false
 	for field := range bytes.SplitSeq(header.Get("amz-sdk-request"), []byte(";")) {
 		number, ok := bytes.CutPrefix(bytes.TrimSpace(field), []byte("attempt="))
 		if ok && string(number) != "1" {
@@ -254,7 +255,7 @@ func (c *call) attempt() attempt {
 }
 
 // mayBeRecorded reports false only if the leader of each item that was refused has no record of the request ID on it.
-func (c *call) mayBeRecorded(parts []*part) bool {
+func mayBeRecorded(parts []*part, deadline time.Time) bool {
 	var asking sync.WaitGroup
 	var doubt atomic.Bool
 	for _, p := range parts {
@@ -264,7 +265,7 @@ func (c *call) mayBeRecorded(parts []*part) bool {
 			}
 			asking.Add(1)
 			probe := &wire.Request{Kind: wire.Request_PROBE, Hash: e.compiled.Hash, Key: e.compiled.Key, RequestId: e.compiled.RequestId}
-			p.table.Send(probe, c.deadline(), func(reply *wire.Reply) {
+			p.table.Send(probe, deadline, func(reply *wire.Reply) {
 				if reply.Status != wire.Reply_DONE || len(reply.Body) > 0 {
 					doubt.Store(true)
 				}

@@ -12,6 +12,7 @@ import (
 	"heatsink/internal/data/expr"
 	"heatsink/internal/router/dynamo/request"
 	"heatsink/internal/router/httpd"
+	"heatsink/internal/router/lane"
 	"heatsink/internal/rpc/sigv4"
 	"heatsink/internal/rpc/wire"
 )
@@ -29,9 +30,9 @@ type call struct {
 	body   []byte
 	out    []byte // the response's body
 
-	mayWait bool    // it has a goroutine to itself
-	lanes   []*lane // that it holds
-	work    int     // that decoding and sending it takes
+	mayWait bool         // it has a goroutine to itself
+	lanes   []*lane.Lane // that it holds
+	work    int          // that decoding and sending it takes
 	account account
 
 	// What a call that begins again needn't repeat, or mustn't.
@@ -98,7 +99,6 @@ func (c *call) run(step func(*call) error) (answered bool) {
 			return false
 		}
 	}
-	c.leaveLane()
 	if rejected, ok := err.(*failure); ok {
 		c.server.auditor.rejected(c, rejected)
 	}
@@ -107,6 +107,7 @@ func (c *call) run(step func(*call) error) (answered bool) {
 	} else if err != nil {
 		c.respond(err)
 	}
+	c.leaveLane() // only now, since a failed condition's response may have an item too
 	c.params.Reset()
 	*c = call{scratch: c.scratch}
 	calls.Put(c)
@@ -158,11 +159,14 @@ func (c *call) replied(reply *wire.Reply) {
 		return
 	}
 	c.runAside(func(c *call) error {
-		// A write's response goes ahead even if it gets no turn, since it may be all that tells of the write.
-		if err := c.prepareResponse(&c.table, len(reply.Body)); err != nil && c.sent.Kind != wire.Request_WRITE {
+		switch err := c.prepareResponse(&c.table, len(reply.Body)); {
+		case err == nil:
+			return c.conclude(c)
+		case c.sent.Kind == wire.Request_WRITE: // it has been decided, so it can't be refused
+			return errWriteUnknown
+		default:
 			return err
 		}
-		return c.conclude(c)
 	})
 }
 

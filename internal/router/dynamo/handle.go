@@ -42,6 +42,11 @@ func Handle[In any](s *Server, op Operation, answer func(context.Context, Scope,
 			return err
 		}
 		c.leaveLane()
+		leave, err := s.awaitTurn(c.caller.Id, op.Target, c.body)
+		if err != nil {
+			return err
+		}
+		defer leave()
 		needs := op.Needs
 		if named, ok := any(in).(interface{ Table() (string, error) }); ok {
 			if scope.Table, err = named.Table(); err != nil {

@@ -54,7 +54,7 @@ func (c *call) open(name string, right Right) (table, error) {
 		return table{}, errMustWait
 	}
 	c.leaveLane()
-	found, err := c.server.backend.Table(name, c.deadline())
+	found, err := c.server.loadTable(c.caller.Id, name, c.deadline())
 	if status.Code(err) == codes.NotFound {
 		return table{}, errNoTable
 	}

@@ -4,17 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/sigv4"
 	"heatsink/internal/rpc/wire"
 )
 
 // A router that has just started waits up to 2 s for the access keys. A request of over 16 KiB has arrived in full
-// by then, but its deadline is counted only from the end of that wait.
+// by then, so that wait is part of its five seconds.
 func TestTheWaitForAKeyCountsTowardALargeRequestsDeadline(t *testing.T) {
-	if knownbug.FailsSlowly(t, "H19") {
-		return
-	}
 	d := openDoorWith(t, Config{}, func(s *Server) {
 		f := s.backend.(*fakeCluster)
 		f.awaitKey = func(id string) {

@@ -2,11 +2,11 @@ package dynamo
 
 import (
 	"math/bits"
-	"sync"
 	"time"
 
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/router/httpd"
+	"heatsink/internal/router/lane"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -28,60 +28,20 @@ const (
 // behind all of those. So costly work is done on at most half the cores, and huge work on one.
 //
 // A call holds a lane only while it computes, never while it waits for its client or the cluster.
-type lanes struct{ large, huge lane }
+type lanes struct{ large, huge *lane.Lane }
 
 func newLanes(cores int) *lanes {
-	l := &lanes{large: lane{free: max(1, cores/2)}, huge: lane{free: 1}}
-	l.large.waiting.MaxCost, l.huge.waiting.MaxCost = laneBacklog, laneBacklog
-	return l
+	return &lanes{large: lane.New(max(1, cores/2), laneBacklog), huge: lane.New(1, laneBacklog)}
 }
 
-// A lane is a semaphore that serves its waiters fairly.
-type lane struct {
-	mu      sync.Mutex
-	free    int
-	waiting queue.Queue[chan bool] // each is told once whether it got in
-}
-
-func (l *lane) enter(r queue.Request, giveUp time.Time) bool {
-	l.mu.Lock()
-	if l.free > 0 {
-		l.free--
-		l.mu.Unlock()
-		return true
+// unverifiedFlow is that of a body whose signature has yet to be checked. Anybody can name any key, so it is
+// charged to the last one that signed a request on its connection. Strangers share one flow for each size.
+func unverifiedFlow(x *httpd.Exchange) queue.Flow {
+	if sender, trusted := x.Sender(); trusted {
+		return queue.Flow{ID: sender}
 	}
-	admitted := make(chan bool, 1)
-	for _, evicted := range l.waiting.Push(r, admitted) {
-		evicted <- false
-	}
-	l.mu.Unlock()
-	defer time.AfterFunc(time.Until(giveUp), func() { l.withdraw(admitted) }).Stop()
-	return <-admitted
+	return queue.Flow{ID: uint64(bits.Len(uint(len(x.Body))))}
 }
-
-func (l *lane) withdraw(admitted chan bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.waiting.Sweep(func(waiter chan bool) bool {
-		if waiter == admitted {
-			waiter <- false
-		}
-		return waiter == admitted
-	})
-}
-
-func (l *lane) leave() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if next, ok := l.waiting.Pop(); ok {
-		next <- true
-	} else {
-		l.free++
-	}
-}
-
-// bySize is the flow of work whose table isn't known yet, nor even its caller.
-func bySize(bytes int) queue.Flow { return queue.Flow{ID: uint64(bits.Len(uint(bytes)))} }
 
 func (t *table) flow() queue.Flow { return queue.Flow{ID: t.id} }
 
@@ -91,7 +51,7 @@ func (c *call) enterLane(flow queue.Flow, bytes int) error {
 }
 
 func (c *call) enterLaneWithin(wait time.Duration, flow queue.Flow, bytes int) error {
-	needed := []*lane{&c.server.lanes.huge, &c.server.lanes.large}
+	needed := []*lane.Lane{c.server.lanes.huge, c.server.lanes.large}
 	if bytes <= hugeBytes {
 		needed = needed[1:]
 	}
@@ -104,7 +64,7 @@ func (c *call) enterLaneWithin(wait time.Duration, flow queue.Flow, bytes int) e
 	c.leaveLane()
 	giveUp := time.Now().Add(min(wait, time.Until(c.deadline())))
 	for _, l := range needed {
-		if !l.enter(queue.Request{Flow: flow, Cost: int64(bytes)}, giveUp) {
+		if !l.Enter(queue.Request{Flow: flow, Cost: int64(bytes)}, giveUp) {
 			c.leaveLane()
 			return &refusal{reason: wire.Refusal_BUSY}
 		}
@@ -115,7 +75,7 @@ func (c *call) enterLaneWithin(wait time.Duration, flow queue.Flow, bytes int) e
 
 func (c *call) leaveLane() {
 	for _, l := range c.lanes {
-		l.leave()
+		l.Leave()
 	}
 	c.lanes = nil
 }

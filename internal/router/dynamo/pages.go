@@ -14,6 +14,8 @@ import (
 const (
 	// pageBytes is how much a Query or Scan reads before it returns, as in DynamoDB.
 	pageBytes = 1 << 20
+	// pageJSON also ends one, since an item's JSON can be 45 times the size that DynamoDB counts.
+	pageJSON = 4 * pageBytes
 	// pageTime is how long it goes on. A shorter page is better than a late one.
 	pageTime = time.Second
 )
@@ -64,7 +66,7 @@ func (c *call) readPage(kind wire.Request_Kind) error {
 	if !p.page.CountOnly {
 		c.put(`"Items":[`)
 	}
-	for !p.ended && !p.full() {
+	for !p.ended && !p.full() && p.hold() {
 		if err := p.readOn(); err != nil {
 			if p.reads == 0 {
 				return err
@@ -92,7 +94,13 @@ func (p *pager) room() uint32 {
 }
 
 func (p *pager) full() bool {
-	return p.atLimit() || p.bytes >= pageBytes || p.effort > expr.MaxEffort || p.reads > 0 && time.Since(p.start) > pageTime
+	return p.atLimit() || p.bytes >= pageBytes || len(p.out) >= pageJSON || p.effort > expr.MaxEffort || p.reads > 0 && time.Since(p.start) > pageTime
+}
+
+// hold reports whether the router has room to keep the page while it waits for another read.
+func (p *pager) hold() bool {
+	p.http.Out = p.out
+	return p.http.HoldOut()
 }
 
 func (p *pager) readOn() error {
@@ -144,7 +152,8 @@ func (p *pager) await(compiled *wire.Request) *wire.Reply {
 // take filters items into the page for as long as its size and the filter's effort allow, and returns how many.
 func (p *pager) take(items [][]byte) (taken int, err error) {
 	for _, it := range items {
-		if p.effort += p.cost.Effort(it); p.effort > expr.MaxEffort || p.stored >= pageBytes {
+		p.effort += p.cost.Effort(it)
+		if p.effort > expr.MaxEffort || p.stored >= pageBytes || len(p.out) >= pageJSON {
 			break
 		}
 		p.stored += uint32(p.table.schema.StoredSize(it))

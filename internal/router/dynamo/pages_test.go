@@ -168,3 +168,31 @@ func TestAFiltersWorkIsBounded(t *testing.T) {
 	d.putWide(0, 5000)
 	d.call("Scan", `{'TableName':'bags'`+filter+`}`).fails(400, "ValidationException", "too many document paths")
 }
+
+// A number such as 1e125 counts as two bytes, and is written out in full. Each item here is over 1 MB of JSON.
+func TestAPageIsCutShortByTheSizeOfItsJSON(t *testing.T) {
+	for name, c := range map[string]struct {
+		responses int64
+		most      int
+	}{"with room": {limits.Responses, 4}, "with no room to wait for a second read": {4 << 20, 2}} {
+		t.Run(name, func(t *testing.T) {
+			d := openDoorWith(t, Config{}, func(s *Server) { s.http.Limits.Responses = c.responses })
+			const items = 10
+			for i := range items {
+				d.call("PutItem", fmt.Sprintf(`{'TableName':'players','Item':{'pk':{'S':'%d'},'l':{'L':[%s{'N':'1'}]}}}`, i, strings.Repeat(`{'N':'1e125'},`, 8000))).is(`{}`)
+			}
+			d.with(func() { d.pageUnits = 6 }) // one item to a read
+			for seen, from := 0, ""; seen < items; {
+				var page struct {
+					Count            int
+					LastEvaluatedKey json.RawMessage
+				}
+				d.call("Scan", `{'TableName':'players'`+from+`}`).decode(&page)
+				seen, from = seen+page.Count, `,'ExclusiveStartKey':`+string(page.LastEvaluatedKey)
+				if page.Count == 0 || page.Count > c.most || seen > items {
+					t.Fatalf("a page has %d items, which makes %d", page.Count, seen)
+				}
+			}
+		})
+	}
+}

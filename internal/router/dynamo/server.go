@@ -5,7 +5,7 @@
 //
 // A small call for one item does all that without waiting for anything, so it runs on an event
 // loop, and its second half where its reply arrives. Any other is given a goroutine (call.go), and
-// if it is costly it takes turns with its like (lanes.go).
+// if it is costly it takes turns with its like (lanes.go). One that isn't for items waits for its access key's turn (callers.go).
 //
 // The order of the work is what makes a refusal cheap. After the signature, a call
 // for one item finds only its table and key, and asks whether to shed it. Only a
@@ -90,6 +90,7 @@ type Server struct {
 	http     httpd.Server
 	verifier sigv4.Verifier
 	lanes    *lanes
+	callers  callers
 	waste    waste
 	metrics  metrics
 	auditor  auditor
@@ -114,10 +115,12 @@ func NewServer(config Config, backend Backend, registry prometheus.Registerer) (
 	cores := cmp.Or(config.Cores, runtime.GOMAXPROCS(0))
 	s := &Server{
 		backend: backend, lanes: newLanes(cores), metrics: newMetrics(registry),
-		routes: map[string]*route{}, views: map[string]func(*call) error{},
+		callers: callers{byID: map[string]*caller{}},
+		routes:  map[string]*route{}, views: map[string]func(*call) error{},
 		auditor: newAuditor(),
 	}
 	s.http = httpd.Server{Handler: s.handle, Screen: s.screen, Limits: limits, Loops: (cores + 1) / 2}
+	s.http.Limits.Turns = cores / 4
 	s.http.Limits.ConnectionsPerClient = config.ClientConnections
 	if config.TLSCert != "" || config.TLSKey != "" {
 		var err error

@@ -19,6 +19,7 @@ import (
 
 	"heatsink/internal/data/item"
 	"heatsink/internal/fairness/queue"
+	"heatsink/internal/router/lane"
 	"heatsink/internal/rpc/sigv4"
 	"heatsink/internal/rpc/wire"
 )
@@ -66,14 +67,14 @@ func TestHugeBodies(t *testing.T) {
 func TestCostlyCallsQueueApart(t *testing.T) {
 	d := openDoorWith(t, Config{}, func(s *Server) { s.lanes = newLanes(2) })
 	lanes := d.server.lanes
-	take := func(l *lane) bool { return l.enter(queue.Request{}, time.Now().Add(time.Minute)) }
+	take := func(l *lane.Lane) bool { return l.Enter(queue.Request{}, time.Now().Add(time.Minute)) }
 	large, huge := putWith(text(2*quickBytes)), putAnn+strings.Repeat(" ", hugeBytes)
 	d.with(func() {
 		d.intercept = func(*wire.Request) *wire.Reply {
-			if !lanes.large.enter(queue.Request{}, time.Now()) {
+			if !lanes.large.Enter(queue.Request{}, time.Now()) {
 				return hotKeyReply // a lane is held while the cluster works
 			}
-			lanes.large.leave()
+			lanes.large.Leave()
 			return nil
 		}
 	})
@@ -82,11 +83,11 @@ func TestCostlyCallsQueueApart(t *testing.T) {
 	d.call("PutItem", huge+"!").fails(400, "SerializationException", "")
 	d.call("BatchWriteItem", putBoth+strings.Repeat(" ", hugeBytes)).is(`{'UnprocessedItems':{}}`)
 
-	take(&lanes.huge)
+	take(lanes.huge)
 	d.call("PutItem", huge).has("X-Heatsink-Refusal", "busy")
 	d.call("PutItem", large).is(`{}`)
 	d.call("PutItem", strings.Replace(large, "ann", "wide", 1)).is(`{}`)
-	take(&lanes.large)
+	take(lanes.large)
 	var costly sync.WaitGroup
 	for call, body := range map[string]string{
 		"PutItem":      large,
@@ -369,4 +370,16 @@ func BenchmarkDoor(b *testing.B) {
 			})
 		}
 	}
+}
+
+func TestAWriteWhoseLargeResponseGetsNoTurnIsUnknown(t *testing.T) {
+	d := openDoorWith(t, Config{}, func(s *Server) { s.lanes = newLanes(2) })
+	d.call("PutItem", putWith(text(2*quickBytes))).is(`{}`)
+	remove := func() answer {
+		return d.call("DeleteItem", `{`+ann+`,'ReturnValues':'ALL_OLD'}`, "X-Heatsink-Request-Id", "once")
+	}
+	d.server.lanes.large.Enter(queue.Request{}, time.Time{})
+	remove().has("X-Heatsink-Outcome", "unknown")
+	d.server.lanes.large.Leave()
+	remove().mentions("Attributes")
 }

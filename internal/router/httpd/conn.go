@@ -43,6 +43,11 @@ type conn struct {
 	attended bool      // by a goroutine, which may wait for the socket
 	finished chan struct{}
 
+	sender       uint64        // who last proved that they use it
+	hasTurn      bool          // see turns.go
+	answeredOnce bool          // a response has been made for it
+	delayed      time.Duration // for how long the router has put off reading this request
+
 	phase   atomic.Int32
 	since   atomic.Int64 // when the phase began
 	trusted atomic.Bool
@@ -97,6 +102,7 @@ func (c *conn) attend() {
 			return
 		}
 	}
+	c.leaveTurn()
 	c.socket.Close()
 	c.releaseBody()
 	c.x.reset()
@@ -126,7 +132,12 @@ func (c *conn) serve() bool {
 		c.releaseBody()
 		x.Page = nil
 	}
-	if x.Arrived = time.Now(); !c.handle() {
+	if x.Page != nil { // its handler may ask for no signature, so trust earns it nothing
+		c.takeTurn()
+	}
+	x.Arrived = time.Now().Add(-c.delayed) // all of it may have been in the socket meanwhile
+	if !c.handle() {
+		c.leaveTurn()
 		<-c.finished
 	}
 	c.beginResponse()
@@ -144,6 +155,10 @@ func (c *conn) beginResponse() {
 	x.last = x.last || x.Err != nil || c.evicted.Load() != nil
 	x.format()
 	c.releaseBody()
+	c.answeredOnce, c.delayed = true, 0
+	if x.heldOut {
+		c.server.roster.responses.hold(c, 0)
+	}
 	if c.hurried.Load() { // that was for the request, and the response has time of its own
 		_ = c.socket.SetWriteDeadline(time.Time{})
 		c.hurried.Store(false)

@@ -21,7 +21,7 @@ type Exchange struct {
 	Page    *http.Request
 	Header  Header
 	Body    []byte
-	Arrived time.Time // the whole of it
+	Arrived time.Time // the whole of it, or when it could have if the router had not put off reading
 
 	Status int
 	Out    []byte // the response's body; empty at first, but with room
@@ -31,6 +31,7 @@ type Exchange struct {
 	taken    int     // the bytes of in that the request is still using
 	large    *[]byte // holds the body, if in can't
 	last     bool    // on its connection
+	heldOut  bool    // Out counts against the limit on responses, though it is still being made
 	fields   []byte  // of the response
 	unsent   [2][]byte
 	outgoing []byte // the response's head, and a small body
@@ -40,11 +41,30 @@ var exchanges = sync.Pool{New: func() any { return &Exchange{in: bufio.NewReader
 
 // Trust says that the request proved who sent it. From now on its connection
 // is served by the event loops, and is among the last to be evicted.
-func (x *Exchange) Trust() {
-	if x.conn != nil && !x.conn.trusted.Load() {
+func (x *Exchange) Trust(sender uint64) {
+	if x.conn == nil {
+		return
+	}
+	x.conn.sender = sender
+	if !x.conn.trusted.Load() {
 		x.conn.trusted.Store(true)
 		x.conn.server.roster.strangers.Add(-1)
 	}
+}
+
+// Sender returns what Trust was last given on the request's connection, if it has been called.
+func (x *Exchange) Sender() (sender uint64, trusted bool) {
+	return x.conn.sender, x.conn.trusted.Load()
+}
+
+// HoldOut is for a handler that is about to wait with part of its response in Out. It counts that against the limit
+// on responses, or returns false if there is no room. The handler must then end the response without waiting.
+func (x *Exchange) HoldOut() bool {
+	if cap(x.Out) <= BufferBytes {
+		return true
+	}
+	x.heldOut = true
+	return x.conn.server.roster.responses.reserve(x.conn, cap(x.Out))
 }
 
 // AddField adds a header field to the response.

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	"golang.org/x/net/http/httpguts"
 )
@@ -120,8 +121,8 @@ func (c *conn) receiveBody(from io.Reader, length int) error {
 	} else if length < 0 {
 		end = limit + 1
 	}
-	if screen := c.server.Screen; screen != nil && end > BufferBytes {
-		if err := screen(&x.Header); err != nil {
+	if c.server.Screen != nil && end > BufferBytes {
+		if err := c.screen(); err != nil {
 			return err
 		}
 	}
@@ -140,6 +141,14 @@ func (c *conn) receiveBody(from io.Reader, length int) error {
 		}
 	}
 	return nil
+}
+
+func (c *conn) screen() error {
+	c.leaveTurn()
+	began := time.Now()
+	err := c.server.Screen(&c.x.Header)
+	c.delayed += time.Since(began)
+	return err
 }
 
 func (c *conn) growBody(bytes int) {

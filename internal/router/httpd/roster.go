@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"heatsink/internal/router/lane"
 )
 
 const (
@@ -30,6 +32,7 @@ type roster struct {
 	free              chan int32   // slots
 	strangers         atomic.Int64 // connections that aren't trusted
 	bodies, responses budget
+	turns             *lane.Lane
 
 	mu       sync.Mutex
 	byClient map[netip.Addr]int
@@ -39,8 +42,9 @@ func newRoster(limits Limits, files int) *roster {
 	room := min(limits.Connections, files-min(spareFiles, files/4))
 	slog.Debug("clients' connections are bounded", "files", files, "connections", room)
 	r := &roster{limits: limits, slots: make([]atomic.Pointer[conn], room), free: make(chan int32, room), byClient: map[netip.Addr]int{}}
-	r.bodies = budget{roster: r, most: limits.Bodies, during: reading}
-	r.responses = budget{roster: r, most: limits.Responses, during: writing}
+	r.turns = lane.New(max(1, limits.Turns), 0)
+	r.bodies = budget{roster: r, most: limits.Bodies, during: reading, held: map[*conn]int64{}}
+	r.responses = budget{roster: r, most: limits.Responses, during: writing, held: map[*conn]int64{}}
 	for slot := range int32(room) {
 		r.free <- slot
 	}
@@ -192,9 +196,6 @@ func (b *budget) hold(c *conn, bytes int) {
 	if b.forget(c); bytes == 0 {
 		return
 	}
-	if b.held == nil {
-		b.held = map[*conn]int64{}
-	}
 	b.held[c] = int64(bytes)
 	if b.used += int64(bytes); b.used <= b.most {
 		return
@@ -212,6 +213,19 @@ func (b *budget) hold(c *conn, bytes int) {
 		b.forget(victim) // it is about to let go
 		victim.evict(ErrNoMemory)
 	}
+}
+
+// reserve is hold for a connection that is being served, and so can't be evicted. It evicts nobody, and leaves half of the budget to those who can be.
+func (b *budget) reserve(c *conn, bytes int) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.forget(c)
+	if b.used+int64(bytes) > b.most/2 {
+		return false
+	}
+	b.held[c] = int64(bytes)
+	b.used += int64(bytes)
+	return true
 }
 
 func (b *budget) forget(c *conn) {

@@ -6,6 +6,7 @@
 //
 // And no client can use it up. When connections or memory run short, the clients that have kept the
 // router waiting longest are told so and cut off, and the newcomer is served (roster.go).
+// Connections that have yet to prove themselves take turns on a few of the cores (turns.go).
 //
 // A loop does only what is quick: a small request of the form that SDKs send (parse.go), from a connection
 // that has proved itself. For anything else the connection gets a goroutine, and package net/http reads what
@@ -36,6 +37,7 @@ type Limits struct {
 	Connections          int           // fewer, if the process may not open so many files
 	Strangers            int           // connections that have yet to be trusted
 	FirstRequest         time.Duration // for which a stranger isn't evicted to make room: newer ones wait in the kernel's queue
+	Turns                int           // strangers, and connections that ask for a page, that may compute at once; one at least
 	ConnectionsPerClient int           // from one IP address; zero for no limit
 	Body                 int           // bytes
 	// Bodies and Responses are the bytes that may be held for those too large for their connection's own buffer.
@@ -112,8 +114,9 @@ func (s *Server) admit(socket net.Conn, loops *loops) error {
 	if err := loops.adopt(c); err != nil {
 		return err
 	}
-	if c.stream = c.socket; s.TLS != nil {
-		c.stream = tls.Server(c.socket, s.TLS)
+	c.stream = turnTaker{c.socket, c}
+	if s.TLS != nil {
+		c.stream = tls.Server(turnTaker{c.socket, c}, s.TLS)
 	}
 	c.enter(idle)
 	s.roster.add(c)

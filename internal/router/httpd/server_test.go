@@ -34,7 +34,7 @@ func echo(x *Exchange) bool {
 		return true
 	}
 	if x.Header.Get("x-stranger") == nil {
-		x.Trust()
+		x.Trust(1)
 	}
 	times, _ := strconv.Atoi(string(x.Header.Get("x-times")))
 	x.Status, x.Out = http.StatusOK, append(x.Out, bytes.Repeat(x.Body, max(times, 1))...)

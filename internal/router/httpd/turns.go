@@ -1,0 +1,78 @@
+package httpd
+
+// How strangers take turns.
+//
+// A connection that has yet to be trusted has a goroutine, and there can be thousands. Left to Go's scheduler, each
+// would get as much of the cores as the one goroutine that reads a node's replies. So between two uses of its
+// socket it must hold one of a few turns. That covers all that it can cause here, a TLS handshake included.
+// It never holds one while it waits, for its client or for the handler.
+
+import (
+	"hash/maphash"
+	"net"
+	"net/netip"
+	"time"
+
+	"heatsink/internal/fairness/queue"
+)
+
+// A turnTaker is a connection's socket, as TLS and HTTP use it.
+type turnTaker struct {
+	net.Conn
+	of *conn
+}
+
+func (t turnTaker) Read(into []byte) (int, error) {
+	c := t.of
+	c.leaveTurn()
+	if c.phase.Load() == idle { // a wait before the request began is no part of its time
+		c.delayed = 0
+	}
+	n, err := t.Conn.Read(into)
+	if n > 0 && !c.trusted.Load() {
+		c.takeTurn()
+	}
+	return n, err
+}
+
+// Write waits for a turn afterwards, since the next request may have been read already.
+func (t turnTaker) Write(data []byte) (int, error) {
+	c := t.of
+	c.leaveTurn()
+	n, err := t.Conn.Write(data)
+	if err == nil && !c.trusted.Load() && c.evicted.Load() == nil {
+		c.takeTurn()
+	}
+	return n, err
+}
+
+// takeTurn waits for as long as it takes. The queue holds a connection at most once.
+func (c *conn) takeTurn() {
+	if c.hasTurn {
+		return
+	}
+	// An honest client is trusted after one request, so those that have had one and still need turns come last.
+	flow := queue.Flow{ID: c.sender, Hot: c.answeredOnce}
+	if !c.trusted.Load() {
+		flow.ID = maphash.Comparable(addressSeed, network(c.client))
+	}
+	began := time.Now()
+	c.hasTurn = c.server.roster.turns.Enter(queue.Request{Flow: flow, Cost: 1}, time.Time{})
+	c.delayed += time.Since(began)
+}
+
+func (c *conn) leaveTurn() {
+	if c.hasTurn {
+		c.hasTurn = false
+		c.server.roster.turns.Leave()
+	}
+}
+
+var addressSeed = maphash.MakeSeed()
+
+// network returns the addresses that one machine may have: one of IPv4, and a /64 of IPv6.
+func network(address netip.Addr) netip.Prefix {
+	address = address.Unmap()
+	prefix, _ := address.Prefix(min(address.BitLen(), 64)) // it fails only for more bits than the address has
+	return prefix
+}

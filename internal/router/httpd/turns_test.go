@@ -1,0 +1,77 @@
+package httpd
+
+import (
+	"crypto/tls"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// The certificate is asked for in the costly part of a handshake, which a stranger gets for one packet.
+func TestStrangersHandshakesTakeTurnsAndHoldUpNoTrustedClient(t *testing.T) {
+	t.Parallel()
+	const turns, strangers = 2, 20
+	var besieged atomic.Bool
+	entered, release := make(chan struct{}, strangers), make(chan struct{})
+	config := &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		if besieged.Load() {
+			entered <- struct{}{}
+			<-release
+		}
+		return &certificates()[0], nil
+	}}
+	limits := roomy
+	limits.Turns = turns
+	s := open(t, &Server{Handler: echo, Limits: limits, Loops: 1, TLS: config})
+	trusted := s.dial()
+	trusted.send(post("hello")).expect(200, "hello")
+
+	besieged.Store(true)
+	var shaking sync.WaitGroup
+	for range strangers {
+		shaking.Go(func() {
+			conn, err := tls.DialWithDialer(&net.Dialer{Timeout: patience}, "tcp", s.address, &tls.Config{InsecureSkipVerify: true})
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			conn.Close()
+		})
+	}
+	for range turns {
+		<-entered
+	}
+	trusted.send(post("again")).expect(200, "again")
+	time.Sleep(200 * time.Millisecond)
+	if more := len(entered); more > 0 {
+		t.Errorf("%d handshakes were computed at once, with %d turns", turns+more, turns)
+	}
+	close(release)
+	shaking.Wait()
+}
+
+func TestNoTurnIsHeldWhileItsConnectionWaits(t *testing.T) {
+	handler := func(x *Exchange) bool {
+		if string(x.Body) != "held" {
+			return echo(x)
+		}
+		x.Status, x.last = 200, true
+		go func() {
+			for x.conn.evicted.Load() == nil {
+				time.Sleep(time.Millisecond)
+			}
+			x.Finish()
+		}()
+		return false
+	}
+	everyWay(t, roomy, handler, func(t *testing.T, s *site) {
+		s.dial().send("POST / HTTP/1.1\r\nHo")                                  // waits for its client
+		s.dial().send(post("held"))                                             // for its handler
+		unread := s.dial().send(post("x", "X-Stranger: 1", "X-Times: 8000000")) // for room to write
+		defer unread.Close()
+		time.Sleep(100 * time.Millisecond)
+		s.dial().send(post("hello")).expect(200, "hello")
+	})
+}
