@@ -71,7 +71,7 @@ func (it *item) steps() []step {
 			steps = append(steps, step{operation: o, end: never})
 		}
 	}
-	steps = thinReads(steps, it.has(Delete))
+	steps = thinReadsOfAbsence(thinReads(steps, it.has(Delete)))
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.start, b.start) })
 	return steps
 }
@@ -103,6 +103,24 @@ func thinReads(steps []step, absenceRecurs bool) []step {
 		if e[1].operation != e[0].operation {
 			kept = append(kept, e[1])
 		}
+	}
+	return kept
+}
+
+// thinReadsOfAbsence drops each read of absence that lasts all through another step that found the item absent: in any legal
+// order it can go just before that one. After an outage there are dozens of them, and the search would try every subset.
+func thinReadsOfAbsence(steps []step) []step {
+	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Or(cmp.Compare(b.start, a.start), cmp.Compare(a.end, b.end)) })
+	var kept []step
+	firstEnd := never // among the steps so far that found it absent, none of which started earlier
+	for _, s := range steps {
+		if s.knows && len(s.before) == 0 {
+			if !s.Kind.Writes() && firstEnd <= s.end {
+				continue
+			}
+			firstEnd = min(firstEnd, s.end)
+		}
+		kept = append(kept, s)
 	}
 	return kept
 }
