@@ -71,7 +71,7 @@ func (it *item) steps() []step {
 			steps = append(steps, step{operation: o, end: never})
 		}
 	}
-	steps = thinReadsOfAbsence(thinReads(steps, it.has(Delete)))
+	steps = thinReads(steps, it.has(Delete))
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.start, b.start) })
 	return steps
 }
@@ -81,11 +81,15 @@ func (it *item) steps() []step {
 // those two it meets the rest. This spares the search every subset of a crowd of
 // reads. Absence is the one value that can come back.
 func thinReads(steps []step, absenceRecurs bool) []step {
-	var kept []step
+	var kept, absences []step
 	edges := map[string][2]step{}
 	for _, s := range steps {
-		if s.Kind.Writes() && !s.onlyLooked() || absenceRecurs && len(s.before) == 0 {
+		if s.Kind.Writes() && !s.onlyLooked() {
 			kept = append(kept, s)
+			continue
+		}
+		if absenceRecurs && len(s.before) == 0 {
+			absences = append(absences, s)
 			continue
 		}
 		value := fmt.Sprint(s.before)
@@ -104,23 +108,16 @@ func thinReads(steps []step, absenceRecurs bool) []step {
 			kept = append(kept, e[1])
 		}
 	}
-	return kept
+	return append(kept, innermost(absences)...)
 }
 
-// thinReadsOfAbsence drops each read of absence that lasts all through another step that found the item absent: in any legal
-// order it can go just before that one. After an outage there are dozens of them, and the search would try every subset.
-func thinReadsOfAbsence(steps []step) []step {
-	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Or(cmp.Compare(b.start, a.start), cmp.Compare(a.end, b.end)) })
-	var kept []step
-	firstEnd := never // among the steps so far that found it absent, none of which started earlier
-	for _, s := range steps {
-		if s.knows && len(s.before) == 0 {
-			if !s.Kind.Writes() && firstEnd <= s.end {
-				continue
-			}
-			firstEnd = min(firstEnd, s.end)
+// innermost drops each of one value's reads that spans another: wherever that one fits, so does it.
+func innermost(reads []step) (kept []step) {
+	slices.SortStableFunc(reads, func(a, b step) int { return cmp.Or(cmp.Compare(b.start, a.start), cmp.Compare(a.end, b.end)) })
+	for _, s := range reads {
+		if len(kept) == 0 || s.end < kept[len(kept)-1].end {
+			kept = append(kept, s)
 		}
-		kept = append(kept, s)
 	}
 	return kept
 }
