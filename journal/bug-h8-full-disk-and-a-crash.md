@@ -22,6 +22,7 @@ and, on real disks, `TestAFullDiskTakesASnapshotThatItsMajorityNeeds`. `TestAnEx
 ## What is open
 
 `TestTwoOfThreeServeReadsThoughOneIsBelowItsReserve` leaves 30 MiB free and then writes 64, on three nodes. Nothing can bring that follower up to date, so the test is still marked as failing.
+A disk whose last byte another program keeps taking is the same case: on real processes 985 of 8,280 requests were still refused, as before.
 Reads would have to be served without a commit. Two ways were reasoned about, and neither was built, since a mistake in either gives a wrong answer:
 
 - The leader answers for keys that no uncommitted entry touches, after a round of heartbeats. Raft confirms no read before a commit in the term, and admission and minting also wait for that.
