@@ -2,9 +2,10 @@
 //
 //	tables/TABLE/ID   the summary: a SHA-256, and then the wire.Backup that it is of
 //	data/ID/NAME      the manifest, and the files of items that it lists
+//	deleted/ID        empty: the backup has been deleted, whatever a late writer does
 //
 // The summary holds the manifest's checksum, and the manifest those of the files, so damage to any
-// byte is noticed. The summary is written last and deleted first: a backup exists while it does.
+// byte is noticed. The summary is written last and deleted first: a backup exists while it does, and has no tombstone.
 // Files get random names and never change, so a writer that is late or has been replaced can harm nothing.
 package archive
 
@@ -62,6 +63,7 @@ func Open(ctx context.Context, location string) (*Archive, error) {
 }
 
 func summaryName(name *wire.BackupName) string { return "tables/" + name.Table + "/" + name.Id }
+func tombstoneName(id string) string           { return "deleted/" + id }
 func dataFolder(id string) string              { return "data/" + id }
 func dataName(id, file string) string          { return dataFolder(id) + "/" + file }
 
@@ -137,12 +139,16 @@ func (a *Archive) Publish(ctx context.Context, backup *wire.Backup) error {
 	return a.deleteData(ctx, backup.Id, keep)
 }
 
-// Delete removes a backup, or whatever there is of one.
+// Delete removes a backup, or whatever there is of one. A control process that was deposed while it published
+// the backup may yet write its summary, so a tombstone stays. That comes last, since a full store has no room for it before.
 func (a *Archive) Delete(ctx context.Context, name *wire.BackupName) error {
 	if err := a.bucket.Delete(ctx, summaryName(name)); err != nil {
 		return err
 	}
-	return a.deleteData(ctx, name.Id, nil)
+	if err := a.deleteData(ctx, name.Id, nil); err != nil {
+		return err
+	}
+	return a.bucket.Put(ctx, tombstoneName(name.Id), nil)
 }
 
 func (a *Archive) deleteData(ctx context.Context, id string, keep map[string]bool) error {
@@ -172,10 +178,16 @@ func (a *Archive) List(ctx context.Context, table string) (names []*wire.BackupN
 }
 
 // Summary returns a published backup, or fs.ErrNotExist. One that can't be read is
-// returned as DAMAGED, so that it can still be listed and deleted.
+// returned as DAMAGED, so that it can still be listed and deleted. A summary that has outlived its backup is removed.
 func (a *Archive) Summary(ctx context.Context, name *wire.BackupName) (*wire.Backup, error) {
 	data, err := a.bucket.Get(ctx, summaryName(name))
 	if err != nil {
+		return nil, err
+	}
+	switch _, err := a.bucket.Get(ctx, tombstoneName(name.Id)); {
+	case err == nil:
+		return nil, cmp.Or(a.bucket.Delete(ctx, summaryName(name)), fs.ErrNotExist)
+	case !errors.Is(err, fs.ErrNotExist):
 		return nil, err
 	}
 	sum, summary := data[:min(len(data), sha256.Size)], data[min(len(data), sha256.Size):]

@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"heatsink/internal/data/item"
@@ -88,8 +89,12 @@ func TestDamageToAnyByteIsNoticed(t *testing.T) {
 	}
 
 	check(t, a.Delete(ctx, testName))
-	if left, _ := filepath.Glob(filepath.Join(dir, "*", "*")); len(left) > 0 || a.CheckBegun(ctx, testName.Id) == nil {
+	tombstone := filepath.Join(dir, tombstoneName(testName.Id))
+	if left, _ := filepath.Glob(filepath.Join(dir, "*", "*")); !slices.Equal(left, []string{tombstone}) || a.CheckBegun(ctx, testName.Id) == nil {
 		t.Errorf("deleting left %v", left)
+	}
+	if data, err := os.ReadFile(tombstone); err != nil || len(data) > 0 {
+		t.Errorf("the tombstone has %d bytes, %v", len(data), err)
 	}
 }
 

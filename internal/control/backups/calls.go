@@ -171,6 +171,9 @@ func (m *Manager) Delete(ctx context.Context, origin *wire.Origin, request *wire
 			if problem != nil {
 				return nil, problem
 			}
+			if m.isHeld(name) {
+				return nil, status.Error(codes.FailedPrecondition, "a table is about to be restored from this backup")
+			}
 			found.Status, found.Problem = wire.Backup_DELETED, ""
 			return found, c.Backups.Delete(origin.Call, request.By, found)
 		}, func(*wire.Decision) (*wire.Backup, error) { return deleted(name), nil })
@@ -182,6 +185,7 @@ func (m *Manager) Delete(ctx context.Context, origin *wire.Origin, request *wire
 // Restore starts to fill a new table from a backup. What is missing or cut short is noticed at once.
 // Other damage is found as the files are read, and the table then never opens.
 func (m *Manager) Restore(ctx context.Context, origin *wire.Origin, wallMs int64, request *wire.RestoreRequest) (table *wire.Table, err error) {
+	defer m.hold(request.Backup)()
 	backup, problem := m.restorable(ctx, request.Backup)
 	err = m.change(ctx, func(c *controller.Controller, now time.Duration) error {
 		table, err = controller.Once(c, now, origin, func() (*wire.Table, error) {
@@ -193,6 +197,28 @@ func (m *Manager) Restore(ctx context.Context, origin *wire.Origin, wallMs int64
 		return err
 	})
 	return table, err
+}
+
+// hold keeps a backup from being deleted between a restore's look at the archive and the start of its job.
+func (m *Manager) hold(name *wire.BackupName) (release func()) {
+	key := backupKey{name.GetTable(), name.GetId()}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.starting[key]++
+	return func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.starting[key]--
+		if m.starting[key] == 0 {
+			delete(m.starting, key)
+		}
+	}
+}
+
+func (m *Manager) isHeld(name *wire.BackupName) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.starting[backupKey{name.Table, name.Id}] > 0
 }
 
 func (m *Manager) restorable(ctx context.Context, name *wire.BackupName) (*wire.Backup, error) {

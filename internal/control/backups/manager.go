@@ -48,7 +48,11 @@ type Manager struct {
 
 	mu      sync.Mutex
 	running map[uint64]*run // by job
+	// The restores that are looking at a backup, and have no job yet to keep it from being deleted.
+	starting map[backupKey]int
 }
+
+type backupKey struct{ table, id string }
 
 // A run is the goroutine that works on one stage of a job.
 type run struct {
@@ -62,7 +66,7 @@ type run struct {
 
 // NewManager returns a manager. Without a store it only says that there is none.
 func NewManager(store *Store, decide Decide, dial func(address string) (wire.BackupAgentClient, error)) *Manager {
-	return &Manager{store: store, decide: decide, dial: dial, wake: make(chan struct{}, 1), running: map[uint64]*run{}}
+	return &Manager{store: store, decide: decide, dial: dial, wake: make(chan struct{}, 1), running: map[uint64]*run{}, starting: map[backupKey]int{}}
 }
 
 // Run keeps one goroutine on each job, until the term ends.
