@@ -169,6 +169,9 @@ spec:
           envFrom: [{configMapRef: {name: heatsink}}]
           env:
             - {name: HEATSINK_LISTEN, value: "0.0.0.0:8000"}
+            # This says that nobody can capture requests inside the cluster. If somebody can, remove it and give the routers a certificate.
+            # With neither, a write needs a signed request ID, which boto3 and the AWS CLI don't send.
+            - {name: HEATSINK_PRIVATE_NETWORK, value: "true"}
           ports: [{name: metrics, containerPort: 9000}]
           readinessProbe: {httpGet: {path: /readyz, port: metrics}, periodSeconds: 2}
           resources: {requests: {cpu: "2", memory: 2Gi}}

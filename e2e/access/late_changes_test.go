@@ -140,3 +140,49 @@ func TestHonestChangesWithOneSignatureAreAllMade(t *testing.T) {
 		}
 	}
 }
+
+// The old table's writes were dated by clocks that are right, slow and fast. Only copies of those are refused, alone or in a batch.
+func TestATableMadeAgainServesEveryClockAtOnce(t *testing.T) {
+	t.Parallel()
+	c, router, operator := lateCopyCluster(t)
+	const batch = `{"RequestItems":{"scores":[{"DeleteRequest":{"Key":{"pk":{"S":"ann"}}}}]}}`
+	write := func(round int) (texts []string) {
+		for _, skew := range []time.Duration{0, -5 * time.Minute, 5 * time.Minute} {
+			for _, call := range [][2]string{{"BatchWriteItem", batch}, {"UpdateItem", lateCopyAdd}} {
+				text := lateCopyTextAt(time.Now().Add(skew), c, router, client.Dynamo+call[0], fmt.Sprint(round, skew, call[0]), call[1])
+				if status, body := lateCopySend(t, router, text)(); status != http.StatusOK {
+					t.Fatalf("table %d, with a clock %v ahead: %d %s", round, skew, status, body)
+				}
+				texts = append(texts, text)
+			}
+		}
+		return texts
+	}
+	var copies []string
+	for round := range 3 {
+		earlier := copies
+		copies = append(copies, write(round)...)
+		for _, text := range earlier {
+			if status, body := lateCopySend(t, router, text)(); status != http.StatusServiceUnavailable || lateCopyGold(operator) != "1" {
+				t.Fatalf("a copy got %d %s, and left %s", status, body, lateCopyGold(operator))
+			}
+		}
+		Check(t, operator.DeleteTable(Patiently(t), Table))
+		Check(t, operator.CreateTable(Patiently(t), lateCopyTable))
+	}
+}
+
+func TestALateCopyOfAMergeUndoesNoSplit(t *testing.T) {
+	t.Parallel()
+	c, router, operator := lateCopyCluster(t)
+	const at = `{"TableName":"scores","AtHash":"8000000000000000"}`
+	ctx, captured := Patiently(t), lateCopyText(c, router, client.Operator+"MergePartitions", "once", at)
+	if status, body := lateCopySend(t, router, captured)(); status != http.StatusOK {
+		t.Fatalf("%d %s", status, body)
+	}
+	Check(t, operator.Call(ctx, client.Operator+"SplitPartition", json.RawMessage(at), nil))
+	status, _ := lateCopySend(t, router, captured)()
+	if partitions := must(operator.Partitions(ctx, Table)); len(partitions) != 2 {
+		t.Errorf("the copy got status %d, and left %d partitions", status, len(partitions))
+	}
+}

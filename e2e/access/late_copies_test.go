@@ -15,12 +15,11 @@ import (
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/clustertest"
 	. "heatsink/internal/lab/e2etest"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/lab/workload"
 	"heatsink/internal/rpc/sigv4"
 )
 
-// INTERFACE.md: "A request that is captured or delayed never applies twice, however it is altered and however late it comes."
+// "A request that is captured or delayed never applies twice, however it is altered and however late it comes."
 
 const lateCopyAdd = `{"TableName":"scores","Key":{"pk":{"S":"ann"}},"UpdateExpression":"ADD gold :n","ExpressionAttributeValues":{":n":{"N":"1"}}}`
 
@@ -28,9 +27,13 @@ var lateCopyTable = client.Table{Name: Table, ReadBudget: 100, WriteBudget: 100}
 
 // lateCopyText returns a call as it goes over the network, signed with the cluster's first key. The ID, if any, is signed too.
 func lateCopyText(c *cluster.Cluster, router *cluster.Member, target, id, body string, unsigned ...string) string {
+	return lateCopyTextAt(time.Now(), c, router, target, id, body, unsigned...)
+}
+
+func lateCopyTextAt(date time.Time, c *cluster.Cluster, router *cluster.Member, target, id, body string, unsigned ...string) string {
 	keys := c.Manifest()
 	header, head := http.Header{"Host": {router.Address}, "Content-Length": {fmt.Sprint(len(body))}}, new(strings.Builder)
-	sigv4.NewSigner(keys.AccessKey, keys.SecretKey).SignWrite(header, router.Address, target, id, []byte(body), time.Now())
+	sigv4.NewSigner(keys.AccessKey, keys.SecretKey).SignWrite(header, router.Address, target, id, []byte(body), date)
 	for i := 0; i < len(unsigned); i += 2 {
 		header.Set(unsigned[i], unsigned[i+1])
 	}
@@ -147,17 +150,19 @@ func TestACapturedCreateAccessKeyMakesNoSecondKey(t *testing.T) {
 
 // boto3 and the AWS CLI add amz-sdk-invocation-id after they have signed, as here.
 func TestACapturedWriteWithAnUnsignedIDAppliesOnce(t *testing.T) {
-	if knownbug.FailsSlowly(t, "D14") {
-		return
-	}
 	t.Parallel()
 	c, router, operator := lateCopyCluster(t)
+	Check(t, router.Restart("--private-network=false"))
+	Check(t, router.WaitReady(Patiently(t)))
 	const id = "0b9c4f5e-3a51-4c56-9d0e-7f1f6f0c2a11"
 	captured := lateCopyText(c, router, client.Dynamo+"UpdateItem", "", lateCopyAdd, "Amz-Sdk-Invocation-Id", id)
 	for _, other := range []string{id, "a", "b", "c"} {
-		lateCopySend(t, router, strings.Replace(captured, id, other, 1))()
+		if status, body := lateCopySend(t, router, strings.Replace(captured, id, other, 1))(); status != http.StatusBadRequest {
+			t.Errorf("under the ID %s: %d %s", other, status, body)
+		}
 	}
-	if gold := lateCopyGold(operator); gold != "1" && gold != "" { // a router may refuse to take such a write at all
-		t.Errorf("one signed ADD of 1 has left %s", gold)
+	if gold := lateCopyGold(operator); gold != "" {
+		t.Errorf("an ADD of 1 that was rejected has left %s", gold)
 	}
+	Check(t, Send(operator, 0, "UpdateItem", "", lateCopyAdd).Err()) // the other router has been told that its network is private
 }

@@ -1,6 +1,7 @@
 """A player's inventory in Heatsink, through boto3. See ../README.md."""
 
 import os
+import uuid
 
 import boto3
 from boto3.dynamodb.conditions import Key
@@ -9,6 +10,10 @@ dynamodb = boto3.resource(
     "dynamodb",
     endpoint_url=os.environ.get("AWS_ENDPOINT_URL", "http://127.0.0.1:8000"),
     region_name="local",
+)
+# boto3 doesn't sign its own request IDs. A router needs a signed one, unless it has TLS or --private-network.
+dynamodb.meta.client.meta.events.register(
+    "before-call.dynamodb", lambda params, **_: params["headers"].update({"X-Heatsink-Request-Id": str(uuid.uuid4())})
 )
 
 

@@ -393,8 +393,19 @@ func (s *service) ReserveSplit(ctx context.Context, at *wire.PartitionBoundary) 
 	})
 }
 
-// MergePartitions asks the table's nodes before each step, since their reports would be a second late.
+// MergePartitions takes many steps, and is decided only by the last. Until then any attempt may carry it on.
 func (s *service) MergePartitions(ctx context.Context, at *wire.PartitionBoundary) (*wire.Empty, error) {
+	undecided := status.Error(codes.Unavailable, "the merge has yet to be made")
+	answer, err := s.changeCluster(ctx, func(*controller.Controller, time.Duration) error { return undecided })
+	if err != undecided {
+		return answer, err
+	}
+	_, err = s.merge(ctx, at)
+	return s.changeCluster(ctx, func(*controller.Controller, time.Duration) error { return err })
+}
+
+// merge asks the table's nodes before each step, since their reports would be a second late.
+func (s *service) merge(ctx context.Context, at *wire.PartitionBoundary) (*wire.Empty, error) {
 	for {
 		list, err := s.DescribePartitions(ctx, &wire.TableName{Name: at.Table})
 		if err != nil {

@@ -5,6 +5,7 @@ package terminal
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -106,7 +107,7 @@ func (a *Access) callOnce(target string, in, out any) error {
 		return err
 	}
 	var answer client.Answer
-	if a.client.Send(client.Request{Target: target, Body: body}, &answer); answer.Err() != nil {
+	if a.client.Send(client.Request{Target: target, ID: []byte(rand.Text()), Body: body}, &answer); answer.Err() != nil {
 		return a.advise(answer.Err())
 	}
 	return json.Unmarshal(answer.Body(), out)

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -70,4 +71,26 @@ func TestNoSignatureThatARouterAcceptsIsBarred(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAListingHasEveryRememberedWriteOrSaysThatThereAreTooMany(t *testing.T) {
+	const writes = 300
+	tb := newTable()
+	var want []uint32
+	for i := range writes {
+		tb.wait(4 * time.Second) // so that both volumes are used
+		w := increment(key).as(fmt.Sprint(i)).signed(tb.now().Add(time.Minute))
+		tb.do(w)
+		want = append(want, wire.Fingerprint(wire.WriteName(w.request().Key, w.request().RequestId)))
+	}
+	p := tb.at(hashOf(key))
+	listing := ListWrites(p.state)
+	all := listing.Read(p.disk, writes, unlimited)
+	expect(t, slices.Equal(slices.Sorted(slices.Values(all.Fingerprints)), slices.Sorted(slices.Values(want))) && !all.TooMany, true)
+	expect(t, all.AheadMs, 60_000)
+
+	some := listing.Read(p.disk, writes-1, unlimited)
+	expect(t, some.TooMany, true)
+	expect(t, some.LatestSignedMs, tb.now().Add(time.Minute).UnixMilli())
+	expect(t, listing.Read(p.disk, writes, 1000), nil)
 }

@@ -228,4 +228,5 @@ func TestTLS(t *testing.T) {
 	roots.AppendCertsFromPEM(public)
 	d.scheme, d.client = "https", &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}}
 	d.call("GetItem", getAnn).is(`{}`)
+	d.call("UpdateItem", payAnn).is(`{'Attributes':{'gold':{'N':'1'}}}`) // over TLS it needs no signed ID
 }

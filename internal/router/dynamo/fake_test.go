@@ -229,7 +229,13 @@ func openDoorWith(t *testing.T, config Config, prepare func(*Server)) *door {
 	return startDoor(t, config, prepare)
 }
 
+// startDoor returns a door that takes writes without signed IDs, as call sends them.
 func startDoor(t testing.TB, config Config, prepare func(*Server)) *door {
+	config.PrivateNetwork = config.TLSCert == ""
+	return startDoorAsGiven(t, config, prepare)
+}
+
+func startDoorAsGiven(t testing.TB, config Config, prepare func(*Server)) *door {
 	d := &door{fakeCluster: newFakeCluster(), t: t, scheme: "http", signer: sigv4.NewSigner("root", "root-secret")}
 	var err error
 	if d.server, err = NewServer(config, d.fakeCluster, prometheus.NewRegistry()); err != nil {

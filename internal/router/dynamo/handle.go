@@ -64,7 +64,7 @@ func Handle[In any](s *Server, op Operation, answer func(context.Context, Scope,
 			if change, err = s.auditor.describe(c, op, scope, in); err != nil {
 				return err
 			}
-			origin, err := c.origin(op.Target)
+			origin, err := originOf(c, op.Target)
 			if err != nil {
 				return err
 			}

@@ -266,10 +266,12 @@ func (c *call) wroteItem() error {
 
 // requestID returns the client's ID for a write, or else a new one, which covers only the router's own retries.
 func (c *call) requestID() ([]byte, error) {
-	id, _, err := c.clientsID()
+	id, signed, err := clientsID(c)
 	switch {
 	case err != nil:
 		return nil, err
+	case !signed && !c.server.private:
+		return nil, errUnsignedID
 	case id == nil:
 		return []byte(rand.Text()), nil
 	}

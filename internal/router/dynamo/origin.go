@@ -16,6 +16,14 @@ const (
 	dateStep = time.Second
 )
 
+// errUnsignedID is for a write that whoever saw it could apply again. Its signature can't stand in for an ID,
+// since two honest writes that are alike, and in one second, have the same.
+var errUnsignedID = rejection(kindValidation, "This router has no TLS, so it takes only writes with a signed request ID: any other could be captured and applied twice. "+
+	"Either serve TLS (heatsink router --tls-cert and --tls-key); "+
+	"or set the header X-Heatsink-Request-Id before the request is signed (in boto3: client.meta.events.register('before-call.dynamodb', "+
+	"lambda params, **_: params['headers'].update({'X-Heatsink-Request-Id': str(uuid.uuid4())}))); "+
+	"or, if nobody can capture requests on their way to the router, start it with --private-network")
+
 // errEarlierTable is a refusal, since an honest client's retry is signed anew.
 var errEarlierTable = &refusal{
 	reason: wire.Refusal_UNREACHABLE, retryAfterMs: uint32(dateStep.Milliseconds()),
@@ -25,7 +33,7 @@ var errEarlierTable = &refusal{
 // clientsID returns the ID that the client gave its request, if it gave one. It points into the request.
 //
 // An unsigned header never overrides a signed one, or whoever saw a request could apply it again under a new ID.
-func (c *call) clientsID() (id []byte, signed bool, _ error) {
+func clientsID(c *call) (id []byte, signed bool, _ error) {
 	const own, sdks = "x-heatsink-request-id", "amz-sdk-invocation-id"
 	for _, header := range [...]string{own, sdks} {
 		value := c.http.Header.Get(header)
@@ -42,9 +50,9 @@ func (c *call) clientsID() (id []byte, signed bool, _ error) {
 	return id, signed, nil
 }
 
-// origin returns what control knows a change by. The same ID with other contents is another change.
-func (c *call) origin(target string) (*wire.Origin, error) {
-	id, signed, err := c.clientsID()
+// originOf returns what control knows a change by. The same ID with other contents is another change.
+func originOf(c *call, target string) (*wire.Origin, error) {
+	id, signed, err := clientsID(c)
 	contents := digest([]byte(c.caller.Id), []byte(target), c.body)
 	origin := &wire.Origin{By: c.caller.Id, SignedMs: c.signedMs, Private: c.server.private}
 	if id != nil {
