@@ -21,6 +21,7 @@ Two options were only reasoned. Refusing a `DeleteTable` that is dated before it
 Holding each answer until the client's second is over would keep all honest signatures apart, but limits boto3 to a change or two a second.
 
 **What it cost.** About 70 bytes in the catalog for each change, or twice that without a signed ID, for 41 minutes. A rejected change now waits for a write to the catalog.
+`BenchmarkControlAtScale` created 30,000 tables at 640 a second, and at 672 before (one run each, on four cores of a busy machine).
 A client with no signed ID whose clock is behind another's is refused, for that long, if it makes the very call that the other has just made.
 
 **What it doesn't cover.** `SplitPartition` works with control down, so it has no ID: a late copy can split a partition again. Nor has `RebuildMap`, which only repeats a survey. Neither changes an item.
