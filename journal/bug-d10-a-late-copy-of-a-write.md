@@ -25,4 +25,4 @@ A retry that is signed over 10 minutes after its write costs an entry in the log
 **What it doesn't cover.** An attempt that is signed after the deletion is a new write. And a copy gets in if it comes over 41 minutes late to a router whose clock has been set back to match.
 
 **Tests.** `TestACopyOfAnAnsweredRetryNeverApplies`; on real processes `TestACapturedWriteDoesNotApplyToATableMadeAgain`, `TestALateCopyOfAWriteSparesTheRestoredTable`, `TestACapturedWriteDoesNotApplyAgainToItsRestoredTable`
-and `TestATableMadeAgainServesEveryClockAtOnce`. The fallback and the bounds are in [`earlier_writes_test.go`](../internal/control/controller/earlier_writes_test.go) and `TestAListingHasEveryRememberedWriteOrSaysThatThereAreTooMany`.
+and `TestATableMadeAgainServesEveryClockAtOnce`. The fallback and the bounds are in `TestATableMadeAgainAfterABusyOneServesAtOnceAndRefusesCopies`, [`earlier_writes_test.go`](../internal/control/controller/earlier_writes_test.go) and `TestAListingHasEveryRememberedWriteOrSaysThatThereAreTooMany`.

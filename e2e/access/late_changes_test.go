@@ -11,6 +11,7 @@ import (
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
+	"heatsink/internal/lab/clustertest"
 	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/workload"
 )
@@ -184,5 +185,37 @@ func TestALateCopyOfAMergeUndoesNoSplit(t *testing.T) {
 	status, _ := lateCopySend(t, router, captured)()
 	if partitions := must(operator.Partitions(ctx, Table)); len(partitions) != 2 {
 		t.Errorf("the copy got status %d, and left %d partitions", status, len(partitions))
+	}
+}
+
+// One of the old table's partitions remembers more writes than it may list, so copies are told by their dates.
+func TestATableMadeAgainAfterABusyOneServesAtOnceAndRefusesCopies(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{Ceiling: RoomyCeiling})
+	ctx, router, keys := Patiently(t), c.Members(cluster.Router)[0], c.Manifest()
+	operator := client.New(keys.Endpoints(), keys.AccessKey, keys.SecretKey)
+	defer operator.Close()
+	const partitions, listedByEach = 64, 1024
+	Check(t, operator.CreateTable(ctx, client.Table{Name: Table, ReadBudget: 100, WriteBudget: 100_000, Partitions: partitions, Fixed: true}))
+	for range listedByEach {
+		Check(t, operator.Call(ctx, client.Dynamo+"UpdateItem", json.RawMessage(lateCopyAdd), nil))
+	}
+	var captured string
+	Check(t, workload.Until(ctx, func() error {
+		captured = lateCopyText(c, router, client.Dynamo+"UpdateItem", "once", lateCopyAdd)
+		if status, body := lateCopySend(t, router, captured)(); status != http.StatusOK {
+			return fmt.Errorf("%d %s", status, body)
+		}
+		return nil
+	}))
+	Check(t, operator.DeleteTable(ctx, Table))
+	Check(t, operator.CreateTable(ctx, lateCopyTable))
+
+	slow := lateCopyTextAt(time.Now().Add(-time.Second), c, router, client.Dynamo+"UpdateItem", "new", lateCopyAdd)
+	if status, body := lateCopySend(t, router, slow)(); status != http.StatusOK {
+		t.Errorf("a new write from a clock that is a second slow: %d %s", status, body)
+	}
+	if status, body := lateCopySend(t, router, captured)(); status != http.StatusServiceUnavailable || lateCopyGold(operator) != "1" {
+		t.Errorf("the copy got %d %s, and left %s", status, body, lateCopyGold(operator))
 	}
 }
