@@ -821,6 +821,205 @@ func (x *KeyCall) GetKey() string {
 	return ""
 }
 
+// A Decision is what became of a client's change, or when a change with some contents was last signed.
+type Decision struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // an Origin's ID, or its contents
+	By       string                 `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
+	SignedMs int64                  `protobuf:"varint,3,opt,name=signed_ms,json=signedMs,proto3" json:"signed_ms,omitempty"`
+	ClockMs  int64                  `protobuf:"varint,4,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"` // time elapsed under elected control processes
+	// Under an ID:
+	Call          uint64     `protobuf:"fixed64,5,opt,name=call,proto3" json:"call,omitempty"`
+	Rejection     *Rejection `protobuf:"bytes,6,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	Table         uint64     `protobuf:"fixed64,7,opt,name=table,proto3" json:"table,omitempty"` // that it made, changed or deleted
+	Made          string     `protobuf:"bytes,8,opt,name=made,proto3" json:"made,omitempty"`     // the ID of a backup or an access key
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Decision) Reset() {
+	*x = Decision{}
+	mi := &file_catalog_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Decision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Decision) ProtoMessage() {}
+
+func (x *Decision) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Decision.ProtoReflect.Descriptor instead.
+func (*Decision) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Decision) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *Decision) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *Decision) GetSignedMs() int64 {
+	if x != nil {
+		return x.SignedMs
+	}
+	return 0
+}
+
+func (x *Decision) GetClockMs() int64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
+}
+
+func (x *Decision) GetCall() uint64 {
+	if x != nil {
+		return x.Call
+	}
+	return 0
+}
+
+func (x *Decision) GetRejection() *Rejection {
+	if x != nil {
+		return x.Rejection
+	}
+	return nil
+}
+
+func (x *Decision) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *Decision) GetMade() string {
+	if x != nil {
+		return x.Made
+	}
+	return ""
+}
+
+type DecisionBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Decisions     []*Decision            `protobuf:"bytes,2,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DecisionBatch) Reset() {
+	*x = DecisionBatch{}
+	mi := &file_catalog_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DecisionBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DecisionBatch) ProtoMessage() {}
+
+func (x *DecisionBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DecisionBatch.ProtoReflect.Descriptor instead.
+func (*DecisionBatch) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *DecisionBatch) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *DecisionBatch) GetDecisions() []*Decision {
+	if x != nil {
+		return x.Decisions
+	}
+	return nil
+}
+
+// ForgottenDates says when the changes were signed whose decisions are gone.
+type ForgottenDates struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Signed        []*DateRange           `protobuf:"bytes,1,rep,name=signed,proto3" json:"signed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgottenDates) Reset() {
+	*x = ForgottenDates{}
+	mi := &file_catalog_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgottenDates) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgottenDates) ProtoMessage() {}
+
+func (x *ForgottenDates) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgottenDates.ProtoReflect.Descriptor instead.
+func (*ForgottenDates) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ForgottenDates) GetSigned() []*DateRange {
+	if x != nil {
+		return x.Signed
+	}
+	return nil
+}
+
 type LostStores struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stores        []uint64               `protobuf:"fixed64,1,rep,packed,name=stores,proto3" json:"stores,omitempty"`
@@ -830,7 +1029,7 @@ type LostStores struct {
 
 func (x *LostStores) Reset() {
 	*x = LostStores{}
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +1041,7 @@ func (x *LostStores) String() string {
 func (*LostStores) ProtoMessage() {}
 
 func (x *LostStores) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +1054,7 @@ func (x *LostStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostStores.ProtoReflect.Descriptor instead.
 func (*LostStores) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{11}
+	return file_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LostStores) GetStores() []uint64 {
@@ -937,7 +1136,21 @@ const file_catalog_proto_rawDesc = "" +
 	"\x05calls\x18\x03 \x03(\v2\x14.heatsink.v1.KeyCallR\x05calls\"/\n" +
 	"\aKeyCall\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x06R\x04call\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"$\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\xda\x01\n" +
+	"\bDecision\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x0e\n" +
+	"\x02by\x18\x02 \x01(\tR\x02by\x12\x1b\n" +
+	"\tsigned_ms\x18\x03 \x01(\x03R\bsignedMs\x12\x19\n" +
+	"\bclock_ms\x18\x04 \x01(\x03R\aclockMs\x12\x12\n" +
+	"\x04call\x18\x05 \x01(\x06R\x04call\x124\n" +
+	"\trejection\x18\x06 \x01(\v2\x16.heatsink.v1.RejectionR\trejection\x12\x14\n" +
+	"\x05table\x18\a \x01(\x06R\x05table\x12\x12\n" +
+	"\x04made\x18\b \x01(\tR\x04made\"\\\n" +
+	"\rDecisionBatch\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x123\n" +
+	"\tdecisions\x18\x02 \x03(\v2\x15.heatsink.v1.DecisionR\tdecisions\"@\n" +
+	"\x0eForgottenDates\x12.\n" +
+	"\x06signed\x18\x01 \x03(\v2\x16.heatsink.v1.DateRangeR\x06signed\"$\n" +
 	"\n" +
 	"LostStores\x12\x16\n" +
 	"\x06stores\x18\x01 \x03(\x06R\x06stores2\xac\x02\n" +
@@ -961,7 +1174,7 @@ func file_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_catalog_proto_goTypes = []any{
 	(BackupJob_Stage)(0),    // 0: heatsink.v1.BackupJob.Stage
 	(*CatalogStanding)(nil), // 1: heatsink.v1.CatalogStanding
@@ -975,42 +1188,50 @@ var file_catalog_proto_goTypes = []any{
 	(*NodeRecord)(nil),      // 9: heatsink.v1.NodeRecord
 	(*Keyring)(nil),         // 10: heatsink.v1.Keyring
 	(*KeyCall)(nil),         // 11: heatsink.v1.KeyCall
-	(*LostStores)(nil),      // 12: heatsink.v1.LostStores
-	(*Table)(nil),           // 13: heatsink.v1.Table
-	(*Settings)(nil),        // 14: heatsink.v1.Settings
-	(*Directory)(nil),       // 15: heatsink.v1.Directory
-	(*Usage)(nil),           // 16: heatsink.v1.Usage
-	(*Backup)(nil),          // 17: heatsink.v1.Backup
-	(*Identity)(nil),        // 18: heatsink.v1.Identity
-	(*AccessKey)(nil),       // 19: heatsink.v1.AccessKey
-	(*Empty)(nil),           // 20: heatsink.v1.Empty
+	(*Decision)(nil),        // 12: heatsink.v1.Decision
+	(*DecisionBatch)(nil),   // 13: heatsink.v1.DecisionBatch
+	(*ForgottenDates)(nil),  // 14: heatsink.v1.ForgottenDates
+	(*LostStores)(nil),      // 15: heatsink.v1.LostStores
+	(*Table)(nil),           // 16: heatsink.v1.Table
+	(*Settings)(nil),        // 17: heatsink.v1.Settings
+	(*Directory)(nil),       // 18: heatsink.v1.Directory
+	(*Usage)(nil),           // 19: heatsink.v1.Usage
+	(*Backup)(nil),          // 20: heatsink.v1.Backup
+	(*Identity)(nil),        // 21: heatsink.v1.Identity
+	(*AccessKey)(nil),       // 22: heatsink.v1.AccessKey
+	(*Rejection)(nil),       // 23: heatsink.v1.Rejection
+	(*DateRange)(nil),       // 24: heatsink.v1.DateRange
+	(*Empty)(nil),           // 25: heatsink.v1.Empty
 }
 var file_catalog_proto_depIdxs = []int32{
 	4,  // 0: heatsink.v1.CatalogRoster.members:type_name -> heatsink.v1.CatalogMember
-	13, // 1: heatsink.v1.TableRecord.table:type_name -> heatsink.v1.Table
-	14, // 2: heatsink.v1.TableRecord.settings:type_name -> heatsink.v1.Settings
-	15, // 3: heatsink.v1.TableRecord.directory:type_name -> heatsink.v1.Directory
-	16, // 4: heatsink.v1.TableRecord.held:type_name -> heatsink.v1.Usage
+	16, // 1: heatsink.v1.TableRecord.table:type_name -> heatsink.v1.Table
+	17, // 2: heatsink.v1.TableRecord.settings:type_name -> heatsink.v1.Settings
+	18, // 3: heatsink.v1.TableRecord.directory:type_name -> heatsink.v1.Directory
+	19, // 4: heatsink.v1.TableRecord.held:type_name -> heatsink.v1.Usage
 	0,  // 5: heatsink.v1.BackupJob.stage:type_name -> heatsink.v1.BackupJob.Stage
-	17, // 6: heatsink.v1.BackupJob.backup:type_name -> heatsink.v1.Backup
-	18, // 7: heatsink.v1.NodeRecord.node:type_name -> heatsink.v1.Identity
-	19, // 8: heatsink.v1.Keyring.keys:type_name -> heatsink.v1.AccessKey
+	20, // 6: heatsink.v1.BackupJob.backup:type_name -> heatsink.v1.Backup
+	21, // 7: heatsink.v1.NodeRecord.node:type_name -> heatsink.v1.Identity
+	22, // 8: heatsink.v1.Keyring.keys:type_name -> heatsink.v1.AccessKey
 	11, // 9: heatsink.v1.Keyring.calls:type_name -> heatsink.v1.KeyCall
-	20, // 10: heatsink.v1.Catalog.Standing:input_type -> heatsink.v1.Empty
-	3,  // 11: heatsink.v1.Catalog.Join:input_type -> heatsink.v1.CatalogJoin
-	4,  // 12: heatsink.v1.Catalog.Promote:input_type -> heatsink.v1.CatalogMember
-	20, // 13: heatsink.v1.Catalog.Verify:input_type -> heatsink.v1.Empty
-	2,  // 14: heatsink.v1.Catalog.Pledge:input_type -> heatsink.v1.CatalogPledge
-	1,  // 15: heatsink.v1.Catalog.Standing:output_type -> heatsink.v1.CatalogStanding
-	5,  // 16: heatsink.v1.Catalog.Join:output_type -> heatsink.v1.CatalogRoster
-	20, // 17: heatsink.v1.Catalog.Promote:output_type -> heatsink.v1.Empty
-	20, // 18: heatsink.v1.Catalog.Verify:output_type -> heatsink.v1.Empty
-	20, // 19: heatsink.v1.Catalog.Pledge:output_type -> heatsink.v1.Empty
-	15, // [15:20] is the sub-list for method output_type
-	10, // [10:15] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	23, // 10: heatsink.v1.Decision.rejection:type_name -> heatsink.v1.Rejection
+	12, // 11: heatsink.v1.DecisionBatch.decisions:type_name -> heatsink.v1.Decision
+	24, // 12: heatsink.v1.ForgottenDates.signed:type_name -> heatsink.v1.DateRange
+	25, // 13: heatsink.v1.Catalog.Standing:input_type -> heatsink.v1.Empty
+	3,  // 14: heatsink.v1.Catalog.Join:input_type -> heatsink.v1.CatalogJoin
+	4,  // 15: heatsink.v1.Catalog.Promote:input_type -> heatsink.v1.CatalogMember
+	25, // 16: heatsink.v1.Catalog.Verify:input_type -> heatsink.v1.Empty
+	2,  // 17: heatsink.v1.Catalog.Pledge:input_type -> heatsink.v1.CatalogPledge
+	1,  // 18: heatsink.v1.Catalog.Standing:output_type -> heatsink.v1.CatalogStanding
+	5,  // 19: heatsink.v1.Catalog.Join:output_type -> heatsink.v1.CatalogRoster
+	25, // 20: heatsink.v1.Catalog.Promote:output_type -> heatsink.v1.Empty
+	25, // 21: heatsink.v1.Catalog.Verify:output_type -> heatsink.v1.Empty
+	25, // 22: heatsink.v1.Catalog.Pledge:output_type -> heatsink.v1.Empty
+	18, // [18:23] is the sub-list for method output_type
+	13, // [13:18] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -1027,7 +1248,7 @@ func file_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
