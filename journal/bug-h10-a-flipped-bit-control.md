@@ -8,7 +8,7 @@
 A file that fails is damaged like any other: it is set aside, and the process takes another's copy. The walk is our own, because bbolt's panics on a goroutine where nothing can recover.
 
 We then flipped single bits at random, and started a member on each file. With the walk alone, 5 of 534 still panicked. With members and revisions checked too, 9 of 1,226 flips outside the records went wrong.
-Four of those were worse than a crash: a flip in the name of the bucket `key` made etcd **serve an empty catalog**, which has no digest to fail. The other five were in versions. All are now found.
+Four of those were worse than a crash: a flip in the name of the bucket `key` made etcd **serve an empty catalog**, which has no digest to fail. The other five were in versions. All are now found. A third run found one more, a version flipped to 3.4, which is now found too.
 
 **Rejected.** Setting aside any log on which two starts have died. A kill or a lack of memory would then pass for damage, and a sound log that is ignored can lose changes.
 

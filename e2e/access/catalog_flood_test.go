@@ -12,15 +12,14 @@ import (
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/clustertest"
 	. "heatsink/internal/lab/e2etest"
-	"heatsink/internal/lab/knownbug"
 )
 
 // A guest has the limited key of docs/operations.md. It gives each of its 20 tables the largest tags, which is 1.5 MB in all,
-// and then keeps removing a tag that isn't there. Each such call rewrites the table's record, and etcd keeps every version for
-// five minutes. At 8 GiB it stops for good (catalog.TestTheCatalogOutlivesItsQuota). This test stops long before that.
+// and then keeps removing a tag that isn't there. Each such call rewrites the table's record. If nothing paced them, and etcd kept
+// every version for five minutes, the catalog would soon have gigabytes. This test stops long before that.
 func TestAGuestCannotFillTheCatalogWithCallsThatChangeNothing(t *testing.T) {
-	if knownbug.FailsSlowly(t, "S1") {
-		return
+	if !clustertest.Long() {
+		t.Skip("it takes over a minute; set HEATSINK_LONG_TESTS")
 	}
 	const tables, callers, enough = 20, 60, 512 << 20
 	type fields = map[string]any

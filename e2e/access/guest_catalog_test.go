@@ -10,7 +10,6 @@ import (
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/clustertest"
 	. "heatsink/internal/lab/e2etest"
-	"heatsink/internal/lab/knownbug"
 )
 
 // guestRewritesTables gives the guest its 20 tables, each with the most tags that a table may have.
@@ -34,12 +33,9 @@ func guestRewritesTables(t *testing.T, g guestKey) (stop func() *guestTally) {
 	})
 }
 
-// The catalog's history is compacted every five minutes, and at 8 GiB etcd raises an alarm that nothing clears.
-// To spare the disk this test stops long before that, and asks only that the catalog not be on its way there.
+// Left to itself, etcd compacts its history every five minutes, and stops for good at 8 GiB.
+// To spare the disk this test ends long before that, and asks only that the catalog not be on its way there.
 func TestAGuestKeyCannotFillTheCatalog(t *testing.T) {
-	if knownbug.FailsSlowly(t, "S1") {
-		return
-	}
 	const quota, compactedEvery, period = 8 << 30, 5 * time.Minute, 10 * time.Second
 	c := clustertest.Start(t, cluster.Config{})
 	control := c.Members(cluster.Control)[0]
@@ -53,4 +49,13 @@ func TestAGuestKeyCannotFillTheCatalog(t *testing.T) {
 		t.Errorf("one limited key grows the catalog by %.0f MB a second, which reaches etcd's quota in %.0f s. Control now holds %d MiB of memory",
 			rate/1e6, quota/rate, must(control.Usage()).Memory>>20)
 	}
+}
+
+func TestAKeyIsRevokedWhileItFloodsTheCatalog(t *testing.T) {
+	c := clustertest.Start(t, cluster.Config{})
+	guest := newGuestKey(t, c, "admin")
+	stop := guestRewritesTables(t, guest)
+	time.Sleep(2 * time.Second)
+	Check(t, guestsHost(c, 0).Call(Patiently(t), client.Operator+"RevokeAccessKey", Fields{"AccessKeyId": guest.id}, nil))
+	t.Log("the guest's calls: ", stop())
 }

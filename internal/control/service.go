@@ -323,9 +323,14 @@ func (s *service) ListAccessKeys(ctx context.Context, _ *wire.Empty) (*wire.Acce
 	})
 }
 
+// RevokeAccessKey is charged to no key, so that it is served even if the caller's own has been stolen and is flooding control.
 func (s *service) RevokeAccessKey(ctx context.Context, key *wire.AccessKeyId) (*wire.Empty, error) {
-	return s.changeCluster(ctx, func(st *controller.Controller, _ time.Duration) error {
-		return st.Keys.Revoke(client.OriginOf(ctx).Call, key.Id)
+	origin := client.OriginOf(ctx)
+	origin.By = ""
+	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.Empty, error) {
+		return controller.Once(st, now, origin,
+			func() (*wire.Empty, error) { return &wire.Empty{}, st.Keys.Revoke(origin.Call, key.Id) },
+			func(*wire.Decision) (*wire.Empty, error) { return &wire.Empty{}, nil })
 	})
 }
 
@@ -390,7 +395,7 @@ func (s *service) RebuildMap(ctx context.Context, table *wire.TableName) (*wire.
 
 func (s *service) ReserveSplit(ctx context.Context, at *wire.PartitionBoundary) (*wire.Empty, error) {
 	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.Empty, error) {
-		return &wire.Empty{}, st.Limits.ReserveSplit(now, at)
+		return &wire.Empty{}, st.ReserveSplit(now, at)
 	})
 }
 

@@ -30,7 +30,8 @@ import (
 // database has no checksums, and one flipped bit in a table's seed would hide all of its items.
 const digestKey = "digest"
 
-var etcdVersion = regexp.MustCompile(`^3\.\d+\.0$`)
+// etcdVersion matches those that etcd can open, and 3.0.0, which a cluster has until its members have agreed.
+var etcdVersion = regexp.MustCompile(`^3\.([05-9]|\d\d)\.0$`)
 
 var errDamaged = errors.New("the catalog's records don't match their digest")
 

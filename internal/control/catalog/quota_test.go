@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -17,9 +18,13 @@ import (
 )
 
 // addressWithFreePeerPort returns an address whose port, and the next, were free a moment ago.
+// They are below those of local clusters, and those that the kernel gives to outgoing connections.
 func addressWithFreePeerPort(t *testing.T) string {
 	for range 100 {
-		first := must(net.Listen("tcp", "127.0.0.1:0"))
+		first, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 2000+2*rand.N(2000)))
+		if err != nil {
+			continue
+		}
 		first.Close()
 		if next, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", first.Addr().(*net.TCPAddr).Port+1)); err == nil {
 			next.Close()

@@ -39,6 +39,11 @@ func (s *Controller) DescribeNode(now time.Duration, address string) *wire.NodeS
 	return &wire.NodeStatus{}
 }
 
+// ReserveSplit counts a split against the limits of the key that asks for it. A second try changes nothing.
+func (s *Controller) ReserveSplit(now time.Duration, at *wire.PartitionBoundary) error {
+	return s.allowances.spend(now, at.By, func() error { return s.Limits.ReserveSplit(now, at) })
+}
+
 // MovePartition starts a move that an operator asked for.
 func (s *Controller) MovePartition(now time.Duration, move *wire.PartitionMove) error {
 	t, err := s.tables.named(move.Table)

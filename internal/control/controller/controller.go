@@ -46,6 +46,7 @@ type Controller struct {
 	cfg           Config
 	out           *outbox
 	changes       *changelog
+	allowances    *allowances
 	decisions     *decisions
 	earlier       *earlierWrites
 	uptime        uptime
@@ -71,6 +72,7 @@ func newController(cfg Config) *Controller {
 	s.Keys = &Keyring{out: s.out, changes: s.changes}
 	s.decisions = newDecisions(s.out, &s.uptime, s.date)
 	s.earlier = &earlierWrites{byName: map[string]*wire.EarlierWrites{}, uptime: &s.uptime, date: s.date, out: s.out}
+	s.allowances = &allowances{fullAt: map[string]time.Duration{}, out: s.out}
 	s.history = newHistory(s.out)
 	s.processes = &processSet{byAddress: map[string]*process{}, history: s.history, out: s.out}
 	for _, address := range cfg.Controls {
@@ -106,6 +108,7 @@ func (s *Controller) Flush(now time.Duration) Output {
 
 func (s *Controller) review(now time.Duration) {
 	s.tickHistory(now)
+	s.allowances.review(now)
 	s.processes.review(now)
 	s.nodes.review(now)
 	s.recordOutages(now)

@@ -57,7 +57,11 @@ func Once[T any](s *Controller, now time.Duration, origin *wire.Origin, change f
 		if err := cmp.Or(d.checkLate(now, origin), d.checkRoom(origin.By)); err != nil {
 			return none, err
 		}
-		answer, err := change()
+		var answer T
+		err := s.allowances.spend(now, origin.By, func() (err error) {
+			answer, err = change()
+			return err
+		})
 		if code := status.Code(err); code != codes.Unavailable && code != codes.ResourceExhausted { // which clients retry
 			d.remember(now, origin, decisionOf(origin, answer, err))
 		}

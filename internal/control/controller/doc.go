@@ -14,6 +14,7 @@
 // Each has state of its own, and uses only those above it.
 //
 //   - outbox: the records and commands for the next Flush.
+//   - allowances: how many more bytes of records each access key may have written.
 //   - changelog: what routers watch. A cursor is a place in it.
 //   - decisions: what became of clients' recent changes, so that each is made [Once].
 //   - earlierWrites: the last writes of deleted tables, whose copies the next table of that name must refuse.

@@ -25,7 +25,10 @@ type Output struct {
 	Settled  []uint64 // tables that have become active, or are gone
 }
 
-type message interface{ MarshalVT() ([]byte, error) }
+type message interface {
+	MarshalVT() ([]byte, error)
+	SizeVT() int
+}
 
 // An outbox gathers what the controller's parts want done, until the next Flush.
 // A record is encoded only then, so one that changes many times is written once.
@@ -33,6 +36,7 @@ type outbox struct {
 	dirty    map[string]message // nil deletes
 	commands []Command
 	settled  []uint64
+	weighing map[string]message // the records put during weigh; otherwise nil
 }
 
 func (o *outbox) put(key string, m message) {
@@ -40,6 +44,25 @@ func (o *outbox) put(key string, m message) {
 		o.dirty = map[string]message{}
 	}
 	o.dirty[key] = m
+	if o.weighing != nil {
+		o.weighing[key] = m
+	}
+}
+
+// weigh returns the size of the records that f changes.
+// The keyring weighs nothing, since any key that can change it could make itself another to go on with.
+func (o *outbox) weigh(f func()) (bytes int) {
+	o.weighing = map[string]message{}
+	f()
+	delete(o.weighing, keyringKey)
+	for key, m := range o.weighing {
+		bytes += len(key)
+		if m != nil {
+			bytes += m.SizeVT()
+		}
+	}
+	o.weighing = nil
+	return bytes
 }
 
 func (o *outbox) delete(key string) { o.put(key, nil) }

@@ -74,12 +74,17 @@ func (t *table) routes() *wire.TableRoutes {
 	return routes
 }
 
+// maxTombstones bounds what creating and deleting tables leaves in the catalog. A node that is
+// away while so many more tables are deleted is never told to drop one, and keeps its files.
+const maxTombstones = 100_000
+
 // A tableSet finds tables by ID and by name, keeps their records, and remembers those that were deleted.
 type tableSet struct {
 	byID       map[uint64]*table
 	byName     map[string]*table
 	names      []string // sorted
 	tombstones map[uint64]struct{}
+	buried     []*wire.TableTombstone // the same, oldest first
 
 	out     *outbox
 	changes *changelog
@@ -103,7 +108,10 @@ func (ts *tableSet) load(t *table) {
 	ts.changes.add(t.change())
 }
 
-func (ts *tableSet) loaded() { ts.names = slices.Sorted(maps.Keys(ts.byName)) }
+func (ts *tableSet) loaded() {
+	ts.names = slices.Sorted(maps.Keys(ts.byName))
+	slices.SortFunc(ts.buried, func(a, b *wire.TableTombstone) int { return cmp.Compare(a.Changed, b.Changed) })
+}
 
 func (ts *tableSet) save(t *table) { ts.out.put(tableKey(t.Table.Id), t.TableRecord) }
 
@@ -128,10 +136,17 @@ func (ts *tableSet) remove(t *table) {
 	ts.out.put(tombstonePrefix+keyspace.Format(id), tombstone)
 	ts.addTombstone(tombstone)
 	ts.changes.trim()
+	if len(ts.buried) > maxTombstones {
+		oldest := ts.buried[0].Id
+		ts.buried[0], ts.buried = nil, ts.buried[1:]
+		delete(ts.tombstones, oldest)
+		ts.out.delete(tombstonePrefix + keyspace.Format(oldest))
+	}
 }
 
 func (ts *tableSet) addTombstone(t *wire.TableTombstone) {
 	ts.tombstones[t.Id] = struct{}{}
+	ts.buried = append(ts.buried, t)
 	ts.changes.add(change{t.Changed, &wire.TableChange{Name: t.Name, Id: t.Id, Deleted: true}, t.DeletedBy})
 }
 

@@ -27,3 +27,20 @@ func TestARemovedTableFreesItsNameButNotItsID(t *testing.T) {
 		t.Error("only the first b was deleted")
 	}
 }
+
+func TestOnlyTheLatestTombstonesAreKept(t *testing.T) {
+	ts := newTableSet(new(outbox), newChangelog())
+	for id := range uint64(maxTombstones + 5) {
+		ts.add(bareTable(id+1, "t"))
+		ts.remove(ts.byName["t"])
+	}
+	records := 0
+	for _, value := range ts.out.take().Records {
+		if value != nil {
+			records++
+		}
+	}
+	if records != maxTombstones || ts.deleted(5) || !ts.deleted(6) {
+		t.Errorf("%d records are left; the fifth table is known to be deleted: %v; the sixth: %v", records, ts.deleted(5), ts.deleted(6))
+	}
+}
