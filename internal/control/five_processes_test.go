@@ -6,12 +6,11 @@ import (
 	"time"
 
 	"heatsink/internal/cli/cluster"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
 // wantThreeOfFiveToServe gives them 30 s, and otherwise says what they wait for.
-func wantThreeOfFiveToServe(r *rig, up ...*cluster.Member) {
+func (r *rig) wantThreeOfFiveToServe(up ...*cluster.Member) {
 	r.t.Helper()
 	ctx, cancel := context.WithTimeout(r.ctx, 30*time.Second)
 	defer cancel()
@@ -28,9 +27,6 @@ func wantThreeOfFiveToServe(r *rig, up ...*cluster.Member) {
 
 // "If you can't, run the command; a majority must still be up."
 func TestOneCommandEndsTheWaitOfThreeOfFive(t *testing.T) {
-	if knownbug.FailsSlowly(t, "H16") {
-		return
-	}
 	t.Parallel()
 	r := start(t, cluster.Config{Controls: 5})
 	r.create()
@@ -40,15 +36,25 @@ func TestOneCommandEndsTheWaitOfThreeOfFive(t *testing.T) {
 		r.must(m.Start())
 	}
 	r.followAdvice(up[0])
-	wantThreeOfFiveToServe(r, up...)
+	r.wantThreeOfFiveToServe(up...)
+
+	// Those three are a bare majority, so two of them must not serve.
+	up[0].Pause()
+	r.wantNoAnswer()
+	up[0].Resume()
+	for _, m := range r.controls[:2] {
+		r.must(m.Start())
+		r.awaitReady(m)
+		r.must(up[1].Reboot())
+		r.awaitReady(up[1])
+		r.create()
+	}
+	r.wantAllTables()
 }
 
 // One process is stopped while two others reboot, in turn, and rejoin. Then the remaining two die.
 // The one that was stopped has its mark, so it should count at once, and make a majority.
 func TestThreeOfFiveServeThoughOneMissedTheOthersReboots(t *testing.T) {
-	if knownbug.FailsSlowly(t, "H16") {
-		return
-	}
 	t.Parallel()
 	r := start(t, cluster.Config{Controls: 5})
 	r.create()
@@ -62,5 +68,5 @@ func TestThreeOfFiveServeThoughOneMissedTheOthersReboots(t *testing.T) {
 	r.create()
 	cluster.Each(dead, (*cluster.Member).Kill)
 	r.must(stopped.Start())
-	wantThreeOfFiveToServe(r, r.controls[:3]...)
+	r.wantThreeOfFiveToServe(r.controls[:3]...)
 }

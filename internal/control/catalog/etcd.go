@@ -99,7 +99,7 @@ func etcdConfig(cfg Config, marker *marker, dir string) *embed.Config {
 	c.SnapshotCount, c.SnapshotCatchUpEntries = logEntries, logEntries
 	c.AutoCompactionMode, c.AutoCompactionRetention = "revision", "100" // every five minutes; also see trimHistory
 	// That check refuses changes for seconds after any member connects. Ours need no such
-	// care: they remove only members that have stopped for good, and add only learners.
+	// care: they remove only members that have stopped for good, and add learners, or stand-ins while a quorum runs.
 	c.StrictReconfigCheck = false
 	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(etcdLogger(cfg, marker))
 	return c

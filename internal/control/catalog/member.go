@@ -87,6 +87,7 @@ type Member struct {
 
 	id       atomic.Uint64 // of the etcd member that it runs, or is about to resume
 	trusted  atomic.Bool
+	latest   atomic.Pointer[string]               // the folder of the last member that had a mark, in this process or the one before
 	etcd     atomic.Pointer[etcd]                 // nil while it waits
 	standing atomic.Pointer[wire.CatalogStanding] // nil between waiting and running
 	awaited  atomic.Pointer[string]               // what it waits for; empty once it is a voter
@@ -141,10 +142,17 @@ func (m *Member) prove() (err error) {
 	if last, err := readLog(dir); err == nil {
 		m.proven = last
 		m.id.Store(last.member)
+		m.latest.Store(&dir)
 	} else {
 		m.marker.withdraw()
 	}
 	return nil
+}
+
+// isLatest reports whether a log is known to hold all that this process has acknowledged. That outlasts the member's right to resume.
+func (m *Member) isLatest(dir string) bool {
+	latest := m.latest.Load()
+	return latest != nil && *latest == dir
 }
 
 // Trust lets a majority found the cluster anew without hearing from the rest, and reports whether
@@ -264,6 +272,9 @@ func (m *Member) adviceOnAbsent(v view) string {
 }
 
 func (m *Member) run(e *etcd) {
+	if !m.isLatest(e.dir) {
+		m.latest.Store(nil) // the new member will make promises that the old log doesn't hold
+	}
 	m.id.Store(uint64(e.Server.MemberID()))
 	m.etcd.Store(e)
 }
@@ -277,6 +288,7 @@ func (m *Member) enter(ctx context.Context) (*etcd, error) {
 	m.standing.Store(&wire.CatalogStanding{
 		Controls: m.cfg.Controls, Spell: rand.Uint64() | 1,
 		LastTerm: best.term, LastIndex: best.index, TrustDisk: trusted, NoRoom: noRoom != nil, Damaged: damaged,
+		Proven: damaged == "" && m.isLatest(best.dir),
 	})
 	defer m.standing.Store(nil)
 	for before := (view)(nil); wait.For(ctx, lookEvery); {
@@ -406,7 +418,7 @@ func (m *Member) ownStanding() *wire.CatalogStanding {
 	if s == nil {
 		s = &wire.CatalogStanding{Controls: m.cfg.Controls, Member: m.id.Load(), TrustDisk: m.trusted.Load()}
 		if e := m.etcd.Load(); e != nil {
-			s.Leading, s.LastTerm = e.leading(), e.Server.Term()
+			s.Leading, s.LastTerm, s.Proven = e.leading(), e.Server.Term(), m.isLatest(e.dir)
 		}
 	}
 	s.LastFounding, s.Pledged = m.pledges.highest.Load(), m.pledges.current.Load()

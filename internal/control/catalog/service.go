@@ -82,12 +82,8 @@ func (s service) Join(ctx context.Context, request *wire.CatalogJoin) (*wire.Cat
 		return nil, errNotNow
 	}
 	d.holder, d.since = url, time.Now()
-	for _, old := range members {
-		if old.IsLearner || old.PeerURLs[0] == url {
-			if _, err := e.Server.RemoveMember(ctx, uint64(old.ID)); err != nil {
-				return nil, err
-			}
-		}
+	if err := s.m.makeRoom(ctx, e, url); err != nil {
+		return nil, err
 	}
 	members, err := e.Server.AddMember(ctx, membership.Member{
 		ID:             types.ID(rand.Uint64() | 1),
@@ -118,5 +114,50 @@ func (s service) Promote(ctx context.Context, learner *wire.CatalogMember) (*wir
 	case member.IsLearner:
 		_, err = e.Server.PromoteMember(ctx, learner.Id)
 	}
+	if err == nil && len(e.voters()) > len(s.m.cfg.Controls)/2 {
+		err = s.m.addStandIns(ctx, e, 0)
+	}
 	return &wire.Empty{}, err
+}
+
+// makeRoom removes any learner, and the old member of the process that is joining.
+func (m *Member) makeRoom(ctx context.Context, e *etcd, url string) error {
+	for _, old := range e.Server.Cluster().Members() {
+		if !old.IsLearner {
+			continue
+		}
+		if _, err := e.Server.RemoveMember(ctx, uint64(old.ID)); err != nil {
+			return err
+		}
+	}
+	old := m.voters(e)[m.indexOf(url)]
+	if old == 0 {
+		return nil
+	}
+	if m.redundant(e) {
+		if err := m.addStandIns(ctx, e, 1); err != nil {
+			return err
+		}
+	}
+	_, err := e.Server.RemoveMember(ctx, old)
+	return err
+}
+
+// addStandIns makes the quorum a majority of the processes, even after so many voters have left. Three voters of five processes
+// have a quorum of two, and four have one of three. So a process that has no member gets a voter that never runs, until it joins.
+func (m *Member) addStandIns(ctx context.Context, e *etcd, leaving int) error {
+	for _, address := range m.cfg.Controls {
+		if redundant(len(e.voters())-leaving, len(m.cfg.Controls)) {
+			return nil
+		}
+		url := peerURL(address)
+		if slices.ContainsFunc(e.Server.Cluster().Members(), func(m *membership.Member) bool { return m.PeerURLs[0] == url }) {
+			continue
+		}
+		standIn := membership.Member{ID: types.ID(rand.Uint64() | 1), RaftAttributes: membership.RaftAttributes{PeerURLs: []string{url}}}
+		if _, err := e.Server.AddMember(ctx, standIn); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -74,6 +74,7 @@ func (m *Member) stay(ctx context.Context, e *etcd) error {
 // resume as the leader of a second cluster, after the others had been told to do without it.
 func (m *Member) settle(e *etcd) {
 	m.marker.follow(e.dir)
+	m.latest.Store(&e.dir)
 	m.trusted.Store(false) // it was for one wait
 	m.waitsFor("")
 }

@@ -54,7 +54,7 @@ func (v view) onlyCopy() int {
 
 // founder returns the process that may found the cluster anew, or -1 if none may.
 //
-// It takes everyone. Whoever is absent might hold the only copy of a change, if the
+// It takes everyone, unless the view is trusting. Whoever is absent might hold the only copy of a change, if the
 // disk of the other that held it has been replaced; and nobody can tell that it has.
 func (v view) founder() int {
 	best, waiting := -1, 0
@@ -82,8 +82,17 @@ func outranks(a, b *wire.CatalogStanding) bool {
 	return order > 0 || order == 0 && b.NoRoom && !a.NoRoom
 }
 
-// trusting reports whether an operator has said to do without those that are absent.
-func (v view) trusting() bool { return slices.ContainsFunc(v, (*wire.CatalogStanding).GetTrustDisk) }
+// trusting reports whether those that are absent can be done without. Either an operator has said so,
+// or a majority have proof of their disks, and so hold every acknowledged change between them.
+func (v view) trusting() bool {
+	proven := 0
+	for _, s := range v {
+		if s.GetProven() {
+			proven++
+		}
+	}
+	return proven > len(v)/2 || slices.ContainsFunc(v, (*wire.CatalogStanding).GetTrustDisk)
+}
 
 func (v view) sameSpells(other view) bool {
 	return slices.EqualFunc(v, other, func(a, b *wire.CatalogStanding) bool { return a.GetSpell() == b.GetSpell() })

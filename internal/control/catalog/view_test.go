@@ -22,6 +22,12 @@ func full(term, index uint64) *wire.CatalogStanding {
 	return s
 }
 
+func proven(term, index uint64) *wire.CatalogStanding {
+	s := waiting(term, index)
+	s.Proven = true
+	return s
+}
+
 func running(member uint64) *wire.CatalogStanding { return &wire.CatalogStanding{Member: member} }
 
 func TestWhoMayFound(t *testing.T) {
@@ -41,6 +47,8 @@ func TestWhoMayFound(t *testing.T) {
 		"one is starting":               {view{waiting(5, 9), waiting(5, 9), running(0)}, nobody},
 		"a trusted majority":            {view{trusting(5, 8), waiting(5, 9), nil}, 1},
 		"a trusted minority":            {view{trusting(5, 9), nil, nil}, nobody},
+		"a proven majority":             {view{proven(5, 8), proven(5, 9), nil}, 1},
+		"a proven minority":             {view{proven(5, 8), waiting(5, 9), nil}, nobody},
 		"alone":                         {view{waiting(3, 3)}, 0},
 	} {
 		if got := c.view.founder(); got != c.want {

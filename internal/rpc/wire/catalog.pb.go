@@ -90,6 +90,7 @@ type CatalogStanding struct {
 	// At any time:
 	LastFounding  uint64 `protobuf:"varint,10,opt,name=last_founding,json=lastFounding,proto3" json:"last_founding,omitempty"` // the highest number of a founding that its disk records
 	Pledged       uint64 `protobuf:"varint,11,opt,name=pledged,proto3" json:"pledged,omitempty"`                               // the founding that it last pledged itself to, since it was started
+	Proven        bool   `protobuf:"varint,12,opt,name=proven,proto3" json:"proven,omitempty"`                                 // its log is known to hold all that it has ever acknowledged
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +200,13 @@ func (x *CatalogStanding) GetPledged() uint64 {
 		return x.Pledged
 	}
 	return 0
+}
+
+func (x *CatalogStanding) GetProven() bool {
+	if x != nil {
+		return x.Proven
+	}
+	return false
 }
 
 type CatalogPledge struct {
@@ -1069,7 +1077,7 @@ var File_catalog_proto protoreflect.FileDescriptor
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\rcatalog.proto\x12\vheatsink.v1\x1a\rcontrol.proto\x1a\n" +
-	"node.proto\x1a\x0fpartition.proto\"\xc2\x02\n" +
+	"node.proto\x1a\x0fpartition.proto\"\xda\x02\n" +
 	"\x0fCatalogStanding\x12\x1a\n" +
 	"\bcontrols\x18\x01 \x03(\tR\bcontrols\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x06R\x06member\x12\x18\n" +
@@ -1084,7 +1092,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\adamaged\x18\t \x01(\tR\adamaged\x12#\n" +
 	"\rlast_founding\x18\n" +
 	" \x01(\x04R\flastFounding\x12\x18\n" +
-	"\apledged\x18\v \x01(\x04R\apledged\"A\n" +
+	"\apledged\x18\v \x01(\x04R\apledged\x12\x16\n" +
+	"\x06proven\x18\f \x01(\bR\x06proven\"A\n" +
 	"\rCatalogPledge\x12\x1a\n" +
 	"\bfounding\x18\x01 \x01(\x04R\bfounding\x12\x14\n" +
 	"\x05spell\x18\x02 \x01(\x06R\x05spell\"A\n" +

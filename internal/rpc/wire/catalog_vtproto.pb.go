@@ -35,6 +35,7 @@ func (m *CatalogStanding) CloneVT() *CatalogStanding {
 	r.Damaged = m.Damaged
 	r.LastFounding = m.LastFounding
 	r.Pledged = m.Pledged
+	r.Proven = m.Proven
 	if rhs := m.Controls; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -404,6 +405,9 @@ func (this *CatalogStanding) EqualVT(that *CatalogStanding) bool {
 		return false
 	}
 	if this.Pledged != that.Pledged {
+		return false
+	}
+	if this.Proven != that.Proven {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -883,6 +887,16 @@ func (m *CatalogStanding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Proven {
+		i--
+		if m.Proven {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.Pledged != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Pledged))
@@ -1810,6 +1824,9 @@ func (m *CatalogStanding) SizeVT() (n int) {
 	if m.Pledged != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Pledged))
 	}
+	if m.Proven {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2366,6 +2383,26 @@ func (m *CatalogStanding) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Proven", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Proven = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
