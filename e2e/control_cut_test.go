@@ -9,7 +9,6 @@ import (
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	. "heatsink/internal/lab/e2etest"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/lab/relay"
 	"heatsink/internal/lab/workload"
 )
@@ -17,9 +16,6 @@ import (
 // "Whatever has a majority of its members up, with their disks intact, serves and repairs itself."
 // Here two of three control processes can be reached by everybody. The third, which is elected, only by those two.
 func TestControlServesThoughOnlyItsPeersReachTheElectedProcess(t *testing.T) {
-	if knownbug.FailsSlowly(t, "H12") {
-		return
-	}
 	t.Parallel()
 	if !relay.Supported {
 		t.Skip("links can't be cut here")
@@ -44,9 +40,6 @@ func TestControlServesThoughOnlyItsPeersReachTheElectedProcess(t *testing.T) {
 
 // One control process of three is cut off from routers and nodes, and not from the other two. It is the elected one.
 func TestControlServesThoughItsElectedProcessIsOutOfReach(t *testing.T) {
-	if knownbug.FailsSlowly(t, "H12") {
-		return
-	}
 	t.Parallel()
 	if !relay.Supported {
 		t.Skip("links can't be cut here")

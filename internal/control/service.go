@@ -150,6 +150,7 @@ func (s *service) changeCluster(ctx context.Context, change func(*controller.Con
 
 // Report doesn't wait for a commit: if what it brings is lost, the next controller asks again.
 func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.NodeReportAck, error) {
+	s.member.Nodes.Heard(report.GetNode().GetAddress())
 	l, err := s.elected(ctx)
 	if err != nil {
 		return nil, err
@@ -172,6 +173,9 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 
 // ReportMember doesn't wait for a commit either.
 func (s *service) ReportMember(ctx context.Context, report *wire.MemberReport) (*wire.Empty, error) {
+	if report.GetMember().GetRole() == wire.Process_ROUTER {
+		s.member.Routers.Heard(report.GetMember().GetAddress())
+	}
 	l, err := s.elected(ctx)
 	if err != nil {
 		return nil, err

@@ -78,6 +78,8 @@ type Config struct {
 
 // A Member is one control process's part in the catalog.
 type Member struct {
+	Nodes, Routers Callers
+
 	cfg    Config
 	self   int // in cfg.Controls
 	others []*grpc.ClientConn
@@ -85,16 +87,17 @@ type Member struct {
 	marker *marker
 	proven log // to resume; zero if there is none
 
-	id       atomic.Uint64 // of the etcd member that it runs, or is about to resume
-	trusted  atomic.Bool
-	latest   atomic.Pointer[string]               // the folder of the last member that had a mark, in this process or the one before
-	etcd     atomic.Pointer[etcd]                 // nil while it waits
-	standing atomic.Pointer[wire.CatalogStanding] // nil between waiting and running
-	awaited  atomic.Pointer[string]               // what it waits for; empty once it is a voter
-	obstacle atomic.Pointer[string]               // to its latest term; nil if that began
-	stalled  atomic.Bool
-	door     door
-	pledges  pledges
+	id         atomic.Uint64 // of the etcd member that it runs, or is about to resume
+	trusted    atomic.Bool
+	latest     atomic.Pointer[string]               // the folder of the last member that had a mark, in this process or the one before
+	etcd       atomic.Pointer[etcd]                 // nil while it waits
+	standing   atomic.Pointer[wire.CatalogStanding] // nil between waiting and running
+	awaited    atomic.Pointer[string]               // what it waits for; empty once it is a voter
+	obstacle   atomic.Pointer[string]               // to its latest term; nil if that began
+	handedOver atomic.Pointer[time.Time]            // when it was last out of reach as the leader
+	stalled    atomic.Bool
+	door       door
+	pledges    pledges
 }
 
 // New prepares a member, and registers the calls that members make to each other.
@@ -419,6 +422,7 @@ func (m *Member) ownStanding() *wire.CatalogStanding {
 		s = &wire.CatalogStanding{Controls: m.cfg.Controls, Member: m.id.Load(), TrustDisk: m.trusted.Load()}
 		if e := m.etcd.Load(); e != nil {
 			s.Leading, s.LastTerm, s.Proven = e.leading(), e.Server.Term(), m.isLatest(e.dir)
+			m.showReach(s)
 		}
 	}
 	s.LastFounding, s.Pledged = m.pledges.highest.Load(), m.pledges.current.Load()

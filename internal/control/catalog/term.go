@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -45,6 +46,8 @@ func (m *Member) Lead(ctx context.Context, serve func(context.Context, *Term)) {
 			continue
 		}
 		ctx, end := e.whileLeading(ctx)
+		var watching sync.WaitGroup
+		watching.Go(func() { m.watchReach(ctx, e) })
 		term, err := e.beginTerm(ctx, len(m.cfg.Controls))
 		if err == nil {
 			m.obstacle.Store(nil)
@@ -53,6 +56,7 @@ func (m *Member) Lead(ctx context.Context, serve func(context.Context, *Term)) {
 			m.noteObstacle("elected, but can't write to the catalog: " + err.Error())
 		}
 		end()
+		watching.Wait()
 	}
 }
 

@@ -105,3 +105,25 @@ func TestAPledgeOutlivesItsProcess(t *testing.T) {
 		t.Error("the next process pledges itself to the same number again, or counts as still pledged")
 	}
 }
+
+func TestWhomALeaderHandsOverTo(t *testing.T) {
+	const nobody = -1
+	reached := func(nodes, routers uint32) *wire.CatalogStanding {
+		return &wire.CatalogStanding{Nodes: nodes, Routers: routers}
+	}
+	for name, c := range map[string]struct {
+		view view
+		want int
+	}{
+		"all is well":                        {view{reached(9, 2), reached(0, 0), nil}, nobody},
+		"it is late, so everybody tries all": {view{reached(9, 2), reached(9, 2), reached(9, 2)}, nobody},
+		"a few can't reach it":               {view{reached(6, 1), reached(3, 1), reached(3, 1)}, nobody},
+		"nobody reaches any":                 {view{reached(0, 0), reached(0, 0), reached(0, 0)}, nobody},
+		"only its peers reach it":            {view{reached(0, 0), reached(5, 1), reached(9, 2)}, 2},
+		"no router reaches it":               {view{reached(9, 0), reached(0, 2), nil}, 1},
+	} {
+		if got := c.view.betterPlaced(0); got != c.want {
+			t.Errorf("%s: it hands over to %d, want %d", name, got, c.want)
+		}
+	}
+}

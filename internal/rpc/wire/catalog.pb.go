@@ -88,9 +88,12 @@ type CatalogStanding struct {
 	NoRoom    bool   `protobuf:"varint,8,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`          // while it waits: its disk is too full to run a member
 	Damaged   string `protobuf:"bytes,9,opt,name=damaged,proto3" json:"damaged,omitempty"`                       // while it waits: a folder on its disk with a log that can't be read
 	// At any time:
-	LastFounding  uint64 `protobuf:"varint,10,opt,name=last_founding,json=lastFounding,proto3" json:"last_founding,omitempty"` // the highest number of a founding that its disk records
-	Pledged       uint64 `protobuf:"varint,11,opt,name=pledged,proto3" json:"pledged,omitempty"`                               // the founding that it last pledged itself to, since it was started
-	Proven        bool   `protobuf:"varint,12,opt,name=proven,proto3" json:"proven,omitempty"`                                 // its log is known to hold all that it has ever acknowledged
+	LastFounding uint64 `protobuf:"varint,10,opt,name=last_founding,json=lastFounding,proto3" json:"last_founding,omitempty"` // the highest number of a founding that its disk records
+	Pledged      uint64 `protobuf:"varint,11,opt,name=pledged,proto3" json:"pledged,omitempty"`                               // the founding that it last pledged itself to, since it was started
+	Proven       bool   `protobuf:"varint,12,opt,name=proven,proto3" json:"proven,omitempty"`                                 // its log is known to hold all that it has ever acknowledged
+	// While it runs, how many have lately tried to report to it:
+	Nodes         uint32 `protobuf:"varint,13,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Routers       uint32 `protobuf:"varint,14,opt,name=routers,proto3" json:"routers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +210,20 @@ func (x *CatalogStanding) GetProven() bool {
 		return x.Proven
 	}
 	return false
+}
+
+func (x *CatalogStanding) GetNodes() uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return 0
+}
+
+func (x *CatalogStanding) GetRouters() uint32 {
+	if x != nil {
+		return x.Routers
+	}
+	return 0
 }
 
 type CatalogPledge struct {
@@ -1077,7 +1094,7 @@ var File_catalog_proto protoreflect.FileDescriptor
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\rcatalog.proto\x12\vheatsink.v1\x1a\rcontrol.proto\x1a\n" +
-	"node.proto\x1a\x0fpartition.proto\"\xda\x02\n" +
+	"node.proto\x1a\x0fpartition.proto\"\x8a\x03\n" +
 	"\x0fCatalogStanding\x12\x1a\n" +
 	"\bcontrols\x18\x01 \x03(\tR\bcontrols\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x06R\x06member\x12\x18\n" +
@@ -1093,7 +1110,9 @@ const file_catalog_proto_rawDesc = "" +
 	"\rlast_founding\x18\n" +
 	" \x01(\x04R\flastFounding\x12\x18\n" +
 	"\apledged\x18\v \x01(\x04R\apledged\x12\x16\n" +
-	"\x06proven\x18\f \x01(\bR\x06proven\"A\n" +
+	"\x06proven\x18\f \x01(\bR\x06proven\x12\x14\n" +
+	"\x05nodes\x18\r \x01(\rR\x05nodes\x12\x18\n" +
+	"\arouters\x18\x0e \x01(\rR\arouters\"A\n" +
 	"\rCatalogPledge\x12\x1a\n" +
 	"\bfounding\x18\x01 \x01(\x04R\bfounding\x12\x14\n" +
 	"\x05spell\x18\x02 \x01(\x06R\x05spell\"A\n" +

@@ -36,6 +36,8 @@ func (m *CatalogStanding) CloneVT() *CatalogStanding {
 	r.LastFounding = m.LastFounding
 	r.Pledged = m.Pledged
 	r.Proven = m.Proven
+	r.Nodes = m.Nodes
+	r.Routers = m.Routers
 	if rhs := m.Controls; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -408,6 +410,12 @@ func (this *CatalogStanding) EqualVT(that *CatalogStanding) bool {
 		return false
 	}
 	if this.Proven != that.Proven {
+		return false
+	}
+	if this.Nodes != that.Nodes {
+		return false
+	}
+	if this.Routers != that.Routers {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -887,6 +895,16 @@ func (m *CatalogStanding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Routers != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Routers))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.Nodes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Nodes))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.Proven {
 		i--
@@ -1827,6 +1845,12 @@ func (m *CatalogStanding) SizeVT() (n int) {
 	if m.Proven {
 		n += 2
 	}
+	if m.Nodes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Nodes))
+	}
+	if m.Routers != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Routers))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2403,6 +2427,44 @@ func (m *CatalogStanding) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Proven = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Nodes", wireType)
+			}
+			m.Nodes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Nodes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Routers", wireType)
+			}
+			m.Routers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Routers |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

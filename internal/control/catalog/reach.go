@@ -1,0 +1,98 @@
+package catalog
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/wait"
+)
+
+// Raft keeps a leader that its peers can reach, though nobody else can. But nodes and routers report every second, and try the
+// other processes when the elected one is silent. So a follower that hears from more of them than the leader does is better placed.
+// A leader that is only late still hears from all, and keeps its job.
+
+const (
+	// callerLife covers a few reports.
+	callerLife = 3 * time.Second
+	// maxCallers is far beyond any cluster. Callers name themselves.
+	maxCallers = 20000
+	// A leader hands over once so many looks in a row, this far apart, have shown a follower to be better placed.
+	reachLooks, reachEvery = 3, time.Second
+	// handoverRest is how long a process that has handed over isn't handed the job again. Nodes
+	// and routers may reach different processes, and would otherwise pass it back and forth.
+	handoverRest = time.Minute
+)
+
+// Callers are the nodes, or the routers, that have lately tried to report to this process.
+type Callers struct {
+	mu    sync.Mutex
+	heard map[string]time.Time
+}
+
+// Heard notes a report, whether or not this process is elected.
+func (c *Callers) Heard(address string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.heard == nil {
+		c.heard = map[string]time.Time{}
+	}
+	if _, known := c.heard[address]; known || len(c.heard) < maxCallers {
+		c.heard[address] = time.Now()
+	}
+}
+
+func (c *Callers) count() uint32 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for address, at := range c.heard {
+		if time.Since(at) > callerLife {
+			delete(c.heard, address)
+		}
+	}
+	return uint32(len(c.heard))
+}
+
+// showReach completes a running member's standing.
+func (m *Member) showReach(s *wire.CatalogStanding) {
+	if at := m.handedOver.Load(); s.Leading || at == nil || time.Since(*at) > handoverRest {
+		s.Nodes, s.Routers = m.Nodes.count(), m.Routers.count()
+	}
+}
+
+// betterPlaced returns the process that most nodes and routers reach, among those that more of either reach than this one; or -1.
+func (v view) betterPlaced(self int) int {
+	best := -1
+	for i, s := range v {
+		better := s.GetNodes() > v[self].Nodes || s.GetRouters() > v[self].Routers
+		if better && (best < 0 || s.Nodes+s.Routers > v[best].Nodes+v[best].Routers) {
+			best = i
+		}
+	}
+	return best
+}
+
+// watchReach runs while this member leads.
+func (m *Member) watchReach(ctx context.Context, e *etcd) {
+	for looks := 0; wait.For(ctx, reachEvery); {
+		v := m.look(ctx)
+		better := v.betterPlaced(m.self)
+		if better < 0 {
+			looks = 0
+			continue
+		}
+		looks++
+		if looks < reachLooks {
+			continue
+		}
+		looks = 0
+		slog.Warn("catalog: handing over to a process that more nodes or routers reach", "to", m.cfg.Controls[better],
+			"its_nodes", v[better].Nodes, "its_routers", v[better].Routers, "nodes", v[m.self].Nodes, "routers", v[m.self].Routers)
+		m.handedOver.Store(new(time.Now()))
+		handover, cancel := context.WithTimeout(ctx, changeTimeout)
+		_ = e.Server.MoveLeader(handover, uint64(e.Server.MemberID()), v[better].Member) // if it fails, this goes on looking
+		cancel()
+	}
+}
