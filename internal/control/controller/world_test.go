@@ -185,6 +185,8 @@ func (w *world) perform(h *host, op *wire.AdminOp) *wire.AdminResult {
 		if result.Partitions = append(result.Partitions, w.status(g, address)); g.settings.Deleted {
 			result.Writes = &wire.RecentWrites{First: g.desc.First, Last: g.desc.Last, Fingerprints: g.fingerprints, LatestSignedMs: g.signedMs}
 		}
+	case *wire.AdminOp_Describe:
+		result.Partitions = append(result.Partitions, w.status(w.group(op.Table, op.Hash), address))
 	case *wire.AdminOp_DescribeTable:
 		for _, g := range w.groups {
 			if g.desc.Table == op.Table && w.leader(g).GetAddress() == address {

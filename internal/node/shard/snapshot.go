@@ -64,9 +64,11 @@ func (s *Shard) SnapshotSent(now time.Duration, snap *Snapshot, err error) {
 // OfferSnapshot decides whether a snapshot is worth receiving, and returns the spans to stage it in.
 func (s *Shard) OfferSnapshot(now time.Duration, h *wire.SnapshotHeader) ([]store.Span, error) {
 	s.now = now
+	s.hearOf(h.State.Desc)
+	s.tellCommitted(h.Sender, h.From, h.State.Desc)
 	_, err := s.receiver(h, nil)
 	if errors.Is(err, errRangeHeld) {
-		s.tables.group(h.State.Desc.Table, h.State.Desc.Id).clearWay(h.State)
+		s.tables.group(h.State.Desc.Table, h.State.Desc.Id).clearWay(h.State.Desc)
 		_, err = s.receiver(h, nil)
 	}
 	if err != nil {
@@ -78,6 +80,9 @@ func (s *Shard) OfferSnapshot(now time.Duration, h *wire.SnapshotHeader) ([]stor
 // InstallSnapshot installs finished data, or discards it and says why.
 // Time has passed since it was offered, so every check is made again.
 func (s *Shard) InstallSnapshot(now time.Duration, h *wire.SnapshotHeader, data store.Installable) error {
+	if g := s.tables.group(h.State.Desc.Table, h.State.Desc.Id); g != nil {
+		g.vacate(g.applied(), h.State.Desc)
+	}
 	s.Flush(now) // nothing written earlier may land on top of it
 	g, err := s.receiver(h, data)
 	if err != nil {
