@@ -7,7 +7,10 @@
 **The fix.** A waiting process tells the others of a damaged folder, and nobody founds an empty catalog while one does. Each says in its `/readyz` where that folder is.
 A folder that can't be read is never deleted: it is renamed `damaged-*`, and `docs/operations.md` gives the way back. A sound log is renamed before it is deleted, so that what a crash leaves of it doesn't pass for a damaged one.
 
+The same fault had another case. A process that the others had done without deleted its sound log when it returned, though after a mistaken `trust-disks` that is the only copy of the latest changes.
+A log is now deleted only for one of the same cluster, or of a founding in which its process took part. Any other is renamed `overruled-*`.
+
 **The cost.** A folder that is set aside takes about 130 MB and its database until an operator deletes it. An old log is read once more before it is deleted.
 `trust-disks` doesn't end this wait, as it never did with one process: an operator puts back a copy, or removes the folder. No command makes a catalog from a sound database whose log is damaged.
 
-**The tests.** `TestTheOnlyCopyAmongThreeIsNotReplacedByAnEmptyCatalog`, `TestALogThatWasSetAsideCanBePutBack`.
+**The tests.** `TestTheOnlyCopyAmongThreeIsNotReplacedByAnEmptyCatalog`, `TestALogThatWasSetAsideCanBePutBack`, `TestALogThatWasDoneWithoutByMistakeCanBePutBack`.

@@ -134,15 +134,46 @@ func TestALogThatWasSetAsideCanBePutBack(t *testing.T) {
 	r.must(os.Rename(paths[0], paths[0]+".astray"))
 	r.must(holder.Start())
 	r.awaitReady(holder)
-	aside, err := filepath.Glob(filepath.Join(holder.Dir, "damaged-*"))
+	aside := r.setAside(holder, "damaged-*")
+	mended := filepath.Join(aside, "member/snap/db")
+	r.must(os.Rename(mended+".astray", mended))
+	r.goBackTo(aside)
+	r.wantAllTables()
+}
+
+// The operator vouches for two disks, though both are old copies. The third, which has the latest table, then returns and joins them.
+func TestALogThatWasDoneWithoutByMistakeCanBePutBack(t *testing.T) {
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 3})
+	r.create()
+	holder, others := r.elected()
+	old := []string{r.copyDisk(others[0]), r.copyDisk(others[1])}
+	r.create()
+	r.cutPower(r.controls...)
+	for i, m := range others {
+		r.must(m.RestoreDisk(old[i]))
+		r.must(m.Start())
+	}
+	r.followAdvice(others[0])
+	r.must(holder.Start())
+	r.awaitReady(r.controls...)
+	r.goBackTo(r.setAside(holder, "overruled-*"))
+	r.wantAllTables()
+}
+
+// setAside returns the member's one folder that matches.
+func (r *rig) setAside(m *cluster.Member, pattern string) string {
+	r.t.Helper()
+	aside, err := filepath.Glob(filepath.Join(m.Dir, pattern))
 	r.must(err)
 	if len(aside) != 1 {
-		t.Fatalf("it has set aside %v", aside)
+		r.t.Fatalf("%s has set aside %v", m.Name, aside)
 	}
+	return aside[0]
+}
 
+func (r *rig) goBackTo(aside string) {
 	cluster.Each(r.controls, (*cluster.Member).Kill)
-	mended := filepath.Join(aside[0], "member/snap/db")
-	r.must(os.Rename(mended+".astray", mended))
 	for _, m := range r.controls {
 		logs, err := filepath.Glob(filepath.Join(m.Dir, "etcd-*"))
 		r.must(err)
@@ -150,11 +181,10 @@ func TestALogThatWasSetAsideCanBePutBack(t *testing.T) {
 			r.must(os.RemoveAll(dir))
 		}
 	}
-	r.must(os.Rename(aside[0], filepath.Join(holder.Dir, "etcd-back")))
+	r.must(os.Rename(aside, filepath.Join(filepath.Dir(aside), "etcd-back")))
 	for _, m := range r.controls {
 		r.must(m.Start())
 	}
-	r.wantAllTables()
 }
 
 // A follower that has fallen behind the log is sent the database too, and etcd would put it in the place of its own.

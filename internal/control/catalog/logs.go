@@ -20,13 +20,14 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// Each etcd member that a process has run has a folder of its own. One that is set aside gets the second prefix in place of the first.
-const logPrefix, asidePrefix = "etcd-", "damaged-"
+// Each etcd member that a process has run has a folder of its own. One that is set aside gets another prefix, which says why.
+const logPrefix, damagedPrefix, overruledPrefix = "etcd-", "damaged-", "overruled-"
 
 // A log is one member's write-ahead log. The zero log is an empty disk.
 type log struct {
 	dir         string
 	member      uint64
+	cluster     uint64          // drawn at each founding
 	start       uint64          // the index of its latest snapshot
 	entries     []*raftpb.Entry // those after that
 	term, index uint64          // where it ends
@@ -53,10 +54,10 @@ func logDirs(root string) (dirs []string) {
 	return dirs
 }
 
-// bestLog returns the most advanced of the logs that can be read, and deletes those that it outranks.
+// bestLog returns the most advanced of the logs that can be read, and discards those that it outranks.
 // It also names one that can't be read, if there is any.
-func bestLog(root string) (best log, damaged string) {
-	for _, dir := range logDirs(root) {
+func (m *Member) bestLog() (best log, damaged string) {
+	for _, dir := range logDirs(m.cfg.Dir) {
 		l, err := readLog(dir)
 		if err != nil {
 			slog.Warn("catalog: ignoring a log that can't be read", "dir", dir, "err", err)
@@ -67,30 +68,43 @@ func bestLog(root string) (best log, damaged string) {
 			l, best = best, l
 		}
 		if l.dir != "" {
-			_ = removeLog(l.dir) // only frees space; discardLogs tries again
+			_ = m.discardLog(l, best) // only frees space; discardLogs tries again
 		}
 	}
 	return best, damaged
 }
 
-// discardLogs removes the logs that one has replaced.
-func discardLogs(root, keep string) (err error) {
-	for _, dir := range logDirs(root) {
-		if dir != keep {
-			err = errors.Join(err, discardLog(dir))
+// discardLogs is for the logs that a running member, in this term, has replaced.
+// One that can't be read is kept whole, since nothing shows that it held no more than the others.
+func (m *Member) discardLogs(e *etcd, term uint64) (err error) {
+	successor := log{cluster: uint64(e.Server.Cluster().ID()), term: term}
+	for _, dir := range logDirs(m.cfg.Dir) {
+		if dir == e.dir {
+			continue
+		}
+		if old, damage := readLog(dir); damage != nil {
+			err = errors.Join(err, setAside(dir, damagedPrefix, damage.Error()))
+		} else {
+			err = errors.Join(err, m.discardLog(old, successor))
 		}
 	}
 	return err
 }
 
-// discardLog keeps whole, for an operator, a log that can't be read: nothing shows that it held no more than the others.
-func discardLog(dir string) error {
-	_, damage := readLog(dir)
-	if damage == nil {
-		return removeLog(dir)
+// discardLog deletes a log if its successor is of the same cluster, or of a founding in which this process took part.
+// Otherwise the others did without it, perhaps on an operator's mistaken word, and it may have the only copy of a change.
+func (m *Member) discardLog(old, successor log) error {
+	founding := foundingOf(successor.term)
+	tookPart := foundingOf(old.term) < founding && m.pledges.highest.Load() >= founding
+	if old.index == 0 || old.cluster == successor.cluster || tookPart {
+		return removeLog(old.dir)
 	}
-	aside := filepath.Join(filepath.Dir(dir), asidePrefix+strings.TrimPrefix(filepath.Base(dir), logPrefix))
-	slog.Warn("catalog: setting aside a log that can't be read; delete it once the cluster is healthy", "dir", aside, "err", damage)
+	return setAside(old.dir, overruledPrefix, "the catalog was founded anew without it")
+}
+
+func setAside(dir, prefix, why string) error {
+	aside := filepath.Join(filepath.Dir(dir), prefix+strings.TrimPrefix(filepath.Base(dir), logPrefix))
+	slog.Warn("catalog: setting aside a log; delete it once the cluster is healthy and nothing is missing", "dir", aside, "because", why)
 	return os.Rename(dir, aside)
 }
 
@@ -138,7 +152,7 @@ func readLog(dir string) (log, error) {
 	}
 	var owner etcdserverpb.Metadata
 	err = errors.Join(err, proto.Unmarshal(metadata, &owner))
-	l.member = owner.GetNodeID()
+	l.member, l.cluster = owner.GetNodeID(), owner.GetClusterID()
 	applied, damage := checkDatabase(l.database())
 	if damage == nil && applied < l.start {
 		damage = fmt.Errorf("its database ends at entry %d, and its log begins after entry %d", applied, l.start)

@@ -285,7 +285,7 @@ func (m *Member) run(e *etcd) {
 // enter waits until it is safe to run etcd, and returns once this member votes.
 // If it fails after starting etcd, it returns that too.
 func (m *Member) enter(ctx context.Context) (*etcd, error) {
-	best, damaged := bestLog(m.cfg.Dir)
+	best, damaged := m.bestLog()
 	noRoom := checkRoom(m.cfg.Dir, best)
 	trusted := m.trusted.Load()
 	m.standing.Store(&wire.CatalogStanding{
@@ -358,7 +358,7 @@ func (m *Member) found(ctx context.Context, best log, v view) (*etcd, error) {
 		return e, err
 	}
 	m.run(e)
-	return e, discardLogs(m.cfg.Dir, e.dir)
+	return e, m.discardLogs(e, firstTerm(founding))
 }
 
 // join keeps the older logs until the new one has caught up, since the leader may be alone.
@@ -384,7 +384,7 @@ func (m *Member) join(ctx context.Context, roster *wire.CatalogRoster) (*etcd, e
 		}
 		if err == nil && e.catchUp(ctx) == nil {
 			slog.Info("catalog: joined as a voter")
-			return e, discardLogs(m.cfg.Dir, e.dir)
+			return e, m.discardLogs(e, e.Server.Term())
 		}
 	}
 	return e, ctx.Err()

@@ -34,7 +34,7 @@ func (m *Member) resume(ctx context.Context, last log) (_ *etcd, err error) {
 		return nil, err
 	}
 	m.run(e)
-	return e, discardLogs(m.cfg.Dir, e.dir)
+	return e, m.discardLogs(e, last.term)
 }
 
 // stay returns why the member has to stop.
