@@ -51,7 +51,7 @@ func (s service) Standing(context.Context, *wire.Empty) (*wire.CatalogStanding, 
 
 func (s service) Verify(context.Context, *wire.Empty) (*wire.Empty, error) {
 	e := s.m.etcd.Load()
-	if e == nil || !s.m.door.TryLock() { // nobody is let in meanwhile
+	if e == nil || !e.leading() || !s.m.door.TryLock() { // nobody is let in meanwhile
 		return nil, errNotNow
 	}
 	defer s.m.door.Unlock()

@@ -37,7 +37,7 @@ type CatalogClient interface {
 	Join(ctx context.Context, in *CatalogJoin, opts ...grpc.CallOption) (*CatalogRoster, error)
 	// Promote makes that learner a voter, if it has caught up. It may be repeated.
 	Promote(ctx context.Context, in *CatalogMember, opts ...grpc.CallOption) (*Empty, error)
-	// Verify has a running member check its own database, and leave the catalog if that is damaged.
+	// Verify has the leader check its own database, and leave the catalog if that is damaged.
 	Verify(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
 	// Pledge has a waiting process record a founding's number, and forsake all earlier foundings.
 	Pledge(ctx context.Context, in *CatalogPledge, opts ...grpc.CallOption) (*Empty, error)
@@ -110,7 +110,7 @@ type CatalogServer interface {
 	Join(context.Context, *CatalogJoin) (*CatalogRoster, error)
 	// Promote makes that learner a voter, if it has caught up. It may be repeated.
 	Promote(context.Context, *CatalogMember) (*Empty, error)
-	// Verify has a running member check its own database, and leave the catalog if that is damaged.
+	// Verify has the leader check its own database, and leave the catalog if that is damaged.
 	Verify(context.Context, *Empty) (*Empty, error)
 	// Pledge has a waiting process record a founding's number, and forsake all earlier foundings.
 	Pledge(context.Context, *CatalogPledge) (*Empty, error)
