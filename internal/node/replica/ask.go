@@ -84,7 +84,7 @@ func (r *Replica) receiveRequest(now time.Duration, from uint64, q *wire.Recover
 		r.adoptTerm(q.LaterTerm)
 		r.election.search.restart(now + candidateGrace + 2*r.host.Delay()) // the asker is about to vote for that term's candidate
 	} else {
-		r.hearApplied(q.Applied)
+		r.election.hearApplied(q.Applied)
 	}
 	if slices.ContainsFunc(r.askers, func(a asker) bool { return a.Replica == from && a.nonce == q.Nonce }) {
 		return // the heartbeats that it would set off bring more requests, and so on
@@ -132,7 +132,7 @@ func (r *Replica) receiveResponse(now time.Duration, from uint64, response *wire
 	} else if !response.Leading {
 		r.hearNotLeading(now, from, response.Term)
 	}
-	r.hearApplied(response.Applied)
+	r.election.hearApplied(response.Applied)
 	known := r.Descriptor()
 	if r.state == nil && response.Desc.Member(r.name.Replica) != nil {
 		r.log.record.Heard = newer(r.log.record.Heard, response.Desc)

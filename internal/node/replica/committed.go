@@ -17,66 +17,66 @@ import (
 // splits and merges that it comes from (package lineage). A log that has that entry agrees with the committed one up to there.
 
 // HearCommitted takes word of a committed entry, and acts on it at the next Flush.
-func (r *Replica) HearCommitted(entry *wire.LogPosition) {
+func (c *core) HearCommitted(entry *wire.LogPosition) {
 	p := position{entry.GetTerm(), entry.GetIndex()}
-	if r.state != nil && r.awaitsCommit(p) && (p.index > r.proven.index || !r.awaitsCommit(r.proven)) {
-		r.proven = p
+	if c.state != nil && c.awaitsCommit(p) && (p.index > c.proven.index || !c.awaitsCommit(c.proven)) {
+		c.proven = p
 	}
 }
 
 // HearOf takes any descriptor of the table, for the entries that it shows to be committed.
-func (r *Replica) HearOf(desc *wire.Descriptor) {
-	for _, entry := range lineage.Committed(desc, r.name.Partition) {
-		r.HearCommitted(entry)
+func (c *core) HearOf(desc *wire.Descriptor) {
+	for _, entry := range lineage.Committed(desc, c.name.Partition) {
+		c.HearCommitted(entry)
 	}
 }
 
 // hearApplied takes the last entry that another replica has applied. That is seldom needed: a leader will say the
 // same, and so this is only for a replica that has none. It would end a campaign, so one that may yet succeed goes first.
-func (r *Replica) hearApplied(entry *wire.LogPosition) {
-	if r.election.leader == 0 && (r.raft.BasicStatus().RaftState == raft.StateFollower || r.election.search.failing()) {
+func (e *election) hearApplied(entry *wire.LogPosition) {
+	if e.leader == 0 && (e.raft.BasicStatus().RaftState == raft.StateFollower || e.search.failing()) {
 		// An entry of the same term, and no later, comes from the same leader's log, and so is committed too.
-		r.HearCommitted(&wire.LogPosition{Term: entry.GetTerm(), Index: min(entry.GetIndex(), r.log.last.index)})
+		e.HearCommitted(&wire.LogPosition{Term: entry.GetTerm(), Index: min(entry.GetIndex(), e.log.last.index)})
 	}
 }
 
-func (r *Replica) lastApplied() *wire.LogPosition {
-	return &wire.LogPosition{Term: r.state.GetAppliedTerm(), Index: r.state.GetApplied()}
+func (c *core) lastApplied() *wire.LogPosition {
+	return &wire.LogPosition{Term: c.state.GetAppliedTerm(), Index: c.state.GetApplied()}
 }
 
 // awaitsCommit reports whether the log holds the entry, and Raft doesn't know it to be committed.
-func (r *Replica) awaitsCommit(p position) bool {
-	if p.index <= r.commit {
+func (c *core) awaitsCommit(p position) bool {
+	if p.index <= c.commit {
 		return false
 	}
-	term, err := r.log.Term(p.index)
+	term, err := c.log.Term(p.index)
 	return err == nil && term == p.term
 }
 
 // commitProven passes on to Raft what HearCommitted has found.
-func (r *Replica) commitProven() {
+func (c *core) commitProven() {
 	switch {
-	case r.proven.index == 0 || r.raft.HasReady(): // Raft's log may differ from the one on the disk
-	case !r.awaitsCommit(r.proven):
-		r.proven = position{}
-	case r.lead != nil: // Raft takes a commit index only as a follower
-		r.adoptTerm(r.term + 1)
+	case c.proven.index == 0 || c.raft.HasReady(): // Raft's log may differ from the one on the disk
+	case !c.awaitsCommit(c.proven):
+		c.proven = position{}
+	case c.raft.BasicStatus().RaftState == raft.StateLeader: // Raft takes a commit index only as a follower
+		c.adoptTerm(c.term + 1)
 	default:
-		r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), To: &r.name.Replica, Term: new(r.term), Commit: new(r.proven.index)})
-		r.proven = position{}
+		c.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), To: &c.name.Replica, Term: new(c.term), Commit: new(c.proven.index)})
+		c.proven = position{}
 	}
 }
 
 // mustSplitFirst takes a descriptor that is newer than the replica's data and has some of its hashes. It reports
 // whether the log holds an unapplied split that is committed, or may be, and so whether the data must stay: the
 // replica may be half of the only majority that ever held it. Every deletion of a replica's data asks this first.
-func (r *Replica) mustSplitFirst(later *wire.Descriptor) (must bool) {
-	if r.state == nil {
+func (c *core) mustSplitFirst(later *wire.Descriptor) (must bool) {
+	if c.state == nil {
 		return false
 	}
-	r.HearOf(later)
-	committed := max(r.commit, r.proven.index)
-	scanLog(r.host.Reader(), r.log.span(r.state.Applied+1, math.MaxUint64), false, func(e *raftpb.Entry) bool {
+	c.HearOf(later)
+	committed := max(c.commit, c.proven.index)
+	scanLog(c.host.Reader(), c.log.span(c.state.Applied+1, math.MaxUint64), false, func(e *raftpb.Entry) bool {
 		if split := splitIn(e); split != nil {
 			must = e.GetIndex() <= committed || !lineage.Excludes(later, split, e.GetIndex())
 		}
@@ -95,8 +95,8 @@ func splitIn(e *raftpb.Entry) *wire.SplitCommand {
 }
 
 // Settled reports whether the replica shows a piece of this generation, with one of its hashes, to be settled (package lineage).
-func (r *Replica) Settled(generation uint64) bool {
-	st := r.state
+func (c *core) Settled(generation uint64) bool {
+	st := c.state
 	return st.GetDesc().GetGeneration() > generation ||
 		st.GetDesc().GetGeneration() == generation && st.Applied > firstIndex && st.UnsettledAt != generation
 }

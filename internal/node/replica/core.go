@@ -28,7 +28,8 @@ type core struct {
 	unsynced syncQueue
 	catchUp  catchUp
 
-	term, commit uint64 // as of the last Flush
+	term, commit uint64   // as of the last Flush
+	proven       position // an entry that others know to be committed, until Raft has been told (committed.go)
 }
 
 // silent drops the library's commentary, and still panics when it does.

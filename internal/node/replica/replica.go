@@ -56,8 +56,7 @@ type Replica struct {
 	recovery *recovery // nil once nothing that it may have forgotten can matter
 	lead     *Leader   // nil unless it leads
 
-	leaderTruncated uint64   // how far its leader had cut the log, when last heard
-	proven          position // an entry that others know to be committed, until Raft has been told (committed.go)
+	leaderTruncated uint64 // how far its leader had cut the log, when last heard
 
 	askers   []asker   // to answer at the next Flush
 	incoming *incoming // the snapshot being installed
