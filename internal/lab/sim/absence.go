@@ -17,6 +17,9 @@ import (
 // Seeds from firstAbsenceSeed on have machines that stay down.
 const firstAbsenceSeed = 6_000_000_000
 
+// Seeds from firstUpheavalSeed on have them too, and are reshaped so often that a machine is likely to go down in the middle of a change.
+const firstUpheavalSeed = 9_000_000_000
+
 // serveLimit is how soon a majority must serve once its members are up.
 const serveLimit = 5 * time.Second
 

@@ -33,11 +33,15 @@ func (c *control) addTable(name string, budget float64, delay time.Duration) *ta
 
 // meddle plays an operator who splits, merges and moves partitions at random, far more often than control would.
 func (w *world) meddle() {
-	w.every(w.around(pick(w, 300*ms, time.Second, 3*time.Second)), func() bool {
+	reshapes, merges := []time.Duration{300 * ms, time.Second, 3 * time.Second}, []time.Duration{100 * ms, 400 * ms, 2 * time.Second}
+	if among(w.history.Seed, firstUpheavalSeed) {
+		reshapes, merges = []time.Duration{10 * ms, 30 * ms, 100 * ms}, []time.Duration{20 * ms, 60 * ms, 200 * ms}
+	}
+	w.every(w.around(pick(w, reshapes...)), func() bool {
 		w.reshape()
 		return w.now < faultsEnd
 	})
-	w.every(w.around(pick(w, 100*ms, 400*ms, 2*time.Second)), func() bool {
+	w.every(w.around(pick(w, merges...)), func() bool {
 		w.merge()
 		return w.now < faultsEnd
 	})

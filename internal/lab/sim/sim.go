@@ -185,7 +185,7 @@ func (w *world) play() {
 	w.control.addTables()
 	w.meddle()
 	w.clients.start()
-	if among(w.history.Seed, firstAbsenceSeed) {
+	if among(w.history.Seed, firstAbsenceSeed) || among(w.history.Seed, firstUpheavalSeed) {
 		w.absence()
 	} else {
 		w.faults = newFaults(w)
