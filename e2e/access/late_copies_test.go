@@ -73,9 +73,6 @@ func lateCopyGold(c *client.Client) string {
 
 // Nobody is hostile here. A router is paused with a DeleteTable in its socket, and the client retries through another, as an SDK does.
 func TestALateCopyOfDeleteTableSparesTheNextTable(t *testing.T) {
-	if knownbug.FailsSlowly(t, "D3") {
-		return
-	}
 	t.Parallel()
 	c, paused, operator := lateCopyCluster(t)
 	const id, drop = "the ID of both attempts", `{"TableName":"scores"}`
@@ -103,9 +100,6 @@ func TestALateCopyOfDeleteTableSparesTheNextTable(t *testing.T) {
 
 // The write's ID is signed. Its table is put back from a backup that holds its effect, and then its first attempt wakes.
 func TestALateCopyOfAWriteSparesTheRestoredTable(t *testing.T) {
-	if knownbug.FailsSlowly(t, "D10") {
-		return
-	}
 	t.Parallel()
 	c, paused, operator := lateCopyCluster(t)
 	paused.Pause()
@@ -136,9 +130,6 @@ func TestALateCopyOfAWriteSparesTheRestoredTable(t *testing.T) {
 
 // Whoever has seen one CreateAccessKey has no key, and sends it again after the key that it made has been revoked.
 func TestACapturedCreateAccessKeyMakesNoSecondKey(t *testing.T) {
-	if knownbug.FailsSlowly(t, "S2") {
-		return
-	}
 	t.Parallel()
 	c, router, operator := lateCopyCluster(t)
 	captured := lateCopyText(c, router, client.Operator+"CreateAccessKey", "once", `{"Tables":["*"],"Rights":["read","write","admin"]}`)

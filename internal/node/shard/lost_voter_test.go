@@ -1,11 +1,12 @@
 package shard
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"heatsink/internal/data/item"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -22,6 +23,24 @@ func (st *stage) controlsWord(newest *wire.Descriptor, names ...string) {
 				})
 			}
 		}
+	}
+}
+
+// answerFromControl lets the replicas that have restarted ask each other, and then gives control's word to those that need it.
+// Control knows the newest descriptor of the hash that any running node does.
+func (st *stage) answerFromControl(hash uint64) {
+	st.run(0)
+	var newest *wire.Descriptor
+	running := slices.DeleteFunc(slices.Clone(st.names), func(name string) bool { return st.actors[name].shard == nil })
+	for _, name := range running {
+		if g := st.holder(name, hash); g != nil && g.applied().Generation > newest.GetGeneration() {
+			newest = g.applied()
+		}
+	}
+	waits := func(name string) bool { return st.actors[name].shard.Stats().Waiting > 0 }
+	for end := st.now + 5*time.Second; st.now < end && slices.ContainsFunc(running, waits); {
+		st.controlsWord(newest, running...)
+		st.run(100 * time.Millisecond)
 	}
 }
 
@@ -49,9 +68,6 @@ func (st *stage) wantNoStaleCount(newest *wire.Descriptor, acknowledged int64, n
 // This is TestReplicaAsksControlWhenAWitnessHasLostItsDisk, but for what becomes of a after it has left the group.
 // b's is the only old disk. Nobody vouches for it: a was declared lost while b still ran on its latest.
 func TestAnOldDiskAsksControlWhenAWitnessHasBeenDeclaredLost(t *testing.T) {
-	if knownbug.Fails(t, "D6") {
-		return
-	}
 	for _, fate := range []string{"wiped", "declared lost"} {
 		t.Run("a is "+fate, func(t *testing.T) {
 			st := newStage(t, "a", "b", "c", "d")
@@ -87,9 +103,6 @@ func TestAnOldDiskAsksControlWhenAWitnessHasBeenDeclaredLost(t *testing.T) {
 
 // b is the group's only member with an old disk. a has left the group, so its disk is no concern of this partition's.
 func TestAFormerMembersOldDiskDoesNotVouchForAMembers(t *testing.T) {
-	if knownbug.Fails(t, "D9") {
-		return
-	}
 	st := newStage(t, "a", "b", "c", "d")
 	st.do(st.increment(1))
 	st.run(time.Second)
@@ -110,4 +123,35 @@ func TestAFormerMembersOldDiskDoesNotVouchForAMembers(t *testing.T) {
 	st.heal("d", "a", "b", "c")
 	st.run(time.Minute)
 	st.wantCount(1, 2)
+}
+
+// Only a and b held the write. A supervisor gives a an empty disk, and b comes back on an old one.
+func TestAnEmptyNodeAtAVotersAddressDoesNotLetAnOldDiskAnswer(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	old := st.actors["b"].disk.Clone()
+	st.sever("c", "a", "b")
+	st.do(st.increment(1))
+	st.kill("b")
+	st.format("a")
+	st.restart("b", old)
+	st.heal("c", "a", "b")
+	st.answerFromControl(1)
+	if st.run(time.Minute); st.leader(1) != "" {
+		t.Fatalf("%s leads without the acknowledged write, and no operator has decided so", st.leader(1))
+	}
+	if status := st.holder("b", 1).status(); !strings.HasPrefix(status.WaitingFor, "an operator's word, since a has lost its disk") || !status.Recovering {
+		t.Fatalf("b reports %v", status)
+	}
+	st.tell(Conditions{TrustDisk: true}, "b")
+	st.wantSettled(1, "a", "b", "c")
+}
+
+func TestARebootDuringARefillWaitsForNobody(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	st.format("c")
+	st.actors["c"].cramped = true
+	st.run(time.Second)
+	st.restart("a", nil)
+	st.wantCount(1, 1)
 }

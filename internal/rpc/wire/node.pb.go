@@ -69,7 +69,7 @@ func (x AdminResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AdminResult_Status.Descriptor instead.
 func (AdminResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{16, 0}
+	return file_node_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // An Identity names one run of one store.
@@ -143,12 +143,13 @@ type Ping struct {
 	Lease         int64                  `protobuf:"varint,4,opt,name=lease,proto3" json:"lease,omitempty"`   // for so long after the echoed ping arrived, the sender won't give its sender up
 	Breaks        uint64                 `protobuf:"varint,5,opt,name=breaks,proto3" json:"breaks,omitempty"` // changes when the sender gives the receiver up, takes it back, or loses a message to it
 	WallMs        int64                  `protobuf:"varint,6,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`
-	Watching      bool                   `protobuf:"varint,7,opt,name=watching,proto3" json:"watching,omitempty"`  // the sender shares a group with the receiver
-	Urgent        bool                   `protobuf:"varint,8,opt,name=urgent,proto3" json:"urgent,omitempty"`      // answer at once
-	Needless      bool                   `protobuf:"varint,9,opt,name=needless,proto3" json:"needless,omitempty"`  // the sender has no traffic that depends on the receiver; if neither has, they ping less often
-	Held          int64                  `protobuf:"varint,10,opt,name=held,proto3" json:"held,omitempty"`         // since the echoed ping arrived
-	Lateness      int64                  `protobuf:"varint,11,opt,name=lateness,proto3" json:"lateness,omitempty"` // the sender's; see package liveness
-	Stalling      bool                   `protobuf:"varint,30,opt,name=stalling,proto3" json:"stalling,omitempty"` // its disk is slow, and if that lasts it will fall silent on purpose
+	Watching      bool                   `protobuf:"varint,7,opt,name=watching,proto3" json:"watching,omitempty"`                                  // the sender shares a group with the receiver
+	Urgent        bool                   `protobuf:"varint,8,opt,name=urgent,proto3" json:"urgent,omitempty"`                                      // answer at once
+	Needless      bool                   `protobuf:"varint,9,opt,name=needless,proto3" json:"needless,omitempty"`                                  // the sender has no traffic that depends on the receiver; if neither has, they ping less often
+	Held          int64                  `protobuf:"varint,10,opt,name=held,proto3" json:"held,omitempty"`                                         // since the echoed ping arrived
+	Lateness      int64                  `protobuf:"varint,11,opt,name=lateness,proto3" json:"lateness,omitempty"`                                 // the sender's; see package liveness
+	Stalling      bool                   `protobuf:"varint,30,opt,name=stalling,proto3" json:"stalling,omitempty"`                                 // its disk is slow, and if that lasts it will fall silent on purpose
+	DisprovedBoot uint64                 `protobuf:"fixed64,40,opt,name=disproved_boot,json=disprovedBoot,proto3" json:"disproved_boot,omitempty"` // a run of the receiver that can't have the latest disk, whatever its mark says
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,11 +268,72 @@ func (x *Ping) GetStalling() bool {
 	return false
 }
 
+func (x *Ping) GetDisprovedBoot() uint64 {
+	if x != nil {
+		return x.DisprovedBoot
+	}
+	return 0
+}
+
+// A Lineage places a run among the others of its store. See package incarnation.
+type Lineage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstBoot     uint64                 `protobuf:"fixed64,1,opt,name=first_boot,json=firstBoot,proto3" json:"first_boot,omitempty"` // of its incarnation
+	Origins       []uint64               `protobuf:"fixed64,2,rep,packed,name=origins,proto3" json:"origins,omitempty"`               // for this incarnation and a few before it, the run that had last written the disk on which it began
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lineage) Reset() {
+	*x = Lineage{}
+	mi := &file_node_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage) ProtoMessage() {}
+
+func (x *Lineage) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
+func (*Lineage) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Lineage) GetFirstBoot() uint64 {
+	if x != nil {
+		return x.FirstBoot
+	}
+	return 0
+}
+
+func (x *Lineage) GetOrigins() []uint64 {
+	if x != nil {
+		return x.Origins
+	}
+	return nil
+}
+
 // Pings have a stream to themselves, which runs one way. Messages run both ways on the stream that the node with the lower address dialled.
 type PeerBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sender        *Identity              `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`    // in the first batch
 	Dialled       int64                  `protobuf:"varint,3,opt,name=dialled,proto3" json:"dialled,omitempty"` // likewise: when the sender took the stream up, on its own clock, so that a later stream can silence an earlier
+	Lineage       *Lineage               `protobuf:"bytes,20,opt,name=lineage,proto3" json:"lineage,omitempty"` // likewise
 	Ping          *Ping                  `protobuf:"bytes,4,opt,name=ping,proto3" json:"ping,omitempty"`
 	Messages      []*PeerMessage         `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
 	GapNs         int64                  `protobuf:"varint,5,opt,name=gap_ns,json=gapNs,proto3" json:"gap_ns,omitempty"` // the sender is congested, and asks for this long between small batches
@@ -282,7 +344,7 @@ type PeerBatch struct {
 
 func (x *PeerBatch) Reset() {
 	*x = PeerBatch{}
-	mi := &file_node_proto_msgTypes[2]
+	mi := &file_node_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +356,7 @@ func (x *PeerBatch) String() string {
 func (*PeerBatch) ProtoMessage() {}
 
 func (x *PeerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[2]
+	mi := &file_node_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +369,7 @@ func (x *PeerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerBatch.ProtoReflect.Descriptor instead.
 func (*PeerBatch) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{2}
+	return file_node_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PeerBatch) GetSender() *Identity {
@@ -322,6 +384,13 @@ func (x *PeerBatch) GetDialled() int64 {
 		return x.Dialled
 	}
 	return 0
+}
+
+func (x *PeerBatch) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
 }
 
 func (x *PeerBatch) GetPing() *Ping {
@@ -374,7 +443,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_node_proto_msgTypes[3]
+	mi := &file_node_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +455,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[3]
+	mi := &file_node_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +468,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{3}
+	return file_node_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PeerMessage) GetTable() uint64 {
@@ -551,7 +620,7 @@ type RecoveryRequest struct {
 
 func (x *RecoveryRequest) Reset() {
 	*x = RecoveryRequest{}
-	mi := &file_node_proto_msgTypes[4]
+	mi := &file_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +632,7 @@ func (x *RecoveryRequest) String() string {
 func (*RecoveryRequest) ProtoMessage() {}
 
 func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[4]
+	mi := &file_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +645,7 @@ func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
 func (*RecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{4}
+	return file_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RecoveryRequest) GetNonce() uint64 {
@@ -617,16 +686,19 @@ type RecoveryResponse struct {
 	LastTerm  uint64                 `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	Leading   bool                   `protobuf:"varint,6,opt,name=leading,proto3" json:"leading,omitempty"`
 	// From a leader: the last entry that it believes the asker to hold.
-	MatchIndex    uint64       `protobuf:"varint,7,opt,name=match_index,json=matchIndex,proto3" json:"match_index,omitempty"`
-	MatchTerm     uint64       `protobuf:"varint,8,opt,name=match_term,json=matchTerm,proto3" json:"match_term,omitempty"`
-	Applied       *LogPosition `protobuf:"bytes,28,opt,name=applied,proto3" json:"applied,omitempty"` // as in the request
+	MatchIndex uint64       `protobuf:"varint,7,opt,name=match_index,json=matchIndex,proto3" json:"match_index,omitempty"`
+	MatchTerm  uint64       `protobuf:"varint,8,opt,name=match_term,json=matchTerm,proto3" json:"match_term,omitempty"`
+	Applied    *LogPosition `protobuf:"bytes,28,opt,name=applied,proto3" json:"applied,omitempty"` // as in the request
+	// The sender has forgotten nothing, or has since heard from all who could remind it. So desc shows any move that it had a part in.
+	Vouches       bool `protobuf:"varint,20,opt,name=vouches,proto3" json:"vouches,omitempty"`
+	OtherStore    bool `protobuf:"varint,21,opt,name=other_store,json=otherStore,proto3" json:"other_store,omitempty"` // the store that was asked is gone, and this is from the one that now has its address
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryResponse) Reset() {
 	*x = RecoveryResponse{}
-	mi := &file_node_proto_msgTypes[5]
+	mi := &file_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +710,7 @@ func (x *RecoveryResponse) String() string {
 func (*RecoveryResponse) ProtoMessage() {}
 
 func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[5]
+	mi := &file_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +723,7 @@ func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryResponse.ProtoReflect.Descriptor instead.
 func (*RecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{5}
+	return file_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecoveryResponse) GetNonce() uint64 {
@@ -717,6 +789,20 @@ func (x *RecoveryResponse) GetApplied() *LogPosition {
 	return nil
 }
 
+func (x *RecoveryResponse) GetVouches() bool {
+	if x != nil {
+		return x.Vouches
+	}
+	return false
+}
+
+func (x *RecoveryResponse) GetOtherStore() bool {
+	if x != nil {
+		return x.OtherStore
+	}
+	return false
+}
+
 type SnapshotHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sender        *Identity              `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
@@ -732,7 +818,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_node_proto_msgTypes[6]
+	mi := &file_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +830,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[6]
+	mi := &file_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +843,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{6}
+	return file_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotHeader) GetSender() *Identity {
@@ -821,7 +907,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_node_proto_msgTypes[7]
+	mi := &file_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +919,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[7]
+	mi := &file_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +932,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{7}
+	return file_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotChunk) GetHeader() *SnapshotHeader {
@@ -878,7 +964,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_node_proto_msgTypes[8]
+	mi := &file_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +976,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[8]
+	mi := &file_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +989,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{8}
+	return file_node_proto_rawDescGZIP(), []int{9}
 }
 
 type AdminRequest struct {
@@ -915,7 +1001,7 @@ type AdminRequest struct {
 
 func (x *AdminRequest) Reset() {
 	*x = AdminRequest{}
-	mi := &file_node_proto_msgTypes[9]
+	mi := &file_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1013,7 @@ func (x *AdminRequest) String() string {
 func (*AdminRequest) ProtoMessage() {}
 
 func (x *AdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[9]
+	mi := &file_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1026,7 @@ func (x *AdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminRequest.ProtoReflect.Descriptor instead.
 func (*AdminRequest) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{9}
+	return file_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AdminRequest) GetOps() []*AdminOp {
@@ -959,7 +1045,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1057,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1070,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{10}
+	return file_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AdminResponse) GetResults() []*AdminResult {
@@ -1014,6 +1100,7 @@ type AdminOp struct {
 	//	*AdminOp_SetDirectory
 	//	*AdminOp_DropTable
 	//	*AdminOp_Collect
+	//	*AdminOp_ListWrites
 	//	*AdminOp_DescribeHeat
 	//	*AdminOp_Merge
 	Kind          isAdminOp_Kind `protobuf_oneof:"kind"`
@@ -1023,7 +1110,7 @@ type AdminOp struct {
 
 func (x *AdminOp) Reset() {
 	*x = AdminOp{}
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1122,7 @@ func (x *AdminOp) String() string {
 func (*AdminOp) ProtoMessage() {}
 
 func (x *AdminOp) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1135,7 @@ func (x *AdminOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminOp.ProtoReflect.Descriptor instead.
 func (*AdminOp) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{11}
+	return file_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AdminOp) GetTable() uint64 {
@@ -1178,6 +1265,15 @@ func (x *AdminOp) GetCollect() *Descriptor {
 	return nil
 }
 
+func (x *AdminOp) GetListWrites() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*AdminOp_ListWrites); ok {
+			return x.ListWrites
+		}
+	}
+	return 0
+}
+
 func (x *AdminOp) GetDescribeHeat() *HeatQuestion {
 	if x != nil {
 		if x, ok := x.Kind.(*AdminOp_DescribeHeat); ok {
@@ -1244,6 +1340,10 @@ type AdminOp_Collect struct {
 	Collect *Descriptor `protobuf:"bytes,14,opt,name=collect,proto3,oneof"` // any host: control's descriptor, for a replica that was removed or is recovering
 }
 
+type AdminOp_ListWrites struct {
+	ListWrites uint32 `protobuf:"varint,15,opt,name=list_writes,json=listWrites,proto3,oneof"` // any replica that has logged the table's deletion: at most so many
+}
+
 type AdminOp_DescribeHeat struct {
 	DescribeHeat *HeatQuestion `protobuf:"bytes,30,opt,name=describe_heat,json=describeHeat,proto3,oneof"` // any host
 }
@@ -1274,6 +1374,8 @@ func (*AdminOp_DropTable) isAdminOp_Kind() {}
 
 func (*AdminOp_Collect) isAdminOp_Kind() {}
 
+func (*AdminOp_ListWrites) isAdminOp_Kind() {}
+
 func (*AdminOp_DescribeHeat) isAdminOp_Kind() {}
 
 func (*AdminOp_Merge) isAdminOp_Kind() {}
@@ -1286,7 +1388,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1400,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1413,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{12}
+	return file_node_proto_rawDescGZIP(), []int{13}
 }
 
 type CreateReplica struct {
@@ -1325,7 +1427,7 @@ type CreateReplica struct {
 
 func (x *CreateReplica) Reset() {
 	*x = CreateReplica{}
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1439,7 @@ func (x *CreateReplica) String() string {
 func (*CreateReplica) ProtoMessage() {}
 
 func (x *CreateReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1452,7 @@ func (x *CreateReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateReplica.ProtoReflect.Descriptor instead.
 func (*CreateReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{13}
+	return file_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CreateReplica) GetDesc() *Descriptor {
@@ -1384,7 +1486,7 @@ type MergeOrder struct {
 
 func (x *MergeOrder) Reset() {
 	*x = MergeOrder{}
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1498,7 @@ func (x *MergeOrder) String() string {
 func (*MergeOrder) ProtoMessage() {}
 
 func (x *MergeOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1511,7 @@ func (x *MergeOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeOrder.ProtoReflect.Descriptor instead.
 func (*MergeOrder) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{14}
+	return file_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MergeOrder) GetRightGeneration() uint64 {
@@ -1436,7 +1538,7 @@ type MoveReplica struct {
 
 func (x *MoveReplica) Reset() {
 	*x = MoveReplica{}
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1550,7 @@ func (x *MoveReplica) String() string {
 func (*MoveReplica) ProtoMessage() {}
 
 func (x *MoveReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1563,7 @@ func (x *MoveReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplica.ProtoReflect.Descriptor instead.
 func (*MoveReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{15}
+	return file_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MoveReplica) GetFromStore() uint64 {
@@ -1483,14 +1585,15 @@ type AdminResult struct {
 	Status        AdminResult_Status     `protobuf:"varint,1,opt,name=status,proto3,enum=heatsink.v1.AdminResult_Status" json:"status,omitempty"`
 	Error         string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	Partitions    []*PartitionStatus     `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
-	Heat          *HeatReport            `protobuf:"bytes,30,opt,name=heat,proto3" json:"heat,omitempty"` // for describe_heat, if the node holds the table
+	Heat          *HeatReport            `protobuf:"bytes,30,opt,name=heat,proto3" json:"heat,omitempty"`    // for describe_heat, if the node holds the table
+	Writes        *RecentWrites          `protobuf:"bytes,4,opt,name=writes,proto3" json:"writes,omitempty"` // for list_writes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdminResult) Reset() {
 	*x = AdminResult{}
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1605,7 @@ func (x *AdminResult) String() string {
 func (*AdminResult) ProtoMessage() {}
 
 func (x *AdminResult) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1618,7 @@ func (x *AdminResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResult.ProtoReflect.Descriptor instead.
 func (*AdminResult) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{16}
+	return file_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AdminResult) GetStatus() AdminResult_Status {
@@ -1546,6 +1649,98 @@ func (x *AdminResult) GetHeat() *HeatReport {
 	return nil
 }
 
+func (x *AdminResult) GetWrites() *RecentWrites {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+// RecentWrites are those whose IDs a deleted partition remembers.
+type RecentWrites struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	First          uint64                 `protobuf:"fixed64,1,opt,name=first,proto3" json:"first,omitempty"` // its hashes
+	Last           uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`
+	Fingerprints   []uint32               `protobuf:"fixed32,3,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	TooMany        bool                   `protobuf:"varint,4,opt,name=too_many,json=tooMany,proto3" json:"too_many,omitempty"` // to list
+	LatestSignedMs int64                  `protobuf:"varint,5,opt,name=latest_signed_ms,json=latestSignedMs,proto3" json:"latest_signed_ms,omitempty"`
+	AheadMs        uint32                 `protobuf:"varint,6,opt,name=ahead_ms,json=aheadMs,proto3" json:"ahead_ms,omitempty"` // the most that any was dated ahead
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RecentWrites) Reset() {
+	*x = RecentWrites{}
+	mi := &file_node_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecentWrites) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecentWrites) ProtoMessage() {}
+
+func (x *RecentWrites) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecentWrites.ProtoReflect.Descriptor instead.
+func (*RecentWrites) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RecentWrites) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *RecentWrites) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *RecentWrites) GetFingerprints() []uint32 {
+	if x != nil {
+		return x.Fingerprints
+	}
+	return nil
+}
+
+func (x *RecentWrites) GetTooMany() bool {
+	if x != nil {
+		return x.TooMany
+	}
+	return false
+}
+
+func (x *RecentWrites) GetLatestSignedMs() int64 {
+	if x != nil {
+		return x.LatestSignedMs
+	}
+	return 0
+}
+
+func (x *RecentWrites) GetAheadMs() uint32 {
+	if x != nil {
+		return x.AheadMs
+	}
+	return 0
+}
+
 // PartitionStatus is a replica's view of its partition. Health and load come only from leaders.
 type PartitionStatus struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1567,7 +1762,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1774,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1787,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{17}
+	return file_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -1682,29 +1877,30 @@ func (x *PartitionStatus) GetNeedsControl() bool {
 // A NodeReport goes to control about once a second. Unless it is full, it names
 // only what has changed, so idle partitions cost nothing.
 type NodeReport struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Node             *Identity              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Zone             string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
-	Full             bool                   `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
-	Led              []*PartitionStatus     `protobuf:"bytes,4,rep,name=led,proto3" json:"led,omitempty"`
-	Leaderless       []*PartitionStatus     `protobuf:"bytes,5,rep,name=leaderless,proto3" json:"leaderless,omitempty"`                                                                                // for some seconds: waiting, or removed without knowing
-	Directories      map[uint64]uint64      `protobuf:"bytes,6,rep,name=directories,proto3" json:"directories,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // in a full report: every table held, and its directory's version
-	Tombstones       []*Descriptor          `protobuf:"bytes,50,rep,name=tombstones,proto3" json:"tombstones,omitempty"`                                                                               // some of those that it keeps, in case their partitions have been merged away
-	Stopping         bool                   `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
-	DiskFull         bool                   `protobuf:"varint,8,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
-	PaceNs           int64                  `protobuf:"varint,9,opt,name=pace_ns,json=paceNs,proto3" json:"pace_ns,omitempty"`              // between its batches, because its network is late
-	Slow             bool                   `protobuf:"varint,10,opt,name=slow,proto3" json:"slow,omitempty"`                               // it is much later than its peers, and leaves leading to them
-	WallMs           int64                  `protobuf:"varint,15,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`             // by the machine's own clock, uncorrected
-	QueueingNs       int64                  `protobuf:"varint,12,opt,name=queueing_ns,json=queueingNs,proto3" json:"queueing_ns,omitempty"` // how long cold requests wait to be taken up; zero unless there are a great many
-	Version          string                 `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
-	AsksIfReplicated bool                   `protobuf:"varint,91,opt,name=asks_if_replicated,json=asksIfReplicated,proto3" json:"asks_if_replicated,omitempty"` // it is ready, and has not yet been told so in this run
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Node              *Identity              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Zone              string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	Full              bool                   `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
+	Led               []*PartitionStatus     `protobuf:"bytes,4,rep,name=led,proto3" json:"led,omitempty"`
+	Leaderless        []*PartitionStatus     `protobuf:"bytes,5,rep,name=leaderless,proto3" json:"leaderless,omitempty"`                                                                                // for some seconds: waiting, or removed without knowing
+	Directories       map[uint64]uint64      `protobuf:"bytes,6,rep,name=directories,proto3" json:"directories,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // in a full report: every table held, and its directory's version
+	Tombstones        []*Descriptor          `protobuf:"bytes,50,rep,name=tombstones,proto3" json:"tombstones,omitempty"`                                                                               // some of those that it keeps, in case their partitions have been merged away
+	Stopping          bool                   `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	DiskFull          bool                   `protobuf:"varint,8,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	CrowdedBySetAside bool                   `protobuf:"varint,71,opt,name=crowded_by_set_aside,json=crowdedBySetAside,proto3" json:"crowded_by_set_aside,omitempty"` // it would delete the stores that it has set aside, if they aren't needed
+	PaceNs            int64                  `protobuf:"varint,9,opt,name=pace_ns,json=paceNs,proto3" json:"pace_ns,omitempty"`                                       // between its batches, because its network is late
+	Slow              bool                   `protobuf:"varint,10,opt,name=slow,proto3" json:"slow,omitempty"`                                                        // it is much later than its peers, and leaves leading to them
+	WallMs            int64                  `protobuf:"varint,15,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`                                      // by the machine's own clock, uncorrected
+	QueueingNs        int64                  `protobuf:"varint,12,opt,name=queueing_ns,json=queueingNs,proto3" json:"queueing_ns,omitempty"`                          // how long cold requests wait to be taken up; zero unless there are a great many
+	Version           string                 `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
+	AsksIfReplicated  bool                   `protobuf:"varint,91,opt,name=asks_if_replicated,json=asksIfReplicated,proto3" json:"asks_if_replicated,omitempty"` // it is ready, and has not yet been told so in this run
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1912,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1925,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{18}
+	return file_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeReport) GetNode() *Identity {
@@ -1795,6 +1991,13 @@ func (x *NodeReport) GetDiskFull() bool {
 	return false
 }
 
+func (x *NodeReport) GetCrowdedBySetAside() bool {
+	if x != nil {
+		return x.CrowdedBySetAside
+	}
+	return false
+}
+
 func (x *NodeReport) GetPaceNs() int64 {
 	if x != nil {
 		return x.PaceNs
@@ -1838,19 +2041,20 @@ func (x *NodeReport) GetAsksIfReplicated() bool {
 }
 
 type NodeReportAck struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replicated    bool                   `protobuf:"varint,91,opt,name=replicated,proto3" json:"replicated,omitempty"` // every partition that names the node has been healthy since it began to ask
-	WantFull      bool                   `protobuf:"varint,1,opt,name=want_full,json=wantFull,proto3" json:"want_full,omitempty"`
-	LostStores    []uint64               `protobuf:"fixed64,2,rep,packed,name=lost_stores,json=lostStores,proto3" json:"lost_stores,omitempty"` // declared lost for good by an operator; nobody waits for their responses
-	ClusterMs     int64                  `protobuf:"varint,15,opt,name=cluster_ms,json=clusterMs,proto3" json:"cluster_ms,omitempty"`           // the time that most nodes agree on, or zero
-	Ops           []*AdminOp             `protobuf:"bytes,3,rep,name=ops,proto3" json:"ops,omitempty"`                                          // that could wait for this report, and need no answer
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Replicated       bool                   `protobuf:"varint,91,opt,name=replicated,proto3" json:"replicated,omitempty"` // every partition that names the node has been healthy since it began to ask
+	WantFull         bool                   `protobuf:"varint,1,opt,name=want_full,json=wantFull,proto3" json:"want_full,omitempty"`
+	SetAsideUnneeded bool                   `protobuf:"varint,71,opt,name=set_aside_unneeded,json=setAsideUnneeded,proto3" json:"set_aside_unneeded,omitempty"` // all that the node's earlier stores held is safe on other nodes
+	LostStores       []uint64               `protobuf:"fixed64,2,rep,packed,name=lost_stores,json=lostStores,proto3" json:"lost_stores,omitempty"`              // declared lost for good by an operator; nobody waits for their responses
+	ClusterMs        int64                  `protobuf:"varint,15,opt,name=cluster_ms,json=clusterMs,proto3" json:"cluster_ms,omitempty"`                        // the time that most nodes agree on, or zero
+	Ops              []*AdminOp             `protobuf:"bytes,3,rep,name=ops,proto3" json:"ops,omitempty"`                                                       // that could wait for this report, and need no answer
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeReportAck) Reset() {
 	*x = NodeReportAck{}
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +2066,7 @@ func (x *NodeReportAck) String() string {
 func (*NodeReportAck) ProtoMessage() {}
 
 func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +2079,7 @@ func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReportAck.ProtoReflect.Descriptor instead.
 func (*NodeReportAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{19}
+	return file_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeReportAck) GetReplicated() bool {
@@ -1888,6 +2092,13 @@ func (x *NodeReportAck) GetReplicated() bool {
 func (x *NodeReportAck) GetWantFull() bool {
 	if x != nil {
 		return x.WantFull
+	}
+	return false
+}
+
+func (x *NodeReportAck) GetSetAsideUnneeded() bool {
+	if x != nil {
+		return x.SetAsideUnneeded
 	}
 	return false
 }
@@ -1922,7 +2133,7 @@ const file_node_proto_rawDesc = "" +
 	"\bIdentity\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x06R\x05store\x12\x12\n" +
-	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xb0\x02\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xd7\x02\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12\x1b\n" +
 	"\techo_boot\x18\x02 \x01(\x06R\bechoBoot\x12\x12\n" +
@@ -1936,10 +2147,16 @@ const file_node_proto_rawDesc = "" +
 	"\x04held\x18\n" +
 	" \x01(\x03R\x04held\x12\x1a\n" +
 	"\blateness\x18\v \x01(\x03R\blateness\x12\x1a\n" +
-	"\bstalling\x18\x1e \x01(\bR\bstalling\"\xdc\x01\n" +
+	"\bstalling\x18\x1e \x01(\bR\bstalling\x12%\n" +
+	"\x0edisproved_boot\x18( \x01(\x06R\rdisprovedBoot\"B\n" +
+	"\aLineage\x12\x1d\n" +
+	"\n" +
+	"first_boot\x18\x01 \x01(\x06R\tfirstBoot\x12\x18\n" +
+	"\aorigins\x18\x02 \x03(\x06R\aorigins\"\x8c\x02\n" +
 	"\tPeerBatch\x12-\n" +
 	"\x06sender\x18\x02 \x01(\v2\x15.heatsink.v1.IdentityR\x06sender\x12\x18\n" +
-	"\adialled\x18\x03 \x01(\x03R\adialled\x12%\n" +
+	"\adialled\x18\x03 \x01(\x03R\adialled\x12.\n" +
+	"\alineage\x18\x14 \x01(\v2\x14.heatsink.v1.LineageR\alineage\x12%\n" +
 	"\x04ping\x18\x04 \x01(\v2\x11.heatsink.v1.PingR\x04ping\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.heatsink.v1.PeerMessageR\bmessages\x12\x15\n" +
 	"\x06gap_ns\x18\x05 \x01(\x03R\x05gapNs\x12\x12\n" +
@@ -1963,7 +2180,7 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"later_term\x18\x02 \x01(\x04R\tlaterTerm\x122\n" +
 	"\aapplied\x18\x03 \x01(\v2\x18.heatsink.v1.LogPositionR\aapplied\x12+\n" +
-	"\x04desc\x18\x04 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\"\xb3\x02\n" +
+	"\x04desc\x18\x04 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\"\xee\x02\n" +
 	"\x10RecoveryResponse\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12+\n" +
 	"\x04desc\x18\x02 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x12\x12\n" +
@@ -1976,7 +2193,10 @@ const file_node_proto_rawDesc = "" +
 	"matchIndex\x12\x1d\n" +
 	"\n" +
 	"match_term\x18\b \x01(\x04R\tmatchTerm\x122\n" +
-	"\aapplied\x18\x1c \x01(\v2\x18.heatsink.v1.LogPositionR\aapplied\"\xfb\x01\n" +
+	"\aapplied\x18\x1c \x01(\v2\x18.heatsink.v1.LogPositionR\aapplied\x12\x18\n" +
+	"\avouches\x18\x14 \x01(\bR\avouches\x12\x1f\n" +
+	"\vother_store\x18\x15 \x01(\bR\n" +
+	"otherStore\"\xfb\x01\n" +
 	"\x0eSnapshotHeader\x12-\n" +
 	"\x06sender\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x06sender\x12\x19\n" +
 	"\bto_store\x18\x02 \x01(\x06R\atoStore\x12\x12\n" +
@@ -1993,7 +2213,7 @@ const file_node_proto_rawDesc = "" +
 	"\fAdminRequest\x12&\n" +
 	"\x03ops\x18\x01 \x03(\v2\x14.heatsink.v1.AdminOpR\x03ops\"C\n" +
 	"\rAdminResponse\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.heatsink.v1.AdminResultR\aresults\"\x89\x06\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.heatsink.v1.AdminResultR\aresults\"\xac\x06\n" +
 	"\aAdminOp\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1e\n" +
@@ -2012,7 +2232,9 @@ const file_node_proto_rawDesc = "" +
 	"\rset_directory\x18\f \x01(\v2\x16.heatsink.v1.DirectoryH\x00R\fsetDirectory\x123\n" +
 	"\n" +
 	"drop_table\x18\r \x01(\v2\x12.heatsink.v1.EmptyH\x00R\tdropTable\x123\n" +
-	"\acollect\x18\x0e \x01(\v2\x17.heatsink.v1.DescriptorH\x00R\acollect\x12@\n" +
+	"\acollect\x18\x0e \x01(\v2\x17.heatsink.v1.DescriptorH\x00R\acollect\x12!\n" +
+	"\vlist_writes\x18\x0f \x01(\rH\x00R\n" +
+	"listWrites\x12@\n" +
 	"\rdescribe_heat\x18\x1e \x01(\v2\x19.heatsink.v1.HeatQuestionH\x00R\fdescribeHeat\x12/\n" +
 	"\x05merge\x182 \x01(\v2\x17.heatsink.v1.MergeOrderH\x00R\x05mergeB\x06\n" +
 	"\x04kind\"\a\n" +
@@ -2028,19 +2250,27 @@ const file_node_proto_rawDesc = "" +
 	"\vMoveReplica\x12\x1d\n" +
 	"\n" +
 	"from_store\x18\x01 \x01(\x06R\tfromStore\x12%\n" +
-	"\x02to\x18\x02 \x01(\v2\x15.heatsink.v1.IdentityR\x02to\"\xf7\x01\n" +
+	"\x02to\x18\x02 \x01(\v2\x15.heatsink.v1.IdentityR\x02to\"\xaa\x02\n" +
 	"\vAdminResult\x127\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1f.heatsink.v1.AdminResult.StatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12<\n" +
 	"\n" +
 	"partitions\x18\x03 \x03(\v2\x1c.heatsink.v1.PartitionStatusR\n" +
 	"partitions\x12+\n" +
-	"\x04heat\x18\x1e \x01(\v2\x17.heatsink.v1.HeatReportR\x04heat\".\n" +
+	"\x04heat\x18\x1e \x01(\v2\x17.heatsink.v1.HeatReportR\x04heat\x121\n" +
+	"\x06writes\x18\x04 \x01(\v2\x19.heatsink.v1.RecentWritesR\x06writes\".\n" +
 	"\x06Status\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x00\x12\x06\n" +
 	"\x02OK\x10\x01\x12\x10\n" +
-	"\fMISADDRESSED\x10\x02\"\x86\x03\n" +
+	"\fMISADDRESSED\x10\x02\"\xbc\x01\n" +
+	"\fRecentWrites\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x06R\x04last\x12\"\n" +
+	"\ffingerprints\x18\x03 \x03(\aR\ffingerprints\x12\x19\n" +
+	"\btoo_many\x18\x04 \x01(\bR\atooMany\x12(\n" +
+	"\x10latest_signed_ms\x18\x05 \x01(\x03R\x0elatestSignedMs\x12\x19\n" +
+	"\bahead_ms\x18\x06 \x01(\rR\aaheadMs\"\x86\x03\n" +
 	"\x0fPartitionStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.heatsink.v1.RouteR\x05route\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -2057,7 +2287,7 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"recovering\x18\x15 \x01(\bR\n" +
 	"recovering\x12#\n" +
-	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\"\xfa\x04\n" +
+	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\"\xab\x05\n" +
 	"\n" +
 	"NodeReport\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +
@@ -2072,7 +2302,8 @@ const file_node_proto_rawDesc = "" +
 	"tombstones\x182 \x03(\v2\x17.heatsink.v1.DescriptorR\n" +
 	"tombstones\x12\x1a\n" +
 	"\bstopping\x18\a \x01(\bR\bstopping\x12\x1b\n" +
-	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12\x17\n" +
+	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12/\n" +
+	"\x14crowded_by_set_aside\x18G \x01(\bR\x11crowdedBySetAside\x12\x17\n" +
 	"\apace_ns\x18\t \x01(\x03R\x06paceNs\x12\x12\n" +
 	"\x04slow\x18\n" +
 	" \x01(\bR\x04slow\x12\x17\n" +
@@ -2083,12 +2314,13 @@ const file_node_proto_rawDesc = "" +
 	"\x12asks_if_replicated\x18[ \x01(\bR\x10asksIfReplicated\x1a>\n" +
 	"\x10DirectoriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb4\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe2\x01\n" +
 	"\rNodeReportAck\x12\x1e\n" +
 	"\n" +
 	"replicated\x18[ \x01(\bR\n" +
 	"replicated\x12\x1b\n" +
-	"\twant_full\x18\x01 \x01(\bR\bwantFull\x12\x1f\n" +
+	"\twant_full\x18\x01 \x01(\bR\bwantFull\x12,\n" +
+	"\x12set_aside_unneeded\x18G \x01(\bR\x10setAsideUnneeded\x12\x1f\n" +
 	"\vlost_stores\x18\x02 \x03(\x06R\n" +
 	"lostStores\x12\x1d\n" +
 	"\n" +
@@ -2110,92 +2342,96 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
 	(*Identity)(nil),         // 1: heatsink.v1.Identity
 	(*Ping)(nil),             // 2: heatsink.v1.Ping
-	(*PeerBatch)(nil),        // 3: heatsink.v1.PeerBatch
-	(*PeerMessage)(nil),      // 4: heatsink.v1.PeerMessage
-	(*RecoveryRequest)(nil),  // 5: heatsink.v1.RecoveryRequest
-	(*RecoveryResponse)(nil), // 6: heatsink.v1.RecoveryResponse
-	(*SnapshotHeader)(nil),   // 7: heatsink.v1.SnapshotHeader
-	(*SnapshotChunk)(nil),    // 8: heatsink.v1.SnapshotChunk
-	(*SnapshotAck)(nil),      // 9: heatsink.v1.SnapshotAck
-	(*AdminRequest)(nil),     // 10: heatsink.v1.AdminRequest
-	(*AdminResponse)(nil),    // 11: heatsink.v1.AdminResponse
-	(*AdminOp)(nil),          // 12: heatsink.v1.AdminOp
-	(*Empty)(nil),            // 13: heatsink.v1.Empty
-	(*CreateReplica)(nil),    // 14: heatsink.v1.CreateReplica
-	(*MergeOrder)(nil),       // 15: heatsink.v1.MergeOrder
-	(*MoveReplica)(nil),      // 16: heatsink.v1.MoveReplica
-	(*AdminResult)(nil),      // 17: heatsink.v1.AdminResult
-	(*PartitionStatus)(nil),  // 18: heatsink.v1.PartitionStatus
-	(*NodeReport)(nil),       // 19: heatsink.v1.NodeReport
-	(*NodeReportAck)(nil),    // 20: heatsink.v1.NodeReportAck
-	nil,                      // 21: heatsink.v1.NodeReport.DirectoriesEntry
-	(*RaftMessage)(nil),      // 22: heatsink.v1.RaftMessage
-	(*AdmissionMessage)(nil), // 23: heatsink.v1.AdmissionMessage
-	(*LogPosition)(nil),      // 24: heatsink.v1.LogPosition
-	(*Descriptor)(nil),       // 25: heatsink.v1.Descriptor
-	(*PartitionState)(nil),   // 26: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 27: heatsink.v1.Directory
-	(*Settings)(nil),         // 28: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 29: heatsink.v1.HeatQuestion
-	(*HeatReport)(nil),       // 30: heatsink.v1.HeatReport
-	(*Route)(nil),            // 31: heatsink.v1.Route
+	(*Lineage)(nil),          // 3: heatsink.v1.Lineage
+	(*PeerBatch)(nil),        // 4: heatsink.v1.PeerBatch
+	(*PeerMessage)(nil),      // 5: heatsink.v1.PeerMessage
+	(*RecoveryRequest)(nil),  // 6: heatsink.v1.RecoveryRequest
+	(*RecoveryResponse)(nil), // 7: heatsink.v1.RecoveryResponse
+	(*SnapshotHeader)(nil),   // 8: heatsink.v1.SnapshotHeader
+	(*SnapshotChunk)(nil),    // 9: heatsink.v1.SnapshotChunk
+	(*SnapshotAck)(nil),      // 10: heatsink.v1.SnapshotAck
+	(*AdminRequest)(nil),     // 11: heatsink.v1.AdminRequest
+	(*AdminResponse)(nil),    // 12: heatsink.v1.AdminResponse
+	(*AdminOp)(nil),          // 13: heatsink.v1.AdminOp
+	(*Empty)(nil),            // 14: heatsink.v1.Empty
+	(*CreateReplica)(nil),    // 15: heatsink.v1.CreateReplica
+	(*MergeOrder)(nil),       // 16: heatsink.v1.MergeOrder
+	(*MoveReplica)(nil),      // 17: heatsink.v1.MoveReplica
+	(*AdminResult)(nil),      // 18: heatsink.v1.AdminResult
+	(*RecentWrites)(nil),     // 19: heatsink.v1.RecentWrites
+	(*PartitionStatus)(nil),  // 20: heatsink.v1.PartitionStatus
+	(*NodeReport)(nil),       // 21: heatsink.v1.NodeReport
+	(*NodeReportAck)(nil),    // 22: heatsink.v1.NodeReportAck
+	nil,                      // 23: heatsink.v1.NodeReport.DirectoriesEntry
+	(*RaftMessage)(nil),      // 24: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 25: heatsink.v1.AdmissionMessage
+	(*LogPosition)(nil),      // 26: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 27: heatsink.v1.Descriptor
+	(*PartitionState)(nil),   // 28: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 29: heatsink.v1.Directory
+	(*Settings)(nil),         // 30: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 31: heatsink.v1.HeatQuestion
+	(*HeatReport)(nil),       // 32: heatsink.v1.HeatReport
+	(*Route)(nil),            // 33: heatsink.v1.Route
 }
 var file_node_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
-	2,  // 1: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
-	4,  // 2: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	22, // 3: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
-	5,  // 4: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
-	6,  // 5: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
-	23, // 6: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	24, // 7: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
-	24, // 8: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	25, // 9: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	25, // 10: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	24, // 11: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
-	1,  // 12: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	26, // 13: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	27, // 14: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
-	7,  // 15: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
-	12, // 16: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	17, // 17: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
-	14, // 18: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	28, // 19: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
-	13, // 20: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	16, // 21: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
-	13, // 22: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
-	13, // 23: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	27, // 24: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
-	13, // 25: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	25, // 26: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	29, // 27: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	15, // 28: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	25, // 29: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	28, // 30: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	27, // 31: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 32: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 33: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	18, // 34: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	30, // 35: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	31, // 36: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	1,  // 37: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	18, // 38: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	18, // 39: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	21, // 40: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	25, // 41: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	12, // 42: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	10, // 43: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	11, // 44: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	44, // [44:45] is the sub-list for method output_type
-	43, // [43:44] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	3,  // 1: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
+	2,  // 2: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
+	5,  // 3: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
+	24, // 4: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	6,  // 5: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
+	7,  // 6: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
+	25, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	26, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
+	26, // 9: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	27, // 10: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	27, // 11: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	26, // 12: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	1,  // 13: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
+	28, // 14: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	29, // 15: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	8,  // 16: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
+	13, // 17: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
+	18, // 18: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	15, // 19: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
+	30, // 20: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	14, // 21: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
+	17, // 22: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	14, // 23: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
+	14, // 24: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
+	29, // 25: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	14, // 26: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
+	27, // 27: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	31, // 28: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	16, // 29: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	27, // 30: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	30, // 31: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	29, // 32: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 33: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 34: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	20, // 35: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	32, // 36: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	19, // 37: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	33, // 38: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	1,  // 39: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	20, // 40: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	20, // 41: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	23, // 42: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	27, // 43: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	13, // 44: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	11, // 45: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	12, // 46: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	46, // [46:47] is the sub-list for method output_type
+	45, // [45:46] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -2208,7 +2444,7 @@ func file_node_proto_init() {
 	file_admission_proto_init()
 	file_replica_proto_init()
 	file_heatmap_proto_init()
-	file_node_proto_msgTypes[3].OneofWrappers = []any{
+	file_node_proto_msgTypes[4].OneofWrappers = []any{
 		(*PeerMessage_Raft)(nil),
 		(*PeerMessage_RecoveryRequest)(nil),
 		(*PeerMessage_RecoveryResponse)(nil),
@@ -2216,7 +2452,7 @@ func file_node_proto_init() {
 		(*PeerMessage_Committed)(nil),
 		(*PeerMessage_CannotLog)(nil),
 	}
-	file_node_proto_msgTypes[11].OneofWrappers = []any{
+	file_node_proto_msgTypes[12].OneofWrappers = []any{
 		(*AdminOp_Create)(nil),
 		(*AdminOp_Configure)(nil),
 		(*AdminOp_Split)(nil),
@@ -2228,6 +2464,7 @@ func file_node_proto_init() {
 		(*AdminOp_SetDirectory)(nil),
 		(*AdminOp_DropTable)(nil),
 		(*AdminOp_Collect)(nil),
+		(*AdminOp_ListWrites)(nil),
 		(*AdminOp_DescribeHeat)(nil),
 		(*AdminOp_Merge)(nil),
 	}
@@ -2237,7 +2474,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -142,9 +142,11 @@ type Descriptor struct {
 	NextReplica uint64    `protobuf:"varint,7,opt,name=next_replica,json=nextReplica,proto3" json:"next_replica,omitempty"` // replica IDs are never reused
 	// How many more partitions this one may become by splitting for heat. A split
 	// divides it, which keeps the table's limit without asking anyone.
-	SplitCredit   uint32       `protobuf:"varint,8,opt,name=split_credit,json=splitCredit,proto3" json:"split_credit,omitempty"`
-	Lineage       []*Reshaping `protobuf:"bytes,9,rep,name=lineage,proto3" json:"lineage,omitempty"` // that it comes from, oldest first: every unsettled split, and the latest few others (package lineage)
-	Merge         *Merge       `protobuf:"bytes,50,opt,name=merge,proto3" json:"merge,omitempty"`    // that the partition is a side of, if one is under way
+	SplitCredit uint32       `protobuf:"varint,8,opt,name=split_credit,json=splitCredit,proto3" json:"split_credit,omitempty"`
+	Lineage     []*Reshaping `protobuf:"bytes,9,rep,name=lineage,proto3" json:"lineage,omitempty"` // that it comes from, oldest first: every unsettled split, and the latest few others (package lineage)
+	Merge       *Merge       `protobuf:"bytes,50,opt,name=merge,proto3" json:"merge,omitempty"`    // that the partition is a side of, if one is under way
+	// Only in the catalog's record: the nodes to which control has ordered a move at this generation.
+	Invited       []string `protobuf:"bytes,70,rep,name=invited,proto3" json:"invited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -245,6 +247,13 @@ func (x *Descriptor) GetLineage() []*Reshaping {
 func (x *Descriptor) GetMerge() *Merge {
 	if x != nil {
 		return x.Merge
+	}
+	return nil
+}
+
+func (x *Descriptor) GetInvited() []string {
+	if x != nil {
+		return x.Invited
 	}
 	return nil
 }
@@ -2100,9 +2109,10 @@ func (x *Reshaping_Piece) GetFirst() uint64 {
 
 type Dedup_Volume struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	KeepUntilMs   uint64                 `protobuf:"varint,1,opt,name=keep_until_ms,json=keepUntilMs,proto3" json:"keep_until_ms,omitempty"`    // by the partition's clock; zero if it is empty
-	NewestUuidMs  uint64                 `protobuf:"varint,2,opt,name=newest_uuid_ms,json=newestUuidMs,proto3" json:"newest_uuid_ms,omitempty"` // the latest date of a UUIDv7 in it
-	Signed        []*DateRange           `protobuf:"bytes,3,rep,name=signed,proto3" json:"signed,omitempty"`                                    // when the writes in it were signed
+	KeepUntilMs   uint64                 `protobuf:"varint,1,opt,name=keep_until_ms,json=keepUntilMs,proto3" json:"keep_until_ms,omitempty"`       // by the partition's clock; zero if it is empty
+	NewestUuidMs  uint64                 `protobuf:"varint,2,opt,name=newest_uuid_ms,json=newestUuidMs,proto3" json:"newest_uuid_ms,omitempty"`    // the latest date of a UUIDv7 in it
+	Signed        []*DateRange           `protobuf:"bytes,3,rep,name=signed,proto3" json:"signed,omitempty"`                                       // when the writes in it were signed
+	SignedAheadMs uint32                 `protobuf:"varint,4,opt,name=signed_ahead_ms,json=signedAheadMs,proto3" json:"signed_ahead_ms,omitempty"` // the most that any was dated ahead
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2158,11 +2168,18 @@ func (x *Dedup_Volume) GetSigned() []*DateRange {
 	return nil
 }
 
+func (x *Dedup_Volume) GetSignedAheadMs() uint32 {
+	if x != nil {
+		return x.SignedAheadMs
+	}
+	return 0
+}
+
 var File_partition_proto protoreflect.FileDescriptor
 
 const file_partition_proto_rawDesc = "" +
 	"\n" +
-	"\x0fpartition.proto\x12\vheatsink.v1\"\xcd\x02\n" +
+	"\x0fpartition.proto\x12\vheatsink.v1\"\xe7\x02\n" +
 	"\n" +
 	"Descriptor\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x0e\n" +
@@ -2176,7 +2193,8 @@ const file_partition_proto_rawDesc = "" +
 	"\fnext_replica\x18\a \x01(\x04R\vnextReplica\x12!\n" +
 	"\fsplit_credit\x18\b \x01(\rR\vsplitCredit\x120\n" +
 	"\alineage\x18\t \x03(\v2\x16.heatsink.v1.ReshapingR\alineage\x12(\n" +
-	"\x05merge\x182 \x01(\v2\x12.heatsink.v1.MergeR\x05merge\"\x9d\x01\n" +
+	"\x05merge\x182 \x01(\v2\x12.heatsink.v1.MergeR\x05merge\x12\x18\n" +
+	"\ainvited\x18F \x03(\tR\ainvited\"\x9d\x01\n" +
 	"\x05Merge\x12\x12\n" +
 	"\x04left\x18\x01 \x01(\x06R\x04left\x12\x14\n" +
 	"\x05right\x18\x02 \x01(\x06R\x05right\x12'\n" +
@@ -2243,17 +2261,18 @@ const file_partition_proto_rawDesc = "" +
 	"\x06census\x18\x16 \x01(\v2\x13.heatsink.v1.CensusR\x06census\x12+\n" +
 	"\x06expiry\x18\x17 \x01(\v2\x13.heatsink.v1.ExpiryR\x06expiry\x12\x14\n" +
 	"\x05fence\x18\x18 \x01(\x04R\x05fence\x12!\n" +
-	"\funsettled_at\x18\x1c \x01(\x04R\vunsettledAtJ\x04\b\b\x10\tJ\x04\b\x19\x10\x1a\"\xe1\x02\n" +
+	"\funsettled_at\x18\x1c \x01(\x04R\vunsettledAtJ\x04\b\b\x10\tJ\x04\b\x19\x10\x1a\"\x89\x03\n" +
 	"\x05Dedup\x123\n" +
 	"\avolumes\x18\x01 \x03(\v2\x19.heatsink.v1.Dedup.VolumeR\avolumes\x12\x12\n" +
 	"\x04open\x18\x02 \x01(\rR\x04open\x12\x1b\n" +
 	"\topened_ms\x18\x03 \x01(\x04R\bopenedMs\x12*\n" +
 	"\x11forgotten_uuid_ms\x18\x04 \x01(\x04R\x0fforgottenUuidMs\x12A\n" +
-	"\x10forgotten_signed\x18\x05 \x03(\v2\x16.heatsink.v1.DateRangeR\x0fforgottenSigned\x1a\x82\x01\n" +
+	"\x10forgotten_signed\x18\x05 \x03(\v2\x16.heatsink.v1.DateRangeR\x0fforgottenSigned\x1a\xaa\x01\n" +
 	"\x06Volume\x12\"\n" +
 	"\rkeep_until_ms\x18\x01 \x01(\x04R\vkeepUntilMs\x12$\n" +
 	"\x0enewest_uuid_ms\x18\x02 \x01(\x04R\fnewestUuidMs\x12.\n" +
-	"\x06signed\x18\x03 \x03(\v2\x16.heatsink.v1.DateRangeR\x06signed\"?\n" +
+	"\x06signed\x18\x03 \x03(\v2\x16.heatsink.v1.DateRangeR\x06signed\x12&\n" +
+	"\x0fsigned_ahead_ms\x18\x04 \x01(\rR\rsignedAheadMs\"?\n" +
 	"\tDateRange\x12\x19\n" +
 	"\bfirst_ms\x18\x01 \x01(\x03R\afirstMs\x12\x17\n" +
 	"\alast_ms\x18\x02 \x01(\x03R\x06lastMs\"l\n" +

@@ -28,12 +28,15 @@ type Engine struct {
 	chain   chain
 
 	room      *room
+	aside     atomic.Pointer[asideStores] // nil if there are none
 	scheduler *scheduler
 
 	committing atomic.Int32 // batches
 	logCall    atomic.Int64 // when the write or sync of the log that is in progress began, or zero
 	plodded    atomic.Bool
 	reads      stall.Calls
+	readFailed atomic.Bool // in this run
+	suspected  atomic.Bool // and a note names the file
 
 	// Items are many, and must not crowd a whole table out of the queue for compaction.
 	deletedSpans, deletedItems reclaims

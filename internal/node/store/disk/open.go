@@ -8,8 +8,9 @@
 //	data/         Pebble's files
 //	staging/      snapshots on their way in, and dead files on their way out; emptied at start
 //	BALLAST       holds some room, once the disk is nearly full; see room
+//	SUSPECT       names a file that a run failed to read; the next start tries it again
 //	DAMAGED       left by a run that found data/ untrustworthy
-//	damaged-*/    an earlier data/, set aside; the operator may delete it
+//	damaged-*/    an earlier data/, set aside whole; see aside.go
 package disk
 
 import (
@@ -17,7 +18,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"log/slog"
 	"math"
@@ -35,8 +35,11 @@ import (
 	"heatsink/internal/node/store"
 )
 
-// format numbers the layout of keys and values. A store of another format is refused.
-const format = 2
+// format numbers the layout of keys and values. A store of an earlier one, back to oldestFormat, is relabelled
+// before anything else is written to it, so that the release which made it refuses it. Any other is refused.
+//
+// Format 3 only adds to 2, which is 0.2's. But 0.2 would ignore what it adds, and break the promises that this records.
+const oldestFormat, format = 2, 3
 
 // Options say which store to open.
 type Options struct {
@@ -45,8 +48,10 @@ type Options struct {
 	Cache   int64  // bytes for blocks and memtables together
 	Reserve int64  // the disk counts as full with fewer bytes free than this
 
-	fs   vfs.FS // tests replace the disk
-	exit func() // and the end of the process; it must not return
+	fs      vfs.FS              // tests replace the disk
+	exit    func()              // and the end of the process; it must not return
+	sleep   func(time.Duration) // and the wait for a file to become readable
+	noStats bool                // and spare themselves Pebble's table statistics, whose goroutine panics if it outlives a failed opening
 }
 
 // A label is the first thing written to a store. It lives among the data, so that
@@ -71,6 +76,9 @@ func Open(o Options) (*Engine, error) {
 	if o.exit == nil {
 		o.exit = func() { os.Exit(1) }
 	}
+	if o.sleep == nil {
+		o.sleep = time.Sleep
+	}
 	e := &Engine{options: o, room: newRoom(o)}
 	e.deletedSpans.queue, e.deletedItems.queue = make(chan []store.Span, maxReclaims), make(chan []store.Span, maxReclaims)
 	e.fs, e.pacer.room = guardedFS{o.fs, e}, e.room
@@ -87,6 +95,7 @@ func Open(o Options) (*Engine, error) {
 		e.lock.Close()
 		return nil, fmt.Errorf("%s: %w", o.Dir, err)
 	}
+	e.aside.Store(e.findSetAside())
 	e.pacer.watch(e.db)
 	ctx, stop := context.WithCancel(context.Background())
 	e.stop = stop
@@ -123,18 +132,20 @@ func (e *Engine) syncDir(path string) error {
 }
 
 func (e *Engine) openData() (err error) {
-	if note, err := e.fs.Open(e.path("DAMAGED")); err == nil {
-		defer note.Close()
-		why, _ := io.ReadAll(note)
+	if why, ok := e.readNote(damagedNote); ok {
 		return fmt.Errorf("%w: %s", errDamaged, why)
+	}
+	if err := e.retrySuspect(); err != nil {
+		return err
+	}
+	if err := e.inspect(); err != nil {
+		return err
 	}
 	e.scheduler = newScheduler()
 	e.pebble = e.pebbleOptions()
-	e.db, err = pebble.Open(e.path("data"), e.pebble)
-	if isDamage(err) || filesDisagree(err) {
-		return fmt.Errorf("%w: %w", errDamaged, err)
-	} else if err != nil {
-		return err
+	e.pebble.Experimental.CompactionScheduler = e.scheduler
+	if e.db, err = pebble.Open(e.path("data"), e.pebble); err != nil {
+		return err // if the files are to blame, the next start's inspection finds that
 	}
 	if err = e.adopt(); err != nil {
 		e.db.Close()
@@ -142,29 +153,71 @@ func (e *Engine) openData() (err error) {
 	return err
 }
 
-// filesDisagree reports whether Pebble refused to open because a file is missing, or is not the one that
-// its manifest describes. It gives no type to the error about a size.
-func filesDisagree(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) ||
-		err != nil && strings.Contains(err.Error(), "size mismatch")
+// inspect judges the files without changing them. Once Pebble may write, it deletes every file that
+// its manifest doesn't name, and so a store that is set aside would hold less than the folder did.
+func (e *Engine) inspect() (err error) {
+	if written, err := e.everWritten(); err != nil || !written {
+		return err
+	}
+	o := e.pebbleOptions()
+	o.ReadOnly = true
+	if e.db, err = pebble.Open(e.path("data"), o); err != nil {
+		return e.blame(err)
+	}
+	defer e.db.Close()
+	if _, labelled := e.Get(labelKey); !labelled {
+		return fmt.Errorf("%w: it has data but no label", errDamaged)
+	}
+	_, err = e.verify()
+	return err
 }
 
-// adopt checks that the store is this node's, and whole, before anything is written to it.
-func (e *Engine) adopt() error {
+// everWritten reports whether some table or log holds anything. The first thing to be written is the label.
+func (e *Engine) everWritten() (bool, error) {
+	names, err := e.fs.List(e.path("data"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	for _, name := range names {
+		if kind := filepath.Ext(name); kind != ".sst" && kind != ".log" {
+			continue
+		}
+		if info, err := e.fs.Stat(e.path("data", name)); err != nil || info.Size() > 0 {
+			return true, err
+		}
+	}
+	return false, err
+}
+
+// blame says why Pebble refused to read the store. It gives no type to most of what can be wrong with its
+// files, so that is whatever remains: the system did all that it was asked, and no later release wrote them.
+func (e *Engine) blame(err error) error {
+	if e.readFailed.Load() || isSystemError(err) || strings.Contains(err.Error(), "unknown format major version") {
+		return err
+	}
+	return fmt.Errorf("%w: %w", errDamaged, err)
+}
+
+// verify checks that the store is this node's, and whole.
+func (e *Engine) verify() (label, error) {
 	l, err := e.readLabel()
+	if err != nil {
+		return l, err
+	}
+	return l, errors.Join(e.chain.resume(e, l.Chained), e.checkReceipts())
+}
+
+// adopt makes the store ready for use. It verifies it again, because pages that a failed sync left only in
+// the kernel's cache may have gone since the inspection. Pebble has by now written what it replayed to new
+// files, under a new manifest, and synced them: so what is seen here is durable, whatever became of the old ones.
+func (e *Engine) adopt() error {
+	l, err := e.verify()
 	if err != nil {
 		return err
 	}
-	if err := e.chain.resume(e, l.Chained); err != nil {
-		return err
-	}
-	if err := e.checkReceipts(); err != nil {
-		return err
-	}
 	e.id = l.Store
-	if !l.Chained {
-		l.Chained = true
-		raw, _ := json.Marshal(l) // it can't fail
+	if current := (label{Format: format, Store: l.Store, Address: l.Address, Chained: true}); l != current {
+		raw, _ := json.Marshal(current) // it can't fail
 		e.put(labelKey, raw)
 	}
 	e.settleInstalls()
@@ -179,8 +232,8 @@ func (e *Engine) readLabel() (l label, err error) {
 	switch err := json.Unmarshal(raw, &l); {
 	case err != nil:
 		return l, fmt.Errorf("its label can't be read: %w", err)
-	case l.Format != format:
-		return l, fmt.Errorf("it is in format %d, and this version of heatsink reads format %d", l.Format, format)
+	case l.Format < oldestFormat || l.Format > format:
+		return l, fmt.Errorf("it is in format %d, and this version of heatsink reads formats %d to %d", l.Format, oldestFormat, format)
 	case l.Address != e.options.Address:
 		return l, fmt.Errorf("it belongs to the node at %s, not %s; a node at a new address needs an empty folder", l.Address, e.options.Address)
 	}
@@ -202,22 +255,8 @@ func (e *Engine) newLabel() (label, error) {
 	return l, nil
 }
 
-// setAside keeps the files: if every replica were damaged at once, they would be all that is left.
-func (e *Engine) setAside(why error) error {
-	aside := e.path("damaged-" + time.Now().UTC().Format("20060102T150405.000"))
-	slog.Error("setting the store aside, to rejoin as a new one", "why", why, "moved_to", aside)
-	if err := e.fs.Rename(e.path("data"), aside); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := e.syncDir(e.path()); err != nil {
-		return err
-	}
-	return e.fs.RemoveAll(e.path("DAMAGED"))
-}
-
 func (e *Engine) pebbleOptions() *pebble.Options {
-	const minMemTable, maxMemTable = 1 << 20, 64 << 20
-	memTableSize := uint64(min(max(e.options.Cache/8, minMemTable), maxMemTable))
+	memTableSize := uint64(e.room.memTable)
 	o := &pebble.Options{
 		FS:     pacedFS{e.fs, &e.pacer, memTableSize, e.path("staging")},
 		Logger: logger{e},
@@ -229,6 +268,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       maxTopLayers,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		DisableTableStats:           e.options.noStats,
 		MaxOpenFiles:                10_000,
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { e.fail(fmt.Errorf("%w: %s", errDamaged, info)) },
@@ -237,7 +277,6 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		},
 	}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the lower levels inherit it
-	o.Experimental.CompactionScheduler = e.scheduler
 	o.EnsureDefaults()
 	return o
 }
