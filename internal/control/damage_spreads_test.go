@@ -3,6 +3,7 @@ package control_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,16 +12,13 @@ import (
 	"time"
 
 	"heatsink/internal/cli/cluster"
-	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/lab/clustertest"
 	"heatsink/internal/rpc/wire"
 )
 
 // One bit flips in one process's database. Then the machines are rebooted one at a time, each once
 // the last is ready again, and the elected one last. Two good copies existed when that began.
 func TestOneCorruptCopyDoesNotSpreadInARollingReboot(t *testing.T) {
-	if knownbug.FailsSlowly(t, "D5") {
-		return
-	}
 	t.Parallel()
 	r := start(t, cluster.Config{Controls: 3})
 	r.create()
@@ -51,9 +49,6 @@ func TestOneCorruptCopyDoesNotSpreadInARollingReboot(t *testing.T) {
 
 // TestTheOnlyCopyIsNotReplacedByAnEmptyCatalog, but with three processes.
 func TestTheOnlyCopyAmongThreeIsNotReplacedByAnEmptyCatalog(t *testing.T) {
-	if knownbug.FailsSlowly(t, "D11") {
-		return
-	}
 	t.Parallel()
 	r := start(t, cluster.Config{Controls: 3})
 	r.create()
@@ -83,9 +78,6 @@ func TestTheOnlyCopyAmongThreeIsNotReplacedByAnEmptyCatalog(t *testing.T) {
 // One bit flips in one process's database, outside the records that the digest covers, and puts two of bbolt's keys out of order.
 // "It exits or leaves the catalog, and rejoins with another's copy." Something starts it again whenever it exits, as the systemd unit does.
 func TestABitFlippedOutsideTheRecordsCausesNoCrashLoop(t *testing.T) {
-	if knownbug.FailsSlowly(t, "H10") {
-		return
-	}
 	t.Parallel()
 	for _, how := range []string{"a restart", "a power cut"} {
 		t.Run(how, func(t *testing.T) {
@@ -125,4 +117,67 @@ func TestABitFlippedOutsideTheRecordsCausesNoCrashLoop(t *testing.T) {
 			r.wantAllTables()
 		})
 	}
+}
+
+// A damaged folder is kept whole when its process takes another's copy. Here it is later all that is
+// left, and the operator has mended it. This is the way back that docs/operations.md gives.
+func TestALogThatWasSetAsideCanBePutBack(t *testing.T) {
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 3})
+	r.create()
+	r.wantAllTables()
+	time.Sleep(brief / 4)
+	holder := r.controls[0]
+	holder.Kill()
+	paths, err := filepath.Glob(filepath.Join(holder.Dir, database))
+	r.must(err)
+	r.must(os.Rename(paths[0], paths[0]+".astray"))
+	r.must(holder.Start())
+	r.awaitReady(holder)
+	aside, err := filepath.Glob(filepath.Join(holder.Dir, "damaged-*"))
+	r.must(err)
+	if len(aside) != 1 {
+		t.Fatalf("it has set aside %v", aside)
+	}
+
+	cluster.Each(r.controls, (*cluster.Member).Kill)
+	mended := filepath.Join(aside[0], "member/snap/db")
+	r.must(os.Rename(mended+".astray", mended))
+	for _, m := range r.controls {
+		logs, err := filepath.Glob(filepath.Join(m.Dir, "etcd-*"))
+		r.must(err)
+		for _, dir := range logs {
+			r.must(os.RemoveAll(dir))
+		}
+	}
+	r.must(os.Rename(aside[0], filepath.Join(holder.Dir, "etcd-back")))
+	for _, m := range r.controls {
+		r.must(m.Start())
+	}
+	r.wantAllTables()
+}
+
+// A follower that has fallen behind the log is sent the database too, and etcd would put it in the place of its own.
+func TestACorruptCopyDoesNotSpreadToAFollowerThatIsBehind(t *testing.T) {
+	if !clustertest.Long() {
+		t.Skip("it takes most of a minute; set HEATSINK_LONG_TESTS")
+	}
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 3})
+	r.create()
+	r.wantAllTables()
+	elected, others := r.elected()
+	behind := others[0]
+	r.must(behind.Stop())
+	time.Sleep(31 * time.Second) // etcd keeps its whole log for 30 s after it has sent a snapshot, as it did to each that joined
+	for i := range 400 {         // more entries than the leader keeps
+		_, err := r.control.CreateAccessKey(r.ctx, &wire.AccessKey{Tables: []string{fmt.Sprint("t", i)}, Read: true})
+		r.must(err)
+	}
+	r.damage(elected, database)
+	r.must(behind.Start())
+	r.await("it has refused a copy", func() bool { return timesInWholeLog(behind, "refused the leader's copy") > 0 })
+	r.await("the sender has set its own aside", func() bool { return timesInWholeLog(elected, "setting aside") > 0 })
+	r.awaitReady(r.controls...)
+	r.wantAllTables()
 }
