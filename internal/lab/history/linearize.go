@@ -81,11 +81,15 @@ func (it *item) steps() []step {
 // those two it meets the rest. This spares the search every subset of a crowd of
 // reads. Absence is the one value that can come back.
 func thinReads(steps []step, absenceRecurs bool) []step {
-	var kept []step
+	var kept, absences []step
 	edges := map[string][2]step{}
 	for _, s := range steps {
-		if s.Kind.Writes() && !s.onlyLooked() || absenceRecurs && len(s.before) == 0 {
+		if s.Kind.Writes() && !s.onlyLooked() {
 			kept = append(kept, s)
+			continue
+		}
+		if absenceRecurs && len(s.before) == 0 {
+			absences = append(absences, s)
 			continue
 		}
 		value := fmt.Sprint(s.before)
@@ -102,6 +106,17 @@ func thinReads(steps []step, absenceRecurs bool) []step {
 		kept = append(kept, e[0])
 		if e[1].operation != e[0].operation {
 			kept = append(kept, e[1])
+		}
+	}
+	return append(kept, innermost(absences)...)
+}
+
+// innermost drops each of one value's reads that spans another: wherever that one fits, so does it.
+func innermost(reads []step) (kept []step) {
+	slices.SortStableFunc(reads, func(a, b step) int { return cmp.Or(cmp.Compare(b.start, a.start), cmp.Compare(a.end, b.end)) })
+	for _, s := range reads {
+		if len(kept) == 0 || s.end < kept[len(kept)-1].end {
+			kept = append(kept, s)
 		}
 	}
 	return kept
