@@ -300,12 +300,13 @@ func (n *node) servePeer(ctx context.Context, stream peerStream) error {
 		<-ctx.Done()
 		return context.Cause(ctx)
 	}
-	if err := n.witness.admit(batch); err != nil {
-		return err
-	}
+	refusal := n.witness.admit(batch)
 	for ; err == nil && batch.Ping != nil; batch, err = stream.Recv() {
-		if batch.Ping.DisprovedBoot == n.self.Boot {
+		if batch.Ping.DisprovedBoot == n.self.Boot { // even from one that is refused, or two could shut each other out for good
 			n.marked.disprove()
+		}
+		if refusal != nil {
+			return refusal
 		}
 		n.mesh.track(func(now time.Duration) { n.mesh.tracker.Receive(now, from, batch.Ping) })
 	}

@@ -234,6 +234,18 @@ func TestAStoppingNodeHandsOverAndComesBackAsTheSameStore(t *testing.T) {
 // Node 0 is down, and may hold the only other copy. Node 2 has seen the run in between.
 func TestAPeerThatSawALaterRunVoidsAMarkThatWasLeftBehind(t *testing.T) {
 	t.Parallel()
+	returnToAMarkLeftBehind(t, func(*trio) {})
+}
+
+func TestAPeerThatHasRestartedStillVoidsAMarkThatWasLeftBehind(t *testing.T) {
+	t.Parallel()
+	returnToAMarkLeftBehind(t, func(c *trio) {
+		c.stop[2]()
+		c.start(2, c.nodes[2].self.Address, c.nodes[2].cfg.Dir)
+	})
+}
+
+func returnToAMarkLeftBehind(t *testing.T, meanwhile func(*trio)) {
 	c := newTrio(t)
 	address, home, homeMarks, away := c.nodes[1].self.Address, c.nodes[1].cfg.Dir, c.marks, t.TempDir()
 	c.stop[1]()
@@ -248,6 +260,7 @@ func TestAPeerThatSawALaterRunVoidsAMarkThatWasLeftBehind(t *testing.T) {
 	c.stop[1]()
 
 	c.marks = homeMarks
+	meanwhile(c)
 	c.start(1, address, home)
 	c.eventually("the run on the old disk has ended", func() bool { return c.disproved.Load() > 0 })
 	c.stop[1]()

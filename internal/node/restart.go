@@ -79,41 +79,6 @@ func (d *markedDisk) disprove() {
 	}
 }
 
-// A witness remembers the latest run that it has seen at each address, and so can tell if a later one's proof is false.
-type witness struct {
-	mu   sync.Mutex
-	runs map[string]seenRun
-}
-
-type seenRun struct {
-	lineage   *wire.Lineage
-	disproved uint64 // the boot of one that has come since
-}
-
-var errFalseProof = errors.New("the sender has run elsewhere since its mark was left")
-
-// admit takes the first batch of a stream.
-func (w *witness) admit(hello *wire.PeerBatch) error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	from := hello.Sender
-	if seen := w.runs[from.Address].lineage; incarnation.Disproves(seen, hello.Lineage, from.Boot) {
-		w.runs[from.Address] = seenRun{seen, from.Boot}
-		return errFalseProof
-	}
-	if w.runs == nil {
-		w.runs = map[string]seenRun{}
-	}
-	w.runs[from.Address] = seenRun{lineage: hello.Lineage}
-	return nil
-}
-
-func (w *witness) disprovedAt(address string) (boot uint64) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.runs[address].disproved
-}
-
 func (d *markedDisk) trust() {
 	d.mu.Lock()
 	d.incarnation.Trusted = true
