@@ -137,6 +137,9 @@ func TestControlVouchesForNoDescriptorThatAMoveMayHaveOutdated(t *testing.T) {
 		w.deliver = func(c Command) bool {
 			if desc := c.Op.GetCollect(); desc != nil {
 				told = append(told, desc.Generation)
+				if c.Op.VouchedTo != asker.id.Boot {
+					t.Errorf("control vouched to run %d, want %d", c.Op.VouchedTo, asker.id.Boot)
+				}
 			}
 			return true
 		}

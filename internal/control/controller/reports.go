@@ -135,7 +135,7 @@ func (s *Controller) helpLeaderless(now time.Duration, n *node, status *wire.Par
 	}
 	waitingFor := status.WaitingFor
 	if same && status.NeedsControl && heardAll {
-		absent := s.vouch(now, p, id.Address)
+		absent := s.vouch(now, p, id)
 		if absent == "" {
 			return
 		}
@@ -152,8 +152,10 @@ func (s *Controller) helpLeaderless(now time.Duration, n *node, status *wire.Par
 // vouch tells a recovering replica that the partition has no voters but those in the catalog's descriptor.
 // The catalog may trail a move, so its newcomers are asked first. If one is down, vouch only returns its address.
 // If one fails to answer or knows better, the replica's next report brings another try.
-func (s *Controller) vouch(now time.Duration, p *partition, asker string) (absent string) {
+func (s *Controller) vouch(now time.Duration, p *partition, asker *wire.Identity) (absent string) {
 	desc := p.route.Desc
+	word := collect(desc)
+	word.VouchedTo = asker.Boot
 	witnesses := slices.DeleteFunc(p.newcomers(), func(address string) bool {
 		n := s.nodes.byAddress[address]
 		return n == nil || s.nodes.isLost(n)
@@ -164,7 +166,7 @@ func (s *Controller) vouch(now time.Duration, p *partition, asker string) (absen
 		}
 	}
 	if len(witnesses) == 0 {
-		s.nodes.tell(now, asker, collect(desc))
+		s.nodes.tell(now, asker.Address, word)
 	}
 	op, pending := &wire.AdminOp{Table: desc.Table, Hash: desc.First, Kind: &wire.AdminOp_Describe{Describe: &wire.Empty{}}}, len(witnesses)
 	for _, address := range witnesses {
@@ -173,7 +175,7 @@ func (s *Controller) vouch(now time.Duration, p *partition, asker string) (absen
 				return
 			}
 			if pending--; pending == 0 && p.route.Desc.Generation == desc.Generation {
-				s.nodes.tell(now, asker, collect(desc))
+				s.nodes.tell(now, asker.Address, word)
 			}
 		})
 	}

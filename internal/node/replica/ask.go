@@ -45,15 +45,16 @@ func (r *Replica) Wait() Wait {
 	case r.state == nil:
 		w.For = "a snapshot"
 	case r.election.leader == 0 && r.log.last.before(r.recovery.floor(r.Descriptor())):
-		w.For, w.Recovering = "a leader with the entries that another voter has told of, and that this disk may have lost", true
+		w.For, w.Recovering = r.recovery.waitForFloor(r.Descriptor()), true
 	}
 	return w
 }
 
-// HearControl takes the newest descriptor that control knows of.
-func (r *Replica) HearControl(now time.Duration, desc *wire.Descriptor) {
+// HearControl takes the newest descriptor that control knows of. Only if control has vouched
+// for it to this run is that its word that the partition has no other voters.
+func (r *Replica) HearControl(now time.Duration, desc *wire.Descriptor, vouched bool) {
 	if !r.Prove(desc) && r.recovery.blocks() {
-		r.recovery.recordControl(desc)
+		r.recovery.recordControl(desc, vouched)
 		r.election.search.restart(now)
 	}
 }

@@ -36,6 +36,7 @@ import (
 //
 // A voter that has lost its disk may have held the only other copy of an entry. Unless the group had already
 // begun to refill it, or an operator has declared it lost, only an operator's word for this disk ends the wait.
+// One that had answered before it lost its disk is not waited for, but its log still sets the floor.
 //
 // A nil *recovery is one that has ended, or was never needed. The methods take the
 // newest descriptor that the replica knows.
@@ -65,15 +66,17 @@ func (v *recovery) heeds(from uint64) bool { return v == nil || v.responses[from
 // shows that those who have answered may not have been the right ones. A leader has no such doubt.
 func (v *recovery) record(desc *wire.Descriptor, from uint64, response *wire.RecoveryResponse, leading bool) {
 	first := v.responses[from] == nil
-	v.responses[from] = response
+	if first || !response.OtherStore { // what a store said before it was lost still holds
+		v.responses[from] = response
+	}
 	v.hear(response.Desc)
 	if (first || v.heard.GetGeneration() > desc.GetGeneration()) && !leading {
 		v.answered = false
 	}
 }
 
-func (v *recovery) recordControl(desc *wire.Descriptor) {
-	v.heardControl = true
+func (v *recovery) recordControl(desc *wire.Descriptor, vouched bool) {
+	v.heardControl = v.heardControl || vouched
 	v.hear(desc)
 }
 
@@ -103,17 +106,32 @@ func (v *recovery) conclude(desc *wire.Descriptor, holds func(position) bool) (t
 func (v *recovery) mayVoteIn(term uint64) bool { return v == nil || term > v.spentTerm }
 
 // floor is the position that a candidate's log must reach for the replica to vote for it.
-func (v *recovery) floor(desc *wire.Descriptor) (floor position) {
+func (v *recovery) floor(desc *wire.Descriptor) position {
+	floor, _ := v.bestLog(desc.GetMembers())
+	return floor
+}
+
+// bestLog returns the best log that any of the other voters among these has told of, and whose it is.
+func (v *recovery) bestLog(members []*wire.Member) (best position, holder *wire.Member) {
 	if v == nil {
-		return floor
+		return best, nil
 	}
-	for _, m := range v.sources(desc) {
+	for _, m := range members {
 		response := v.responses[m.Replica]
-		if last := (position{response.GetLastTerm(), response.GetLastIndex()}); floor.before(last) {
-			floor = last
+		if last := (position{response.GetLastTerm(), response.GetLastIndex()}); best.before(last) && v.mustAnswer(m) {
+			best, holder = last, m
 		}
 	}
-	return floor
+	return best, holder
+}
+
+// waitForFloor says what a replica waits for that has no leader, and whose log is below the floor.
+func (v *recovery) waitForFloor(desc *wire.Descriptor) string {
+	floor, holder := v.bestLog(desc.GetMembers())
+	if left, _ := v.bestLog(v.sources(desc)); left.before(floor) {
+		return fmt.Sprintf("an operator's word, since %s has lost its disk, and with it entries that this one may have lost too", holder.Address)
+	}
+	return "a leader with the entries that another voter has told of, and that this disk may have lost"
 }
 
 // endsAt reports whether a replica that has applied this entry needs the recovery no more. Its own

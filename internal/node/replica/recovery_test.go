@@ -103,16 +103,16 @@ func TestRecoveryWhenOtherDisksAreGone(t *testing.T) {
 
 	v := recoverWith(neighbours{lost: []uint64{3}}, map[uint64]*wire.RecoveryResponse{2: informed})
 	wantWait(t, v, desc, "word from control")
-	v.recordControl(desc)
+	v.recordControl(desc, true)
 	wantTerm(t, v, desc, holdsAll, 2)
 
 	v = recoverWith(neighbours{stores: map[string]uint64{"c": 33}}, map[uint64]*wire.RecoveryResponse{2: informed, 3: {}})
 	wantWait(t, v, desc, "word from control")
-	v.recordControl(desc)
+	v.recordControl(desc, true)
 	wantTerm(t, v, desc, holdsAll, 2)
 
 	v = recoverWith(neighbours{stores: map[string]uint64{"b": 22, "c": 33}}, map[uint64]*wire.RecoveryResponse{2: {}, 3: {}})
-	v.recordControl(desc)
+	v.recordControl(desc, true)
 	wantWait(t, v, desc, "voters that have replaced")
 }
 

@@ -34,7 +34,7 @@ func (s *Shard) Admin(now time.Duration, op *wire.AdminOp, done func(*wire.Admin
 		s.tables.drop(now, op.Table)
 		s.host.afterSync(func() { c.conclude(nil) })
 	case *wire.AdminOp_Collect:
-		s.collect(kind.Collect)
+		s.collect(kind.Collect, op.VouchedTo == s.cfg.Self.Boot)
 		done(&wire.AdminResult{Status: wire.AdminResult_OK})
 	case *wire.AdminOp_Describe:
 		c.conclude(nil)
@@ -62,7 +62,7 @@ func (s *Shard) createReplica(create *wire.CreateReplica) {
 }
 
 // collect takes control's descriptor, for its own replica and for any that it has replaced.
-func (s *Shard) collect(newest *wire.Descriptor) {
+func (s *Shard) collect(newest *wire.Descriptor, vouched bool) {
 	t := s.tables.byID[newest.Table]
 	if t == nil {
 		return
@@ -71,7 +71,7 @@ func (s *Shard) collect(newest *wire.Descriptor) {
 	s.collector.collect(newest)
 	for _, g := range t.sorted() {
 		if g.name.Partition == newest.Id {
-			g.replica.HearControl(s.now, newest)
+			g.replica.HearControl(s.now, newest, vouched)
 		} else if proof := merge.EndedBy(g.replica.Descriptor(), newest); proof != nil {
 			g.replica.Prove(proof)
 		} else {

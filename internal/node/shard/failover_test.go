@@ -452,7 +452,7 @@ func TestReplicaAsksControlWhenAWitnessHasLostItsDisk(t *testing.T) {
 		for _, name := range names {
 			a := st.actors[name]
 			a.do(func() {
-				a.shard.Admin(st.now, &wire.AdminOp{Table: testTable, Kind: &wire.AdminOp_Collect{Collect: desc}}, func(*wire.AdminResult) {})
+				a.shard.Admin(st.now, a.vouchedFor(desc), func(*wire.AdminResult) {})
 			})
 		}
 		st.run(10 * time.Second)

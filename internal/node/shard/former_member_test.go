@@ -36,7 +36,7 @@ func TestAFormerMembersOldDiskRevivesNoOldGroup(t *testing.T) {
 				}
 				if a.shard.Report(st.now, report); len(report.Leaderless) > 0 {
 					a.do(func() {
-						a.shard.Admin(st.now, &wire.AdminOp{Table: testTable, Kind: &wire.AdminOp_Collect{Collect: newest}}, func(*wire.AdminResult) {})
+						a.shard.Admin(st.now, a.vouchedFor(newest), func(*wire.AdminResult) {})
 					})
 				}
 			}

@@ -10,6 +10,11 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
+// vouchedFor returns control's word to this run of the node.
+func (a *actor) vouchedFor(desc *wire.Descriptor) *wire.AdminOp {
+	return &wire.AdminOp{Table: testTable, VouchedTo: a.self.Boot, Kind: &wire.AdminOp_Collect{Collect: desc}}
+}
+
 // controlsWord does what control does for a node's report: it answers the replicas that ask for its descriptor.
 func (st *stage) controlsWord(newest *wire.Descriptor, names ...string) {
 	for _, name := range names {
@@ -19,7 +24,7 @@ func (st *stage) controlsWord(newest *wire.Descriptor, names ...string) {
 			removed := newest.MemberOn(a.self.Store).GetReplica() != status.Route.Desc.MemberOn(a.self.Store).GetReplica()
 			if status.NeedsControl || removed {
 				a.do(func() {
-					a.shard.Admin(st.now, &wire.AdminOp{Table: testTable, Kind: &wire.AdminOp_Collect{Collect: newest}}, func(*wire.AdminResult) {})
+					a.shard.Admin(st.now, a.vouchedFor(newest), func(*wire.AdminResult) {})
 				})
 			}
 		}
@@ -200,4 +205,76 @@ func TestAFounderOnAnOldDiskDoesNotFoundItsPieceAgain(t *testing.T) {
 	st.announce("a", st.names...)
 	st.wantSettled(200, "a", "b", "c")
 	st.wantCount(200, 1)
+}
+
+// The same, but a tells b of the write before it loses its disk.
+func TestAVoterThatIsEmptiedAfterItHasAnsweredDoesNotLetAnOldDiskAnswer(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	old := st.actors["b"].disk.Clone()
+	st.sever("c", "a", "b")
+	st.do(st.increment(1))
+	st.drop = func(from, _ string, m *wire.PeerMessage) bool { return from == "a" && m.GetRaft() != nil }
+	st.restart("b", old)
+	st.heal("c", "b")
+	if !st.runUntil(time.Second, func() bool { return !st.holder("b", 1).replica.Wait().Asking }) {
+		t.Fatal("b has not heard from the others")
+	}
+	st.format("a")
+	st.drop = nil
+	st.heal("c", "a")
+	if st.run(time.Minute); st.leader(1) != "" {
+		t.Fatalf("%s leads without the acknowledged write, and no operator has decided so", st.leader(1))
+	}
+	if status := st.holder("b", 1).status(); !strings.HasPrefix(status.WaitingFor, "an operator's word, since a has lost its disk") || !status.Recovering {
+		t.Fatalf("b reports %v", status)
+	}
+	st.tell(Conditions{TrustDisk: true}, "b")
+	st.wantSettled(1, "a", "b", "c")
+}
+
+func TestAPowerCutDuringARefillNeedsNoOperator(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	st.actors["a"].slow = true
+	st.format("c")
+	st.run(time.Second)
+	for _, name := range st.names {
+		st.kill(name)
+	}
+	for _, name := range st.names {
+		st.restart(name, nil)
+	}
+	st.answerFromControl(1)
+	st.wantCount(1, 1)
+	st.wantSettled(1, "a", "b", "c")
+}
+
+// Control also sends descriptors to have tombstones and dead replicas collected, and for that it asks no newcomer first.
+// Nor does its word to one run hold for the next: the partition may have moved in between.
+func TestOnlyControlsWordToThisRunEndsItsWait(t *testing.T) {
+	for _, to := range []string{"no run", "the run before"} {
+		t.Run(to, func(t *testing.T) {
+			st := newStage(t, "a", "b", "c", "d")
+			st.do(st.increment(1))
+			st.run(time.Second)
+			oldA, oldB := st.actors["a"].disk.Clone(), st.actors["b"].disk.Clone()
+			stale := &wire.AdminOp{Table: testTable, Kind: &wire.AdminOp_Collect{Collect: st.holder("b", 1).applied()}}
+			if to == "the run before" {
+				stale.VouchedTo = st.actors["b"].self.Boot
+			}
+			st.sever("c", "a", "b", "d")
+			st.admin(1, st.moveOp("a", "d"))
+			st.run(5 * time.Second)
+			st.do(st.increment(1))
+			st.kill("d")
+			st.restart("a", oldA)
+			st.restart("b", oldB)
+			st.heal("c", "a", "b")
+			b := st.actors["b"]
+			b.do(func() { b.shard.Admin(st.now, stale, func(*wire.AdminResult) {}) })
+			if st.run(time.Minute); st.leader(1) != "" {
+				t.Fatalf("%s leads, though only d has the last write", st.leader(1))
+			}
+		})
+	}
 }

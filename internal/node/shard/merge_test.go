@@ -326,7 +326,7 @@ func TestAnOldDiskAndALaggardCannotReviveACollectedPartition(t *testing.T) {
 	st.run(time.Second)
 	for _, a := range []*actor{st.actors["b"], st.actors["c"]} {
 		a.do(func() {
-			a.shard.Admin(st.now, &wire.AdminOp{Table: testTable, Kind: &wire.AdminOp_Collect{Collect: right}}, func(*wire.AdminResult) {})
+			a.shard.Admin(st.now, a.vouchedFor(right), func(*wire.AdminResult) {})
 		})
 	}
 	revived := func(name string) bool { g := st.holder(name, 200); return g.leads() && g.name.Partition == right.Id }

@@ -1102,7 +1102,8 @@ type AdminOp struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Table      uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
 	Hash       uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
-	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"` // if not zero, the partition must be at this generation
+	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`                  // if not zero, the partition must be at this generation
+	VouchedTo  uint64                 `protobuf:"fixed64,70,opt,name=vouched_to,json=vouchedTo,proto3" json:"vouched_to,omitempty"` // with collect: the run of the node to which control vouches that the partition has no other voters
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*AdminOp_Create
@@ -1171,6 +1172,13 @@ func (x *AdminOp) GetHash() uint64 {
 func (x *AdminOp) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *AdminOp) GetVouchedTo() uint64 {
+	if x != nil {
+		return x.VouchedTo
 	}
 	return 0
 }
@@ -2255,13 +2263,15 @@ const file_node_proto_rawDesc = "" +
 	"\fAdminRequest\x12&\n" +
 	"\x03ops\x18\x01 \x03(\v2\x14.heatsink.v1.AdminOpR\x03ops\"C\n" +
 	"\rAdminResponse\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.heatsink.v1.AdminResultR\aresults\"\xac\x06\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.heatsink.v1.AdminResultR\aresults\"\xcb\x06\n" +
 	"\aAdminOp\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\x124\n" +
+	"generation\x12\x1d\n" +
+	"\n" +
+	"vouched_to\x18F \x01(\x06R\tvouchedTo\x124\n" +
 	"\x06create\x18\x04 \x01(\v2\x1a.heatsink.v1.CreateReplicaH\x00R\x06create\x125\n" +
 	"\tconfigure\x18\x05 \x01(\v2\x15.heatsink.v1.SettingsH\x00R\tconfigure\x12*\n" +
 	"\x05split\x18\x06 \x01(\v2\x12.heatsink.v1.EmptyH\x00R\x05split\x12.\n" +

@@ -367,6 +367,7 @@ func (m *AdminOp) CloneVT() *AdminOp {
 	r.Table = m.Table
 	r.Hash = m.Hash
 	r.Generation = m.Generation
+	r.VouchedTo = m.VouchedTo
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isAdminOp_Kind }).CloneVT()
 	}
@@ -1348,6 +1349,9 @@ func (this *AdminOp) EqualVT(that *AdminOp) bool {
 		return false
 	}
 	if this.Generation != that.Generation {
+		return false
+	}
+	if this.VouchedTo != that.VouchedTo {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3097,6 +3101,14 @@ func (m *AdminOp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.VouchedTo != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.VouchedTo))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb1
+	}
 	if m.Generation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
 		i--
@@ -4558,6 +4570,9 @@ func (m *AdminOp) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Kind.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.VouchedTo != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7741,6 +7756,16 @@ func (m *AdminOp) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &AdminOp_Merge{Merge: v}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VouchedTo", wireType)
+			}
+			m.VouchedTo = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VouchedTo = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
