@@ -27,20 +27,39 @@ const (
 // watchStalls notices a disk that stalls. A worker that hangs can only be waiting for the disk too.
 // But a job may take seconds for want of a core, so it is the reads that are watched, and not the jobs.
 func (n *node) watchStalls() {
-	activities := []stall.Work{n.disk.Reads(), &n.syncer.busy}
+	writers := []*stall.Activity{&n.syncer.busy}
 	for _, w := range n.workers {
-		activities = append(activities, &w.busy)
+		writers = append(writers, &w.busy)
 	}
 	for ok := true; ok; ok = wait.For(n.life, stall.LookEvery) {
-		if n.disk.Plodded() { // the commit that fills a memtable waits for several syncs in a row
-			for _, a := range activities {
-				a.Forgive()
-			}
-		}
-		if stalled := stall.Look(n.disk.WaitingForRoom(), activities...); n.stalled.Swap(stalled) != stalled {
+		if stalled := lookForStall(n.disk.Reads(), writers, n.disk.Plodded(), n.disk.WaitingForRoom()); n.stalled.Swap(stalled) != stalled {
 			slog.Warn("the disk's state has changed", "stalled", stalled)
 		}
 	}
+}
+
+// lookForStall forgives the writers if a slow sync has ended, since the commit that fills a memtable waits for several in a row.
+// A read waits for none, so no sync excuses it.
+func lookForStall(reads *stall.Calls, writers []*stall.Activity, plodded, waitingForRoom bool) (stalled bool) {
+	work := []stall.Work{reads}
+	for _, w := range writers {
+		if plodded {
+			w.Forgive()
+		}
+		work = append(work, w)
+	}
+	return stall.Look(waitingForRoom, work...)
+}
+
+// longestShardWait is for the mesh's goroutine. A wait for the log doesn't count: slow disks hold
+// up each node at a different moment, and a leader whose disk alone is slow hands over for that.
+func (n *node) longestShardWait(now time.Duration) (longest time.Duration) {
+	for _, w := range n.workers {
+		turns := w.turns.Load()
+		hasWork := turns%2 == 1 || len(w.inbox.wake) > 0
+		longest = max(longest, w.pulse.Look(now, turns/2, hasWork && !n.disk.Frozen(0)))
+	}
+	return longest
 }
 
 // watchRoom notices a disk that fills. Compactions take room and give it back several times a second,

@@ -59,6 +59,7 @@ func (m *mesh) run() {
 		}
 		var slow bool
 		m.track(func(now time.Duration) {
+			m.tracker.ShardsWaited(now, m.node.longestShardWait(now))
 			m.tracker.RouterEchoed(time.Duration(m.echoed.Load()))
 			timer.Reset(m.tracker.Tick(now) - now)
 			m.late.Store(int64(m.tracker.Lateness()))

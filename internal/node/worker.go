@@ -36,6 +36,8 @@ type worker struct {
 	notices atomic.Int64  // in the inbox
 	ticket  atomic.Uint64 // the latest sync asked for
 	busy    stall.Activity
+	turns   atomic.Uint64 // begun and ended, so it is odd during one
+	pulse   peers.Pulse   // the mesh's
 }
 
 func newWorker(n *node) *worker {
@@ -76,6 +78,8 @@ func (w *worker) run(ctx context.Context) {
 func (w *worker) play() (next time.Duration, behind bool) {
 	w.busy.Begin()
 	defer w.busy.End()
+	w.turns.Add(1)
+	defer w.turns.Add(1)
 	unwritten := 0
 	w.events = w.inbox.takeEvents(w.events)
 	for _, e := range w.events {

@@ -53,7 +53,8 @@ func Run(ctx context.Context, cfg Config) error {
 	behind, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	go cluster.Follow(behind)
-	backend := newBackend(behind, control, dispatch.New(behind, dispatch.NewNetwork(behind, cluster.TLS(secrets.Node)), obs.Registry))
+	dispatcher := dispatch.New(behind, dispatch.NewNetwork(behind, cluster.TLS(secrets.Node)), obs.Registry)
+	backend := newBackend(behind, control, dispatcher)
 	backend.keys.explain = control.Explain
 	door, err := dynamo.NewServer(cfg.Door, backend, obs.Registry)
 	if err != nil {
@@ -77,7 +78,7 @@ func Run(ctx context.Context, cfg Config) error {
 	address := nameOf(cmp.Or(cfg.Advertise, listener.Addr().String()))
 	var reporting sync.WaitGroup
 	reporting.Go(func() {
-		client.Reporter{Role: wire.Process_ROUTER, Address: address, Ready: ready, Traffic: backend.takeTraffic}.Run(behind, control)
+		client.Reporter{Role: wire.Process_ROUTER, Address: address, Ready: ready, Traffic: backend.takeTraffic, OutOfReach: dispatcher.OutOfReach}.Run(behind, control)
 	})
 	defer func() { stop(); reporting.Wait() }()
 	slog.Info("router listening", "address", address)

@@ -21,10 +21,11 @@ const (
 
 // A Reporter tells control that a router or a control process is alive.
 type Reporter struct {
-	Role    wire.Process_Role
-	Address string
-	Ready   func() error
-	Traffic func() *wire.Traffic // since it was last called; nil for control
+	Role       wire.Process_Role
+	Address    string
+	Ready      func() error
+	Traffic    func() *wire.Traffic // since it was last called; nil for control
+	OutOfReach func() []string      // the nodes that a router can't use; nil for control
 }
 
 // Run reports until ctx ends. A router then says that it has stopped on purpose.
@@ -47,6 +48,9 @@ func (r Reporter) report(since *time.Time) *wire.MemberReport {
 	}
 	if r.Traffic != nil {
 		report.Traffic, report.SpanMs, *since = r.Traffic(), time.Since(*since).Milliseconds(), time.Now()
+	}
+	if r.OutOfReach != nil {
+		report.OutOfReach = r.OutOfReach()
 	}
 	return report
 }

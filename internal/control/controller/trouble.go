@@ -12,6 +12,9 @@ const statusTop = 20
 
 // ReportMember takes the report of a router or a control process.
 func (s *Controller) ReportMember(now time.Duration, report *wire.MemberReport) {
+	for _, address := range report.OutOfReach {
+		s.nodes.placement.SetOutOfReach(address, now)
+	}
 	s.processes.heard(now, report)
 	s.history.add(report.Traffic)
 	for _, part := range report.Traffic.GetTables() {

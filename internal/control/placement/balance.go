@@ -152,9 +152,9 @@ func (pl *plan) transfer(from *node, c choice) {
 	c.p.restUntil = pl.now + leaderRest
 }
 
-// mayLeadMore is false of a node that is busy with a repair, or whose network is no better.
-func (n *node) mayLeadMore(from *node) bool {
-	return n.condition == Up && n.traffic <= balanceTraffic && n.congestion.hasNetworkFor(&from.congestion)
+// mayLeadMore is false of a node that is busy with a repair, whose network is no better, or that a router can't reach.
+func (n *node) mayLeadMore(from *node, now time.Duration) bool {
+	return n.condition == Up && n.traffic <= balanceTraffic && n.congestion.hasNetworkFor(&from.congestion) && !n.harderToReach(from, now)
 }
 
 func (pl *plan) bestTransfer(n *node) (best choice) {
@@ -168,7 +168,7 @@ func (pl *plan) bestTransfer(n *node) (best choice) {
 			}
 			if n.condition == Draining {
 				best.consider(choice{p, to, 1 / (1 + to.led.total()), "its node is being drained"})
-			} else if to.mayLeadMore(n) && pl.now >= to.congestion.sparedUntil {
+			} else if to.mayLeadMore(n, pl.now) && pl.now >= to.congestion.sparedUntil {
 				best.consider(choice{p, to, gain(p.ledWeight(), n.led, to.led), "its node leads more than its share"})
 			}
 		}

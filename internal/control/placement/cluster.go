@@ -75,6 +75,7 @@ type node struct {
 	held, led        weight
 	traffic          int // of the moves that it sends or receives
 	congestion       congestion
+	outOfReachUntil  time.Duration // by some router's word
 	leaderImbalance  imbalance
 	replicaImbalance imbalance
 }

@@ -17,6 +17,8 @@ const (
 	reliefShare, reliefSteps = 1.0 / 3, 8
 	// sparedFor is how long it is then given no leaders for having too few by weight.
 	sparedFor = time.Minute
+	// outOfReachFor outlasts a few of a router's reports.
+	outOfReachFor = 5 * time.Second
 )
 
 // congestion is what a node has lately said of its queue, and of its network.
@@ -44,6 +46,19 @@ func (c *Cluster) SetCongestion(address string, queueing, pace time.Duration, sl
 	if g.reports == congestedReports {
 		g.confirmed = g.heard
 	}
+}
+
+// SetOutOfReach takes a router's word that it can't use the node.
+func (c *Cluster) SetOutOfReach(address string, now time.Duration) {
+	if n := c.byAddress[address]; n != nil {
+		n.outOfReachUntil = now + outOfReachFor
+	}
+}
+
+// harderToReach reports whether a leader that moved here would be lost to some router. Between two nodes that are
+// both out of somebody's reach there is nothing to choose, so a router that reaches none stops no balancing.
+func (n *node) harderToReach(from *node, now time.Duration) bool {
+	return now < n.outOfReachUntil && now >= from.outOfReachUntil
 }
 
 func (g *congestion) delay() time.Duration { return max(g.queueing, g.pace) }
@@ -88,7 +103,7 @@ func (pl *plan) bestRelief(n *node, least, most float64) (best choice) {
 			return
 		}
 		for _, to := range p.seats {
-			if lead := n.congestion.delay() - reliefRatio*to.congestion.delay(); to.mayLeadMore(n) && to.congestion.relieves(&n.congestion) {
+			if lead := n.congestion.delay() - reliefRatio*to.congestion.delay(); to.mayLeadMore(n, pl.now) && to.congestion.relieves(&n.congestion) {
 				best.consider(choice{p, to, heat * lead.Seconds(), "its node can't keep up"})
 			}
 		}

@@ -123,6 +123,11 @@ func (p *process) resume() {
 
 func (p *process) tick() {
 	wasSlow, wasLate := p.tracker.Slow(), p.tracker.Lateness()
+	var wait time.Duration
+	for _, k := range p.workers {
+		wait = max(wait, k.pulse.Look(p.now(), k.turns, k.awake))
+	}
+	p.tracker.ShardsWaited(p.now(), wait)
 	p.tracker.RouterEchoed(p.echoed)
 	p.after(p.until(p.tracker.Tick(p.now())), p.tick)
 	if late := p.tracker.Lateness(); late != wasLate {

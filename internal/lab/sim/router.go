@@ -30,7 +30,21 @@ type router struct {
 func newRouter(w *world, index int) *router {
 	r := &router{host: newHost(fmt.Sprint("r", index), w.RouterLink), w: w, shedder: heat.NewShedder(w.rng.Float64), tables: map[*table]*routing.Table{}}
 	r.core = routing.New(r, r.shedder, rand.New(rand.NewPCG(w.id(), 0)))
+	w.every(func() time.Duration { return reportEvery }, func() bool { r.report(); return true })
 	return r
+}
+
+// report tells control the only part of a router's report that it acts on.
+func (r *router) report() {
+	report := &wire.MemberReport{Member: &wire.Process{Address: r.address}, OutOfReach: r.core.OutOfReach()}
+	if len(report.OutOfReach) == 0 {
+		return
+	}
+	c := r.w.control
+	r.w.call(r.host, c.host, callTimeout, func(answer func(bytes int)) {
+		c.ReportMember(c.now(), report)
+		answer(0)
+	}, func(bool) {})
 }
 
 // now is never zero, which to a router means never.

@@ -30,6 +30,8 @@ type worker struct {
 	sampler  intake.Sampler
 	jobs     int // handed out
 
+	turns     uint64
+	pulse     peers.Pulse
 	awake     bool
 	busyUntil time.Duration // on the world's clock
 	alarm     time.Duration
@@ -64,7 +66,7 @@ func (k *worker) turn() {
 	k.sampler.BeginTurn()
 	behind := k.requests.Turn(func() time.Duration { return k.now() + max(0, k.busyUntil-k.w.now) }, k.serve, intake.Request.Refuse)
 	next := k.shard.Flush(k.now())
-	k.awake = false
+	k.awake, k.turns = false, k.turns+1
 	if behind || len(k.events) > 0 || k.view.HasNews() {
 		k.wake()
 	}

@@ -14,9 +14,10 @@ const (
 	staggerStep = 25 * time.Millisecond
 	// How long a new group's founder is left to get on with it.
 	founderGrace = 500 * time.Millisecond
-	// A follower asks to lead, and a leader agrees, at most this often: one router that is
-	// cut off from some nodes must not keep a group changing hands.
-	transferRequestInterval = 2 * time.Second
+	// A follower asks to lead this often, for as long as a router complains. The request may be lost, or come when the leader can't agree.
+	transferRequestInterval = 100 * time.Millisecond
+	// One that has asked keeps the leadership for this long: routers that are cut off from different nodes must not keep a group changing hands.
+	requestedTenure = 2 * time.Second
 )
 
 // An election decides whom a replica follows, when it campaigns, and which candidates Raft may see.
@@ -31,7 +32,8 @@ type election struct {
 
 	firstMoment         time.Duration // that its voters have left it to mint for
 	nextTransferRequest time.Duration
-	offeredTerm         uint64 // in which a leader last asked it to take over
+	tenureEnds          time.Duration // until then it doesn't hand over at another follower's request
+	offeredTerm         uint64        // in which a leader last asked it to take over
 }
 
 // searchInTurn starts a search, in which the live voters whose turns come first get to campaign first.
@@ -143,9 +145,12 @@ func (e *election) peerChanged(now time.Duration, replica uint64, was, is Peer) 
 	}
 }
 
-func (e *election) requestTransfer(now time.Duration, v *recovery) {
-	if e.leader != 0 && now >= e.nextTransferRequest && e.eligible(v) && e.host.MayLead() {
-		e.nextTransferRequest = now + transferRequestInterval
+func (e *election) requestTransfer(now time.Duration, from uint64, v *recovery) {
+	if e.leader == 0 || from != 0 && from != e.leader {
+		return
+	}
+	if now >= e.nextTransferRequest && e.eligible(v) && e.host.MayLead() {
+		e.nextTransferRequest, e.tenureEnds = now+transferRequestInterval+e.host.Delay(), now+requestedTenure
 		e.raft.TransferLeader(e.name.Replica)
 	}
 }

@@ -209,9 +209,10 @@ func (r *Replica) Reconsider(now time.Duration) {
 }
 
 // RequestTransfer asks the leader to hand over, on behalf of a router that can reach this replica and not that one.
-func (r *Replica) RequestTransfer(now time.Duration) {
+// It does nothing if the router names another leader than the present one. Zero names any.
+func (r *Replica) RequestTransfer(now time.Duration, from uint64) {
 	if r.lead == nil {
-		r.election.requestTransfer(now, r.recovery)
+		r.election.requestTransfer(now, from, r.recovery)
 	}
 }
 

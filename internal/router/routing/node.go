@@ -37,6 +37,7 @@ type node struct {
 	suspected        bool // at the last look
 	nextReview       time.Duration
 	probedOverdue    time.Duration
+	nextComplaint    time.Duration // of its link
 }
 
 // A Stream is one connection to a node, from dialling to failure.
@@ -342,11 +343,15 @@ func (r *Router) ping(n *node, s *Stream) {
 		wait = liveness.HotPingAfter
 	}
 	if len(s.tries) > 0 && n.link.Silence(r.now) == 0 && r.now-s.quietFrom >= wait+n.link.Allowance(liveness.PacedHops)/2 {
-		r.stats.Pings++
-		n.link.Expect(r.now)
-		s.ping = true
-		s.outbox.Wake()
+		r.sendPing(n, s)
 	}
+}
+
+func (r *Router) sendPing(n *node, s *Stream) {
+	r.stats.Pings++
+	n.link.Expect(r.now)
+	s.ping = true
+	s.outbox.Wake()
 }
 
 // review goes through the calls that wait for a node, and ends those that have no more reason to.
@@ -359,6 +364,7 @@ func (r *Router) review(n *node, s *Stream) {
 	}) {
 		r.turnAway(c)
 	}
+	r.complainOfLink(n, s)
 	suspected, hotSilent := n.silent(r.now, false), n.silent(r.now, true)
 	late := r.now - overdue - n.link.Allowance(liveness.PacedHops)
 	r.recall(s, func(c *call) bool {

@@ -19,7 +19,7 @@ const (
 // They go in rounds, and a round begins only when the last has ended. So what a router sends in search of
 // leaders is bounded by its connections, however many partitions have lost theirs, and falls as round trips grow.
 type probes struct {
-	waiting   []question // at most one for each hold, and one for an overdue try
+	waiting   []question // at most one for each hold, and one for an overdue try or each partition behind a bad link
 	underWay  int
 	nextRound time.Duration // not before, on a late network
 }
@@ -62,28 +62,15 @@ func (r *Router) sendProbes(n *node) {
 		}
 		c := &call{table: q.table, began: r.now, deadline: r.now + probeTimeout + n.link.Allowance(2), asker: q.asker}
 		c.to = target{q.table.routes.at(q.hash).route, n}
-		c.req = &wire.Request{Table: q.table.id, Hash: q.hash, Kind: wire.Request_PROBE, LeaderUnreachable: r.complains(q.asker, n)}
+		c.req = &wire.Request{Table: q.table.id, Hash: q.hash, Kind: wire.Request_PROBE}
+		if to := q.table.routes.at(q.hash); r.complains(q.asker, to.leader, n) {
+			c.req.LeaderUnreachable, c.req.UnreachableReplica = true, to.replicaOfLeader()
+			r.noteOutOfReach(to.leader)
+		}
 		r.stats.Probes++
 		p.underWay++
 		r.transmit(n, c)
 	}
-}
-
-// complains reports whether a follower is to be told that its leader doesn't answer this router.
-// A node may have fallen silent long ago and not been tried since, so it gets some probes first.
-// A router that has heard nobody can't blame any one: its complaints would all arrive as the network came back.
-func (r *Router) complains(h *hold, follower *node) bool {
-	if h == nil || r.now-h.began < strangersFor+r.account.Grace() || r.now < r.account.Rejoining(r.now) {
-		return false
-	}
-	leader := h.table.routes.at(h.hash).leader
-	if leader == nil || leader == follower {
-		return false
-	}
-	if leader.link.Pace() > 0 { // on a full link, TCP's backoff alone can keep a connection silent until it is replaced
-		return leader.silentFor(r.now) >= liveness.RedialAfter
-	}
-	return leader.silentFor(r.now) >= liveness.ComplainAfter
 }
 
 // probed takes the end of a probe.

@@ -72,13 +72,14 @@ type Router struct {
 	shedder *heat.Shedder
 	now     time.Duration
 
-	account   liveness.Account
-	capacity  capacity
-	nodes     map[string]*node
-	holds     map[holdKey]*hold
-	refreshes int // under way
-	agenda    agenda
-	stats     Stats
+	account    liveness.Account
+	capacity   capacity
+	nodes      map[string]*node
+	holds      map[holdKey]*hold
+	outOfReach map[string]time.Duration // when each of those nodes was last complained of
+	refreshes  int                      // under way
+	agenda     agenda
+	stats      Stats
 
 	watched  []*node       // those that owe an answer, or have a queue
 	nextBeat time.Duration // zero while there are none
@@ -89,7 +90,7 @@ type Router struct {
 
 // New returns a Router that knows no table. It gives the shedder the hints that it hears.
 func New(env Env, shedder *heat.Shedder, random *rand.Rand) *Router {
-	return &Router{env: env, shedder: shedder, random: random, nodes: map[string]*node{}, holds: map[holdKey]*hold{}}
+	return &Router{env: env, shedder: shedder, random: random, nodes: map[string]*node{}, holds: map[holdKey]*hold{}, outOfReach: map[string]time.Duration{}}
 }
 
 // nodeAt returns the node at an address. That opens no connection.

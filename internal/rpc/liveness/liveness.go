@@ -19,11 +19,13 @@ import (
 type Account struct {
 	links         []*Link
 	lateness      time.Duration // smoothed
-	peak          time.Duration // fading
+	peak          time.Duration // of the lateness that has stood; fading
+	feared        time.Duration // the same, by silence and single round trips, until the links prove to be on time
 	veryLateSince time.Duration // or zero
 	heard         time.Duration // the latest word on any link
 	deafUntil     time.Duration // the first word after the last time that there was none for deafAfter
 	reviewed      time.Duration
+	silenceCounts bool // as lateness, at the last Review
 	scratch       []time.Duration
 }
 
@@ -35,6 +37,7 @@ type Link struct {
 	reportedAt time.Duration // when it had it, at the earliest
 	owed       time.Duration // since when an answer is, or zero
 	used       time.Duration // when an answer was last expected or heard
+	slowSince  time.Duration // since when its round trips have been very late, or zero
 }
 
 // Add starts a link.
@@ -53,7 +56,7 @@ func (a *Account) Remove(l *Link) {
 func (a *Account) Lateness() time.Duration { return a.lateness }
 
 // Grace is how much longer than in calm this process should wait, for anything and anyone.
-func (a *Account) Grace() time.Duration { return graceFactor * a.peak }
+func (a *Account) Grace() time.Duration { return graceFactor * max(a.peak, a.feared) }
 
 // Review brings the sums up to date. Call it regularly while any answer is owed; a call that comes soon after the last costs nothing.
 func (a *Account) Review(now time.Duration) {
@@ -61,7 +64,7 @@ func (a *Account) Review(now time.Duration) {
 	if elapsed < reviewGap {
 		return
 	}
-	a.reviewed = now
+	a.reviewed, a.silenceCounts = now, a.silenceIsLateness(now)
 	late := max(0, a.reachedBy(now, 3, a.latenessOf)-jitter)
 	if late < slowAt {
 		a.veryLateSince = 0
@@ -77,8 +80,24 @@ func (a *Account) Review(now time.Duration) {
 	default:
 		a.lateness = approach(a.lateness, late, elapsed, fallTime)
 	}
-	a.peak = min(max(approach(a.peak, 0, elapsed, peakMemory), late, a.onset(now)), maxGrace/graceFactor)
+	fade := func(was, is time.Duration) time.Duration {
+		return min(max(approach(was, 0, elapsed, peakMemory), is), maxGrace/graceFactor)
+	}
+	a.peak = fade(a.peak, a.reachedBy(now, 3, (*Link).standing)-jitter)
+	a.feared = fade(a.feared, max(late, a.onset(now)))
+	if a.onTime(now) {
+		a.feared = 0
+	}
 }
+
+// onTime reports whether the links all answer promptly, or nearly all if they are many. The end of a cut looks for a moment like the
+// onset of an overload: some links are still silent, and the others bring old echoes. That must not put off the next election by seconds.
+func (a *Account) onTime(now time.Duration) bool {
+	return a.reachedBy(now, 1, func(l *Link) time.Duration { return max(l.trips.excess(l.trips.latest), l.Silence(now)) }) <= PaceFrom
+}
+
+// standing is the part of the link's round trips that is a queue, and has lasted.
+func (l *Link) standing() time.Duration { return l.trips.excess(l.trips.standing.value()) }
 
 // onset is the lateness by single round trips, while several links are silent. A queue that fills at once drops packets before any
 // lateness has stood, and their links would be given up for it. With no silence it may be a hiccup, and there is nobody to wait for.
@@ -92,14 +111,35 @@ func (a *Account) onset(now time.Duration) time.Duration {
 // latenessOf takes a link's silence for a round trip that is at least so late, but only up to the latest word from anyone.
 // One that hears nobody can't tell a late network from being cut off: see BlackoutGrace.
 func (a *Account) latenessOf(l *Link) time.Duration {
-	return max(l.trips.excess(l.trips.standing.value()), min(l.Silence(a.heard), maxGrace/graceFactor))
+	if !a.silenceCounts {
+		return l.standing()
+	}
+	return max(l.standing(), min(l.Silence(a.heard), maxGrace/graceFactor))
 }
+
+// silenceIsLateness reports whether there is reason to blame the network for the links that are silent: they are many, or one
+// that answers is late. A few may just be dead, paused or cut off, and to wait longer for them would put their elections off.
+func (a *Account) silenceIsLateness(now time.Duration) bool {
+	silent := 0
+	for _, l := range a.links {
+		switch {
+		case !l.inUse(now):
+		case l.Silence(a.heard) > 0:
+			silent++
+		case l.Late():
+			return true
+		}
+	}
+	return silent >= manyPeers
+}
+
+func (l *Link) inUse(now time.Duration) bool { return l.used != 0 && now-l.used < inUseFor }
 
 // reachedBy returns the value that so many quarters of the links in use reach.
 func (a *Account) reachedBy(now time.Duration, quarters int, value func(*Link) time.Duration) time.Duration {
 	a.scratch = a.scratch[:0]
 	for _, l := range a.links {
-		if l.used != 0 && now-l.used < inUseFor {
+		if l.inUse(now) {
 			a.scratch = append(a.scratch, value(l))
 		}
 	}
@@ -212,6 +252,18 @@ func (l *Link) Absent() { l.used = 0 }
 func (l *Link) Time(now, roundTrip time.Duration) {
 	l.reportedAt = now - roundTrip
 	l.trips.add(now, max(roundTrip, 0))
+	// Against the quickest trip, however long that is: a path that has always been long is not bad.
+	if excess := roundTrip - l.trips.quickest.value(); excess < slowAt/slowRatio {
+		l.slowSince = 0
+	} else if excess >= slowAt && l.slowSince == 0 {
+		l.slowSince = now
+	}
+}
+
+// Bad reports whether this link alone is very late: neither end is so on its other links.
+// Only round trips that began after the first slow one count, so that one stall of either end is no evidence.
+func (l *Link) Bad(now time.Duration) bool {
+	return l.slowSince != 0 && l.reportedAt >= l.slowSince+badAfter && l.inUse(now) && l.Lateness() < slowAt/slowRatio
 }
 
 // Path is how long a round trip to the other process and one from there to its peers take, without their queues.
@@ -232,7 +284,7 @@ func (l *Link) Path() time.Duration {
 // Congested reports whether the link is paced, and its own round trips show a queue too.
 // The pace alone doesn't: after an outage it follows from the silence of links that have yet to come back.
 func (l *Link) Congested() bool {
-	return l.Pace() > 0 && l.trips.excess(l.trips.standing.value()) > PaceFrom
+	return l.Pace() > 0 && l.standing() > PaceFrom
 }
 
 // Late reports whether the link's latest round trip shows a queue, which need not have lasted.

@@ -42,6 +42,8 @@ const (
 	slowAt, slowRatio = 150 * time.Millisecond, 5
 	// Those that are late too have noticed it after this long.
 	noticeTime = 500 * time.Millisecond
+	// A link that alone has been that late for this long is bad. By then either end would have said if all of its links were.
+	badAfter = 300 * time.Millisecond
 
 	graceFactor, maxGrace = 8, 5 * time.Second
 	// Fewer peers than this may well fail together by themselves.

@@ -143,13 +143,14 @@ type Ping struct {
 	Lease         int64                  `protobuf:"varint,4,opt,name=lease,proto3" json:"lease,omitempty"`   // for so long after the echoed ping arrived, the sender won't give its sender up
 	Breaks        uint64                 `protobuf:"varint,5,opt,name=breaks,proto3" json:"breaks,omitempty"` // changes when the sender gives the receiver up, takes it back, or loses a message to it
 	WallMs        int64                  `protobuf:"varint,6,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`
-	PassedMs      int64                  `protobuf:"varint,12,opt,name=passed_ms,json=passedMs,proto3" json:"passed_ms,omitempty"` // a date that has surely passed, or zero: see clock.Passed
-	Watching      bool                   `protobuf:"varint,7,opt,name=watching,proto3" json:"watching,omitempty"`                  // the sender shares a group with the receiver
-	Urgent        bool                   `protobuf:"varint,8,opt,name=urgent,proto3" json:"urgent,omitempty"`                      // answer at once
-	Needless      bool                   `protobuf:"varint,9,opt,name=needless,proto3" json:"needless,omitempty"`                  // the sender has no traffic that depends on the receiver; if neither has, they ping less often
-	Held          int64                  `protobuf:"varint,10,opt,name=held,proto3" json:"held,omitempty"`                         // since the echoed ping arrived
-	Lateness      int64                  `protobuf:"varint,11,opt,name=lateness,proto3" json:"lateness,omitempty"`                 // the sender's; see package liveness
-	Stalling      bool                   `protobuf:"varint,30,opt,name=stalling,proto3" json:"stalling,omitempty"`                 // its disk is slow, and if that lasts it will fall silent on purpose
+	PassedMs      int64                  `protobuf:"varint,12,opt,name=passed_ms,json=passedMs,proto3" json:"passed_ms,omitempty"`    // a date that has surely passed, or zero: see clock.Passed
+	Watching      bool                   `protobuf:"varint,7,opt,name=watching,proto3" json:"watching,omitempty"`                     // the sender shares a group with the receiver
+	Urgent        bool                   `protobuf:"varint,8,opt,name=urgent,proto3" json:"urgent,omitempty"`                         // answer at once
+	Needless      bool                   `protobuf:"varint,9,opt,name=needless,proto3" json:"needless,omitempty"`                     // the sender has no traffic that depends on the receiver; if neither has, they ping less often
+	Held          int64                  `protobuf:"varint,10,opt,name=held,proto3" json:"held,omitempty"`                            // since the echoed ping arrived
+	Lateness      int64                  `protobuf:"varint,11,opt,name=lateness,proto3" json:"lateness,omitempty"`                    // the sender's; see package liveness
+	ShardWait     int64                  `protobuf:"varint,13,opt,name=shard_wait,json=shardWait,proto3" json:"shard_wait,omitempty"` // how long work has lately waited for the sender's slowest shard
+	Stalling      bool                   `protobuf:"varint,30,opt,name=stalling,proto3" json:"stalling,omitempty"`                    // its disk is slow, and if that lasts it will fall silent on purpose
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -264,6 +265,13 @@ func (x *Ping) GetHeld() int64 {
 func (x *Ping) GetLateness() int64 {
 	if x != nil {
 		return x.Lateness
+	}
+	return 0
+}
+
+func (x *Ping) GetShardWait() int64 {
+	if x != nil {
+		return x.ShardWait
 	}
 	return 0
 }
@@ -1930,7 +1938,7 @@ const file_node_proto_rawDesc = "" +
 	"\bIdentity\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x06R\x05store\x12\x12\n" +
-	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xcd\x02\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xec\x02\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12\x1b\n" +
 	"\techo_boot\x18\x02 \x01(\x06R\bechoBoot\x12\x12\n" +
@@ -1944,7 +1952,9 @@ const file_node_proto_rawDesc = "" +
 	"\bneedless\x18\t \x01(\bR\bneedless\x12\x12\n" +
 	"\x04held\x18\n" +
 	" \x01(\x03R\x04held\x12\x1a\n" +
-	"\blateness\x18\v \x01(\x03R\blateness\x12\x1a\n" +
+	"\blateness\x18\v \x01(\x03R\blateness\x12\x1d\n" +
+	"\n" +
+	"shard_wait\x18\r \x01(\x03R\tshardWait\x12\x1a\n" +
 	"\bstalling\x18\x1e \x01(\bR\bstalling\"\xdc\x01\n" +
 	"\tPeerBatch\x12-\n" +
 	"\x06sender\x18\x02 \x01(\v2\x15.heatsink.v1.IdentityR\x06sender\x12\x18\n" +

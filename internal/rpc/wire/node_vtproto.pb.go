@@ -57,6 +57,7 @@ func (m *Ping) CloneVT() *Ping {
 	r.Needless = m.Needless
 	r.Held = m.Held
 	r.Lateness = m.Lateness
+	r.ShardWait = m.ShardWait
 	r.Stalling = m.Stalling
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -740,6 +741,9 @@ func (this *Ping) EqualVT(that *Ping) bool {
 		return false
 	}
 	if this.PassedMs != that.PassedMs {
+		return false
+	}
+	if this.ShardWait != that.ShardWait {
 		return false
 	}
 	if this.Stalling != that.Stalling {
@@ -1967,6 +1971,11 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.ShardWait != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardWait))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.PassedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassedMs))
@@ -3741,6 +3750,9 @@ func (m *Ping) SizeVT() (n int) {
 	if m.PassedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PassedMs))
 	}
+	if m.ShardWait != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShardWait))
+	}
 	if m.Stalling {
 		n += 3
 	}
@@ -4797,6 +4809,25 @@ func (m *Ping) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PassedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardWait", wireType)
+			}
+			m.ShardWait = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardWait |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

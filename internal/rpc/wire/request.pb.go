@@ -377,30 +377,31 @@ func (x *ReplyBatch) GetGapNs() int64 {
 // by a split finds its new partition on the same node.
 // Admission reads everything but the body.
 type Request struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Id                uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // unique on its stream
-	Table             uint64                 `protobuf:"fixed64,2,opt,name=table,proto3" json:"table,omitempty"`
-	Hash              uint64                 `protobuf:"fixed64,3,opt,name=hash,proto3" json:"hash,omitempty"`
-	Kind              Request_Kind           `protobuf:"varint,4,opt,name=kind,proto3,enum=heatsink.v1.Request_Kind" json:"kind,omitempty"`
-	Key               []byte                 `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"` // the item's encoded primary key
-	Body              []byte                 `protobuf:"bytes,6,opt,name=body,proto3" json:"body,omitempty"`
-	RequestId         []byte                 `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`                           // writes only
-	SignedMs          int64                  `protobuf:"varint,45,opt,name=signed_ms,json=signedMs,proto3" json:"signed_ms,omitempty"`                            // writes only: the date of the client's signature, in Unix milliseconds; zero if there is none
-	Strong            bool                   `protobuf:"varint,8,opt,name=strong,proto3" json:"strong,omitempty"`                                                 // reads only
-	Units             uint32                 `protobuf:"varint,9,opt,name=units,proto3" json:"units,omitempty"`                                                   // the least that it can cost
-	Generation        uint64                 `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`                                        // of the router's descriptor; if it is old, the reply corrects it
-	TimeoutMs         uint32                 `protobuf:"varint,11,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`                         // how long the router will still wait
-	WaitedMs          uint32                 `protobuf:"varint,15,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`                            // how long ago it arose, if a failover, a pause or an earlier try has held it up
-	Stale             bool                   `protobuf:"varint,32,opt,name=stale,proto3" json:"stale,omitempty"`                                                  // it was caught in an outage that lasted longer than a failover
-	Retry             bool                   `protobuf:"varint,12,opt,name=retry,proto3" json:"retry,omitempty"`                                                  // an earlier attempt may have applied
-	Heat              float32                `protobuf:"fixed32,13,opt,name=heat,proto3" json:"heat,omitempty"`                                                   // what the router was last told of this key; zero if cold
-	Shed              float32                `protobuf:"fixed32,21,opt,name=shed,proto3" json:"shed,omitempty"`                                                   // how many requests like this the router refuses for each that it sends
-	LeaderUnreachable bool                   `protobuf:"varint,14,opt,name=leader_unreachable,json=leaderUnreachable,proto3" json:"leader_unreachable,omitempty"` // sent to a follower because the leader doesn't answer this router
-	Readers           uint32                 `protobuf:"varint,30,opt,name=readers,proto3" json:"readers,omitempty"`                                              // the clients that a shared GET is made for; zero if it isn't shared. Units and shed are for each
-	Noticed           bool                   `protobuf:"varint,31,opt,name=noticed,proto3" json:"noticed,omitempty"`                                              // a Notice of it has been sent, so it is no news of its key
-	Timed             bool                   `protobuf:"varint,40,opt,name=timed,proto3" json:"timed,omitempty"`                                                  // the reply is to say where the time went
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Id                 uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // unique on its stream
+	Table              uint64                 `protobuf:"fixed64,2,opt,name=table,proto3" json:"table,omitempty"`
+	Hash               uint64                 `protobuf:"fixed64,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	Kind               Request_Kind           `protobuf:"varint,4,opt,name=kind,proto3,enum=heatsink.v1.Request_Kind" json:"kind,omitempty"`
+	Key                []byte                 `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"` // the item's encoded primary key
+	Body               []byte                 `protobuf:"bytes,6,opt,name=body,proto3" json:"body,omitempty"`
+	RequestId          []byte                 `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`                              // writes only
+	SignedMs           int64                  `protobuf:"varint,45,opt,name=signed_ms,json=signedMs,proto3" json:"signed_ms,omitempty"`                               // writes only: the date of the client's signature, in Unix milliseconds; zero if there is none
+	Strong             bool                   `protobuf:"varint,8,opt,name=strong,proto3" json:"strong,omitempty"`                                                    // reads only
+	Units              uint32                 `protobuf:"varint,9,opt,name=units,proto3" json:"units,omitempty"`                                                      // the least that it can cost
+	Generation         uint64                 `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`                                           // of the router's descriptor; if it is old, the reply corrects it
+	TimeoutMs          uint32                 `protobuf:"varint,11,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`                            // how long the router will still wait
+	WaitedMs           uint32                 `protobuf:"varint,15,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`                               // how long ago it arose, if a failover, a pause or an earlier try has held it up
+	Stale              bool                   `protobuf:"varint,32,opt,name=stale,proto3" json:"stale,omitempty"`                                                     // it was caught in an outage that lasted longer than a failover
+	Retry              bool                   `protobuf:"varint,12,opt,name=retry,proto3" json:"retry,omitempty"`                                                     // an earlier attempt may have applied
+	Heat               float32                `protobuf:"fixed32,13,opt,name=heat,proto3" json:"heat,omitempty"`                                                      // what the router was last told of this key; zero if cold
+	Shed               float32                `protobuf:"fixed32,21,opt,name=shed,proto3" json:"shed,omitempty"`                                                      // how many requests like this the router refuses for each that it sends
+	LeaderUnreachable  bool                   `protobuf:"varint,14,opt,name=leader_unreachable,json=leaderUnreachable,proto3" json:"leader_unreachable,omitempty"`    // sent to a follower because the leader doesn't answer this router
+	UnreachableReplica uint64                 `protobuf:"varint,50,opt,name=unreachable_replica,json=unreachableReplica,proto3" json:"unreachable_replica,omitempty"` // which leader that is, since it may have been replaced already; zero for whoever leads
+	Readers            uint32                 `protobuf:"varint,30,opt,name=readers,proto3" json:"readers,omitempty"`                                                 // the clients that a shared GET is made for; zero if it isn't shared. Units and shed are for each
+	Noticed            bool                   `protobuf:"varint,31,opt,name=noticed,proto3" json:"noticed,omitempty"`                                                 // a Notice of it has been sent, so it is no news of its key
+	Timed              bool                   `protobuf:"varint,40,opt,name=timed,proto3" json:"timed,omitempty"`                                                     // the reply is to say where the time went
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -557,6 +558,13 @@ func (x *Request) GetLeaderUnreachable() bool {
 		return x.LeaderUnreachable
 	}
 	return false
+}
+
+func (x *Request) GetUnreachableReplica() uint64 {
+	if x != nil {
+		return x.UnreachableReplica
+	}
+	return 0
 }
 
 func (x *Request) GetReaders() uint32 {
@@ -893,7 +901,7 @@ const file_request_proto_rawDesc = "" +
 	"\bstamp_ns\x18\a \x01(\x03R\astampNs\x12\x1f\n" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
 	"latenessNs\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xed\x04\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\x9e\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -917,7 +925,8 @@ const file_request_proto_rawDesc = "" +
 	"\x05retry\x18\f \x01(\bR\x05retry\x12\x12\n" +
 	"\x04heat\x18\r \x01(\x02R\x04heat\x12\x12\n" +
 	"\x04shed\x18\x15 \x01(\x02R\x04shed\x12-\n" +
-	"\x12leader_unreachable\x18\x0e \x01(\bR\x11leaderUnreachable\x12\x18\n" +
+	"\x12leader_unreachable\x18\x0e \x01(\bR\x11leaderUnreachable\x12/\n" +
+	"\x13unreachable_replica\x182 \x01(\x04R\x12unreachableReplica\x12\x18\n" +
 	"\areaders\x18\x1e \x01(\rR\areaders\x12\x18\n" +
 	"\anoticed\x18\x1f \x01(\bR\anoticed\x12\x14\n" +
 	"\x05timed\x18( \x01(\bR\x05timed\":\n" +

@@ -129,6 +129,7 @@ func (m *Request) CloneVT() *Request {
 	r.Heat = m.Heat
 	r.Shed = m.Shed
 	r.LeaderUnreachable = m.LeaderUnreachable
+	r.UnreachableReplica = m.UnreachableReplica
 	r.Readers = m.Readers
 	r.Noticed = m.Noticed
 	r.Timed = m.Timed
@@ -457,6 +458,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.SignedMs != that.SignedMs {
+		return false
+	}
+	if this.UnreachableReplica != that.UnreachableReplica {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -845,6 +849,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnreachableReplica != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreachableReplica))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.SignedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignedMs))
@@ -1409,6 +1420,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.SignedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SignedMs))
+	}
+	if m.UnreachableReplica != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreachableReplica))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2458,6 +2472,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SignedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableReplica", wireType)
+			}
+			m.UnreachableReplica = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreachableReplica |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

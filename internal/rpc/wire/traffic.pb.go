@@ -325,6 +325,7 @@ type MemberReport struct {
 	Stopping      bool                   `protobuf:"varint,2,opt,name=stopping,proto3" json:"stopping,omitempty"`           // a router that says so is forgotten
 	SpanMs        int64                  `protobuf:"varint,3,opt,name=span_ms,json=spanMs,proto3" json:"span_ms,omitempty"` // that the traffic was counted over
 	Traffic       *Traffic               `protobuf:"bytes,4,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	OutOfReach    []string               `protobuf:"bytes,20,rep,name=out_of_reach,json=outOfReach,proto3" json:"out_of_reach,omitempty"` // the nodes that a router has had relieved of leaders, and still can't use
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -383,6 +384,13 @@ func (x *MemberReport) GetSpanMs() int64 {
 func (x *MemberReport) GetTraffic() *Traffic {
 	if x != nil {
 		return x.Traffic
+	}
+	return nil
+}
+
+func (x *MemberReport) GetOutOfReach() []string {
+	if x != nil {
+		return x.OutOfReach
 	}
 	return nil
 }
@@ -804,12 +812,14 @@ const file_traffic_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1a\n" +
 	"\brequests\x18\x04 \x01(\x01R\brequests\x12\x18\n" +
-	"\arefused\x18\x05 \x01(\x01R\arefused\"\xa1\x01\n" +
+	"\arefused\x18\x05 \x01(\x01R\arefused\"\xc3\x01\n" +
 	"\fMemberReport\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.heatsink.v1.ProcessR\x06member\x12\x1a\n" +
 	"\bstopping\x18\x02 \x01(\bR\bstopping\x12\x17\n" +
 	"\aspan_ms\x18\x03 \x01(\x03R\x06spanMs\x12.\n" +
-	"\atraffic\x18\x04 \x01(\v2\x14.heatsink.v1.TrafficR\atraffic\"\xd4\x01\n" +
+	"\atraffic\x18\x04 \x01(\v2\x14.heatsink.v1.TrafficR\atraffic\x12 \n" +
+	"\fout_of_reach\x18\x14 \x03(\tR\n" +
+	"outOfReach\"\xd4\x01\n" +
 	"\aProcess\x12-\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x19.heatsink.v1.Process.RoleR\x04role\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x18\n" +

@@ -109,6 +109,11 @@ func (m *MemberReport) CloneVT() *MemberReport {
 	r.Stopping = m.Stopping
 	r.SpanMs = m.SpanMs
 	r.Traffic = m.Traffic.CloneVT()
+	if rhs := m.OutOfReach; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OutOfReach = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -392,6 +397,15 @@ func (this *MemberReport) EqualVT(that *MemberReport) bool {
 	}
 	if !this.Traffic.EqualVT(that.Traffic) {
 		return false
+	}
+	if len(this.OutOfReach) != len(that.OutOfReach) {
+		return false
+	}
+	for i, vx := range this.OutOfReach {
+		vy := that.OutOfReach[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -815,6 +829,17 @@ func (m *MemberReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OutOfReach) > 0 {
+		for iNdEx := len(m.OutOfReach) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OutOfReach[iNdEx])
+			copy(dAtA[i:], m.OutOfReach[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OutOfReach[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
 	}
 	if m.Traffic != nil {
 		size, err := m.Traffic.MarshalToSizedBufferVT(dAtA[:i])
@@ -1299,6 +1324,12 @@ func (m *MemberReport) SizeVT() (n int) {
 	if m.Traffic != nil {
 		l = m.Traffic.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.OutOfReach) > 0 {
+		for _, s := range m.OutOfReach {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2059,6 +2090,38 @@ func (m *MemberReport) UnmarshalVT(dAtA []byte) error {
 			if err := m.Traffic.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutOfReach", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OutOfReach = append(m.OutOfReach, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

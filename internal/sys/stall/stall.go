@@ -66,9 +66,6 @@ func (c *Calls) Begin() (era uint32) {
 // End comes after it, with what Begin returned.
 func (c *Calls) End(era uint32) { c.underWay[era%2].Add(-1) }
 
-// Forgive is as for an Activity.
-func (c *Calls) Forgive() { c.looks = 0 }
-
 // look returns for how many looks the oldest call has been going on.
 func (c *Calls) look() int {
 	if next := c.era.Load() + 1; c.underWay[next%2].Load() == 0 {
@@ -82,7 +79,6 @@ func (c *Calls) look() int {
 
 // Work is an Activity, or Calls.
 type Work interface {
-	Forgive()
 	look() int
 }
 

@@ -1,0 +1,123 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// One node of six can't be reached by routers for a minute, while nodes and control reach it as usual.
+// Its partitions are handed to others within two seconds. They must then stay there: one fault costs one failover.
+func TestANodeThatRoutersCannotReachIsGivenNoLeaders(t *testing.T) {
+	t.Parallel()
+	const cutAt, settled, lasting = 2 * time.Second, 6 * time.Second, 60 * time.Second
+	for name, cutRouters := range map[string]int{"all routers": 3, "one router": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := Scenario{
+				Seed: 1, Cluster: Cluster{Nodes: 6, Routers: 3, Ceiling: 500},
+				ReadBudget: 1000, WriteBudget: 1000, Partitions: 24,
+				Traffic: Traffic{Duration: cutAt + lasting, Writes: 0.5, Cold: 200},
+			}
+			p := &performance{world: newWorld(s.Seed, nil), Record: &Record{Scenario: s}}
+			p.workLimit = 1 << 40
+			p.every(func() time.Duration { return 10 * ms }, func() bool {
+				if p.began == 0 || p.now < p.began+cutAt {
+					return true
+				}
+				victim := p.ranks[1]
+				p.troubles.add(victim)
+				for _, r := range p.routers[:cutRouters] {
+					p.faults.later(lasting, p.faults.cutBothWays(victim.host, r.host))
+				}
+				return false
+			})
+			p.judge(p.play)
+
+			var failed, slow int
+			var longest, last time.Duration
+			for _, o := range p.Outcomes {
+				if took := o.Decided - o.At; o.At > settled && (!o.Admitted || took > 1500*ms) {
+					slow, longest, last = slow+1, max(longest, took), o.At
+					if !o.Admitted {
+						failed++
+					}
+				}
+			}
+			if slow > 0 {
+				t.Errorf("long after the cut began, %d of %d requests took over 1.5 s or failed (%d failed). The longest took %v, and the last came %v into the cut",
+					slow, len(p.Outcomes), failed, longest.Round(ms), (last - cutAt).Round(ms))
+			}
+		})
+	}
+}
+
+// playLastingFault has something befall a cluster of six for good, two seconds into half a minute of ordinary traffic.
+func playLastingFault(begin func(p *performance, victim *machine)) *performance {
+	s := Scenario{
+		Seed: 1, Cluster: Cluster{Nodes: 6, Routers: 3, Ceiling: 500},
+		ReadBudget: 1000, WriteBudget: 1000, Partitions: 24,
+		Traffic: Traffic{Duration: 30 * time.Second, Writes: 0.5, Cold: 200},
+	}
+	p := &performance{world: newWorld(s.Seed, nil), Record: &Record{Scenario: s}}
+	p.workLimit = 1 << 40
+	p.every(func() time.Duration { return 10 * ms }, func() bool {
+		waiting := p.began == 0 || p.now < p.began+2*time.Second
+		if !waiting {
+			p.troubles.add(p.ranks[1])
+			begin(p, p.ranks[1])
+		}
+		return waiting
+	})
+	p.Result = p.judge(p.play)
+	return p
+}
+
+// Each of these nodes answers its peers' pings on time.
+func TestALeaderThatIsOnlySlowIsReplacedAndNotGivenTheJobAgain(t *testing.T) {
+	t.Parallel()
+	const settled, prompt = 8 * time.Second, 250 * ms
+	for name, begin := range map[string]func(*performance, *machine){
+		"its shards are starved": func(_ *performance, m *machine) { m.stall = time.Second },
+		"its link to a router is bad": func(p *performance, m *machine) {
+			p.network.path(m.host, p.routers[0].host).delay = 700 * ms
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := playLastingFault(begin)
+			slow, last := 0, time.Duration(0)
+			for _, o := range p.Outcomes {
+				if o.At > settled && (!o.Admitted || o.Decided-o.At > prompt) {
+					slow, last = slow+1, o.At
+				}
+			}
+			if slow > 0 {
+				t.Errorf("%d of %d requests failed or took over %v, the last at %v", slow, len(p.Outcomes), prompt, last.Round(ms))
+			}
+		})
+	}
+}
+
+func TestLeadersThatAreAllEquallySlowStay(t *testing.T) {
+	t.Parallel()
+	for name, begin := range map[string]func(*performance, *machine){
+		"all shards are starved": func(_ *performance, m *machine) { m.stall = 600 * ms },
+		"all of a router's links are bad": func(p *performance, m *machine) {
+			p.network.path(m.host, p.routers[0].host).delay = 700 * ms
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var before int
+			p := playLastingFault(func(p *performance, _ *machine) {
+				before, p.control.restrained = p.votes, true
+				for _, m := range p.machines {
+					begin(p, m)
+				}
+			})
+			if votes := p.votes - before; votes > 0 {
+				t.Errorf("%d votes were asked for", votes)
+			}
+		})
+	}
+}

@@ -1,0 +1,42 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"heatsink/internal/sys/stall"
+	"heatsink/internal/sys/wait"
+)
+
+func TestSlowSyncsExcuseAWriterButNotAReadThatHangs(t *testing.T) {
+	reads, writer := new(stall.Calls), new(stall.Activity)
+	stallsSoon := func() (stalled bool) {
+		for range 8 {
+			stalled = lookForStall(reads, []*stall.Activity{writer}, true, false)
+		}
+		return stalled
+	}
+	if writer.Begin(); stallsSoon() {
+		t.Error("a commit that waits for one slow sync after another was taken for a stall")
+	}
+	if reads.Begin(); !stallsSoon() {
+		t.Error("a read that hangs went unnoticed")
+	}
+}
+
+func TestANodeWhoseShardIsStarvedHandsOver(t *testing.T) {
+	c := newTrio(t)
+	starved := c.nodes[0]
+	c.handTo(starved)
+	// Each turn is too short to pass for a stall, and pings are answered throughout.
+	inbox := starved.workerOf(testTable).inbox
+	var dawdle func(time.Duration)
+	dawdle = func(time.Duration) {
+		if wait.For(t.Context(), time.Second) {
+			inbox.post(dawdle)
+		}
+	}
+	inbox.post(dawdle)
+	c.eventually("it knows that it is slow", func() bool { return starved.currentConditions().Slow })
+	c.eventually("another leads", func() bool { return c.status(c.nodes[1]).GetLeading() || c.status(c.nodes[2]).GetLeading() })
+}

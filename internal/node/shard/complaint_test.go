@@ -1,0 +1,63 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"heatsink/internal/rpc/wire"
+)
+
+// complain plays a router that can't reach a replica, and says so to a follower for a while.
+func (st *stage) complain(to string, ofReplica uint64, d time.Duration) {
+	const gap = 32 * time.Millisecond
+	for range d / gap {
+		st.send(to, &wire.Request{Table: testTable, Hash: 1, Kind: wire.Request_PROBE, LeaderUnreachable: true, UnreachableReplica: ofReplica})
+		st.run(gap)
+	}
+}
+
+func (st *stage) wantLeader(name, when string) {
+	st.t.Helper()
+	if got := st.leader(1); got != name {
+		st.t.Fatalf("%s, %q leads, not %q", when, got, name)
+	}
+}
+
+func TestARequestToLeadIsRepeatedUntilItIsHeard(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.run(5 * time.Second)
+	st.drop = func(_, _ string, m *wire.PeerMessage) bool {
+		return raftpb.MessageType(m.GetRaft().GetType()) == raftpb.MsgTransferLeader
+	}
+	st.complain("b", 1, 100*time.Millisecond)
+	st.drop = nil
+	st.complain("b", 1, 200*time.Millisecond)
+	st.wantLeader("b", "soon after its first request was lost")
+}
+
+func TestANewLeaderThatARouterCannotReachHandsOverAtOnce(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.admin(1, &wire.AdminOp{Kind: &wire.AdminOp_TransferToStore{TransferToStore: st.actors["c"].self.Store}})
+	st.run(50 * time.Millisecond)
+	st.complain("b", 3, 200*time.Millisecond)
+	st.wantLeader("b", "after a complaint")
+}
+
+func TestAComplaintOfAFormerLeaderMovesNothing(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.admin(1, &wire.AdminOp{Kind: &wire.AdminOp_TransferToStore{TransferToStore: st.actors["c"].self.Store}})
+	st.run(5 * time.Second)
+	st.complain("b", 1, 200*time.Millisecond)
+	st.wantLeader("c", "after a complaint of its predecessor")
+}
+
+func TestRoutersThatDisagreeMoveALeaderOnlyNowAndThen(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.complain("b", 1, 200*time.Millisecond)
+	st.complain("a", 2, 1500*time.Millisecond)
+	st.wantLeader("b", "within the tenure that it asked for")
+	st.complain("a", 2, time.Second)
+	st.wantLeader("a", "after that")
+}
