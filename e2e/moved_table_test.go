@@ -9,15 +9,11 @@ import (
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	. "heatsink/internal/lab/e2etest"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/lab/workload"
 )
 
 // The first router has used the table. Its only partition then moves to other nodes, and control goes down.
 func TestARouterServesAMovedTableWithControlDown(t *testing.T) {
-	if knownbug.FailsSlowly(t, "H15") {
-		return
-	}
 	t.Parallel()
 	rig := Start(t, cluster.Config{Nodes: 6, Ceiling: RoomyCeiling}, Roomy)
 	ms, ctx := rig.Machines, Patiently(t)

@@ -296,6 +296,7 @@ func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.
 	}
 	return decide(ctx, l, func(st *controller.Controller, _ time.Duration) (*wire.Changes, error) {
 		changes := st.Changes(request.Cursor)
+		changes.Nodes, changes.NodesDigest = st.NodeAddresses(request.NodesDigest)
 		s.time.tellRouter(changes)
 		return changes, nil
 	})

@@ -50,13 +50,16 @@ func (b *backend) Clock() *clock.Clock { return &b.date }
 
 // watch is all that an idle router does: one long poll, whatever the number of tables.
 func (b *backend) watch(ctx context.Context) {
-	var cursor uint64
+	var cursor, nodesDigest uint64
 	var steady clock.Steady
 	voter := rand.Uint64()
 	for ctx.Err() == nil {
 		pollCtx, cancel := context.WithTimeout(ctx, watchTimeout)
 		asked := clock.Now()
-		request := &wire.WatchRequest{Cursor: cursor, WantsTime: !b.date.Read(asked).Checked, Voter: voter, SteadyMs: steady.Vote(asked)}
+		request := &wire.WatchRequest{
+			Cursor: cursor, NodesDigest: nodesDigest,
+			WantsTime: !b.date.Read(asked).Checked, Voter: voter, SteadyMs: steady.Vote(asked),
+		}
 		changes, err := b.control.Watch(pollCtx, request)
 		cancel()
 		if err != nil {
@@ -69,7 +72,7 @@ func (b *backend) watch(ctx context.Context) {
 		if b.outOfTouch.Swap(false) {
 			slog.Info("in touch with control")
 		}
-		cursor = changes.Cursor
+		cursor, nodesDigest = changes.Cursor, changes.NodesDigest
 		b.date.Hear(asked, clock.Now(), changes.ClusterMs) // before the keys, which let requests in
 		steady.Hear(clock.Now(), changes.NodesReachedMs)
 		b.apply(changes)
@@ -86,6 +89,9 @@ func (b *backend) apply(changes *wire.Changes) {
 		} else {
 			b.heardOfMap(change.Name, change.MapVersion)
 		}
+	}
+	if len(changes.Nodes) > 0 {
+		b.dispatcher.SetNodes(changes.Nodes)
 	}
 	if changes.Keys != nil {
 		b.replace(changes.Keys.Keys)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -18,6 +19,17 @@ const maxWaiting = 20
 
 // NodesInService counts the nodes, up or down, but for those that are dead and have been replaced.
 func (s *Controller) NodesInService() int { return len(s.nodes.byAddress) - s.nodes.replaced }
+
+// NodeAddresses returns a digest of all nodes' addresses, and the addresses too unless that digest is the known one.
+func (s *Controller) NodeAddresses(known uint64) (addresses []string, digest uint64) {
+	for address := range s.nodes.byAddress {
+		digest += xxhash.Sum64String(address)
+	}
+	if digest == known {
+		return nil, digest
+	}
+	return slices.Sorted(maps.Keys(s.nodes.byAddress)), digest
+}
 
 // Lost returns the stores that an operator has declared lost.
 func (s *Controller) Lost() []uint64 { return s.nodes.lost }

@@ -3,6 +3,8 @@ package dispatch
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"heatsink/internal/data/keyspace"
@@ -28,24 +30,47 @@ func (t *Table) refresh(ctx context.Context) {
 	case errors.Is(err, ErrNoTable):
 		t.Drop()
 	default:
-		t.newSurvey().ask(ctx, t.anyoneWhoMightKnow())
+		t.askAround(ctx)
 	}
 }
 
-// anyoneWhoMightKnow names the table's nodes, and some others: a small table may have left them all.
-func (t *Table) anyoneWhoMightKnow() questions {
-	q := questions{}
-	now := t.enter()
-	for address := range t.router.Nodes {
-		if len(q) < maxStrangers {
-			q[address] = nil
-		}
-	}
-	t.leave(now)
+// SetNodes takes the addresses of all the cluster's nodes. A table may move to any of them, and be sought there while control is down.
+func (d *Dispatcher) SetNodes(addresses []string) {
+	defer d.leave(d.enter())
+	d.allNodes = addresses
+}
+
+// askAround asks the table's nodes, and some others: a small table may have left them all.
+// It goes on to more of the others until each range has been described by somebody, unless the network seems to be at fault.
+func (t *Table) askAround(ctx context.Context) {
+	s, q := t.newSurvey(), questions{}
 	for _, route := range t.knownRoutes().Overlapping(keyspace.All) {
 		for _, m := range route.Desc.Members {
 			q[m.Address] = nil
 		}
 	}
-	return q
+	for strangers := range slices.Chunk(t.shuffledNodes(), maxStrangers) {
+		for _, address := range strangers {
+			q[address] = nil
+		}
+		s.ask(ctx, q)
+		members, _ := s.aboutTheLeaderless()
+		s.ask(ctx, members)
+		answered := slices.ContainsFunc(strangers, func(address string) bool { return !s.failed[address] })
+		if _, lost := s.aboutTheLeaderless(); !lost || !answered {
+			return
+		}
+		q = questions{}
+	}
+}
+
+// shuffledNodes returns the nodes that control has listed, or that the router has met.
+func (d *Dispatcher) shuffledNodes() []string {
+	now := d.enter()
+	addresses := slices.AppendSeq(slices.Clone(d.allNodes), d.router.Nodes)
+	d.leave(now)
+	slices.Sort(addresses)
+	addresses = slices.Compact(addresses)
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	return addresses
 }

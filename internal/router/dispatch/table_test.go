@@ -406,6 +406,18 @@ func TestWhollyStaleRoute(t *testing.T) {
 			w.expect(w.start(get(1)), done, strangersFor+2*longestProbeGap)
 		})
 	})
+	t.Run("control is down, and had listed the nodes of a large cluster", func(t *testing.T) {
+		inWorld(t, func(w *world) {
+			w.control = errors.New("down")
+			nodes := []string{"x", "y", "z"}
+			for i := range 600 {
+				nodes = append(nodes, fmt.Sprint("other", i))
+			}
+			w.SetNodes(nodes)
+			w.become(route(1, keyspace.All, 9, "x", "y", "z"))
+			w.expect(w.start(get(1)), done, time.Second)
+		})
+	})
 	t.Run("the table is gone", func(t *testing.T) {
 		inWorld(t, func(w *world) {
 			w.control = ErrNoTable

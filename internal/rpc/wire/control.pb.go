@@ -1029,10 +1029,11 @@ func (x *PartitionList) GetPartitions() []*PartitionStatus {
 
 type WatchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cursor        uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`                        // from the last Changes; zero at first
-	WantsTime     bool                   `protobuf:"varint,2,opt,name=wants_time,json=wantsTime,proto3" json:"wants_time,omitempty"` // the caller has yet to hear a cluster_ms, so don't keep it long
-	Voter         uint64                 `protobuf:"fixed64,40,opt,name=voter,proto3" json:"voter,omitempty"`                        // random, for each run of a router
-	SteadyMs      int64                  `protobuf:"varint,41,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`   // its date, ignoring jumps: see clock.Steady
+	Cursor        uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`                                // from the last Changes; zero at first
+	WantsTime     bool                   `protobuf:"varint,2,opt,name=wants_time,json=wantsTime,proto3" json:"wants_time,omitempty"`         // the caller has yet to hear a cluster_ms, so don't keep it long
+	Voter         uint64                 `protobuf:"fixed64,40,opt,name=voter,proto3" json:"voter,omitempty"`                                // random, for each run of a router
+	SteadyMs      int64                  `protobuf:"varint,41,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`           // its date, ignoring jumps: see clock.Steady
+	NodesDigest   uint64                 `protobuf:"fixed64,42,opt,name=nodes_digest,json=nodesDigest,proto3" json:"nodes_digest,omitempty"` // from the last Changes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1095,6 +1096,13 @@ func (x *WatchRequest) GetSteadyMs() int64 {
 	return 0
 }
 
+func (x *WatchRequest) GetNodesDigest() uint64 {
+	if x != nil {
+		return x.NodesDigest
+	}
+	return 0
+}
+
 type Changes struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Cursor uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
@@ -1104,7 +1112,9 @@ type Changes struct {
 	Tables []*TableChange `protobuf:"bytes,3,rep,name=tables,proto3" json:"tables,omitempty"`
 	// Every valid key, with its secret. Present if any has changed, and with lost_track.
 	Keys           *AccessKeyList `protobuf:"bytes,4,opt,name=keys,proto3" json:"keys,omitempty"`
-	ClusterMs      int64          `protobuf:"varint,5,opt,name=cluster_ms,json=clusterMs,proto3" json:"cluster_ms,omitempty"`                   // the time that most nodes agree on, or zero
+	ClusterMs      int64          `protobuf:"varint,5,opt,name=cluster_ms,json=clusterMs,proto3" json:"cluster_ms,omitempty"` // the time that most nodes agree on, or zero
+	Nodes          []string       `protobuf:"bytes,41,rep,name=nodes,proto3" json:"nodes,omitempty"`                          // every node's address, unless the caller's digest shows that it has them
+	NodesDigest    uint64         `protobuf:"fixed64,42,opt,name=nodes_digest,json=nodesDigest,proto3" json:"nodes_digest,omitempty"`
 	NodesReachedMs int64          `protobuf:"varint,40,opt,name=nodes_reached_ms,json=nodesReachedMs,proto3" json:"nodes_reached_ms,omitempty"` // the steady date that most nodes have reached, or zero
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1171,6 +1181,20 @@ func (x *Changes) GetKeys() *AccessKeyList {
 func (x *Changes) GetClusterMs() int64 {
 	if x != nil {
 		return x.ClusterMs
+	}
+	return 0
+}
+
+func (x *Changes) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Changes) GetNodesDigest() uint64 {
+	if x != nil {
+		return x.NodesDigest
 	}
 	return 0
 }
@@ -2640,13 +2664,14 @@ const file_control_proto_rawDesc = "" +
 	"\rPartitionList\x12<\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1c.heatsink.v1.PartitionStatusR\n" +
-	"partitions\"x\n" +
+	"partitions\"\x9b\x01\n" +
 	"\fWatchRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x1d\n" +
 	"\n" +
 	"wants_time\x18\x02 \x01(\bR\twantsTime\x12\x14\n" +
 	"\x05voter\x18( \x01(\x06R\x05voter\x12\x1b\n" +
-	"\tsteady_ms\x18) \x01(\x03R\bsteadyMs\"\xeb\x01\n" +
+	"\tsteady_ms\x18) \x01(\x03R\bsteadyMs\x12!\n" +
+	"\fnodes_digest\x18* \x01(\x06R\vnodesDigest\"\xa4\x02\n" +
 	"\aChanges\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x1d\n" +
 	"\n" +
@@ -2654,7 +2679,9 @@ const file_control_proto_rawDesc = "" +
 	"\x06tables\x18\x03 \x03(\v2\x18.heatsink.v1.TableChangeR\x06tables\x12.\n" +
 	"\x04keys\x18\x04 \x01(\v2\x1a.heatsink.v1.AccessKeyListR\x04keys\x12\x1d\n" +
 	"\n" +
-	"cluster_ms\x18\x05 \x01(\x03R\tclusterMs\x12(\n" +
+	"cluster_ms\x18\x05 \x01(\x03R\tclusterMs\x12\x14\n" +
+	"\x05nodes\x18) \x03(\tR\x05nodes\x12!\n" +
+	"\fnodes_digest\x18* \x01(\x06R\vnodesDigest\x12(\n" +
 	"\x10nodes_reached_ms\x18( \x01(\x03R\x0enodesReachedMs\"l\n" +
 	"\vTableChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +

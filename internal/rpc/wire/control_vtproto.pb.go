@@ -312,6 +312,7 @@ func (m *WatchRequest) CloneVT() *WatchRequest {
 	r.WantsTime = m.WantsTime
 	r.Voter = m.Voter
 	r.SteadyMs = m.SteadyMs
+	r.NodesDigest = m.NodesDigest
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -332,6 +333,7 @@ func (m *Changes) CloneVT() *Changes {
 	r.LostTrack = m.LostTrack
 	r.Keys = m.Keys.CloneVT()
 	r.ClusterMs = m.ClusterMs
+	r.NodesDigest = m.NodesDigest
 	r.NodesReachedMs = m.NodesReachedMs
 	if rhs := m.Tables; rhs != nil {
 		tmpContainer := make([]*TableChange, len(rhs))
@@ -339,6 +341,11 @@ func (m *Changes) CloneVT() *Changes {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Tables = tmpContainer
+	}
+	if rhs := m.Nodes; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Nodes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1198,6 +1205,9 @@ func (this *WatchRequest) EqualVT(that *WatchRequest) bool {
 	if this.SteadyMs != that.SteadyMs {
 		return false
 	}
+	if this.NodesDigest != that.NodesDigest {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1244,6 +1254,18 @@ func (this *Changes) EqualVT(that *Changes) bool {
 		return false
 	}
 	if this.NodesReachedMs != that.NodesReachedMs {
+		return false
+	}
+	if len(this.Nodes) != len(that.Nodes) {
+		return false
+	}
+	for i, vx := range this.Nodes {
+		vy := that.Nodes[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.NodesDigest != that.NodesDigest {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2701,6 +2723,14 @@ func (m *WatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NodesDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NodesDigest))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd1
+	}
 	if m.SteadyMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SteadyMs))
 		i--
@@ -2763,6 +2793,25 @@ func (m *Changes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NodesDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NodesDigest))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd1
+	}
+	if len(m.Nodes) > 0 {
+		for iNdEx := len(m.Nodes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Nodes[iNdEx])
+			copy(dAtA[i:], m.Nodes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Nodes[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xca
+		}
 	}
 	if m.NodesReachedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NodesReachedMs))
@@ -4395,6 +4444,9 @@ func (m *WatchRequest) SizeVT() (n int) {
 	if m.SteadyMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SteadyMs))
 	}
+	if m.NodesDigest != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4426,6 +4478,15 @@ func (m *Changes) SizeVT() (n int) {
 	}
 	if m.NodesReachedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NodesReachedMs))
+	}
+	if len(m.Nodes) > 0 {
+		for _, s := range m.Nodes {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.NodesDigest != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7093,6 +7154,16 @@ func (m *WatchRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 42:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodesDigest", wireType)
+			}
+			m.NodesDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NodesDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7291,6 +7362,48 @@ func (m *Changes) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Nodes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Nodes = append(m.Nodes, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 42:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodesDigest", wireType)
+			}
+			m.NodesDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NodesDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
