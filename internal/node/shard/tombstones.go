@@ -72,7 +72,7 @@ func (c *collector) collect(later *wire.Descriptor) {
 	for _, d := range dead {
 		replica.DeleteTombstone(c.host.Batch(), d)
 	}
-	kept := append(c.ranges(later.Table), &wire.Descriptor{Id: later.Id, First: later.First, Last: later.Last, Generation: later.Generation})
+	kept := append(c.ranges(later.Table), &wire.Descriptor{Id: later.Id, First: later.First, Last: later.Last, Generation: later.Generation, Lineage: later.Lineage})
 	value, err := (&wire.RangeTombstones{Ranges: uncovered(kept)}).MarshalVT()
 	must(err)
 	c.host.Batch().Set(tableKey(later.Table, kindRangeTombstones), value)
