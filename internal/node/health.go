@@ -51,13 +51,15 @@ func lookForStall(reads *stall.Calls, writers []*stall.Activity, plodded, waitin
 	return stall.Look(waitingForRoom, work...)
 }
 
-// longestShardWait is for the mesh's goroutine. A wait for the log doesn't count: slow disks hold
+// longestShardWait is for the mesh's goroutine. A wait for a commit doesn't count: slow disks hold
 // up each node at a different moment, and a leader whose disk alone is slow hands over for that.
 func (n *node) longestShardWait(now time.Duration) (longest time.Duration) {
+	commits, committing := n.disk.Commits()
+	diskHoldsUp := n.commitPulse.Look(now, commits, committing) > 0
 	for _, w := range n.workers {
 		turns := w.turns.Load()
 		hasWork := turns%2 == 1 || len(w.inbox.wake) > 0
-		longest = max(longest, w.pulse.Look(now, turns/2, hasWork && !n.disk.Frozen(0)))
+		longest = max(longest, w.pulse.Look(now, turns/2, hasWork && !diskHoldsUp))
 	}
 	return longest
 }

@@ -30,8 +30,9 @@ type Engine struct {
 	room      *room
 	scheduler *scheduler
 
-	committing atomic.Int32 // batches
-	logCall    atomic.Int64 // when the write or sync of the log that is in progress began, or zero
+	committing atomic.Int32  // batches
+	committed  atomic.Uint64 // likewise
+	logCall    atomic.Int64  // when the write or sync of the log that is in progress began, or zero
 	plodded    atomic.Bool
 	reads      stall.Calls
 
@@ -185,6 +186,7 @@ func (b *batch) Commit() {
 	if !b.writes.Empty() {
 		b.engine.committing.Add(1)
 		b.engine.check(b.engine.chain.commit(b.writes))
+		b.engine.committed.Add(1)
 		b.engine.committing.Add(-1)
 	}
 	if b.freed != nil {

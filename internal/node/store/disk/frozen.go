@@ -17,6 +17,11 @@ func (e *Engine) Frozen(limit time.Duration) bool {
 	return began != 0 && e.committing.Load() > 0 && sinceStart()-time.Duration(began) > limit
 }
 
+// Commits returns how many commits have ended, and whether one is under way.
+func (e *Engine) Commits() (ended uint64, underWay bool) {
+	return e.committed.Load(), e.committing.Load() > 0
+}
+
 // slowSync is so long that the few syncs which one commit may wait for could pass for a stall.
 const slowSync = 250 * time.Millisecond
 
