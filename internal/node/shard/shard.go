@@ -202,10 +202,14 @@ func (s *Shard) JobDone(now time.Duration, j *Job) {
 func (s *Shard) SetConditions(now time.Duration, c Conditions) {
 	s.now = now
 	s.host.conditions = c
+	handOverAt := now + handoverGrace
+	if c.Slow { // its next turn may be seconds away
+		handOverAt = now
+	}
 	for g := range s.tables.groups {
 		g.replica.Reconsider(now)
 		if g.lead != nil {
-			g.lead.maintainAt(now + handoverGrace)
+			g.lead.maintainAt(handOverAt)
 		}
 		s.runQueue.add(g)
 	}

@@ -61,3 +61,11 @@ func TestRoutersThatDisagreeMoveALeaderOnlyNowAndThen(t *testing.T) {
 	st.complain("a", 2, time.Second)
 	st.wantLeader("a", "after that")
 }
+
+func TestASlowNodeNeedsOnlyOneTurnToHandOver(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.tell(Conditions{Slow: true}, "a")
+	if st.run(0); st.leader(1) == "a" {
+		t.Error("it waits for another turn")
+	}
+}
