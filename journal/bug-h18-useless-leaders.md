@@ -26,7 +26,7 @@ when its own cut ended. Most of the gaps in writes that we looked at came just a
 
 ## The seeds
 
-Of 2,400 new seeds of `TestSeeds` (from 520001), 3 failed before and 2 after. That is too few to show a change in the rate. The three were gaps in writes within a second of a cut's end, and no such gap was left.
+Of 2,400 new seeds of `TestSeeds` (from 520001), 3 failed before and 2 after. That is too few to show a change in the rate. The three were gaps in writes at a fault that came within a second of a cut's end (judged by their timing only), and no gap in writes was left.
 The two were bystanders that waited 3.1 and 3.2 s, against a limit of 3: one under three faults at once, and one behind a shard whose turns were up to 3 s apart. The handover then took two turns, and now takes one.
 
 **What is left.** A starved leader must get one turn to hand over, since its followers have promised not to desert a node that answers pings. If it gets none for 2.5 s in the middle of a turn, the node falls silent as for a stalled disk.

@@ -28,10 +28,12 @@ const (
 	heartbeatMs, electionMs = 50, 750
 	// maxRequestBytes holds a commit that rewrites every record of the largest cluster.
 	maxRequestBytes = 128 << 20
-	// quotaBytes is etcd's own suggested maximum, some hundred times what 100,000 partitions need.
-	quotaBytes = 8 << 30
-	// snapshotEvery keeps short the log that a joining member replays.
-	snapshotEvery = 2000
+	// noQuota turns off etcd's limit on its file. At that limit it refuses every write, so nothing
+	// could be revoked or deleted to mend matters. The controller bounds what each access key writes.
+	noQuota = -1
+	// logEntries is how many entries pass between snapshots, and how many stay in memory for a follower
+	// that is behind. etcd can't bound either by bytes, and an entry can have megabytes.
+	logEntries = 256
 )
 
 // etcd is one run of one member. It has no client port: control calls it directly.
@@ -40,31 +42,31 @@ type etcd struct {
 	dir    string
 	marker *marker
 	peers  *http.Server
+
+	cannotShrink bool // a try has failed; only stay uses it
 }
 
-func startFounder(cfg Config, marker *marker, best log) (*etcd, error) {
-	dir := newLogDir(cfg.Dir)
-	if best.index > 0 {
-		if err := transplant(best, dir, peerURL(cfg.Advertise)); err != nil {
-			return nil, errors.Join(err, os.RemoveAll(dir))
-		}
+func (m *Member) startFounder(best log, founding uint64) (*etcd, error) {
+	dir := newLogDir(m.cfg.Dir)
+	if err := transplant(best, dir, peerURL(m.cfg.Advertise), firstTerm(founding)); err != nil {
+		return nil, errors.Join(err, os.RemoveAll(dir))
 	}
-	return start(cfg, marker, etcdConfig(cfg, marker, dir))
+	return m.start(etcdConfig(m.cfg, m.marker, dir))
 }
 
-func startLearner(cfg Config, marker *marker, roster *wire.CatalogRoster) (*etcd, error) {
-	c := etcdConfig(cfg, marker, newLogDir(cfg.Dir))
+func (m *Member) startLearner(roster *wire.CatalogRoster) (*etcd, error) {
+	c := etcdConfig(m.cfg, m.marker, newLogDir(m.cfg.Dir))
 	c.ClusterState = embed.ClusterStateFlagExisting
 	for _, member := range roster.Members {
-		if member.PeerUrl != peerURL(cfg.Advertise) {
+		if member.PeerUrl != peerURL(m.cfg.Advertise) {
 			c.InitialCluster += fmt.Sprintf(",%x=%s", member.Id, member.PeerUrl)
 		}
 	}
-	return start(cfg, marker, c)
+	return m.start(c)
 }
 
-func start(cfg Config, marker *marker, c *embed.Config) (*etcd, error) {
-	address, _ := peerAddress(cfg.Listen) // New has checked it
+func (m *Member) start(c *embed.Config) (*etcd, error) {
+	address, _ := peerAddress(m.cfg.Listen) // New has checked it
 	listener, err := listenForPeers(address, c)
 	if err != nil {
 		return nil, err
@@ -74,7 +76,7 @@ func start(cfg Config, marker *marker, c *embed.Config) (*etcd, error) {
 		listener.Close()
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
-	e := &etcd{embedded, c.Dir, marker, servePeers(listener, embedded, marker.advance)}
+	e := &etcd{Etcd: embedded, dir: c.Dir, marker: m.marker, peers: servePeers(listener, embedded, m.marker.advance, m.suspectLeader)}
 	if err := syncFolders(c.Dir); err != nil {
 		e.stop()
 		return nil, err
@@ -93,8 +95,9 @@ func etcdConfig(cfg Config, marker *marker, dir string) *embed.Config {
 	c.PeerTLSInfo = peerTLS(cfg.Secrets)
 	c.TlsMinVersion = "TLS1.3"
 	c.TickMs, c.ElectionMs = heartbeatMs, electionMs
-	c.MaxRequestBytes, c.QuotaBackendBytes, c.SnapshotCount = maxRequestBytes, quotaBytes, snapshotEvery
-	c.AutoCompactionMode, c.AutoCompactionRetention = "revision", "100"
+	c.MaxRequestBytes, c.QuotaBackendBytes = maxRequestBytes, noQuota
+	c.SnapshotCount, c.SnapshotCatchUpEntries = logEntries, logEntries
+	c.AutoCompactionMode, c.AutoCompactionRetention = "revision", "100" // every five minutes; also see trimHistory
 	// That check refuses changes for seconds after any member connects. Ours need no such
 	// care: they remove only members that have stopped for good, and add only learners.
 	c.StrictReconfigCheck = false
