@@ -7,10 +7,32 @@ import (
 
 const (
 	// A node is starved if work waits this long for a shard, on average over waitMemory, and so many times longer than at most of its peers.
-	// One wait of about half a second is enough, which is longer than peers would bear silence.
 	starvedAt, starvedRatio = 150 * time.Millisecond, 5
 	waitMemory              = 500 * time.Millisecond
+	// It must also be in a long wait that began soon after another ended. A shard can hand over only once
+	// its wait is over, so after a single one, however long, that would cost a failover and cure nothing.
+	longWait, recursWithin = 250 * time.Millisecond, 2 * time.Second
 )
+
+// shardWaits sum up how long work waits for a node's shards.
+type shardWaits struct {
+	mean, latest time.Duration
+	sampled      time.Duration
+	longEnded    time.Duration // when a long wait last did, or zero
+}
+
+func (w *shardWaits) add(now, wait time.Duration) {
+	if w.latest >= longWait && wait < w.latest {
+		w.longEnded = now
+	}
+	w.mean = wait + time.Duration(float64(w.mean-wait)*math.Exp(-float64(now-w.sampled)/float64(waitMemory)))
+	w.latest, w.sampled = wait, now
+}
+
+func (w *shardWaits) chronic() bool {
+	began := w.sampled - w.latest
+	return w.mean >= starvedAt && w.latest >= longWait && w.longEnded != 0 && (began-w.longEnded).Abs() < recursWithin
+}
 
 // A Pulse tells from outside a shard's thread how long work has waited for it. Pings can't: another thread answers them.
 type Pulse struct {
@@ -32,23 +54,23 @@ func (p *Pulse) Look(now time.Duration, turns uint64, hasWork bool) time.Duratio
 
 // ShardsWaited takes the longest wait that the shards' pulses show. Call it before each Tick.
 func (t *Tracker) ShardsWaited(now, wait time.Duration) {
-	elapsed := now - t.waitSampled
-	if t.waitSampled = now; now-t.due > lateTick {
-		return // the whole process was held up, which its peers judge by its pings
+	if now-t.due > lateTick { // the whole process was held up, which its peers judge by its pings
+		t.waits = shardWaits{sampled: now}
+		return
 	}
-	t.shardWait = wait + time.Duration(float64(t.shardWait-wait)*math.Exp(-float64(elapsed)/float64(waitMemory)))
+	t.waits.add(now, wait)
 }
 
 // starved reports whether the node's shards are far slower to take up work than those of the peers that could lead in its place.
 func (t *Tracker) starved(now time.Duration) bool {
-	if t.shardWait < starvedAt {
+	if !t.waits.chronic() {
 		return false
 	}
 	var prompt, late int
 	for _, p := range t.peers {
 		switch {
 		case !p.Alive || now-p.heardAt > p.patience(now):
-		case p.shardWait < t.shardWait/starvedRatio:
+		case p.shardWait < t.waits.mean/starvedRatio:
 			prompt++
 		default:
 			late++
