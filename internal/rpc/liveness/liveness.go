@@ -38,6 +38,7 @@ type Link struct {
 	owed       time.Duration // since when an answer is, or zero
 	used       time.Duration // when an answer was last expected or heard
 	slowSince  time.Duration // since when its round trips have been very late, or zero
+	pacedAt    time.Duration // when it last was, or zero
 }
 
 // Add starts a link.
@@ -240,6 +241,9 @@ func (l *Link) Hear(now, reported time.Duration) {
 		a.reviewed = min(a.reviewed, now-reviewGap)
 	}
 	l.owed, l.reported, l.used, a.heard = 0, reported, now, now
+	if l.Pace() > 0 {
+		l.pacedAt = now
+	}
 }
 
 // Gone takes proof that the other process has ended. Its silence then says nothing of the network.
@@ -260,10 +264,12 @@ func (l *Link) Time(now, roundTrip time.Duration) {
 	}
 }
 
-// Bad reports whether this link alone is very late: neither end is so on its other links.
+// Bad reports whether this link alone is very late: neither end is late on its others, or has lately been. While a
+// node's network is full its lateness comes and goes, and any one of its connections may be the unlucky one.
 // Only round trips that began after the first slow one count, so that one stall of either end is no evidence.
 func (l *Link) Bad(now time.Duration) bool {
-	return l.slowSince != 0 && l.reportedAt >= l.slowSince+badAfter && l.inUse(now) && l.Lateness() < slowAt/slowRatio
+	calm := l.Pace() == 0 && (l.pacedAt == 0 || now-l.pacedAt > recentMemory)
+	return calm && l.inUse(now) && l.slowSince != 0 && l.reportedAt >= l.slowSince+badAfter
 }
 
 // Path is how long a round trip to the other process and one from there to its peers take, without their queues.

@@ -47,7 +47,13 @@ func TestALinkIsBadOnlyIfItAloneStaysLate(t *testing.T) {
 		"one stall":      {func(p *process) { p.run(PingInterval, first(1, 2*time.Second)) }, false},
 		"it has mended":  {func(p *process) { p.run(time.Second, first(1, 400*ms)); p.run(PingInterval, all(calm)) }, false},
 		"a crowded node": {func(p *process) { p.reported = 200 * ms; p.run(time.Second, first(1, 400*ms)) }, false},
-		"a long path":    {func(p *process) { p.peers[0] = p.Add(); p.run(time.Second, first(1, 400*ms)) }, false},
+		"one that was crowded lately": {func(p *process) {
+			p.reported = 50 * ms
+			p.run(time.Second, all(calm))
+			p.reported = 0
+			p.run(time.Second, first(1, 400*ms))
+		}, false},
+		"a long path": {func(p *process) { p.peers[0] = p.Add(); p.run(time.Second, first(1, 400*ms)) }, false},
 	} {
 		p := newProcess()
 		if c.story(p); p.peers[0].Bad(p.now) != c.bad {
