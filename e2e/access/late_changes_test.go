@@ -11,6 +11,7 @@ import (
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
+	"heatsink/internal/lab/clustertest"
 	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/workload"
 )
@@ -138,5 +139,83 @@ func TestHonestChangesWithOneSignatureAreAllMade(t *testing.T) {
 				t.Fatalf("call %d got %d %s, and left %s", i, status, answer, tags)
 			}
 		}
+	}
+}
+
+// The old table's writes were dated by clocks that are right, slow and fast. Only copies of those are refused, alone or in a batch.
+func TestATableMadeAgainServesEveryClockAtOnce(t *testing.T) {
+	t.Parallel()
+	c, router, operator := lateCopyCluster(t)
+	const batch = `{"RequestItems":{"scores":[{"DeleteRequest":{"Key":{"pk":{"S":"ann"}}}}]}}`
+	write := func(round int) (texts []string) {
+		for _, skew := range []time.Duration{0, -5 * time.Minute, 5 * time.Minute} {
+			for _, call := range [][2]string{{"BatchWriteItem", batch}, {"UpdateItem", lateCopyAdd}} {
+				text := lateCopyTextAt(time.Now().Add(skew), c, router, client.Dynamo+call[0], fmt.Sprint(round, skew, call[0]), call[1])
+				if status, body := lateCopySend(t, router, text)(); status != http.StatusOK {
+					t.Fatalf("table %d, with a clock %v ahead: %d %s", round, skew, status, body)
+				}
+				texts = append(texts, text)
+			}
+		}
+		return texts
+	}
+	var copies []string
+	for round := range 3 {
+		earlier := copies
+		copies = append(copies, write(round)...)
+		for _, text := range earlier {
+			if status, body := lateCopySend(t, router, text)(); status != http.StatusServiceUnavailable || lateCopyGold(operator) != "1" {
+				t.Fatalf("a copy got %d %s, and left %s", status, body, lateCopyGold(operator))
+			}
+		}
+		Check(t, operator.DeleteTable(Patiently(t), Table))
+		Check(t, operator.CreateTable(Patiently(t), lateCopyTable))
+	}
+}
+
+func TestALateCopyOfAMergeUndoesNoSplit(t *testing.T) {
+	t.Parallel()
+	c, router, operator := lateCopyCluster(t)
+	const at = `{"TableName":"scores","AtHash":"8000000000000000"}`
+	ctx, captured := Patiently(t), lateCopyText(c, router, client.Operator+"MergePartitions", "once", at)
+	if status, body := lateCopySend(t, router, captured)(); status != http.StatusOK {
+		t.Fatalf("%d %s", status, body)
+	}
+	Check(t, operator.Call(ctx, client.Operator+"SplitPartition", json.RawMessage(at), nil))
+	status, _ := lateCopySend(t, router, captured)()
+	if partitions := must(operator.Partitions(ctx, Table)); len(partitions) != 2 {
+		t.Errorf("the copy got status %d, and left %d partitions", status, len(partitions))
+	}
+}
+
+// One of the old table's partitions remembers more writes than it may list, so copies are told by their dates.
+func TestATableMadeAgainAfterABusyOneServesAtOnceAndRefusesCopies(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{Ceiling: RoomyCeiling})
+	ctx, router, keys := Patiently(t), c.Members(cluster.Router)[0], c.Manifest()
+	operator := client.New(keys.Endpoints(), keys.AccessKey, keys.SecretKey)
+	defer operator.Close()
+	const partitions, listedByEach = 64, 1024
+	Check(t, operator.CreateTable(ctx, client.Table{Name: Table, ReadBudget: 100, WriteBudget: 100_000, Partitions: partitions, Fixed: true}))
+	for range listedByEach {
+		Check(t, operator.Call(ctx, client.Dynamo+"UpdateItem", json.RawMessage(lateCopyAdd), nil))
+	}
+	var captured string
+	Check(t, workload.Until(ctx, func() error {
+		captured = lateCopyText(c, router, client.Dynamo+"UpdateItem", "once", lateCopyAdd)
+		if status, body := lateCopySend(t, router, captured)(); status != http.StatusOK {
+			return fmt.Errorf("%d %s", status, body)
+		}
+		return nil
+	}))
+	Check(t, operator.DeleteTable(ctx, Table))
+	Check(t, operator.CreateTable(ctx, lateCopyTable))
+
+	slow := lateCopyTextAt(time.Now().Add(-time.Second), c, router, client.Dynamo+"UpdateItem", "new", lateCopyAdd)
+	if status, body := lateCopySend(t, router, slow)(); status != http.StatusOK {
+		t.Errorf("a new write from a clock that is a second slow: %d %s", status, body)
+	}
+	if status, body := lateCopySend(t, router, captured)(); status != http.StatusServiceUnavailable || lateCopyGold(operator) != "1" {
+		t.Errorf("the copy got %d %s, and left %s", status, body, lateCopyGold(operator))
 	}
 }
