@@ -30,8 +30,10 @@ when its own cut ended. Most of the gaps in writes that we looked at came just a
 
 ## The seeds
 
-Of 2,400 new seeds of `TestSeeds` (from 520001), 3 failed before and 2 after. That is too few to show a change in the rate. The three were gaps in writes at a fault that came within a second of a cut's end (judged by their timing only), and no gap in writes was left.
-The two were bystanders that waited 3.1 and 3.2 s, against a limit of 3: one under three faults at once, and one behind a shard whose turns were up to 3 s apart. That count was made before three last changes: a handover takes one turn less, it needs a second long wait, and a bad link needs 5 s of calm.
+Of 2,400 new seeds of `TestSeeds` (from 520001), 3 failed before, and none with all of these fixes. Those numbers are too small to prove a lower rate, and other fixes had reshuffled the seeds meanwhile.
+The three were gaps in writes at a fault that came within a second of a cut's end (judged by their timing only).
+
+With an earlier form of the fixes, 2 failed. Both were bystanders that waited 3.1 and 3.2 s, against a limit of 3: one under three faults at once, and one behind a shard whose turns were up to 3 s apart. Such seeds can still fail.
 
 **What is left.** A starved leader must get a turn to hand over, since its followers have promised not to desert a node that answers pings. If it gets none for 2.5 s in the middle of a turn, the node falls silent as for a stalled disk.
 A node that is 10 to 150 ms late to its peers, and far later to one router, is still kept: neither rule covers it.
