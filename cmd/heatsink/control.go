@@ -19,5 +19,5 @@ type controlCmd struct {
 }
 
 func (c *controlCmd) Run(ctx context.Context) error {
-	return tuned(math.MaxInt, func() error { return control.Run(ctx, c.Config) })
+	return tuned(usualGarbagePercent, math.MaxInt, func() error { return control.Run(ctx, c.Config) })
 }

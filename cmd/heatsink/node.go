@@ -12,5 +12,5 @@ type nodeCmd struct {
 
 func (c *nodeCmd) Run(ctx context.Context) error {
 	// In proportion to the cache, which is how an operator says that memory is scarce.
-	return tuned(c.Cache/2, func() error { return node.Run(ctx, c.Config) })
+	return tuned(nodeGarbagePercent, c.Cache/2, func() error { return node.Run(ctx, c.Config) })
 }

@@ -24,7 +24,7 @@ type routerCmd struct {
 }
 
 func (c *routerCmd) Run(ctx context.Context) error {
-	return tuned(math.MaxInt, func() error {
+	return tuned(usualGarbagePercent, math.MaxInt, func() error {
 		c.Door.Cores = runtime.GOMAXPROCS(0)
 		runtime.GOMAXPROCS(c.Door.Cores + spareThreads)
 		timeslice.Request(slice)

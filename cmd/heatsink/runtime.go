@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"runtime"
+	"runtime/debug"
 )
 
 // Go's defaults suit a process that wants throughput from a whole machine. The roles on a request's
@@ -12,18 +13,25 @@ const (
 	maxThreads = 8
 	// The heap's floor, in MiB, for each of those threads.
 	floorPerThread = 16
+
+	// By Go's own rule, garbage may grow as large as what is live.
+	usualGarbagePercent = 100
+	// Without cgo, as in a release, a node's whole cache is live on Go's heap. So its garbage must be a smaller part.
+	nodeGarbagePercent = 20
 )
 
-// tuned runs a role with few threads, and with a collector that waits for more garbage, up to so many
-// MiB: a role keeps little and allocates fast, so by Go's own rule it would collect many times a second.
+// tuned runs a role with few threads, and with a collector that lets garbage grow to a percentage of what is live, and up to
+// so many MiB more: a role keeps little and allocates fast, so by Go's own rule it would collect many times a second.
 // GOMAXPROCS, GOGC and GOMEMLIMIT, where they are set, rule alone.
-func tuned(mib int, role func() error) error {
+func tuned(percent, mib int, role func() error) error {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxThreads {
 		runtime.GOMAXPROCS(maxThreads)
 	}
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetGCPercent(percent)
 		// The ballast is never touched, and takes no memory itself.
-		ballast := make([]byte, max(0, min(mib, floorPerThread*runtime.GOMAXPROCS(0)))<<20)
+		floor := max(0, min(mib, floorPerThread*runtime.GOMAXPROCS(0))) << 20
+		ballast := make([]byte, floor/percent*100)
 		defer runtime.KeepAlive(ballast)
 	}
 	return role()

@@ -115,7 +115,7 @@ spec:
             - {name: HEATSINK_DIR, value: /data/node}
             # Kubernetes copies this label to pods from version 1.35. Before that, make one StatefulSet for each zone.
             - {name: HEATSINK_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
-            - {name: HEATSINK_CACHE, value: "4096"}
+            - {name: HEATSINK_CACHE, value: "3072"}
             - {name: HEATSINK_RESERVE, value: "10240"}
           ports: [{name: metrics, containerPort: 9000}]
           # The disruption budget goes by this. An emptied node passes /readyz long before it has been refilled.

@@ -1,0 +1,31 @@
+# H9: a released node took 2.6 times its cache under reads, and any node takes several times in a catch-up
+
+**The first is fixed. The second is open**, and so is the lack of any refusal of writes for compactions' debt.
+
+## Under reads
+
+**How it showed.** With `--cache 1024`, ordinary reads took a node to 2,609 MiB, while the documents advised a cache of half the machine.
+
+**Cause.** `deploy/release` builds without cgo. Pebble's cache and memtables are then on Go's heap, and Go lets garbage grow as large as what is live. The tests use a plain build, which has cgo.
+
+**Fix.** A node lets garbage grow to a fifth of what is live, plus the same floor as before (`cmd/heatsink/runtime.go`). The same load now takes 1,388 MiB.
+A fixed memory limit was rejected: a node whose live data passed it would spend half its CPU on collections.
+
+**Cost.** More collections: hardly any while the live heap is small beside the floor, and up to five times as many with a large cache. Their CPU was not measured.
+
+**Test.** `TestAReleasedNodeThatServesReadsTakesUnderTwiceItsCache`, which builds without cgo, and runs only at full size.
+
+## In a catch-up (open)
+
+**How it shows.** A node with `--cache 256` misses updates of 380 KB items in 192 partitions. As it catches up it reaches about 970 MiB, and the leaders 720. Before the fix above it was 1,300 and 1,100.
+
+**Cause.** Everything is bounded for one partition, and not for the node: a leader's reads ahead (`replica/catchup.go`), a follower's entries that are logged and not yet applied (`maxTailBytes`),
+and the shard's batch, to which each partition adds at least one entry in a turn. Heap profiles showed 90 MB of entries on each side, and a batch of 90 MB.
+
+**What was considered**, and only reasoned. Dropping the oldest reads ahead beyond a budget can livelock: on a late network each is dropped just before it is asked for.
+Reads must instead wait to begin, and those whose follower has gone must expire. That bounds only the leader. The follower, which takes the most, also needs a limit
+on what a shard has logged and not applied, and to commit its batch between partitions' turns. Both change what is atomic or what can wait in replication, and were not attempted.
+
+**Until then**, leave a node 2 GiB besides twice its cache, and more if many of its partitions hold large items.
+
+**Test.** `TestACatchUpOfManyPartitionsTakesUnderThreeTimesTheCache`, marked as expected to fail. Compactions' debt has no test.
