@@ -1,67 +1,106 @@
 package partition
 
 import (
-	"cmp"
+	"bytes"
 	"slices"
 
+	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 )
 
-// A copy of a write can come at any time: somebody captured it, or a router was paused while it held it. Once its
-// ID has been forgotten, only the date of its signature gives it away. So a partition remembers when the writes that
-// it has forgotten were signed, and rejects an unknown ID that was signed at about such a time.
-//
-// It keeps a few ranges of dates, and not just the latest. Otherwise one write that a
-// client and a router with wrong clocks had dated next year would bar all writes until then.
-const maxDateRanges = 4
-
-// checkSigned bars a write without a record if it might once have had one. A retry is signed afresh,
-// so a forgotten write bars the dates within promisedMs of its own. That compares only dates
-// that clients wrote, and no clock of ours can lift it. The wall clock only widens it:
-// a forgotten date that is in the past bars all earlier ones too.
+// checkSigned bars a write without a record if it might once have had one.
 func (b Basis) checkSigned(signedMs int64) error {
-	if signedMs == 0 {
-		return nil
-	}
-	for _, forgotten := range b.forgottenSigned {
-		first, last := forgotten.FirstMs-promisedMs, forgotten.LastMs+promisedMs
-		if signedMs <= last && (signedMs >= first || last < b.wallMs) {
-			return errStale
-		}
+	if wire.BarsDate(b.forgottenSigned, signedMs, b.wallMs) {
+		return errStale
 	}
 	return nil
 }
 
-// addDates adds a range to a list that is in order. It may change the list, and the ranges in it.
-// Two ranges become one if they bar all that is between them, or if there are too many and they are the oldest.
-func addDates(list []*wire.DateRange, firstMs, lastMs int64) []*wire.DateRange {
-	if slices.ContainsFunc(list, func(r *wire.DateRange) bool { return r.FirstMs <= firstMs && lastMs <= r.LastMs }) {
-		return list
+// signedDates is a copy of a volume's ranges of dates, which change in place.
+type signedDates [wire.MaxDateRanges]struct{ firstMs, lastMs int64 }
+
+func copyDates(list []*wire.DateRange) (dates signedDates) {
+	for i, r := range list {
+		dates[i].firstMs, dates[i].lastMs = r.FirstMs, r.LastMs
 	}
-	list = append(list, &wire.DateRange{FirstMs: firstMs, LastMs: lastMs})
-	slices.SortFunc(list, func(a, b *wire.DateRange) int { return cmp.Compare(a.FirstMs, b.FirstMs) })
-	for i := 0; i+1 < len(list); {
-		if list[i+1].FirstMs-list[i].LastMs <= 2*promisedMs {
-			list = joinNext(list, i)
-		} else {
-			i++
+	return dates
+}
+
+// willBar reports whether the date will be barred once the volume has been forgotten.
+func (d *signedDates) willBar(signedMs int64) bool {
+	for _, r := range d {
+		if r.firstMs-promisedMs <= signedMs && signedMs <= r.lastMs+promisedMs {
+			return true
 		}
 	}
-	if len(list) > maxDateRanges {
-		list = joinNext(list, 0)
-	}
-	return list
+	return false
 }
 
-func joinNext(list []*wire.DateRange, i int) []*wire.DateRange {
-	list[i].LastMs = max(list[i].LastMs, list[i+1].LastMs)
-	return slices.Delete(list, i+1, i+2)
+// mustRecordAgain reports whether a retry was signed so long after its first attempt that a copy of it
+// would pass for a new write once the record has gone. The new record has its own date.
+func (q request) mustRecordAgain(r store.Reader, b Basis, req *wire.Request, first Outcome) bool {
+	signedMs := req.SignedMs
+	if signedMs == 0 || bytes.Equal(first.Body, mismatch) {
+		return false
+	}
+	inUse, barring := 0, []uint32(nil)
+	for i := range uint32(volumes) {
+		if b.inUse[i] {
+			inUse++
+		}
+		if b.inUse[i] && b.signed[i].willBar(signedMs) {
+			barring = append(barring, i)
+		}
+	}
+	if len(barring) == inUse { // as a rule, and then it doesn't matter which volume has the record
+		return false
+	}
+	return !slices.ContainsFunc(barring, func(volume uint32) bool {
+		_, holds := r.Get(q.keyIn(b.table, volume))
+		return holds
+	})
 }
 
-// joinDates returns a new list, since a Basis may be reading the old one.
-func joinDates(a, b []*wire.DateRange) (joined []*wire.DateRange) {
-	for _, r := range slices.Concat(a, b) {
-		joined = addDates(joined, r.FirstMs, r.LastMs)
-	}
-	return joined
+// A Listing finds the writes that a deleted partition remembers, so that the next table of its name can tell copies of them.
+type Listing struct {
+	writes *wire.RecentWrites
+	spans  []store.Span
 }
+
+// ListWrites takes what it needs of the state.
+func ListWrites(st *wire.PartitionState) Listing {
+	l := Listing{writes: &wire.RecentWrites{First: st.Desc.First, Last: st.Desc.Last}}
+	for i, volume := range st.Dedup.GetVolumes() {
+		if volume.KeepUntilMs != 0 {
+			l.spans = append(l.spans, volumeSpan(st.Desc, uint32(i)))
+			l.writes.AheadMs = max(l.writes.AheadMs, volume.SignedAheadMs)
+		}
+		for _, r := range volume.Signed {
+			l.writes.LatestSignedMs = max(l.writes.LatestSignedMs, r.LastMs)
+		}
+	}
+	return l
+}
+
+// Read lists the writes, unless there are more than the limit. It returns nil if that would take more than the effort.
+func (l Listing) Read(r store.Reader, limit, maxEffort int) *wire.RecentWrites {
+	const nameBytes, effortEach = 16, 50
+	writes, effort := l.writes.CloneVT(), 0
+	for _, span := range l.spans {
+		r.Scan(span, false, func(key, value []byte) bool {
+			effort += effortEach + len(value)/bytesPerEffort
+			writes.Fingerprints = append(writes.Fingerprints, wire.Fingerprint([nameBytes]byte(key[len(key)-nameBytes:])))
+			return len(writes.Fingerprints) <= limit && effort <= min(maxEffort, maxListingEffort)
+		})
+	}
+	switch {
+	case len(writes.Fingerprints) > limit || effort > maxListingEffort:
+		writes.Fingerprints, writes.TooMany = nil, true
+	case effort > maxEffort:
+		return nil
+	}
+	return writes
+}
+
+// maxListingEffort gives up on records that hold large results, after about 100 MB of them.
+const maxListingEffort = 5_000_000
