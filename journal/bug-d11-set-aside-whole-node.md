@@ -7,6 +7,7 @@ Separately, Pebble makes a manifest, makes its marker and removes the old marker
 
 **Fix.** A store is first opened read-only, and its label, chain and receipts are checked there (`inspect` in `store/disk/open.go`). A folder in which any table or log holds bytes is never formatted over.
 Whatever Pebble refuses at that stage counts as damage, unless a system call failed or a later release wrote the files; before, a list of known errors did, and any other made every start fail.
+The first version of this fix judged only the read-only opening, and so failed at every start on a folder that had lost all its tables and logs (`TestAStoreThatLostEveryFileOfSomeKindsStillStarts`).
 The folder is synced before and after a marker is made.
 
 **Cost.** A start replays the log twice, at most four memtables of it, and a change of manifest takes two more syncs. Neither was timed. A power cut that tears a new store's very first write leaves a `damaged-*` of a few bytes (reasoned).

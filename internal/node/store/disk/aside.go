@@ -20,7 +20,6 @@ func (e *Engine) setAside(why error) error {
 	if err := e.syncDir(e.path()); err != nil {
 		return err
 	}
-	e.readFailed.Store(false)
 	return errors.Join(e.fs.RemoveAll(e.path(suspectNote)), e.fs.RemoveAll(e.path(damagedNote)))
 }
 

@@ -323,3 +323,19 @@ func TestWhatIsSetAsideIsTheFolderAsItWas(t *testing.T) {
 		}
 	})
 }
+
+func TestAStoreThatLostEveryFileOfSomeKindsStillStarts(t *testing.T) {
+	fs, _ := soundStore(t)
+	whole, kinds := copyFolder(t, fs), []string{".sst", ".log", "MANIFEST-", "marker.manifest", "marker.format", "OPTIONS"}
+	for lost := range 1 << len(kinds) {
+		files := maps.Clone(whole)
+		for i, kind := range kinds {
+			maps.DeleteFunc(files, func(name string, _ []byte) bool { return lost>>i&1 == 1 && strings.Contains(name, kind) })
+		}
+		if e, err := Open(options(files.disk(t))); err != nil {
+			t.Errorf("with only %v: %v", slices.Sorted(maps.Keys(files)), err)
+		} else {
+			e.Close()
+		}
+	}
+}

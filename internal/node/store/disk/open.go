@@ -86,7 +86,7 @@ func Open(o Options) (*Engine, error) {
 		return nil, err
 	}
 	err := e.openData()
-	if errors.Is(err, errDamaged) {
+	if errors.Is(err, errDamaged) && !e.readFailed.Load() { // what seems to be missing may be what wasn't read
 		if err = e.setAside(err); err == nil {
 			err = e.openData()
 		}
@@ -145,7 +145,7 @@ func (e *Engine) openData() (err error) {
 	e.pebble = e.pebbleOptions()
 	e.pebble.Experimental.CompactionScheduler = e.scheduler
 	if e.db, err = pebble.Open(e.path("data"), e.pebble); err != nil {
-		return err // if the files are to blame, the next start's inspection finds that
+		return e.blame(err)
 	}
 	if err = e.adopt(); err != nil {
 		e.db.Close()
@@ -189,7 +189,7 @@ func (e *Engine) everWritten() (bool, error) {
 	return false, err
 }
 
-// blame says why Pebble refused to read the store. It gives no type to most of what can be wrong with its
+// blame says why Pebble refused to open the store. It gives no type to most of what can be wrong with its
 // files, so that is whatever remains: the system did all that it was asked, and no later release wrote them.
 func (e *Engine) blame(err error) error {
 	if e.readFailed.Load() || isSystemError(err) || strings.Contains(err.Error(), "unknown format major version") {

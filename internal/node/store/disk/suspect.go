@@ -66,12 +66,12 @@ func (e *Engine) retrySuspect() error {
 
 func (e *Engine) readWhole(path string) error {
 	disk := e.options.fs
-	info, err := disk.Stat(path)
-	if err != nil {
+	if path == e.path("data") {
+		_, err := disk.List(path)
 		return err
 	}
-	if path == e.path("data") && info.IsDir() {
-		_, err := disk.List(path)
+	info, err := disk.Stat(path)
+	if err != nil {
 		return err
 	}
 	file, err := disk.Open(path)
