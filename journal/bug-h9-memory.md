@@ -13,7 +13,7 @@ A fixed memory limit was rejected: a node whose live data passed it would spend 
 
 **Cost.** More collections: hardly any while the live heap is small beside the floor, and up to five times as many with a large cache. Their CPU was not measured.
 
-**Test.** `TestAReleasedNodeThatServesReadsTakesUnderTwiceItsCache`, which builds without cgo, and runs only at full size.
+**Test.** `TestAReleasedNodeThatServesReadsTakesUnderTwiceItsCache`, which builds without cgo, and runs only at full size. With Go's own rule (`GOGC=100`) it fails, at 2,173 MiB.
 
 ## In a catch-up (open)
 

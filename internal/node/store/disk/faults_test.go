@@ -215,9 +215,9 @@ func TestAFailedSyncEndsTheProcessAndWhatIsReadBackIsMadeDurable(t *testing.T) {
 			ended := nil == attempt(failingIf(fs, func(op errorfs.Op) bool {
 				return broken.Load() && strings.Contains(op.Path, file) && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData)
 			}), func(e *Engine) {
-				broken.Store(true)
+				broken.Store(file == ".log")
 				e.put(key, nil)
-				if file == ".log" {
+				if broken.Swap(true) {
 					t.Error("a failed sync returned")
 				}
 				e.check(e.db.Flush())
