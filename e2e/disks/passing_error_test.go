@@ -68,6 +68,9 @@ func TestStoresThatWereSetAsideCanBePutBack(t *testing.T) {
 
 // The store takes 55% of its disk.
 func TestAStoreThatIsSetAsideLeavesRoomForItsRefill(t *testing.T) {
+	if !Long {
+		t.Skip("its disks take over a GiB of memory, so it runs only at full size")
+	}
 	t.Parallel()
 	rig := startOnDisks(t, []int{512, 512, 512}, "--reserve", "48")
 	ms, ctx := rig.Machines, Patiently(t)
