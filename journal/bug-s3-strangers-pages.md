@@ -6,10 +6,10 @@
 
 **Fix.** `Range` is ignored. And a connection that has yet to be trusted must hold one of a few turns, a quarter of the cores, between any two uses of its socket (`httpd/turns.go`). That is below TLS, so it covers
 all that a stranger can cause there, and it makes pipelined requests take a turn each. Turns go fairly by address, and a connection that has had an answer and is still a stranger comes last.
-A page takes a turn on a trusted connection too, or any key could have done the same.
+A page or a pipelined request takes a turn on a trusted connection too. No event loop paces those, so any key could have done the same (reasoned).
 
 A page's handler runs on a goroutine outside the turn, since it may wait for a key or for control. Each run needs a turn first, and none computes for long.
 
-**Cost.** A burst of new connections is taken in on a quarter of the cores. Over TLS that is a quarter of the handshakes a second that a router could make before (reasoned).
+**Cost.** A burst of new connections is taken in on a quarter of the cores. Over TLS that is a quarter of the handshakes a second that a router could make before (reasoned). Clients that pipeline, as no SDK does, share that quarter.
 
-**Tests.** `TestStrangersAskingForPagesCannotStopARouter`, and `TestNoTurnIsHeldWhileItsConnectionWaits` against a wrong fix.
+**Tests.** `TestStrangersAskingForPagesCannotStopARouter`, `TestPagesAndPipelinedRequestsTakeTurnsThoughTheyAreTrusted`, and `TestNoTurnIsHeldWhileItsConnectionWaits` against a wrong fix.

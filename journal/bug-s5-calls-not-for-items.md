@@ -5,7 +5,7 @@ Padded calls that waited for a table to settle held all of a router's memory for
 
 **Cause.** No budget pays for these calls, and once one was decoded nothing counted it.
 
-**Fix.** Each key has a lane for each kind of call at each router (`dynamo/callers.go`): 64 wide, or 8 for those that go through all of a table's partitions. The excess waits for up to 5 s, so a tool with many connections is only slowed.
+**Fix.** Each key has a lane for each kind of call at each router (`dynamo/callers.go`): 64 wide, 512 for making and deleting tables, and 8 for those that go through all of a table's partitions. The excess waits for up to 5 s, so a tool with many connections is only slowed.
 Then it is refused as `busy`, before anything has been sent, so it is never called unknown. A key's calls may hold 32 MiB of bodies. A lane for each kind, and not one for each key, means that a revocation never waits behind a flood.
 A call that has waited looks again whether its key has been revoked.
 
@@ -13,6 +13,7 @@ Requests for tables that the router doesn't know take a lane in the same way, so
 
 **What is left.** [The reference](../docs/reference.md#what-bounds-each-kind-of-request) lists it. Control has no total but for surveys, and these lanes bound how many calls a key has in hand, not how often it makes them.
 
-**Cost.** One key gets 64 changes of a kind at a time through a router. If each takes the full 2 s to settle, that is 32 a second. With control down, calls past the first 64 are refused as `busy` after 5 s, not as `unreachable` after 15.
+**Cost.** One key gets 64 changes of a kind at a time through a router. If each takes the full 2 s to settle, that is 32 a second. At a width of 64, one key made 30,000 tables from 500 connections at 1,870 a second,
+against 3,040 with no bound (one run each, on four cores). That is why those calls get 512. With control down, calls past the first 64 are refused as `busy` after 5 s, not as `unreachable` after 15.
 
 **Tests.** `TestAGuestKeyCannotExhaustControl`, `TestAGuestKeysOperatorCallsRefuseNobodyElse`, `TestAGuestKeysSlowCallsLeaveRoomForLargeWrites`, `TestAKeysExcessCallsWaitAndHoldUpNoOthers` and `TestAKeysCallsHoldOnlySoMuchMemory`.

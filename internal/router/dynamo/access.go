@@ -66,15 +66,17 @@ func (s *Server) awaitKey(id []byte) (*wire.AccessKey, error) {
 
 // screen settles whether a large request's key exists before its body is read. Anyone
 // can name a key, and would otherwise cost the router the reading of that body, and its memory for the whole wait.
-func (s *Server) screen(header *httpd.Header) error {
+func (s *Server) screen(header *httpd.Header) (sender uint64, _ error) {
 	auth, err := sigv4.Parse(header.Get("authorization"))
-	if err != nil || s.backend.KnownKey(auth.KeyID) != nil { // an unsigned one may be for a page, and waits for nothing
-		return nil
+	if err != nil { // an unsigned one may be for a page, and waits for nothing
+		return 0, nil
 	}
-	if _, err := s.awaitKey(auth.KeyID); err != nil {
-		return screenedOut{err}
+	if s.backend.KnownKey(auth.KeyID) == nil {
+		if _, err := s.awaitKey(auth.KeyID); err != nil {
+			return 0, screenedOut{err}
+		}
 	}
-	return nil
+	return xxhash.Sum64(auth.KeyID), nil
 }
 
 type screenedOut struct{ error }

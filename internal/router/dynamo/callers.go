@@ -1,6 +1,7 @@
 package dynamo
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -11,8 +12,10 @@ import (
 
 // No table's budget pays for a call that isn't for items, so each access key may have only so many in hand at a router.
 const (
-	// callsInHand is of one kind of call. Most of that time it waits for control, or for a new table's partitions.
+	// callsInHand is of one kind of call. Most of that time it waits for control.
 	callsInHand = 64
+	// tablesInHand is for making and deleting tables. Tools do that by the thousand, and each call waits for nodes as well.
+	tablesInHand = 512
 	// surveysInHand is for the kinds that go through all of a table's partitions, which takes milliseconds of CPU.
 	surveysInHand = 8
 	// loadsInHand is for requests that wait to learn of a table. It is a quarter of the names that a router can be asking for.
@@ -23,7 +26,14 @@ const (
 	callersBytes = 2 * maxBody
 )
 
-var surveys = map[string]bool{heatsink + "DescribePartitions": true, heatsink + "LocateKeys": true, heatsink + "DescribeHeat": true}
+// inHand has the kinds of call for which the bound isn't callsInHand.
+var inHand = map[string]int{
+	dynamoDB + "CreateTable":        tablesInHand,
+	dynamoDB + "DeleteTable":        tablesInHand,
+	heatsink + "DescribePartitions": surveysInHand,
+	heatsink + "LocateKeys":         surveysInHand,
+	heatsink + "DescribeHeat":       surveysInHand,
+}
 
 var errCallerBusy = &refusal{reason: wire.Refusal_BUSY, detail: "This access key has too many such calls under way at this router"}
 
@@ -88,10 +98,7 @@ func (cs *callers) remove(id string, bytes int) {
 
 // awaitTurn returns once the key may make a call that isn't for items. One that fails here has had no effect.
 func (s *Server) awaitTurn(id, target string, body []byte) (leave func(), err error) {
-	width, bytes := callsInHand, 0
-	if surveys[target] {
-		width = surveysInHand
-	}
+	width, bytes := cmp.Or(inHand[target], callsInHand), 0
 	if cap(body) > quickBytes { // a smaller one is in its connection's own buffer
 		bytes = cap(body)
 	}

@@ -35,12 +35,14 @@ func newLanes(cores int) *lanes {
 }
 
 // unverifiedFlow is that of a body whose signature has yet to be checked. Anybody can name any key, so it is
-// charged to the last one that signed a request on its connection. Strangers share one flow for each size.
+// charged to the last one that signed a request on its connection. Strangers share one flow for each key that they name and each size,
+// which is never that of the key's trusted connections.
 func unverifiedFlow(x *httpd.Exchange) queue.Flow {
-	if sender, trusted := x.Sender(); trusted {
+	sender, trusted := x.Sender()
+	if trusted {
 		return queue.Flow{ID: sender}
 	}
-	return queue.Flow{ID: uint64(bits.Len(uint(len(x.Body))))}
+	return queue.Flow{ID: sender + uint64(bits.Len(uint(len(x.Body))))}
 }
 
 func (t *table) flow() queue.Flow { return queue.Flow{ID: t.id} }

@@ -43,7 +43,7 @@ type conn struct {
 	attended bool      // by a goroutine, which may wait for the socket
 	finished chan struct{}
 
-	sender       uint64        // who last proved that they use it
+	sender       uint64        // who last proved that they use it or, until then, who last said so
 	hasTurn      bool          // see turns.go
 	answeredOnce bool          // a response has been made for it
 	delayed      time.Duration // for how long the router has put off reading this request
@@ -253,9 +253,12 @@ func (c *conn) reply() {
 
 // rest leaves the connection to the loops, between requests.
 func (c *conn) rest() {
-	if _, err := c.x.in.Peek(1); err == errWouldWait { // TLS may have read ahead
+	switch _, err := c.x.in.Peek(1); err { // TLS may have read ahead
+	case errWouldWait:
 		c.park()
-	} else {
+	case nil:
+		go c.stepInTurn()
+	default:
 		go c.stepAside()
 	}
 }

@@ -52,7 +52,7 @@ func (x *Exchange) Trust(sender uint64) {
 	}
 }
 
-// Sender returns what Trust was last given on the request's connection, if it has been called.
+// Sender returns what Trust was last given on the request's connection. Until it is trusted, that is what Screen last returned.
 func (x *Exchange) Sender() (sender uint64, trusted bool) {
 	return x.conn.sender, x.conn.trusted.Load()
 }

@@ -146,8 +146,11 @@ func (c *conn) receiveBody(from io.Reader, length int) error {
 func (c *conn) screen() error {
 	c.leaveTurn()
 	began := time.Now()
-	err := c.server.Screen(&c.x.Header)
+	claimed, err := c.server.Screen(&c.x.Header)
 	c.delayed += time.Since(began)
+	if !c.trusted.Load() {
+		c.sender = claimed
+	}
 	return err
 }
 

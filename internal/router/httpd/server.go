@@ -37,7 +37,7 @@ type Limits struct {
 	Connections          int           // fewer, if the process may not open so many files
 	Strangers            int           // connections that have yet to be trusted
 	FirstRequest         time.Duration // for which a stranger isn't evicted to make room: newer ones wait in the kernel's queue
-	Turns                int           // strangers, and connections that ask for a page, that may compute at once; one at least
+	Turns                int           // strangers, pages and pipelined requests that may be computed at once; one at least
 	ConnectionsPerClient int           // from one IP address; zero for no limit
 	Body                 int           // bytes
 	// Bodies and Responses are the bytes that may be held for those too large for their connection's own buffer.
@@ -65,8 +65,8 @@ const acceptPause = 20 * time.Millisecond
 type Server struct {
 	Handler Handler
 	// Screen is shown the head of a request whose body would take memory beyond its connection's own buffer, before any of that
-	// is read. It may wait. An error that it returns is the request's Err. It may be nil.
-	Screen func(*Header) error
+	// is read. It may wait. It returns who the request says that it is from, or else the request's Err. It may be nil.
+	Screen func(*Header) (sender uint64, err error)
 
 	TLS    *tls.Config // nil for plain HTTP
 	Limits Limits

@@ -54,7 +54,7 @@ func (c *conn) takeTurn() {
 	// An honest client is trusted after one request, so those that have had one and still need turns come last.
 	flow := queue.Flow{ID: c.sender, Hot: c.answeredOnce}
 	if !c.trusted.Load() {
-		flow.ID = maphash.Comparable(addressSeed, network(c.client))
+		flow.ID = maphash.Comparable(strangerSeed, stranger{network(c.client), c.sender})
 	}
 	began := time.Now()
 	c.hasTurn = c.server.roster.turns.Enter(queue.Request{Flow: flow, Cost: 1}, time.Time{})
@@ -68,7 +68,23 @@ func (c *conn) leaveTurn() {
 	}
 }
 
-var addressSeed = maphash.MakeSeed()
+// stepInTurn handles a request that was read with the one before it. No event loop will see it, and make it wait for others.
+// The turn isn't the connection's own, since the step may give the connection away.
+func (c *conn) stepInTurn() {
+	turns := c.server.roster.turns
+	turns.Enter(queue.Request{Flow: queue.Flow{ID: c.sender, Hot: true}, Cost: 1}, time.Time{})
+	defer turns.Leave()
+	c.stepAside()
+}
+
+// A stranger is all that tells untrusted connections apart. Who they say that they are is no proof,
+// but it keeps one tenant's new connections from holding up those of another at the same address.
+type stranger struct {
+	network netip.Prefix
+	sender  uint64
+}
+
+var strangerSeed = maphash.MakeSeed()
 
 // network returns the addresses that one machine may have: one of IPv4, and a /64 of IPv6.
 func network(address netip.Addr) netip.Prefix {

@@ -7,6 +7,9 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"heatsink/internal/fairness/queue"
+	"heatsink/internal/router/lane"
 )
 
 // The certificate is asked for in the costly part of a handshake, which a stranger gets for one packet.
@@ -74,4 +77,30 @@ func TestNoTurnIsHeldWhileItsConnectionWaits(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		s.dial().send(post("hello")).expect(200, "hello")
 	})
+}
+
+// No event loop sees a request that was read with the one before it, so nothing else would make it wait for others.
+func TestPagesAndPipelinedRequestsTakeTurnsThoughTheyAreTrusted(t *testing.T) {
+	t.Parallel()
+	var handled atomic.Int32
+	var turns atomic.Pointer[lane.Lane]
+	s := open(t, &Server{Limits: roomy, Loops: 1, Handler: func(x *Exchange) bool {
+		turns.Store(x.conn.server.roster.turns)
+		if x.Page != nil || string(x.Body) == "second" {
+			handled.Add(1)
+		}
+		return echo(x)
+	}})
+	pipeliner, browser, ordinary := s.trusted(), s.trusted(), s.trusted()
+	turns.Load().Enter(queue.Request{}, time.Time{})
+	pipeliner.send(post("first")+post("second")).expect(200, "first")
+	browser.send("GET /page HTTP/1.1\r\nHost: x\r\n\r\n")
+	ordinary.send(post("hello")).expect(200, "hello")
+	time.Sleep(200 * time.Millisecond)
+	if n := handled.Load(); n > 0 {
+		t.Errorf("%d of 2 requests were handled without a turn", n)
+	}
+	turns.Load().Leave()
+	pipeliner.expect(200, "second")
+	browser.expect(200, "")
 }
