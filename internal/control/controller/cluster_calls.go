@@ -31,6 +31,14 @@ func (s *Controller) ChangeNode(now time.Duration, change *wire.NodeChange) (*wi
 	return s.nodes.change(now, change)
 }
 
+// DescribeNode returns a node's status, which is empty if it has been removed.
+func (s *Controller) DescribeNode(now time.Duration, address string) *wire.NodeStatus {
+	if n := s.nodes.byAddress[address]; n != nil {
+		return s.nodes.describe(now, n)
+	}
+	return &wire.NodeStatus{}
+}
+
 // MovePartition starts a move that an operator asked for.
 func (s *Controller) MovePartition(now time.Duration, move *wire.PartitionMove) error {
 	t, err := s.tables.named(move.Table)
@@ -84,6 +92,7 @@ func (s *Controller) takeStep(now time.Duration, step placement.Step) {
 	op := &wire.AdminOp{Table: desc.Table, Hash: desc.First, Generation: desc.Generation}
 	if op.Kind = (&wire.AdminOp_TransferToStore{TransferToStore: to.Store}); step.Kind == placement.Move {
 		op.Kind, what = &wire.AdminOp_Move{Move: &wire.MoveReplica{FromStore: desc.Members[from].Store, To: to}}, "moving a replica"
+		s.partitions.invite(p, to.Address)
 		s.directories.refresh(now, t)
 	}
 	s.cfg.Log.Info(what, "table", t.Table.Name, "partition", keyspace.Format(desc.Id), "from", step.From, "to", step.To, "because", step.Reason)
