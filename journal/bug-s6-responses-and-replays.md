@@ -11,6 +11,10 @@ And a write's response was made even if it got no lane, so any number were made 
 - A replay pays the ceiling for a read of its result. The budget is refunded as before, so a write still counts once.
 - A call leaves its lane only once its response is made. A write whose large response gets no turn is *unknown*, and a retry learns the result.
 
+That last change caused a bug of its own. Under the race detector, `TestOneClientCannotStopARouter` had a newcomer's write end as unknown, in one run of six. Its response had always waited 3 s
+behind 200 reads of its table, and had been made anyway when time ran out. Strangers' turns were suspected first, and measured at 60 ms. The responses to a table's writes now have a flow of their own
+(`TestAWritesLargeResponseDoesNotWaitBehindItsTablesReads`).
+
 **Cost.** Shorter pages for items whose JSON is over four times their size. The replay of a large result can wait for tokens, or be refused.
 
 **Tests.** `TestAGuestKeysScansCannotExhaustARouter`, `TestReplaysOfALargeResultAreBounded`, `TestAPageIsCutShortByTheSizeOfItsJSON`, `TestAReplayCostsAsMuchAsReadingItsResult` and `TestAWriteWhoseLargeResponseGetsNoTurnIsUnknown`.

@@ -141,7 +141,7 @@ func (c *call) batchGet() error {
 		return err
 	}
 	c.sendAll(parts, 0)
-	if err := c.prepareResponse(&parts[0].table, replyBytes(parts)); err != nil {
+	if err := c.prepareResponse(parts[0].table.flow(), replyBytes(parts)); err != nil {
 		return err
 	}
 

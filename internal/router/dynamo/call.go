@@ -10,6 +10,7 @@ import (
 	"github.com/go-faster/jx"
 
 	"heatsink/internal/data/expr"
+	"heatsink/internal/fairness/queue"
 	"heatsink/internal/router/dynamo/request"
 	"heatsink/internal/router/httpd"
 	"heatsink/internal/router/lane"
@@ -159,20 +160,20 @@ func (c *call) replied(reply *wire.Reply) {
 		return
 	}
 	c.runAside(func(c *call) error {
-		switch err := c.prepareResponse(&c.table, len(reply.Body)); {
-		case err == nil:
-			return c.conclude(c)
-		case c.sent.Kind == wire.Request_WRITE: // it has been decided, so it can't be refused
-			return errWriteUnknown
-		default:
-			return err
+		if c.sent.Kind != wire.Request_WRITE {
+			if err := c.prepareResponse(c.table.flow(), len(reply.Body)); err != nil {
+				return err
+			}
+		} else if c.prepareResponse(c.table.writtenFlow(), len(reply.Body)) != nil {
+			return errWriteUnknown // it has been decided, so it can't be refused
 		}
+		return c.conclude(c)
 	})
 }
 
 // prepareResponse waits for a turn to write so many bytes of items as JSON. They have been paid for, so it waits for as long as the call may.
-func (c *call) prepareResponse(t *table, bytes int) error {
-	return c.enterLaneWithin(itemTimeout, t.flow(), bytes)
+func (c *call) prepareResponse(flow queue.Flow, bytes int) error {
+	return c.enterLaneWithin(itemTimeout, flow, bytes)
 }
 
 func (c *call) deadline() time.Time { return c.start.Add(itemTimeout) }

@@ -47,6 +47,10 @@ func unverifiedFlow(x *httpd.Exchange) queue.Flow {
 
 func (t *table) flow() queue.Flow { return queue.Flow{ID: t.id} }
 
+// writtenFlow is that of the responses to a table's writes. A read that gets no turn
+// is only refused, but a write is left unknown, so they mustn't wait behind its reads.
+func (t *table) writtenFlow() queue.Flow { return queue.Flow{ID: ^t.id} }
+
 // enterLane waits until the call may do so much work.
 func (c *call) enterLane(flow queue.Flow, bytes int) error {
 	return c.enterLaneWithin(laneWait, flow, bytes)

@@ -383,3 +383,29 @@ func TestAWriteWhoseLargeResponseGetsNoTurnIsUnknown(t *testing.T) {
 	d.server.lanes.large.Leave()
 	remove().mentions("Attributes")
 }
+
+func TestAWritesLargeResponseDoesNotWaitBehindItsTablesReads(t *testing.T) {
+	const reads, itemBytes = 8, 2 * quickBytes
+	d := startDoor(t, Config{}, func(s *Server) { s.lanes.large = lane.New(1, reads*itemBytes+itemBytes/2) })
+	d.call("PutItem", putWith(text(itemBytes))).is(`{}`)
+
+	// The lane is busy, and the reads' responses fill its queue: one more is refused.
+	d.server.lanes.large.Enter(queue.Request{}, time.Time{})
+	answered := make(chan struct{}, reads+1)
+	for range reads + 1 {
+		go func() {
+			d.call("GetItem", getAnn)
+			answered <- struct{}{}
+		}()
+	}
+	<-answered
+	go func() {
+		d.call("DeleteItem", `{`+ann+`,'ReturnValues':'ALL_OLD'}`).mentions("Attributes")
+		answered <- struct{}{}
+	}()
+	<-answered // somebody has had to make room
+	d.server.lanes.large.Leave()
+	for range reads {
+		<-answered
+	}
+}
