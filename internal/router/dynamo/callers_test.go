@@ -62,6 +62,8 @@ func TestAKeysExcessCallsWaitAndHoldUpNoOthers(t *testing.T) {
 	d.with(func() { delete(d.keys, key.Id) })
 	close(end)
 	calls.Wait()
+	d.server.callers.mu.Lock()
+	defer d.server.callers.mu.Unlock()
 	if len(began) > 0 || len(d.server.callers.byID) > 0 {
 		t.Errorf("%d more calls were made, and %d callers are left", len(began), len(d.server.callers.byID))
 	}
