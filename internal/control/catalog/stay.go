@@ -34,7 +34,7 @@ func (m *Member) resume(ctx context.Context, last log) (_ *etcd, err error) {
 		return nil, err
 	}
 	m.run(e)
-	return e, discardLogs(m.cfg.Dir, e.dir)
+	return e, m.discardLogs(e, last.term)
 }
 
 // stay returns why the member has to stop.
@@ -74,6 +74,7 @@ func (m *Member) stay(ctx context.Context, e *etcd) error {
 // resume as the leader of a second cluster, after the others had been told to do without it.
 func (m *Member) settle(e *etcd) {
 	m.marker.follow(e.dir)
+	m.latest.Store(&e.dir)
 	m.trusted.Store(false) // it was for one wait
 	m.waitsFor("")
 }
