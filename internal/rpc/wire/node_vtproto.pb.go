@@ -57,6 +57,7 @@ func (m *Ping) CloneVT() *Ping {
 	r.Needless = m.Needless
 	r.Held = m.Held
 	r.Lateness = m.Lateness
+	r.ShardWait = m.ShardWait
 	r.Stalling = m.Stalling
 	r.DisprovedBoot = m.DisprovedBoot
 	if len(m.unknownFields) > 0 {
@@ -815,6 +816,9 @@ func (this *Ping) EqualVT(that *Ping) bool {
 		return false
 	}
 	if this.PassedMs != that.PassedMs {
+		return false
+	}
+	if this.ShardWait != that.ShardWait {
 		return false
 	}
 	if this.Stalling != that.Stalling {
@@ -2187,6 +2191,11 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.ShardWait != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardWait))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.PassedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassedMs))
@@ -4210,6 +4219,9 @@ func (m *Ping) SizeVT() (n int) {
 	if m.PassedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PassedMs))
 	}
+	if m.ShardWait != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShardWait))
+	}
 	if m.Stalling {
 		n += 3
 	}
@@ -5361,6 +5373,25 @@ func (m *Ping) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PassedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardWait", wireType)
+			}
+			m.ShardWait = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardWait |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
