@@ -1,0 +1,80 @@
+package peers
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// A node is starved if work waits this long for a shard, on average over waitMemory, and so many times longer than at most of its peers.
+	starvedAt, starvedRatio = 150 * time.Millisecond, 5
+	waitMemory              = 500 * time.Millisecond
+	// It must also be in a long wait that began soon after another ended. A shard can hand over only once
+	// its wait is over, so after a single one, however long, that would cost a failover and cure nothing.
+	longWait, recursWithin = 250 * time.Millisecond, 2 * time.Second
+)
+
+// shardWaits sum up how long work waits for a node's shards.
+type shardWaits struct {
+	mean, latest time.Duration
+	sampled      time.Duration
+	longEnded    time.Duration // when a long wait last did, or zero
+}
+
+func (w *shardWaits) add(now, wait time.Duration) {
+	if w.latest >= longWait && wait < w.latest {
+		w.longEnded = now
+	}
+	w.mean = wait + time.Duration(float64(w.mean-wait)*math.Exp(-float64(now-w.sampled)/float64(waitMemory)))
+	w.latest, w.sampled = wait, now
+}
+
+func (w *shardWaits) chronic() bool {
+	began := w.sampled - w.latest
+	return w.mean >= starvedAt && w.latest >= longWait && w.longEnded != 0 && (began-w.longEnded).Abs() < recursWithin
+}
+
+// A Pulse tells from outside a shard's thread how long work has waited for it. Pings can't: another thread answers them.
+type Pulse struct {
+	turns uint64
+	since time.Duration // the first look that found work waiting after so many turns, or zero
+}
+
+// Look takes the number of turns that the shard has ended, and whether it has work. It returns how long that has waited, at least.
+func (p *Pulse) Look(now time.Duration, turns uint64, hasWork bool) time.Duration {
+	switch {
+	case !hasWork:
+		p.since = 0
+		return 0
+	case p.since == 0 || turns != p.turns:
+		p.turns, p.since = turns, now
+	}
+	return now - p.since
+}
+
+// ShardsWaited takes the longest wait that the shards' pulses show. Call it before each Tick.
+func (t *Tracker) ShardsWaited(now, wait time.Duration) {
+	if now-t.due > lateTick { // the whole process was held up, which its peers judge by its pings
+		t.waits = shardWaits{sampled: now}
+		return
+	}
+	t.waits.add(now, wait)
+}
+
+// starved reports whether the node's shards are far slower to take up work than those of the peers that could lead in its place.
+func (t *Tracker) starved(now time.Duration) bool {
+	if !t.waits.chronic() {
+		return false
+	}
+	var prompt, late int
+	for _, p := range t.peers {
+		switch {
+		case !p.Alive || now-p.heardAt > p.patience(now):
+		case p.shardWait < t.waits.mean/starvedRatio:
+			prompt++
+		default:
+			late++
+		}
+	}
+	return prompt > max(1, 2*late)
+}
