@@ -291,7 +291,7 @@ func (m *Member) enter(ctx context.Context) (*etcd, error) {
 	m.standing.Store(&wire.CatalogStanding{
 		Controls: m.cfg.Controls, Spell: rand.Uint64() | 1,
 		LastTerm: best.term, LastIndex: best.index, TrustDisk: trusted, NoRoom: noRoom != nil, Damaged: damaged,
-		Proven: damaged == "" && m.isLatest(best.dir),
+		Proven: damaged == "" && m.isLatest(best.dir), LogMember: best.member, LogMembers: m.membersIn(best),
 	})
 	defer m.standing.Store(nil)
 	for before := (view)(nil); wait.For(ctx, lookEvery); {

@@ -154,7 +154,7 @@ func (m *Member) addStandIns(ctx context.Context, e *etcd, leaving int) error {
 		if slices.ContainsFunc(e.Server.Cluster().Members(), func(m *membership.Member) bool { return m.PeerURLs[0] == url }) {
 			continue
 		}
-		standIn := membership.Member{ID: types.ID(rand.Uint64() | 1), RaftAttributes: membership.RaftAttributes{PeerURLs: []string{url}}}
+		standIn := membership.Member{ID: newStandInID(), RaftAttributes: membership.RaftAttributes{PeerURLs: []string{url}}}
 		if _, err := e.Server.AddMember(ctx, standIn); err != nil {
 			return err
 		}

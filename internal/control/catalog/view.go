@@ -86,12 +86,21 @@ func outranks(a, b *wire.CatalogStanding) bool {
 // or a majority have proof of their disks, and so hold every acknowledged change between them.
 func (v view) trusting() bool {
 	proven := 0
-	for _, s := range v {
-		if s.GetProven() {
+	for i, s := range v {
+		if s.GetProven() && !v.disproves(i) {
 			proven++
 		}
 	}
 	return proven > len(v)/2 || slices.ContainsFunc(v, (*wire.CatalogStanding).GetTrustDisk)
+}
+
+// disproves reports whether a later log knows a waiting process to have run another member than its own log is of.
+// Its proof is then a mark that it left behind, while it ran elsewhere.
+func (v view) disproves(i int) bool {
+	return waits(v[i]) && slices.ContainsFunc(v, func(s *wire.CatalogStanding) bool {
+		members := s.GetLogMembers()
+		return i < len(members) && members[i] != 0 && members[i] != v[i].LogMember && outranks(s, v[i])
+	})
 }
 
 func (v view) sameSpells(other view) bool {

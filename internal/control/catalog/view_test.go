@@ -28,6 +28,12 @@ func proven(term, index uint64) *wire.CatalogStanding {
 	return s
 }
 
+// ran says whose log it is, and which members that log knows.
+func ran(s *wire.CatalogStanding, own uint64, all ...uint64) *wire.CatalogStanding {
+	s.LogMember, s.LogMembers = own, all
+	return s
+}
+
 func running(member uint64) *wire.CatalogStanding { return &wire.CatalogStanding{Member: member} }
 
 func TestWhoMayFound(t *testing.T) {
@@ -49,6 +55,8 @@ func TestWhoMayFound(t *testing.T) {
 		"a trusted minority":            {view{trusting(5, 9), nil, nil}, nobody},
 		"a proven majority":             {view{proven(5, 8), proven(5, 9), nil}, 1},
 		"a proven minority":             {view{proven(5, 8), waiting(5, 9), nil}, nobody},
+		"a proof that was left behind":  {view{ran(proven(5, 8), 1, 1, 2, 3), ran(proven(5, 9), 2, 7, 2, 3), nil}, nobody},
+		"a laggard disproves nothing":   {view{ran(proven(5, 9), 7, 7, 2, 3), ran(proven(5, 8), 2, 1, 2, 3), nil}, 0},
 		"alone":                         {view{waiting(3, 3)}, 0},
 	} {
 		if got := c.view.founder(); got != c.want {

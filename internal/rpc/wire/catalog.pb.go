@@ -81,12 +81,14 @@ type CatalogStanding struct {
 	Member   uint64                 `protobuf:"fixed64,2,opt,name=member,proto3" json:"member,omitempty"`   // the etcd member that it runs or is about to resume, or zero while it waits
 	Leading  bool                   `protobuf:"varint,3,opt,name=leading,proto3" json:"leading,omitempty"`
 	// While it waits:
-	Spell     uint64 `protobuf:"fixed64,4,opt,name=spell,proto3" json:"spell,omitempty"`                      // drawn anew each time that it starts waiting
-	LastTerm  uint64 `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"` // of the best log on its disk; while it runs, its present term
-	LastIndex uint64 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	TrustDisk bool   `protobuf:"varint,7,opt,name=trust_disk,json=trustDisk,proto3" json:"trust_disk,omitempty"` // also while it runs
-	NoRoom    bool   `protobuf:"varint,8,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`          // while it waits: its disk is too full to run a member
-	Damaged   string `protobuf:"bytes,9,opt,name=damaged,proto3" json:"damaged,omitempty"`                       // while it waits: a folder on its disk with a log that can't be read
+	Spell      uint64   `protobuf:"fixed64,4,opt,name=spell,proto3" json:"spell,omitempty"`                      // drawn anew each time that it starts waiting
+	LastTerm   uint64   `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"` // of the best log on its disk; while it runs, its present term
+	LastIndex  uint64   `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	TrustDisk  bool     `protobuf:"varint,7,opt,name=trust_disk,json=trustDisk,proto3" json:"trust_disk,omitempty"`             // also while it runs
+	NoRoom     bool     `protobuf:"varint,8,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`                      // while it waits: its disk is too full to run a member
+	Damaged    string   `protobuf:"bytes,9,opt,name=damaged,proto3" json:"damaged,omitempty"`                                   // while it waits: a folder on its disk with a log that can't be read
+	LogMember  uint64   `protobuf:"fixed64,30,opt,name=log_member,json=logMember,proto3" json:"log_member,omitempty"`           // while it waits: the member that wrote its best log
+	LogMembers []uint64 `protobuf:"fixed64,31,rep,packed,name=log_members,json=logMembers,proto3" json:"log_members,omitempty"` // likewise: for each of controls, the member that it has run as far as that log knows, or zero
 	// At any time:
 	LastFounding uint64 `protobuf:"varint,10,opt,name=last_founding,json=lastFounding,proto3" json:"last_founding,omitempty"` // the highest number of a founding that its disk records
 	Pledged      uint64 `protobuf:"varint,11,opt,name=pledged,proto3" json:"pledged,omitempty"`                               // the founding that it last pledged itself to, since it was started
@@ -189,6 +191,20 @@ func (x *CatalogStanding) GetDamaged() string {
 		return x.Damaged
 	}
 	return ""
+}
+
+func (x *CatalogStanding) GetLogMember() uint64 {
+	if x != nil {
+		return x.LogMember
+	}
+	return 0
+}
+
+func (x *CatalogStanding) GetLogMembers() []uint64 {
+	if x != nil {
+		return x.LogMembers
+	}
+	return nil
 }
 
 func (x *CatalogStanding) GetLastFounding() uint64 {
@@ -1094,7 +1110,7 @@ var File_catalog_proto protoreflect.FileDescriptor
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\rcatalog.proto\x12\vheatsink.v1\x1a\rcontrol.proto\x1a\n" +
-	"node.proto\x1a\x0fpartition.proto\"\x8a\x03\n" +
+	"node.proto\x1a\x0fpartition.proto\"\xca\x03\n" +
 	"\x0fCatalogStanding\x12\x1a\n" +
 	"\bcontrols\x18\x01 \x03(\tR\bcontrols\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x06R\x06member\x12\x18\n" +
@@ -1106,7 +1122,11 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"trust_disk\x18\a \x01(\bR\ttrustDisk\x12\x17\n" +
 	"\ano_room\x18\b \x01(\bR\x06noRoom\x12\x18\n" +
-	"\adamaged\x18\t \x01(\tR\adamaged\x12#\n" +
+	"\adamaged\x18\t \x01(\tR\adamaged\x12\x1d\n" +
+	"\n" +
+	"log_member\x18\x1e \x01(\x06R\tlogMember\x12\x1f\n" +
+	"\vlog_members\x18\x1f \x03(\x06R\n" +
+	"logMembers\x12#\n" +
 	"\rlast_founding\x18\n" +
 	" \x01(\x04R\flastFounding\x12\x18\n" +
 	"\apledged\x18\v \x01(\x04R\apledged\x12\x16\n" +

@@ -33,6 +33,7 @@ func (m *CatalogStanding) CloneVT() *CatalogStanding {
 	r.TrustDisk = m.TrustDisk
 	r.NoRoom = m.NoRoom
 	r.Damaged = m.Damaged
+	r.LogMember = m.LogMember
 	r.LastFounding = m.LastFounding
 	r.Pledged = m.Pledged
 	r.Proven = m.Proven
@@ -42,6 +43,11 @@ func (m *CatalogStanding) CloneVT() *CatalogStanding {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Controls = tmpContainer
+	}
+	if rhs := m.LogMembers; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LogMembers = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -417,6 +423,18 @@ func (this *CatalogStanding) EqualVT(that *CatalogStanding) bool {
 	}
 	if this.Routers != that.Routers {
 		return false
+	}
+	if this.LogMember != that.LogMember {
+		return false
+	}
+	if len(this.LogMembers) != len(that.LogMembers) {
+		return false
+	}
+	for i, vx := range this.LogMembers {
+		vy := that.LogMembers[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -895,6 +913,25 @@ func (m *CatalogStanding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LogMembers) > 0 {
+		for iNdEx := len(m.LogMembers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LogMembers[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LogMembers)*8))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
+	}
+	if m.LogMember != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LogMember))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf1
 	}
 	if m.Routers != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Routers))
@@ -1851,6 +1888,12 @@ func (m *CatalogStanding) SizeVT() (n int) {
 	if m.Routers != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Routers))
 	}
+	if m.LogMember != 0 {
+		n += 10
+	}
+	if len(m.LogMembers) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.LogMembers)*8)) + len(m.LogMembers)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2464,6 +2507,68 @@ func (m *CatalogStanding) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 30:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogMember", wireType)
+			}
+			m.LogMember = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LogMember = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 31:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.LogMembers = append(m.LogMembers, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.LogMembers) == 0 {
+					m.LogMembers = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.LogMembers = append(m.LogMembers, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogMembers", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -1,0 +1,47 @@
+package catalog
+
+import (
+	"encoding/json"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+)
+
+// A stand-in's ID is even, and that of a member which runs is odd.
+func newStandInID() types.ID    { return types.ID(rand.Uint64()&^1 | 2) }
+func standsIn(id types.ID) bool { return id%2 == 0 }
+
+// membersIn returns, for each process, the voter that a log knows it to have run, or zero.
+// The log must be one that readLog has passed. What can't be read all the same disproves nothing.
+func (m *Member) membersIn(l log) []uint64 {
+	ids := make([]uint64, len(m.cfg.Controls))
+	if l.index == 0 {
+		return ids
+	}
+	db, err := bbolt.Open(l.database(), 0o600, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
+	if err != nil {
+		return ids
+	}
+	defer db.Close()
+	_ = db.View(func(tx *bbolt.Tx) error {
+		members := tx.Bucket(schema.Members.Name())
+		if members == nil {
+			return nil
+		}
+		return members.ForEach(func(_, value []byte) error {
+			var member membership.Member
+			if json.Unmarshal(value, &member) != nil || member.IsLearner || standsIn(member.ID) {
+				return nil
+			}
+			if i := m.indexOf(member.PeerURLs[0]); i >= 0 {
+				ids[i] = uint64(member.ID)
+			}
+			return nil
+		})
+	})
+	return ids
+}
