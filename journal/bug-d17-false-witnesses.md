@@ -36,4 +36,25 @@ Numbering the runs would have been simpler (reasoned). But an old copy has an ol
 **What can't be fixed** (reasoned). Suppose that the returning node meets only peers which never saw the run in between. All that it and they hold is then just what they would hold had it
 stayed down, and in that case it must count at once, even if the others never return. So it counts until it meets a peer that knows better. The same goes for a machine that is restored with its memory.
 
-**What is left.** A peer keeps what it saw only in memory, so one that has restarted since is no witness. Control is none either. A machine restored with its memory is found out only if it had rebooted in between.
+**What is left.** Control is no witness for a node. A machine restored with its memory is found out only if it had rebooted in between.
+
+## What attacking the fix found
+
+**A restarted peer was no witness.** It kept what it saw only in memory. It now writes each new lineage to its disk (`node/witness.go`), which costs one sync when a peer has rebooted, and a record for each such address.
+Two nodes that disprove each other would then never have heard of it, so that word is taken even from a sender that is refused (reasoned). `TestAPeerThatHasRestartedStillVoidsAMarkThatWasLeftBehind`.
+
+**A control process's mark, left behind, lost a table.** The process went back to its first machine, beside one that had seen it rejoin from the second and had then missed a change. Both had proof, so they founded the catalog anew without the third.
+A process that waits now says which member wrote its log, and which voters that log knows. A proof doesn't count if a later log knows another voter at that address (`disproves` in `catalog/view.go`).
+Stand-ins never ran, so they have even IDs and are left out. A first version went by whether the member had published its name, and failed about every other run.
+`TestAControlMarkThatWasLeftBehindForgetsNoTable`.
+
+**A voter that was wiped just after it had answered let the old disk serve.** b, on an old copy, had heard from a of the write that it lacked. Then a's new store answered too, with nothing, and b's floor fell. b and c served without the write.
+What a store has said now outlives it. If no other voter has as much, b waits for `trust-disks`. `TestAVoterThatIsEmptiedAfterItHasAnsweredDoesNotLetAnOldDiskAnswer`.
+
+**A wiped node was ready before its peers had noticed it.** On real processes, a script that waited only for `/readyz` and then put the next node on an old copy left partitions waiting for an operator, at its second step.
+Control now tells a new store whether any refill has yet to be logged, for at most 3 s, and the node isn't ready meanwhile. `TestANewStoreIsToldOfRefillsThatHaveYetToBegin` and `TestANodeIsNotReadyUntilItsRefillsHaveBegunOrItsPatienceEnds`.
+
+The other order remains. A node on an old copy is ready once the replicas that it knows of have heard from their peers, which can be before it learns of a partition that was made since. If another node is wiped in that moment, that partition waits for `trust-disks`.
+Two of its replicas have then failed at once. A script that waited for `Healthy` took 130 turns of wiping, old copies and restarts, with splits in between, and never needed an operator.
+
+**What held.** A power cut at every step of a move, a split and a merge, with all members back, on the stage. So did one during a refill, from the moment when any of the three has synced the new descriptor (`TestAPowerCutDuringARefillNeedsNoOperator`).

@@ -26,3 +26,7 @@ If one of them is down, the replica waits, and `heatsink status` names that node
 Stories in which two nodes reboot now give control's word (`answerFromControl`).
 
 **Not covered** (reasoned). Two *members* that are put back together look just like a power cut. A write that only they held is gone, and nothing that is left knows of it.
+
+**What attacking the fix found.** Any descriptor from control counted as its word, even one that was sent to have tombstones or a dead replica collected, for which no newcomer is asked. So did one that was meant for the node's previous run.
+On the stage either let the old group elect a leader. The word now names the run that asked (`vouched_to`), and counts for no other. `TestOnlyControlsWordToThisRunEndsItsWait`.
+The list of invited nodes was followed through splits and merges by reading only, and no hole was found.

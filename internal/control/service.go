@@ -165,6 +165,7 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 	l.with(func(st *controller.Controller, now time.Duration) {
 		ack.WantFull, ack.LostStores = st.Report(now, report), l.lost
 		ack.Replicated = st.Replicated(now, report.Node.Address)
+		ack.RefillsToBegin = st.RefillsToBegin(now, report.Node.Address)
 		ack.SetAsideUnneeded = report.CrowdedBySetAside && st.EarlierStoresUnneeded(now, report.Node)
 		voters = st.NodesInService()
 	})

@@ -124,6 +124,7 @@ func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAc
 }
 
 func (n *node) acknowledged(ack *wire.NodeReportAck, afterFailure bool) {
+	n.refillsToBegin.Store(ack.RefillsToBegin)
 	if !n.registered.Swap(true) || afterFailure {
 		slog.Info("reporting to control")
 	}

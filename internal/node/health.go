@@ -20,6 +20,9 @@ const (
 	// It warns them well before, or they would not wait that second.
 	frozenWarning = frozenToPeers / 3
 
+	// refillPatience bounds how long after its start a node waits for its refills to begin.
+	refillPatience = 5 * time.Second
+
 	// statsTimeout is how long a probe or a scrape waits for a busy shard.
 	statsTimeout = time.Second
 )
@@ -125,9 +128,15 @@ func (n *node) ready() error {
 		return fmt.Errorf("%d of %d replicas wait to hear from their peers, to rule out that this disk is an old copy. %s", s.Waiting, s.Replicas, n.remedy())
 	case s.Replicas == 0 && !n.registered.Load():
 		return errors.New("waiting for control")
+	case n.awaitsRefills():
+		return errors.New("waiting for its partitions to begin refilling it")
 	}
 	return nil
 }
+
+// awaitsRefills keeps a node that has lost its disk from calling itself ready before its partitions have noticed. Whoever
+// then rebooted the next node would leave them waiting for an operator. Control's word may be its last, so it lapses.
+func (n *node) awaitsRefills() bool { return n.refillsToBegin.Load() && n.now() < refillPatience }
 
 // stats adds up the figures of the shards that answer before ctx ends.
 func (n *node) stats(ctx context.Context) (sum shard.Stats) {

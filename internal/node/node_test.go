@@ -318,3 +318,16 @@ func TestAnAddressThatNobodyCanReachIsRefused(t *testing.T) {
 }
 
 func (noControl) Explain(waiting error) error { return waiting }
+
+func TestANodeIsNotReadyUntilItsRefillsHaveBegunOrItsPatienceEnds(t *testing.T) {
+	t.Parallel()
+	n := newTrio(t).nodes[0]
+	n.acknowledged(&wire.NodeReportAck{RefillsToBegin: true}, false)
+	if n.ready() == nil && n.now() < refillPatience {
+		t.Error("it is ready at once")
+	}
+	time.Sleep(refillPatience - n.now())
+	if n.awaitsRefills() {
+		t.Error("it still waits, on the word of a control that has since gone down")
+	}
+}

@@ -36,6 +36,7 @@ type node struct {
 	diskFull    bool
 	fullSince   time.Duration // while it is
 	waiting     string        // what one of its replicas waits for
+	refillsDue  time.Duration // by when they should have begun, if its store has changed
 	version     string
 	condition   placement.Condition
 	// Every report of this run since then has asked whether its partitions are healthy.
@@ -182,6 +183,9 @@ func (ns *nodeSet) heard(now time.Duration, report *wire.NodeReport) *node {
 		n.askingSince = now
 	}
 	n.asksIfReplicated = report.AsksIfReplicated
+	if was := n.record.Node; was != nil && was.Store != report.Node.Store {
+		n.refillsDue = now + refillNotice
+	}
 	if !n.record.Node.EqualVT(report.Node) || n.record.Zone != report.Zone {
 		n.record.Node, n.record.Zone, n.synced = report.Node, report.Zone, false
 		ns.out.put(nodePrefix+address, n.record)

@@ -79,6 +79,27 @@ func (s *Controller) Replicated(now time.Duration, address string) bool {
 	return s.shortfalls.at >= n.askingSince+silence && !s.shortfalls.nodes[address]
 }
 
+// refillNotice lets peers dial a node that has come back as another store, log its refill and report that.
+const refillNotice = 3 * time.Second
+
+// RefillsToBegin reports whether some partition has yet to log the refill of a replica that an earlier store at the address held.
+// It takes a look at every partition, and one may have no leader, so it says no after refillNotice.
+func (s *Controller) RefillsToBegin(now time.Duration, address string) bool {
+	if n := s.nodes.byAddress[address]; n == nil || now >= n.refillsDue {
+		return false
+	}
+	for _, t := range s.tables.byID {
+		for p := range t.all() {
+			members := p.route.Desc.Members
+			i := slices.IndexFunc(members, func(m *wire.Member) bool { return m.Address == address && s.nodes.emptied(m) })
+			if i >= 0 && !slices.ContainsFunc(members, func(m *wire.Member) bool { return m.Address == address && m.Replaces == members[i].Replica }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // healthy reports whether the partition has three replicas that are up and caught up.
 func (ns *nodeSet) healthy(now time.Duration, p *partition) bool {
 	return ns.byAddress[p.leader()].up(now) && p.healthy && !slices.ContainsFunc(p.route.Desc.Members, ns.emptied)

@@ -85,3 +85,33 @@ func TestANodeIsReplicatedOnlyOnNewsFromAfterItsStart(t *testing.T) {
 		t.Errorf("an emptied node passed after %v", took)
 	}
 }
+
+func TestANewStoreIsToldOfRefillsThatHaveYetToBegin(t *testing.T) {
+	for _, logged := range []bool{true, false} {
+		w := newWorld(t, 3)
+		w.activeTable("players", 1)
+		g := w.groups[0]
+		old := g.desc.Members[2]
+		if w.RefillsToBegin(w.clock, old.Address) {
+			t.Fatal("a node that has kept its store waits for a refill")
+		}
+		id := &wire.Identity{Address: old.Address, Store: old.Store + 1000, Boot: 1}
+		if w.Report(w.clock, &wire.NodeReport{Node: id}); !w.RefillsToBegin(w.clock, old.Address) {
+			t.Fatal("a new store isn't told to wait")
+		}
+		if logged {
+			g.desc = g.desc.CloneVT()
+			g.desc.Generation++
+			g.desc.Members = append(g.desc.Members, &wire.Member{Replica: g.desc.NextReplica, Store: id.Store, Address: id.Address, Role: wire.Member_LEARNER, Replaces: old.Replica})
+			g.desc.NextReplica++
+			leader := w.host(w.leader(g).Address).id
+			w.Report(w.clock, &wire.NodeReport{Node: leader, Led: []*wire.PartitionStatus{w.status(g, leader.Address)}})
+			w.round()
+		} else {
+			w.clock += refillNotice
+		}
+		if w.RefillsToBegin(w.clock, old.Address) {
+			t.Errorf("it is still told to wait (the refill is logged: %v)", logged)
+		}
+	}
+}

@@ -723,6 +723,7 @@ func (m *NodeReportAck) CloneVT() *NodeReportAck {
 		return (*NodeReportAck)(nil)
 	}
 	r := new(NodeReportAck)
+	r.RefillsToBegin = m.RefillsToBegin
 	r.Replicated = m.Replicated
 	r.WantFull = m.WantFull
 	r.SetAsideUnneeded = m.SetAsideUnneeded
@@ -2082,6 +2083,9 @@ func (this *NodeReportAck) EqualVT(that *NodeReportAck) bool {
 		return false
 	}
 	if this.Replicated != that.Replicated {
+		return false
+	}
+	if this.RefillsToBegin != that.RefillsToBegin {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4092,6 +4096,18 @@ func (m *NodeReportAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RefillsToBegin {
+		i--
+		if m.RefillsToBegin {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Replicated {
 		i--
 		if m.Replicated {
@@ -5032,6 +5048,9 @@ func (m *NodeReportAck) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Replicated {
+		n += 3
+	}
+	if m.RefillsToBegin {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -9707,6 +9726,26 @@ func (m *NodeReportAck) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Replicated = bool(v != 0)
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefillsToBegin", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RefillsToBegin = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
