@@ -196,11 +196,12 @@ func TestOnALateNodeOnlyFloodsAreRefused(t *testing.T) {
 func TestAKeyIsFoundHotWhileItsRequestsWaitAtRouters(t *testing.T) {
 	n := newLone(1000, 1000)
 	for range 100 {
-		n.Notice(n.now, 1, false)
+		n.Notice(n.now, &wire.Notice{Hash: 1})
 		n.pass(5 * time.Millisecond)
 	}
 	var cursor uint64
-	if hints := n.hints.Since(n.now, &cursor); len(hints) == 0 || hints[0].Hash != 1 || hints[0].Heat == 0 {
+	// It is ranked at the first review, just before it floods.
+	if hints := n.hints.Since(n.now, &cursor); len(hints) != 2 || hints[0].Line != wire.Line_MILDLY_HOT || hints[1].Hash != 1 || hints[1].Heat == 0 {
 		t.Errorf("routers are told %v", hints)
 	}
 }

@@ -18,6 +18,7 @@ const (
 	rememberFor = 6 * time.Second
 
 	// A router remembers at most stripes × stripeSize keys. Those beyond go to their leaders unshed.
+	// Keys that are only ranked leave half of the places to the hot ones.
 	stripes    = 1024
 	stripeSize = 64
 
@@ -65,13 +66,21 @@ func (s *Shedder) Shed(now time.Duration, table, hash uint64, write bool) bool {
 // Stamp writes into a request that wasn't shed what is known of its key. After it,
 // req.Heat is above zero if the key is hot. The stamp also says how many others
 // were shed for this one, so the leader knows the whole demand with no report.
-func (s *Shedder) Stamp(now time.Duration, req *wire.Request) {
+// It returns the key's rank.
+func (s *Shedder) Stamp(now time.Duration, req *wire.Request) Rank {
 	p, ok := s.stripes[req.Hash%stripes].get(now, tableKey{req.Table, req.Hash})
 	if !ok || req.Kind == wire.Request_SCAN {
-		return
+		return Rank{}
 	}
 	share := p.share(now, req.Kind == wire.Request_WRITE)
 	req.Heat, req.Shed = p.hint.Heat, share/(1-share)
+	return Rank{min(max(p.hint.Line, wire.Line_ORDINARY), wire.Line_MILDLY_HOT), p.hint.Asked}
+}
+
+// A Rank says where a key's requests wait for a window, unless they are stamped as hot. The zero Rank is an ordinary key's.
+type Rank struct {
+	Line  wire.Line
+	Asked float32 // units, lately
 }
 
 // Refused takes the news that the router has refused a hot key's request by itself. While it does, the
@@ -111,9 +120,13 @@ func (s *stripe) put(now time.Duration, h *wire.HeatHint) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	key := tableKey{h.Table, h.Hash}
-	if _, known := s.hints[key]; !known {
+	old, known := s.hints[key]
+	if known && h.Line != wire.Line_ORDINARY && old.hint.Heat > 0 && now-old.at < shedFor {
+		return // it seems milder to its leader because it is being refused here
+	}
+	if !known {
 		maps.DeleteFunc(s.hints, func(_ tableKey, p posted) bool { return now-p.at >= rememberFor })
-		if len(s.hints) >= stripeSize {
+		if len(s.hints) >= stripeSize || h.Line != wire.Line_ORDINARY && len(s.hints) >= stripeSize/2 {
 			return
 		}
 	}

@@ -143,7 +143,7 @@ func (q *Queue[T]) Charge(f Flow, more int64) {
 }
 
 // Sweep visits every item in order, and removes and returns those for which leaves is true.
-// Leaves must not use the queue.
+// Leaves must not add or remove items, and finds them all still counted.
 func (q *Queue[T]) Sweep(leaves func(T) bool) (items []T) {
 	if q.Len() == 0 {
 		return nil

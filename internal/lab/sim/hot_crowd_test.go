@@ -3,8 +3,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"heatsink/internal/lab/knownbug"
 )
 
 // crowdScenario has budgets and ceilings that nothing reaches, and two quiet tables beside the first. Only the nodes' links can bind.
@@ -32,9 +30,6 @@ func crowdTally(r *Record, class Class) (asked, refused int) {
 
 // Promises 6 and 9. Hot keys ask for a few times what the links carry, though no one of them is served ten times a second.
 func TestACrowdOfHotKeysThatFillsTheLinksIsRefusedFirst(t *testing.T) {
-	if knownbug.Fails(t, "F1") {
-		return
-	}
 	t.Parallel()
 	const at, ramp = 4 * time.Second, time.Second
 	for name, s := range map[string]Scenario{
@@ -62,9 +57,6 @@ func TestACrowdOfHotKeysThatFillsTheLinksIsRefusedFirst(t *testing.T) {
 
 // Promise 9. One table asks for nearly three times what the links carry, and none of its keys is hot. Two others ask for a thirtieth of it.
 func TestQuietTablesKeepTheirTurnsBeforeFullLinks(t *testing.T) {
-	if knownbug.Fails(t, "F1") {
-		return
-	}
 	t.Parallel()
 	r := Play(crowdScenario(100e3, Traffic{Writes: 0.3, Cold: 10, SurgeAt: 4 * time.Second, Hot: 3000, HotKeys: 200_000}))
 	if asked, refused := crowdTally(r, Neighbour); refused*100 > asked {
@@ -79,5 +71,23 @@ func TestACrowdOfHotKeysIsServedOnANetworkThatIsOnlyLate(t *testing.T) {
 	s.Faults = []Fault{{Kind: Lag, At: 2 * time.Second, For: 22 * time.Second, Delay: 100 * ms}}
 	if asked, refused := crowdTally(Play(s), Hot); refused*100 > 15*asked {
 		t.Errorf("%d of their %d requests were refused", refused, asked)
+	}
+}
+
+// The bystanders are a thousand players, so that some come back quickly by chance, and look like the surge's keys for a moment.
+func TestPlayersWhoReturnAreServedBesideACrowdOfHotKeysThatFillsTheLinks(t *testing.T) {
+	t.Parallel()
+	r := Play(Scenario{
+		Cluster:    Cluster{Nodes: 3, Routers: 3, Ceiling: 500, NodeLink: Link{Packets: 1e6, Bytes: 90_000}},
+		ReadBudget: 2000, WriteBudget: 2000, Partitions: 16, Reshape: true,
+		Traffic: Traffic{
+			Duration: 20 * time.Second, Writes: 0.4, Cold: 300, Players: 1000, BurstShare: 0.2, BurstSize: 5,
+			SurgeAt: 6 * time.Second, Ramp: 2 * time.Second, Hot: 1400, HotKeys: 300,
+		},
+	})
+	for _, class := range []Class{Cold, Burst} {
+		if asked, refused := crowdTally(r, class); refused*200 > asked {
+			t.Errorf("%d of %d were refused", refused, asked)
+		}
 	}
 }

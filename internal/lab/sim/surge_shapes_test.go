@@ -114,9 +114,6 @@ func TestSteadyKeysThatBeginOnALateNetworkAreServed(t *testing.T) {
 // Promises 6 and 9. A table with a budget of 2 is sent 4 writes a second, so a few of them always wait for tokens.
 // The network is up to 30 ms late, which by itself costs nobody anything. Another table is at a quarter of its budget.
 func TestOneTablesWaitForTokensShutsNoWindowOnAnother(t *testing.T) {
-	if knownbug.Fails(t, "F7") {
-		return
-	}
 	t.Parallel()
 	const from, end = 10 * time.Second, 30 * time.Second
 	s := scriptedTable(2, 1, end)
@@ -134,9 +131,6 @@ func TestOneTablesWaitForTokensShutsNoWindowOnAnother(t *testing.T) {
 
 // Promises 6 and 9. The links carry the calm load whole. Then 300 hot keys ask for several times what they can carry.
 func TestHotKeysThatFillTheNetworkRefuseNoOtherKey(t *testing.T) {
-	if knownbug.Fails(t, "F1") {
-		return
-	}
 	t.Parallel()
 	r := Play(Scenario{
 		Cluster:    Cluster{Nodes: 3, Routers: 4, Ceiling: 500, NodeLink: Link{Packets: 1e5, Bytes: 120e3}},

@@ -157,7 +157,7 @@ func (s *Shard) Request(now time.Duration, from Client, req *wire.Request) {
 // Notice takes a router's word of a request that waits there.
 func (s *Shard) Notice(now time.Duration, n *wire.Notice) {
 	if t := s.tables.byID[n.Table]; t != nil {
-		t.admission.Notice(now, n.Hash, n.Write)
+		t.admission.Notice(now, n)
 	}
 }
 

@@ -23,6 +23,8 @@ type call struct {
 	group    *group            // the readers of a shared read
 	asker    *hold             // of a probe, if any
 	outcome  outcome
+	queued   queue.Request // its latest place in a window's line
+	rank     heat.Rank     // which line that is, and how it ranks there
 	held     time.Duration // how long it had been looking for its leader when it last found one
 	unread   time.Duration // how long it may have waited for its router to wake
 
@@ -30,10 +32,14 @@ type call struct {
 	to     target
 	at     time.Duration // when it joined the stream
 	behind int           // how many other tries were under way as its batch left
+	parked bool          // see Stream.park
 	sent   bool          // the bytes may have left
 }
 
 func (c *call) hot() bool { return c.req.Heat > 0 }
+
+// yields reports whether the call gets only what others leave of a window.
+func (c *call) yields() bool { return c.rank.Line != wire.Line_ORDINARY }
 
 // waited is for how long faults have held the call up. A wait for the window alone is none of that: its node is told as it begins.
 func (c *call) waited() time.Duration {
@@ -41,15 +47,6 @@ func (c *call) waited() time.Duration {
 		return c.unread
 	}
 	return c.unread + c.at - c.began
-}
-
-// shareOfWindow is how full a window may be for the call. As at every limit, hot keys leave room for others. Were they to
-// fill their windows, they would make the node so slow that all routers' windows shrank to less than other keys need.
-func (c *call) shareOfWindow() float64 {
-	if c.hot() {
-		return 1 - heat.HotWatermark
-	}
-	return 1
 }
 
 func (c *call) probe() bool { return c.answer == nil && c.group == nil }
@@ -69,8 +66,8 @@ func (c *call) giveUp() time.Duration {
 func (r *Router) Send(now time.Duration, t *Table, req *wire.Request, deadline time.Duration, answer func(*wire.Reply)) {
 	r.now = now
 	req.Table = t.id
-	r.shedder.Stamp(now, req)
-	c := &call{table: t, req: req, began: now, unread: r.unread(), deadline: deadline, weight: weigh(req), answer: answer}
+	rank := r.shedder.Stamp(now, req)
+	c := &call{table: t, req: req, rank: rank, began: now, unread: r.unread(), deadline: deadline, weight: weigh(req), answer: answer}
 	c.outcome.write, req.Stale = req.Kind == wire.Request_WRITE, c.unread > longestFailover
 	switch {
 	case !r.capacity.enter(c.weight, req.Heat):

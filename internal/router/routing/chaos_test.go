@@ -292,7 +292,7 @@ func TestNoFaultLeavesARequestOrTheRouterInTheWrongState(t *testing.T) {
 				t.Errorf("%d requests are unanswered, and the router has %+v", c.waiting, s)
 			}
 			for _, n := range c.router.nodes {
-				if n.probes.underWay != 0 || len(n.probes.waiting) != 0 || n.stream != nil && (n.stream.hot != 0 || len(n.stream.tries) != 0) {
+				if n.probes.underWay != 0 || len(n.probes.waiting) != 0 || n.stream != nil && (n.stream.hot != 0 || n.stream.parked != 0 || n.stream.yielding != 0 || len(n.stream.tries) != 0) {
 					t.Errorf("node %s has %+v and %+v", n.address, n.probes, n.stream)
 				}
 			}

@@ -16,8 +16,6 @@ const (
 	redialGap = 20 * time.Millisecond
 	// reviewGap is how often a node's tries are gone through, of which there may be tens of thousands.
 	reviewGap = 5 * beat
-	// maxNotices keeps those of a batch to about one packet.
-	maxNotices = 64
 	// A try that is overdue has its partition's members probed, but only one on each stream in a probeOverdueGap.
 	overdue, probeOverdueGap = 200 * time.Millisecond, time.Second
 )
@@ -47,7 +45,10 @@ type Stream struct {
 	tries     map[uint64]*call // under way, by ID
 	lastID    uint64
 	hot       int            // of the tries
-	began     time.Duration  // the sum of when they did, which may wrap around
+	parked    int            // likewise
+	yielding  int            // of those that aren't parked
+	began     time.Duration  // the sum of when those did, which may wrap around
+	servedTo  time.Duration  // when the latest try began that has been served with the help of followers
 	dialled   time.Duration  // when it began
 	opened    time.Duration  // when it asked for its first batch, or zero
 	quietFrom time.Duration  // its last word, or when it came to have tries if that is later
@@ -62,11 +63,36 @@ func (s *Stream) Address() string { return s.node.address }
 
 // meanAge is for how long its tries have been under way. It accepts a nil stream.
 func (s *Stream) meanAge(now time.Duration) time.Duration {
-	if s == nil || len(s.tries) == 0 {
+	if s == nil || len(s.tries) == s.parked {
 		return 0
 	}
-	count := time.Duration(len(s.tries))
+	count := time.Duration(len(s.tries) - s.parked)
 	return (count*now - s.began) / count
+}
+
+// count adds a try to the stream's sums (+1), or takes it out of them (-1).
+func (s *Stream) count(c *call, sign int) {
+	if c.hot() {
+		s.hot += sign
+	}
+	if c.parked {
+		s.parked += sign
+		return
+	}
+	s.began += time.Duration(sign) * c.at
+	if c.yields() {
+		s.yielding += sign
+	}
+}
+
+// park leaves a try out of the window once another has been served that began far later. Links and cores would have held that one up too.
+// So this one waits for something of its own, such as its table's tokens, and says nothing of the node.
+func (s *Stream) park(c *call) {
+	if !c.parked && !c.probe() && c.at+targetDelay < s.servedTo {
+		s.count(c, -1)
+		c.parked = true
+		s.count(c, +1)
+	}
 }
 
 // silentFor is for how long the node has owed an answer to a ping, beyond what the network's lateness explains.
@@ -84,14 +110,28 @@ func (n *node) silent(now time.Duration, hot bool) bool {
 }
 
 func (n *node) busy(now time.Duration) bool {
-	return n.stream != nil && (len(n.stream.tries) > 0 || n.link.Silence(now) > 0) || n.window.waiting.Len() > 0 || len(n.probes.waiting) > 0
+	return n.stream != nil && (len(n.stream.tries) > 0 || n.link.Silence(now) > 0) || n.window.waiting() > 0 || len(n.probes.waiting) > 0
 }
 
 func (n *node) underWay() int {
 	if n.stream == nil {
 		return 0
 	}
-	return len(n.stream.tries) - n.probes.underWay
+	return len(n.stream.tries) - n.stream.parked - n.probes.underWay
+}
+
+// hasRoom reports whether a window of this size has room for a call that isn't hot. The tries of those that yield are in nobody's way but their like's.
+func (n *node) hasRoom(now time.Duration, size int, yields bool) bool {
+	switch {
+	case n.underWay() == 0:
+		return size > 0
+	case yields && n.window.waiting() > 0 && float64(n.underWay()) >= yieldingGrowth*n.window.behind+spareTries:
+		return false
+	case yields:
+		return float64(n.underWay()) < n.window.shareToYielding(now)*float64(size)
+	default:
+		return n.underWay()-n.stream.yielding < size
+	}
 }
 
 // windowSize is how many tries may be under way.
@@ -122,47 +162,54 @@ func (n *node) unqueued() (path, paced time.Duration) {
 // offer sends a call to its leader if the window has room. If not, a hot key's is refused, and any other waits.
 func (r *Router) offer(n *node, c *call) {
 	switch size := n.windowSize(r.now); {
-	case float64(n.underWay()) < c.shareOfWindow()*float64(size) && n.window.waiting.Len() == 0:
+	case n.admits(r.now, c, size):
 		r.transmit(n, c)
 	case c.hot():
-		r.turnAway(c)
+		r.turnAway(n, c)
 	case c.outcome.doubt: // it can no longer be refused, and has just given up a place in some window
 		r.transmit(n, c)
 	default:
 		r.watch(n)
-		refused := n.window.wait(r.now, c, size, n.link.Congested())
-		if !n.window.stands {
-			n.stream.announce(c)
-		}
-		for _, last := range refused {
-			r.turnAway(last)
+		n.stream.announce(c, n.window.mostNotices(c, size))
+		for _, last := range n.window.wait(r.now, c, size, n.link.Congested()) {
+			r.turnAway(n, last)
 		}
 	}
 }
 
-// announce has the next batch tell of a call that must wait. It causes no batch of its own, and accepts a nil stream.
-func (s *Stream) announce(c *call) {
-	if s != nil && c.waited() == 0 && !c.req.Noticed && c.req.Kind != wire.Request_SCAN && len(s.notices) < maxNotices {
-		s.notices = append(s.notices, &wire.Notice{Table: c.req.Table, Hash: c.req.Hash, Write: c.outcome.write})
+// admits reports whether a window of this size has room for the call, and nobody waits who comes before it.
+func (n *node) admits(now time.Duration, c *call, size int) bool {
+	if c.hot() {
+		return float64(n.underWay()) < hotShare*float64(size) && n.window.waiting() == 0
+	}
+	return n.hasRoom(now, size, c.yields()) && n.window.waitingTo(c.rank.Line) == 0
+}
+
+// announce has the next batch tell of a call that must wait, unless it tells of so many already. It causes no batch of its own, and accepts a nil stream.
+func (s *Stream) announce(c *call, most int) {
+	if s != nil && c.waited() == 0 && !c.req.Noticed && c.req.Kind != wire.Request_SCAN && len(s.notices) < most {
+		s.notices = append(s.notices, &wire.Notice{Table: c.req.Table, Hash: c.req.Hash, Write: c.outcome.write, Units: c.req.Units})
 		c.req.Noticed = true
 	}
 }
 
-// turnAway refuses a call for which a window has no room.
-func (r *Router) turnAway(c *call) {
+// turnAway refuses a call for which a window has no room. A mildly hot key is to blame only while ordinary ones are being served.
+func (r *Router) turnAway(n *node, c *call) {
 	r.stats.OverWindow++
 	refusal := busy
 	if c.hot() {
-		refusal = hotKey
 		r.shedder.Refused(r.now, c.req.Table, c.req.Hash)
+	}
+	if c.hot() || c.rank.Line == wire.Line_MILDLY_HOT && !n.window.lines[wire.Line_ORDINARY].stands {
+		refusal = hotKey
 	}
 	r.finish(c, c.outcome.instead(refusal))
 }
 
-// release moves calls on from a node's queue: as many as its window has room for, or all if it has fallen silent.
+// release moves calls on from a node's window: as many as it has room for, or all if the node has fallen silent.
 func (r *Router) release(n *node) {
-	for n.window.waiting.Len() > 0 && (n.underWay() < n.windowSize(r.now) || n.silent(r.now, false)) {
-		c, _ := n.window.waiting.Pop()
+	for w := &n.window; w.waiting() > 0 && (n.hasRoom(r.now, n.windowSize(r.now), w.waitingTo(wire.Line_ORDINARY) == 0) || n.silent(r.now, false)); {
+		c := w.pop()
 		c.to = *c.table.routes.at(c.req.Hash)
 		if c.to.leader == n && !n.silent(r.now, false) {
 			r.transmit(n, c)
@@ -183,12 +230,9 @@ func (r *Router) transmit(n *node, c *call) {
 	}
 	s.lastID++
 	c.req.Id, c.req.Generation = s.lastID, c.to.route.Desc.Generation
-	c.at, c.sent = r.now, false
+	c.at, c.sent, c.parked = r.now, false, false
 	s.tries[s.lastID] = c
-	s.began += c.at
-	if c.hot() {
-		s.hot++
-	}
+	s.count(c, +1)
 	r.watch(n)
 	for _, id := range s.outbox.Put(c.flow(), s.lastID, size(c.req)) {
 		if dropped := s.take(id); dropped != nil {
@@ -204,10 +248,7 @@ func (s *Stream) take(id uint64) *call {
 		return nil
 	}
 	delete(s.tries, id)
-	s.began -= c.at
-	if c.hot() {
-		s.hot--
-	}
+	s.count(c, -1)
 	return c
 }
 
@@ -282,6 +323,9 @@ func (r *Router) Receive(now time.Duration, s *Stream, batch *wire.ReplyBatch) {
 			continue
 		}
 		if !c.probe() {
+			if reply.Status == wire.Reply_DONE && (c.outcome.write || c.req.Strong) {
+				s.servedTo = max(s.servedTo, c.at)
+			}
 			took := max(0, now-c.at-time.Duration(reply.OwnNs))
 			path, paced := n.unqueued()
 			n.window.observe(now, c.behind, took)
@@ -322,6 +366,9 @@ func (r *Router) hangUp(n *node) {
 func (r *Router) look(n *node) {
 	if s := n.stream; s != nil {
 		r.ping(n, s)
+		if n.link.Silence(r.now) >= stallTime+n.link.Pace() {
+			n.window.stalled = r.now
+		}
 		suspected := n.silent(r.now, false)
 		// Dialling has a timeout of its own.
 		if s.opened != 0 && min(n.silentFor(r.now), r.now-s.opened) >= liveness.RedialAfter && r.now >= r.account.Rejoining(r.now) {
@@ -338,7 +385,7 @@ func (r *Router) look(n *node) {
 // ping asks for a sign of life if the node has been quiet for too long. There is one ping at a time.
 func (r *Router) ping(n *node, s *Stream) {
 	wait := liveness.PingAfter
-	if s.hot > 0 || n.window.waiting.Len() > 0 {
+	if s.hot > 0 || n.window.waiting() > 0 {
 		wait = liveness.HotPingAfter
 	}
 	if len(s.tries) > 0 && n.link.Silence(r.now) == 0 && r.now-s.quietFrom >= wait+n.link.Allowance(liveness.PacedHops)/2 {
@@ -353,15 +400,20 @@ func (r *Router) ping(n *node, s *Stream) {
 func (r *Router) review(n *node, s *Stream) {
 	n.nextReview = r.now + reviewGap
 	expiry := n.nextReview + beat // the next review may be too late for these
-	for _, c := range n.window.sweep(r.now, n.link.Pace(), func(c *call) bool {
-		r.shedder.Stamp(r.now, c.req) // its key may have turned out to be hot
+	refused, moved := n.window.sweep(r.now, n.link.Pace(), func(c *call) bool {
+		c.rank = r.shedder.Stamp(r.now, c.req) // its key may have turned out to be hot, or busy
 		return c.hot() || c.deadline-targetDelay-lastTry <= expiry
-	}) {
-		r.turnAway(c)
+	})
+	for _, c := range refused {
+		r.turnAway(n, c)
+	}
+	for _, c := range moved {
+		r.offer(n, c)
 	}
 	suspected, hotSilent := n.silent(r.now, false), n.silent(r.now, true)
 	late := r.now - overdue - n.link.Allowance(liveness.PacedHops)
 	r.recall(s, func(c *call) bool {
+		s.park(c)
 		switch {
 		case c.deadline <= expiry || c.hot() && hotSilent:
 			return true

@@ -553,3 +553,24 @@ func TestAKeyThatStaysHotThroughALongOutageLeavesNoBacklog(t *testing.T) {
 		t.Errorf("one of its requests was held for %v", hot.longest)
 	}
 }
+
+// Nothing floods, so the leader only ranks keys. Those that have asked for most are refused, and a player who is a suspect by chance is not.
+func TestTheKeysThatAskMostPayForAFullWindow(t *testing.T) {
+	const player, modest, greedy = 1, 2, 3
+	b := newBench(500)
+	table := b.table(1)
+	b.hints = []*wire.HeatHint{
+		{Table: 1, Hash: player, Line: wire.Line_SUSPECTS, Asked: 3},
+		{Table: 1, Hash: modest, Line: wire.Line_MILDLY_HOT, Asked: 50},
+		{Table: 1, Hash: greedy, Line: wire.Line_MILDLY_HOT, Asked: 5000},
+	}
+	b.run(6*time.Second, b.offer(table, 0, 5000, new(tally))) // so the ordinary line has stood, and must not be held against them
+	var spared, most tally
+	load := together(b.offer(table, 0, 200, &spared), b.offer(table, player, 2, &spared), b.offer(table, modest, 10, &spared), b.offer(table, greedy, 1000, &most))
+	b.run(4*time.Second, load)
+	spared, most = tally{}, tally{}
+	b.run(10*time.Second, load)
+	if spared.refused != nil || len(most.refused) != 1 || most.refused[wire.Refusal_HOT_KEY] == 0 || most.served < 2500 {
+		t.Errorf("the key that asks most: %+v; the others: %+v", most, spared)
+	}
+}

@@ -206,7 +206,7 @@ func (r *Router) Stats(now time.Duration) Stats {
 	s := r.stats
 	s.Holds, s.CapacityUsed, s.Lateness = len(r.holds), float64(r.capacity.taken)/places, r.account.Lateness()
 	for _, n := range r.watched {
-		s.Queued += n.window.waiting.Len()
+		s.Queued += n.window.waiting()
 	}
 	return s
 }

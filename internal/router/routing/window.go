@@ -1,10 +1,13 @@
 package routing
 
 import (
+	"cmp"
 	"math"
 	"time"
 
+	"heatsink/internal/fairness/heat"
 	"heatsink/internal/fairness/queue"
+	"heatsink/internal/rpc/wire"
 )
 
 const (
@@ -16,18 +19,33 @@ const (
 	// While answers take less than this, there is no window.
 	calmDelay = 25 * time.Millisecond
 	// While calls wait for it, it grows by at most this factor in a round trip.
-	backlogGrowth = 4
+	// Those that yield get far less: their backlog has no end, and a burst of it would overflow a link that has only just drained.
+	backlogGrowth, yieldingGrowth = 4, 1.25
 	// Its means are over the last so many answers, or over this long if that is fewer.
 	windowSamples, windowMemory = 16, 200 * time.Millisecond
+
+	// As at every limit, busy keys leave room for others. Were they to fill their windows, they would make the node so slow that
+	// all routers' windows shrank to less than other keys need. Those that only yield may have most of it:
+	// on a network that is late but not full, a window is barely larger than what is under way, and a smaller share would shrink it to nothing.
+	hotShare, yieldingShare = 1 - heat.HotWatermark, 5.0 / 6
+	// They lose the difference when a ping has gone unanswered for stallTime and the pace, and win it back over regainTime.
+	stallTime, regainTime = targetDelay / 2, 8 * time.Second
+	// maxNotices keeps those of a batch to about one packet.
+	maxNotices = 64
 
 	// A queue stands once it has neither emptied nor halved for standsAfter. That outlasts the time that
 	// leaders need to find most of a surge's hot keys. It is then cut to half a window and standingRoom more, if it is twice that.
 	standsAfter, standingRoom = 2 * time.Second, 8
 	// That is only before a node that is overloaded or a link that is congested, or if it is longer than this.
 	longQueue = 1024
-	// Nobody then waits in it for longer than this and the pace. Clients that are kept waiting send copies, which would be the overload.
-	standingWait = 100 * time.Millisecond
-	// It is a passing burst again once it has had room for everyone for this long. Retries come in waves, with gaps between them.
+	// While busier keys wait behind it a surge is under way, and more of its keys will be found. It may then hold so many times that room, or about 2.5 s.
+	surgeRooms = 12
+	// Only the last keptPlaces calls of a table, or of a suspect, then wait in it for longer than standingWait and the pace.
+	// Clients that are kept waiting send copies, which would be the overload.
+	standingWait, keptPlaces = 100 * time.Millisecond, standingRoom / 2
+	// A mildly hot key's call never waits longer than this, since it holds one of its client's connections.
+	mildPatience = 400 * time.Millisecond
+	// A line is a passing burst again once it has had room for everyone for this long. Retries come in waves, with gaps between them.
 	recovery = 500 * time.Millisecond
 )
 
@@ -42,12 +60,43 @@ type window struct {
 	updated       time.Duration
 	slowSince     time.Duration // see judge
 	overloaded    bool
+	stalled       time.Duration // see shareToYielding; zero for never
 
-	waiting queue.Queue[*call] // by table, so that the table with the most loses
-	since   time.Duration      // when that last emptied or halved
-	longest int                // since then
-	stands  bool               // until it has emptied, and has refused nobody for a while
-	refused time.Duration      // when it last did
+	// Calls that find it full wait in the line that their keys' leaders name. Each line is judged alone, so that busy keys can't cost the others their wait.
+	lines  [wire.Line_MILDLY_HOT + 1]line
+	passed int // calls that have left since one did from the last line to have any
+}
+
+// A line is calls that wait for a window.
+//
+// It is of use against a burst, which arrives and then drains. One that stands only makes every request late,
+// and ties up its client's connections. So it is then kept just long enough for its flows to take turns in it.
+type line struct {
+	calls          queue.Queue[*call]
+	since          time.Duration // when it last emptied or halved, or lost half as many to other lines
+	longest, moved int           // since then: its length, and the calls that have left it for another
+	stands         bool          // until it has emptied, and has refused nobody for a while
+	refused        time.Duration // when it last did
+}
+
+// waiting counts the calls in all lines.
+func (w *window) waiting() int { return w.waitingTo(wire.Line_MILDLY_HOT) }
+
+// waitingTo counts the calls in a line, and in those that come before it.
+func (w *window) waitingTo(last wire.Line) (n int) {
+	for i := range last + 1 {
+		n += w.lines[i].calls.Len()
+	}
+	return n
+}
+
+// place is that of the call in its line. Ordinary calls take turns by table, so that the table with the most loses.
+// The others do by key, and those that have asked for most lose.
+func (c *call) place() queue.Request {
+	if c.rank.Line == wire.Line_ORDINARY {
+		return queue.Request{Flow: queue.Flow{ID: c.req.Table}, Cost: c.weight}
+	}
+	return queue.Request{Flow: queue.Flow{ID: c.req.Table ^ c.req.Hash}, Cost: c.weight * int64(c.rank.Asked)}
 }
 
 // observe takes an answered try, and how long it took apart from waits that are its own.
@@ -61,14 +110,23 @@ func (w *window) observe(now time.Duration, behind int, took time.Duration) {
 // size returns how many tries may be under way, given the parts of their delay that are no queue, and the least that the delay is known to be.
 func (w *window) size(path, paced, atLeast time.Duration) int {
 	delay := max(w.delay, atLeast.Seconds())
-	if delay < (calmDelay+path).Seconds() && w.waiting.Len() == 0 {
+	if delay < (calmDelay+path).Seconds() && w.waiting() == 0 {
 		return math.MaxInt
 	}
 	growth := (targetDelay + path + paced).Seconds() / max(delay, calmDelay.Seconds())
-	if w.waiting.Len() > 0 { // a few quick answers don't show that a whole backlog would get them
+	if w.waiting() > 0 { // a few quick answers don't show that a whole backlog would get them
 		growth = min(growth, backlogGrowth)
 	}
 	return int(w.behind*growth) + spareTries
+}
+
+// shareToYielding is how full the window may be for a call that yields. A link that stalls has likely overflowed and lost packets,
+// which one that is only late does not. So they then get a hot key's share, and win back the rest slowly.
+func (w *window) shareToYielding(now time.Duration) float64 {
+	if w.stalled == 0 {
+		return yieldingShare
+	}
+	return hotShare + (yieldingShare-hotShare)*min(1, float64(now-w.stalled)/float64(regainTime))
 }
 
 // restart is for a node that is back from a long silence. All that has piled up for it is about to come at once.
@@ -98,37 +156,110 @@ func (w *window) loosened(now time.Duration, size int) int {
 }
 
 // wait queues a call that has found the window full, and returns those that must be refused.
-//
-// A queue is of use against a burst, which arrives and then drains. One that stands only makes every request late,
-// and ties up its client's connections. So it is then kept just long enough for tables to take turns in it.
 func (w *window) wait(now time.Duration, c *call, size int, congested bool) (refused []*call) {
-	length := w.waiting.Len()
-	if length <= w.longest/2 {
-		w.since, w.longest = now, 0
+	w.relent(now)
+	l := &w.lines[c.rank.Line]
+	length := l.calls.Len()
+	if length <= l.longest/2 || l.moved > l.longest/2 { // while its keys are being told apart, it is worth the wait
+		l.since, l.longest, l.moved = now, 0, 0
 	}
-	w.longest = max(w.longest, length)
-	w.since = min(w.since, c.began) // what an outage has piled up has stood already
+	l.longest = max(l.longest, length)
+	l.since = min(l.since, c.began) // what an outage has piled up has stood already
 	room := min(size, places)/2 + standingRoom
-	excessive := length > 2*room && (w.overloaded || congested || length > longQueue)
-	w.stands = w.stands && (length > 0 || now-w.refused < recovery) || now-w.since >= standsAfter && excessive
-	w.waiting.MaxLen = 0
-	if w.stands {
-		w.waiting.MaxLen = room
+	tolerated := 2 * room
+	if w.waitingTo(c.rank.Line) < w.waiting() {
+		tolerated = min(surgeRooms*room, longQueue)
 	}
-	refused = w.waiting.Push(queue.Request{Flow: c.flow(), Cost: c.weight}, c)
+	excessive := length > tolerated && (w.overloaded || congested || length > longQueue)
+	l.stands = l.stands || now-l.since >= standsAfter && excessive
+	l.calls.MaxLen = 0
+	if w.cuts(c.rank.Line) {
+		l.calls.MaxLen = room
+	}
+	c.queued = c.place()
+	refused = l.calls.Push(c.queued, c)
 	if len(refused) > 0 {
-		w.refused = now
+		l.refused = now
 	}
 	return refused
 }
 
-// sweep removes and returns the calls that pass the test, and those that have waited too long in a standing queue.
-// A wait for a leader is no part of that.
-func (w *window) sweep(now, pace time.Duration, test func(*call) bool) []*call {
-	gone := w.waiting.Sweep(func(c *call) bool { return test(c) || w.stands && now-c.began-c.held > standingWait+pace })
-	for _, c := range gone {
-		w.refused = now
-		w.waiting.Charge(queue.Flow{ID: c.req.Table}, -c.weight) // a table doesn't pay for what it wasn't given
+// relent ends the standing of lines that have had room for everyone.
+func (w *window) relent(now time.Duration) {
+	for i := range w.lines {
+		l := &w.lines[i]
+		l.stands = l.stands && (l.calls.Len() > 0 || now-l.refused < recovery)
 	}
-	return gone
+}
+
+// cuts reports whether a line is kept short. It is if it stands, or if the ordinary one does, which leaves it next to nothing to wait for.
+func (w *window) cuts(l wire.Line) bool {
+	return w.lines[l].stands || w.lines[wire.Line_ORDINARY].stands
+}
+
+// mostNotices is how many of the calls that wait a batch may tell of, for this call to be one.
+//
+// While a line stands they are kept in proportion to what the link carries, since the excess has no bound. They must go on for keys
+// that yield, which would otherwise look the milder the more they were refused. Of ordinary calls one is enough, to say that some wait:
+// those that are refused come back as retries, which would make suspects of them all. What is served finds the busy keys among them.
+func (w *window) mostNotices(c *call, size int) int {
+	switch {
+	case !w.cuts(c.rank.Line):
+		return maxNotices
+	case c.yields():
+		return min(size, maxNotices)
+	default:
+		return 1
+	}
+}
+
+// pop removes the call whose turn it is. That is in the first line to have any, but the last has a small part whatever happens, as in every queue.
+func (w *window) pop() *call {
+	var first, last *line
+	for i := range w.lines {
+		if l := &w.lines[i]; l.calls.Len() > 0 {
+			first, last = cmp.Or(first, l), l
+		}
+	}
+	w.passed++
+	if first == last || w.passed >= queue.HotWeight {
+		first, w.passed = last, 0
+	}
+	c, _ := first.calls.Pop()
+	return c
+}
+
+// sweep removes the calls that pass the test or have waited too long, and those that the test has given another line.
+// A wait for a leader is no part of that.
+func (w *window) sweep(now, pace time.Duration, test func(*call) bool) (refused, moved []*call) {
+	w.relent(now)
+	for i := range w.lines {
+		l, cut, kept := &w.lines[i], map[queue.Flow]int{}, w.kept(wire.Line(i))
+		l.calls.Sweep(func(c *call) bool {
+			flow, waited := c.queued.Flow, now-c.began-c.held
+			late := w.cuts(wire.Line(i)) && waited > standingWait+pace && l.calls.Queued(flow)-cut[flow] > kept
+			switch {
+			case test(c) || late || c.rank.Line == wire.Line_MILDLY_HOT && waited > mildPatience:
+				refused, l.refused = append(refused, c), now
+			case c.rank.Line != wire.Line(i):
+				moved = append(moved, c)
+				l.moved++
+			default:
+				return false
+			}
+			cut[flow]++
+			l.calls.Charge(flow, -c.queued.Cost) // a flow doesn't pay for what it wasn't given
+			return true
+		})
+	}
+	return refused, moved
+}
+
+// kept is how many calls of each flow may wait for their turns in a line that is being cut, however long that takes. A window opens
+// only as answers come, and those may be further apart than standingWait. So a quiet table, or a player among suspects, would be cut at the head of the line.
+func (w *window) kept(l wire.Line) int {
+	if l == wire.Line_ORDINARY || l == wire.Line_SUSPECTS && !w.lines[wire.Line_ORDINARY].stands {
+		return keptPlaces
+	}
+	return 0
 }

@@ -81,6 +81,56 @@ func (Refusal) EnumDescriptor() ([]byte, []int) {
 	return file_admission_proto_rawDescGZIP(), []int{0}
 }
 
+// The lines in which requests wait for a router's window, in the order in which they are served.
+type Line int32
+
+const (
+	Line_ORDINARY   Line = 0
+	Line_SUSPECTS   Line = 1 // there is some evidence that their keys are hot
+	Line_MILDLY_HOT Line = 2 // their keys are hot, but neither flood nor meet another limit
+)
+
+// Enum value maps for Line.
+var (
+	Line_name = map[int32]string{
+		0: "ORDINARY",
+		1: "SUSPECTS",
+		2: "MILDLY_HOT",
+	}
+	Line_value = map[string]int32{
+		"ORDINARY":   0,
+		"SUSPECTS":   1,
+		"MILDLY_HOT": 2,
+	}
+)
+
+func (x Line) Enum() *Line {
+	p := new(Line)
+	*p = x
+	return p
+}
+
+func (x Line) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Line) Descriptor() protoreflect.EnumDescriptor {
+	return file_admission_proto_enumTypes[1].Descriptor()
+}
+
+func (Line) Type() protoreflect.EnumType {
+	return &file_admission_proto_enumTypes[1]
+}
+
+func (x Line) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Line.Descriptor instead.
+func (Line) EnumDescriptor() ([]byte, []int) {
+	return file_admission_proto_rawDescGZIP(), []int{1}
+}
+
 type AdmissionMessage_Kind int32
 
 const (
@@ -123,11 +173,11 @@ func (x AdmissionMessage_Kind) String() string {
 }
 
 func (AdmissionMessage_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_admission_proto_enumTypes[1].Descriptor()
+	return file_admission_proto_enumTypes[2].Descriptor()
 }
 
 func (AdmissionMessage_Kind) Type() protoreflect.EnumType {
-	return &file_admission_proto_enumTypes[1]
+	return &file_admission_proto_enumTypes[2]
 }
 
 func (x AdmissionMessage_Kind) Number() protoreflect.EnumNumber {
@@ -148,7 +198,11 @@ type HeatHint struct {
 	ShedReads  float32 `protobuf:"fixed32,3,opt,name=shed_reads,json=shedReads,proto3" json:"shed_reads,omitempty"`
 	ShedWrites float32 `protobuf:"fixed32,4,opt,name=shed_writes,json=shedWrites,proto3" json:"shed_writes,omitempty"`
 	// Zero unless the key is hot. Routers repeat it in their requests, which is how it reaches a new leader.
-	Heat          float32 `protobuf:"fixed32,5,opt,name=heat,proto3" json:"heat,omitempty"`
+	Heat float32 `protobuf:"fixed32,5,opt,name=heat,proto3" json:"heat,omitempty"`
+	// A hint may instead say only where the key's requests wait for a router's window,
+	// and how many units it has lately asked for, by which it ranks there.
+	Line          Line    `protobuf:"varint,7,opt,name=line,proto3,enum=heatsink.v1.Line" json:"line,omitempty"`
+	Asked         float32 `protobuf:"fixed32,8,opt,name=asked,proto3" json:"asked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +268,20 @@ func (x *HeatHint) GetShedWrites() float32 {
 func (x *HeatHint) GetHeat() float32 {
 	if x != nil {
 		return x.Heat
+	}
+	return 0
+}
+
+func (x *HeatHint) GetLine() Line {
+	if x != nil {
+		return x.Line
+	}
+	return Line_ORDINARY
+}
+
+func (x *HeatHint) GetAsked() float32 {
+	if x != nil {
+		return x.Asked
 	}
 	return 0
 }
@@ -492,7 +560,7 @@ var File_admission_proto protoreflect.FileDescriptor
 
 const file_admission_proto_rawDesc = "" +
 	"\n" +
-	"\x0fadmission.proto\x12\vheatsink.v1\"\x8e\x01\n" +
+	"\x0fadmission.proto\x12\vheatsink.v1\"\xcb\x01\n" +
 	"\bHeatHint\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1d\n" +
@@ -500,7 +568,9 @@ const file_admission_proto_rawDesc = "" +
 	"shed_reads\x18\x03 \x01(\x02R\tshedReads\x12\x1f\n" +
 	"\vshed_writes\x18\x04 \x01(\x02R\n" +
 	"shedWrites\x12\x12\n" +
-	"\x04heat\x18\x05 \x01(\x02R\x04heatJ\x04\b\x06\x10\a\"P\n" +
+	"\x04heat\x18\x05 \x01(\x02R\x04heat\x12%\n" +
+	"\x04line\x18\a \x01(\x0e2\x11.heatsink.v1.LineR\x04line\x12\x14\n" +
+	"\x05asked\x18\b \x01(\x02R\x05askedJ\x04\b\x06\x10\a\"P\n" +
 	"\bBaseline\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x16\n" +
 	"\x06visits\x18\x02 \x01(\x02R\x06visits\x12\x18\n" +
@@ -541,7 +611,12 @@ const file_admission_proto_rawDesc = "" +
 	"\x11PARTITION_CEILING\x10\x02\x12\x10\n" +
 	"\fTABLE_BUDGET\x10\x03\x12\x0f\n" +
 	"\vUNREACHABLE\x10\x04\x12\b\n" +
-	"\x04BUSY\x10\x05B\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
+	"\x04BUSY\x10\x05*2\n" +
+	"\x04Line\x12\f\n" +
+	"\bORDINARY\x10\x00\x12\f\n" +
+	"\bSUSPECTS\x10\x01\x12\x0e\n" +
+	"\n" +
+	"MILDLY_HOT\x10\x02B\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
 var (
 	file_admission_proto_rawDescOnce sync.Once
@@ -555,23 +630,25 @@ func file_admission_proto_rawDescGZIP() []byte {
 	return file_admission_proto_rawDescData
 }
 
-var file_admission_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_admission_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_admission_proto_goTypes = []any{
 	(Refusal)(0),               // 0: heatsink.v1.Refusal
-	(AdmissionMessage_Kind)(0), // 1: heatsink.v1.AdmissionMessage.Kind
-	(*HeatHint)(nil),           // 2: heatsink.v1.HeatHint
-	(*Baseline)(nil),           // 3: heatsink.v1.Baseline
-	(*AdmissionMessage)(nil),   // 4: heatsink.v1.AdmissionMessage
+	(Line)(0),                  // 1: heatsink.v1.Line
+	(AdmissionMessage_Kind)(0), // 2: heatsink.v1.AdmissionMessage.Kind
+	(*HeatHint)(nil),           // 3: heatsink.v1.HeatHint
+	(*Baseline)(nil),           // 4: heatsink.v1.Baseline
+	(*AdmissionMessage)(nil),   // 5: heatsink.v1.AdmissionMessage
 }
 var file_admission_proto_depIdxs = []int32{
-	1, // 0: heatsink.v1.AdmissionMessage.kind:type_name -> heatsink.v1.AdmissionMessage.Kind
-	3, // 1: heatsink.v1.AdmissionMessage.baselines:type_name -> heatsink.v1.Baseline
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	1, // 0: heatsink.v1.HeatHint.line:type_name -> heatsink.v1.Line
+	2, // 1: heatsink.v1.AdmissionMessage.kind:type_name -> heatsink.v1.AdmissionMessage.Kind
+	4, // 2: heatsink.v1.AdmissionMessage.baselines:type_name -> heatsink.v1.Baseline
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_admission_proto_init() }
@@ -584,7 +661,7 @@ func file_admission_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admission_proto_rawDesc), len(file_admission_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -31,6 +31,8 @@ func (m *HeatHint) CloneVT() *HeatHint {
 	r.ShedReads = m.ShedReads
 	r.ShedWrites = m.ShedWrites
 	r.Heat = m.Heat
+	r.Line = m.Line
+	r.Asked = m.Asked
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -127,6 +129,12 @@ func (this *HeatHint) EqualVT(that *HeatHint) bool {
 		return false
 	}
 	if this.Heat != that.Heat {
+		return false
+	}
+	if this.Line != that.Line {
+		return false
+	}
+	if this.Asked != that.Asked {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -292,6 +300,17 @@ func (m *HeatHint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Asked != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Asked))))
+		i--
+		dAtA[i] = 0x45
+	}
+	if m.Line != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Line))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Heat != 0 {
 		i -= 4
@@ -599,6 +618,12 @@ func (m *HeatHint) SizeVT() (n int) {
 	if m.Heat != 0 {
 		n += 5
 	}
+	if m.Line != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Line))
+	}
+	if m.Asked != 0 {
+		n += 5
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -780,6 +805,36 @@ func (m *HeatHint) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.Heat = float32(math.Float32frombits(v))
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Line", wireType)
+			}
+			m.Line = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Line |= Line(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Asked", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Asked = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -226,6 +226,7 @@ type Notice struct {
 	Table         uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
 	Hash          uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
 	Write         bool                   `protobuf:"varint,3,opt,name=write,proto3" json:"write,omitempty"`
+	Units         uint32                 `protobuf:"varint,4,opt,name=units,proto3" json:"units,omitempty"` // as in the Request
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -279,6 +280,13 @@ func (x *Notice) GetWrite() bool {
 		return x.Write
 	}
 	return false
+}
+
+func (x *Notice) GetUnits() uint32 {
+	if x != nil {
+		return x.Units
+	}
+	return 0
 }
 
 type ReplyBatch struct {
@@ -879,11 +887,12 @@ const file_request_proto_rawDesc = "" +
 	"\vlateness_ns\x18\x05 \x01(\x03R\n" +
 	"latenessNs\x12-\n" +
 	"\anotices\x18\x06 \x03(\v2\x13.heatsink.v1.NoticeR\anotices\x12\x17\n" +
-	"\aecho_ns\x18\a \x01(\x03R\x06echoNs\"H\n" +
+	"\aecho_ns\x18\a \x01(\x03R\x06echoNs\"^\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x14\n" +
-	"\x05write\x18\x03 \x01(\bR\x05write\"\xec\x01\n" +
+	"\x05write\x18\x03 \x01(\bR\x05write\x12\x14\n" +
+	"\x05units\x18\x04 \x01(\rR\x05units\"\xec\x01\n" +
 	"\n" +
 	"ReplyBatch\x12,\n" +
 	"\areplies\x18\x01 \x03(\v2\x12.heatsink.v1.ReplyR\areplies\x12+\n" +

@@ -63,6 +63,7 @@ func (m *Notice) CloneVT() *Notice {
 	r.Table = m.Table
 	r.Hash = m.Hash
 	r.Write = m.Write
+	r.Units = m.Units
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -313,6 +314,9 @@ func (this *Notice) EqualVT(that *Notice) bool {
 		return false
 	}
 	if this.Write != that.Write {
+		return false
+	}
+	if this.Units != that.Units {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -708,6 +712,11 @@ func (m *Notice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Units != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Units))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Write {
 		i--
@@ -1297,6 +1306,9 @@ func (m *Notice) SizeVT() (n int) {
 	if m.Write {
 		n += 2
 	}
+	if m.Units != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Units))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1781,6 +1793,25 @@ func (m *Notice) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Write = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Units", wireType)
+			}
+			m.Units = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Units |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

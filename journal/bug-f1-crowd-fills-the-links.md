@@ -1,0 +1,50 @@
+# F1: when a surge on hundreds of keys filled the links, half of the bystanders were refused for as long as it lasted
+
+**How it showed.** With no fault, and within the budget, 1,400 requests a second landed on 100 or 300 keys, behind links that carried the ordinary keys easily. Bystanders were refused as `busy` as often as hot keys. So were other tables.
+
+## Causes
+
+1. Routers' windows did all the refusing, and knew a hot key only from its leader. A leader named keys only once one of them flooded, or it had refused some itself. Among hundreds, none floods.
+2. A window had one queue, by table. When that stood it was cut by age, so a quiet table's request expired at the head of the line.
+
+## Fix
+
+While requests wait at routers, a leader ranks its busy keys, and a window has [three lines](../docs/overload.md#the-window), each of which stands or not by itself. A rank costs a key nothing unless the window is short,
+so it can be given on far less evidence than a refusal. A line that is cut spares each table's last four requests.
+
+Two more rules came of traces. Bursts of large writes overflowed a link again each time that it had recovered, so ranked keys now grow slowly, and back off when a link stalls. And the ordinary line was cut
+while the coolest keys of the surge were still being found, so it is now given longer while ranked keys wait behind it.
+
+Simulated, six seeds each, which are also those on which the constants were chosen. Refusals are those of bystanders and other tables in one run:
+
+| surge | refused before | after | hot keys served, before and after |
+|---|--:|--:|--:|
+| 100 keys at 14 a second | 3,800 | 0 | 6,400, 2,300 |
+| 300 keys at 4.7 | 3,900 | 0 | 6,800, 3,900 |
+| 300 keys at 4.7, beside 1,000 players who return | 2,900 | 0 to 18, all in the first 5 s | 6,800, 4,100 |
+| 600 keys at 2.3 | 3,800 | 0 | 6,900, 3,600 |
+| 120 keys of 24 KiB at 5 | 1,500 | 0 | 2,600, 3,300 |
+| 120 keys of 8 KiB at 15 | 1,200 | 0 | 9,000, 3,800 |
+| 300 keys by Zipf's law, beside ten tables | 135 | 0 | 1,300, 1,300 |
+
+On real processes, with surges on 20, 100 and 300 keys behind links of 400 kbit/s, none of 20,173 bystanders was refused, where half had been.
+
+## What lost
+
+- **One line for all ranked keys.** Ranking from the second visit refused returning players throughout, and from the fourth it was too slow: the ordinary line stood first.
+- **The whole window for ranked keys.** They kept the links so full that packets were dropped, and bystanders were refused again. With 70% of it, a network that was only late served them half.
+  Leaving room in proportion to the ordinary requests failed likewise, once those were most of the traffic. Five sixths lies between, and was found by trial.
+- **Cutting them back only after an ordinary request had waited.** That oscillated.
+- **Telling the leader of all that a standing line refuses.** Retries made suspects of every key, and the hints nearly halved what full links carried for 16 routers.
+
+## Cost
+
+- Hot keys get less at full links, since bystanders now get theirs. Where they then prove to flood, as in the first and the sixth row, the links are no longer kept full.
+- On a network that is 0 to 100 ms late, with nothing full, keys at 3 a second are served 94%, where they were served whole. A steady key with no baseline is such a key, and at full links it is refused with the surge.
+- With no hot key, clients that try ten times and 16 routers, full links served 11% less. With 4 routers there was no loss.
+- Hints and notices have new fields. A leader sends at most 192 ranks a second for a table.
+
+**What is left.** Bystanders are served, but slowly: 200 to 450 ms at the median while the surge lasts, and some for over a second as it begins. A key that comes once a second or less is never ranked, nor are more than about 570 of a table on one node.
+
+**Tests.** `TestHotKeysPayFirstWhenASurgeOnHundredsOfKeysFillsTheLinks`, `TestACrowdOfHotKeysThatFillsTheLinksIsRefusedFirst`, `TestQuietTablesKeepTheirTurnsBeforeFullLinks`, `TestHotKeysThatFillTheNetworkRefuseNoOtherKey`,
+`TestPlayersWhoReturnAreServedBesideACrowdOfHotKeysThatFillsTheLinks` and `TestTheKeysThatAskMostPayForAFullWindow`. `TestACrowdOfHotKeysIsServedOnANetworkThatIsOnlyLate` guards the other side.
