@@ -19,15 +19,16 @@ Simulated, six seeds each, which are also those on which the constants were chos
 
 | surge | refused before | after | hot keys served, before and after |
 |---|--:|--:|--:|
-| 100 keys at 14 a second | 3,800 | 0 | 6,400, 2,300 |
+| 100 keys at 14 a second | 3,800 | 0 | 6,400, 2,400 |
 | 300 keys at 4.7 | 3,900 | 0 | 6,800, 3,900 |
 | 300 keys at 4.7, beside 1,000 players who return | 2,900 | 0 to 18, all in the first 5 s | 6,800, 4,100 |
 | 600 keys at 2.3 | 3,800 | 0 | 6,900, 3,600 |
 | 120 keys of 24 KiB at 5 | 1,500 | 0 | 2,600, 3,300 |
-| 120 keys of 8 KiB at 15 | 1,200 | 0 | 9,000, 3,800 |
-| 300 keys by Zipf's law, beside ten tables | 135 | 0 | 1,300, 1,300 |
+| 120 keys of 8 KiB at 15 | 1,200 | 0 | 9,000, 9,400 |
+| 300 keys by Zipf's law, beside ten tables | 135 | 0 | 1,300, 1,400 |
 
-On real processes, with surges on 20, 100 and 300 keys behind links of 400 kbit/s, none of 20,173 bystanders was refused, where half had been.
+On real processes, with surges on 20, 100 and 300 keys behind links of 400 kbit/s, none of 20,110 bystanders was refused, where half had been.
+Of 59,000 refusals of hot keys, 20 took over 500 ms.
 
 ## What lost
 
@@ -39,7 +40,7 @@ On real processes, with surges on 20, 100 and 300 keys behind links of 400 kbit/
 
 ## Cost
 
-- Hot keys get less at full links, since bystanders now get theirs. Where they then prove to flood, as in the first and the sixth row, the links are no longer kept full.
+- Hot keys get less at full links, since bystanders now get theirs. Where they then prove to flood, as in the first row, the links are no longer kept full.
 - On a network that is 0 to 100 ms late, with nothing full, keys at 3 a second are served 94%, where they were served whole. A steady key with no baseline is such a key, and at full links it is refused with the surge.
 - With no hot key, clients that try ten times and 16 routers, full links served 11% less. With 4 routers there was no loss.
 - Hints and notices have new fields. A leader sends at most 192 ranks a second for a table.

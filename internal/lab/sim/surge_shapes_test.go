@@ -18,9 +18,6 @@ func scriptedTable(budget float64, partitions int, length time.Duration) Scenari
 // Promise 6. Each hot key gets its requests together, once a tick, as from a game server's loop or a BatchWriteItem.
 // The bystanders come once each, and ask for a fifth of the budget.
 func TestKeysThatAreHotInTicksRefuseNoBystander(t *testing.T) {
-	if knownbug.Fails(t, "F3") {
-		return
-	}
 	t.Parallel()
 	const surgeAt, end = 5 * time.Second, 25 * time.Second
 	for name, c := range map[string]struct {
@@ -52,9 +49,6 @@ func TestKeysThatAreHotInTicksRefuseNoBystander(t *testing.T) {
 
 // Promise 6. Fifty players join 5 s into a surge and write twice a second, which is less than each hot key is being served.
 func TestPlayersWhoJoinDuringASurgeAreNotRefused(t *testing.T) {
-	if knownbug.Fails(t, "F6") {
-		return
-	}
 	t.Parallel()
 	const surgeAt, joinAt, end = 5 * time.Second, 10 * time.Second, 25 * time.Second
 	random := rand.New(rand.NewPCG(1, 1))

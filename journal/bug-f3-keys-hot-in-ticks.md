@@ -1,0 +1,16 @@
+# F3: hot keys that came in ticks were never found, and a third of the bystanders were refused
+
+**How it showed.** 300 keys each got 10 writes together, once a second, and were 94% of a table's traffic. 1,447 of 5,000 bystanders were refused. Three keys with 16 writes of 8 KiB did the like to a small table.
+
+**Cause.** Heat counts visits. A burst is one visit, and one a second leaves no evidence. So these keys were ordinary, the ordinary queue for tokens stood, and it refused whoever found no room.
+
+**Fix.** Each queue keeps the mean of the units that its requests' keys have lately asked for. A key that has asked for under a third of that goes first, and may wait 250 ms even while the queue stands.
+When all keys are alike nobody is so modest, and nothing changes.
+
+**What lost.** Counting a heavy burst as up to three more visits did find the keys hot. But it found players hot too, whose bursts had items of a few units, and refused them in three of the simulated openings.
+
+**Cost** (reasoned). Requests no longer leave the queue strictly by age: in a backlog, a key with many waits behind keys with one.
+
+**What is left.** Such keys are still not called hot, so their refusals say `table-budget` or `partition-ceiling`, and routers don't shed them. A bystander who asks for over a third as much as they do is refused with them.
+
+**Test.** `TestKeysThatAreHotInTicksRefuseNoBystander`.
