@@ -27,8 +27,8 @@ Simulated, six seeds each, which are also those on which the constants were chos
 | 120 keys of 8 KiB at 15 | 1,200 | 0 | 9,000, 9,400 |
 | 300 keys by Zipf's law, beside ten tables | 135 | 0 | 1,300, 1,400 |
 
-On real processes, with surges on 20, 100 and 300 keys behind links of 400 kbit/s, none of 20,110 bystanders was refused, where half had been.
-Of 59,000 refusals of hot keys, 20 took over 500 ms.
+On real processes, with surges on 20, 100 and 300 keys behind links of 400 kbit/s, none of 20,163 bystanders was refused, where half had been.
+In that run no refusal of a hot key took over 500 ms. In one before the [change to the node's limit](bug-f6-players-who-join.md), 20 of 59,000 did.
 
 ## What lost
 

@@ -32,6 +32,8 @@ const (
 	settleWait = 2 * time.Second
 	// surveyWait is how long a paused leader can delay DescribePartitions or RebuildMap.
 	surveyWait = 500 * time.Millisecond
+	// maxSurveys is how many surveys may be under way, each of which holds a table's whole map. Routers bound those that wait.
+	maxSurveys = 32
 	// watchGap bounds each router's calls while tables are changing fast.
 	watchGap = 50 * time.Millisecond
 	// timeHold paces a router that asks for the time until the nodes have agreed on it.
@@ -72,6 +74,7 @@ func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
 	l := &leader{
 		ctx: ctx, term: term, metrics: s.metrics, controller: st, lastTick: time.Now(), lost: st.Lost(),
 		wake: make(chan struct{}, 1), changed: make(chan struct{}), settling: map[uint64]chan struct{}{},
+		surveys: make(chan struct{}, maxSurveys),
 	}
 	l.sender = newSender(ctx, s.secrets.TLS(secrets.Node), l.answer)
 	l.backups = backups.NewManager(s.backups, l.decide, l.sender.backupAgent)
@@ -150,6 +153,7 @@ func (s *service) changeCluster(ctx context.Context, change func(*controller.Con
 
 // Report doesn't wait for a commit: if what it brings is lost, the next controller asks again.
 func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.NodeReportAck, error) {
+	s.member.Nodes.Heard(report.GetNode().GetAddress())
 	l, err := s.elected(ctx)
 	if err != nil {
 		return nil, err
@@ -164,8 +168,7 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 		ack.SetAsideUnneeded = report.CrowdedBySetAside && st.EarlierStoresUnneeded(now, report.Node)
 		voters = st.NodesInService()
 	})
-	s.time.vote(report.Node.Address, report.WallMs, voters)
-	ack.ClusterMs = s.time.agreed()
+	s.time.hearNode(report, voters, ack)
 	s.metrics.reports.Inc()
 	s.metrics.reported.Add(float64(len(report.Led) + len(report.Leaderless)))
 	return ack, nil
@@ -173,6 +176,9 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 
 // ReportMember doesn't wait for a commit either.
 func (s *service) ReportMember(ctx context.Context, report *wire.MemberReport) (*wire.Empty, error) {
+	if report.GetMember().GetRole() == wire.Process_ROUTER {
+		s.member.Routers.Heard(report.GetMember().GetAddress())
+	}
 	l, err := s.elected(ctx)
 	if err != nil {
 		return nil, err
@@ -271,6 +277,12 @@ func (s *service) DescribePartitions(ctx context.Context, table *wire.TableName)
 	if err != nil {
 		return nil, err
 	}
+	select {
+	case l.surveys <- struct{}{}:
+		defer func() { <-l.surveys }()
+	case <-ctx.Done():
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
 	survey, err := decide(ctx, l, func(st *controller.Controller, _ time.Duration) (*controller.Survey, error) {
 		return st.Survey(table.Name)
 	})
@@ -286,6 +298,7 @@ func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.
 	if err != nil {
 		return nil, err
 	}
+	s.time.hearRouter(request)
 	if request.Cursor != 0 {
 		l.await(ctx, nil, watchGap)
 	}
@@ -302,7 +315,7 @@ func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.
 	}
 	return decide(ctx, l, func(st *controller.Controller, _ time.Duration) (*wire.Changes, error) {
 		changes := st.Changes(request.Cursor)
-		changes.ClusterMs = s.time.agreed()
+		s.time.tellRouter(changes)
 		return changes, nil
 	})
 }
@@ -324,9 +337,14 @@ func (s *service) ListAccessKeys(ctx context.Context, _ *wire.Empty) (*wire.Acce
 	})
 }
 
+// RevokeAccessKey is charged to no key, so that it is served even if the caller's own has been stolen and is flooding control.
 func (s *service) RevokeAccessKey(ctx context.Context, key *wire.AccessKeyId) (*wire.Empty, error) {
-	return s.changeCluster(ctx, func(st *controller.Controller, _ time.Duration) error {
-		return st.Keys.Revoke(client.OriginOf(ctx).Call, key.Id)
+	origin := client.OriginOf(ctx)
+	origin.By = ""
+	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.Empty, error) {
+		return controller.Once(st, now, origin,
+			func() (*wire.Empty, error) { return &wire.Empty{}, st.Keys.Revoke(origin.Call, key.Id) },
+			func(*wire.Decision) (*wire.Empty, error) { return &wire.Empty{}, nil })
 	})
 }
 
@@ -391,12 +409,23 @@ func (s *service) RebuildMap(ctx context.Context, table *wire.TableName) (*wire.
 
 func (s *service) ReserveSplit(ctx context.Context, at *wire.PartitionBoundary) (*wire.Empty, error) {
 	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.Empty, error) {
-		return &wire.Empty{}, st.Limits.ReserveSplit(now, at)
+		return &wire.Empty{}, st.ReserveSplit(now, at)
 	})
 }
 
-// MergePartitions asks the table's nodes before each step, since their reports would be a second late.
+// MergePartitions takes many steps, and is decided only by the last. Until then any attempt may carry it on.
 func (s *service) MergePartitions(ctx context.Context, at *wire.PartitionBoundary) (*wire.Empty, error) {
+	undecided := status.Error(codes.Unavailable, "the merge has yet to be made")
+	answer, err := s.changeCluster(ctx, func(*controller.Controller, time.Duration) error { return undecided })
+	if err != undecided {
+		return answer, err
+	}
+	_, err = s.merge(ctx, at)
+	return s.changeCluster(ctx, func(*controller.Controller, time.Duration) error { return err })
+}
+
+// merge asks the table's nodes before each step, since their reports would be a second late.
+func (s *service) merge(ctx context.Context, at *wire.PartitionBoundary) (*wire.Empty, error) {
 	for {
 		list, err := s.DescribePartitions(ctx, &wire.TableName{Name: at.Table})
 		if err != nil {

@@ -78,6 +78,8 @@ type Config struct {
 
 // A Member is one control process's part in the catalog.
 type Member struct {
+	Nodes, Routers Callers
+
 	cfg    Config
 	self   int // in cfg.Controls
 	others []*grpc.ClientConn
@@ -85,15 +87,17 @@ type Member struct {
 	marker *marker
 	proven log // to resume; zero if there is none
 
-	id       atomic.Uint64 // of the etcd member that it runs, or is about to resume
-	trusted  atomic.Bool
-	etcd     atomic.Pointer[etcd]                 // nil while it waits
-	standing atomic.Pointer[wire.CatalogStanding] // nil between waiting and running
-	awaited  atomic.Pointer[string]               // what it waits for; empty once it is a voter
-	obstacle atomic.Pointer[string]               // to its latest term; nil if that began
-	stalled  atomic.Bool
-	door     door
-	pledges  pledges
+	id         atomic.Uint64 // of the etcd member that it runs, or is about to resume
+	trusted    atomic.Bool
+	latest     atomic.Pointer[string]               // the folder of the last member that had a mark, in this process or the one before
+	etcd       atomic.Pointer[etcd]                 // nil while it waits
+	standing   atomic.Pointer[wire.CatalogStanding] // nil between waiting and running
+	awaited    atomic.Pointer[string]               // what it waits for; empty once it is a voter
+	obstacle   atomic.Pointer[string]               // to its latest term; nil if that began
+	handedOver atomic.Pointer[time.Time]            // when it was last out of reach as the leader
+	stalled    atomic.Bool
+	door       door
+	pledges    pledges
 }
 
 // New prepares a member, and registers the calls that members make to each other.
@@ -141,10 +145,17 @@ func (m *Member) prove() (err error) {
 	if last, err := readLog(dir); err == nil {
 		m.proven = last
 		m.id.Store(last.member)
+		m.latest.Store(&dir)
 	} else {
 		m.marker.withdraw()
 	}
 	return nil
+}
+
+// isLatest reports whether a log is known to hold all that this process has acknowledged. That outlasts the member's right to resume.
+func (m *Member) isLatest(dir string) bool {
+	latest := m.latest.Load()
+	return latest != nil && *latest == dir
 }
 
 // Trust lets a majority found the cluster anew without hearing from the rest, and reports whether
@@ -264,6 +275,9 @@ func (m *Member) adviceOnAbsent(v view) string {
 }
 
 func (m *Member) run(e *etcd) {
+	if !m.isLatest(e.dir) {
+		m.latest.Store(nil) // the new member will make promises that the old log doesn't hold
+	}
 	m.id.Store(uint64(e.Server.MemberID()))
 	m.etcd.Store(e)
 }
@@ -271,12 +285,13 @@ func (m *Member) run(e *etcd) {
 // enter waits until it is safe to run etcd, and returns once this member votes.
 // If it fails after starting etcd, it returns that too.
 func (m *Member) enter(ctx context.Context) (*etcd, error) {
-	best, damaged := bestLog(m.cfg.Dir)
+	best, damaged := m.bestLog()
 	noRoom := checkRoom(m.cfg.Dir, best)
 	trusted := m.trusted.Load()
 	m.standing.Store(&wire.CatalogStanding{
 		Controls: m.cfg.Controls, Spell: rand.Uint64() | 1,
 		LastTerm: best.term, LastIndex: best.index, TrustDisk: trusted, NoRoom: noRoom != nil, Damaged: damaged,
+		Proven: damaged == "" && m.isLatest(best.dir),
 	})
 	defer m.standing.Store(nil)
 	for before := (view)(nil); wait.For(ctx, lookEvery); {
@@ -343,7 +358,7 @@ func (m *Member) found(ctx context.Context, best log, v view) (*etcd, error) {
 		return e, err
 	}
 	m.run(e)
-	return e, discardLogs(m.cfg.Dir, e.dir)
+	return e, m.discardLogs(e, firstTerm(founding))
 }
 
 // join keeps the older logs until the new one has caught up, since the leader may be alone.
@@ -369,7 +384,7 @@ func (m *Member) join(ctx context.Context, roster *wire.CatalogRoster) (*etcd, e
 		}
 		if err == nil && e.catchUp(ctx) == nil {
 			slog.Info("catalog: joined as a voter")
-			return e, discardLogs(m.cfg.Dir, e.dir)
+			return e, m.discardLogs(e, e.Server.Term())
 		}
 	}
 	return e, ctx.Err()
@@ -406,7 +421,8 @@ func (m *Member) ownStanding() *wire.CatalogStanding {
 	if s == nil {
 		s = &wire.CatalogStanding{Controls: m.cfg.Controls, Member: m.id.Load(), TrustDisk: m.trusted.Load()}
 		if e := m.etcd.Load(); e != nil {
-			s.Leading, s.LastTerm = e.leading(), e.Server.Term()
+			s.Leading, s.LastTerm, s.Proven = e.leading(), e.Server.Term(), m.isLatest(e.dir)
+			m.showReach(s)
 		}
 	}
 	s.LastFounding, s.Pledged = m.pledges.highest.Load(), m.pledges.current.Load()

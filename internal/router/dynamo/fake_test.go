@@ -173,10 +173,11 @@ func (t *fakeTable) do(r *wire.Request, deadline time.Time) *wire.Reply {
 }
 
 func (t *fakeTable) serve(r *wire.Request) *wire.Reply {
-	if r.Kind == wire.Request_PROBE {
-		return &wire.Reply{Status: wire.Reply_DONE}
-	}
 	state, _ := t.partitions.Get(r.Hash)
+	if r.Kind == wire.Request_PROBE {
+		recorded, _ := partition.BasisOf(state, 0).Recall(t.disk, r)
+		return &wire.Reply{Status: wire.Reply_DONE, Body: recorded.Body}
+	}
 	stored, _ := t.disk.Get(partition.Place(state.Desc.Table, r.Hash, r.Key))
 	var result partition.Outcome
 	if r.Kind == wire.Request_WRITE {
@@ -229,7 +230,13 @@ func openDoorWith(t *testing.T, config Config, prepare func(*Server)) *door {
 	return startDoor(t, config, prepare)
 }
 
+// startDoor returns a door that takes writes without signed IDs, as call sends them.
 func startDoor(t testing.TB, config Config, prepare func(*Server)) *door {
+	config.PrivateNetwork = config.TLSCert == ""
+	return startDoorAsGiven(t, config, prepare)
+}
+
+func startDoorAsGiven(t testing.TB, config Config, prepare func(*Server)) *door {
 	d := &door{fakeCluster: newFakeCluster(), t: t, scheme: "http", signer: sigv4.NewSigner("root", "root-secret")}
 	var err error
 	if d.server, err = NewServer(config, d.fakeCluster, prometheus.NewRegistry()); err != nil {

@@ -46,6 +46,11 @@ func Handle[In any](s *Server, op Operation, answer func(context.Context, Scope,
 			return err
 		}
 		c.leaveLane()
+		leave, err := s.awaitTurn(c.caller.Id, op.Target, c.body)
+		if err != nil {
+			return err
+		}
+		defer leave()
 		needs := op.Needs
 		if named, ok := any(in).(interface{ Table() (string, error) }); ok {
 			if scope.Table, err = named.Table(); err != nil {
@@ -64,7 +69,7 @@ func Handle[In any](s *Server, op Operation, answer func(context.Context, Scope,
 			if change, err = s.auditor.describe(c, op, scope, in); err != nil {
 				return err
 			}
-			origin, err := c.origin(op.Target)
+			origin, err := originOf(c, op.Target)
 			if err != nil {
 				return err
 			}

@@ -51,7 +51,7 @@ func (c *call) open(name string, right Right) (table, error) {
 		return table{}, errMustWait
 	}
 	c.leaveLane()
-	found, err := c.server.backend.Table(name, c.deadline())
+	found, err := c.server.loadTable(c.caller.Id, name, c.deadline())
 	if status.Code(err) == codes.NotFound {
 		return table{}, errNoTable
 	}
@@ -266,10 +266,12 @@ func (c *call) wroteItem() error {
 
 // requestID returns the client's ID for a write, or else a new one, which covers only the router's own retries.
 func (c *call) requestID() ([]byte, error) {
-	id, _, err := c.clientsID()
+	id, signed, err := clientsID(c)
 	switch {
 	case err != nil:
 		return nil, err
+	case !signed && !c.server.private:
+		return nil, errUnsignedID
 	case id == nil:
 		return []byte(rand.Text()), nil
 	}
