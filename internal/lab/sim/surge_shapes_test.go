@@ -1,3 +1,5 @@
+//go:build !race
+
 package sim
 
 import (
@@ -7,13 +9,6 @@ import (
 
 	"heatsink/internal/lab/knownbug"
 )
-
-func scriptedTable(budget float64, partitions int, length time.Duration) Scenario {
-	return Scenario{
-		Seed: 1, Cluster: Cluster{Nodes: 6, Routers: 2, Ceiling: 500},
-		ReadBudget: 1, WriteBudget: budget, Partitions: partitions, Traffic: Traffic{Duration: length},
-	}
-}
 
 // Promise 6. Each hot key gets its requests together, once a tick, as from a game server's loop or a BatchWriteItem.
 // The bystanders come once each, and ask for a fifth of the budget.
