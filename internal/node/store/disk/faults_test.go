@@ -215,9 +215,9 @@ func TestAFailedSyncEndsTheProcessAndWhatIsReadBackIsMadeDurable(t *testing.T) {
 			ended := nil == attempt(failingIf(fs, func(op errorfs.Op) bool {
 				return broken.Load() && strings.Contains(op.Path, file) && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData)
 			}), func(e *Engine) {
-				broken.Store(true)
+				broken.Store(file == ".log")
 				e.put(key, nil)
-				if file == ".log" {
+				if broken.Swap(true) {
 					t.Error("a failed sync returned")
 				}
 				e.check(e.db.Flush())
@@ -322,4 +322,20 @@ func TestWhatIsSetAsideIsTheFolderAsItWas(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAStoreThatLostEveryFileOfSomeKindsStillStarts(t *testing.T) {
+	fs, _ := soundStore(t)
+	whole, kinds := copyFolder(t, fs), []string{".sst", ".log", "MANIFEST-", "marker.manifest", "marker.format", "OPTIONS"}
+	for lost := range 1 << len(kinds) {
+		files := maps.Clone(whole)
+		for i, kind := range kinds {
+			maps.DeleteFunc(files, func(name string, _ []byte) bool { return lost>>i&1 == 1 && strings.Contains(name, kind) })
+		}
+		if e, err := Open(options(files.disk(t))); err != nil {
+			t.Errorf("with only %v: %v", slices.Sorted(maps.Keys(files)), err)
+		} else {
+			e.Close()
+		}
+	}
 }
