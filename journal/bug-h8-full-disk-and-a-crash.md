@@ -13,11 +13,17 @@ got no backlog, and any refused a snapshot. Placement emptied only dead and drai
 - A leader notices when its group has no majority without a follower that is full and behind (`reviewShortage` in `replica/followers.go`): at once if it can't serve yet, and otherwise after 3 s.
   Such a follower then gets a snapshot, if that fits in the reserve and leaves the last room. A spent one gets its backlog, until it has used an eighth of the last room and reports itself *exhausted*.
 
-**Cost.** A catch-up can take the room that `DeleteItem` had on that disk. A node whose disk is only just too small may be given replicas for balance, fill, and be relieved again (reasoned).
+**Cost.** A catch-up can take the room that `DeleteItem` had on that disk.
 The messages have one more level of fullness, and a flag on snapshots.
 
 **Tests.** `TestAMajorityServesReadsThoughOneOfItsDisksIsFull`, `TestReadsOutliveALeaderBesideASpentDisk`, `TestADeadReplicaIsReplacedThoughAnotherIsFullAndBehind`, `TestReplicasLeaveADiskThatStaysFull`
 and, on real disks, `TestAFullDiskTakesASnapshotThatItsMajorityNeeds`. `TestAnExhaustedDiskIsSentNoBacklogEvenIfItIsNeeded` holds the limit.
+
+**The fix made replicas go to and fro.** Balance knows nothing of a disk's size, so it gave back what had just been moved off. In the controller's test world, one of five nodes that could hold two thirds of its share
+caused 1,572 moves in 30 minutes, and was full for 13 of them. A cluster that was nearly full passed replicas round too (4,952 moves).
+For an hour, or until another control process is elected, such a node now gets no more than three quarters of what it held, whether for balance or from another full disk. It still takes repairs, and moves that separate zones.
+Giving it nothing was tried first, and left it empty beside four full nodes. In a cluster that is nearly full, relieving one disk can still fill others.
+`TestADiskThatIsTooSmallForItsShareIsNotFilledAgainAndAgain` and `TestTheNodesOfANearlyFullClusterStopPassingReplicasRound`.
 
 ## What is open
 

@@ -110,6 +110,47 @@ func TestReplicasLeaveADiskThatStaysFull(t *testing.T) {
 	}
 }
 
+func TestADiskThatIsTooSmallForItsShareIsNotFilledAgainAndAgain(t *testing.T) {
+	w := newWorld(t, 5)
+	w.activeTable("players", 5000)
+	small := w.hosts[1]
+	held := func() int { return w.placement.Usage(small.id.Address).Replicas }
+	fits, fillings := held()*2/3, 0
+	for range 600 {
+		full := held() > fits
+		if full && !small.diskFull {
+			fillings++
+		}
+		small.diskFull = full
+		w.run(time.Second)
+	}
+	if fillings > 3 || small.diskFull {
+		t.Errorf("in ten minutes it filled %d times (full at the end: %v)", fillings, small.diskFull)
+	}
+}
+
+func TestTheNodesOfANearlyFullClusterStopPassingReplicasRound(t *testing.T) {
+	w := newWorld(t, 5)
+	w.activeTable("players", 5000)
+	held := func(h *host) int { return w.placement.Usage(h.id.Address).Replicas }
+	fits, lastMove := held(w.hosts[0])-1, time.Duration(0)
+	w.deliver = func(c Command) bool {
+		if c.Op.GetMove() != nil {
+			lastMove = w.clock
+		}
+		return true
+	}
+	w.hosts[0].diskFull = true
+	for w.run(w.cfg.Grace + 10*time.Second); w.clock < 10*time.Minute; w.run(time.Second) {
+		for _, h := range w.hosts {
+			h.diskFull = held(h) > fits
+		}
+	}
+	if lastMove > 5*time.Minute {
+		t.Errorf("replicas were still moved after %v", lastMove)
+	}
+}
+
 func TestDrainRemoveAndDeclareLost(t *testing.T) {
 	w := newWorld(t, 5)
 	w.activeTable("players", 1000)

@@ -40,6 +40,14 @@ const (
 	searchRest = 10 * time.Millisecond
 )
 
+// Weights say nothing of how much a disk can hold, so one that had to be relieved would be filled again at once, and so on.
+// For a while it is given no more than a part of what it then held.
+const overfilledRest, overfilledPart = time.Hour, 0.75
+
+func (n *node) mayFillAgain(now time.Duration) bool {
+	return now < n.overfilledUntil && n.held.bulk >= overfilledPart*n.filledAt
+}
+
 func (w weight) total() float64 { return w.bulk + w.heat }
 
 func (w *weight) add(other weight, sign int) {
@@ -106,6 +114,9 @@ func (pl *plan) balance() {
 	var targets []*node
 	inZone := map[string]int{}
 	for _, n := range nodes {
+		if n.condition == Full {
+			n.overfilledUntil = pl.now + overfilledRest
+		}
 		if n.condition == Up && inZone[n.zone] < targetsPerZone {
 			inZone[n.zone]++
 			targets = append(targets, n)
@@ -194,7 +205,7 @@ func (pl *plan) shedReplicas(n *node, targets []*node) {
 // bestMove also reports whether a step was passed over only because others are under way.
 // It leaves leaders' replicas alone, since moving one would cost a transfer as well.
 func (pl *plan) bestMove(n *node, targets []*node) (best choice, blocked bool) {
-	lighter := slices.DeleteFunc(slices.Clone(targets), func(to *node) bool { return !mayGain(n.held, to.held) })
+	lighter := slices.DeleteFunc(slices.Clone(targets), func(to *node) bool { return to.mayFillAgain(pl.now) || !mayGain(n.held, to.held) })
 	pl.search(n, func(p *partition) {
 		crowded, candidates := n.sharesZone(p.seats), lighter
 		if crowded > 0 {

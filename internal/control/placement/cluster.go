@@ -77,6 +77,8 @@ type node struct {
 	traffic          int // of the moves that it sends or receives
 	congestion       congestion
 	outOfReachUntil  time.Duration // by some router's word
+	filledAt         float64       // its bulk when it last became Full
+	overfilledUntil  time.Duration // for how long that is held against it
 	leaderImbalance  imbalance
 	replicaImbalance imbalance
 }
@@ -101,6 +103,9 @@ func New(random *rand.Rand) *Cluster {
 // SetNode adds or changes a node. One without a zone shares its zone with nobody.
 func (c *Cluster) SetNode(address, zone string, condition Condition) {
 	n := c.node(address)
+	if condition == Full && n.condition != Full {
+		n.filledAt = n.held.bulk
+	}
 	n.zone, n.condition = zone, condition
 }
 

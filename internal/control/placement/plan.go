@@ -187,14 +187,19 @@ func (pl *plan) evacuate() {
 			continue
 		}
 		attempts++
+		// Or else the nodes of a cluster that is nearly full would pass replicas round for ever.
+		noBetter := func(n *node) bool { return e.from.condition == Full && n.mayFillAgain(pl.now) }
 		to := pl.choose(e.without(e.from), peersForRepair, func(n *node) int {
-			if free(n) {
+			switch {
+			case noBetter(n):
+				return 2
+			case free(n):
 				return 0
 			}
 			return 1
 		})
 		switch {
-		case to.condition != Up:
+		case to.condition != Up || noBetter(to):
 		case !free(to):
 			awaited[to] = true
 		case e.from.condition >= Dead:
