@@ -24,7 +24,7 @@ Holding each answer until the client's second is over would keep all honest sign
 `BenchmarkControlAtScale` created 30,000 tables at 640 a second, and at 672 before (one run each, on four cores of a busy machine).
 A client with no signed ID whose clock is behind another's is refused, for that long, if it makes the very call that the other has just made.
 
-**What it doesn't cover.** `SplitPartition` works with control down, so it has no ID: a late copy can split a partition again. Nor has `RebuildMap`, which only repeats a survey. Neither changes an item.
+**What it doesn't cover.** `SplitPartition` works with control down, so it has no ID: a late copy can split a partition again (`TestALateCopyOfASplitUndoesNoMerge`, which is expected to fail). Nor has `RebuildMap`, which only repeats a survey. Neither changes an item.
 Without any ID, a retry that is signed anew can't be told from a second call.
 
 **Tests.** `TestALateCopyOfDeleteTableSparesTheNextTable`, `TestADeleteTableThatAPausedRouterHeldSparesTheNextTableOfThatName`, `TestALateCopyOfAChangeUndoesNoLaterOne`, `TestAFirstAttemptWithoutAnIDSparesTheNextTable`

@@ -13,6 +13,7 @@ import (
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/clustertest"
 	. "heatsink/internal/lab/e2etest"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/lab/workload"
 )
 
@@ -188,7 +189,25 @@ func TestALateCopyOfAMergeUndoesNoSplit(t *testing.T) {
 	}
 }
 
-// One of the old table's partitions remembers more writes than it may list, so copies are told by their dates.
+func TestALateCopyOfASplitUndoesNoMerge(t *testing.T) {
+	if knownbug.FailsSlowly(t, "D3") {
+		return
+	}
+	t.Parallel()
+	c, router, operator := lateCopyCluster(t)
+	const at = `{"TableName":"scores","AtHash":"8000000000000000"}`
+	ctx, captured := Patiently(t), lateCopyText(c, router, client.Operator+"SplitPartition", "once", at)
+	if status, body := lateCopySend(t, router, captured)(); status != http.StatusOK {
+		t.Fatalf("%d %s", status, body)
+	}
+	Check(t, operator.Call(ctx, client.Operator+"MergePartitions", json.RawMessage(at), nil))
+	status, _ := lateCopySend(t, router, captured)()
+	if partitions := must(operator.Partitions(ctx, Table)); len(partitions) != 1 {
+		t.Errorf("the copy got status %d, and left %d partitions", status, len(partitions))
+	}
+}
+
+// One of the old table's partitions remembers more writes than it may list, so copies are told by their dates, but for a fast clock's.
 func TestATableMadeAgainAfterABusyOneServesAtOnceAndRefusesCopies(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Ceiling: RoomyCeiling})
@@ -208,6 +227,14 @@ func TestATableMadeAgainAfterABusyOneServesAtOnceAndRefusesCopies(t *testing.T) 
 		}
 		return nil
 	}))
+	var fast string
+	Check(t, workload.Until(ctx, func() error {
+		fast = lateCopyTextAt(time.Now().Add(10*time.Minute), c, router, client.Dynamo+"UpdateItem", "fast", lateCopyAdd)
+		if status, body := lateCopySend(t, router, fast)(); status != http.StatusOK {
+			return fmt.Errorf("%d %s", status, body)
+		}
+		return nil
+	}))
 	Check(t, operator.DeleteTable(ctx, Table))
 	Check(t, operator.CreateTable(ctx, lateCopyTable))
 
@@ -215,7 +242,9 @@ func TestATableMadeAgainAfterABusyOneServesAtOnceAndRefusesCopies(t *testing.T) 
 	if status, body := lateCopySend(t, router, slow)(); status != http.StatusOK {
 		t.Errorf("a new write from a clock that is a second slow: %d %s", status, body)
 	}
-	if status, body := lateCopySend(t, router, captured)(); status != http.StatusServiceUnavailable || lateCopyGold(operator) != "1" {
-		t.Errorf("the copy got %d %s, and left %s", status, body, lateCopyGold(operator))
+	for _, text := range []string{captured, fast} {
+		if status, body := lateCopySend(t, router, text)(); status != http.StatusServiceUnavailable || lateCopyGold(operator) != "1" {
+			t.Errorf("a copy got %d %s, and left %s", status, body, lateCopyGold(operator))
+		}
 	}
 }

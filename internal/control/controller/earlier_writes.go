@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 const (
 	// maxListedWrites is how many writes are told apart for one name, at 4 bytes each; maxListedInAll, for all names.
 	maxListedWrites, maxListedInAll = 1 << 15, 1 << 22
-	// barredDatesWait is how long a table stays CREATING if it inherits a bar on dates. A signature is dated to the
+	// barredDatesWait is how long a table stays CREATING after the last date that it bars. A signature is dated to the
 	// second, so it then serves at once every client whose clock is less than two seconds slow.
 	barredDatesWait = 3 * time.Second
 	// forgetNamesEvery paces the walk over all names.
@@ -21,7 +22,8 @@ const (
 // only by name, so a late copy of one would find the next table of that name, which has no record of its ID.
 //
 // Routers refuse such copies. Dates alone would also shut out a client whose clock is slow, so the writes are listed.
-// Only if there are too many are all dates barred, up to the deletion's or the latest that a write bore.
+// If there are too many, the dates up to the deletion's are barred, and only the writes of fast clocks are listed.
+// Only if those too are too many are their dates barred, and the next table then waits until they have passed.
 type earlierWrites struct {
 	byName     map[string]*wire.EarlierWrites // replaced, never altered
 	listed     int
@@ -43,14 +45,16 @@ func (t *table) take(writes *wire.RecentWrites) {
 	if r.TooMany || writes.TooMany || len(r.Fingerprints) > maxListedWrites {
 		r.Fingerprints, r.TooMany = nil, true
 	}
+	r.LatestOtherMs = max(r.LatestOtherMs, cmp.Or(writes.LatestOtherMs, writes.LatestSignedMs))
+	r.Fast = append(r.Fast, writes.Fast...)
+	if r.TooManyFast || writes.TooManyFast || len(r.Fast) > maxListedWrites {
+		r.Fast, r.TooManyFast = nil, true
+	}
 }
 
-// listingLimit returns how many writes one partition may list: twice its share, but no more than the table has room for.
+// listingLimit returns how many writes one partition may list: twice its share.
 func (t *table) listingLimit() uint32 {
-	if t.recent.GetTooMany() {
-		return 0
-	}
-	return uint32(min(max(2*maxListedWrites/t.partitions.Len(), 256), maxListedWrites-len(t.recent.GetFingerprints())))
+	return uint32(min(max(2*maxListedWrites/t.partitions.Len(), 256), maxListedWrites))
 }
 
 // add takes the writes of a table that is gone. Those of its predecessors may still matter too.
@@ -63,17 +67,26 @@ func (e *earlierWrites) add(now time.Duration, name string, writes *wire.RecentW
 		StampMs:       e.uptime.stamp(now),
 		AllUntilMs:    before.GetAllUntilMs(),
 		ListedUntilMs: max(before.GetListedUntilMs(), writes.LatestSignedMs, date+int64(writes.AheadMs)), // a retry is signed anew
-		Fingerprints:  slices.Concat(before.GetFingerprints(), writes.Fingerprints),
 	}
-	slices.Sort(next.Fingerprints)
-	next.Fingerprints = slices.Compact(next.Fingerprints)
 	e.drop(name)
-	if n := len(next.Fingerprints); writes.TooMany || n > maxListedWrites || e.listed+n > maxListedInAll {
-		next.AllUntilMs, next.Fingerprints = max(next.AllUntilMs, before.GetListedUntilMs(), writes.LatestSignedMs, date), nil
-		next.ListedUntilMs = 0
+	if all, fits := e.joined(before, writes.Fingerprints); fits && !writes.TooMany {
+		next.Fingerprints = all
+	} else if fast, fits := e.joined(before, writes.Fast); fits && !writes.TooManyFast {
+		next.Fingerprints = fast
+		next.AllUntilMs = max(next.AllUntilMs, writes.LatestOtherMs, date+int64(min(writes.AheadMs, wire.FastMs)))
+	} else {
+		next.AllUntilMs = max(next.AllUntilMs, next.ListedUntilMs)
 	}
 	e.load(name, next)
 	e.out.put(earlierWritesPrefix+name, next)
+}
+
+// joined returns a name's list with more writes in it, and whether there is room for that.
+func (e *earlierWrites) joined(before *wire.EarlierWrites, more []uint32) (list []uint32, fits bool) {
+	list = slices.Concat(before.GetFingerprints(), more)
+	slices.Sort(list)
+	list = slices.Compact(list)
+	return list, len(list) <= maxListedWrites && e.listed+len(list) <= maxListedInAll
 }
 
 func (e *earlierWrites) load(name string, writes *wire.EarlierWrites) {
@@ -86,10 +99,20 @@ func (e *earlierWrites) drop(name string) {
 	delete(e.byName, name)
 }
 
+// barredIn returns the writes that the table refuses. A restored one may hold their effects,
+// so it also refuses retries of the listed ones that are signed after the deletion, for as long as an ID lasts.
+func (e *earlierWrites) barredIn(meta *wire.Table) *wire.EarlierWrites {
+	writes := e.byName[meta.Name]
+	if writes == nil || meta.Restore == nil {
+		return writes
+	}
+	return &wire.EarlierWrites{AllUntilMs: writes.AllUntilMs, ListedUntilMs: writes.ListedUntilMs + wire.RetrySpanMs, Fingerprints: writes.Fingerprints}
+}
+
 // holdsBack reports whether a new table of that name would refuse an honest client's first writes.
-func (e *earlierWrites) holdsBack(now time.Duration, name string) bool {
-	writes := e.byName[name]
-	return writes.GetAllUntilMs() != 0 && e.uptime.since(now, writes.StampMs) < barredDatesWait
+func (e *earlierWrites) holdsBack(name string) bool {
+	until := e.byName[name].GetAllUntilMs()
+	return until != 0 && e.date() < until+barredDatesWait.Milliseconds()
 }
 
 // review forgets the names whose writes' signatures have expired.

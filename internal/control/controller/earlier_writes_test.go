@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -42,6 +43,13 @@ func (w *world) remake(name string) {
 	w.run(time.Second)
 }
 
+// moveDate sets control's clock, which otherwise stands still, to so long after someDateMs.
+func (w *world) moveDate(to time.Duration) {
+	w.cfg.Date = func() int64 { return someDateMs + to.Milliseconds() }
+	w.Controller.cfg.Date = w.cfg.Date
+	w.run(time.Second)
+}
+
 func (w *world) wantBarred(want bool, writes ...*wire.Request) {
 	w.t.Helper()
 	for _, write := range writes {
@@ -73,13 +81,142 @@ func TestABusyTablesNameBarsDatesAndItsSuccessorWaitsThemOut(t *testing.T) {
 	w := writtenWorld(t, maxListedWrites)
 	w.remake("players")
 	w.wantStatus("players", wire.Table_CREATING)
-	w.run(barredDatesWait)
+	w.moveDate(barredDatesWait - time.Millisecond)
+	w.wantStatus("players", wire.Table_CREATING)
+	w.moveDate(barredDatesWait)
 	w.wantStatus("players", wire.Table_ACTIVE)
 	w.wantBarred(true, writeAt("lower", -time.Second), writeAt("any", 0))
 	w.wantBarred(false, writeAt("any", time.Second))
 	if w.earlier.listed != 0 {
 		t.Errorf("%d writes are listed", w.earlier.listed)
 	}
+}
+
+// fastWorld has a busy table, to which a client has made the write "fast" with a clock that is a minute ahead.
+func fastWorld(t *testing.T, listed bool) *world {
+	w := writtenWorld(t, maxListedWrites)
+	w.amendListing = func(writes *wire.RecentWrites) {
+		writes.LatestOtherMs, writes.LatestSignedMs, writes.AheadMs = writes.LatestSignedMs, someDateMs+50_000, 60_000
+		if writes.TooManyFast = !listed; listed {
+			writes.Fast = []uint32{wire.Fingerprint(wire.WriteName([]byte("key"), []byte("fast")))}
+		}
+	}
+	w.remake("players")
+	w.wantBarred(true, writeAt("lower", -time.Second), writeAt("fast", 50*time.Second), writeAt("fast", time.Minute)) // the last is a retry
+	return w
+}
+
+func TestAFastClockThatWroteToABusyTableShutsNobodyOutOfTheNext(t *testing.T) {
+	w := fastWorld(t, true)
+	w.moveDate(5 * time.Second)
+	w.wantStatus("players", wire.Table_ACTIVE)
+	w.wantBarred(false, writeAt("any", 3*time.Second))
+}
+
+func TestATableIsNotActiveWhileItBarsThePresentDate(t *testing.T) {
+	w := fastWorld(t, false)
+	w.moveDate(time.Minute)
+	w.failOver()
+	w.run(5 * time.Second)
+	w.wantStatus("players", wire.Table_CREATING)
+	w.moveDate(time.Minute + barredDatesWait)
+	w.wantStatus("players", wire.Table_ACTIVE)
+	w.wantBarred(false, writeAt("any", time.Minute+time.Second))
+}
+
+func TestOnlyABusyTablesFirstSuccessorIsHeldBack(t *testing.T) {
+	w := writtenWorld(t, maxListedWrites)
+	w.remake("players")
+	w.moveDate(time.Minute)
+	w.group(w.wantStatus("players", wire.Table_ACTIVE).Id, 0).fingerprints = []uint32{1}
+	w.remake("players")
+	w.wantStatus("players", wire.Table_ACTIVE)
+}
+
+// Routers serve a table that is CREATING, wherever its partitions are at work.
+func TestATableThatIsDeletedWhileCreatingPassesItsWritesOn(t *testing.T) {
+	t.Run("held back", func(t *testing.T) {
+		w := writtenWorld(t, maxListedWrites)
+		w.remake("players")
+		w.moveDate(2 * time.Second)
+		g := w.group(w.wantStatus("players", wire.Table_CREATING).Id, 0)
+		g.fingerprints, g.signedMs = []uint32{wire.Fingerprint(wire.WriteName([]byte("key"), []byte("early")))}, someDateMs+2000
+		w.remake("players")
+		w.wantBarred(true, writeAt("early", 2*time.Second))
+		w.wantBarred(false, writeAt("any", 2*time.Second))
+	})
+	t.Run("short of a partition", func(t *testing.T) {
+		w := newWorld(t, 3)
+		w.moveDate(0)
+		w.deliver = func(c Command) bool { return c.Op.Hash == 0 }
+		w.must(w.CreateTable(w.clock, w.call(), 0, spec("players", 1, partitionsTag, "2")))
+		w.run(time.Second)
+		w.wantStatus("players", wire.Table_CREATING)
+		w.must(w.DeleteTable(w.clock, w.call(), "players"))
+		if !w.earlier.byName["players"].Bars(writeAt("early", 0)) {
+			t.Error("a copy of a write to the partition that served would apply again")
+		}
+	})
+}
+
+// A call to a node has a time limit, and reading the records may take longer at every try.
+func TestAListingThatAlwaysTakesTooLongDoesNotHangTheDeletion(t *testing.T) {
+	w := writtenWorld(t, 0)
+	w.deliver = func(c Command) bool { return c.Op.GetListWrites() == 0 }
+	w.amendListing = func(writes *wire.RecentWrites) { writes.Fingerprints, writes.TooMany = nil, true }
+	w.remake("players")
+	w.wantBarred(true, writeAt("lower", -time.Second), writeAt("upper", -time.Second))
+}
+
+func TestABusyTablesSuccessorServesASlowClock(t *testing.T) {
+	if knownbug.Fails(t, "D10") {
+		return
+	}
+	w := writtenWorld(t, maxListedWrites)
+	w.remake("players")
+	w.moveDate(barredDatesWait)
+	w.wantStatus("players", wire.Table_ACTIVE)
+	w.wantBarred(false, writeAt("a new write, from a clock that is 10 s slow", barredDatesWait-10*time.Second))
+}
+
+// restore deletes the table, and puts it back from a backup that may hold the effects of its writes.
+func (w *world) restore(name string) {
+	old := w.must(w.DeleteTable(w.clock, w.call(), name))
+	w.run(5 * time.Second)
+	restored := w.must(w.RestoreTable(w.clock, w.call(), 0, &wire.RestoreRequest{Table: name}, &wire.Backup{Id: "b", Table: old}))
+	w.moveDate(barredDatesWait)
+	w.Backups.Finish(&wire.BackupJob{Id: restored.Id, Stage: wire.BackupJob_RESTORING})
+	w.run(time.Second)
+	w.wantStatus(name, wire.Table_ACTIVE)
+}
+
+func TestARetryThatIsSignedAfterARestoreDoesNotApplyAgain(t *testing.T) {
+	w := writtenWorld(t, 0)
+	w.restore("players")
+	w.wantBarred(true, writeAt("lower", time.Minute), writeAt("upper", 10*time.Minute))
+	w.wantBarred(false, writeAt("any", 0), writeAt("lower", 11*time.Minute))
+	w.remake("players") // an empty table holds nobody's effects
+	w.wantBarred(false, writeAt("lower", time.Minute))
+}
+
+func TestARetryThatIsSignedAfterABusyTablesRestoreDoesNotApplyAgain(t *testing.T) {
+	if knownbug.Fails(t, "D10") {
+		return
+	}
+	w := writtenWorld(t, maxListedWrites)
+	w.restore("players")
+	w.wantBarred(true, writeAt("lower", time.Minute))
+}
+
+// A router takes the copy's signature if its clock, and the cluster's time, have been set back to match.
+func TestACopySparesTheNextTableHoweverLateItComes(t *testing.T) {
+	if knownbug.Fails(t, "D10") {
+		return
+	}
+	w := writtenWorld(t, 0)
+	w.remake("players")
+	w.pass(wire.LateCopyLife + forgetNamesEvery)
+	w.wantBarred(true, writeAt("lower", -time.Second))
 }
 
 func TestATableRestoredFromAnotherClusterBarsEarlierDates(t *testing.T) {

@@ -16,11 +16,16 @@ import (
 // the node to ask. After that the pause doubles up to this.
 const longestPause = time.Second
 
+// listingPatience is how long a partition may take to list its writes. A slow disk may never do so
+// within one call's time limit, so it is then asked only for their dates.
+const listingPatience = 10 * time.Second
+
 // progress is how far one partition has got toward its table's state.
 type progress struct {
 	created, creating uint8 // a bit for each of the first members
 	asking            bool
-	listed            bool // its writes, for a table that is being deleted
+	listed            bool          // its writes, for a table that is being deleted
+	listingSince      time.Duration // when it was first asked for them
 	tries             int
 	notBefore         time.Duration
 }
@@ -110,7 +115,7 @@ func (l *lifecycle) advance(now time.Duration, t *table) {
 			l.finishDeleting(now, t)
 			return
 		}
-		if !t.oldTokensExpired(now) || t.Table.Status == wire.Table_CREATING && l.earlier.holdsBack(now, t.Table.Name) {
+		if !t.oldTokensExpired(now) || t.opening() && l.earlier.holdsBack(t.Table.Name) {
 			return
 		}
 		t.Table, t.Lowered = t.Table.CloneVT(), false
@@ -126,6 +131,14 @@ func (l *lifecycle) advance(now time.Duration, t *table) {
 	}
 }
 
+// opening reports whether clients will see the table as ACTIVE for the first time once it has settled.
+func (t *table) opening() bool {
+	if t.Table.Restoring() {
+		return t.Table.Restore.Stage == wire.Restore_OPENING
+	}
+	return t.Table.Status == wire.Table_CREATING
+}
+
 // oldTokensExpired reports whether a table whose partitions have all logged its settings is bound by them.
 // Tokens minted under a larger budget can still be spent, and lent, until their life is over.
 func (t *table) oldTokensExpired(now time.Duration) bool {
@@ -138,18 +151,24 @@ func (l *lifecycle) settle(t *table) {
 	l.out.settle(t.Table.Id)
 }
 
-// create reports whether the partition is at work, and otherwise asks for what it lacks.
+func (p *partition) quorate() bool { return bits.OnesCount8(p.created) > placement.Replicas/2 }
+
+// atWork reports whether a new partition is known to serve.
 // A leader alone proves nothing, since the first member leads from the moment it exists.
+func (p *partition) atWork() bool {
+	return p.route.Desc.Generation > firstGeneration || p.healthy || p.quorate() && p.route.Leader != 0
+}
+
+// create reports whether the partition is at work, and otherwise asks for what it lacks.
 func (l *lifecycle) create(now time.Duration, p *partition) bool {
 	desc := p.route.Desc
-	quorate := bits.OnesCount8(p.created) > placement.Replicas/2
-	if desc.Generation > firstGeneration || p.healthy || quorate && p.route.Leader != 0 {
+	if p.atWork() {
 		return true
 	}
 	if now < p.notBefore {
 		return false
 	}
-	if quorate {
+	if p.quorate() {
 		l.ask(now, p, &wire.AdminOp{Kind: &wire.AdminOp_Describe{Describe: &wire.Empty{}}})
 		return false
 	}
@@ -196,7 +215,12 @@ func (l *lifecycle) delete(now time.Duration, p *partition) bool {
 		t.take(&wire.RecentWrites{TooMany: true})
 		p.listed = true
 	case l.configure(now, p) && now >= p.notBefore:
-		l.askFor(now, p, &wire.AdminOp{Kind: &wire.AdminOp_ListWrites{ListWrites: t.listingLimit()}}, func(result *wire.AdminResult) {
+		p.listingSince = cmp.Or(p.listingSince, max(now, 1))
+		limit := t.listingLimit()
+		if now-p.listingSince > listingPatience {
+			limit = 0
+		}
+		l.askFor(now, p, &wire.AdminOp{Kind: &wire.AdminOp_ListWrites{ListWrites: limit}}, func(result *wire.AdminResult) {
 			if writes := result.GetWrites(); writes != nil && writes.First <= p.span.First && p.span.Last <= writes.Last {
 				t.take(writes)
 				p.listed = true
@@ -232,6 +256,18 @@ func (l *lifecycle) askFor(now time.Duration, p *partition, op *wire.AdminOp, th
 		p.tried(now)
 		l.wake(p.table)
 	})
+}
+
+// abandon ends the deletion of a table that was still being created, if some partition may never have a leader to log it.
+// Routers serve such a table unless it is being restored, so it may have taken writes, which nobody will list.
+func (l *lifecycle) abandon(now time.Duration, t *table) {
+	for p := range t.all() {
+		if !p.atWork() {
+			t.take(&wire.RecentWrites{TooMany: !t.Table.Restoring()})
+			l.finishDeleting(now, t)
+			return
+		}
+	}
 }
 
 // finishDeleting replaces the table with a tombstone, and frees its space. A node that

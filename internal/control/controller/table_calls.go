@@ -132,8 +132,8 @@ func (s *Controller) DeleteTable(now time.Duration, call uint64, name string) (*
 		meta := t.Table.CloneVT()
 		meta.Status, t.DeletedBy = wire.Table_DELETING, call
 		s.lifecycle.revise(t, meta)
-		if was == wire.Table_CREATING { // some partition may never have a leader to log it
-			s.lifecycle.finishDeleting(now, t)
+		if was == wire.Table_CREATING {
+			s.lifecycle.abandon(now, t)
 		}
 	}
 	return t.describe(), nil
@@ -165,7 +165,7 @@ func (s *Controller) ListTables(request *wire.ListTablesRequest) *wire.TableList
 func (s *Controller) Routes(name string) *wire.TableRoutes {
 	if t := s.tables.byName[name]; t != nil && !t.Table.Restoring() {
 		routes := t.routes()
-		routes.Earlier = s.earlier.byName[name]
+		routes.Earlier = s.earlier.barredIn(t.Table)
 		return routes
 	}
 	return &wire.TableRoutes{}

@@ -27,6 +27,8 @@ type world struct {
 	sent, written int
 	// deliver, if set, says whether a command gets through.
 	deliver func(Command) bool
+	// amendListing, if set, changes what each partition says of its writes.
+	amendListing func(*wire.RecentWrites)
 }
 
 type host struct {
@@ -184,6 +186,9 @@ func (w *world) perform(h *host, op *wire.AdminOp) *wire.AdminResult {
 		g := w.group(op.Table, op.Hash)
 		if result.Partitions = append(result.Partitions, w.status(g, address)); g.settings.Deleted {
 			result.Writes = &wire.RecentWrites{First: g.desc.First, Last: g.desc.Last, Fingerprints: g.fingerprints, LatestSignedMs: g.signedMs}
+			if w.amendListing != nil {
+				w.amendListing(result.Writes)
+			}
 		}
 	case *wire.AdminOp_Describe:
 		result.Partitions = append(result.Partitions, w.status(w.group(op.Table, op.Hash), address))

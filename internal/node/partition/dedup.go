@@ -97,6 +97,22 @@ func (q request) recall(r store.Reader, b Basis) (Outcome, bool) {
 	return Outcome{}, false
 }
 
+// fastMark is set in a record, above the 32 bits of its units, if the write was dated over wire.FastMs ahead.
+const fastMark = 1 << 32
+
+func markedFast(record []byte) bool {
+	units, _ := binary.Uvarint(record[8:])
+	return units&fastMark != 0
+}
+
+// latestOther returns the latest date of a write that isn't marked as fast, and never zero. Release 0.2 marked none, and kept no such date.
+func latestOther(volume *wire.Dedup_Volume) int64 {
+	if n := len(volume.Signed); volume.LatestOtherMs == 0 && n > 0 {
+		return volume.Signed[n-1].LastMs
+	}
+	return max(volume.LatestOtherMs, 1)
+}
+
 // record stores a result. That holds an item only if the client asked for one,
 // and the write was then priced by its size, so budgets bound the records too.
 func record(w store.Writer, st *wire.PartitionState, cmd *wire.WriteCommand) {
@@ -105,12 +121,20 @@ func record(w store.Writer, st *wire.PartitionState, cmd *wire.WriteCommand) {
 	}
 	q, open := identify(cmd.Hash, cmd.Key, cmd.RequestId, cmd.Digest), openVolume(st)
 	value := make([]byte, 0, 8+binary.MaxVarintLen32+len(cmd.Result))
-	value = binary.AppendUvarint(binary.BigEndian.AppendUint64(value, q.digest), uint64(cmd.Units))
+	units, fast := uint64(cmd.Units), cmd.SignedAheadMs > wire.FastMs
+	if fast {
+		units |= fastMark
+	}
+	value = binary.AppendUvarint(binary.BigEndian.AppendUint64(value, q.digest), units)
 	w.Set(q.keyIn(st.Desc.Table, open), append(value, cmd.Result...))
 
 	volume, keepUntil := st.Dedup.Volumes[open], st.ClockMs+keepMs
 	if cmd.SignedMs != 0 {
 		keepUntil += maxSkewMs + uint64(cmd.SignedAheadMs)
+		volume.LatestOtherMs = latestOther(volume)
+		if !fast {
+			volume.LatestOtherMs = max(volume.LatestOtherMs, cmd.SignedMs)
+		}
 		volume.Signed = wire.AddDates(volume.Signed, cmd.SignedMs, cmd.SignedMs)
 		volume.SignedAheadMs = max(volume.SignedAheadMs, cmd.SignedAheadMs)
 	}
@@ -141,7 +165,7 @@ func forgetOldRecords(w store.Writer, st *wire.PartitionState) {
 			w.DeleteSpan(volumeSpan(st.Desc, uint32(i)))
 			st.Dedup.ForgottenUuidMs = max(st.Dedup.ForgottenUuidMs, volume.NewestUuidMs)
 			st.Dedup.ForgottenSigned = wire.JoinDates(st.Dedup.ForgottenSigned, volume.Signed)
-			volume.KeepUntilMs, volume.NewestUuidMs, volume.Signed, volume.SignedAheadMs = 0, 0, nil, 0
+			volume.KeepUntilMs, volume.NewestUuidMs, volume.Signed, volume.SignedAheadMs, volume.LatestOtherMs = 0, 0, nil, 0, 0
 			st.Fence++ // a search that began before now may miss its record, and not know that its date is barred
 		}
 	}

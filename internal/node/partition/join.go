@@ -46,6 +46,7 @@ func joinDedup(left, right *wire.PartitionState) {
 			ours.KeepUntilMs = max(ours.KeepUntilMs, left.ClockMs+remaining)
 			ours.NewestUuidMs = max(ours.NewestUuidMs, theirs.NewestUuidMs)
 			ours.SignedAheadMs = max(ours.SignedAheadMs, theirs.SignedAheadMs)
+			ours.LatestOtherMs = max(latestOther(ours), latestOther(theirs))
 			ours.Signed = wire.JoinDates(ours.Signed, theirs.Signed)
 		}
 	}

@@ -74,6 +74,7 @@ func ListWrites(st *wire.PartitionState) Listing {
 		if volume.KeepUntilMs != 0 {
 			l.spans = append(l.spans, volumeSpan(st.Desc, uint32(i)))
 			l.writes.AheadMs = max(l.writes.AheadMs, volume.SignedAheadMs)
+			l.writes.LatestOtherMs = max(l.writes.LatestOtherMs, latestOther(volume))
 		}
 		for _, r := range volume.Signed {
 			l.writes.LatestSignedMs = max(l.writes.LatestSignedMs, r.LastMs)
@@ -82,25 +83,46 @@ func ListWrites(st *wire.PartitionState) Listing {
 	return l
 }
 
-// Read lists the writes, unless there are more than the limit. It returns nil if that would take more than the effort.
+// Read lists the writes, and those of fast clocks apart, each unless there are more than the limit.
+// It returns nil if that would take more than the effort.
 func (l Listing) Read(r store.Reader, limit, maxEffort int) *wire.RecentWrites {
 	const nameBytes, effortEach = 16, 50
-	writes, effort := l.writes.CloneVT(), 0
+	writes, effort, bytesRead := l.writes.CloneVT(), 0, 0
+	anyFast := writes.AheadMs > wire.FastMs
+	wantsMore := func() bool { return effort <= maxEffort && (!writes.TooMany || anyFast && !writes.TooManyFast) }
 	for _, span := range l.spans {
 		r.Scan(span, false, func(key, value []byte) bool {
-			effort += effortEach + len(value)/bytesPerEffort
-			writes.Fingerprints = append(writes.Fingerprints, wire.Fingerprint([nameBytes]byte(key[len(key)-nameBytes:])))
-			return len(writes.Fingerprints) <= limit && effort <= min(maxEffort, maxListingEffort)
+			effort, bytesRead = effort+effortEach+len(value)/bytesPerEffort, bytesRead+len(key)+len(value)
+			if limit == 0 || bytesRead > maxListingBytes {
+				writes.TooMany, writes.TooManyFast = true, anyFast
+				return false
+			}
+			fingerprint := wire.Fingerprint([nameBytes]byte(key[len(key)-nameBytes:]))
+			if !writes.TooMany {
+				writes.Fingerprints = append(writes.Fingerprints, fingerprint)
+				writes.TooMany = len(writes.Fingerprints) > limit
+			}
+			if markedFast(value) {
+				writes.Fast = append(writes.Fast, fingerprint)
+				writes.TooManyFast = len(writes.Fast) > limit
+			}
+			return wantsMore()
 		})
+		if !wantsMore() {
+			break
+		}
 	}
-	switch {
-	case len(writes.Fingerprints) > limit || effort > maxListingEffort:
-		writes.Fingerprints, writes.TooMany = nil, true
-	case effort > maxEffort:
+	if effort > maxEffort {
 		return nil
+	}
+	if writes.TooMany {
+		writes.Fingerprints = nil
+	}
+	if writes.TooManyFast {
+		writes.Fast = nil
 	}
 	return writes
 }
 
-// maxListingEffort gives up on records that hold large results, after about 100 MB of them.
-const maxListingEffort = 5_000_000
+// maxListingBytes is about two million records, or fewer that hold large results.
+const maxListingBytes = 100 << 20

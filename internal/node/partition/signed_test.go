@@ -94,3 +94,33 @@ func TestAListingHasEveryRememberedWriteOrSaysThatThereAreTooMany(t *testing.T) 
 	expect(t, some.LatestSignedMs, tb.now().Add(time.Minute).UnixMilli())
 	expect(t, listing.Read(p.disk, writes, 1000), nil)
 }
+
+func TestAListingOfTooManyWritesStillHasThoseOfFastClocks(t *testing.T) {
+	tb := newTable()
+	var fast []uint32
+	for i := range 300 {
+		tb.wait(4 * time.Second) // so that both volumes are used
+		tb.do(increment(key).as(fmt.Sprint(i)).signed(tb.now()))
+		if i%100 == 0 {
+			w := increment(key).as(fmt.Sprint("fast", i)).signed(tb.now().Add(10 * time.Minute))
+			tb.do(w)
+			fast = append(fast, wire.Fingerprint(wire.WriteName(w.request().Key, w.request().RequestId)))
+		}
+	}
+	p := tb.at(hashOf(key))
+	got := ListWrites(p.state).Read(p.disk, len(fast), unlimited)
+	expect(t, got.TooMany && !got.TooManyFast, true)
+	expect(t, slices.Equal(slices.Sorted(slices.Values(got.Fast)), slices.Sorted(slices.Values(fast))), true)
+	expect(t, got.LatestOtherMs, tb.now().UnixMilli())
+	for _, limit := range []int{0, len(fast) - 1} {
+		expect(t, ListWrites(p.state).Read(p.disk, limit, unlimited).TooManyFast, true)
+	}
+
+	// In a volume of release 0.2 any record may be a fast clock's, also once this release has written to it.
+	for _, volume := range p.state.Dedup.Volumes {
+		volume.LatestOtherMs = 0
+	}
+	tb.do(increment(key).as("after the upgrade").signed(tb.now()))
+	got = ListWrites(p.state).Read(p.disk, 0, unlimited)
+	expect(t, got.LatestOtherMs, got.LatestSignedMs)
+}

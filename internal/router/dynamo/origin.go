@@ -27,7 +27,8 @@ var errUnsignedID = rejection(kindValidation, "This router has no TLS, so it tak
 // errEarlierTable is a refusal, since an honest client's retry is signed anew.
 var errEarlierTable = &refusal{
 	reason: wire.Refusal_UNREACHABLE, retryAfterMs: uint32(dateStep.Milliseconds()),
-	detail: "The write is dated before the deletion of an earlier table of this name, and may be a late copy of a write to that one. Sign it anew, and check the client's clock",
+	detail: "The write may be a late copy of one to an earlier table of this name, or a retry of one that this table was restored with. " +
+		"If it is a new write, sign it anew under a new request ID, and check the client's clock",
 }
 
 // clientsID returns the ID that the client gave its request, if it gave one. It points into the request.

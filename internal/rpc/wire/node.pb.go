@@ -1673,6 +1673,9 @@ type RecentWrites struct {
 	TooMany        bool                   `protobuf:"varint,4,opt,name=too_many,json=tooMany,proto3" json:"too_many,omitempty"` // to list
 	LatestSignedMs int64                  `protobuf:"varint,5,opt,name=latest_signed_ms,json=latestSignedMs,proto3" json:"latest_signed_ms,omitempty"`
 	AheadMs        uint32                 `protobuf:"varint,6,opt,name=ahead_ms,json=aheadMs,proto3" json:"ahead_ms,omitempty"` // the most that any was dated ahead
+	Fast           []uint32               `protobuf:"fixed32,7,rep,packed,name=fast,proto3" json:"fast,omitempty"`              // those that were dated over FastMs ahead, which are listed even if the rest are too many
+	TooManyFast    bool                   `protobuf:"varint,8,opt,name=too_many_fast,json=tooManyFast,proto3" json:"too_many_fast,omitempty"`
+	LatestOtherMs  int64                  `protobuf:"varint,9,opt,name=latest_other_ms,json=latestOtherMs,proto3" json:"latest_other_ms,omitempty"` // the latest date among the rest
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1745,6 +1748,27 @@ func (x *RecentWrites) GetLatestSignedMs() int64 {
 func (x *RecentWrites) GetAheadMs() uint32 {
 	if x != nil {
 		return x.AheadMs
+	}
+	return 0
+}
+
+func (x *RecentWrites) GetFast() []uint32 {
+	if x != nil {
+		return x.Fast
+	}
+	return nil
+}
+
+func (x *RecentWrites) GetTooManyFast() bool {
+	if x != nil {
+		return x.TooManyFast
+	}
+	return false
+}
+
+func (x *RecentWrites) GetLatestOtherMs() int64 {
+	if x != nil {
+		return x.LatestOtherMs
 	}
 	return 0
 }
@@ -2296,14 +2320,17 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\x06FAILED\x10\x00\x12\x06\n" +
 	"\x02OK\x10\x01\x12\x10\n" +
-	"\fMISADDRESSED\x10\x02\"\xbc\x01\n" +
+	"\fMISADDRESSED\x10\x02\"\x9c\x02\n" +
 	"\fRecentWrites\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\"\n" +
 	"\ffingerprints\x18\x03 \x03(\aR\ffingerprints\x12\x19\n" +
 	"\btoo_many\x18\x04 \x01(\bR\atooMany\x12(\n" +
 	"\x10latest_signed_ms\x18\x05 \x01(\x03R\x0elatestSignedMs\x12\x19\n" +
-	"\bahead_ms\x18\x06 \x01(\rR\aaheadMs\"\x86\x03\n" +
+	"\bahead_ms\x18\x06 \x01(\rR\aaheadMs\x12\x12\n" +
+	"\x04fast\x18\a \x03(\aR\x04fast\x12\"\n" +
+	"\rtoo_many_fast\x18\b \x01(\bR\vtooManyFast\x12&\n" +
+	"\x0flatest_other_ms\x18\t \x01(\x03R\rlatestOtherMs\"\x86\x03\n" +
 	"\x0fPartitionStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.heatsink.v1.RouteR\x05route\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +

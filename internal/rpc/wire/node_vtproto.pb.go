@@ -614,10 +614,17 @@ func (m *RecentWrites) CloneVT() *RecentWrites {
 	r.TooMany = m.TooMany
 	r.LatestSignedMs = m.LatestSignedMs
 	r.AheadMs = m.AheadMs
+	r.TooManyFast = m.TooManyFast
+	r.LatestOtherMs = m.LatestOtherMs
 	if rhs := m.Fingerprints; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Fingerprints = tmpContainer
+	}
+	if rhs := m.Fast; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Fast = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1840,6 +1847,21 @@ func (this *RecentWrites) EqualVT(that *RecentWrites) bool {
 		return false
 	}
 	if this.AheadMs != that.AheadMs {
+		return false
+	}
+	if len(this.Fast) != len(that.Fast) {
+		return false
+	}
+	for i, vx := range this.Fast {
+		vy := that.Fast[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.TooManyFast != that.TooManyFast {
+		return false
+	}
+	if this.LatestOtherMs != that.LatestOtherMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3650,6 +3672,30 @@ func (m *RecentWrites) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LatestOtherMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestOtherMs))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.TooManyFast {
+		i--
+		if m.TooManyFast {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if len(m.Fast) > 0 {
+		for iNdEx := len(m.Fast) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Fast[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Fast)*4))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.AheadMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AheadMs))
 		i--
@@ -4823,6 +4869,15 @@ func (m *RecentWrites) SizeVT() (n int) {
 	}
 	if m.AheadMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AheadMs))
+	}
+	if len(m.Fast) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Fast)*4)) + len(m.Fast)*4
+	}
+	if m.TooManyFast {
+		n += 2
+	}
+	if m.LatestOtherMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestOtherMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8496,6 +8551,97 @@ func (m *RecentWrites) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AheadMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.Fast = append(m.Fast, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.Fast) == 0 {
+					m.Fast = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.Fast = append(m.Fast, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fast", wireType)
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TooManyFast", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TooManyFast = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestOtherMs", wireType)
+			}
+			m.LatestOtherMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestOtherMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -2113,6 +2113,7 @@ type Dedup_Volume struct {
 	NewestUuidMs  uint64                 `protobuf:"varint,2,opt,name=newest_uuid_ms,json=newestUuidMs,proto3" json:"newest_uuid_ms,omitempty"`    // the latest date of a UUIDv7 in it
 	Signed        []*DateRange           `protobuf:"bytes,3,rep,name=signed,proto3" json:"signed,omitempty"`                                       // when the writes in it were signed
 	SignedAheadMs uint32                 `protobuf:"varint,4,opt,name=signed_ahead_ms,json=signedAheadMs,proto3" json:"signed_ahead_ms,omitempty"` // the most that any was dated ahead
+	LatestOtherMs int64                  `protobuf:"varint,5,opt,name=latest_other_ms,json=latestOtherMs,proto3" json:"latest_other_ms,omitempty"` // the latest date of a write whose record is not marked as fast; zero if release 0.2 wrote them all
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2171,6 +2172,13 @@ func (x *Dedup_Volume) GetSigned() []*DateRange {
 func (x *Dedup_Volume) GetSignedAheadMs() uint32 {
 	if x != nil {
 		return x.SignedAheadMs
+	}
+	return 0
+}
+
+func (x *Dedup_Volume) GetLatestOtherMs() int64 {
+	if x != nil {
+		return x.LatestOtherMs
 	}
 	return 0
 }
@@ -2261,18 +2269,19 @@ const file_partition_proto_rawDesc = "" +
 	"\x06census\x18\x16 \x01(\v2\x13.heatsink.v1.CensusR\x06census\x12+\n" +
 	"\x06expiry\x18\x17 \x01(\v2\x13.heatsink.v1.ExpiryR\x06expiry\x12\x14\n" +
 	"\x05fence\x18\x18 \x01(\x04R\x05fence\x12!\n" +
-	"\funsettled_at\x18\x1c \x01(\x04R\vunsettledAtJ\x04\b\b\x10\tJ\x04\b\x19\x10\x1a\"\x89\x03\n" +
+	"\funsettled_at\x18\x1c \x01(\x04R\vunsettledAtJ\x04\b\b\x10\tJ\x04\b\x19\x10\x1a\"\xb1\x03\n" +
 	"\x05Dedup\x123\n" +
 	"\avolumes\x18\x01 \x03(\v2\x19.heatsink.v1.Dedup.VolumeR\avolumes\x12\x12\n" +
 	"\x04open\x18\x02 \x01(\rR\x04open\x12\x1b\n" +
 	"\topened_ms\x18\x03 \x01(\x04R\bopenedMs\x12*\n" +
 	"\x11forgotten_uuid_ms\x18\x04 \x01(\x04R\x0fforgottenUuidMs\x12A\n" +
-	"\x10forgotten_signed\x18\x05 \x03(\v2\x16.heatsink.v1.DateRangeR\x0fforgottenSigned\x1a\xaa\x01\n" +
+	"\x10forgotten_signed\x18\x05 \x03(\v2\x16.heatsink.v1.DateRangeR\x0fforgottenSigned\x1a\xd2\x01\n" +
 	"\x06Volume\x12\"\n" +
 	"\rkeep_until_ms\x18\x01 \x01(\x04R\vkeepUntilMs\x12$\n" +
 	"\x0enewest_uuid_ms\x18\x02 \x01(\x04R\fnewestUuidMs\x12.\n" +
 	"\x06signed\x18\x03 \x03(\v2\x16.heatsink.v1.DateRangeR\x06signed\x12&\n" +
-	"\x0fsigned_ahead_ms\x18\x04 \x01(\rR\rsignedAheadMs\"?\n" +
+	"\x0fsigned_ahead_ms\x18\x04 \x01(\rR\rsignedAheadMs\x12&\n" +
+	"\x0flatest_other_ms\x18\x05 \x01(\x03R\rlatestOtherMs\"?\n" +
 	"\tDateRange\x12\x19\n" +
 	"\bfirst_ms\x18\x01 \x01(\x03R\afirstMs\x12\x17\n" +
 	"\alast_ms\x18\x02 \x01(\x03R\x06lastMs\"l\n" +

@@ -261,6 +261,7 @@ func (m *Dedup_Volume) CloneVT() *Dedup_Volume {
 	r.KeepUntilMs = m.KeepUntilMs
 	r.NewestUuidMs = m.NewestUuidMs
 	r.SignedAheadMs = m.SignedAheadMs
+	r.LatestOtherMs = m.LatestOtherMs
 	if rhs := m.Signed; rhs != nil {
 		tmpContainer := make([]*DateRange, len(rhs))
 		for k, v := range rhs {
@@ -1138,6 +1139,9 @@ func (this *Dedup_Volume) EqualVT(that *Dedup_Volume) bool {
 		}
 	}
 	if this.SignedAheadMs != that.SignedAheadMs {
+		return false
+	}
+	if this.LatestOtherMs != that.LatestOtherMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2594,6 +2598,11 @@ func (m *Dedup_Volume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LatestOtherMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestOtherMs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.SignedAheadMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignedAheadMs))
 		i--
@@ -3980,6 +3989,9 @@ func (m *Dedup_Volume) SizeVT() (n int) {
 	}
 	if m.SignedAheadMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SignedAheadMs))
+	}
+	if m.LatestOtherMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestOtherMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6243,6 +6255,25 @@ func (m *Dedup_Volume) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SignedAheadMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestOtherMs", wireType)
+			}
+			m.LatestOtherMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestOtherMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10601,6 +10632,25 @@ func (m *Dedup_Volume) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SignedAheadMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestOtherMs", wireType)
+			}
+			m.LatestOtherMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestOtherMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -6,6 +6,10 @@ import (
 	"slices"
 )
 
+// FastMs is how far ahead a write must be dated for its clock to count as fast. A busy table's successor
+// tells copies of such writes by a list, since to bar their dates would shut out the clocks that are right.
+const FastMs = 2000
+
 // WriteName stands for an item's key and a request ID, which together can run to 3 KiB. It is the same in every table.
 func WriteName(key, id []byte) [16]byte {
 	var room [128]byte
