@@ -22,6 +22,12 @@ func full(term, index uint64) *wire.CatalogStanding {
 	return s
 }
 
+func proven(term, index uint64) *wire.CatalogStanding {
+	s := waiting(term, index)
+	s.Proven = true
+	return s
+}
+
 func running(member uint64) *wire.CatalogStanding { return &wire.CatalogStanding{Member: member} }
 
 func TestWhoMayFound(t *testing.T) {
@@ -41,6 +47,8 @@ func TestWhoMayFound(t *testing.T) {
 		"one is starting":               {view{waiting(5, 9), waiting(5, 9), running(0)}, nobody},
 		"a trusted majority":            {view{trusting(5, 8), waiting(5, 9), nil}, 1},
 		"a trusted minority":            {view{trusting(5, 9), nil, nil}, nobody},
+		"a proven majority":             {view{proven(5, 8), proven(5, 9), nil}, 1},
+		"a proven minority":             {view{proven(5, 8), waiting(5, 9), nil}, nobody},
 		"alone":                         {view{waiting(3, 3)}, 0},
 	} {
 		if got := c.view.founder(); got != c.want {
@@ -95,5 +103,27 @@ func TestAPledgeOutlivesItsProcess(t *testing.T) {
 	must(0, second.load(root))
 	if second.give(10, free) == nil || second.current.Load() != 0 {
 		t.Error("the next process pledges itself to the same number again, or counts as still pledged")
+	}
+}
+
+func TestWhomALeaderHandsOverTo(t *testing.T) {
+	const nobody = -1
+	reached := func(nodes, routers uint32) *wire.CatalogStanding {
+		return &wire.CatalogStanding{Nodes: nodes, Routers: routers}
+	}
+	for name, c := range map[string]struct {
+		view view
+		want int
+	}{
+		"all is well":                        {view{reached(9, 2), reached(0, 0), nil}, nobody},
+		"it is late, so everybody tries all": {view{reached(9, 2), reached(9, 2), reached(9, 2)}, nobody},
+		"a few can't reach it":               {view{reached(6, 1), reached(3, 1), reached(3, 1)}, nobody},
+		"nobody reaches any":                 {view{reached(0, 0), reached(0, 0), reached(0, 0)}, nobody},
+		"only its peers reach it":            {view{reached(0, 0), reached(5, 1), reached(9, 2)}, 2},
+		"no router reaches it":               {view{reached(9, 0), reached(0, 2), nil}, 1},
+	} {
+		if got := c.view.betterPlaced(0); got != c.want {
+			t.Errorf("%s: it hands over to %d, want %d", name, got, c.want)
+		}
 	}
 }

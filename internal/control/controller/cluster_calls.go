@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -18,6 +19,17 @@ const maxWaiting = 20
 
 // NodesInService counts the nodes, up or down, but for those that are dead and have been replaced.
 func (s *Controller) NodesInService() int { return len(s.nodes.byAddress) - s.nodes.replaced }
+
+// NodeAddresses returns a digest of all nodes' addresses, and the addresses too unless that digest is the known one.
+func (s *Controller) NodeAddresses(known uint64) (addresses []string, digest uint64) {
+	for address := range s.nodes.byAddress {
+		digest += xxhash.Sum64String(address)
+	}
+	if digest == known {
+		return nil, digest
+	}
+	return slices.Sorted(maps.Keys(s.nodes.byAddress)), digest
+}
 
 // Lost returns the stores that an operator has declared lost.
 func (s *Controller) Lost() []uint64 { return s.nodes.lost }
@@ -37,6 +49,11 @@ func (s *Controller) DescribeNode(now time.Duration, address string) *wire.NodeS
 		return s.nodes.describe(now, n)
 	}
 	return &wire.NodeStatus{}
+}
+
+// ReserveSplit counts a split against the limits of the key that asks for it. A second try changes nothing.
+func (s *Controller) ReserveSplit(now time.Duration, at *wire.PartitionBoundary) error {
+	return s.allowances.spend(now, at.By, func() error { return s.Limits.ReserveSplit(now, at) })
 }
 
 // MovePartition starts a move that an operator asked for.

@@ -155,3 +155,49 @@ func TestARebootDuringARefillWaitsForNobody(t *testing.T) {
 	st.restart("a", nil)
 	st.wantCount(1, 1)
 }
+
+// The store may once have held the replica that is asked for, and have forgotten it along with its tombstone.
+func TestAStoreWithALaterReplicaDoesNotSayThatItKnowsNothing(t *testing.T) {
+	st := newStage(t, "a", "b", "c", "d")
+	st.admin(1, st.moveOp("a", "d"))
+	st.wantSettled(1, "b", "c", "d")
+	st.drop = func(from, _ string, m *wire.PeerMessage) bool {
+		if response := m.GetRecoveryResponse(); from == "d" && response != nil && response.Desc == nil {
+			t.Error("d answers as if it had promised nothing")
+		}
+		return false
+	}
+	d, request := st.actors["d"], &wire.PeerMessage_RecoveryRequest{RecoveryRequest: &wire.RecoveryRequest{Nonce: 1}}
+	d.do(func() {
+		d.shard.Deliver(st.now, st.actors["b"].self, &wire.PeerMessage{Table: testTable, Partition: 1, From: 2, To: 1, ToStore: d.self.Store, Kind: request})
+	})
+	st.run(time.Second)
+}
+
+// A founder leads without an election. On an old disk it applies the split again, and would lead that same term with an empty log.
+func TestAFounderOnAnOldDiskDoesNotFoundItsPieceAgain(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	old := st.actors["a"].disk.Clone()
+	st.admin(100, splitOp())
+	st.do(st.increment(200))
+	piece := st.holder("a", 200)
+	_, founded := piece.replica.Leader()
+	st.restart("a", old)
+	leadsAgain := func() bool {
+		g := st.actors["a"].shard.tables.group(testTable, piece.name.Partition)
+		if g == nil || g.replica.AsLeader() == nil {
+			return false
+		}
+		_, term := g.replica.Leader()
+		return term == founded
+	}
+	// Or else a would hear of the piece's next term before it applies the split.
+	st.drop = func(_, to string, m *wire.PeerMessage) bool { return to == "a" && m.Partition == piece.name.Partition }
+	if st.runUntil(time.Minute, leadsAgain) {
+		t.Fatalf("a leads term %d for the second time", founded)
+	}
+	st.drop = nil
+	st.announce("a", st.names...)
+	st.wantSettled(200, "a", "b", "c")
+	st.wantCount(200, 1)
+}

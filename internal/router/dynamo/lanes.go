@@ -35,15 +35,21 @@ func newLanes(cores int) *lanes {
 }
 
 // unverifiedFlow is that of a body whose signature has yet to be checked. Anybody can name any key, so it is
-// charged to the last one that signed a request on its connection. Strangers share one flow for each size.
+// charged to the last one that signed a request on its connection. Strangers share one flow for each key that they name and each size,
+// which is never that of the key's trusted connections.
 func unverifiedFlow(x *httpd.Exchange) queue.Flow {
-	if sender, trusted := x.Sender(); trusted {
+	sender, trusted := x.Sender()
+	if trusted {
 		return queue.Flow{ID: sender}
 	}
-	return queue.Flow{ID: uint64(bits.Len(uint(len(x.Body))))}
+	return queue.Flow{ID: sender + uint64(bits.Len(uint(len(x.Body))))}
 }
 
 func (t *table) flow() queue.Flow { return queue.Flow{ID: t.id} }
+
+// writtenFlow is that of the responses to a table's writes. A read that gets no turn
+// is only refused, but a write is left unknown, so they mustn't wait behind its reads.
+func (t *table) writtenFlow() queue.Flow { return queue.Flow{ID: ^t.id} }
 
 // enterLane waits until the call may do so much work.
 func (c *call) enterLane(flow queue.Flow, bytes int) error {
