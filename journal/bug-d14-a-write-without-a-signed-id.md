@@ -12,3 +12,5 @@ So the signature can't be the ID either, or the second would be dropped in silen
 
 **Tests.** `TestACapturedWriteWhoseIDWasNotSignedAppliesOnce` and `TestACapturedWriteWithAnUnsignedIDAppliesOnce`. The first expected the original to be served, and the second allowed that; both now demand that neither it nor a copy applies.
 Also `TestEveryKindOfWriteNeedsASignedIDWhereItCanBeCaptured`, `TestAWriteWithoutASignedIDIsServedOnAPrivateNetwork` and `TestTLS`.
+
+**Attacked.** The AWS SDKs for Go and JavaScript, boto3 and the AWS CLI all work with `dev`. Only reasoned: a request that is captured on its way to a router without the flag can be sent to one that has it, or TLS. So clients that sign no ID must never be pointed at an exposed port.

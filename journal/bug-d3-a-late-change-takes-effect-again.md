@@ -29,3 +29,5 @@ Without any ID, a retry that is signed anew can't be told from a second call.
 
 **Tests.** `TestALateCopyOfDeleteTableSparesTheNextTable`, `TestADeleteTableThatAPausedRouterHeldSparesTheNextTableOfThatName`, `TestALateCopyOfAChangeUndoesNoLaterOne`, `TestAFirstAttemptWithoutAnIDSparesTheNextTable`
 and `TestALateCopyOfAMergeUndoesNoSplit`, on real processes. `TestHonestChangesWithOneSignatureAreAllMade` guards against a wrong fix. The rules and the bounds are in [`decisions_test.go`](../internal/control/controller/decisions_test.go).
+
+**Attacked, and held.** Plain boto3 created, deleted, tagged, untagged and switched time to live in quick succession, and every call had its effect. On a private network it needed no retry; elsewhere, five in 31 changes.
