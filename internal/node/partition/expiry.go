@@ -106,10 +106,12 @@ type passStep struct {
 	wire.PassStep
 }
 
-func (p *passStep) read(disk store.Reader, st *wire.PartitionState, wallMs int64) {
+func (p *passStep) read(disk store.Reader, st *wire.PartitionState, wallMs, guessMs int64) {
 	p.stretch = walk(disk, familySpan(store.Expiries, st.Desc), st.Expiry.Next, func(key, value []byte) int {
 		date := int64(binary.BigEndian.Uint64(value))
-		if dueMs(date) > wallMs {
+		// The date that has surely passed may be years late, and then can't show that an item is not yet too old to delete.
+		mayBeTooOld := wallMs < dueMs(date+maxOverdue) && dueMs(date+maxOverdue) <= guessMs
+		if dueMs(date) > wallMs || mayBeTooOld {
 			p.pass(date)
 			return 0
 		}

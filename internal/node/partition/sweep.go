@@ -36,7 +36,8 @@ type Sweeper struct {
 // time forward. Asking reads nothing from disk, and asking too often does no harm.
 //
 // clockMs is the partition's clock now. wallMs is a date that has surely passed, or zero if none is known.
-func (s *Sweeper) Next(st *wire.PartitionState, clockMs uint64, wallMs int64) (step *Step, again time.Duration) {
+// guessMs is the best guess at the date, which can only spare an item.
+func (s *Sweeper) Next(st *wire.PartitionState, clockMs uint64, wallMs, guessMs int64) (step *Step, again time.Duration) {
 	waitMs, ok := untilSweep(st, clockMs, wallMs)
 	if !ok {
 		return nil, 0
@@ -45,7 +46,7 @@ func (s *Sweeper) Next(st *wire.PartitionState, clockMs uint64, wallMs int64) (s
 		return nil, time.Duration(waitMs) * time.Millisecond
 	}
 	s.notBeforeMs = clockMs + stepGapMs
-	return &Step{state: st.CloneVT(), clockMs: clockMs, wallMs: wallMs, written: writtenItems{}}, stepGapMs * time.Millisecond
+	return &Step{state: st.CloneVT(), clockMs: clockMs, wallMs: wallMs, guessMs: guessMs, written: writtenItems{}}, stepGapMs * time.Millisecond
 }
 
 // untilSweep returns how long it is until a sweep would do something, if one ever would.
@@ -76,6 +77,7 @@ type Step struct {
 	state   *wire.PartitionState // a copy
 	clockMs uint64
 	wallMs  int64
+	guessMs int64
 
 	census *censusStep
 	pass   *passStep
@@ -92,7 +94,7 @@ func (s *Step) Read(disk store.Reader) {
 	}
 	if wait, ok := untilPass(st.Expiry, s.clockMs, s.wallMs); ok && wait <= 0 {
 		s.pass = new(passStep)
-		s.pass.read(disk, st, s.wallMs)
+		s.pass.read(disk, st, s.wallMs, s.guessMs)
 	}
 }
 

@@ -34,6 +34,30 @@ func TestItemsExpireOnlyWhenDue(t *testing.T) {
 	expect(t, tb.miscount(), nil)
 }
 
+// One router whose clock is years behind, if it is the only one, holds back the date that has surely passed.
+func TestAWrongDateNeitherDeletesWhatIsTooOldNorForgetsWhatIsDue(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	for name, wrong := range map[string]struct{ passedLag, guessLead time.Duration }{
+		"the sure date is late": {passedLag: 3 * year},
+		"the guess is ahead":    {guessLead: 50 * year},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tb := newTable()
+			tb.setTTL("ttl")
+			tb.passedLag, tb.guessLead = wrong.passedLag, wrong.guessLead
+			tooOld, due := keyOf(1, 0), keyOf(1, 1)
+			tb.do(put(tooOld, expiring(-6*year)))
+			tb.do(put(due, expiring(time.Second)))
+			tb.wait(time.Minute)
+			tb.passedLag, tb.guessLead = 0, 0
+			expect(t, tb.wait(2*time.Minute), true)
+			expect(t, len(tb.get(tooOld)) > 0, true)
+			expect(t, len(tb.get(due)), 0)
+			expect(t, tb.stored(store.Expiries), 0)
+		})
+	}
+}
+
 func TestASweepSparesWhatChangedAfterItWasRead(t *testing.T) {
 	for name, change := range map[string]func(*table){
 		"renewed":           func(tb *table) { tb.do(put(key, expiring(time.Hour))) },

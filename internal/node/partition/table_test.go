@@ -87,6 +87,8 @@ func padding(size int) item.Attribute {
 // A table stands in for the rest of the system: it routes, keeps time, splits and sweeps.
 // Each piece of a split gets a disk of its own with only its Spans, as if it had been moved.
 type table struct {
+	passedLag, guessLead time.Duration // how wrong a sweep's two dates are
+
 	parts   []*part
 	elapsed time.Duration
 	sweeps  int
@@ -290,7 +292,7 @@ func (t *table) wait(d time.Duration) (asleep bool) {
 
 // beginStep reads a step if one is due. It is logged at the next look, so writes can come between.
 func (t *table) beginStep(p *part) (again time.Duration) {
-	if p.step, again = p.sweeper.Next(p.state, t.clockMs(), t.now().UnixMilli()); p.step != nil {
+	if p.step, again = p.sweeper.Next(p.state, t.clockMs(), t.now().Add(-t.passedLag).UnixMilli(), t.now().Add(t.guessLead).UnixMilli()); p.step != nil {
 		p.step.Read(p.disk)
 	}
 	return again

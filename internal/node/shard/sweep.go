@@ -28,7 +28,7 @@ func (s *sweep) start() (again time.Duration) {
 	}
 	l, host := s.l, s.l.s.host
 	st := l.g.replica.State()
-	s.step, again = s.sweeper.Next(st, l.g.replica.AsLeader().Clock(l.s.now), host.passedDate(st.Desc))
+	s.step, again = s.sweeper.Next(st, l.g.replica.AsLeader().Clock(l.s.now), host.passedDate(st.Desc), host.wallClock(st.Desc))
 	if s.step == nil {
 		return again
 	}
