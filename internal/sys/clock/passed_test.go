@@ -178,3 +178,19 @@ func TestClocksThatAllStartedBehindAreBelievedAfterARollingRestart(t *testing.T)
 		t.Errorf("after it, the date is %v late", lag)
 	}
 }
+
+// A table that takes a busy one's name refuses all writes that were signed before control's date of the deletion.
+// A date that is ahead would shut every client out, and one that is behind would let late copies in.
+func TestControlsDateIgnoresWhicheverClocksHaveJumped(t *testing.T) {
+	for _, by := range []time.Duration{month, -month} {
+		f := newFleet(t, 3)
+		f.run()
+		for who, jumpers := range map[string][]*process{"the nodes": f.nodes, "control": {f.control}} {
+			f.set(by, jumpers...)
+			if off := time.UnixMilli(f.control.poll.Date(f.now(f.control))).Sub(f.truth()); off != 0 {
+				t.Errorf("%s jumped by %v, and the date is off by %v", who, by, off)
+			}
+			f.set(0, jumpers...)
+		}
+	}
+}

@@ -21,6 +21,7 @@ type Poll struct {
 
 	votes  ballots
 	result *sample // of the latest count, if that found a majority
+	own    Clock   // this machine's, checked against the results
 }
 
 // Vote takes what a node's wall clock says, in Unix milliseconds. Zero abstains.
@@ -31,14 +32,16 @@ func (p *Poll) Vote(now Instant, node string, wallMs int64) { p.votes.cast(now, 
 func (p *Poll) Result(now Instant) int64 {
 	if p.result == nil || now.longAfter(p.result.heard, countEvery) {
 		p.result = p.count(now)
+		p.own.Hear(now, now, p.result.msAt(now))
 	}
 	return p.result.msAt(now)
 }
 
-// Date is for saying when something was made. It is this machine's time, unless the nodes agree on quite another.
-// Theirs is only as good as their reports are prompt, and may step back by a second.
+// Date is for saying when something was made or deleted. It is this machine's time, unless the nodes agree on quite another.
+// As in a router, a clock that was right and has run steadily is kept: the date is compared with those that routers accept.
+// The nodes' time is only as good as their reports are prompt, and may step back by a second.
 func (p *Poll) Date(now Instant) int64 {
-	if agreed := p.Result(now); agreed != 0 && !agree(now.Wall, time.UnixMilli(agreed)) {
+	if agreed := p.Result(now); agreed != 0 && p.own.last.Load().ownIsWrong {
 		return agreed
 	}
 	return now.Wall.UnixMilli()
