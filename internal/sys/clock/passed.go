@@ -28,7 +28,10 @@ const (
 //
 // A jump may also be the correction of a clock that started wrong. So it is followed as far as a witness had
 // already said before it happened. Routers are the nodes' witness, and nodes the routers'.
-type Steady struct{ own, witness *sample }
+type Steady struct {
+	own, witness *sample
+	confirmed    bool // the witness has agreed with it, and is held to that
+}
 
 // Vote returns the date in Unix milliseconds.
 func (s *Steady) Vote(now Instant) int64 {
@@ -39,8 +42,10 @@ func (s *Steady) Vote(now Instant) int64 {
 // Hear takes the witness's date in Unix milliseconds, or zero if it has none.
 func (s *Steady) Hear(now Instant, witnessMs int64) {
 	// What is said after a jump is no evidence: the witness may have restarted with the same wrong time.
-	if s.follow(now); witnessMs != 0 && (s.witness == nil || !s.jumped(now)) {
+	// Nor is a change of mind by one that has agreed: the wrong time may just have reached it first.
+	if s.follow(now); witnessMs != 0 && (s.witness == nil || !s.confirmed && !s.jumped(now)) {
 		s.witness = &sample{time.UnixMilli(witnessMs), now}
+		s.confirmed = agree(s.witness.said, s.own.carriedTo(now))
 	}
 }
 
@@ -66,6 +71,7 @@ type Tally struct {
 
 	nodes, routers     ballots
 	routersSince       time.Duration // when the first of the present routers' votes came
+	own                Steady        // this machine's date
 	counted            *Instant
 	byNodes, byRouters *sample
 }
@@ -94,11 +100,12 @@ func (t *Tally) count(now Instant) {
 	t.counted = &now
 	nodes, routers := t.nodes.dates(now), t.routers.dates(now)
 	t.byNodes, t.byRouters = reachedByMost(now, nodes, max(t.Nodes, len(nodes))), nil
+	t.own.Hear(now, t.byNodes.msAt(now))
 	if len(routers) == 0 || now.Mono-t.routersSince < routersGather {
 		return
 	}
 	if len(routers)%2 == 0 { // this machine breaks a tie, or one slow clock of two would hold everything up
-		routers = append(routers, now.Wall)
+		routers = append(routers, time.UnixMilli(t.own.Vote(now)))
 	}
 	t.byRouters = reachedByMost(now, routers, len(routers))
 }

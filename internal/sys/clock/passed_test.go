@@ -132,6 +132,19 @@ func TestNoJumpMakesTheDateEarlyOrLeavesItLate(t *testing.T) {
 			f.routers = append(f.routers, all[1:]...)
 			f.run()
 		},
+		"the routers restart with the wrong time before the nodes jump to it": func(f *fleet, by time.Duration) {
+			f.restart(by, f.routers...)
+			f.set(by, f.nodes...)
+		},
+		"the nodes restart with the wrong time before the routers jump to it": func(f *fleet, by time.Duration) {
+			f.restart(by, f.nodes...)
+			f.set(by, f.routers...)
+		},
+		"all jump, and the nodes restart with one router of two": func(f *fleet, by time.Duration) {
+			f.routers = f.routers[:2]
+			f.set(by, f.all()...)
+			f.restart(by, append(f.nodes, f.routers[0])...)
+		},
 		"the nodes start wrong":   func(f *fleet, by time.Duration) { f.restart(by, f.nodes...) },
 		"the routers start wrong": func(f *fleet, by time.Duration) { f.restart(by, f.routers...) },
 	} {
