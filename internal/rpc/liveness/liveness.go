@@ -257,18 +257,19 @@ func (l *Link) Time(now, roundTrip time.Duration) {
 	l.reportedAt = now - roundTrip
 	l.trips.add(now, max(roundTrip, 0))
 	// Against the quickest trip, however long that is: a path that has always been long is not bad.
-	if excess := roundTrip - l.trips.quickest.value(); excess < slowAt/slowRatio {
+	if roundTrip-l.trips.quickest.value() < slowAt {
 		l.slowSince = 0
-	} else if excess >= slowAt && l.slowSince == 0 {
+	} else if l.slowSince == 0 {
 		l.slowSince = now
 	}
 }
 
 // Bad reports whether this link alone is very late: neither end is late on its others, or has lately been. While a
 // node's network is full its lateness comes and goes, and any one of its connections may be the unlucky one.
+// One that is short of CPU is far later on a busy connection than to its peers, so any lateness at all counts.
 // Only round trips that began after the first slow one count, so that one stall of either end is no evidence.
 func (l *Link) Bad(now time.Duration) bool {
-	calm := l.Pace() == 0 && (l.pacedAt == 0 || now-l.pacedAt > recentMemory)
+	calm := l.Lateness() == 0 && (l.pacedAt == 0 || now-l.pacedAt > recentMemory)
 	return calm && l.inUse(now) && l.slowSince != 0 && l.reportedAt >= l.slowSince+badAfter
 }
 

@@ -53,7 +53,12 @@ func TestALinkIsBadOnlyIfItAloneStaysLate(t *testing.T) {
 			p.reported = 0
 			p.run(time.Second, first(1, 400*ms))
 		}, false},
-		"a long path": {func(p *process) { p.peers[0] = p.Add(); p.run(time.Second, first(1, 400*ms)) }, false},
+		"a stall, and then a little late": {func(p *process) {
+			p.run(PingInterval, first(1, 200*ms))
+			p.run(time.Second, first(1, 40*ms))
+		}, false},
+		"a node that is short of CPU": {func(p *process) { p.reported = 5 * ms; p.run(time.Second, first(1, 400*ms)) }, false},
+		"a long path":                 {func(p *process) { p.peers[0] = p.Add(); p.run(time.Second, first(1, 400*ms)) }, false},
 	} {
 		p := newProcess()
 		if c.story(p); p.peers[0].Bad(p.now) != c.bad {
