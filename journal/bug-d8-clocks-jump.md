@@ -17,7 +17,7 @@ There is now a second date, which has surely passed ([`passed.go`](../internal/s
 - Each node and router carries the date that it started with forward on its monotonic clock, and tells control.
 - Control takes the latest date that most nodes have reached, and the same for routers. Nodes go by the earlier of the two, or by their own reading if that is earlier still.
 - A leader uses the date that a majority of its group has. So a change of leader changes nothing, and a node that has restarted knows no date until control tells it.
-- A process follows a jump of its clock only as far as the other role had said *before* the jump. That lets clocks which started wrong be corrected.
+- A process follows a jump of its clock only as far as the other role had said *before* the jump. That lets clocks which started wrong be corrected. Once the other role has agreed with it, it holds that role to its word.
 
 | option (reasoned) | why not |
 |---|---|
@@ -30,7 +30,7 @@ There is now a second date, which has surely passed ([`passed.go`](../internal/s
 ## What else goes by the date
 
 Read, and not changed: request IDs are forgotten by the partition's monotonic clock alone, and the wall clock can only make a write be rejected. Tokens and leases are monotonic. Backups and keys don't expire.
-Control's history of refusals drops minutes that seem 25 to 50 hours old, so a jump of that size still shortens it. It holds no client's data.
+Control's history of refusals drops minutes that seem 25 to 50 hours old, so a jump of that size still shortens it, if control's own clock jumps too. It holds no client's data.
 
 ## The cost
 
@@ -39,9 +39,24 @@ Control's history of refusals drops minutes that seem 25 to 50 hours old, so a j
 - Items are as late as most routers' clocks are slow.
 - Pings, reports and routers' calls to control carry one more date.
 
-**What can't be told:** most nodes and most routers that all start with the same wrong time, or one role that starts with it while the other jumps to it later. Items then expire early, as before.
+## What a second look found
+
+| hole | fix | test |
+|---|---|---|
+| The five-year rule went by the date that has surely passed, which may be years late: a lone router with a wrong clock is enough. An item dated six years ago, meaning "never", was then deleted. The first fix had caused this. | An item that is too old by the best guess is kept, and so is its entry, until both dates agree. | `TestAWrongDateNeitherDeletesWhatIsTooOldNorForgetsWhatIsDue` |
+| A wrong time that reached one role by a restart, and the other by a later jump, was believed. A lone router's restart was enough for the first. | A witness that has agreed once isn't listened to again. | `TestNoJumpMakesTheDateEarlyOrLeavesItLate` |
+| Control broke a tie between two routers with its wall clock, jumps included. | It uses a steady date too. | The same |
+| Control's date followed the nodes' jump. A busy table that was deleted meanwhile [barred all dates up to it](bug-d10-a-late-copy-of-a-write.md), so the next of its name would refuse every write for 41 minutes. A jump back would set the bar too low. | Control keeps a clock that was right and hasn't moved, as a router does. | `TestControlsDateIgnoresWhicheverClocksHaveJumped` |
+
+The bar on forgotten catalog calls holds (reasoned): a date that is ahead widens it only to signatures that have long expired.
+
+## Still open
+
+- Items expire early if most nodes and most routers have all *started* with the same wrong time, or if one role starts with it and the other jumps to it before the two have ever agreed.
+  After a cold start nothing could tell that from an outage of that length. A rolling restart could be told, but it is also how an operator says that a new time is right. `TestNothingExpiresEarlyIfAllRestartWhileTheirClocksAreAhead` shows it.
+- A control process that is elected while the nodes' clocks are wrong, or whose clock jumps with theirs, still takes their date for a deletion's. `TestControlThatIsElectedWhileTheNodesAreAheadKeepsItsDate` shows it.
 
 ## The tests
 
 `TestAJumpOfTheNodesClocksDeletesNoItem`, `TestAnItemStillExpiresAfterTheNodesClocksHaveJumped` and `TestNodesThatRestartWithWrongClocksDeleteOnlyWhatIsDue` run on real processes.
-`TestNoJumpMakesTheDateEarlyOrLeavesItLate` tries eight orders of jumps and restarts, each with four sizes, on a fake clock.
+`TestNoJumpMakesTheDateEarlyOrLeavesItLate` tries eleven orders of jumps and restarts, each with four sizes, on a fake clock.

@@ -17,8 +17,10 @@ It stops if none of the 32 answers, since then the network is more likely at fau
 ## The cost
 
 Each router keeps the list, and is sent it again when a node joins or is removed. A search for a moved table may ask every node once.
-A router that has been cut off from control since before a node joined still doesn't know of that node (reasoned).
+A router that has been cut off from control since before a node joined still doesn't know of that node. That is open: `TestATableIsFoundOnNodesThatControlNeverListed` shows it.
 
 ## The tests
 
 `TestARouterServesAMovedTableWithControlDown`, on real processes, and `TestWhollyStaleRoute`, which now has a case with 600 nodes.
+
+Tried once on real processes: the table moved to three nodes that joined after the router had used it, its old nodes and control were stopped, and a `DeleteTable` failed. The router then served it in 1.3 s.

@@ -4,13 +4,27 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"heatsink/internal/lab/knownbug"
 )
 
 // The load leaps from a part of what the links can carry to many times that, and no key is hot.
 func TestTheOnsetOfAPlateauLeavesNoWriteInDoubt(t *testing.T) {
 	t.Parallel()
+	playOnsets(t, 12)
+}
+
+// About one seed in fifteen fails, and which ones changes with the code. So it takes many to be sure of showing it.
+func TestNoOnsetOfAPlateauLeavesAWriteInDoubt(t *testing.T) {
+	if knownbug.FailsSlowly(t, "F15") {
+		return
+	}
+	playOnsets(t, 120)
+}
+
+func playOnsets(t *testing.T, seeds uint64) {
 	const onset, partitions = 2 * time.Second, 100
-	for seed := range uint64(12) {
+	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r := Play(Scenario{

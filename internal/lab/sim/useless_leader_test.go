@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"heatsink/internal/lab/knownbug"
 )
 
 // One node of six can't be reached by routers for a minute, while nodes and control reach it as usual.
@@ -119,5 +121,41 @@ func TestLeadersThatAreAllEquallySlowStay(t *testing.T) {
 				t.Errorf("%d votes were asked for", votes)
 			}
 		})
+	}
+}
+
+// Each node's link to one of the routers is bad, so wherever a leader goes, some router complains of it.
+func TestLeadersStayIfEveryNodeHasABadLink(t *testing.T) {
+	if knownbug.Fails(t, "H18") {
+		return
+	}
+	var before int
+	p := playLastingFault(func(p *performance, _ *machine) {
+		before = p.votes
+		for i, m := range p.machines {
+			p.network.path(m.host, p.routers[i%len(p.routers)].host).delay = 300 * ms
+		}
+	})
+	const oneHandover = 2 // votes
+	if votes := p.votes - before; votes > oneHandover*p.Scenario.Partitions {
+		t.Errorf("%d votes were asked for", votes)
+	}
+}
+
+// The node is too late for one link to be blamed, and not late enough to blame itself.
+func TestALeaderThatIsALittleLateToAllAndVeryLateToARouterIsReplaced(t *testing.T) {
+	if knownbug.Fails(t, "H18") {
+		return
+	}
+	p := playLastingFault(func(p *performance, victim *machine) {
+		for _, m := range p.machines {
+			p.network.path(victim.host, m.host).delay = 120 * ms
+		}
+		p.network.path(victim.host, p.routers[0].host).delay = 700 * ms
+	})
+	for _, o := range p.Outcomes {
+		if o.At > 20*time.Second && (!o.Admitted || o.Decided-o.At > 700*ms) {
+			t.Fatalf("a request at %v failed, or took %v", o.At.Round(ms), (o.Decided - o.At).Round(ms))
+		}
 	}
 }

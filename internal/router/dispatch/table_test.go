@@ -9,6 +9,7 @@ import (
 
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/fairness/heat"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -424,6 +425,19 @@ func TestWhollyStaleRoute(t *testing.T) {
 			w.become(route(1, keyspace.All, 9, "x", "y", "z"))
 			w.expect(w.start(put(1, "x")), wire.Reply_NO_TABLE, strangersFor+2*longestProbeGap)
 		})
+	})
+}
+
+// The nodes joined while the router was cut off from control, and it still is.
+func TestATableIsFoundOnNodesThatControlNeverListed(t *testing.T) {
+	if knownbug.Fails(t, "H15") {
+		return
+	}
+	inWorld(t, func(w *world) {
+		w.control = errors.New("down")
+		w.SetNodes([]string{"a", "b", "c"})
+		w.become(route(1, keyspace.All, 9, "x", "y", "z"))
+		w.expect(w.start(get(1)), done, 4*time.Second)
 	})
 }
 

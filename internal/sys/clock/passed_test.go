@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"heatsink/internal/lab/knownbug"
 )
 
 const month = 30 * 24 * time.Hour
@@ -205,5 +207,32 @@ func TestControlsDateIgnoresWhicheverClocksHaveJumped(t *testing.T) {
 			}
 			f.set(0, jumpers...)
 		}
+	}
+}
+
+// Restarts are also how an operator says that a new time is right, and nothing tells the two apart.
+func TestNothingExpiresEarlyIfAllRestartWhileTheirClocksAreAhead(t *testing.T) {
+	if knownbug.Fails(t, "D8") {
+		return
+	}
+	f := newFleet(t, 3)
+	f.run()
+	f.set(month, f.all()...)
+	for _, p := range f.all() {
+		f.restart(month, p)
+	}
+}
+
+// It never saw the nodes agree with it, so it takes its own clock for the wrong one.
+func TestControlThatIsElectedWhileTheNodesAreAheadKeepsItsDate(t *testing.T) {
+	if knownbug.Fails(t, "D8") {
+		return
+	}
+	f := newFleet(t, 3)
+	f.run()
+	f.set(month, f.nodes...)
+	f.restart(0, f.control)
+	if off := time.UnixMilli(f.control.poll.Date(f.now(f.control))).Sub(f.truth()); off != 0 {
+		t.Errorf("its date is off by %v", off)
 	}
 }
