@@ -2,7 +2,6 @@ package sim
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -141,7 +140,7 @@ func (w *world) awaitService(promise history.Promise) {
 	}
 	w.counts["partitions probed"] += len(probes)
 	began := w.now
-	w.awaitFor(serveLimit, promise, func() string {
+	for ; ; w.runFor(250 * ms) {
 		probes = slices.DeleteFunc(probes, func(p *probe) bool {
 			switch {
 			case p.served || p.hash == p.end && w.readSince(began, p.table, p.hash):
@@ -156,12 +155,29 @@ func (w *world) awaitService(promise history.Promise) {
 		for _, p := range probes {
 			w.sendProbe(p)
 		}
-		if len(probes) == 0 {
-			return ""
+		if len(probes) == 0 || w.now >= began+serveLimit {
+			break
 		}
-		p := probes[0]
-		return fmt.Sprintf("hash %s of %s isn't served (%v):%s", keyspace.Format(p.hash), p.table.name, p.last.GetRefusal(), w.opinions(p.table, p.hash))
-	})
+	}
+	for _, p := range probes {
+		broken := promise
+		if w.starved(p) {
+			broken = MajorityHasTokens
+		}
+		w.breach(broken, "hash %s of %s isn't served (%v):%s", keyspace.Format(p.hash), p.table.name, p.last.GetRefusal(), w.opinions(p.table, p.hash))
+	}
+}
+
+// starved reports whether a probe's partition has a leader, and next to none of the rest of its table has one.
+// Only leaders mint tokens. That breaks another promise, so that a seed which is marked for it still shows a group that hangs.
+func (w *world) starved(p *probe) bool {
+	const nextToNone = 0.05 // of the hash space
+	led, minting := false, 0.0
+	for _, status := range w.leaders(p.table) {
+		hashes := status.Route.Desc.Range()
+		led, minting = led || hashes.Contains(p.hash), minting+hashes.Share()
+	}
+	return led && minting < nextToNone
 }
 
 // readSince reports whether a client's strong read of the hash has been served. In a partition of one hot key a probe

@@ -43,16 +43,17 @@ const (
 
 // The promises that only a simulation can check, since it sees inside.
 const (
-	Recovers       history.Promise = "the cluster recovers by itself once faults end"
-	StaysUp        history.Promise = "one fault at a time stops no key's writes for long"
-	MajorityServes history.Promise = "a majority that has restarted serves without the rest"
-	OneCommand     history.Promise = "one command ends every wait for the dead"
-	Agrees         history.Promise = "replicas hold the same bytes"
-	AnswersOnce    history.Promise = "a node answers each request exactly once"
-	MintsOnce      history.Promise = "no token is minted twice"
-	FallsSilent    history.Promise = "idle groups send nothing"
-	Bounded        history.Promise = "a shard's jobs are bounded"
-	DoesNotCrash   history.Promise = "no node panics or spins"
+	Recovers          history.Promise = "the cluster recovers by itself once faults end"
+	StaysUp           history.Promise = "one fault at a time stops no key's writes for long"
+	MajorityServes    history.Promise = "a majority that has restarted serves without the rest"
+	OneCommand        history.Promise = "one command ends every wait for the dead"
+	MajorityHasTokens history.Promise = "a majority gets tokens, though the rest of its table has no leader"
+	Agrees            history.Promise = "replicas hold the same bytes"
+	AnswersOnce       history.Promise = "a node answers each request exactly once"
+	MintsOnce         history.Promise = "no token is minted twice"
+	FallsSilent       history.Promise = "idle groups send nothing"
+	Bounded           history.Promise = "a shard's jobs are bounded"
+	DoesNotCrash      history.Promise = "no node panics or spins"
 )
 
 // A Result is what one run came to.

@@ -22,8 +22,6 @@ var (
 	first = flag.Uint64("first", 1, "the first seed")
 	seeds = flag.Uint64("seeds", defaultSeeds(), "how many seeds to run")
 	trace = flag.Bool("events", false, "print every fault and message; use it with -seeds 1")
-
-	upheavals = flag.Uint64("upheavals", 0, "how many seeds to run of the family that reshapes all the time")
 )
 
 // defaultSeeds spares the race detector, which makes a run ten times slower and has only one goroutine to watch.
@@ -54,10 +52,7 @@ func TestSeedsWithMachinesThatStayDown(t *testing.T) {
 }
 
 func TestSeedsThatReshapeAllTheTimeAndLoseAMachine(t *testing.T) {
-	if *upheavals == 0 {
-		t.Skip("about 1 seed in 50 fails while H14 is open: ask for some with -upheavals")
-	}
-	runSeeds(t, firstUpheavalSeed+*first, *upheavals, "partitions probed", "splits ordered", "merges ordered")
+	runSeeds(t, firstUpheavalSeed+*first, (*seeds+3)/4, "partitions probed", "splits ordered", "merges ordered")
 }
 
 // runSeeds also wants the runs to have met each of the extra things, as often as there are seeds.
