@@ -6,7 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"heatsink/internal/node/replica"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 )
@@ -300,17 +299,14 @@ func TestWitnessThatWasReplacedUnawaresDoesNotVouchForAnOldDisk(t *testing.T) {
 // Only a and b ever held the write, and a is lost. Nothing that happens to the parent may make b throw its copy away unsplit.
 func TestReplicaAppliesALoggedSplitBeforeGivingUpItsData(t *testing.T) {
 	const middle = 1 << 63 // so that the parent keeps a slice of the budget
-	cutLogs := func(st *stage) {
-		for range 2 * replica.DefaultLogLimits.Cut {
-			st.do(st.increment(1))
-		}
-	}
+	cutLogs := func(st *stage) { st.outrunLog(1) }
 	for name, overtake := range map[string]func(*stage){
 		"to a snapshot": cutLogs,
 		"on removal":    func(st *stage) { st.admin(1, st.moveOp("b", "d")) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			st := newStage(t, "a", "b", "c", "d")
+			st.cutLogsEarly()
 			st.sever("c", "a", "b")
 			st.do(st.increment(middle))
 			st.transfer(1, "b")
@@ -326,6 +322,9 @@ func TestReplicaAppliesALoggedSplitBeforeGivingUpItsData(t *testing.T) {
 			st.sever("b", "a", "d")
 			st.heal("c", "a")
 			st.run(time.Second)
+			if st.holder("b", middle) != st.holder("b", 1) || st.holder("c", 1) == nil || st.holder("c", middle) != nil {
+				t.Fatal("the story needs b not to have applied the split, and c to hold only the first piece")
+			}
 			overtake(st)
 			st.run(time.Second)
 			st.kill("a")
