@@ -28,9 +28,10 @@ These were only reasoned about, and lost:
 ## What it cost
 
 - One more log entry for each split. A descriptor has about 100 to 200 bytes of lineage, by its fields' sizes, where it had up to 60. Routers and control hold those too.
+  A split into many pieces adds 20 bytes for each to every one of them, until that next splits, merges or moves. With the most, 64, that is 1.3 KB, in a state that is written with each batch of entries.
 - The lineage has no fixed bound. An entry stays while a piece has no majority, or while no leader is on a store that knows of the piece. In 40 splits and 40 merges it never had more than five.
 - A replica that is more than four splits behind may now take snapshots, where it would have applied a logged split.
-- A split that 0.2 proposed is listed as 0.2 did. A replica that was stopped with one logged, and can't place it, keeps its data and waits. That was tested on descriptors only, not on 0.2's folders.
+- A split that 0.2 proposed is listed as 0.2 did. A replica that was stopped with one logged, and can't place it, keeps its data and waits. That is [still open in one case](bug-h4-piece-waits-for-its-parent.md#still-open-a-split-that-02-logged).
 
 ## Tests
 
@@ -39,3 +40,4 @@ These were only reasoned about, and lost:
 
 Two older stories kept the news of a commit from a follower by dropping appends that have no entries. The entry that settles a split carries that news too, so they now drop by the commit index:
 `TestReplicaAppliesALoggedSplitBeforeGivingUpItsData`, and `TestAPieceDoesNotWaitForSnapshotsThatItNoLongerNeeds`, which must also hide the piece's lineage. What they assert is unchanged.
+The first turned out to pass with the guard taken out, and had before this change too: c caught up from the log, and so had both pieces. It now checks its premise, and fails without the guard.

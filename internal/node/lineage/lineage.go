@@ -129,6 +129,12 @@ func Committed(d *wire.Descriptor, partition uint64) (entries []*wire.LogPositio
 	return entries
 }
 
+// Made reports whether a logged split made the partition, and so was committed: no other entry has a new piece's ID.
+// That is the only trace which a split that 0.2 proposed leaves outside its own partition.
+func Made(cmd *wire.SplitCommand, d *wire.Descriptor) bool {
+	return slices.ContainsFunc(cmd.Pieces[1:], func(piece *wire.Descriptor) bool { return piece.Id == d.Id })
+}
+
 // Excludes reports whether a logged split that a later descriptor doesn't list is thereby shown to be
 // uncommitted or settled. That holds of every split but one that 0.2 proposed: such a split is listed
 // only by its own partition, and only among the last few.

@@ -75,13 +75,19 @@ func (c *core) mustSplitFirst(later *wire.Descriptor) (must bool) {
 		return false
 	}
 	c.HearOf(later)
-	committed := max(c.commit, c.proven.index)
+	var made *wire.LogPosition // the split that made the later partition
 	scanLog(c.host.Reader(), c.log.span(c.state.Applied+1, math.MaxUint64), false, func(e *raftpb.Entry) bool {
-		if split := splitIn(e); split != nil {
-			must = e.GetIndex() <= committed || !lineage.Excludes(later, split, e.GetIndex())
+		split := splitIn(e)
+		if split == nil {
+			return true
 		}
-		return !must
+		if lineage.Made(split, later) {
+			made = &wire.LogPosition{Term: e.GetTerm(), Index: e.GetIndex()}
+		}
+		must = must || made != nil || e.GetIndex() <= max(c.commit, c.proven.index) || !lineage.Excludes(later, split, e.GetIndex())
+		return made == nil
 	})
+	c.HearCommitted(made)
 	return must
 }
 

@@ -23,7 +23,8 @@ func (r *Replica) Yield(now time.Duration, to *wire.Descriptor) (yielded bool) {
 		r.adoptTerm(r.term + 1)
 		return false
 	}
-	if r.raft.HasReady() || r.removal != nil || r.willBeTold() || r.mustSplitFirst(to) {
+	// The log is looked at even if there is a leader, whose snapshots the replica may be refusing for a split that it can't place.
+	if r.raft.HasReady() || r.removal != nil || r.mustSplitFirst(to) || r.willBeTold() {
 		return false
 	}
 	old := r.log.record
