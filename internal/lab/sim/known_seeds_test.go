@@ -20,11 +20,7 @@ type knownFailure struct {
 
 // knownSeeds are those that fail for a bug in the README's known issues. Nearly any change to the store
 // reshuffles what a seed does, and a mark that no longer holds fails the run.
-var knownSeeds = map[uint64]knownFailure{
-	firstUpheavalSeed + 28: {"H14", MajorityHasTokens},
-	// The leader, which also keeps the table's pool, goes on leading behind a link that is overloaded for over 3 s.
-	firstUpheavalSeed + 48: {"H18", history.NotRefused},
-}
+var knownSeeds = map[uint64]knownFailure{}
 
 // markable are the promises of prompt service. No mark covers lost data or a wrong answer.
 var markable = []history.Promise{StaysUp, MajorityHasTokens, NotKeptWaiting, history.NotRefused}

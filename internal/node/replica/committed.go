@@ -84,8 +84,8 @@ func (c *core) mustSplitFirst(later *wire.Descriptor) (must bool) {
 		if lineage.Made(split, later) {
 			made = &wire.LogPosition{Term: e.GetTerm(), Index: e.GetIndex()}
 		}
-		must = must || made != nil || e.GetIndex() <= max(c.commit, c.proven.index) || !lineage.Excludes(later, split, e.GetIndex())
-		return made == nil
+		must = made != nil || e.GetIndex() <= max(c.commit, c.proven.index) || !lineage.Excludes(later, split, e.GetIndex())
+		return !must
 	})
 	c.HearCommitted(made)
 	return must
