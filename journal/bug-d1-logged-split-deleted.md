@@ -41,3 +41,10 @@ These were only reasoned about, and lost:
 Two older stories kept the news of a commit from a follower by dropping appends that have no entries. The entry that settles a split carries that news too, so they now drop by the commit index:
 `TestReplicaAppliesALoggedSplitBeforeGivingUpItsData`, and `TestAPieceDoesNotWaitForSnapshotsThatItNoLongerNeeds`, which must also hide the piece's lineage. What they assert is unchanged.
 The first turned out to pass with the guard taken out, and had before this change too: c caught up from the log, and so had both pieces. It now checks its premise, and fails without the guard.
+
+## Attacked, and held
+
+- 10,000 random runs of splits, merges, moves and crashes, in which only one settled entry stayed listed. In 7,000 of them replicas also yielded after 5 ms, and each "settled" was checked against how many stores had ever had the piece.
+  Nothing was lost. No lineage had more than seven entries, nor more than six in 1,000 seeds of the simulation.
+- 15 clusters of a real 0.2 were split, merged and moved under load with one node down, killed, and started with this release. Each became whole, and its history was linearizable.
+- `mustSplitFirst` reads the unapplied part of the log, on the shard's goroutine, for each offer of a snapshot and each proof of removal. That is mostly a few entries. It was not measured for a replica whose disk is stuck.

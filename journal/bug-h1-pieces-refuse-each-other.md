@@ -19,3 +19,7 @@ A candidate now takes one only from its fourth try on. And committing the part o
 **Cost.** A new kind of message between nodes. Two more messages for each try in a group that stays without a leader, and one election where a leader learns of a commit in this way.
 
 **Test.** `TestALeaderAppliesALoggedSplitThatAPieceShowsToBeCommitted`.
+
+**Attacked, and held.** `TestSeedsThatReshapeAllTheTimeAndLoseAMachine` splits and merges many times a second, and keeps one or two machines down. About one seed in 100 fails, none for a group without a leader.
+In nearly all, the partitions that have leaders are under 5% of their table and mint too few tokens (H14): seven such seeds passed once those were let mint the whole budget. That has a promise of its own, so that a seed's mark for it can't hide a hang.
+In two others a wide partition had a leader and refused the probe for want of tokens, with some of the table down. They were not traced further.

@@ -13,3 +13,5 @@ which holds for that incarnation only ([`vacated.go`](../internal/node/shard/vac
 
 **Tests.** `TestANodeWithProofCountsForAPieceThatComesBySnapshot` and `TestAProofCountsForAPieceThatComesBySnapshot`.
 `TestAnOldDiskDoesNotCountForAPieceThatItHasForgotten` fails if the parent's recovery, its range or the incarnation is left unchecked.
+
+**Attacked, and held.** In random runs with reboots and old disks, each of about 100 partitions that a store took for newborn was checked against when it was really born. None was older than the node's incarnation.
