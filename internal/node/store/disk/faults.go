@@ -52,13 +52,21 @@ func (e *Engine) leaveNote(name, text string) {
 	}
 }
 
+// writeSynced may take the ballast's room: without a note and a probe, every start would meet the same fault.
 func (e *Engine) writeSynced(path, text string) error {
-	file, err := e.options.fs.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
+	write := func() error {
+		file, err := e.options.fs.Create(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		_, err = io.WriteString(file, text)
+		return errors.Join(err, file.Sync(), file.Close())
+	}
+	if err := write(); !isNoRoom(err) {
 		return err
 	}
-	_, err = io.WriteString(file, text)
-	return errors.Join(err, file.Sync(), file.Close())
+	e.room.dropBallast()
+	return write()
 }
 
 func (e *Engine) readNote(name string) (text string, ok bool) {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -338,4 +339,51 @@ func TestAStoreThatLostEveryFileOfSomeKindsStillStarts(t *testing.T) {
 			e.Close()
 		}
 	}
+}
+
+// The note is written on a disk that is failing, so it may itself come back as zeros or as anything else.
+// The disk is real, since only a real one objects to such names.
+func TestADamagedNoteOfASuspectDoesNotCostTheStore(t *testing.T) {
+	o := options(nil)
+	o.Dir = t.TempDir()
+	first := open(t, o)
+	first.Close()
+	for _, text := range []string{string(make([]byte, 15)), "data/0000\x005.sst", "data/" + strings.Repeat("x", 300), "LOCK/x", "staging"} {
+		if err := os.WriteFile(first.path(suspectNote), []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		e := open(t, o)
+		if e.Close(); e.ID() != first.ID() {
+			t.Fatalf("the note %q cost the store", text)
+		}
+	}
+}
+
+// The sector is met before the start has written anything, and so before anything else would give up the ballast.
+func TestABadSectorOnADiskWithNoRoomDoesNotStopEveryStart(t *testing.T) {
+	fs, id := soundStore(t)
+	ballast, err := fs.Create("/node/BALLAST", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := ballast.Write([]byte{0}); err != nil {
+		t.Fatal(err)
+	}
+	var setAside atomic.Bool
+	disk := errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		_, err := fs.Stat("/node/BALLAST")
+		switch {
+		case op.Kind == errorfs.OpRename && op.Path == "/node/data":
+			setAside.Store(true)
+		case op.Kind == errorfs.OpFileWrite && err == nil:
+			return syscall.ENOSPC
+		case isRead(op) && strings.Contains(op.Path, "MANIFEST") && !setAside.Load():
+			return syscall.EIO
+		}
+		return nil
+	}))
+	if attempt(disk, readAll) != nil {
+		t.Fatal("the read returned")
+	}
+	wantNewStore(t, options(unlocked{disk}), id)
 }

@@ -7,7 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
-	"strings"
+	"regexp"
 	"syscall"
 	"time"
 )
@@ -17,6 +17,10 @@ import (
 // a file only names it, and the next start tells the two apart: a sector is bad if its file stays
 // unreadable for all of these tries, while the disk works between each and the next.
 const suspectTries, suspectPause = 11, time.Second
+
+// suspectName is what the note can say. It is written on a failing disk, and may come back as zeros. The system
+// would refuse such a name at every try, which must not pass for a bad sector.
+var suspectName = regexp.MustCompile(`^data(/[\w.-]{1,64})?$`)
 
 // isDiskError reports whether a call failed for a reason that may lie in the disk or its file system.
 // They have many ways to say so, and the other reasons are few.
@@ -36,7 +40,7 @@ func (e *Engine) noteRead(path string, err error) error {
 	}
 	e.readFailed.Store(true)
 	name, _ := filepath.Rel(e.path(), path) // the folder may be mounted elsewhere next time
-	if isDiskError(err) && strings.HasPrefix(name, "data") && !e.suspected.Swap(true) {
+	if isDiskError(err) && suspectName.MatchString(name) && !e.suspected.Swap(true) {
 		e.leaveNote(suspectNote, name)
 	}
 	return err
@@ -45,7 +49,7 @@ func (e *Engine) noteRead(path string, err error) error {
 // retrySuspect reads the file that an earlier run could not.
 func (e *Engine) retrySuspect() error {
 	name, _ := e.readNote(suspectNote)
-	if name == "" {
+	if !suspectName.MatchString(name) {
 		return nil
 	}
 	for try := 1; ; try++ {
