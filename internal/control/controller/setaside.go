@@ -11,7 +11,8 @@ import (
 //
 // A partition proves that by taking in the present store after the earlier one: a majority committed that change
 // without the earlier store, and so has every entry before it. Since nobody knows what a damaged store held, and the
-// map may lag, every partition of the cluster must have its majority too. It looks at them all.
+// map may lag, every partition of the cluster must have its majority too, and none may have moved to the node
+// unreported: the majority that the map shows would then be one that it has left. It looks at them all.
 func (s *Controller) EarlierStoresUnneeded(now time.Duration, present *wire.Identity) bool {
 	refilling := false // a catalog that knows nothing of the node's data can't vouch for it
 	for _, t := range s.tables.byID {
@@ -21,7 +22,8 @@ func (s *Controller) EarlierStoresUnneeded(now time.Duration, present *wire.Iden
 			unreplaced := func(m *wire.Member) bool {
 				return m.Address == present.Address && m.Store != present.Store && m.Replica > newcomer.GetReplica()
 			}
-			if slices.ContainsFunc(desc.Members, unreplaced) || !s.nodes.hasMajority(now, p.route) {
+			mayHaveMovedThere := newcomer == nil && (p.isPlaceholder() || slices.Contains(p.invited, present.Address))
+			if slices.ContainsFunc(desc.Members, unreplaced) || mayHaveMovedThere || !s.nodes.hasMajority(now, p.route) {
 				return false
 			}
 			refilling = refilling || newcomer != nil

@@ -33,3 +33,34 @@ func TestAnEarlierStoreIsNeededUntilEveryPartitionHasGoneOnWithoutIt(t *testing.
 	w.hosts[1].down, w.hosts[1].id = false, &wire.Identity{Address: "n1", Store: 8, Boot: 8}
 	want(false, "with a second node emptied")
 }
+
+// A move to the earlier store may have ended unreported. The map then names a leader that has since deleted its replica.
+func TestAnEarlierStoreIsNeededWhileAPartitionMayHaveMovedToIt(t *testing.T) {
+	w := newWorld(t, 4)
+	w.activeTable("players", 2000)
+	w.deliver = func(c Command) bool { return c.Op.GetDescribe() != nil }
+	w.run(time.Second)
+	present := &wire.Identity{Address: "n0", Store: 7, Boot: 7}
+	w.hosts[0].id, w.hosts[0].full = present, true
+	for _, g := range w.groups {
+		if _, held := g.created[present.Address]; held {
+			g.created[present.Address] = false
+			d := g.amend()
+			d.Members = append(d.Members, &wire.Member{Replica: d.NextReplica, Store: present.Store, Address: present.Address, Role: wire.Member_LEARNER})
+			d.NextReplica++
+		}
+	}
+	if w.run(silence + time.Second); !w.EarlierStoresUnneeded(w.clock, present) {
+		t.Fatal("it is needed before any move")
+	}
+	for _, table := range w.tables.byID {
+		for p := range table.all() {
+			if p.route.Desc.MemberOn(present.Store) == nil {
+				w.partitions.invite(p, present.Address)
+			}
+		}
+	}
+	if w.EarlierStoresUnneeded(w.clock, present) {
+		t.Error("it is unneeded, though it may hold a partition that the map doesn't show there")
+	}
+}
