@@ -22,3 +22,17 @@ One file that is unreadable for over 10 s while the rest of its disk works still
 **Tests.** `TestOneFailedReadDoesNotCostTheStore`, `TestAPassingIOErrorOnTwoNodesLosesNoTable`, `TestNoSingleFailedReadOrSyncCostsTheStoreOrAWrite`, `TestAnOutageOfTheDiskThroughManyStartsDoesNotCostTheStore`,
 `TestABadSectorCostsTheStoreAndNotEveryStart`, `TestStoresThatWereSetAsideCanBePutBack`. Two older tests demanded that a failed sync cost the store. In their place,
 `TestAFailedSyncEndsTheProcessAndWhatIsReadBackIsMadeDurable` and `TestANodeWhoseSyncFailsLeavesAndReturnsWithItsStore` inflict the same faults, and demand that it doesn't.
+
+## What a second look found
+
+- *A damaged note cost a sound store.* `SUSPECT` is written on a failing disk, and can come back as zeros. The system refuses such a name with `EINVAL` at every try, which passed for a bad sector.
+  A note now counts only if it names `data` or a file in it (`TestADamagedNoteOfASuspectDoesNotCostTheStore`).
+- *A bad sector in the manifest or the log, on a disk with no room at all, stopped every start*, since no note could be written. The note and the probe now take the ballast's room
+  (`TestABadSectorOnADiskWithNoRoomDoesNotStopEveryStart`). With no ballast left, a node still exits until somebody frees a few bytes.
+- *The way back replaced both nodes' stores at once.* That takes the majority from any partition that the two new stores have joined meanwhile (reasoned).
+  It now goes one node at a time (`TestStoresArePutBackInTurnWhenTheirSuccessorsHoldData`).
+
+What held: `EIO` or `EROFS`, once or for good, at each of some 380 calls of a start, a read, flushes, an ingestion and a compaction, and `EMFILE` once at each opening.
+Each was followed by a restart on the unsynced files, and then by two kinds of power cut. None cost the store, an acknowledged write, or anything that the restart had shown.
+A failure to close or make a log makes Pebble panic, which ends the process as well; those calls were left out once the store was open.
+Pebble's `errorfs` doesn't wrap a log that is reused, so tests that use it inflict nothing on one.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -91,4 +92,43 @@ func TestAStoreThatIsSetAsideLeavesRoomForItsRefill(t *testing.T) {
 	if err := rig.AwaitHealth(Patiently(t)); err != nil {
 		t.Fatalf("%v\n%s", err, m.LogTail(3))
 	}
+}
+
+// The stores that took the place of the two hold a table by now. Were both replaced at once, that would lose its majority instead.
+func TestStoresArePutBackInTurnWhenTheirSuccessorsHoldData(t *testing.T) {
+	t.Parallel()
+	rig := Start(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
+	ms := rig.Machines
+	putKept(t, rig, Table)
+	Check(t, rig.AwaitHealth(Patiently(t)))
+	two := ms.Members(cluster.Node)[:2]
+	for _, m := range two {
+		ms.Down(m)
+		Check(t, os.WriteFile(filepath.Join(m.Dir, "DAMAGED"), []byte("a block failed its checksum"), 0o600))
+	}
+	Check(t, ms.Up(two...))
+	wait.For(t.Context(), 5*time.Second) // until everybody has heard of the new stores
+	later := client.Table{Name: "later", ReadBudget: 100, WriteBudget: 100, Partitions: 2, Fixed: true}
+	Check(t, rig.AddTable(Patiently(t), later))
+	putKept(t, rig, later.Name)
+	for _, m := range two {
+		ctx := Patiently(t)
+		Check(t, workload.Until(ctx, func() error {
+			partitions, err := rig.Describe(ctx, later.Name)
+			if slices.ContainsFunc(partitions, func(p client.Partition) bool { return !p.Healthy }) {
+				return errors.New("the later table is a replica short")
+			}
+			return err
+		}))
+		ms.Down(m)
+		data := filepath.Join(m.Dir, "data")
+		aside, _ := filepath.Glob(filepath.Join(m.Dir, "damaged-*"))
+		if len(aside) != 1 {
+			t.Fatalf("%s has set aside %q", m.Name, aside)
+		}
+		Check(t, errors.Join(os.Rename(data, data+".new"), os.Rename(aside[0], data), ms.Up(m)))
+		wait.For(ctx, 5*time.Second) // until control has heard of the store
+	}
+	Check(t, errors.Join(readsBackKept(Patiently(t), rig, Table), readsBackKept(Patiently(t), rig, later.Name)))
+	Check(t, rig.AwaitHealth(Patiently(t)))
 }
