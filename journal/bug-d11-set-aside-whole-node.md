@@ -13,3 +13,7 @@ The folder is synced before and after a marker is made.
 **Cost.** A start replays the log twice, at most four memtables of it, and a change of manifest takes two more syncs. Neither was timed. A power cut that tears a new store's very first write leaves a `damaged-*` of a few bytes (reasoned).
 
 **Tests.** `TestAStoreThatLostAnEmptyFileKeepsItsTables`, `TestAPowerCutDuringAStartDoesNotPassForDamage`, and `TestWhatIsSetAsideIsTheFolderAsItWas`, which loses each file in turn and compares the rest byte for byte.
+
+**Attacked since.** Some 3,300 folders with one or two files lost, cut, emptied, zeroed in part, flipped or mixed with another moment's: none opened with a hole, and none stopped every start.
+One kind of damage isn't noticed: a table file that is replaced by another valid one of exactly its size. Pebble checks no more than the size, so such a store can open with a hole, or panic in a compaction.
+Losing a file or mixing two moments of one history can't do that, since a table file's name is used once.

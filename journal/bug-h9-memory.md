@@ -11,7 +11,17 @@
 **Fix.** A node lets garbage grow to a fifth of what is live, plus the same floor as before (`cmd/heatsink/runtime.go`). The same load now takes 1,388 MiB.
 A fixed memory limit was rejected: a node whose live data passed it would spend half its CPU on collections.
 
-**Cost.** More collections: hardly any while the live heap is small beside the floor, and up to five times as many with a large cache. Their CPU was not measured.
+**Cost.** More collections: hardly any while the live heap is small beside the floor, and up to five times as many with a large cache. Their CPU is too little to show in a rough measurement.
+Three nodes with `--cache 1024` shared four cores of a busy machine, and took 40,000 writes of 32 KB and then two reads of each. Each row is one run, and two passes of reads differed by up to a quarter.
+
+| build | garbage allowed | nodes' CPU for the writes | for the reads | the leader's memory |
+|---|---|---|---|---|
+| release | 20% | 75 s | 24.5 s | 1,384 MiB |
+| release | 100% | 74 s | 23.2 s | 2,227 MiB |
+| plain | 20% | 77 s | 23.3 s | 1,275 MiB |
+| plain | 100% | 74 s | 24.0 s | 1,345 MiB |
+
+A node with very many partitions has more pointers to trace, and was not measured.
 
 **Test.** `TestAReleasedNodeThatServesReadsTakesUnderTwiceItsCache`, which builds without cgo, and runs only at full size. With Go's own rule (`GOGC=100`) it fails, at 2,173 MiB.
 
@@ -28,4 +38,4 @@ on what a shard has logged and not applied, and to commit its batch between part
 
 **Until then**, leave a node 2 GiB besides twice its cache, and more if many of its partitions hold large items.
 
-**Test.** `TestACatchUpOfManyPartitionsTakesUnderThreeTimesTheCache`, marked as expected to fail. Compactions' debt has no test.
+**Tests.** `TestACatchUpOfManyPartitionsTakesUnderThreeTimesTheCache` and `TestWritesAreRefusedBeforeCompactionsDebtStallsThem`, both marked as expected to fail.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/store"
 )
 
@@ -204,5 +205,36 @@ func TestTheStoreNoticesAtOnceThatItHasFilledTheDisk(t *testing.T) {
 	})
 	if m := e.Metrics(); m.WAL.BytesIn > 9<<20 {
 		t.Errorf("it took %d bytes to notice that 8 MiB were gone", m.WAL.BytesIn)
+	}
+}
+
+// A heldFS holds up compactions until the channel is closed.
+type heldFS struct {
+	vfs.FS
+	released chan struct{}
+}
+
+func (h heldFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == compactionCategory {
+		<-h.released
+	}
+	return h.FS.Create(name, category)
+}
+
+// A stall stops every partition alike. Saying that it is full is the only way that the store has to get writes refused before that.
+func TestWritesAreRefusedBeforeCompactionsDebtStallsThem(t *testing.T) {
+	if knownbug.Fails(t, "H9") {
+		return
+	}
+	released := make(chan struct{})
+	e := open(t, options(heldFS{&smallFS{FS: vfs.NewMem(), size: 1 << 30}, released}))
+	defer e.Close()
+	defer close(released)
+	for !isFull(e) {
+		if layers := e.Metrics().Levels[0].Sublevels; layers >= maxTopLayers-1 {
+			t.Fatalf("%d flushes wait for a compaction, the next will stall all writes, and none is refused", layers)
+		}
+		fill(e, store.Items, 2, nil)
+		e.check(e.db.Flush())
 	}
 }
