@@ -104,7 +104,7 @@ func TestAStoreThatLostAnEmptyFileKeepsItsTables(t *testing.T) {
 
 // "The same command line restarts one, whatever became of its --dir."
 func TestAFlippedBitInTheOptionsFileDoesNotStopEveryStart(t *testing.T) {
-	fs, _ := soundStore(t)
+	fs, id := soundStore(t)
 	files := copyFolder(t, fs)
 	for name, text := range files {
 		if strings.HasPrefix(name, "OPTIONS") {
@@ -119,7 +119,9 @@ func TestAFlippedBitInTheOptionsFileDoesNotStopEveryStart(t *testing.T) {
 	if err != nil {
 		t.Fatalf("the second start failed too: %v", err)
 	}
-	e.Close()
+	if e.Close(); e.ID() != id {
+		t.Error("it cost the store")
+	}
 }
 
 // Each start writes a new manifest, and then a marker that names it. The folder is synced only after both.
