@@ -13,6 +13,11 @@ Four of those were worse than a crash: a flip in the name of the bucket `key` ma
 **Rejected.** Setting aside any log on which two starts have died. A kill or a lack of memory would then pass for damage, and a sound log that is ignored can lose changes.
 
 **The cost.** One more read of the file at each start and for each snapshot. The list of checks follows etcd's format, and must be looked at when etcd is upgraded.
-By reasoning only: a flip in the number of the last applied entry is still not noticed, and could make that member skip entries until its next election shows that the digest is wrong.
 
 **The tests.** `TestABitFlippedOutsideTheRecordsCausesNoCrashLoop`, `TestDamageOutsideTheRecordsIsFound`.
+
+**Attacked afterwards.** A flip in the number of the last applied entry was not noticed. The member resumed, skipped 256 entries, said that it was ready and counted toward the majority. When the leader died it was elected, found its digest wrong and left, so control stayed down.
+By reasoning it could be worse: a member that skips the beginning of a term fails every later commit, and keeps old records that match their digest.
+Now each write ends in 8 random bytes, and a database's last write must be the last in the log that it claims to have applied (`catalog/applied.go`). One that claims to be ahead of its log doesn't resume.
+Writes of 0.2 have no such stamp, so the first start after the upgrade has only the second check.
+The tests are `TestAProcessWhoseAppliedIndexIsFlippedTakesAnothersCopy` and `TestADatabaseThatMisnamesItsLastEntryIsDamaged`.

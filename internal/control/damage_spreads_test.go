@@ -211,3 +211,44 @@ func TestACorruptCopyDoesNotSpreadToAFollowerThatIsBehind(t *testing.T) {
 	r.awaitReady(r.controls...)
 	r.wantAllTables()
 }
+
+// One bit flips in the number of the last entry that a stopped process's database has applied. Believing it, etcd would
+// skip the entries up to there, and the process would count toward a majority with changes missing.
+func TestAProcessWhoseAppliedIndexIsFlippedTakesAnothersCopy(t *testing.T) {
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 3})
+	r.create()
+	_, others := r.elected()
+	victim := others[0]
+	r.must(victim.Stop())
+	paths, err := filepath.Glob(filepath.Join(victim.Dir, database))
+	r.must(err)
+	data, err := os.ReadFile(paths[0])
+	r.must(err)
+	key := []byte("consistent_index")
+	for rest, found := data, true; found; {
+		if _, rest, found = bytes.Cut(rest, key); found {
+			rest[6] ^= 1 // 256 entries ahead
+		}
+	}
+	r.must(os.WriteFile(paths[0], data, 0o600))
+	r.must(victim.Start())
+	for range 3 {
+		r.create()
+	}
+	for i := range 300 { // so that it applies entries again
+		_, err := r.control.CreateAccessKey(r.ctx, &wire.AccessKey{Tables: []string{fmt.Sprint("t", i)}, Read: true})
+		r.must(err)
+	}
+	r.awaitReady(victim)
+	// The other follower misses a change, so only the victim can be elected next.
+	elected, others := r.elected()
+	if elected != victim {
+		other := others[1-slices.Index(others, victim)]
+		other.Kill()
+		r.create()
+		elected.Kill()
+		r.must(other.Start())
+	}
+	r.wantAllTables()
+}

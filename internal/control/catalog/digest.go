@@ -30,6 +30,9 @@ import (
 // database has no checksums, and one flipped bit in a table's seed would hide all of its items.
 const digestKey = "digest"
 
+// digestBytes is the size of a digest. A stamp follows it (applied.go).
+const digestBytes = 8
+
 // etcdVersion matches those that etcd can open, and 3.0.0, which a cluster has until its members have agreed.
 var etcdVersion = regexp.MustCompile(`^3\.([05-9]|\d\d)\.0$`)
 
@@ -61,15 +64,14 @@ func (d *digest) bytes() []byte { return binary.BigEndian.AppendUint64(nil, d.su
 
 // check compares with what is stored. A catalog that has never stored a digest passes.
 func (d *digest) check(stored []byte) error {
-	if stored != nil && string(stored) != string(d.bytes()) {
+	if stored != nil && !bytes.HasPrefix(stored, d.bytes()) {
 		return errDamaged
 	}
 	return nil
 }
 
 // checkDatabase checks the file of a member that isn't running, before it can be copied to the others.
-// It returns the index of the last entry that the file has applied.
-func checkDatabase(path string) (applied uint64, err error) {
+func checkDatabase(path string) (p progress, err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // the library trusts the offsets that it reads
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -78,12 +80,12 @@ func checkDatabase(path string) (applied uint64, err error) {
 	}()
 	db, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
 	if err != nil {
-		return 0, err
+		return p, err
 	}
 	defer db.Close()
 	file, err := os.Open(path)
 	if err != nil {
-		return 0, err
+		return p, err
 	}
 	defer file.Close()
 	err = db.View(func(tx *bbolt.Tx) error {
@@ -97,15 +99,15 @@ func checkDatabase(path string) (applied uint64, err error) {
 		}
 		if meta := tx.Bucket(schema.Meta.Name()); meta != nil {
 			if index := meta.Get(schema.MetaConsistentIndexKeyName); index != nil {
-				applied = binary.BigEndian.Uint64(index)
+				p.applied = binary.BigEndian.Uint64(index)
 			}
 		}
 		if revisions := tx.Bucket(schema.Key.Name()); revisions != nil {
-			return checkRevisions(revisions)
+			return checkRevisions(revisions, &p)
 		}
 		return nil
 	})
-	return applied, err
+	return p, err
 }
 
 // checkOwnRecords reads what etcd keeps about the cluster, as it does at a start, where it panics at any fault.
@@ -143,7 +145,8 @@ func checkOwnRecords(tx *bbolt.Tx) error {
 	})
 }
 
-func checkRevisions(revisions *bbolt.Bucket) error {
+// checkRevisions also notes the last write.
+func checkRevisions(revisions *bbolt.Bucket, p *progress) error {
 	var d digest
 	var stored []byte
 	err := revisions.ForEach(func(revision, raw []byte) error {
@@ -158,7 +161,9 @@ func checkRevisions(revisions *bbolt.Bucket) error {
 		case isRecord:
 			d.set(name, present(kv.Value))
 		case name == digestKey:
-			stored = kv.Value
+			stored, p.stamp = kv.Value, stampOf(kv.Key, kv.Value)
+		case name == termKey:
+			p.termRevision, p.stamp = kv.ModRevision, stampOf(kv.Key, kv.Value)
 		}
 		return err
 	})

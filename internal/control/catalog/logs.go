@@ -31,6 +31,7 @@ type log struct {
 	start       uint64          // the index of its latest snapshot
 	entries     []*raftpb.Entry // those after that
 	term, index uint64          // where it ends
+	applied     uint64          // the last entry that its database claims to have applied
 }
 
 // database returns the file that the entries apply to.
@@ -126,7 +127,7 @@ func readLog(dir string) (log, error) {
 	quiet, walDir := zap.NewNop(), datadir.ToWALDir(dir)
 	if !wal.Exist(walDir) {
 		// A database that can't be read may be all that a crash left of a first start.
-		if applied, _ := checkDatabase(datadir.ToBackendFileName(dir)); applied > 0 {
+		if db, _ := checkDatabase(datadir.ToBackendFileName(dir)); db.applied > 0 {
 			return log{}, errors.New("it has a database, and no log")
 		}
 		return log{dir: dir}, nil
@@ -153,9 +154,10 @@ func readLog(dir string) (log, error) {
 	var owner etcdserverpb.Metadata
 	err = errors.Join(err, proto.Unmarshal(metadata, &owner))
 	l.member, l.cluster = owner.GetNodeID(), owner.GetClusterID()
-	applied, damage := checkDatabase(l.database())
-	if damage == nil && applied < l.start {
-		damage = fmt.Errorf("its database ends at entry %d, and its log begins after entry %d", applied, l.start)
+	db, damage := checkDatabase(l.database())
+	if damage == nil && db.applied < l.start {
+		damage = fmt.Errorf("its database ends at entry %d, and its log begins after entry %d", db.applied, l.start)
 	}
-	return l, errors.Join(err, damage)
+	l.applied = db.applied
+	return l, errors.Join(err, cmp.Or(damage, db.check(l.entries)))
 }

@@ -142,7 +142,8 @@ func (m *Member) prove() (err error) {
 	if m.marker, dir, err = openMarker(m.cfg.Dir, m.cfg.Mark); err != nil || dir == "" {
 		return err
 	}
-	if last, err := readLog(dir); err == nil {
+	// On a database that claims to be ahead of its log, etcd would skip the entries that are to come.
+	if last, err := readLog(dir); err == nil && last.applied <= last.index {
 		m.proven = last
 		m.id.Store(last.member)
 		m.latest.Store(&dir)

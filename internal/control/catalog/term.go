@@ -80,7 +80,7 @@ func (e *etcd) beginTerm(ctx context.Context, processes int) (*Term, error) {
 	if err := e.clearAlarms(ctx); err != nil {
 		return nil, err
 	}
-	put, err := e.Server.Put(ctx, &etcdserverpb.PutRequest{Key: []byte(termKey)})
+	put, err := e.Server.Put(ctx, &etcdserverpb.PutRequest{Key: []byte(termKey), Value: stamped(nil)})
 	if err != nil {
 		return nil, err
 	}
@@ -149,7 +149,7 @@ func (t *Term) Commit(ctx context.Context, records map[string][]byte) error {
 		txn.Success = append(txn.Success, write(recordPrefix+name, value))
 	}
 	if len(records) > 0 {
-		txn.Success = append(txn.Success, write(digestKey, t.digest.bytes()))
+		txn.Success = append(txn.Success, write(digestKey, stamped(t.digest.bytes())))
 	}
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
