@@ -14,3 +14,6 @@ A log is now deleted only for one of the same cluster, or of a founding in which
 `trust-disks` doesn't end this wait, as it never did with one process: an operator puts back a copy, or removes the folder. No command makes a catalog from a sound database whose log is damaged.
 
 **The tests.** `TestTheOnlyCopyAmongThreeIsNotReplacedByAnEmptyCatalog`, `TestALogThatWasSetAsideCanBePutBack`, `TestALogThatWasDoneWithoutByMistakeCanBePutBack`.
+
+**Attacked afterwards.** A log that had been done without was still deleted if its process returned during a power cut, since it then took part in the next founding. A founder now says which founding its own log is of.
+A process that had no part in that one puts a file, `overruled`, in its logs' folders, and sets them aside once it has joined (`TestALogThatWasDoneWithoutIsKeptThoughItReturnsInAPowerCut`).

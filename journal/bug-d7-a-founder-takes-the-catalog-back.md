@@ -8,7 +8,7 @@ With no pause at all, a process that founded twice and died each time had a high
 
 **The fix.** Foundings are numbered, like the ballots of Paxos (`catalog/pledge.go`). A founder starts only once a majority have recorded its number on their disks.
 
-- The number is the upper half of the new cluster's Raft terms, so whatever a later cluster writes outranks every log of an earlier one. A log of 0.2 counts as founding 0.
+- The number is the upper part of the new cluster's Raft terms, so whatever a later cluster writes outranks every log of an earlier one. A log of 0.2 counts as founding 0.
 - Until it is redundant, a cluster admits only processes that are still pledged to it. So an emptied process can't make a majority with a stale founder either.
 - A founder gives up once too few are pledged to it. Of two that say that they lead, a joiner takes the later.
 
@@ -22,3 +22,11 @@ It showed once empty catalogs were founded in the same way as others. Before, it
 Pledges are on the disks, so `trust-disks` with an old or empty disk among the majority can still lose changes, as the documents say.
 
 **The tests.** `TestAFounderThatWasDoneWithoutUndoesNoChange`, `TestAFounderThatWasDoneWithoutRejoinsWhenItWakes`, `TestALogThatWasDoneWithoutNeverOutranksLaterChanges`, `TestAFounderThatWasDoneWithoutAdmitsNoEmptyDisk`.
+
+**Attacked afterwards.** One hole was found. Two processes founded twice without the third; then one was switched off and the other's disk was replaced. `trust-disks`, run as advised, made a founding with a lower number,
+and when the first process returned in a power cut its log won: a table that was acknowledged after `trust-disks` was lost. Now a number is also no lower than the founder's time, in tenths of a second
+(`TestAFoundingThatNobodyRemembersNeverOutranksLaterChanges`). That leaves the same story with a clock that is behind by more than the time between the two foundings. By reasoning, nothing can close that:
+those who are up know nothing else of the forgotten founding. The log that loses is then kept, as `overruled-*`, unless the two numbers happen to be equal.
+
+Random overlapping kills, pauses, reboots, power cuts, wipes, old copies, flips and `trust-disks`, on three and on five processes, lost no table and undid no revocation, and one command ended each wait of a majority.
+Fresh clusters whose processes started in any order and froze at random were ready within 2 s of the last freeze. Catalogs written by a real 0.2 opened after a stop, a kill and a power cut.

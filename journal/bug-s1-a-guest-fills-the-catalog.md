@@ -22,3 +22,5 @@ A key with no limit on its tables can still grow the catalog by making more of t
 
 **The tests.** `TestAGuestKeyCannotFillTheCatalog`, `TestAGuestCannotFillTheCatalogWithCallsThatChangeNothing`, `TestTheCatalogOutlivesItsQuota`, `TestAKeyWritesNoMoreThanItsAllowance`,
 `TestHistoryIsCompactedByItsBytesAndTheFileShrinks`, `TestOnlyTheLatestTombstonesAreKept`. `TestAKeyIsRevokedWhileItFloodsTheCatalog` is a guard.
+
+**Attacked afterwards.** One key created 30,000 tables through two routers on 300 connections in 20 s, and every call succeeded. Jobs on backups, reserved splits, rejected calls and the writes of deleted tables were only read, and each has a bound.

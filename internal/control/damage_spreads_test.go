@@ -161,6 +161,50 @@ func TestALogThatWasDoneWithoutByMistakeCanBePutBack(t *testing.T) {
 	r.wantAllTables()
 }
 
+// The same, but the third returns during a power cut, and so takes part in the next founding.
+func TestALogThatWasDoneWithoutIsKeptThoughItReturnsInAPowerCut(t *testing.T) {
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 3})
+	r.create()
+	holder, others := r.elected()
+	old := []string{r.copyDisk(others[0]), r.copyDisk(others[1])}
+	r.create()
+	r.cutPower(r.controls...)
+	for i, m := range others {
+		r.must(m.RestoreDisk(old[i]))
+		r.must(m.Start())
+	}
+	r.followAdvice(others[0])
+	r.awaitReady(others...)
+	r.cutPower(r.controls...)
+	for _, m := range r.controls {
+		r.must(m.Start())
+	}
+	r.awaitReady(r.controls...)
+	r.goBackTo(r.setAside(holder, "overruled-*"))
+	r.wantAllTables()
+}
+
+// A process that joined a running cluster has pledged itself to no founding, and has missed nothing.
+func TestAPowerCutSetsNoLogAside(t *testing.T) {
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 3})
+	r.create()
+	last := slices.MaxFunc(r.controls, func(a, b *cluster.Member) int { return strings.Compare(a.Address, b.Address) })
+	last.Kill()
+	r.must(last.Wipe())
+	r.must(last.Start())
+	r.awaitReady(r.controls...)
+	r.cutPower(r.controls...)
+	for _, m := range r.controls {
+		r.must(m.Start())
+	}
+	r.awaitReady(r.controls...)
+	if timesInWholeLog(last, "setting aside") > 0 {
+		t.Error("it keeps a log that the others have all of")
+	}
+}
+
 // setAside returns the member's one folder that matches.
 func (r *rig) setAside(m *cluster.Member, pattern string) string {
 	r.t.Helper()

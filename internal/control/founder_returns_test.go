@@ -154,3 +154,30 @@ func TestAFounderThatWasDoneWithoutAdmitsNoEmptyDisk(t *testing.T) {
 	r.must(others[1].Start())
 	r.wantAllTables()
 }
+
+// Two processes found the catalog twice without the third. Then one of them is switched off, and the other's disk is replaced, so
+// nobody who is up has heard of those foundings. No disk is ever an old copy, and no table is made that they could lack.
+func TestAFoundingThatNobodyRemembersNeverOutranksLaterChanges(t *testing.T) {
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 3})
+	r.create()
+	r.wantAllTables()
+	time.Sleep(brief / 4) // so that all three have it
+	away, emptied, late := r.controls[0], r.controls[1], r.controls[2]
+	for range 2 {
+		r.cutPower(r.controls...)
+		r.must(errors.Join(away.Start(), emptied.Start()))
+		r.followAdvice(away)
+		r.awaitReady(away, emptied)
+	}
+	r.cutPower(r.controls...)
+	r.must(errors.Join(emptied.Wipe(), emptied.Start(), late.Start()))
+	r.followAdvice(late)
+	r.create()
+
+	r.cutPower(r.controls...)
+	for _, m := range r.controls {
+		r.must(m.Start())
+	}
+	r.wantAllTables()
+}

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -96,11 +97,22 @@ func (m *Member) discardLogs(e *etcd, term uint64) (err error) {
 // Otherwise the others did without it, perhaps on an operator's mistaken word, and it may have the only copy of a change.
 func (m *Member) discardLog(old, successor log) error {
 	founding := foundingOf(successor.term)
-	tookPart := foundingOf(old.term) < founding && m.pledges.highest.Load() >= founding
+	tookPart := foundingOf(old.term) < founding && m.pledges.highest.Load() >= founding && !fileutil.Exist(filepath.Join(old.dir, overruledFile))
 	if old.index == 0 || old.cluster == successor.cluster || tookPart {
 		return removeLog(old.dir)
 	}
 	return setAside(old.dir, overruledPrefix, "the catalog was founded anew without it")
+}
+
+// overruledFile, in a log's folder, says that the others have done without it, though its process has taken part in a founding since.
+const overruledFile = "overruled"
+
+// markOverruled leaves the logs in use, since they may yet be the best that there are.
+func markOverruled(root string) (err error) {
+	for _, dir := range logDirs(root) {
+		err = errors.Join(err, os.WriteFile(filepath.Join(dir, overruledFile), nil, 0o600), syncPath(dir))
+	}
+	return err
 }
 
 func setAside(dir, prefix, why string) error {

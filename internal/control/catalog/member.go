@@ -341,13 +341,13 @@ func (m *Member) knock(ctx context.Context, leader int, pledged uint64) (*wire.C
 
 // found makes a new cluster on the best log of the view.
 func (m *Member) found(ctx context.Context, best log, v view) (*etcd, error) {
-	founding := v.nextFounding()
+	founding := max(v.nextFounding(), foundingAt(time.Now()))
 	// A third look, now that it is seen to have stopped, shuts out one that has since found room and outranks it.
 	v[m.self] = nil
 	if !m.look(ctx).sameSpells(v) {
 		return nil, errors.New("another process has moved meanwhile")
 	}
-	if err := m.gatherPledges(ctx, v, founding); err != nil {
+	if err := m.gatherPledges(ctx, v, founding, foundingOf(best.term)); err != nil {
 		return nil, err
 	}
 	slog.Info("catalog: founding the cluster on this process's log", "founding", founding, "term", best.term, "index", best.index)

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"heatsink/internal/rpc/wire"
 )
@@ -19,11 +20,20 @@ import (
 // may be done without. So foundings are numbered, as ballots are in Paxos. A founder picks a number above all
 // that it sees, and starts only once a majority of the processes have pledged themselves to it.
 //
-//   - The number is the upper half of the new cluster's terms. Any later founding hears of it from one of that
+//   - The number is the upper part of the new cluster's terms. Any later founding hears of it from one of that
 //     majority, and takes a higher one. So whatever a later cluster writes outranks every log of an earlier one.
 //   - Until the cluster is redundant it admits only processes that are still pledged to it. Once a majority
 //     have moved on it can never serve, and its founder gives up.
-const foundingShift = 32
+//   - An operator may have a majority go on in which the only disk that knew of a founding has been replaced. So
+//     a number is also no lower than the time. That can only raise it, and nothing else depends on the clocks.
+const foundingShift = 28
+
+// foundingAt counts tenths of a second, which is faster than foundings can be tried. Whatever
+// the clock says, it leaves as many numbers again for those that follow.
+func foundingAt(now time.Time) uint64 {
+	tenths := now.Sub(time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)) / (100 * time.Millisecond)
+	return uint64(min(max(tenths, 0), 1<<(64-foundingShift-2)))
+}
 
 func firstTerm(founding uint64) uint64 { return founding << foundingShift }
 
@@ -91,7 +101,7 @@ func (m *Member) stopWaiting(pledged uint64) error {
 }
 
 // gatherPledges succeeds once a majority are pledged to the founding: this process, and others that still wait as they did in the view.
-func (m *Member) gatherPledges(ctx context.Context, v view, founding uint64) error {
+func (m *Member) gatherPledges(ctx context.Context, v view, founding, base uint64) error {
 	if err := m.pledges.give(founding, func() bool { return true }); err != nil {
 		return err
 	}
@@ -104,7 +114,7 @@ func (m *Member) gatherPledges(ctx context.Context, v view, founding uint64) err
 			continue
 		}
 		asking.Go(func() {
-			if _, err := wire.NewCatalogClient(m.others[i]).Pledge(ctx, &wire.CatalogPledge{Founding: founding, Spell: s.Spell}); err != nil {
+			if _, err := wire.NewCatalogClient(m.others[i]).Pledge(ctx, &wire.CatalogPledge{Founding: founding, Base: base, Spell: s.Spell}); err != nil {
 				slog.Info("catalog: no pledge for the founding", "from", m.cfg.Controls[i], "err", err)
 				return
 			}

@@ -59,6 +59,12 @@ func (s service) Verify(context.Context, *wire.Empty) (*wire.Empty, error) {
 }
 
 func (s service) Pledge(_ context.Context, request *wire.CatalogPledge) (*wire.Empty, error) {
+	// If this process had no part in the founding that the founder's log is of, its own logs were done without.
+	if standing := s.m.standing.Load(); waits(standing) && request.Base > max(s.m.pledges.highest.Load(), foundingOf(standing.LastTerm)) {
+		if err := markOverruled(s.m.cfg.Dir); err != nil {
+			return nil, err
+		}
+	}
 	return &wire.Empty{}, s.m.pledges.give(request.Founding, func() bool { return s.m.standing.Load().GetSpell() == request.Spell })
 }
 

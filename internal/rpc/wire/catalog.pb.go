@@ -230,6 +230,7 @@ type CatalogPledge struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Founding      uint64                 `protobuf:"varint,1,opt,name=founding,proto3" json:"founding,omitempty"`
 	Spell         uint64                 `protobuf:"fixed64,2,opt,name=spell,proto3" json:"spell,omitempty"` // in which the founder saw it waiting
+	Base          uint64                 `protobuf:"varint,3,opt,name=base,proto3" json:"base,omitempty"`    // the founding that the founder's log is of
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +275,13 @@ func (x *CatalogPledge) GetFounding() uint64 {
 func (x *CatalogPledge) GetSpell() uint64 {
 	if x != nil {
 		return x.Spell
+	}
+	return 0
+}
+
+func (x *CatalogPledge) GetBase() uint64 {
+	if x != nil {
+		return x.Base
 	}
 	return 0
 }
@@ -1112,10 +1120,11 @@ const file_catalog_proto_rawDesc = "" +
 	"\apledged\x18\v \x01(\x04R\apledged\x12\x16\n" +
 	"\x06proven\x18\f \x01(\bR\x06proven\x12\x14\n" +
 	"\x05nodes\x18\r \x01(\rR\x05nodes\x12\x18\n" +
-	"\arouters\x18\x0e \x01(\rR\arouters\"A\n" +
+	"\arouters\x18\x0e \x01(\rR\arouters\"U\n" +
 	"\rCatalogPledge\x12\x1a\n" +
 	"\bfounding\x18\x01 \x01(\x04R\bfounding\x12\x14\n" +
-	"\x05spell\x18\x02 \x01(\x06R\x05spell\"A\n" +
+	"\x05spell\x18\x02 \x01(\x06R\x05spell\x12\x12\n" +
+	"\x04base\x18\x03 \x01(\x04R\x04base\"A\n" +
 	"\vCatalogJoin\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
 	"\apledged\x18\x02 \x01(\x04R\apledged\":\n" +

@@ -61,6 +61,7 @@ func (m *CatalogPledge) CloneVT() *CatalogPledge {
 	r := new(CatalogPledge)
 	r.Founding = m.Founding
 	r.Spell = m.Spell
+	r.Base = m.Base
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -438,6 +439,9 @@ func (this *CatalogPledge) EqualVT(that *CatalogPledge) bool {
 		return false
 	}
 	if this.Spell != that.Spell {
+		return false
+	}
+	if this.Base != that.Base {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1026,6 +1030,11 @@ func (m *CatalogPledge) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Base != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Base))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Spell != 0 {
 		i -= 8
@@ -1867,6 +1876,9 @@ func (m *CatalogPledge) SizeVT() (n int) {
 	if m.Spell != 0 {
 		n += 9
 	}
+	if m.Base != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Base))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2545,6 +2557,25 @@ func (m *CatalogPledge) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Spell = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Base", wireType)
+			}
+			m.Base = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Base |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
