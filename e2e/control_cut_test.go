@@ -65,3 +65,26 @@ func TestControlServesThoughItsElectedProcessIsOutOfReach(t *testing.T) {
 		t.Errorf("two of three control processes can be reached by everyone, and after %v: %v", patience, err)
 	}
 }
+
+// The cut follows the job, so a process that has handed over is the only one in reach less than a minute later.
+func TestAProcessThatHandedOverTakesTheJobBackIfNoOtherIsInReach(t *testing.T) {
+	t.Parallel()
+	if !relay.Supported {
+		t.Skip("links can't be cut here")
+	}
+	rig := Start(t, cluster.Config{Controls: 3, Ceiling: RoomyCeiling}, Roomy)
+	ms := rig.Machines
+	defer ms.Heal()
+	var described struct{ Elected string }
+	Check(t, rig.Operator.Call(Patiently(t), client.Operator+"DescribeCluster", struct{}{}, &described))
+	first := []*cluster.Member{ms.MemberAt(described.Elected)}
+	for i, cut := range [][]*cluster.Member{first, ms.Others(first, cluster.Control)} {
+		ms.Heal()
+		ms.Separate(cut, ms.Members(cluster.Node, cluster.Router))
+		ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+		defer cancel()
+		if err := workload.Until(ctx, func() error { return rig.Operator.Call(ctx, client.Dynamo+"ListTables", Fields{}, nil) }); err != nil {
+			t.Fatalf("40 s into cut %d: %v", i+1, err)
+		}
+	}
+}

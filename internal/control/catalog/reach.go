@@ -21,8 +21,8 @@ const (
 	maxCallers = 20000
 	// A leader hands over once so many looks in a row, this far apart, have shown a follower to be better placed.
 	reachLooks, reachEvery = 3, time.Second
-	// handoverRest is how long a process that has handed over isn't handed the job again. Nodes
-	// and routers may reach different processes, and would otherwise pass it back and forth.
+	// handoverRest is how long a process that has handed over takes the job again only if no fewer nodes and no fewer
+	// routers reach it. Nodes and routers may reach different processes, and would otherwise pass it back and forth.
 	handoverRest = time.Minute
 )
 
@@ -57,9 +57,8 @@ func (c *Callers) count() uint32 {
 
 // showReach completes a running member's standing.
 func (m *Member) showReach(s *wire.CatalogStanding) {
-	if at := m.handedOver.Load(); s.Leading || at == nil || time.Since(*at) > handoverRest {
-		s.Nodes, s.Routers = m.Nodes.count(), m.Routers.count()
-	}
+	at := m.handedOver.Load()
+	s.Nodes, s.Routers, s.Resting = m.Nodes.count(), m.Routers.count(), at != nil && time.Since(*at) < handoverRest
 }
 
 // betterPlaced returns the process that most nodes and routers reach, among those that more of either reach than this one; or -1.
@@ -67,7 +66,8 @@ func (v view) betterPlaced(self int) int {
 	best := -1
 	for i, s := range v {
 		better := s.GetNodes() > v[self].Nodes || s.GetRouters() > v[self].Routers
-		if better && (best < 0 || s.Nodes+s.Routers > v[best].Nodes+v[best].Routers) {
+		worse := s.GetNodes() < v[self].Nodes || s.GetRouters() < v[self].Routers
+		if better && !(worse && s.Resting) && (best < 0 || s.Nodes+s.Routers > v[best].Nodes+v[best].Routers) {
 			best = i
 		}
 	}

@@ -111,10 +111,15 @@ func TestWhomALeaderHandsOverTo(t *testing.T) {
 	reached := func(nodes, routers uint32) *wire.CatalogStanding {
 		return &wire.CatalogStanding{Nodes: nodes, Routers: routers}
 	}
+	resting := func(nodes, routers uint32) *wire.CatalogStanding {
+		return &wire.CatalogStanding{Nodes: nodes, Routers: routers, Resting: true}
+	}
 	for name, c := range map[string]struct {
 		view view
 		want int
 	}{
+		"it would only be passed back":       {view{reached(9, 0), resting(0, 2), nil}, nobody},
+		"the last leader is back in reach":   {view{reached(0, 0), resting(9, 2), nil}, 1},
 		"all is well":                        {view{reached(9, 2), reached(0, 0), nil}, nobody},
 		"it is late, so everybody tries all": {view{reached(9, 2), reached(9, 2), reached(9, 2)}, nobody},
 		"a few can't reach it":               {view{reached(6, 1), reached(3, 1), reached(3, 1)}, nobody},

@@ -94,6 +94,7 @@ type CatalogStanding struct {
 	// While it runs, how many have lately tried to report to it:
 	Nodes         uint32 `protobuf:"varint,13,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	Routers       uint32 `protobuf:"varint,14,opt,name=routers,proto3" json:"routers,omitempty"`
+	Resting       bool   `protobuf:"varint,15,opt,name=resting,proto3" json:"resting,omitempty"` // it has lately handed the job over
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +225,13 @@ func (x *CatalogStanding) GetRouters() uint32 {
 		return x.Routers
 	}
 	return 0
+}
+
+func (x *CatalogStanding) GetResting() bool {
+	if x != nil {
+		return x.Resting
+	}
+	return false
 }
 
 type CatalogPledge struct {
@@ -1102,7 +1110,7 @@ var File_catalog_proto protoreflect.FileDescriptor
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\rcatalog.proto\x12\vheatsink.v1\x1a\rcontrol.proto\x1a\n" +
-	"node.proto\x1a\x0fpartition.proto\"\x8a\x03\n" +
+	"node.proto\x1a\x0fpartition.proto\"\xa4\x03\n" +
 	"\x0fCatalogStanding\x12\x1a\n" +
 	"\bcontrols\x18\x01 \x03(\tR\bcontrols\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x06R\x06member\x12\x18\n" +
@@ -1120,7 +1128,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\apledged\x18\v \x01(\x04R\apledged\x12\x16\n" +
 	"\x06proven\x18\f \x01(\bR\x06proven\x12\x14\n" +
 	"\x05nodes\x18\r \x01(\rR\x05nodes\x12\x18\n" +
-	"\arouters\x18\x0e \x01(\rR\arouters\"U\n" +
+	"\arouters\x18\x0e \x01(\rR\arouters\x12\x18\n" +
+	"\aresting\x18\x0f \x01(\bR\aresting\"U\n" +
 	"\rCatalogPledge\x12\x1a\n" +
 	"\bfounding\x18\x01 \x01(\x04R\bfounding\x12\x14\n" +
 	"\x05spell\x18\x02 \x01(\x06R\x05spell\x12\x12\n" +

@@ -38,6 +38,7 @@ func (m *CatalogStanding) CloneVT() *CatalogStanding {
 	r.Proven = m.Proven
 	r.Nodes = m.Nodes
 	r.Routers = m.Routers
+	r.Resting = m.Resting
 	if rhs := m.Controls; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -417,6 +418,9 @@ func (this *CatalogStanding) EqualVT(that *CatalogStanding) bool {
 		return false
 	}
 	if this.Routers != that.Routers {
+		return false
+	}
+	if this.Resting != that.Resting {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -899,6 +903,16 @@ func (m *CatalogStanding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Resting {
+		i--
+		if m.Resting {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.Routers != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Routers))
@@ -1860,6 +1874,9 @@ func (m *CatalogStanding) SizeVT() (n int) {
 	if m.Routers != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Routers))
 	}
+	if m.Resting {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2477,6 +2494,26 @@ func (m *CatalogStanding) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Resting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Resting = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
