@@ -28,6 +28,7 @@ type Condition int
 const (
 	Up       Condition = iota
 	Closed             // up, but taking nothing new: its disk is full, or it is stopping
+	Full               // up, with a disk that has been full for so long that its replicas are moved
 	Draining           // up, and to be emptied
 	Silent             // down, and expected back
 	Dead               // down for so long that its replicas are rebuilt
@@ -75,6 +76,7 @@ type node struct {
 	held, led        weight
 	traffic          int // of the moves that it sends or receives
 	congestion       congestion
+	outOfReachUntil  time.Duration // by some router's word
 	leaderImbalance  imbalance
 	replicaImbalance imbalance
 }

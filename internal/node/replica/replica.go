@@ -56,8 +56,7 @@ type Replica struct {
 	recovery *recovery // nil once nothing that it may have forgotten can matter
 	lead     *Leader   // nil unless it leads
 
-	leaderTruncated uint64   // how far its leader had cut the log, when last heard
-	proven          position // an entry that others know to be committed, until Raft has been told (committed.go)
+	leaderTruncated uint64 // how far its leader had cut the log, when last heard
 
 	askers   []asker   // to answer at the next Flush
 	incoming *incoming // the snapshot being installed
@@ -215,9 +214,10 @@ func (r *Replica) Reconsider(now time.Duration) {
 }
 
 // RequestTransfer asks the leader to hand over, on behalf of a router that can reach this replica and not that one.
-func (r *Replica) RequestTransfer(now time.Duration) {
+// It does nothing if the router names another leader than the present one. Zero names any.
+func (r *Replica) RequestTransfer(now time.Duration, from uint64) {
 	if r.lead == nil {
-		r.election.requestTransfer(now, r.recovery)
+		r.election.requestTransfer(now, from, r.recovery)
 	}
 }
 

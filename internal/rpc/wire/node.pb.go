@@ -149,6 +149,7 @@ type Ping struct {
 	Needless      bool                   `protobuf:"varint,9,opt,name=needless,proto3" json:"needless,omitempty"`                                  // the sender has no traffic that depends on the receiver; if neither has, they ping less often
 	Held          int64                  `protobuf:"varint,10,opt,name=held,proto3" json:"held,omitempty"`                                         // since the echoed ping arrived
 	Lateness      int64                  `protobuf:"varint,11,opt,name=lateness,proto3" json:"lateness,omitempty"`                                 // the sender's; see package liveness
+	ShardWait     int64                  `protobuf:"varint,13,opt,name=shard_wait,json=shardWait,proto3" json:"shard_wait,omitempty"`              // how long work has lately waited for the sender's slowest shard
 	Stalling      bool                   `protobuf:"varint,30,opt,name=stalling,proto3" json:"stalling,omitempty"`                                 // its disk is slow, and if that lasts it will fall silent on purpose
 	DisprovedBoot uint64                 `protobuf:"fixed64,40,opt,name=disproved_boot,json=disprovedBoot,proto3" json:"disproved_boot,omitempty"` // a run of the receiver that can't have the latest disk, whatever its mark says
 	unknownFields protoimpl.UnknownFields
@@ -265,6 +266,13 @@ func (x *Ping) GetHeld() int64 {
 func (x *Ping) GetLateness() int64 {
 	if x != nil {
 		return x.Lateness
+	}
+	return 0
+}
+
+func (x *Ping) GetShardWait() int64 {
+	if x != nil {
+		return x.ShardWait
 	}
 	return 0
 }
@@ -820,6 +828,7 @@ type SnapshotHeader struct {
 	Term          uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	State         *PartitionState        `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
 	Directory     *Directory             `protobuf:"bytes,7,opt,name=directory,proto3" json:"directory,omitempty"`
+	Needed        bool                   `protobuf:"varint,20,opt,name=needed,proto3" json:"needed,omitempty"` // the group has no majority without the receiver, so it may use the reserve of a full disk
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -901,6 +910,13 @@ func (x *SnapshotHeader) GetDirectory() *Directory {
 		return x.Directory
 	}
 	return nil
+}
+
+func (x *SnapshotHeader) GetNeeded() bool {
+	if x != nil {
+		return x.Needed
+	}
+	return false
 }
 
 // The first chunk holds only the header, and is acknowledged before any pair is sent.
@@ -2165,7 +2181,7 @@ const file_node_proto_rawDesc = "" +
 	"\bIdentity\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x06R\x05store\x12\x12\n" +
-	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xf4\x02\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\x93\x03\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12\x1b\n" +
 	"\techo_boot\x18\x02 \x01(\x06R\bechoBoot\x12\x12\n" +
@@ -2179,7 +2195,9 @@ const file_node_proto_rawDesc = "" +
 	"\bneedless\x18\t \x01(\bR\bneedless\x12\x12\n" +
 	"\x04held\x18\n" +
 	" \x01(\x03R\x04held\x12\x1a\n" +
-	"\blateness\x18\v \x01(\x03R\blateness\x12\x1a\n" +
+	"\blateness\x18\v \x01(\x03R\blateness\x12\x1d\n" +
+	"\n" +
+	"shard_wait\x18\r \x01(\x03R\tshardWait\x12\x1a\n" +
 	"\bstalling\x18\x1e \x01(\bR\bstalling\x12%\n" +
 	"\x0edisproved_boot\x18( \x01(\x06R\rdisprovedBoot\"B\n" +
 	"\aLineage\x12\x1d\n" +
@@ -2229,7 +2247,7 @@ const file_node_proto_rawDesc = "" +
 	"\aapplied\x18\x1c \x01(\v2\x18.heatsink.v1.LogPositionR\aapplied\x12\x18\n" +
 	"\avouches\x18\x14 \x01(\bR\avouches\x12\x1f\n" +
 	"\vother_store\x18\x15 \x01(\bR\n" +
-	"otherStore\"\xfb\x01\n" +
+	"otherStore\"\x93\x02\n" +
 	"\x0eSnapshotHeader\x12-\n" +
 	"\x06sender\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x06sender\x12\x19\n" +
 	"\bto_store\x18\x02 \x01(\x06R\atoStore\x12\x12\n" +
@@ -2237,7 +2255,8 @@ const file_node_proto_rawDesc = "" +
 	"\x02to\x18\x04 \x01(\x04R\x02to\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x121\n" +
 	"\x05state\x18\x06 \x01(\v2\x1b.heatsink.v1.PartitionStateR\x05state\x124\n" +
-	"\tdirectory\x18\a \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\"n\n" +
+	"\tdirectory\x18\a \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\x12\x16\n" +
+	"\x06needed\x18\x14 \x01(\bR\x06needed\"n\n" +
 	"\rSnapshotChunk\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.heatsink.v1.SnapshotHeaderR\x06header\x12\x14\n" +
 	"\x05pairs\x18\x02 \x03(\fR\x05pairs\x12\x12\n" +

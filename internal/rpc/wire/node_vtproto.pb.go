@@ -57,6 +57,7 @@ func (m *Ping) CloneVT() *Ping {
 	r.Needless = m.Needless
 	r.Held = m.Held
 	r.Lateness = m.Lateness
+	r.ShardWait = m.ShardWait
 	r.Stalling = m.Stalling
 	r.DisprovedBoot = m.DisprovedBoot
 	if len(m.unknownFields) > 0 {
@@ -258,6 +259,7 @@ func (m *SnapshotHeader) CloneVT() *SnapshotHeader {
 	r.Term = m.Term
 	r.State = m.State.CloneVT()
 	r.Directory = m.Directory.CloneVT()
+	r.Needed = m.Needed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -816,6 +818,9 @@ func (this *Ping) EqualVT(that *Ping) bool {
 	if this.PassedMs != that.PassedMs {
 		return false
 	}
+	if this.ShardWait != that.ShardWait {
+		return false
+	}
 	if this.Stalling != that.Stalling {
 		return false
 	}
@@ -1196,6 +1201,9 @@ func (this *SnapshotHeader) EqualVT(that *SnapshotHeader) bool {
 		return false
 	}
 	if !this.Directory.EqualVT(that.Directory) {
+		return false
+	}
+	if this.Needed != that.Needed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2184,6 +2192,11 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.ShardWait != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardWait))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.PassedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassedMs))
 		i--
@@ -2802,6 +2815,18 @@ func (m *SnapshotHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Needed {
+		i--
+		if m.Needed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Directory != nil {
 		size, err := m.Directory.MarshalToSizedBufferVT(dAtA[:i])
@@ -4194,6 +4219,9 @@ func (m *Ping) SizeVT() (n int) {
 	if m.PassedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PassedMs))
 	}
+	if m.ShardWait != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShardWait))
+	}
 	if m.Stalling {
 		n += 3
 	}
@@ -4452,6 +4480,9 @@ func (m *SnapshotHeader) SizeVT() (n int) {
 	if m.Directory != nil {
 		l = m.Directory.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Needed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5342,6 +5373,25 @@ func (m *Ping) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PassedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardWait", wireType)
+			}
+			m.ShardWait = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardWait |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6750,6 +6800,26 @@ func (m *SnapshotHeader) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Needed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Needed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
