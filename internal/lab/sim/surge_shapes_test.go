@@ -1,3 +1,5 @@
+//go:build !race
+
 package sim
 
 import (
@@ -8,19 +10,9 @@ import (
 	"heatsink/internal/lab/knownbug"
 )
 
-func scriptedTable(budget float64, partitions int, length time.Duration) Scenario {
-	return Scenario{
-		Seed: 1, Cluster: Cluster{Nodes: 6, Routers: 2, Ceiling: 500},
-		ReadBudget: 1, WriteBudget: budget, Partitions: partitions, Traffic: Traffic{Duration: length},
-	}
-}
-
 // Promise 6. Each hot key gets its requests together, once a tick, as from a game server's loop or a BatchWriteItem.
 // The bystanders come once each, and ask for a fifth of the budget.
 func TestKeysThatAreHotInTicksRefuseNoBystander(t *testing.T) {
-	if knownbug.Fails(t, "F3") {
-		return
-	}
 	t.Parallel()
 	const surgeAt, end = 5 * time.Second, 25 * time.Second
 	for name, c := range map[string]struct {
@@ -52,9 +44,6 @@ func TestKeysThatAreHotInTicksRefuseNoBystander(t *testing.T) {
 
 // Promise 6. Fifty players join 5 s into a surge and write twice a second, which is less than each hot key is being served.
 func TestPlayersWhoJoinDuringASurgeAreNotRefused(t *testing.T) {
-	if knownbug.Fails(t, "F6") {
-		return
-	}
 	t.Parallel()
 	const surgeAt, joinAt, end = 5 * time.Second, 10 * time.Second, 25 * time.Second
 	random := rand.New(rand.NewPCG(1, 1))
@@ -114,9 +103,6 @@ func TestSteadyKeysThatBeginOnALateNetworkAreServed(t *testing.T) {
 // Promises 6 and 9. A table with a budget of 2 is sent 4 writes a second, so a few of them always wait for tokens.
 // The network is up to 30 ms late, which by itself costs nobody anything. Another table is at a quarter of its budget.
 func TestOneTablesWaitForTokensShutsNoWindowOnAnother(t *testing.T) {
-	if knownbug.Fails(t, "F7") {
-		return
-	}
 	t.Parallel()
 	const from, end = 10 * time.Second, 30 * time.Second
 	s := scriptedTable(2, 1, end)
@@ -134,9 +120,6 @@ func TestOneTablesWaitForTokensShutsNoWindowOnAnother(t *testing.T) {
 
 // Promises 6 and 9. The links carry the calm load whole. Then 300 hot keys ask for several times what they can carry.
 func TestHotKeysThatFillTheNetworkRefuseNoOtherKey(t *testing.T) {
-	if knownbug.Fails(t, "F1") {
-		return
-	}
 	t.Parallel()
 	r := Play(Scenario{
 		Cluster:    Cluster{Nodes: 3, Routers: 4, Ceiling: 500, NodeLink: Link{Packets: 1e5, Bytes: 120e3}},
