@@ -38,6 +38,7 @@ func (m *CatalogStanding) CloneVT() *CatalogStanding {
 	r.Proven = m.Proven
 	r.Nodes = m.Nodes
 	r.Routers = m.Routers
+	r.Resting = m.Resting
 	if rhs := m.Controls; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -61,6 +62,7 @@ func (m *CatalogPledge) CloneVT() *CatalogPledge {
 	r := new(CatalogPledge)
 	r.Founding = m.Founding
 	r.Spell = m.Spell
+	r.Base = m.Base
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -418,6 +420,9 @@ func (this *CatalogStanding) EqualVT(that *CatalogStanding) bool {
 	if this.Routers != that.Routers {
 		return false
 	}
+	if this.Resting != that.Resting {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -438,6 +443,9 @@ func (this *CatalogPledge) EqualVT(that *CatalogPledge) bool {
 		return false
 	}
 	if this.Spell != that.Spell {
+		return false
+	}
+	if this.Base != that.Base {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -896,6 +904,16 @@ func (m *CatalogStanding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Resting {
+		i--
+		if m.Resting {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Routers != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Routers))
 		i--
@@ -1026,6 +1044,11 @@ func (m *CatalogPledge) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Base != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Base))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Spell != 0 {
 		i -= 8
@@ -1851,6 +1874,9 @@ func (m *CatalogStanding) SizeVT() (n int) {
 	if m.Routers != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Routers))
 	}
+	if m.Resting {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1866,6 +1892,9 @@ func (m *CatalogPledge) SizeVT() (n int) {
 	}
 	if m.Spell != 0 {
 		n += 9
+	}
+	if m.Base != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Base))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2465,6 +2494,26 @@ func (m *CatalogStanding) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Resting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Resting = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2545,6 +2594,25 @@ func (m *CatalogPledge) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Spell = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Base", wireType)
+			}
+			m.Base = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Base |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
