@@ -161,6 +161,50 @@ func TestALogThatWasDoneWithoutByMistakeCanBePutBack(t *testing.T) {
 	r.wantAllTables()
 }
 
+// The same, but the third returns during a power cut, and so takes part in the next founding.
+func TestALogThatWasDoneWithoutIsKeptThoughItReturnsInAPowerCut(t *testing.T) {
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 3})
+	r.create()
+	holder, others := r.elected()
+	old := []string{r.copyDisk(others[0]), r.copyDisk(others[1])}
+	r.create()
+	r.cutPower(r.controls...)
+	for i, m := range others {
+		r.must(m.RestoreDisk(old[i]))
+		r.must(m.Start())
+	}
+	r.followAdvice(others[0])
+	r.awaitReady(others...)
+	r.cutPower(r.controls...)
+	for _, m := range r.controls {
+		r.must(m.Start())
+	}
+	r.awaitReady(r.controls...)
+	r.goBackTo(r.setAside(holder, "overruled-*"))
+	r.wantAllTables()
+}
+
+// A process that joined a running cluster has pledged itself to no founding, and has missed nothing.
+func TestAPowerCutSetsNoLogAside(t *testing.T) {
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 3})
+	r.create()
+	last := slices.MaxFunc(r.controls, func(a, b *cluster.Member) int { return strings.Compare(a.Address, b.Address) })
+	last.Kill()
+	r.must(last.Wipe())
+	r.must(last.Start())
+	r.awaitReady(r.controls...)
+	r.cutPower(r.controls...)
+	for _, m := range r.controls {
+		r.must(m.Start())
+	}
+	r.awaitReady(r.controls...)
+	if timesInWholeLog(last, "setting aside") > 0 {
+		t.Error("it keeps a log that the others have all of")
+	}
+}
+
 // setAside returns the member's one folder that matches.
 func (r *rig) setAside(m *cluster.Member, pattern string) string {
 	r.t.Helper()
@@ -209,5 +253,46 @@ func TestACorruptCopyDoesNotSpreadToAFollowerThatIsBehind(t *testing.T) {
 	r.await("it has refused a copy", func() bool { return timesInWholeLog(behind, "refused the leader's copy") > 0 })
 	r.await("the sender has set its own aside", func() bool { return timesInWholeLog(elected, "setting aside") > 0 })
 	r.awaitReady(r.controls...)
+	r.wantAllTables()
+}
+
+// One bit flips in the number of the last entry that a stopped process's database has applied. Believing it, etcd would
+// skip the entries up to there, and the process would count toward a majority with changes missing.
+func TestAProcessWhoseAppliedIndexIsFlippedTakesAnothersCopy(t *testing.T) {
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 3})
+	r.create()
+	_, others := r.elected()
+	victim := others[0]
+	r.must(victim.Stop())
+	paths, err := filepath.Glob(filepath.Join(victim.Dir, database))
+	r.must(err)
+	data, err := os.ReadFile(paths[0])
+	r.must(err)
+	key := []byte("consistent_index")
+	for rest, found := data, true; found; {
+		if _, rest, found = bytes.Cut(rest, key); found {
+			rest[6] ^= 1 // 256 entries ahead
+		}
+	}
+	r.must(os.WriteFile(paths[0], data, 0o600))
+	r.must(victim.Start())
+	for range 3 {
+		r.create()
+	}
+	for i := range 300 { // so that it applies entries again
+		_, err := r.control.CreateAccessKey(r.ctx, &wire.AccessKey{Tables: []string{fmt.Sprint("t", i)}, Read: true})
+		r.must(err)
+	}
+	r.awaitReady(victim)
+	// The other follower misses a change, so only the victim can be elected next.
+	elected, others := r.elected()
+	if elected != victim {
+		other := others[1-slices.Index(others, victim)]
+		other.Kill()
+		r.create()
+		elected.Kill()
+		r.must(other.Start())
+	}
 	r.wantAllTables()
 }
