@@ -368,6 +368,7 @@ func (m *AdminOp) CloneVT() *AdminOp {
 	r.Table = m.Table
 	r.Hash = m.Hash
 	r.Generation = m.Generation
+	r.VouchedTo = m.VouchedTo
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isAdminOp_Kind }).CloneVT()
 	}
@@ -729,6 +730,7 @@ func (m *NodeReportAck) CloneVT() *NodeReportAck {
 		return (*NodeReportAck)(nil)
 	}
 	r := new(NodeReportAck)
+	r.RefillsToBegin = m.RefillsToBegin
 	r.Replicated = m.Replicated
 	r.WantFull = m.WantFull
 	r.SetAsideUnneeded = m.SetAsideUnneeded
@@ -1359,6 +1361,9 @@ func (this *AdminOp) EqualVT(that *AdminOp) bool {
 		return false
 	}
 	if this.Generation != that.Generation {
+		return false
+	}
+	if this.VouchedTo != that.VouchedTo {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2100,6 +2105,9 @@ func (this *NodeReportAck) EqualVT(that *NodeReportAck) bool {
 		return false
 	}
 	if this.Replicated != that.Replicated {
+		return false
+	}
+	if this.RefillsToBegin != that.RefillsToBegin {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3128,6 +3136,14 @@ func (m *AdminOp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.VouchedTo != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.VouchedTo))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb1
+	}
 	if m.Generation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
 		i--
@@ -4126,6 +4142,18 @@ func (m *NodeReportAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RefillsToBegin {
+		i--
+		if m.RefillsToBegin {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Replicated {
 		i--
 		if m.Replicated {
@@ -4617,6 +4645,9 @@ func (m *AdminOp) SizeVT() (n int) {
 	if vtmsg, ok := m.Kind.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.VouchedTo != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5072,6 +5103,9 @@ func (m *NodeReportAck) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Replicated {
+		n += 3
+	}
+	if m.RefillsToBegin {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -7827,6 +7861,16 @@ func (m *AdminOp) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &AdminOp_Merge{Merge: v}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VouchedTo", wireType)
+			}
+			m.VouchedTo = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VouchedTo = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9828,6 +9872,26 @@ func (m *NodeReportAck) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Replicated = bool(v != 0)
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefillsToBegin", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RefillsToBegin = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
