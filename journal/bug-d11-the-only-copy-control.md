@@ -17,3 +17,7 @@ A log is now deleted only for one of the same cluster, or of a founding in which
 
 **Attacked afterwards.** A log that had been done without was still deleted if its process returned during a power cut, since it then took part in the next founding. A founder now says which founding its own log is of.
 A process that had no part in that one puts a file, `overruled`, in its logs' folders, and sets them aside once it has joined (`TestALogThatWasDoneWithoutIsKeptThoughItReturnsInAPowerCut`).
+
+The fix had also made a new wait. A founder writes its database before its log, and a kill between the two, in a cluster's very first start, left "the only copy" of a catalog that never was:
+every process waited until an operator removed the folder. A database with no entry but the first, which holds no data, now counts as an empty disk (`TestACrashDuringTheFirstFoundingLeavesNothingToWaitFor`).
+The same kill in a later founding only leaves a needless `damaged-*` beside the sound log.

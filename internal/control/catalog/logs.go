@@ -138,8 +138,8 @@ func removeLog(dir string) error {
 func readLog(dir string) (log, error) {
 	quiet, walDir := zap.NewNop(), datadir.ToWALDir(dir)
 	if !wal.Exist(walDir) {
-		// A database that can't be read may be all that a crash left of a first start.
-		if db, _ := checkDatabase(datadir.ToBackendFileName(dir)); db.applied > 0 {
+		// A database that can't be read, or has only the entry that transplant gives a new one, may be all that a crash left of a first start.
+		if db, _ := checkDatabase(datadir.ToBackendFileName(dir)); db.applied > 1 {
 			return log{}, errors.New("it has a database, and no log")
 		}
 		return log{dir: dir}, nil

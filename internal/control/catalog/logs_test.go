@@ -12,6 +12,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 )
@@ -129,5 +130,16 @@ func TestALogThatCanBeReadHasNoHole(t *testing.T) {
 				t.Error("its log is the latest, and it resumes without some keys")
 			}
 		})
+	}
+}
+
+// A founder makes its database before its log. Taken for the only copy of a catalog, that would keep every process waiting.
+func TestACrashDuringTheFirstFoundingLeavesNothingToWaitFor(t *testing.T) {
+	cfg := soleConfig(t)
+	dir := newLogDir(cfg.Dir)
+	must(0, transplant(log{}, dir, peerURL(cfg.Advertise), firstTerm(1)))
+	must(0, os.RemoveAll(datadir.ToWALDir(dir)))
+	if !runSoleMember(t, cfg, func(*etcd) {}) {
+		t.Error("the next start founded no catalog")
 	}
 }
