@@ -13,10 +13,15 @@ which admission doesn't refuse. The item is unprocessed only if the leader has n
 Two simpler ways lost. Looking for a replay among the other items misses a retry in which those are written for the first time. Calling every partly refused batch with such an ID unknown would be exact,
 but its client could then never learn which items a hot key has held up.
 
-**What is left** (reasoned). The answer is true of the leader as it is asked. An earlier attempt that is still on its way, as in a paused router, may write the item afterwards, and a leader that has just been
-deposed without knowing it lacks its successor's records. So the reference still says to send unprocessed items under the same ID, which is safe in every case.
+At first any replica that took itself for the leader answered that probe. One that had been deposed without knowing it then denied a write that its successor had acknowledged.
+It now confirms its lead first, as for a strong read (`TestADeposedLeaderDoesNotSayThatARequestIDHasNoRecord`).
 
-**Cost.** For such a call, one more round trip, and a search for the ID for each refused item, which no budget pays for. A batch must have had an item admitted to cause any.
+**What is left open.** The answer is true of the partition as it is asked. An earlier attempt that is still on its way, as in a paused router, may write the item afterwards. That breaks the promise that an item whose outcome
+is unknown is never called unprocessed. `TestAnItemWhoseEarlierAttemptIsOnItsWayIsNotCalledUnprocessed` shows it, and is marked as expected to fail.
+To bar that attempt, the leader would have to log something for each refused item, which is the work that a refusal is there to spare. That was not tried.
+So the reference still says to send unprocessed items under the same ID, which is safe in every case. SDKs' own retries are not affected.
+
+**Cost.** For such a call, one more round trip to the leader and one from there to a follower, and a search for the ID for each refused item, which no budget pays for. A batch must have had an item admitted to cause any.
 If one of its partitions is unreachable, such a call is now unknown, where it used to list that partition's items as unprocessed.
 
 **Tests.** `TestABatchThatIsRejectedHasWrittenNothing`, `TestAnItemThatAnEarlierAttemptWroteIsNeverCalledUnprocessed` and `TestAProbeTellsWhetherARequestIDIsOnRecord`.

@@ -22,7 +22,7 @@ const (
 )
 
 // A leadership holds the requests that wait on a group for one term as its leader.
-// Admission bounds all its queues but held.
+// Admission bounds all its queues but held, and the probes among reads.
 type leadership struct {
 	s     *server
 	g     *group
@@ -143,10 +143,13 @@ func (l *leadership) confirmed(round uint64) {
 		c := l.reads[0].call
 		l.reads[0] = pendingRead{}
 		l.reads = l.reads[1:]
-		if l.g.held.Contains(c.req.Hash) && !merge.Frozen(l.g.applied()) {
+		switch {
+		case !l.g.held.Contains(c.req.Hash) || merge.Frozen(l.g.applied()):
+			l.s.route(c) // it has gone to another partition, which may have taken writes by now
+		case c.req.Kind == wire.Request_PROBE:
+			l.s.recall(l.g, c)
+		default:
 			l.s.read(c)
-		} else { // it has gone to another partition, which may have taken writes by now
-			l.s.route(c)
 		}
 	}
 }

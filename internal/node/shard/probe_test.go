@@ -32,3 +32,18 @@ func TestAProbeTellsWhetherARequestIDIsOnRecord(t *testing.T) {
 	}
 	st.wantCount(1, 2)
 }
+
+// Its successor's records are unknown to it, so its word would have a written item called unprocessed.
+func TestADeposedLeaderDoesNotSayThatARequestIDHasNoRecord(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	// The others give a up for dead, and a hears nothing, as when it is paused.
+	st.cut[pair("a", "b")], st.cut[pair("a", "c")] = true, true
+	st.actors["b"].learn("a")
+	st.actors["c"].learn("a")
+	write := st.increment(1)
+	st.do(write, "a")
+	probe := &wire.Request{Table: testTable, Hash: 1, Kind: wire.Request_PROBE, Key: write.Key, RequestId: write.RequestId}
+	if r := st.ask("a", probe); r.GetStatus() == wire.Reply_DONE && len(r.Body) == 0 {
+		t.Fatal("the old leader said that a write which was acknowledged has no record")
+	}
+}

@@ -79,6 +79,15 @@ func (j *readJob) finish() {
 	}
 }
 
+// probeForID searches as a strong read would, since a leader that has been deposed lacks its successor's records.
+func (s *server) probeForID(g *group, c *call) {
+	if g.lead.writes.awaitsRecord(c) || len(g.lead.reads) >= maxRecalls {
+		s.refuse(c, wire.Refusal_BUSY, busyRetry)
+	} else {
+		g.lead.confirm(c)
+	}
+}
+
 // recall answers a write whose result is on record, and so is committed. If there is none, the call goes on.
 func (s *server) recall(g *group, c *call) {
 	if s.recalls == maxRecalls {

@@ -22,6 +22,7 @@ const (
 //
 //	route → admit → evaluate → propose → applied    (a write)
 //	route → admit → confirmed → read                (a strong read; an eventual one skips the round)
+//	route → confirmed → recall                      (a probe for a request ID)
 //
 // Whenever a step comes to nothing, as after a split, it goes back to route with what it has paid.
 type call struct {
@@ -137,10 +138,8 @@ func (s *server) route(c *call) {
 		s.turnAway(c)
 	case !g.lead.open():
 		g.lead.hold(c)
-	case c.req.Kind == wire.Request_PROBE && g.lead.writes.awaitsRecord(c):
-		s.refuse(c, wire.Refusal_BUSY, busyRetry)
 	case c.req.Kind == wire.Request_PROBE:
-		s.recall(g, c)
+		s.probeForID(g, c)
 	case c.admitter == nil:
 		s.admit(g, c)
 	case c.req.Kind == wire.Request_WRITE:

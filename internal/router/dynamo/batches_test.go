@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -123,5 +124,32 @@ func TestAnItemThatAnEarlierAttemptWroteIsNeverCalledUnprocessed(t *testing.T) {
 
 		d.with(func() { clear(d.hot); d.intercept = func(*wire.Request) *wire.Reply { return nil } })
 		d.call("BatchWriteItem", putBoth, header, header).is(`{'UnprocessedItems':{}}`)
+	}
+}
+
+// A leader knows nothing of an attempt that has yet to reach it, and nothing bars that attempt once the leader has answered.
+func TestAnItemWhoseEarlierAttemptIsOnItsWayIsNotCalledUnprocessed(t *testing.T) {
+	if knownbug.Fails(t, "D13") {
+		return
+	}
+	d := openDoor(t)
+	const id, value = "X-Heatsink-Request-Id", "mine"
+	var late *wire.Request
+	d.with(func() {
+		d.intercept = func(r *wire.Request) *wire.Reply {
+			if r.Hash != hashOf("bob") || late != nil {
+				return nil
+			}
+			late = r.CloneVT()
+			return &wire.Reply{Status: wire.Reply_UNKNOWN}
+		}
+	})
+	d.call("BatchWriteItem", putBoth, id, value).fails(500, "InternalServerError", "")
+
+	d.with(func() { d.hot[hashOf("bob")] = true })
+	retry := d.call("BatchWriteItem", putBoth, id, value)
+	d.with(func() { clear(d.hot); d.tables["players"].serve(late) })
+	if bob := d.call("GetItem", getBob); retry.status == http.StatusOK && strings.Contains(retry.body, "bob") && bob.body != `{}` {
+		t.Errorf("the retry got %s\nand yet the table has %s", retry.body, bob.body)
 	}
 }
