@@ -36,6 +36,43 @@ func TestContainsCostsNoMoreThanItsEffortSays(t *testing.T) {
 	}
 }
 
+// Whoever is rejected can take terms away until they aren't.
+func TestTheLongestConditionOfContainsThatIsTakenIsQuick(t *testing.T) {
+	for name, part := range map[string]string{
+		"a part that seems to match everywhere": strings.Repeat("a", 130_000) + "asuxxtqd",
+		"the shortest long part":                strings.Repeat("a", shortPart) + "b",
+		"the longest short part":                strings.Repeat("a", shortPart-1) + "b",
+	} {
+		it := item.Item{}.With(
+			item.Attribute{Name: "part", Value: item.String(part)},
+			item.Attribute{Name: "whole", Value: item.String(strings.Repeat("a", 400_000-len(part)))},
+		)
+		for form, operand := range map[string]Expr{"an attribute": Attr("part"), "a constant": Const(item.String(part))} {
+			terms := 0
+			of := func(terms int) Expr {
+				return New(Or, slices.Repeat([]Expr{New(Contains, Attr("whole"), operand)}, terms)...)
+			}
+			for CheckEffort(it, of(terms+1), Expr{}) == nil {
+				terms++
+			}
+			// MaxEffort is counted as 40 ms. The slack covers the race detector, and the best of a few runs a busy machine.
+			const most, runs = 4 * time.Second, 5
+			took := time.Duration(math.MaxInt64)
+			for run := 0; run < runs && took > most; run++ {
+				began := time.Now()
+				if of(terms).Holds(it) {
+					t.Errorf("%s was found", name)
+				}
+				took = min(took, time.Since(began))
+			}
+			t.Logf("%d searches for %s, as %s, took %v", terms, name, form, took)
+			if terms < 10 || took > most {
+				t.Fatal("that is too few, or too long")
+			}
+		}
+	}
+}
+
 // Each is the worst that was found for its operator. The slack covers the race detector, and the best of a few runs a busy machine.
 func TestNoConditionCostsFarMoreThanItsEffortSays(t *testing.T) {
 	as := func(n int, end string) item.Value { return item.String(strings.Repeat("a", n) + end) }

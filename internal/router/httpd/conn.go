@@ -31,13 +31,12 @@ const (
 // It has one owner at a time: its goroutine while it is attended, and otherwise an event loop, or
 // whoever is to finish its exchange. Only the atomics, and evict, are for others.
 type conn struct {
-	server   *Server
-	slot     int32
-	accepted int64 // by sinceStart
-	client   netip.Addr
-	socket   net.Conn
-	polled   *polled       // the socket, if the event loops watch it
-	stream   io.ReadWriter // the socket, or TLS over it
+	server *Server
+	slot   int32
+	client netip.Addr
+	socket net.Conn
+	polled *polled       // the socket, if the event loops watch it
+	stream io.ReadWriter // the socket, or TLS over it
 
 	x        *Exchange // nil while it is parked with nothing read
 	attended bool      // by a goroutine, which may wait for the socket
@@ -45,14 +44,16 @@ type conn struct {
 
 	sender       uint64        // who last proved that they use it or, until then, who last said so
 	hasTurn      bool          // see turns.go
+	hadTurn      bool          // ever
 	answeredOnce bool          // a response has been made for it
 	delayed      time.Duration // for how long the router has put off reading this request
 
-	phase   atomic.Int32
-	since   atomic.Int64 // when the phase began
-	trusted atomic.Bool
-	evicted atomic.Pointer[error]
-	hurried atomic.Bool // its writes have a deadline
+	phase       atomic.Int32
+	since       atomic.Int64 // when the phase began
+	trusted     atomic.Bool
+	sparedUntil atomic.Int64 // when, as a stranger, it may first be evicted to make room
+	evicted     atomic.Pointer[error]
+	hurried     atomic.Bool // its writes have a deadline
 }
 
 func (c *conn) enter(phase int32) {

@@ -53,7 +53,8 @@ func newRoster(limits Limits, files int) *roster {
 
 // add takes the slot that makeRoom found.
 func (r *roster) add(c *conn) {
-	c.slot, c.accepted = <-r.free, sinceStart()
+	c.slot = <-r.free
+	c.sparedUntil.Store(sinceStart() + int64(r.limits.FirstRequest))
 	r.strangers.Add(1)
 	r.slots[c.slot].Store(c)
 	r.mu.Lock()
@@ -126,7 +127,7 @@ func (r *roster) evictSilent() {
 	few, now := max(1, min(len(r.slots), r.limits.Strangers)/evictedShare), sinceStart()
 	trustedToo := len(r.free) == 0 && r.strangers.Load() < int64(2*few)
 	victims := r.worstFirst(func(c *conn) float64 {
-		if c.trusted.Load() && !trustedToo || !c.trusted.Load() && now-c.accepted < int64(r.limits.FirstRequest) {
+		if c.trusted.Load() && !trustedToo || !c.trusted.Load() && now < c.sparedUntil.Load() {
 			return 0
 		}
 		return c.waited(now)

@@ -9,6 +9,7 @@ package httpd
 
 import (
 	"hash/maphash"
+	"math"
 	"net"
 	"net/netip"
 	"time"
@@ -52,13 +53,29 @@ func (c *conn) takeTurn() {
 		return
 	}
 	// An honest client is trusted after one request, so those that have had one and still need turns come last.
-	flow := queue.Flow{ID: c.sender, Hot: c.answeredOnce}
+	turn := queue.Request{Flow: queue.Flow{ID: c.sender, Hot: c.answeredOnce}, Cost: 1}
 	if !c.trusted.Load() {
-		flow.ID = maphash.Comparable(strangerSeed, stranger{network(c.client), c.sender})
+		turn.ID = maphash.Comparable(strangerSeed, stranger{network(c.client), c.sender, c.hadTurn})
 	}
 	began := time.Now()
-	c.hasTurn = c.server.roster.turns.Enter(queue.Request{Flow: flow, Cost: 1}, time.Time{})
+	if c.hadTurn {
+		c.hasTurn = c.server.roster.turns.Enter(turn, time.Time{})
+	} else {
+		c.takeFirstTurn(turn.Flow)
+	}
 	c.delayed += time.Since(began)
+}
+
+// firstTurnCost is more than the turns that a handshake and a small request take. So in a rush
+// those who have begun are finished about as fast as others begin, and only the first wait is long.
+const firstTurnCost = 8
+
+// takeFirstTurn stops the clock by which a stranger may be evicted, since it is the router that keeps it waiting.
+// Later turns don't, or a stranger could keep its place by always wanting another.
+func (c *conn) takeFirstTurn(flow queue.Flow) {
+	began, spared := sinceStart(), c.sparedUntil.Swap(math.MaxInt64)
+	c.hasTurn, c.hadTurn = c.server.roster.turns.Enter(queue.Request{Flow: flow, Cost: firstTurnCost}, time.Time{}), true
+	c.sparedUntil.Store(spared + sinceStart() - began)
 }
 
 func (c *conn) leaveTurn() {
@@ -82,6 +99,7 @@ func (c *conn) stepInTurn() {
 type stranger struct {
 	network netip.Prefix
 	sender  uint64
+	begun   bool // it has had a turn
 }
 
 var strangerSeed = maphash.MakeSeed()

@@ -104,3 +104,79 @@ func TestPagesAndPipelinedRequestsTakeTurnsThoughTheyAreTrusted(t *testing.T) {
 	pipeliner.expect(200, "second")
 	browser.expect(200, "")
 }
+
+// takeTheOnlyTurn returns a function that waits until so many connections are queued for it, and one that gives it up.
+func (s *site) takeTheOnlyTurn(turns *lane.Lane) (awaitQueue func(int), leave func()) {
+	turns.Enter(queue.Request{}, time.Time{})
+	return func(n int) {
+		for began := time.Now(); turns.Waiting() < n; time.Sleep(time.Millisecond) {
+			if time.Since(began) > patience {
+				s.t.Errorf("%d connections wait for a turn, not %d", turns.Waiting(), n)
+				return
+			}
+		}
+	}, turns.Leave
+}
+
+// rush makes so many connections at once, each with a request that is sent as soon as it can be.
+func (s *site) rush(connections int) (wait func()) {
+	var all sync.WaitGroup
+	for range connections {
+		all.Go(func() { s.trusted() })
+	}
+	return all.Wait
+}
+
+// As when a router has been restarted behind a load balancer. It is the router that keeps them waiting, so they aren't silent.
+func TestNewcomersWhoWaitForATurnAreNotEvictedForOthers(t *testing.T) {
+	t.Parallel()
+	var turns atomic.Pointer[lane.Lane]
+	limits := roomy
+	limits.Strangers, limits.FirstRequest = 8, 2*time.Second
+	s := open(t, &Server{Limits: limits, Loops: 1, TLS: &tls.Config{Certificates: certificates()}, Handler: func(x *Exchange) bool {
+		turns.Store(x.conn.server.roster.turns)
+		return echo(x)
+	}})
+	s.trusted()
+	awaitQueue, leave := s.takeTheOnlyTurn(turns.Load())
+	wait := s.rush(2 * limits.Strangers)
+	awaitQueue(limits.Strangers)
+	time.Sleep(limits.FirstRequest + 2*lastWordsTimeout)
+	leave()
+	wait()
+}
+
+// Were each turn to wait behind all the newcomers, none would be served until the last had shaken hands,
+// and each would have used up its request's time meanwhile.
+func TestAConnectionThatHasBegunGoesBeforeThoseThatHaveNot(t *testing.T) {
+	t.Parallel()
+	const newcomers = 20
+	var turns atomic.Pointer[lane.Lane]
+	var served, place atomic.Int32
+	s := open(t, &Server{Limits: roomy, Loops: 1, Handler: func(x *Exchange) bool {
+		turns.Store(x.conn.server.roster.turns)
+		if n := served.Add(1); string(x.Body) == "begun" {
+			place.Store(n)
+		}
+		return echo(x)
+	}})
+	s.trusted()
+	served.Store(0)
+	request := post("begun")
+
+	awaitQueue, leave := s.takeTheOnlyTurn(turns.Load())
+	begun := s.dial().send(request[:10])
+	awaitQueue(1)
+	leave()
+
+	awaitQueue, leave = s.takeTheOnlyTurn(turns.Load())
+	wait := s.rush(newcomers)
+	awaitQueue(newcomers)
+	begun.send(request[10:])
+	awaitQueue(newcomers + 1)
+	leave()
+	begun.expect(200, "begun")
+	if wait(); place.Load() > 2 {
+		t.Errorf("%d of %d newcomers went before it", place.Load()-1, newcomers)
+	}
+}

@@ -61,3 +61,10 @@ func (l *Lane) Leave() {
 		l.free++
 	}
 }
+
+// Waiting counts those who have yet to get in.
+func (l *Lane) Waiting() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.waiting.Len()
+}
