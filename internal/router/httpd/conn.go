@@ -134,7 +134,7 @@ func (c *conn) serve() bool {
 		x.Page = nil
 	}
 	if x.Page != nil { // its handler may ask for no signature, so trust earns it nothing
-		c.takeTurn()
+		c.takeTurn(0)
 	}
 	x.Arrived = time.Now().Add(-c.delayed) // all of it may have been in the socket meanwhile
 	if !c.handle() {

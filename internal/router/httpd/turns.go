@@ -31,7 +31,7 @@ func (t turnTaker) Read(into []byte) (int, error) {
 	}
 	n, err := t.Conn.Read(into)
 	if n > 0 && !c.trusted.Load() {
-		c.takeTurn()
+		c.takeTurn(n)
 	}
 	return n, err
 }
@@ -42,18 +42,26 @@ func (t turnTaker) Write(data []byte) (int, error) {
 	c.leaveTurn()
 	n, err := t.Conn.Write(data)
 	if err == nil && !c.trusted.Load() && c.evicted.Load() == nil {
-		c.takeTurn()
+		c.takeTurn(0)
 	}
 	return n, err
 }
 
-// takeTurn waits for as long as it takes. The queue holds a connection at most once.
-func (c *conn) takeTurn() {
+const (
+	// A turn costs 1, and 1 more for so many bytes that it has to deal with.
+	bytesPerCost = 2 << 10
+	// handshakeCost is more than all the turns that follow, up to a small request. So in a rush
+	// those who have begun are finished about as fast as others begin, and only the first wait is long.
+	handshakeCost = 8
+)
+
+// takeTurn waits for as long as it takes, to deal with so many bytes. The queue holds a connection at most once.
+func (c *conn) takeTurn(bytes int) {
 	if c.hasTurn {
 		return
 	}
 	// An honest client is trusted after one request, so those that have had one and still need turns come last.
-	turn := queue.Request{Flow: queue.Flow{ID: c.sender, Hot: c.answeredOnce}, Cost: 1}
+	turn := queue.Request{Flow: queue.Flow{ID: c.sender, Hot: c.answeredOnce}, Cost: int64(1 + bytes/bytesPerCost)}
 	if !c.trusted.Load() {
 		turn.ID = maphash.Comparable(strangerSeed, stranger{network(c.client), c.sender, c.hadTurn})
 	}
@@ -66,15 +74,16 @@ func (c *conn) takeTurn() {
 	c.delayed += time.Since(began)
 }
 
-// firstTurnCost is more than the turns that a handshake and a small request take. So in a rush
-// those who have begun are finished about as fast as others begin, and only the first wait is long.
-const firstTurnCost = 8
-
 // takeFirstTurn stops the clock by which a stranger may be evicted, since it is the router that keeps it waiting.
 // Later turns don't, or a stranger could keep its place by always wanting another.
 func (c *conn) takeFirstTurn(flow queue.Flow) {
+	// Without TLS it only reads a head, and until then one tenant's newcomers wait behind another's. So it is cheap.
+	turn := queue.Request{Flow: flow, Cost: 1}
+	if c.server.TLS != nil {
+		turn.Cost = handshakeCost
+	}
 	began, spared := sinceStart(), c.sparedUntil.Swap(math.MaxInt64)
-	c.hasTurn, c.hadTurn = c.server.roster.turns.Enter(queue.Request{Flow: flow, Cost: firstTurnCost}, time.Time{}), true
+	c.hasTurn, c.hadTurn = c.server.roster.turns.Enter(turn, time.Time{}), true
 	c.sparedUntil.Store(spared + sinceStart() - began)
 }
 
