@@ -149,6 +149,7 @@ type Ping struct {
 	Needless      bool                   `protobuf:"varint,9,opt,name=needless,proto3" json:"needless,omitempty"`                                  // the sender has no traffic that depends on the receiver; if neither has, they ping less often
 	Held          int64                  `protobuf:"varint,10,opt,name=held,proto3" json:"held,omitempty"`                                         // since the echoed ping arrived
 	Lateness      int64                  `protobuf:"varint,11,opt,name=lateness,proto3" json:"lateness,omitempty"`                                 // the sender's; see package liveness
+	ShardWait     int64                  `protobuf:"varint,13,opt,name=shard_wait,json=shardWait,proto3" json:"shard_wait,omitempty"`              // how long work has lately waited for the sender's slowest shard
 	Stalling      bool                   `protobuf:"varint,30,opt,name=stalling,proto3" json:"stalling,omitempty"`                                 // its disk is slow, and if that lasts it will fall silent on purpose
 	DisprovedBoot uint64                 `protobuf:"fixed64,40,opt,name=disproved_boot,json=disprovedBoot,proto3" json:"disproved_boot,omitempty"` // a run of the receiver that can't have the latest disk, whatever its mark says
 	unknownFields protoimpl.UnknownFields
@@ -265,6 +266,13 @@ func (x *Ping) GetHeld() int64 {
 func (x *Ping) GetLateness() int64 {
 	if x != nil {
 		return x.Lateness
+	}
+	return 0
+}
+
+func (x *Ping) GetShardWait() int64 {
+	if x != nil {
+		return x.ShardWait
 	}
 	return 0
 }
@@ -2173,7 +2181,7 @@ const file_node_proto_rawDesc = "" +
 	"\bIdentity\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x06R\x05store\x12\x12\n" +
-	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xf4\x02\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\x93\x03\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12\x1b\n" +
 	"\techo_boot\x18\x02 \x01(\x06R\bechoBoot\x12\x12\n" +
@@ -2187,7 +2195,9 @@ const file_node_proto_rawDesc = "" +
 	"\bneedless\x18\t \x01(\bR\bneedless\x12\x12\n" +
 	"\x04held\x18\n" +
 	" \x01(\x03R\x04held\x12\x1a\n" +
-	"\blateness\x18\v \x01(\x03R\blateness\x12\x1a\n" +
+	"\blateness\x18\v \x01(\x03R\blateness\x12\x1d\n" +
+	"\n" +
+	"shard_wait\x18\r \x01(\x03R\tshardWait\x12\x1a\n" +
 	"\bstalling\x18\x1e \x01(\bR\bstalling\x12%\n" +
 	"\x0edisproved_boot\x18( \x01(\x06R\rdisprovedBoot\"B\n" +
 	"\aLineage\x12\x1d\n" +
