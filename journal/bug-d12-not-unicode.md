@@ -14,3 +14,5 @@ Items that were stored so are reached by the key with U+FFFD. What DynamoDB does
 
 **Tests.** `TestKeysThatAreNotUnicodeDoNotOverwriteEachOther` and `TestOnlyUnicodeIsTakenInAnyString`.
 `TestAnUpdateMakesOnlyNamesThatAPutCould` expected a bad name to be mended, and now expects it to be rejected.
+
+**Attacked, and held.** Pairs in either case, an escaped backslash before `u`, U+0000, U+FFFD, U+FFFF and U+10FFFF are taken and returned in keys, names and sets. Reversed pairs, a half before a raw emoji, and surrogates or overlong forms in UTF-8 are rejected.

@@ -13,3 +13,5 @@ A page's handler runs on a goroutine outside the turn, since it may wait for a k
 **Cost.** A burst of new connections is taken in on a quarter of the cores. Over TLS that is a quarter of the handshakes a second that a router could make before (reasoned). Clients that pipeline, as no SDK does, share that quarter.
 
 **Tests.** `TestStrangersAskingForPagesCannotStopARouter`, `TestPagesAndPipelinedRequestsTakeTurnsThoughTheyAreTrusted`, and `TestNoTurnIsHeldWhileItsConnectionWaits` against a wrong fix.
+
+**Attacked.** 20 connections that pipelined 1,000 reads each had all served within 2 s. A rush of honest TLS connections did not hold: see [S8](bug-s8-handshakes-and-forged-bodies.md).

@@ -19,3 +19,7 @@ And the pager went through the whole filter for each item of a reply, only to we
 **Tests.** `TestNoConditionCostsFarMoreThanItsEffortSays` times the worst case that was found for each operator: none took three times what it is counted as. `TestAnUpdatesEffortCountsItsCopies`,
 `TestALongFilterOnManySmallItemsIsAnsweredInTime`. The expressions of `TestContainsCostsNoMoreThanItsEffortSays`, `TestAFilterOfContainsIsAnsweredInTimeAndHoldsUpNobody` and
 `TestAConditionOfContainsDoesNotStallANode` are now rejected, so it is the first test that shows the search to be linear.
+`TestTheLongestConditionOfContainsThatIsTakenIsQuick` takes terms away until they are accepted: the 19 that are left took 46 ms.
+
+**Attacked, and held.** 140 sums, additions or comparisons, and an `IN` of 100 strings of 1 KB, are taken on items of 390 KB or 2,000 attributes.
+25 `contains` of a UUID on the former are not, even in a small attribute, since each is counted as a search of the whole item.

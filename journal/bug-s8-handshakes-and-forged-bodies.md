@@ -7,9 +7,27 @@ shared one flow there, in order of arrival, so forgeries filled the queue and ho
 not to the one that it names. Strangers' flows go by the key that they name as well as by address or size.
 At first they didn't, and under the race detector one key's 1,200 new connections then kept out all of another key's large first requests.
 
+**The turns then harmed honest clients.** 8,000 TLS connections were made at once from one address, each with one signed read, to a real router on four cores that it shared with them (RSA 2048, so one turn and about 650 handshakes a second).
+A fifth failed. Each of a connection's turns waited behind all the other connections, so its request's time ran out, and those that only waited for the router were evicted as silent.
+Now a connection that has begun has a flow apart from those that haven't, a handshake costs more than all the turns that follow it, and nobody is evicted while waiting for a first turn.
+Then 207 of the 8,000 failed, none with an answer. Their client probably stayed silent for over half a second (not traced). Without TLS all 8,000 were served within a second.
+
+A dear first turn without TLS too was a wrong guess: one key's 1,200 large requests then held up another's first ones, and `TestAGuestKeysSlowCallsLeaveRoomForLargeWrites` failed under the race detector.
+The same cause had made its slowest write take 3.3 s before. A head must be read to learn whose it is, so that turn is cheap, and later ones cost by their bytes.
+
+**Under a flood** of handshakes from one address, on the same router (one run each, before turns cost by their bytes):
+
+| handshakes under way | the router's cores | a trusted connection's slowest read | a new connection from another address | one from the same address |
+|---|---|---|---|---|
+| 2,000 | 1.3 | 7 ms | 12 ms at most | 3 s |
+| 6,000 | 1.4 | 5 ms | 3 s | 9 s |
+
+All of those reads were served. The second row's 3 s is open: past 4,096 strangers, newcomers wait in the kernel's queue, which knows no addresses. Evicting the flood's would also evict a load balancer's honest rush.
+`TestOneAddressCannotKeepAnothersNewConnectionsWaiting` shows it, and is marked as expected to fail.
+
 **What is left.** Strangers who share an address with honest clients, as behind a load balancer, can delay those clients' new connections, since nothing tells them apart until a signature has been checked.
-Nor can a forgery under a key's ID be told from that key's own large first request. Connections that are trusted don't wait for them. Accepting a connection takes no turn, but one goroutine does it. Nothing was measured under a flood of handshakes on real processes.
+Nor can a forgery under a key's ID be told from that key's own large first request. Connections that are trusted don't wait for them. Accepting a connection takes no turn, but one goroutine does it.
 
 **Cost.** That of S3.
 
-**Tests.** `TestStrangersHandshakesTakeTurnsAndHoldUpNoTrustedClient` and `TestForgedBodiesDoNotKeepATrustedClientFromItsTurn`.
+**Tests.** `TestStrangersHandshakesTakeTurnsAndHoldUpNoTrustedClient`, `TestNewcomersWhoWaitForATurnAreNotEvictedForOthers`, `TestAConnectionThatHasBegunGoesBeforeThoseThatHaveNot` and `TestForgedBodiesDoNotKeepATrustedClientFromItsTurn`.

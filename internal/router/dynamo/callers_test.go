@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/queue"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/router/lane"
 	"heatsink/internal/rpc/sigv4"
 	"heatsink/internal/rpc/wire"
@@ -115,4 +116,56 @@ func TestForgedBodiesDoNotKeepATrustedClientFromItsTurn(t *testing.T) {
 		<-answered
 	}
 	honest.Wait()
+}
+
+// slowBags is a cluster whose table "bags" answers only once it is told to.
+type slowBags struct {
+	*fakeCluster
+	sent, end chan struct{}
+}
+
+type slowTable struct {
+	Table
+	sent, end chan struct{}
+}
+
+func (s slowBags) Table(name string, deadline time.Time) (Table, error) {
+	t, err := s.fakeCluster.Table(name, deadline)
+	if name != "bags" {
+		return t, err
+	}
+	return slowTable{t, s.sent, s.end}, err
+}
+
+func (s slowTable) Send(r *wire.Request, deadline time.Time, answer func(*wire.Reply)) {
+	s.sent <- struct{}{}
+	go func() {
+		<-s.end
+		s.Table.Send(r, deadline, answer)
+	}()
+}
+
+// A body can't be evicted while its request waits for the cluster, so it is the newcomer that is.
+func TestAKeysPaddedWritesLeaveRoomForOthersLargeOnes(t *testing.T) {
+	if knownbug.Fails(t, "S5") {
+		return
+	}
+	const bodyBytes, bodies = 1 << 20, 2 * callersBytes >> 20
+	progress, end := make(chan struct{}, 2*bodies), make(chan struct{})
+	d := openDoorWith(t, Config{}, func(s *Server) {
+		s.http.Limits.Bodies = bodies * bodyBytes
+		s.backend = slowBags{s.backend.(*fakeCluster), progress, end}
+	})
+	guest, put := d.as(&wire.AccessKey{Tables: []string{"bags"}, Write: true}), `{'TableName':'bags','Item':{'pk':{'S':'p'},'sk':{'N':'1'}}}`
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	defer close(end)
+	for range bodies {
+		calls.Go(func() {
+			guest.call("PutItem", put+strings.Repeat(" ", bodyBytes-len(put)))
+			progress <- struct{}{} // it may have been refused
+		})
+		<-progress
+	}
+	d.call("PutItem", putWith(text(300<<10))).is(`{}`)
 }

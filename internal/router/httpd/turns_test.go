@@ -1,6 +1,7 @@
 package httpd
 
 import (
+	"bufio"
 	"crypto/tls"
 	"net"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/queue"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/router/lane"
 )
 
@@ -178,5 +180,42 @@ func TestAConnectionThatHasBegunGoesBeforeThoseThatHaveNot(t *testing.T) {
 	begun.expect(200, "begun")
 	if wait(); place.Load() > 2 {
 		t.Errorf("%d of %d newcomers went before it", place.Load()-1, newcomers)
+	}
+}
+
+// Turns go fairly by address, but the kernel's queue doesn't. That is where newcomers wait once the places for strangers are taken.
+func TestOneAddressCannotKeepAnothersNewConnectionsWaiting(t *testing.T) {
+	if knownbug.Fails(t, "S8") {
+		return
+	}
+	var turns atomic.Pointer[lane.Lane]
+	var served, place atomic.Int32
+	limits := roomy
+	limits.Strangers, limits.FirstRequest = 8, time.Hour
+	s := open(t, &Server{Limits: limits, Loops: 1, Handler: func(x *Exchange) bool {
+		turns.Store(x.conn.server.roster.turns)
+		if n := served.Add(1); string(x.Body) == "other" {
+			place.Store(n)
+		}
+		return echo(x)
+	}})
+	s.trusted()
+	served.Store(0)
+	awaitQueue, leave := s.takeTheOnlyTurn(turns.Load())
+	for range 4 * limits.Strangers {
+		s.dial().send(post("flood"))
+	}
+	awaitQueue(limits.Strangers)
+	socket, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}).Dial("tcp", s.address)
+	if err != nil {
+		leave()
+		t.Skip("this system has only one loopback address: ", err)
+	}
+	defer socket.Close()
+	other := (&client{socket, t, bufio.NewReader(socket)}).send(post("other"))
+	time.Sleep(2 * lastWordsTimeout) // in which room could be made for it
+	leave()
+	if other.expect(200, "other"); int(place.Load()) > limits.Strangers {
+		t.Errorf("it waited for %d of another address's connections", place.Load()-1)
 	}
 }
