@@ -75,6 +75,16 @@ func everyWay(t *testing.T, limits Limits, handler Handler, test func(*testing.T
 	}
 }
 
+type watchedListener struct {
+	*net.TCPListener
+	accepting func()
+}
+
+func (l watchedListener) Accept() (net.Conn, error) {
+	l.accepting()
+	return l.TCPListener.Accept()
+}
+
 func open(t *testing.T, s *Server) *site {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -82,7 +92,15 @@ func open(t *testing.T, s *Server) *site {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan error)
-	go func() { stopped <- s.Serve(ctx, listener) }()
+	accepting := make(chan struct{})
+	go func() {
+		stopped <- s.Serve(ctx, watchedListener{listener.(*net.TCPListener), sync.OnceFunc(func() { close(accepting) })})
+	}()
+	select {
+	case <-accepting: // from now on a test may read the roster: to the race detector, the loops' system calls order nothing
+	case err := <-stopped:
+		t.Fatal(err)
+	}
 	stop := sync.OnceFunc(func() {
 		cancel()
 		if err := <-stopped; err != nil {
