@@ -9,7 +9,7 @@
 
 **The fix of the first** is in [`signed.go`](../internal/node/partition/signed.go). A retry whose date its record would not bar is logged as a new record, with the same result and no change, before it is answered.
 
-**The fix of the second** is in [`earlier_writes.go`](../internal/control/controller/earlier_writes.go). Before a deleted table's name is freed, each partition lists the writes that it remembers, at 4 bytes each.
+**The fix of the second** is in [`earlier_writes.go`](../internal/control/controller/earlier_writes.go). Before a deleted table's name is freed, each partition lists the writes that it remembers, at 8 bytes each.
 Control keeps the list under the name for 41 minutes, and routers get it with the next table's routes. They refuse a listed write that was signed before the deletion. No other write is affected, whatever its clock.
 
 Dates alone would have been simpler, but a copy of an old write looks just like a new write from a slow clock. They are the fallback when a table remembers over 32,768 writes, or has lost a partition,
@@ -18,7 +18,7 @@ or is restored in another cluster. All dates are then barred up to the deletion'
 Only reasoned: listing a busy table's latest writes and barring the dates before them would spare more slow clocks. But a retry of an unlisted write, signed later and held by a paused router, would then get in.
 Keeping the old partitions for 41 minutes would be exact, and would let a key that deletes tables fill the nodes.
 
-**What it cost.** A deletion takes one more round trip to each partition, and a short scan there. The catalog and each router that uses the new table hold up to 128 KiB for a name; the catalog, 16 MiB for all.
+**What it cost.** A deletion takes one more round trip to each partition, and a short scan there. The catalog and each router that uses the new table hold up to 256 KiB for a name; the catalog, 32 MiB for all.
 After a busy table, a client whose clock is 10 s slow is refused for up to 8 s. These are refusals, which SDKs retry.
 A retry that is signed over 10 minutes after its write costs an entry in the log.
 
@@ -30,7 +30,8 @@ A retry that is signed over 10 minutes after its write costs an entry in the log
 - Routers serve a table that is `CREATING`, but its deletion listed nothing, so copies of its writes applied to the next. It is now deleted as any other if its partitions are at work. Otherwise it bars dates.
 - A listing that took longer than a call's 3 s was asked for again without end, and the table stayed `DELETING`. After 10 s control now asks only for the dates.
 - A retry that was signed after a restore applied again, well within the ten minutes of its ID. A restored table now refuses the listed IDs for ten minutes more.
-  So it also refuses an application that replays lost writes under their old IDs, and at worst one new write in 130,000, whose fingerprint collides.
+  So it also refuses an application that replays lost writes under their old IDs. At first it refused up to one new write in 130,000 too, at every retry, since a fingerprint had only 4 bytes
+  (`TestARestoredTableTakesNoNewWriteForAListedOne`).
 - Every later table of a busy one's name was held for 3 s, however long after.
 
 **What is still open.** Both need the IDs of a busy table, which are millions: see the two options above.

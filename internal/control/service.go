@@ -41,7 +41,7 @@ const (
 	// routesInAnswer ends an answer to GetRoutes, which holds the controller while it is made.
 	routesInAnswer = 4096
 	// fingerprintsPerRoute take about as many bytes as one route.
-	fingerprintsPerRoute = 32
+	fingerprintsPerRoute = 16
 	// reopenAfter follows a failure to read the catalog.
 	reopenAfter = time.Second
 )

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxListedWrites is how many writes are told apart for one name, at 4 bytes each; maxListedInAll, for all names.
+	// maxListedWrites is how many writes are told apart for one name, at 8 bytes each; maxListedInAll, for all names.
 	maxListedWrites, maxListedInAll = 1 << 15, 1 << 22
 	// barredDatesWait is how long a table stays CREATING after the last date that it bars. A signature is dated to the
 	// second, so it then serves at once every client whose clock is less than two seconds slow.
@@ -82,7 +82,7 @@ func (e *earlierWrites) add(now time.Duration, name string, writes *wire.RecentW
 }
 
 // joined returns a name's list with more writes in it, and whether there is room for that.
-func (e *earlierWrites) joined(before *wire.EarlierWrites, more []uint32) (list []uint32, fits bool) {
+func (e *earlierWrites) joined(before *wire.EarlierWrites, more []uint64) (list []uint64, fits bool) {
 	list = slices.Concat(before.GetFingerprints(), more)
 	slices.Sort(list)
 	list = slices.Compact(list)

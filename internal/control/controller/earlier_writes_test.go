@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -23,9 +24,9 @@ func writtenWorld(t *testing.T, others int) *world {
 	lower := w.group(w.activeTable("players", 1).Id, 0)
 	upper := w.split(lower)
 	for id, g := range map[string]*group{"lower": lower, "upper": upper} {
-		g.fingerprints, g.signedMs = []uint32{wire.Fingerprint(wire.WriteName([]byte("key"), []byte(id)))}, someDateMs-1000
+		g.fingerprints, g.signedMs = []uint64{wire.Fingerprint(wire.WriteName([]byte("key"), []byte(id)))}, someDateMs-1000
 	}
-	for i := range uint32(others) {
+	for i := range uint64(others) {
 		upper.fingerprints = append(upper.fingerprints, i)
 	}
 	return w
@@ -98,7 +99,7 @@ func fastWorld(t *testing.T, listed bool) *world {
 	w.amendListing = func(writes *wire.RecentWrites) {
 		writes.LatestOtherMs, writes.LatestSignedMs, writes.AheadMs = writes.LatestSignedMs, someDateMs+50_000, 60_000
 		if writes.TooManyFast = !listed; listed {
-			writes.Fast = []uint32{wire.Fingerprint(wire.WriteName([]byte("key"), []byte("fast")))}
+			writes.Fast = []uint64{wire.Fingerprint(wire.WriteName([]byte("key"), []byte("fast")))}
 		}
 	}
 	w.remake("players")
@@ -128,7 +129,7 @@ func TestOnlyABusyTablesFirstSuccessorIsHeldBack(t *testing.T) {
 	w := writtenWorld(t, maxListedWrites)
 	w.remake("players")
 	w.moveDate(time.Minute)
-	w.group(w.wantStatus("players", wire.Table_ACTIVE).Id, 0).fingerprints = []uint32{1}
+	w.group(w.wantStatus("players", wire.Table_ACTIVE).Id, 0).fingerprints = []uint64{1}
 	w.remake("players")
 	w.wantStatus("players", wire.Table_ACTIVE)
 }
@@ -140,7 +141,7 @@ func TestATableThatIsDeletedWhileCreatingPassesItsWritesOn(t *testing.T) {
 		w.remake("players")
 		w.moveDate(2 * time.Second)
 		g := w.group(w.wantStatus("players", wire.Table_CREATING).Id, 0)
-		g.fingerprints, g.signedMs = []uint32{wire.Fingerprint(wire.WriteName([]byte("key"), []byte("early")))}, someDateMs+2000
+		g.fingerprints, g.signedMs = []uint64{wire.Fingerprint(wire.WriteName([]byte("key"), []byte("early")))}, someDateMs+2000
 		w.remake("players")
 		w.wantBarred(true, writeAt("early", 2*time.Second))
 		w.wantBarred(false, writeAt("any", 2*time.Second))
@@ -197,6 +198,23 @@ func TestARetryThatIsSignedAfterARestoreDoesNotApplyAgain(t *testing.T) {
 	w.wantBarred(false, writeAt("any", 0), writeAt("lower", 11*time.Minute))
 	w.remake("players") // an empty table holds nobody's effects
 	w.wantBarred(false, writeAt("lower", time.Minute))
+}
+
+// A retry keeps its ID, so a new write that passed for a listed one would be refused at every try, for ten minutes.
+func TestARestoredTableTakesNoNewWriteForAListedOne(t *testing.T) {
+	w := writtenWorld(t, 0)
+	g := w.group(w.wantStatus("players", wire.Table_ACTIVE).Id, 0)
+	for i := range maxListedWrites - 2 {
+		g.fingerprints = append(g.fingerprints, wire.Fingerprint(wire.WriteName([]byte("key"), fmt.Append(nil, "old ", i))))
+	}
+	w.restore("players")
+	w.wantBarred(true, writeAt("old 0", time.Minute))
+	earlier := w.Routes("players").Earlier
+	for i := range 1_000_000 {
+		if write := writeAt(fmt.Sprint("new ", i), time.Minute); earlier.Bars(write) {
+			t.Errorf("%q is refused", write.RequestId)
+		}
+	}
 }
 
 func TestARetryThatIsSignedAfterABusyTablesRestoreDoesNotApplyAgain(t *testing.T) {

@@ -48,7 +48,7 @@ type group struct {
 	wants        bool
 	load         float32
 	reported     *wire.PartitionStatus
-	fingerprints []uint32 // of the writes that it remembers
+	fingerprints []uint64 // of the writes that it remembers
 	signedMs     int64    // the latest of them
 }
 

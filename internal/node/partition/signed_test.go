@@ -76,7 +76,7 @@ func TestNoSignatureThatARouterAcceptsIsBarred(t *testing.T) {
 func TestAListingHasEveryRememberedWriteOrSaysThatThereAreTooMany(t *testing.T) {
 	const writes = 300
 	tb := newTable()
-	var want []uint32
+	var want []uint64
 	for i := range writes {
 		tb.wait(4 * time.Second) // so that both volumes are used
 		w := increment(key).as(fmt.Sprint(i)).signed(tb.now().Add(time.Minute))
@@ -97,7 +97,7 @@ func TestAListingHasEveryRememberedWriteOrSaysThatThereAreTooMany(t *testing.T) 
 
 func TestAListingOfTooManyWritesStillHasThoseOfFastClocks(t *testing.T) {
 	tb := newTable()
-	var fast []uint32
+	var fast []uint64
 	for i := range 300 {
 		tb.wait(4 * time.Second) // so that both volumes are used
 		tb.do(increment(key).as(fmt.Sprint(i)).signed(tb.now()))

@@ -1144,7 +1144,7 @@ type EarlierWrites struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AllUntilMs    int64                  `protobuf:"varint,1,opt,name=all_until_ms,json=allUntilMs,proto3" json:"all_until_ms,omitempty"`          // any write that was signed by then may be one
 	ListedUntilMs int64                  `protobuf:"varint,2,opt,name=listed_until_ms,json=listedUntilMs,proto3" json:"listed_until_ms,omitempty"` // and so may a listed one that was signed by then
-	Fingerprints  []uint32               `protobuf:"fixed32,3,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`                  // the list, in order
+	Fingerprints  []uint64               `protobuf:"fixed64,3,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`                  // the list, in order
 	StampMs       int64                  `protobuf:"varint,4,opt,name=stamp_ms,json=stampMs,proto3" json:"stamp_ms,omitempty"`                     // when the last of the tables went, in time elapsed under elected control processes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1194,7 +1194,7 @@ func (x *EarlierWrites) GetListedUntilMs() int64 {
 	return 0
 }
 
-func (x *EarlierWrites) GetFingerprints() []uint32 {
+func (x *EarlierWrites) GetFingerprints() []uint64 {
 	if x != nil {
 		return x.Fingerprints
 	}
@@ -2902,7 +2902,7 @@ const file_control_proto_rawDesc = "" +
 	"\fall_until_ms\x18\x01 \x01(\x03R\n" +
 	"allUntilMs\x12&\n" +
 	"\x0flisted_until_ms\x18\x02 \x01(\x03R\rlistedUntilMs\x12\"\n" +
-	"\ffingerprints\x18\x03 \x03(\aR\ffingerprints\x12\x19\n" +
+	"\ffingerprints\x18\x03 \x03(\x06R\ffingerprints\x12\x19\n" +
 	"\bstamp_ms\x18\x04 \x01(\x03R\astampMs\"M\n" +
 	"\rPartitionList\x12<\n" +
 	"\n" +

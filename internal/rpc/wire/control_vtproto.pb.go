@@ -339,7 +339,7 @@ func (m *EarlierWrites) CloneVT() *EarlierWrites {
 	r.ListedUntilMs = m.ListedUntilMs
 	r.StampMs = m.StampMs
 	if rhs := m.Fingerprints; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Fingerprints = tmpContainer
 	}
@@ -2995,10 +2995,10 @@ func (m *EarlierWrites) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Fingerprints) > 0 {
 		for iNdEx := len(m.Fingerprints) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 4
-			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Fingerprints[iNdEx]))
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Fingerprints[iNdEx]))
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Fingerprints)*4))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Fingerprints)*8))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -4846,7 +4846,7 @@ func (m *EarlierWrites) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ListedUntilMs))
 	}
 	if len(m.Fingerprints) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Fingerprints)*4)) + len(m.Fingerprints)*4
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Fingerprints)*8)) + len(m.Fingerprints)*8
 	}
 	if m.StampMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StampMs))
@@ -7859,13 +7859,13 @@ func (m *EarlierWrites) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 3:
-			if wireType == 5 {
-				var v uint32
-				if (iNdEx + 4) > l {
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
 					return io.ErrUnexpectedEOF
 				}
-				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-				iNdEx += 4
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
 				m.Fingerprints = append(m.Fingerprints, v)
 			} else if wireType == 2 {
 				var packedLen int
@@ -7894,17 +7894,17 @@ func (m *EarlierWrites) UnmarshalVT(dAtA []byte) error {
 					return io.ErrUnexpectedEOF
 				}
 				var elementCount int
-				elementCount = packedLen / 4
+				elementCount = packedLen / 8
 				if elementCount != 0 && len(m.Fingerprints) == 0 {
-					m.Fingerprints = make([]uint32, 0, elementCount)
+					m.Fingerprints = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
-					if (iNdEx + 4) > l {
+					var v uint64
+					if (iNdEx + 8) > l {
 						return io.ErrUnexpectedEOF
 					}
-					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-					iNdEx += 4
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
 					m.Fingerprints = append(m.Fingerprints, v)
 				}
 			} else {

@@ -1693,11 +1693,11 @@ type RecentWrites struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	First          uint64                 `protobuf:"fixed64,1,opt,name=first,proto3" json:"first,omitempty"` // its hashes
 	Last           uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`
-	Fingerprints   []uint32               `protobuf:"fixed32,3,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	Fingerprints   []uint64               `protobuf:"fixed64,3,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`
 	TooMany        bool                   `protobuf:"varint,4,opt,name=too_many,json=tooMany,proto3" json:"too_many,omitempty"` // to list
 	LatestSignedMs int64                  `protobuf:"varint,5,opt,name=latest_signed_ms,json=latestSignedMs,proto3" json:"latest_signed_ms,omitempty"`
 	AheadMs        uint32                 `protobuf:"varint,6,opt,name=ahead_ms,json=aheadMs,proto3" json:"ahead_ms,omitempty"` // the most that any was dated ahead
-	Fast           []uint32               `protobuf:"fixed32,7,rep,packed,name=fast,proto3" json:"fast,omitempty"`              // those that were dated over FastMs ahead, which are listed even if the rest are too many
+	Fast           []uint64               `protobuf:"fixed64,7,rep,packed,name=fast,proto3" json:"fast,omitempty"`              // those that were dated over FastMs ahead, which are listed even if the rest are too many
 	TooManyFast    bool                   `protobuf:"varint,8,opt,name=too_many_fast,json=tooManyFast,proto3" json:"too_many_fast,omitempty"`
 	LatestOtherMs  int64                  `protobuf:"varint,9,opt,name=latest_other_ms,json=latestOtherMs,proto3" json:"latest_other_ms,omitempty"` // the latest date among the rest
 	unknownFields  protoimpl.UnknownFields
@@ -1748,7 +1748,7 @@ func (x *RecentWrites) GetLast() uint64 {
 	return 0
 }
 
-func (x *RecentWrites) GetFingerprints() []uint32 {
+func (x *RecentWrites) GetFingerprints() []uint64 {
 	if x != nil {
 		return x.Fingerprints
 	}
@@ -1776,7 +1776,7 @@ func (x *RecentWrites) GetAheadMs() uint32 {
 	return 0
 }
 
-func (x *RecentWrites) GetFast() []uint32 {
+func (x *RecentWrites) GetFast() []uint64 {
 	if x != nil {
 		return x.Fast
 	}
@@ -2361,11 +2361,11 @@ const file_node_proto_rawDesc = "" +
 	"\fRecentWrites\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\"\n" +
-	"\ffingerprints\x18\x03 \x03(\aR\ffingerprints\x12\x19\n" +
+	"\ffingerprints\x18\x03 \x03(\x06R\ffingerprints\x12\x19\n" +
 	"\btoo_many\x18\x04 \x01(\bR\atooMany\x12(\n" +
 	"\x10latest_signed_ms\x18\x05 \x01(\x03R\x0elatestSignedMs\x12\x19\n" +
 	"\bahead_ms\x18\x06 \x01(\rR\aaheadMs\x12\x12\n" +
-	"\x04fast\x18\a \x03(\aR\x04fast\x12\"\n" +
+	"\x04fast\x18\a \x03(\x06R\x04fast\x12\"\n" +
 	"\rtoo_many_fast\x18\b \x01(\bR\vtooManyFast\x12&\n" +
 	"\x0flatest_other_ms\x18\t \x01(\x03R\rlatestOtherMs\"\x86\x03\n" +
 	"\x0fPartitionStatus\x12(\n" +

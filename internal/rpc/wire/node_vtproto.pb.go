@@ -620,12 +620,12 @@ func (m *RecentWrites) CloneVT() *RecentWrites {
 	r.TooManyFast = m.TooManyFast
 	r.LatestOtherMs = m.LatestOtherMs
 	if rhs := m.Fingerprints; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Fingerprints = tmpContainer
 	}
 	if rhs := m.Fast; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Fast = tmpContainer
 	}
@@ -3730,10 +3730,10 @@ func (m *RecentWrites) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Fast) > 0 {
 		for iNdEx := len(m.Fast) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 4
-			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Fast[iNdEx]))
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Fast[iNdEx]))
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Fast)*4))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Fast)*8))
 		i--
 		dAtA[i] = 0x3a
 	}
@@ -3759,10 +3759,10 @@ func (m *RecentWrites) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Fingerprints) > 0 {
 		for iNdEx := len(m.Fingerprints) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 4
-			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Fingerprints[iNdEx]))
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Fingerprints[iNdEx]))
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Fingerprints)*4))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Fingerprints)*8))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -4921,7 +4921,7 @@ func (m *RecentWrites) SizeVT() (n int) {
 		n += 9
 	}
 	if len(m.Fingerprints) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Fingerprints)*4)) + len(m.Fingerprints)*4
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Fingerprints)*8)) + len(m.Fingerprints)*8
 	}
 	if m.TooMany {
 		n += 2
@@ -4933,7 +4933,7 @@ func (m *RecentWrites) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AheadMs))
 	}
 	if len(m.Fast) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Fast)*4)) + len(m.Fast)*4
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Fast)*8)) + len(m.Fast)*8
 	}
 	if m.TooManyFast {
 		n += 2
@@ -8560,13 +8560,13 @@ func (m *RecentWrites) UnmarshalVT(dAtA []byte) error {
 			m.Last = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 3:
-			if wireType == 5 {
-				var v uint32
-				if (iNdEx + 4) > l {
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
 					return io.ErrUnexpectedEOF
 				}
-				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-				iNdEx += 4
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
 				m.Fingerprints = append(m.Fingerprints, v)
 			} else if wireType == 2 {
 				var packedLen int
@@ -8595,17 +8595,17 @@ func (m *RecentWrites) UnmarshalVT(dAtA []byte) error {
 					return io.ErrUnexpectedEOF
 				}
 				var elementCount int
-				elementCount = packedLen / 4
+				elementCount = packedLen / 8
 				if elementCount != 0 && len(m.Fingerprints) == 0 {
-					m.Fingerprints = make([]uint32, 0, elementCount)
+					m.Fingerprints = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
-					if (iNdEx + 4) > l {
+					var v uint64
+					if (iNdEx + 8) > l {
 						return io.ErrUnexpectedEOF
 					}
-					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-					iNdEx += 4
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
 					m.Fingerprints = append(m.Fingerprints, v)
 				}
 			} else {
@@ -8670,13 +8670,13 @@ func (m *RecentWrites) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 7:
-			if wireType == 5 {
-				var v uint32
-				if (iNdEx + 4) > l {
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
 					return io.ErrUnexpectedEOF
 				}
-				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-				iNdEx += 4
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
 				m.Fast = append(m.Fast, v)
 			} else if wireType == 2 {
 				var packedLen int
@@ -8705,17 +8705,17 @@ func (m *RecentWrites) UnmarshalVT(dAtA []byte) error {
 					return io.ErrUnexpectedEOF
 				}
 				var elementCount int
-				elementCount = packedLen / 4
+				elementCount = packedLen / 8
 				if elementCount != 0 && len(m.Fast) == 0 {
-					m.Fast = make([]uint32, 0, elementCount)
+					m.Fast = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
-					if (iNdEx + 4) > l {
+					var v uint64
+					if (iNdEx + 8) > l {
 						return io.ErrUnexpectedEOF
 					}
-					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-					iNdEx += 4
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
 					m.Fast = append(m.Fast, v)
 				}
 			} else {

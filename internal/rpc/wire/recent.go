@@ -17,8 +17,8 @@ func WriteName(key, id []byte) [16]byte {
 	return [16]byte(sum[:])
 }
 
-// Fingerprint shortens a WriteName. Two that collide only make a client sign its write again.
-func Fingerprint(name [16]byte) uint32 { return binary.BigEndian.Uint32(name[:]) }
+// Fingerprint shortens a WriteName. Two must not collide: a restored table would refuse the new write, and its retries, for ten minutes.
+func Fingerprint(name [16]byte) uint64 { return binary.BigEndian.Uint64(name[:]) }
 
 // Bars reports whether a write may be a late copy of one to an earlier table of the same name.
 func (w *EarlierWrites) Bars(write *Request) bool {
