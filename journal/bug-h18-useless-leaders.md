@@ -41,12 +41,30 @@ With an earlier form of the fixes, 2 failed. Both were bystanders that waited 3.
 
 **What is left.** A starved leader must get a turn to hand over, since its followers have promised not to desert a node that answers pings. If it gets none for 2.5 s in the middle of a turn, the node falls silent as for a stalled disk.
 A node that is up to 150 ms late to its peers, and far later to one router, is still kept: neither rule covers it (`TestALeaderThatIsALittleLateToAllAndVeryLateToARouterIsReplaced`).
-If every node has a bad link to some router, leaders move again and again for nothing, though no request fails for it (`TestLeadersStayIfEveryNodeHasABadLink`). Before these fixes they stayed.
 
 One router with a bad network was also simulated: with late links to three, four or five nodes of six, cut off from four or five, and with links that lose packets, are thin, or are late by turns. Leaders didn't circle.
+
+## A bug that the fixes caused: leaders circled
+
+If every node had a bad link to some router, each new leader was complained of in its turn, and handed over after its 2 s. No request failed for it, but before these fixes the leaders had stayed.
+In `TestLeadersStayIfEveryNodeHasABadLink`, 24 partitions asked for 146 votes in 28 s, where one handover each takes 48.
+
+A complaint didn't say whether the leader was silent or only slow, so both got the short tenure that silence needs. Now the probe says which, and so does the follower's request.
+
+- A replica that has asked for the place keeps it for a minute against complaints of a bad link (`TestAHandoverForABadLinkIsRepeatedOnlyAfterAMinute`).
+  That holds too if it asked because of silence, or the leadership would go back to the silent node (`TestABadLinkDoesNotUndoAHandoverForSilence`).
+- Requests for silence are spaced and limited apart from those, and as before. A router looks for silence first, since a link may still count as bad after it has fallen silent (reasoned).
+  `TestComplaintsOfABadLinkPutOffNoHandoverForSilence` and `TestALeaderWhoseBadLinkFallsSilentIsReplacedAtOnce` show that failover is still prompt.
+- We expected that to be enough, but it left 62 votes. The handovers had made the leaders uneven, and control evened them out among nodes that were all out of somebody's reach.
+  A leader that control has chosen has no tenure, so complaints could move it on. Routers now report which links are only bad, and control moves no leader to such a node for the sake of balance.
+
+Leaders don't stop for good: while the links stay bad, each partition tries another member about once a minute (reasoned from the rule).
+A link so slow that a ping is unanswered for 830 ms counts as silent, and can still move a leader every 2 s, as cuts can (reasoned).
 
 ## The cost
 
 - A node that alone is held up twice in a row, for some tenths of a second each time, leads nothing for the next 5 s, and until control evens the leaders out again.
 - A node that one router can't reach leads less, for all routers. That router pings or dials it every second or so, for up to an hour after its last complaint.
-- Pings, probes and routers' reports have one more field each.
+- If a handover lands behind another bad link, or the new leader's link turns bad, that router is served slowly for up to a minute, even if the third member would suit everybody.
+- While every node has a bad link to some router, control doesn't even the leaders out.
+- Pings and requests to hand over have one more field each. Probes and routers' reports have two.

@@ -26,6 +26,7 @@ type Reporter struct {
 	Ready      func() error
 	Traffic    func() *wire.Traffic // since it was last called; nil for control
 	OutOfReach func() []string      // the nodes that a router can't use; nil for control
+	BadLinks   func() []string      // those of them that are only behind a bad link; nil if OutOfReach is
 }
 
 // Run reports until ctx ends. A router then says that it has stopped on purpose.
@@ -50,7 +51,7 @@ func (r Reporter) report(since *time.Time) *wire.MemberReport {
 		report.Traffic, report.SpanMs, *since = r.Traffic(), time.Since(*since).Milliseconds(), time.Now()
 	}
 	if r.OutOfReach != nil {
-		report.OutOfReach = r.OutOfReach()
+		report.OutOfReach, report.BadLinks = r.OutOfReach(), r.BadLinks()
 	}
 	return report
 }

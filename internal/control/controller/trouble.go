@@ -15,6 +15,9 @@ func (s *Controller) ReportMember(now time.Duration, report *wire.MemberReport) 
 	for _, address := range report.OutOfReach {
 		s.nodes.placement.SetOutOfReach(address, now)
 	}
+	for _, address := range report.BadLinks {
+		s.nodes.placement.SetBadLink(address, now)
+	}
 	s.processes.heard(now, report)
 	s.history.add(report.Traffic)
 	for _, part := range report.Traffic.GetTables() {

@@ -168,7 +168,7 @@ func (pl *plan) bestTransfer(n *node) (best choice) {
 			}
 			if n.condition == Draining {
 				best.consider(choice{p, to, 1 / (1 + to.led.total()), "its node is being drained"})
-			} else if to.mayLeadMore(n, pl.now) && pl.now >= to.congestion.sparedUntil {
+			} else if to.mayLeadMore(n, pl.now) && pl.now >= max(to.congestion.sparedUntil, to.badLinkUntil) {
 				best.consider(choice{p, to, gain(p.ledWeight(), n.led, to.led), "its node leads more than its share"})
 			}
 		}

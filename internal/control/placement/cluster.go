@@ -77,6 +77,7 @@ type node struct {
 	traffic          int // of the moves that it sends or receives
 	congestion       congestion
 	outOfReachUntil  time.Duration // by some router's word
+	badLinkUntil     time.Duration // likewise
 	leaderImbalance  imbalance
 	replicaImbalance imbalance
 }

@@ -55,6 +55,15 @@ func (c *Cluster) SetOutOfReach(address string, now time.Duration) {
 	}
 }
 
+// SetBadLink takes a router's word that its link to the node is bad. The node then gets no leaders for the sake of balance,
+// even from one that is no better off: that router's complaints would move them on, and upset the balance again.
+// A router that is late on all of its links calls none of them bad, and so stops no balancing.
+func (c *Cluster) SetBadLink(address string, now time.Duration) {
+	if n := c.byAddress[address]; n != nil {
+		n.badLinkUntil = now + outOfReachFor
+	}
+}
+
 // harderToReach reports whether a leader that moved here would be lost to some router. Between two nodes that are
 // both out of somebody's reach there is nothing to choose, so a router that reaches none stops no balancing.
 func (n *node) harderToReach(from *node, now time.Duration) bool {

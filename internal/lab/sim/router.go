@@ -36,7 +36,7 @@ func newRouter(w *world, index int) *router {
 
 // report tells control the only part of a router's report that it acts on.
 func (r *router) report() {
-	report := &wire.MemberReport{Member: &wire.Process{Address: r.address}, OutOfReach: r.core.OutOfReach()}
+	report := &wire.MemberReport{Member: &wire.Process{Address: r.address}, OutOfReach: r.core.OutOfReach(), BadLinks: r.core.BadLinks()}
 	if len(report.OutOfReach) == 0 {
 		return
 	}

@@ -126,9 +126,6 @@ func TestLeadersThatAreAllEquallySlowStay(t *testing.T) {
 
 // Each node's link to one of the routers is bad, so wherever a leader goes, some router complains of it.
 func TestLeadersStayIfEveryNodeHasABadLink(t *testing.T) {
-	if knownbug.Fails(t, "H18") {
-		return
-	}
 	var before int
 	p := playLastingFault(func(p *performance, _ *machine) {
 		before = p.votes
@@ -139,6 +136,26 @@ func TestLeadersStayIfEveryNodeHasABadLink(t *testing.T) {
 	const oneHandover = 2 // votes
 	if votes := p.votes - before; votes > oneHandover*p.Scenario.Partitions {
 		t.Errorf("%d votes were asked for", votes)
+	}
+}
+
+// By the time of the cut, the node's leaders have come to it because of bad links, and ignore complaints of its own.
+func TestALeaderWhoseBadLinkFallsSilentIsReplacedAtOnce(t *testing.T) {
+	t.Parallel()
+	const cutAt, failover = 20 * time.Second, 2 * time.Second
+	p := playLastingFault(func(p *performance, victim *machine) {
+		for i, m := range p.machines {
+			router := p.routers[i%len(p.routers)]
+			p.network.path(m.host, router.host).delay = 300 * ms
+			if m == victim {
+				p.after(p.began+cutAt-p.now, func() { p.faults.later(time.Minute, p.faults.cutBothWays(m.host, router.host)) })
+			}
+		}
+	})
+	for _, o := range p.Outcomes {
+		if o.At > cutAt && (!o.Admitted || o.Decided-o.At > failover) {
+			t.Fatalf("a request at %v failed, or took %v", o.At.Round(ms), (o.Decided - o.At).Round(ms))
+		}
 	}
 }
 

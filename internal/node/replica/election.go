@@ -18,6 +18,8 @@ const (
 	transferRequestInterval = 100 * time.Millisecond
 	// One that has asked keeps the leadership for this long: routers that are cut off from different nodes must not keep a group changing hands.
 	requestedTenure = 2 * time.Second
+	// Against complaints of a bad link it keeps it far longer. Those routers are served, if slowly, and every member may have a bad link to one.
+	badLinkTenure = time.Minute
 )
 
 // An election decides whom a replica follows, when it campaigns, and which candidates Raft may see.
@@ -30,10 +32,17 @@ type election struct {
 	grant  grant  // to the leader that it follows
 	search search // for one, while none is known
 
-	firstMoment         time.Duration // that its voters have left it to mint for
-	nextTransferRequest time.Duration
-	tenureEnds          time.Duration // until then it doesn't hand over at another follower's request
-	offeredTerm         uint64        // in which a leader last asked it to take over
+	// Apart, so that requests for a bad link, which may go unheeded for long, never hold up one for silence.
+	forSilence, forBadLink transferRequests
+
+	firstMoment time.Duration // that its voters have left it to mint for
+	offeredTerm uint64        // in which a leader last asked it to take over
+}
+
+// transferRequests limits the handovers for one kind of complaint.
+type transferRequests struct {
+	next       time.Duration // before then the replica doesn't ask again
+	tenureEnds time.Duration // until then it doesn't hand over at another follower's request
 }
 
 // searchInTurn starts a search, in which the live voters whose turns come first get to campaign first.
@@ -145,14 +154,27 @@ func (e *election) peerChanged(now time.Duration, replica uint64, was, is Peer) 
 	}
 }
 
-func (e *election) requestTransfer(now time.Duration, from uint64, v *recovery) {
-	if e.leader == 0 || from != 0 && from != e.leader {
+func (e *election) requests(onlyBadLink bool) *transferRequests {
+	if onlyBadLink {
+		return &e.forBadLink
+	}
+	return &e.forSilence
+}
+
+func (e *election) requestTransfer(now time.Duration, from uint64, onlyBadLink bool, v *recovery) {
+	requests := e.requests(onlyBadLink)
+	if e.leader == 0 || from != 0 && from != e.leader || now < requests.next || !e.eligible(v) || !e.host.MayLead() {
 		return
 	}
-	if now >= e.nextTransferRequest && e.eligible(v) && e.host.MayLead() {
-		e.nextTransferRequest, e.tenureEnds = now+transferRequestInterval+e.host.Delay(), now+requestedTenure
-		e.raft.TransferLeader(e.name.Replica)
+	requests.next = now + transferRequestInterval + e.host.Delay()
+	e.forBadLink.tenureEnds = now + badLinkTenure // after silence too, or a bad link would send the leadership back to the silent node
+	if onlyBadLink {                              // Raft's own request has no room for the reason
+		request := &wire.RaftMessage{Type: int32(raftpb.MsgTransferLeader), Term: e.term, OnlyBadLink: true}
+		e.contacts.send(e.leader, &wire.PeerMessage{Kind: &wire.PeerMessage_Raft{Raft: request}})
+		return
 	}
+	e.forSilence.tenureEnds = now + requestedTenure
+	e.raft.TransferLeader(e.name.Replica)
 }
 
 // renewGrant notes a leader's message that Raft is about to accept.

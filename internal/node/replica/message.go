@@ -75,7 +75,7 @@ func (r *Replica) receiveRaft(now time.Duration, from uint64, m *wire.RaftMessag
 		}
 		r.election.offeredTerm = m.Term + 1
 	case raftpb.MsgTransferLeader:
-		if r.lead != nil && now >= r.election.tenureEnds {
+		if r.lead != nil && now >= r.election.requests(m.OnlyBadLink).tenureEnds {
 			r.lead.Transfer(now, from)
 		}
 		return

@@ -213,11 +213,11 @@ func (r *Replica) Reconsider(now time.Duration) {
 	}
 }
 
-// RequestTransfer asks the leader to hand over, on behalf of a router that can reach this replica and not that one.
+// RequestTransfer asks the leader to hand over, on behalf of a router that can reach this replica and not that one, or only over a bad link.
 // It does nothing if the router names another leader than the present one. Zero names any.
-func (r *Replica) RequestTransfer(now time.Duration, from uint64) {
+func (r *Replica) RequestTransfer(now time.Duration, from uint64, onlyBadLink bool) {
 	if r.lead == nil {
-		r.election.requestTransfer(now, from, r.recovery)
+		r.election.requestTransfer(now, from, onlyBadLink, r.recovery)
 	}
 }
 

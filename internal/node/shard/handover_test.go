@@ -62,6 +62,41 @@ func TestRoutersThatDisagreeMoveALeaderOnlyNowAndThen(t *testing.T) {
 	st.wantLeader("a", "after that")
 }
 
+// complainOfLink plays a router that has a bad link to a replica, and says so to a follower for a while.
+func (st *stage) complainOfLink(to string, ofReplica uint64, d time.Duration) {
+	const gap = 32 * time.Millisecond
+	for range d / gap {
+		st.send(to, &wire.Request{Table: testTable, Hash: 1, Kind: wire.Request_PROBE, LeaderUnreachable: true, UnreachableReplica: ofReplica, OnlyBadLink: true})
+		st.run(gap)
+	}
+}
+
+func TestAHandoverForABadLinkIsRepeatedOnlyAfterAMinute(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.complainOfLink("b", 1, 200*time.Millisecond)
+	st.wantLeader("b", "after the first complaint")
+	st.complainOfLink("a", 2, 58*time.Second)
+	st.wantLeader("b", "within a minute")
+	st.complainOfLink("a", 2, 3*time.Second)
+	st.wantLeader("a", "after that")
+}
+
+func TestComplaintsOfABadLinkPutOffNoHandoverForSilence(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.complainOfLink("b", 1, 200*time.Millisecond)
+	st.complainOfLink("a", 2, 32*time.Millisecond)
+	st.wantLeader("b", "after two complaints of links")
+	st.complain("a", 2, 64*time.Millisecond)
+	st.wantLeader("a", "after a complaint of silence")
+}
+
+func TestABadLinkDoesNotUndoAHandoverForSilence(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.complain("b", 1, 200*time.Millisecond)
+	st.complainOfLink("a", 2, 10*time.Second)
+	st.wantLeader("b", "after complaints of its link")
+}
+
 func TestASlowNodeNeedsOnlyOneTurnToHandOver(t *testing.T) {
 	st := newStage(t, "a", "b", "c")
 	st.tell(Conditions{Slow: true}, "a")

@@ -127,7 +127,7 @@ func (s *server) route(c *call) {
 		s.reply(c, &wire.Reply{Status: wire.Reply_NO_TABLE}, 0)
 	case !g.leads():
 		if g != nil && c.req.LeaderUnreachable {
-			g.replica.RequestTransfer(s.now, c.req.UnreachableReplica)
+			g.replica.RequestTransfer(s.now, c.req.UnreachableReplica, c.req.OnlyBadLink)
 			s.runQueue.add(g)
 		}
 		s.reply(c, &wire.Reply{Status: wire.Reply_MISADDRESSED}, 0)

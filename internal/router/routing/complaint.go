@@ -20,15 +20,28 @@ const (
 	recheckGap, recheckFor = time.Second, time.Hour
 )
 
+type complaint struct {
+	at          time.Duration
+	onlyBadLink bool
+}
+
 // complains reports whether a probe is to tell a follower that its leader is of no use to this router. The hold may be nil.
-// A node may have fallen silent long ago and not been tried since, so it gets some probes first.
 // A router that has heard nobody can't blame any one: its complaints would all arrive as the network came back.
-func (r *Router) complains(h *hold, leader, follower *node) bool {
+func (r *Router) complains(h *hold, leader, follower *node) (complains, onlyBadLink bool) {
 	switch {
 	case leader == nil || leader == follower || r.now < r.account.Rejoining(r.now):
-		return false
-	case leader.link.Bad(r.now):
-		return !follower.link.Late()
+		return false, false
+	case r.silentTooLong(h, leader): // first, since a link may still count as bad after it has fallen silent
+		return true, false
+	}
+	bad := leader.link.Bad(r.now) && !follower.link.Late()
+	return bad, bad
+}
+
+// silentTooLong reports whether a leader's silence calls for a complaint.
+// A node may have fallen silent long ago and not been tried since, so it gets some probes first.
+func (r *Router) silentTooLong(h *hold, leader *node) bool {
+	switch {
 	case h == nil || r.now-h.began < strangersFor+r.account.Grace():
 		return false
 	case leader.link.Pace() > 0: // on a full link, TCP's backoff alone can keep a connection silent until it is replaced
@@ -73,16 +86,16 @@ func (t *target) replicaOfLeader() uint64 {
 	return 0
 }
 
-func (r *Router) noteOutOfReach(n *node) {
+func (r *Router) noteOutOfReach(n *node, onlyBadLink bool) {
 	if _, known := r.outOfReach[n.address]; !known {
 		r.at(r.now+recheckGap, func() { r.recheck(n) })
 	}
-	r.outOfReach[n.address] = r.now
+	r.outOfReach[n.address] = complaint{r.now, onlyBadLink}
 }
 
 // recheck pings a node that is out of reach, or finds that it no longer is.
 func (r *Router) recheck(n *node) {
-	if well := !n.silent(r.now, false) && !n.link.Late(); well || r.now-r.outOfReach[n.address] >= recheckFor {
+	if well := !n.silent(r.now, false) && !n.link.Late(); well || r.now-r.outOfReach[n.address].at >= recheckFor {
 		delete(r.outOfReach, n.address)
 		return
 	}
@@ -96,3 +109,8 @@ func (r *Router) recheck(n *node) {
 
 // OutOfReach returns, in order, the addresses of the nodes that the router has complained of, and still can't use.
 func (r *Router) OutOfReach() []string { return slices.Sorted(maps.Keys(r.outOfReach)) }
+
+// BadLinks returns those of them of which it last complained only for a bad link.
+func (r *Router) BadLinks() []string {
+	return slices.DeleteFunc(r.OutOfReach(), func(address string) bool { return !r.outOfReach[address].onlyBadLink })
+}

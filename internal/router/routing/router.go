@@ -76,8 +76,8 @@ type Router struct {
 	capacity   capacity
 	nodes      map[string]*node
 	holds      map[holdKey]*hold
-	outOfReach map[string]time.Duration // when each of those nodes was last complained of
-	refreshes  int                      // under way
+	outOfReach map[string]complaint // the latest of each of those nodes
+	refreshes  int                  // under way
 	agenda     agenda
 	stats      Stats
 
@@ -90,7 +90,7 @@ type Router struct {
 
 // New returns a Router that knows no table. It gives the shedder the hints that it hears.
 func New(env Env, shedder *heat.Shedder, random *rand.Rand) *Router {
-	return &Router{env: env, shedder: shedder, random: random, nodes: map[string]*node{}, holds: map[holdKey]*hold{}, outOfReach: map[string]time.Duration{}}
+	return &Router{env: env, shedder: shedder, random: random, nodes: map[string]*node{}, holds: map[holdKey]*hold{}, outOfReach: map[string]complaint{}}
 }
 
 // nodeAt returns the node at an address. That opens no connection.

@@ -36,6 +36,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.Round = m.Round
 	r.Truncated = m.Truncated
 	r.LeaseLeft = m.LeaseLeft
+	r.OnlyBadLink = m.OnlyBadLink
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -229,6 +230,9 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 		return false
 	}
 	if this.LeaseLeft != that.LeaseLeft {
+		return false
+	}
+	if this.OnlyBadLink != that.OnlyBadLink {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -429,6 +433,16 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OnlyBadLink {
+		i--
+		if m.OnlyBadLink {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.LeaseLeft != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseLeft))
@@ -853,6 +867,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	if m.LeaseLeft != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaseLeft))
 	}
+	if m.OnlyBadLink {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1275,6 +1292,26 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyBadLink", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyBadLink = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -406,6 +406,7 @@ type Request struct {
 	Shed               float32                `protobuf:"fixed32,21,opt,name=shed,proto3" json:"shed,omitempty"`                                                      // how many requests like this the router refuses for each that it sends
 	LeaderUnreachable  bool                   `protobuf:"varint,14,opt,name=leader_unreachable,json=leaderUnreachable,proto3" json:"leader_unreachable,omitempty"`    // sent to a follower because the leader doesn't answer this router
 	UnreachableReplica uint64                 `protobuf:"varint,50,opt,name=unreachable_replica,json=unreachableReplica,proto3" json:"unreachable_replica,omitempty"` // which leader that is, since it may have been replaced already; zero for whoever leads
+	OnlyBadLink        bool                   `protobuf:"varint,51,opt,name=only_bad_link,json=onlyBadLink,proto3" json:"only_bad_link,omitempty"`                    // with leader_unreachable: the leader does answer, but over a bad link
 	Readers            uint32                 `protobuf:"varint,30,opt,name=readers,proto3" json:"readers,omitempty"`                                                 // the clients that a shared GET is made for; zero if it isn't shared. Units and shed are for each
 	Noticed            bool                   `protobuf:"varint,31,opt,name=noticed,proto3" json:"noticed,omitempty"`                                                 // a Notice of it has been sent, so it is no news of its key
 	Timed              bool                   `protobuf:"varint,40,opt,name=timed,proto3" json:"timed,omitempty"`                                                     // the reply is to say where the time went
@@ -574,6 +575,13 @@ func (x *Request) GetUnreachableReplica() uint64 {
 		return x.UnreachableReplica
 	}
 	return 0
+}
+
+func (x *Request) GetOnlyBadLink() bool {
+	if x != nil {
+		return x.OnlyBadLink
+	}
+	return false
 }
 
 func (x *Request) GetReaders() uint32 {
@@ -911,7 +919,7 @@ const file_request_proto_rawDesc = "" +
 	"\bstamp_ns\x18\a \x01(\x03R\astampNs\x12\x1f\n" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
 	"latenessNs\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\x9e\x05\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xc2\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -936,7 +944,8 @@ const file_request_proto_rawDesc = "" +
 	"\x04heat\x18\r \x01(\x02R\x04heat\x12\x12\n" +
 	"\x04shed\x18\x15 \x01(\x02R\x04shed\x12-\n" +
 	"\x12leader_unreachable\x18\x0e \x01(\bR\x11leaderUnreachable\x12/\n" +
-	"\x13unreachable_replica\x182 \x01(\x04R\x12unreachableReplica\x12\x18\n" +
+	"\x13unreachable_replica\x182 \x01(\x04R\x12unreachableReplica\x12\"\n" +
+	"\ronly_bad_link\x183 \x01(\bR\vonlyBadLink\x12\x18\n" +
 	"\areaders\x18\x1e \x01(\rR\areaders\x12\x18\n" +
 	"\anoticed\x18\x1f \x01(\bR\anoticed\x12\x14\n" +
 	"\x05timed\x18( \x01(\bR\x05timed\":\n" +

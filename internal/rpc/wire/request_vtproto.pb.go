@@ -131,6 +131,7 @@ func (m *Request) CloneVT() *Request {
 	r.Shed = m.Shed
 	r.LeaderUnreachable = m.LeaderUnreachable
 	r.UnreachableReplica = m.UnreachableReplica
+	r.OnlyBadLink = m.OnlyBadLink
 	r.Readers = m.Readers
 	r.Noticed = m.Noticed
 	r.Timed = m.Timed
@@ -465,6 +466,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.UnreachableReplica != that.UnreachableReplica {
+		return false
+	}
+	if this.OnlyBadLink != that.OnlyBadLink {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -858,6 +862,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OnlyBadLink {
+		i--
+		if m.OnlyBadLink {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.UnreachableReplica != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreachableReplica))
@@ -1435,6 +1451,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.UnreachableReplica != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreachableReplica))
+	}
+	if m.OnlyBadLink {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2526,6 +2545,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyBadLink", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyBadLink = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

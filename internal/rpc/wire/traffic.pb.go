@@ -326,6 +326,7 @@ type MemberReport struct {
 	SpanMs        int64                  `protobuf:"varint,3,opt,name=span_ms,json=spanMs,proto3" json:"span_ms,omitempty"` // that the traffic was counted over
 	Traffic       *Traffic               `protobuf:"bytes,4,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	OutOfReach    []string               `protobuf:"bytes,20,rep,name=out_of_reach,json=outOfReach,proto3" json:"out_of_reach,omitempty"` // the nodes that a router has had relieved of leaders, and still can't use
+	BadLinks      []string               `protobuf:"bytes,21,rep,name=bad_links,json=badLinks,proto3" json:"bad_links,omitempty"`         // those of them that do answer it, but over a bad link
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,6 +392,13 @@ func (x *MemberReport) GetTraffic() *Traffic {
 func (x *MemberReport) GetOutOfReach() []string {
 	if x != nil {
 		return x.OutOfReach
+	}
+	return nil
+}
+
+func (x *MemberReport) GetBadLinks() []string {
+	if x != nil {
+		return x.BadLinks
 	}
 	return nil
 }
@@ -812,14 +820,15 @@ const file_traffic_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1a\n" +
 	"\brequests\x18\x04 \x01(\x01R\brequests\x12\x18\n" +
-	"\arefused\x18\x05 \x01(\x01R\arefused\"\xc3\x01\n" +
+	"\arefused\x18\x05 \x01(\x01R\arefused\"\xe0\x01\n" +
 	"\fMemberReport\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.heatsink.v1.ProcessR\x06member\x12\x1a\n" +
 	"\bstopping\x18\x02 \x01(\bR\bstopping\x12\x17\n" +
 	"\aspan_ms\x18\x03 \x01(\x03R\x06spanMs\x12.\n" +
 	"\atraffic\x18\x04 \x01(\v2\x14.heatsink.v1.TrafficR\atraffic\x12 \n" +
 	"\fout_of_reach\x18\x14 \x03(\tR\n" +
-	"outOfReach\"\xd4\x01\n" +
+	"outOfReach\x12\x1b\n" +
+	"\tbad_links\x18\x15 \x03(\tR\bbadLinks\"\xd4\x01\n" +
 	"\aProcess\x12-\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x19.heatsink.v1.Process.RoleR\x04role\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x18\n" +

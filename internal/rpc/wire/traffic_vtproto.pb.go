@@ -114,6 +114,11 @@ func (m *MemberReport) CloneVT() *MemberReport {
 		copy(tmpContainer, rhs)
 		r.OutOfReach = tmpContainer
 	}
+	if rhs := m.BadLinks; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.BadLinks = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -403,6 +408,15 @@ func (this *MemberReport) EqualVT(that *MemberReport) bool {
 	}
 	for i, vx := range this.OutOfReach {
 		vy := that.OutOfReach[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.BadLinks) != len(that.BadLinks) {
+		return false
+	}
+	for i, vx := range this.BadLinks {
+		vy := that.BadLinks[i]
 		if vx != vy {
 			return false
 		}
@@ -829,6 +843,17 @@ func (m *MemberReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.BadLinks) > 0 {
+		for iNdEx := len(m.BadLinks) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.BadLinks[iNdEx])
+			copy(dAtA[i:], m.BadLinks[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BadLinks[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xaa
+		}
 	}
 	if len(m.OutOfReach) > 0 {
 		for iNdEx := len(m.OutOfReach) - 1; iNdEx >= 0; iNdEx-- {
@@ -1327,6 +1352,12 @@ func (m *MemberReport) SizeVT() (n int) {
 	}
 	if len(m.OutOfReach) > 0 {
 		for _, s := range m.OutOfReach {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.BadLinks) > 0 {
+		for _, s := range m.BadLinks {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2122,6 +2153,38 @@ func (m *MemberReport) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.OutOfReach = append(m.OutOfReach, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BadLinks", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BadLinks = append(m.BadLinks, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
