@@ -3,7 +3,9 @@ package terminal
 import (
 	"strings"
 	"testing"
+	"testing/synctest"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -23,4 +25,18 @@ func TestNodesAreFoundThroughAControlThatWasWaitingToo(t *testing.T) {
 	if got := out.String(); err != nil || !strings.Contains(got, "stranded was waiting") || !strings.Contains(got, "3 processes") {
 		t.Errorf("%v, after %q", err, got)
 	}
+}
+
+// Only an elected control process knows every node. A script sees the exit status, and not the warning.
+func TestTrustDisksFailsIfItMayHaveMissedNodes(t *testing.T) {
+	if knownbug.Fails(t, "H20") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		var out strings.Builder
+		neverElected := func(string) (*wire.DiskTrusted, error) { return &wire.DiskTrusted{AskAgain: true}, nil }
+		if err := trustAll(t.Context(), &out, []string{"control"}, neverElected); err == nil {
+			t.Errorf("it succeeded, after %q", out.String())
+		}
+	})
 }
