@@ -9,6 +9,7 @@ import (
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	. "heatsink/internal/lab/e2etest"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/lab/relay"
 	"heatsink/internal/lab/workload"
 )
@@ -86,5 +87,31 @@ func TestAProcessThatHandedOverTakesTheJobBackIfNoOtherIsInReach(t *testing.T) {
 		if err := workload.Until(ctx, func() error { return rig.Operator.Call(ctx, client.Dynamo+"ListTables", Fields{}, nil) }); err != nil {
 			t.Fatalf("40 s into cut %d: %v", i+1, err)
 		}
+	}
+}
+
+// Too few miss the elected process for it to hand over, and the other two, which this router reaches, pass no calls on.
+func TestOneRouterIsServedThoughItAloneCannotReachTheElectedProcess(t *testing.T) {
+	if knownbug.FailsSlowly(t, "H12") {
+		return
+	}
+	if !relay.Supported {
+		t.Skip("links can't be cut here")
+	}
+	rig := Start(t, cluster.Config{Controls: 3, Routers: 3, Ceiling: RoomyCeiling}, Roomy)
+	ms := rig.Machines
+	var described struct{ Elected string }
+	Check(t, rig.Operator.Call(Patiently(t), client.Operator+"DescribeCluster", struct{}{}, &described))
+	manifest := ms.Manifest()
+	throughFirst := client.New(manifest.Endpoints()[:1], manifest.AccessKey, manifest.SecretKey)
+	defer throughFirst.Close()
+	Check(t, throughFirst.Call(Patiently(t), client.Dynamo+"ListTables", Fields{}, nil))
+
+	ms.Separate([]*cluster.Member{ms.MemberAt(described.Elected)}, ms.Members(cluster.Router)[:1])
+	defer ms.Heal()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	if err := workload.Until(ctx, func() error { return throughFirst.Call(ctx, client.Dynamo+"ListTables", Fields{}, nil) }); err != nil {
+		t.Errorf("it reaches two of three control processes, and after 30 s: %v", err)
 	}
 }

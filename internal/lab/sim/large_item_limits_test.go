@@ -9,7 +9,7 @@ import (
 	"heatsink/internal/lab/knownbug"
 )
 
-// The brief's 110% has no exception for large items. Each of these items fits in ten seconds of its budget.
+// The 110% has no exception for large items. Each of these items fits in ten seconds of its budget.
 func TestLargeItemsStayWithin110PercentOfTheBudget(t *testing.T) {
 	if knownbug.Fails(t, "F4") {
 		return
