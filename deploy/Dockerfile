@@ -1,5 +1,5 @@
 # From the top of the repository:
-#   docker build -f deploy/Dockerfile --build-arg VERSION=v0.2.0 -t heatsink:v0.2.0 .
+#   docker build -f deploy/Dockerfile --build-arg VERSION=dev -t heatsink:dev .
 FROM --platform=$BUILDPLATFORM golang:1.26 AS build
 ARG VERSION=devel
 ARG TARGETARCH

@@ -78,3 +78,97 @@ wrong answers don't suffer from that. Latencies do.
 - [backlogs](backlogs.md): why bystanders were refused in the seconds after an outage, and the checks that changed
 - [simulating-what-ships](simulating-what-ships.md): the real routers and controller in the simulation, bystanders checked there, and what that found
 - [excuses](excuses.md): two seeds, a skipped test and a lenient torture, traced and mended
+
+## Bugs
+
+One page for each bug that was found after 0.2: how it showed, its cause, what was done and what that cost, and its tests. The [known issues](../README.md#known-issues) say how to avoid those that are open.
+
+**Lost data and wrong answers**
+
+| | what happened | state |
+|---|---|---|
+| [D1](bug-d1-logged-split-deleted.md) | a replica that had logged a split deleted the last copy of acknowledged writes | fixed |
+| [D2](bug-d2-passing-io-error.md) | one passing I/O error threw a sound store away, and on two nodes the table with it | fixed |
+| [D3](bug-d3-a-late-change-takes-effect-again.md) | a late `DeleteTable` deleted the next table of that name, and late updates undid later ones | **partly open** |
+| [D4](bug-d4-check-passed-with-a-majority-in-one-zone.md) | `status --check` passed while one zone held a partition's majority, and an emptied node looked ready to Kubernetes | fixed |
+| [D5](bug-d5-a-corrupt-catalog-spreads.md) | one corrupt copy of the catalog replaced the good ones in a rolling reboot | fixed |
+| [D6](bug-d6-old-disk-beside-a-lost-voter.md) | after any earlier `declare-lost`, one old disk rolled a partition back for good | fixed |
+| [D7](bug-d7-a-founder-takes-the-catalog-back.md) | a founder of the catalog that was done without took it back | fixed |
+| [D8](bug-d8-clocks-jump.md) | a jump of the nodes' clocks deleted live items, or kept expired ones for ever | **partly open** |
+| [D9](bug-d9-forgetful-voters.md) | a former member's old disk vouched for a member's, and strong reads were stale | fixed |
+| [D10](bug-d10-a-late-copy-of-a-write.md) | a late copy of a write applied again, after a late retry or on a table that had taken its table's name | **partly open** |
+| [D11](bug-d11-set-aside-whole-node.md) | a node's store that had lost one empty file had its tables deleted, and a power cut could pass for damage | fixed |
+| [D11](bug-d11-the-only-copy-control.md) | control replaced the only copy of the catalog with an empty one | fixed |
+| [D12](bug-d12-not-unicode.md) | keys with half a surrogate pair, or bad UTF-8, overwrote each other | fixed |
+| [D13](bug-d13-rejected-batch.md) | a batch that was "rejected" had written items, and a retry could call a written item unprocessed | fixed |
+| [D14](bug-d14-a-write-without-a-signed-id.md) | a captured write whose ID wasn't signed applied once for each copy | fixed |
+| [D15](bug-d15-operator-calls-and-a-new-table.md) | operator calls said that an `ACTIVE` table had been deleted | fixed |
+| [D16](bug-d16-a-deleted-backup.md) | a deleted backup could be listed again, and a restore could start from one | fixed |
+| [D17](bug-d17-false-witnesses.md) | a mark that was left behind, or an empty node at a dead one's address, let an old disk answer | fixed |
+| [D18](bug-d18-going-back-to-0-2.md) | 0.2 opened this release's folders, and would have ignored what it couldn't read | fixed |
+
+**Hangs, crashes, and majorities that don't serve**
+
+| | what happened | state |
+|---|---|---|
+| [H1](bug-h1-pieces-refuse-each-other.md) | with one node of three lost, two pieces of a split refused each other's snapshots for ever | fixed |
+| [H2](bug-h2-joint-configuration-has-no-leader.md) | a repair that had just entered its joint configuration never elected a leader | fixed |
+| [H3](bug-h3-merge-never-ends.md) | a merge never ended once a member had made a range tombstone of it | fixed |
+| [H4](bug-h4-piece-waits-for-its-parent.md) | a piece with a majority waited for its parent's | **partly open** |
+| [H5](bug-h5-read-outlives-its-data.md) | a read that was under way when its replica yielded ended the process | fixed |
+| [H6](bug-h6-long-pause.md) | after a pause of five minutes a router never answered some requests, and could lose a node for good | fixed |
+| [H7](bug-h7-two-disks-fill-in-turn.md) | two disks that filled in turn stopped a partition with all three nodes up | fixed |
+| [H8](bug-h8-full-disk-and-a-crash.md) | one disk below its reserve and one crash left no reads and no repair | **partly open** |
+| [H9](bug-h9-memory.md) | a released node took 2.6 times its cache under reads, and any node takes several times in a catch-up | **partly open** |
+| [H10](bug-h10-a-flipped-bit-control.md) | one flipped bit put a control process in a crash loop | fixed |
+| [H10](bug-h10-files-without-checksums-node.md) | a flipped bit in a file without a checksum stopped every start of a node | fixed |
+| [H11](bug-h11-hung-backup-folder.md) | a backup folder that hung took all of control down | fixed |
+| [H12](bug-h12-elected-and-out-of-reach.md) | an elected control process that only its peers could reach was never replaced | **partly open** |
+| [H13](bug-h13-proof-does-not-count-for-a-piece.md) | a node with its proof waited for a dead peer, for a piece that came by snapshot | fixed |
+| [H14](bug-h14-no-tokens-for-a-lone-majority.md) | a partition with a majority gets no tokens while the rest of its table has none | **open** |
+| [H15](bug-h15-moved-table.md) | with control down, a router couldn't find a table that had moved | **partly open** |
+| [H16](bug-h16-three-of-five.md) | three of five control processes never served | fixed |
+| [H17](bug-h17-no-room-to-recover.md) | a store that was set aside took the room for its refill, and the ballast was too small to delete a table | fixed |
+| [H18](bug-h18-useless-leaders.md) | a leader that couldn't do its job was kept, or was given the job again | **partly open** |
+| [H19](bug-h19-wait-for-a-key.md) | a large request to a starting router was answered after 5.5 s | fixed |
+| [H20](bug-h20-failure-passes-for-success.md) | a failing backup goes unseen, the systemd units can't write a backup folder, and `trust-disks` exits 0 though it may have missed nodes | **open** |
+
+**Security**
+
+| | what happened | state |
+|---|---|---|
+| [S1](bug-s1-a-guest-fills-the-catalog.md) | a limited access key could fill the catalog, and stop control for good | fixed |
+| [S2](bug-s2-a-captured-call-made-a-key.md) | a captured `CreateAccessKey` gave its sender a new administrator's secret | fixed |
+| [S3](bug-s3-strangers-pages.md) | strangers stopped a router by asking for the console's files | fixed |
+| [S4](bug-s4-costly-expressions.md) | one valid `contains`, or a long filter, took 20 s of a node or a router | fixed |
+| [S5](bug-s5-calls-not-for-items.md) | nothing bounded a key's calls that aren't for items, and they exhausted control or a router | fixed |
+| [S6](bug-s6-responses-and-replays.md) | responses were made outside the router's budget of memory, and replays of a large result were nearly free | fixed |
+| [S7](bug-s7-partitions-of-deleted-tables.md) | a key that is limited to 500 partitions can put 39,000 replicas on a node | **open** |
+| [S8](bug-s8-handshakes-and-forged-bodies.md) | nothing bounded the CPU of strangers' TLS handshakes, or of bodies sent under a known key's ID | fixed |
+
+**Bystanders, budgets and overload**
+
+| | what happened | state |
+|---|---|---|
+| [F1](bug-f1-crowd-fills-the-links.md) | when a surge on hundreds of keys filled the links, half of the bystanders were refused for as long as it lasted | **partly open** |
+| [F2](bug-f2-standing-for-good.md) | after a short overload, a table at a third of its budget was refused for good | fixed |
+| [F3](bug-f3-keys-hot-in-ticks.md) | hot keys that came in ticks were never found, and a third of the bystanders were refused | fixed |
+| [F4](bug-f4-large-items-pass-the-budget.md) | large items take a table past 110% of its budget, and a partition past its ceiling | **open** |
+| [F5](bug-f5-debts.md) | a hot key's debt takes bystanders' tokens, and a debt that was repaid returns with the next leader | **open** |
+| [F6](bug-f6-players-who-join.md) | players who join during a surge, or on a late network, are taken for hot | **partly open** |
+| [F7](bug-f7-waits-shut-the-window.md) | one table's wait for tokens shut a node to other tables, if the network was at all late | fixed |
+| [F8](bug-f8-scans-split.md) | scans split a partition again and again, and so put their table over its budget | fixed |
+| [F9](bug-f9-bystanders-that-wait.md) | now and then a bystander waits for seconds, or is refused | **open** |
+| [F10](bug-f10-hot-keys-wait.md) | hot keys hold their clients' connections for seconds before they are refused | **open** |
+| [F11](bug-f11-a-delay-that-fills-nothing.md) | a delay that fills nothing gets half to three quarters of all requests refused | **open** |
+| [F12](bug-f12-slow-recovery.md) | after an overload, service can take over 15 s to return for good | **open** |
+| [F13](bug-f13-slowed-neighbours.md) | a surge slows bystanders up to twice, and another table's batches 13 times | **open** |
+| [F14](bug-f14-full-size.md) | the store collapsed at production's size, and the cure has been run only on 72 nodes | **open** |
+| [F15](bug-f15-onset-of-a-plateau.md) | the onset of an overload of the network can cause elections, and leave writes in doubt | **open** |
+
+**Tools**
+
+| | what happened | state |
+|---|---|---|
+| [checker](bug-checker-drowned-in-reads-of-absence.md) | the check of linearizability ran out of time on a history that was right | fixed |
+| [ports](bug-dev-lost-its-ports.md) | a `dev` cluster that had stopped could lose its ports, and then not resume | fixed |

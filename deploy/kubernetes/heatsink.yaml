@@ -1,5 +1,6 @@
 # Three control processes, six nodes and two routers. This has not been run on a cluster.
-# docs/operations.md, "Containers and Kubernetes", has the commands that come before it.
+# Build the image from this source, with deploy/Dockerfile: 0.2 has neither /replicatedz nor --private-network.
+# docs/operations.md, "Releases, containers and Kubernetes", has the commands that come before it.
 apiVersion: v1
 kind: ConfigMap
 metadata: {name: heatsink}
@@ -44,7 +45,7 @@ spec:
         - {topologyKey: topology.kubernetes.io/zone, maxSkew: 1, whenUnsatisfiable: DoNotSchedule, labelSelector: {matchLabels: {app: heatsink, role: control}}}
       containers:
         - name: control
-          image: heatsink:v0.2.0
+          image: heatsink:dev
           args: [control]
           envFrom: [{configMapRef: {name: heatsink}}]
           env:
@@ -105,7 +106,7 @@ spec:
         - {topologyKey: topology.kubernetes.io/zone, maxSkew: 1, whenUnsatisfiable: DoNotSchedule, labelSelector: {matchLabels: {app: heatsink, role: node}}}
       containers:
         - name: node
-          image: heatsink:v0.2.0
+          image: heatsink:dev
           args: [node]
           envFrom: [{configMapRef: {name: heatsink}}]
           env:
@@ -164,7 +165,7 @@ spec:
         - {topologyKey: topology.kubernetes.io/zone, maxSkew: 1, whenUnsatisfiable: DoNotSchedule, labelSelector: {matchLabels: {app: heatsink, role: router}}}
       containers:
         - name: router
-          image: heatsink:v0.2.0
+          image: heatsink:dev
           args: [router]
           envFrom: [{configMapRef: {name: heatsink}}]
           env:

@@ -1,0 +1,56 @@
+package internal
+
+import (
+	"slices"
+	"strings"
+	"testing"
+)
+
+const label = `([A-Z]\d+)`
+
+// knownIssues returns the items of the README's list. Each links its labels to the journal, and names its tests.
+func knownIssues(t *testing.T) []string {
+	_, section, _ := strings.Cut(read(t, "README.md")["README.md"], "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	return strings.Split(section, "\n- ")
+}
+
+func labelsOf(issue string) []string { return matches(`\[`+label+`\]\(journal/`, issue) }
+
+// marks returns the bugs that each test is marked for. Those of the simulation's seeds are under knownSeeds.
+func marks(t *testing.T) map[string][]string {
+	bugs := map[string][]string{}
+	for _, source := range read(t, "_test.go") {
+		for _, function := range strings.Split(source, "\nfunc ")[1:] {
+			name, _, _ := strings.Cut(function, "(")
+			bugs[name] = append(bugs[name], matches(`knownbug\.Fails\w*\(t, "`+label+`"\)`, function)...)
+		}
+		for _, seeds := range matches(`(?s)\nvar knownSeeds = (.*?)}\n\n`, source) {
+			bugs["knownSeeds"] = matches(`"`+label+`"`, seeds)
+		}
+	}
+	return bugs
+}
+
+func TestEveryMarkedBugIsAKnownIssue(t *testing.T) {
+	listed := labelsOf(strings.Join(knownIssues(t), "\n"))
+	for test, bugs := range marks(t) {
+		for _, bug := range bugs {
+			if !slices.Contains(listed, bug) {
+				t.Errorf("%s is marked for %s, which isn't among the README's known issues", test, bug)
+			}
+		}
+	}
+}
+
+func TestTheTestsOfKnownIssuesAreMarked(t *testing.T) {
+	marked := marks(t)
+	for _, issue := range knownIssues(t) {
+		labels := labelsOf(issue)
+		for _, test := range matches("`(Test[A-Z]\\w+)`", issue) {
+			if !slices.ContainsFunc(marked[test], func(bug string) bool { return slices.Contains(labels, bug) }) {
+				t.Errorf("the README's known issues name %s for %v, but it is marked for %v", test, labels, marked[test])
+			}
+		}
+	}
+}

@@ -1,0 +1,12 @@
+# F14: the store collapsed at production's size, and the cure has been run only on 72 nodes
+
+This bug is open, in that nobody knows whether it is still there.
+
+**How it showed.** With 600 nodes and 200 routers, at a third of the load and with no fault, [the store collapsed](../docs/scale.md#what-gave-way) and stayed down. It gave no wrong answer.
+
+**Cause.** The machines couldn't pass all the packets. Lateness then made the store send more: it gave up nodes that were only slow, looked for new leaders, and asked again.
+
+**What was tried.** [Lateness now reduces traffic](lateness.md), and a request takes [fewer packets](packets.md). On 72 nodes and 108 routers, where 0.2 had collapsed at 31,000 requests a second, the store served 42,000 and recovered from overload.
+That was at `0378abd`. The transport, the window and the choice of leaders have changed since, and the full size has not been run again.
+
+**Test.** None, since it takes hundreds of machines. `heatsink bench fleet` is the way to run it.
