@@ -100,7 +100,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D11](bug-d11-set-aside-whole-node.md) | a node's store that had lost one empty file had its tables deleted, and a power cut could pass for damage | fixed |
 | [D11](bug-d11-the-only-copy-control.md) | control replaced the only copy of the catalog with an empty one | fixed |
 | [D12](bug-d12-not-unicode.md) | keys with half a surrogate pair, or bad UTF-8, overwrote each other | fixed |
-| [D13](bug-d13-rejected-batch.md) | a batch that was "rejected" had written items, and a retry could call a written item unprocessed | fixed |
+| [D13](bug-d13-rejected-batch.md) | a batch that was "rejected" had written items, and a retry could call a written item unprocessed | **partly open** |
 | [D14](bug-d14-a-write-without-a-signed-id.md) | a captured write whose ID wasn't signed applied once for each copy | fixed |
 | [D15](bug-d15-operator-calls-and-a-new-table.md) | operator calls said that an `ACTIVE` table had been deleted | fixed |
 | [D16](bug-d16-a-deleted-backup.md) | a deleted backup could be listed again, and a restore could start from one | fixed |
@@ -141,10 +141,10 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [S2](bug-s2-a-captured-call-made-a-key.md) | a captured `CreateAccessKey` gave its sender a new administrator's secret | fixed |
 | [S3](bug-s3-strangers-pages.md) | strangers stopped a router by asking for the console's files | fixed |
 | [S4](bug-s4-costly-expressions.md) | one valid `contains`, or a long filter, took 20 s of a node or a router | fixed |
-| [S5](bug-s5-calls-not-for-items.md) | nothing bounded a key's calls that aren't for items, and they exhausted control or a router | fixed |
+| [S5](bug-s5-calls-not-for-items.md) | nothing bounded a key's calls that aren't for items, and they exhausted control or a router | **partly open** |
 | [S6](bug-s6-responses-and-replays.md) | responses were made outside the router's budget of memory, and replays of a large result were nearly free | fixed |
 | [S7](bug-s7-partitions-of-deleted-tables.md) | a key that is limited to 500 partitions can put 39,000 replicas on a node | **open** |
-| [S8](bug-s8-handshakes-and-forged-bodies.md) | nothing bounded the CPU of strangers' TLS handshakes, or of bodies sent under a known key's ID | fixed |
+| [S8](bug-s8-handshakes-and-forged-bodies.md) | nothing bounded the CPU of strangers' TLS handshakes, or of bodies sent under a known key's ID | **partly open** |
 
 **Bystanders, budgets and overload**
 

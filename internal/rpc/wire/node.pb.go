@@ -1110,7 +1110,8 @@ type AdminOp struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Table      uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
 	Hash       uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
-	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"` // if not zero, the partition must be at this generation
+	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`                  // if not zero, the partition must be at this generation
+	VouchedTo  uint64                 `protobuf:"fixed64,70,opt,name=vouched_to,json=vouchedTo,proto3" json:"vouched_to,omitempty"` // with collect: the run of the node to which control vouches that the partition has no other voters
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*AdminOp_Create
@@ -1179,6 +1180,13 @@ func (x *AdminOp) GetHash() uint64 {
 func (x *AdminOp) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *AdminOp) GetVouchedTo() uint64 {
+	if x != nil {
+		return x.VouchedTo
 	}
 	return 0
 }
@@ -2098,7 +2106,8 @@ func (x *NodeReport) GetAsksIfReplicated() bool {
 
 type NodeReportAck struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
-	Replicated       bool                   `protobuf:"varint,91,opt,name=replicated,proto3" json:"replicated,omitempty"` // every partition that names the node has been healthy since it began to ask
+	RefillsToBegin   bool                   `protobuf:"varint,92,opt,name=refills_to_begin,json=refillsToBegin,proto3" json:"refills_to_begin,omitempty"` // its store has just taken the place of another, and some partition has yet to begin replacing what that held
+	Replicated       bool                   `protobuf:"varint,91,opt,name=replicated,proto3" json:"replicated,omitempty"`                                 // every partition that names the node has been healthy since it began to ask
 	WantFull         bool                   `protobuf:"varint,1,opt,name=want_full,json=wantFull,proto3" json:"want_full,omitempty"`
 	SetAsideUnneeded bool                   `protobuf:"varint,71,opt,name=set_aside_unneeded,json=setAsideUnneeded,proto3" json:"set_aside_unneeded,omitempty"` // all that the node's earlier stores held is safe on other nodes
 	LostStores       []uint64               `protobuf:"fixed64,2,rep,packed,name=lost_stores,json=lostStores,proto3" json:"lost_stores,omitempty"`              // declared lost for good by an operator; nobody waits for their responses
@@ -2138,6 +2147,13 @@ func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
 // Deprecated: Use NodeReportAck.ProtoReflect.Descriptor instead.
 func (*NodeReportAck) Descriptor() ([]byte, []int) {
 	return file_node_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *NodeReportAck) GetRefillsToBegin() bool {
+	if x != nil {
+		return x.RefillsToBegin
+	}
+	return false
 }
 
 func (x *NodeReportAck) GetReplicated() bool {
@@ -2289,13 +2305,15 @@ const file_node_proto_rawDesc = "" +
 	"\fAdminRequest\x12&\n" +
 	"\x03ops\x18\x01 \x03(\v2\x14.heatsink.v1.AdminOpR\x03ops\"C\n" +
 	"\rAdminResponse\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.heatsink.v1.AdminResultR\aresults\"\xac\x06\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.heatsink.v1.AdminResultR\aresults\"\xcb\x06\n" +
 	"\aAdminOp\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\x124\n" +
+	"generation\x12\x1d\n" +
+	"\n" +
+	"vouched_to\x18F \x01(\x06R\tvouchedTo\x124\n" +
 	"\x06create\x18\x04 \x01(\v2\x1a.heatsink.v1.CreateReplicaH\x00R\x06create\x125\n" +
 	"\tconfigure\x18\x05 \x01(\v2\x15.heatsink.v1.SettingsH\x00R\tconfigure\x12*\n" +
 	"\x05split\x18\x06 \x01(\v2\x12.heatsink.v1.EmptyH\x00R\x05split\x12.\n" +
@@ -2394,8 +2412,9 @@ const file_node_proto_rawDesc = "" +
 	"\x12asks_if_replicated\x18[ \x01(\bR\x10asksIfReplicated\x1a>\n" +
 	"\x10DirectoriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xba\x02\n" +
-	"\rNodeReportAck\x12\x1e\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe4\x02\n" +
+	"\rNodeReportAck\x12(\n" +
+	"\x10refills_to_begin\x18\\ \x01(\bR\x0erefillsToBegin\x12\x1e\n" +
 	"\n" +
 	"replicated\x18[ \x01(\bR\n" +
 	"replicated\x12\x1b\n" +
