@@ -77,6 +77,7 @@ type node struct {
 	traffic          int // of the moves that it sends or receives
 	congestion       congestion
 	outOfReachUntil  time.Duration // by some router's word
+	badLinkUntil     time.Duration // likewise
 	filledAt         float64       // its bulk when it last became Full
 	overfilledUntil  time.Duration // for how long that is held against it
 	leaderImbalance  imbalance
