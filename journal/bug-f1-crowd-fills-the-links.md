@@ -49,3 +49,13 @@ In that run no refusal of a hot key took over 500 ms. In one before the [change 
 
 **Tests.** `TestHotKeysPayFirstWhenASurgeOnHundredsOfKeysFillsTheLinks`, `TestACrowdOfHotKeysThatFillsTheLinksIsRefusedFirst`, `TestQuietTablesKeepTheirTurnsBeforeFullLinks`, `TestHotKeysThatFillTheNetworkRefuseNoOtherKey`,
 `TestPlayersWhoReturnAreServedBesideACrowdOfHotKeysThatFillsTheLinks` and `TestTheKeysThatAskMostPayForAFullWindow`. `TestACrowdOfHotKeysIsServedOnANetworkThatIsOnlyLate` guards the other side.
+
+## Other seeds and shapes
+
+No key that comes once was refused, on two new seeds each of: 20 to 300 hot keys, 1, 3 and 12 routers, retries, keys that change every 4 s, and a surge with no ramp.
+
+**The fix caused a bug.** Ranked keys waited behind every table's ordinary requests. So beside another table's overload, a quiet table's keys at 3 a second lost 96 of 270 writes, where they had lost 33.
+Such a key now takes its table's turn in the ordinary line while that is being cut for others, and they lose 0 to 2. `TestAQuietTablesBusyKeysKeepItsTurnBesideAnotherTablesOverload` shows it.
+A table with a key at 10 a second and no baseline still loses many ([F6](bug-f6-players-who-join.md)).
+
+**Still open.** As a surge on 600 keys begins, 84 requests of returning players are refused and 246 wait for over a second: `TestNoBystanderSuffersAsACrowdOfHotKeysBeginsToFillTheLinks` is marked as expected to fail.

@@ -3,8 +3,11 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
+
+	"heatsink/internal/lab/knownbug"
 )
 
 // crowdScenario has budgets and ceilings that nothing reaches, and two quiet tables beside the first. Only the nodes' links can bind.
@@ -91,5 +94,54 @@ func TestPlayersWhoReturnAreServedBesideACrowdOfHotKeysThatFillsTheLinks(t *test
 		if asked, refused := crowdTally(r, class); refused*200 > asked {
 			t.Errorf("%d of %d were refused", refused, asked)
 		}
+	}
+}
+
+// Promise 9. Another table asks for twice what the links carry, and none of its keys comes twice. A quiet table's keys, at 3 a second, begin meanwhile.
+// So they have no baselines, and are ranked. That must not put them behind the other table's excess.
+func TestAQuietTablesBusyKeysKeepItsTurnBesideAnotherTablesOverload(t *testing.T) {
+	t.Parallel()
+	const joinAt, from, end = 2 * time.Second, 8 * time.Second, 18 * time.Second
+	s := Scenario{
+		Cluster:    Cluster{Nodes: 3, Routers: 3, Ceiling: 500, NodeLink: Link{Packets: 1e6, Bytes: 90_000}},
+		ReadBudget: 2000, WriteBudget: 2000, Partitions: 6, Neighbours: Neighbours{Tables: 1, Partitions: 12, Rate: 1800},
+		Traffic: Traffic{Duration: end},
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	script := s.Neighbours.arrivals(1, end)
+	for i := range 9 {
+		script = append(script, scriptedWrites(random, joinAt+time.Duration(i)*37*ms, end, 3, random.Uint64(), 1, Steady)...)
+	}
+	if asked, refused := scriptedTally(playScripted(s, script), Steady, from, end); refused*100 > asked {
+		t.Errorf("%d of their %d writes were refused", refused, asked)
+	}
+}
+
+// Promise 6. As the surge begins, and before its keys are found, nobody else may be refused or kept waiting for a second.
+func TestNoBystanderSuffersAsACrowdOfHotKeysBeginsToFillTheLinks(t *testing.T) {
+	if knownbug.Fails(t, "F1") {
+		return
+	}
+	t.Parallel()
+	r := Play(Scenario{
+		Cluster:    Cluster{Nodes: 3, Routers: 3, Ceiling: 500, NodeLink: Link{Packets: 1e6, Bytes: 90_000}},
+		ReadBudget: 2000, WriteBudget: 2000, Partitions: 16, Reshape: true,
+		Traffic: Traffic{
+			Duration: 14 * time.Second, Writes: 0.4, Cold: 300, Players: 1000, BurstShare: 0.2, BurstSize: 5,
+			SurgeAt: 6 * time.Second, Ramp: 2 * time.Second, Hot: 1400, HotKeys: 600,
+		},
+	})
+	var refused, slow int
+	for _, o := range r.Outcomes {
+		switch {
+		case o.Class == Hot:
+		case !o.Admitted:
+			refused++
+		case o.Decided-o.At > time.Second:
+			slow++
+		}
+	}
+	if refused+slow > 0 {
+		t.Errorf("%d bystanders were refused, and %d waited for over a second", refused, slow)
 	}
 }

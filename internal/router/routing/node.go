@@ -162,6 +162,7 @@ func (n *node) unqueued() (path, paced time.Duration) {
 
 // offer sends a call to its leader if the window has room. If not, a hot key's is refused, and any other waits.
 func (r *Router) offer(n *node, c *call) {
+	n.window.grantTurn(r.now, c)
 	switch size := n.windowSize(r.now); {
 	case n.admits(r.now, c, size):
 		r.transmit(n, c)
@@ -417,6 +418,7 @@ func (r *Router) review(n *node, s *Stream) {
 	expiry := n.nextReview + beat // the next review may be too late for these
 	refused, moved := n.window.sweep(r.now, n.link.Pace(), func(c *call) bool {
 		c.rank = r.shedder.Stamp(r.now, c.req) // its key may have turned out to be hot, or busy
+		n.window.grantTurn(r.now, c)
 		return c.hot() || c.deadline-targetDelay-lastTry <= expiry
 	})
 	for _, c := range refused {

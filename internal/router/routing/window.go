@@ -197,6 +197,19 @@ func (w *window) cuts(l wire.Line) bool {
 	return w.lines[l].stands || w.lines[wire.Line_ORDINARY].stands
 }
 
+// grantTurn makes a call that yields an ordinary one, if the ordinary line is being cut for other tables' sake and its own table has few calls there.
+// Busy keys yield to their own table's ordinary ones, but behind another table's overload they would get next to nothing.
+func (w *window) grantTurn(now time.Duration, c *call) {
+	l := &w.lines[wire.Line_ORDINARY]
+	if c.yields() && l.stands && now-l.refused < recovery {
+		own := l.calls.Queued(queue.Flow{ID: c.req.Table})
+		c.inTurn = c.inTurn || own < keptPlaces && 2*own < l.calls.Len()
+	}
+	if c.inTurn {
+		c.rank = heat.Rank{}
+	}
+}
+
 // mostNotices is how many of the calls that wait a batch may tell of, for this call to be one.
 //
 // While a line stands they are kept in proportion to what the link carries, since the excess has no bound. They must go on for keys
