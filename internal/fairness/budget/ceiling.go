@@ -64,6 +64,11 @@ func (c *Ceiling) Level(now time.Duration) float64 {
 	return max(0, min(1, 1+(c.tokens-c.Backlog.ordinary-c.grown())/c.depth()))
 }
 
+// Saved is how much of its rate the ceiling has in store.
+func (c *Ceiling) Saved(now time.Duration) time.Duration {
+	return time.Duration(c.Level(now) * float64(ceilingDepth))
+}
+
 func (c *Ceiling) downPayment(claim Claim) float64 { return min(claim.Units, c.depth()/2) }
 
 // Allows reports whether Take would keep the partition under its ceiling, and leave enough for cooler keys.

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"heatsink/internal/lab/knownbug"
 )
 
 // Promise 9. The load is within the limits and is served whole, until an overload of 6 s. It goes on unchanged after that.
@@ -61,5 +63,63 @@ func TestALimitThatHasStoodServesItsUsualLoadAgainBesideHotKeys(t *testing.T) {
 		if asked, refused := scriptedTally(r, Cold, to+10*time.Second, end); refused > 0 {
 			t.Errorf("%d of %d writes of %d units were refused from 10 s to %v after the overload", refused, asked, units, end-to)
 		}
+	}
+}
+
+// Promise 9. A table is sent twice its budget in ticks, and no key comes twice. It saves up between ticks, but stays over its budget.
+func TestAnOverloadThatComesInTicksIsRefusedAtOnce(t *testing.T) {
+	t.Parallel()
+	for _, tick := range []time.Duration{500 * ms, 600 * ms} {
+		if slow, asked := slowAnswersToTicks(tick); slow*100 > asked {
+			t.Errorf("with a tick of %v, %d of %d answers took over 250 ms", tick, slow, asked)
+		}
+	}
+}
+
+// The same, with ticks further apart. The queue is found to stand late, or is taken to have recovered from each.
+func TestAnOverloadThatComesInSlowTicksIsRefusedAtOnce(t *testing.T) {
+	if knownbug.Fails(t, "F2") {
+		return
+	}
+	t.Parallel()
+	for _, tick := range []time.Duration{750 * ms, 900 * ms, 2 * time.Second} {
+		if slow, asked := slowAnswersToTicks(tick); slow*100 > asked {
+			t.Errorf("with a tick of %v, %d of %d answers took over 250 ms", tick, slow, asked)
+		}
+	}
+}
+
+// slowAnswersToTicks sends a table twice its budget, and counts the answers from 10 s on.
+func slowAnswersToTicks(tick time.Duration) (slow, asked int) {
+	const budget, from, end = 100, 10 * time.Second, 25 * time.Second
+	random := rand.New(rand.NewPCG(1, 1))
+	var script []Request
+	for range int(2 * budget * tick.Seconds()) {
+		script = append(script, scriptedWrites(random, time.Duration(random.Int64N(int64(50*ms))), end, 1/tick.Seconds(), 0, 1, Cold)...)
+	}
+	return slowAnswers(playScripted(scriptedTable(budget, 4, end), script), from)
+}
+
+func slowAnswers(r *Record, from time.Duration) (slow, asked int) {
+	for _, o := range r.Outcomes {
+		if o.At >= from {
+			if asked++; o.Decided-o.At > 250*ms {
+				slow++
+			}
+		}
+	}
+	return slow, asked
+}
+
+// Promise 9. A small table stays at three times its budget. Too few requests wait on any one node for their queue to count as standing.
+func TestASmallTableThatStaysOverItsBudgetIsRefusedAtOnce(t *testing.T) {
+	if knownbug.Fails(t, "F2") {
+		return
+	}
+	t.Parallel()
+	const from, end = 10 * time.Second, 30 * time.Second
+	r := playScripted(scriptedTable(10, 4, end), scriptedWrites(rand.New(rand.NewPCG(1, 1)), 0, end, 30, 0, 1, Cold))
+	if slow, asked := slowAnswers(r, from); slow*100 > asked {
+		t.Errorf("%d of %d answers took over 250 ms", slow, asked)
 	}
 }
