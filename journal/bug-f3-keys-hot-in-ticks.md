@@ -14,3 +14,9 @@ When all keys are alike nobody is so modest, and nothing changes.
 **What is left.** Such keys are still not called hot, so their refusals say `table-budget` or `partition-ceiling`, and routers don't shed them. A bystander who asks for over a third as much as they do is refused with them.
 
 **Test.** `TestKeysThatAreHotInTicksRefuseNoBystander`.
+
+**Other shapes.** With 100 to 300 keys and 3 to 10 writes a tick, small bystanders lose up to 2% after the first 4 s, where they lost up to 45%. So the fix is not whole even for them.
+Steady keys still lose a quarter, though they have baselines, and writes of 16 KiB are all refused. `TestKeysThatAreHotInTicksRefuseNoSteadyKeyOrLargeItem` is marked as expected to fail.
+
+Bystanders with large items are also refused in the first 5 s of a smooth surge of large writes, with or without this fix. Their size makes suspects of them, so they wait among the keys of the surge (reasoned), which is F9.
+`TestASurgeOfLargeWritesRefusesNoBystanderWithALargeItem` is marked for it.

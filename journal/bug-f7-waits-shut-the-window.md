@@ -13,3 +13,6 @@ Having the node say which requests wait for tokens would be exact. It was not bu
 If the other tables send only eventual reads, or so little that nothing overtakes, the waiting requests count as before.
 
 **Test.** `TestOneTablesWaitForTokensShutsNoWindowOnAnother`.
+
+**Other shapes.** It holds for a neighbour at 100 or 300 a second, and a network up to 60 ms late. One at 20 a second still loses 5% to 11% of its requests, and one at 5 a second waits 1.8 s for a tenth of them.
+`TestOneTablesWaitForTokensShutsNoWindowOnAQuietOne` is marked as expected to fail.

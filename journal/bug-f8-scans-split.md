@@ -9,3 +9,6 @@
 **Cost** (reasoned). The segments of a parallel `Scan` that lie in one partition share its ceiling, and no longer get it split. `SplitPartition` does that by hand.
 
 **Test.** `TestScansThatAllStartAtOneHashDoNotSplitWithoutEnd`.
+
+`TestAPartitionThatIsHotWithQueriesSplits` guards the other side. `TestAPartitionThatIsHotWithTheSegmentsOfAScanSplits` shows the cost: it passed before the fix, and is marked as expected to fail.
+Counting the scans that start inside a partition would bring the bug back for any one segment that is repeated (reasoned).

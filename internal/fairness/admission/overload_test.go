@@ -201,7 +201,7 @@ func TestAKeyIsFoundHotWhileItsRequestsWaitAtRouters(t *testing.T) {
 	}
 	var cursor uint64
 	// It is ranked at the first review, just before it floods.
-	if hints := n.hints.Since(n.now, &cursor); len(hints) != 2 || hints[0].Line != wire.Line_MILDLY_HOT || hints[1].Hash != 1 || hints[1].Heat == 0 {
+	if hints := n.hints.Since(n.now, &cursor); len(hints) != 2 || hints[0].Hash != 1 || hints[0].Line != wire.Line_MILDLY_HOT || hints[1].Hash != 1 || hints[1].Heat == 0 {
 		t.Errorf("routers are told %v", hints)
 	}
 }

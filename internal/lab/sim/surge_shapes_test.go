@@ -133,3 +133,59 @@ func TestHotKeysThatFillTheNetworkRefuseNoOtherKey(t *testing.T) {
 		t.Errorf("%d of %d bystanders were refused, and %d of %d requests of other tables", own.Refused, own.Requests, others.Refused, others.Requests)
 	}
 }
+
+// Promises 6 and 9. As in TestOneTablesWaitForTokensShutsNoWindowOnAnother, but the other table sends too little to overtake those that wait.
+func TestOneTablesWaitForTokensShutsNoWindowOnAQuietOne(t *testing.T) {
+	if knownbug.Fails(t, "F7") {
+		return
+	}
+	t.Parallel()
+	const from, end = 10 * time.Second, 30 * time.Second
+	s := scriptedTable(2, 1, end)
+	s.Nodes, s.Routers, s.Neighbours = 3, 1, Neighbours{Tables: 1, Partitions: 3, Rate: 20}
+	s.Faults = []Fault{{Kind: Lag, At: time.Second, For: end, Delay: 30 * ms}}
+	script := append(s.Neighbours.arrivals(1, end), scriptedWrites(rand.New(rand.NewPCG(1, 1)), from, end, 4, 0, 1, Hot)...)
+	if asked, refused := scriptedTally(playScripted(s, script), Neighbour, from, end); refused > 0 {
+		t.Errorf("%d of the other table's %d requests were refused", refused, asked)
+	}
+}
+
+// Promise 6. Keys that are hot in ticks ask for three times the budget. Bystanders who ask for more than a unit or two are refused with them.
+func TestKeysThatAreHotInTicksRefuseNoSteadyKeyOrLargeItem(t *testing.T) {
+	if knownbug.Fails(t, "F3") {
+		return
+	}
+	t.Parallel()
+	const surgeAt, from, end = 6 * time.Second, 10 * time.Second, 22 * time.Second
+	random := rand.New(rand.NewPCG(1, 1))
+	script := scriptedWrites(random, 0, end, 2, 0, 16, Cold)
+	script = append(script, Traffic{Duration: end, Writes: 1, SteadyKeys: 6}.Arrivals(1)...)
+	for range 100 {
+		hash, phase := random.Uint64(), time.Duration(random.Int64N(int64(time.Second)))
+		for i := range 10 {
+			script = append(script, scriptedWrites(random, surgeAt+phase+time.Duration(i)*ms, end, 1, hash, 1, Hot)...)
+		}
+	}
+	r := playScripted(scriptedTable(300, 4, end), script)
+	for class, name := range map[Class]string{Cold: "writes of 16 KiB", Steady: "writes of steady keys"} {
+		if asked, refused := scriptedTally(r, class, from, end); refused > 0 {
+			t.Errorf("%d of %d %s were refused", refused, asked, name)
+		}
+	}
+}
+
+// Promise 6. A surge of large writes lands on 150 keys. Some bystanders' items are large too, and all together they ask for two thirds of the budget.
+func TestASurgeOfLargeWritesRefusesNoBystanderWithALargeItem(t *testing.T) {
+	if knownbug.Fails(t, "F9") {
+		return
+	}
+	t.Parallel()
+	s := scriptedTable(400, 4, 14*time.Second)
+	s.Traffic = Traffic{
+		Duration: 14 * time.Second, Writes: 1, Cold: 35, ColdUnits: []uint32{1, 1, 4, 24},
+		SurgeAt: 6 * time.Second, Ramp: time.Second, Hot: 1200, HotKeys: 150, HotUnits: 16,
+	}
+	if b := Play(s).Bystanders(); b.Refused > 0 {
+		t.Errorf("%d of %d bystanders were refused", b.Refused, b.Requests)
+	}
+}
