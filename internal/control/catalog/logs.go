@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -31,6 +32,7 @@ type log struct {
 	start       uint64          // the index of its latest snapshot
 	entries     []*raftpb.Entry // those after that
 	term, index uint64          // where it ends
+	applied     uint64          // the last entry that its database claims to have applied
 }
 
 // database returns the file that the entries apply to.
@@ -95,11 +97,22 @@ func (m *Member) discardLogs(e *etcd, term uint64) (err error) {
 // Otherwise the others did without it, perhaps on an operator's mistaken word, and it may have the only copy of a change.
 func (m *Member) discardLog(old, successor log) error {
 	founding := foundingOf(successor.term)
-	tookPart := foundingOf(old.term) < founding && m.pledges.highest.Load() >= founding
+	tookPart := foundingOf(old.term) < founding && m.pledges.highest.Load() >= founding && !fileutil.Exist(filepath.Join(old.dir, overruledFile))
 	if old.index == 0 || old.cluster == successor.cluster || tookPart {
 		return removeLog(old.dir)
 	}
 	return setAside(old.dir, overruledPrefix, "the catalog was founded anew without it")
+}
+
+// overruledFile, in a log's folder, says that the others have done without it, though its process has taken part in a founding since.
+const overruledFile = "overruled"
+
+// markOverruled leaves the logs in use, since they may yet be the best that there are.
+func markOverruled(root string) (err error) {
+	for _, dir := range logDirs(root) {
+		err = errors.Join(err, os.WriteFile(filepath.Join(dir, overruledFile), nil, 0o600), syncPath(dir))
+	}
+	return err
 }
 
 func setAside(dir, prefix, why string) error {
@@ -126,7 +139,7 @@ func readLog(dir string) (log, error) {
 	quiet, walDir := zap.NewNop(), datadir.ToWALDir(dir)
 	if !wal.Exist(walDir) {
 		// A database that can't be read may be all that a crash left of a first start.
-		if applied, _ := checkDatabase(datadir.ToBackendFileName(dir)); applied > 0 {
+		if db, _ := checkDatabase(datadir.ToBackendFileName(dir)); db.applied > 0 {
 			return log{}, errors.New("it has a database, and no log")
 		}
 		return log{dir: dir}, nil
@@ -153,9 +166,10 @@ func readLog(dir string) (log, error) {
 	var owner etcdserverpb.Metadata
 	err = errors.Join(err, proto.Unmarshal(metadata, &owner))
 	l.member, l.cluster = owner.GetNodeID(), owner.GetClusterID()
-	applied, damage := checkDatabase(l.database())
-	if damage == nil && applied < l.start {
-		damage = fmt.Errorf("its database ends at entry %d, and its log begins after entry %d", applied, l.start)
+	db, damage := checkDatabase(l.database())
+	if damage == nil && db.applied < l.start {
+		damage = fmt.Errorf("its database ends at entry %d, and its log begins after entry %d", db.applied, l.start)
 	}
-	return l, errors.Join(err, damage)
+	l.applied = db.applied
+	return l, errors.Join(err, cmp.Or(damage, db.check(l.entries)))
 }

@@ -142,7 +142,8 @@ func (m *Member) prove() (err error) {
 	if m.marker, dir, err = openMarker(m.cfg.Dir, m.cfg.Mark); err != nil || dir == "" {
 		return err
 	}
-	if last, err := readLog(dir); err == nil {
+	// On a database that claims to be ahead of its log, etcd would skip the entries that are to come.
+	if last, err := readLog(dir); err == nil && last.applied <= last.index {
 		m.proven = last
 		m.id.Store(last.member)
 		m.latest.Store(&dir)
@@ -291,7 +292,7 @@ func (m *Member) enter(ctx context.Context) (*etcd, error) {
 	m.standing.Store(&wire.CatalogStanding{
 		Controls: m.cfg.Controls, Spell: rand.Uint64() | 1,
 		LastTerm: best.term, LastIndex: best.index, TrustDisk: trusted, NoRoom: noRoom != nil, Damaged: damaged,
-		Proven: damaged == "" && m.isLatest(best.dir),
+		Proven: damaged == "" && m.isLatest(best.dir), LogMember: best.member, LogMembers: m.membersIn(best),
 	})
 	defer m.standing.Store(nil)
 	for before := (view)(nil); wait.For(ctx, lookEvery); {
@@ -340,13 +341,13 @@ func (m *Member) knock(ctx context.Context, leader int, pledged uint64) (*wire.C
 
 // found makes a new cluster on the best log of the view.
 func (m *Member) found(ctx context.Context, best log, v view) (*etcd, error) {
-	founding := v.nextFounding()
+	founding := max(v.nextFounding(), foundingAt(time.Now()))
 	// A third look, now that it is seen to have stopped, shuts out one that has since found room and outranks it.
 	v[m.self] = nil
 	if !m.look(ctx).sameSpells(v) {
 		return nil, errors.New("another process has moved meanwhile")
 	}
-	if err := m.gatherPledges(ctx, v, founding); err != nil {
+	if err := m.gatherPledges(ctx, v, founding, foundingOf(best.term)); err != nil {
 		return nil, err
 	}
 	slog.Info("catalog: founding the cluster on this process's log", "founding", founding, "term", best.term, "index", best.index)

@@ -59,6 +59,12 @@ func (s service) Verify(context.Context, *wire.Empty) (*wire.Empty, error) {
 }
 
 func (s service) Pledge(_ context.Context, request *wire.CatalogPledge) (*wire.Empty, error) {
+	// If this process had no part in the founding that the founder's log is of, its own logs were done without.
+	if standing := s.m.standing.Load(); waits(standing) && request.Base > max(s.m.pledges.highest.Load(), foundingOf(standing.LastTerm)) {
+		if err := markOverruled(s.m.cfg.Dir); err != nil {
+			return nil, err
+		}
+	}
 	return &wire.Empty{}, s.m.pledges.give(request.Founding, func() bool { return s.m.standing.Load().GetSpell() == request.Spell })
 }
 
@@ -154,7 +160,7 @@ func (m *Member) addStandIns(ctx context.Context, e *etcd, leaving int) error {
 		if slices.ContainsFunc(e.Server.Cluster().Members(), func(m *membership.Member) bool { return m.PeerURLs[0] == url }) {
 			continue
 		}
-		standIn := membership.Member{ID: types.ID(rand.Uint64() | 1), RaftAttributes: membership.RaftAttributes{PeerURLs: []string{url}}}
+		standIn := membership.Member{ID: newStandInID(), RaftAttributes: membership.RaftAttributes{PeerURLs: []string{url}}}
 		if _, err := e.Server.AddMember(ctx, standIn); err != nil {
 			return err
 		}

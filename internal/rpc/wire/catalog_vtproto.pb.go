@@ -33,15 +33,22 @@ func (m *CatalogStanding) CloneVT() *CatalogStanding {
 	r.TrustDisk = m.TrustDisk
 	r.NoRoom = m.NoRoom
 	r.Damaged = m.Damaged
+	r.LogMember = m.LogMember
 	r.LastFounding = m.LastFounding
 	r.Pledged = m.Pledged
 	r.Proven = m.Proven
 	r.Nodes = m.Nodes
 	r.Routers = m.Routers
+	r.Resting = m.Resting
 	if rhs := m.Controls; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Controls = tmpContainer
+	}
+	if rhs := m.LogMembers; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LogMembers = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -61,6 +68,7 @@ func (m *CatalogPledge) CloneVT() *CatalogPledge {
 	r := new(CatalogPledge)
 	r.Founding = m.Founding
 	r.Spell = m.Spell
+	r.Base = m.Base
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -418,6 +426,21 @@ func (this *CatalogStanding) EqualVT(that *CatalogStanding) bool {
 	if this.Routers != that.Routers {
 		return false
 	}
+	if this.Resting != that.Resting {
+		return false
+	}
+	if this.LogMember != that.LogMember {
+		return false
+	}
+	if len(this.LogMembers) != len(that.LogMembers) {
+		return false
+	}
+	for i, vx := range this.LogMembers {
+		vy := that.LogMembers[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -438,6 +461,9 @@ func (this *CatalogPledge) EqualVT(that *CatalogPledge) bool {
 		return false
 	}
 	if this.Spell != that.Spell {
+		return false
+	}
+	if this.Base != that.Base {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -896,6 +922,35 @@ func (m *CatalogStanding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LogMembers) > 0 {
+		for iNdEx := len(m.LogMembers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LogMembers[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LogMembers)*8))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
+	}
+	if m.LogMember != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LogMember))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf1
+	}
+	if m.Resting {
+		i--
+		if m.Resting {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Routers != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Routers))
 		i--
@@ -1026,6 +1081,11 @@ func (m *CatalogPledge) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Base != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Base))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Spell != 0 {
 		i -= 8
@@ -1851,6 +1911,15 @@ func (m *CatalogStanding) SizeVT() (n int) {
 	if m.Routers != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Routers))
 	}
+	if m.Resting {
+		n += 2
+	}
+	if m.LogMember != 0 {
+		n += 10
+	}
+	if len(m.LogMembers) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.LogMembers)*8)) + len(m.LogMembers)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1866,6 +1935,9 @@ func (m *CatalogPledge) SizeVT() (n int) {
 	}
 	if m.Spell != 0 {
 		n += 9
+	}
+	if m.Base != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Base))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2465,6 +2537,88 @@ func (m *CatalogStanding) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Resting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Resting = bool(v != 0)
+		case 30:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogMember", wireType)
+			}
+			m.LogMember = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LogMember = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 31:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.LogMembers = append(m.LogMembers, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.LogMembers) == 0 {
+					m.LogMembers = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.LogMembers = append(m.LogMembers, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogMembers", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2545,6 +2699,25 @@ func (m *CatalogPledge) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Spell = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Base", wireType)
+			}
+			m.Base = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Base |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

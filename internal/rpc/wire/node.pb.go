@@ -1110,7 +1110,8 @@ type AdminOp struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Table      uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
 	Hash       uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
-	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"` // if not zero, the partition must be at this generation
+	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`                  // if not zero, the partition must be at this generation
+	VouchedTo  uint64                 `protobuf:"fixed64,70,opt,name=vouched_to,json=vouchedTo,proto3" json:"vouched_to,omitempty"` // with collect: the run of the node to which control vouches that the partition has no other voters
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*AdminOp_Create
@@ -1179,6 +1180,13 @@ func (x *AdminOp) GetHash() uint64 {
 func (x *AdminOp) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *AdminOp) GetVouchedTo() uint64 {
+	if x != nil {
+		return x.VouchedTo
 	}
 	return 0
 }
@@ -1689,6 +1697,9 @@ type RecentWrites struct {
 	TooMany        bool                   `protobuf:"varint,4,opt,name=too_many,json=tooMany,proto3" json:"too_many,omitempty"` // to list
 	LatestSignedMs int64                  `protobuf:"varint,5,opt,name=latest_signed_ms,json=latestSignedMs,proto3" json:"latest_signed_ms,omitempty"`
 	AheadMs        uint32                 `protobuf:"varint,6,opt,name=ahead_ms,json=aheadMs,proto3" json:"ahead_ms,omitempty"` // the most that any was dated ahead
+	Fast           []uint32               `protobuf:"fixed32,7,rep,packed,name=fast,proto3" json:"fast,omitempty"`              // those that were dated over FastMs ahead, which are listed even if the rest are too many
+	TooManyFast    bool                   `protobuf:"varint,8,opt,name=too_many_fast,json=tooManyFast,proto3" json:"too_many_fast,omitempty"`
+	LatestOtherMs  int64                  `protobuf:"varint,9,opt,name=latest_other_ms,json=latestOtherMs,proto3" json:"latest_other_ms,omitempty"` // the latest date among the rest
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1761,6 +1772,27 @@ func (x *RecentWrites) GetLatestSignedMs() int64 {
 func (x *RecentWrites) GetAheadMs() uint32 {
 	if x != nil {
 		return x.AheadMs
+	}
+	return 0
+}
+
+func (x *RecentWrites) GetFast() []uint32 {
+	if x != nil {
+		return x.Fast
+	}
+	return nil
+}
+
+func (x *RecentWrites) GetTooManyFast() bool {
+	if x != nil {
+		return x.TooManyFast
+	}
+	return false
+}
+
+func (x *RecentWrites) GetLatestOtherMs() int64 {
+	if x != nil {
+		return x.LatestOtherMs
 	}
 	return 0
 }
@@ -2074,7 +2106,8 @@ func (x *NodeReport) GetAsksIfReplicated() bool {
 
 type NodeReportAck struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
-	Replicated       bool                   `protobuf:"varint,91,opt,name=replicated,proto3" json:"replicated,omitempty"` // every partition that names the node has been healthy since it began to ask
+	RefillsToBegin   bool                   `protobuf:"varint,92,opt,name=refills_to_begin,json=refillsToBegin,proto3" json:"refills_to_begin,omitempty"` // its store has just taken the place of another, and some partition has yet to begin replacing what that held
+	Replicated       bool                   `protobuf:"varint,91,opt,name=replicated,proto3" json:"replicated,omitempty"`                                 // every partition that names the node has been healthy since it began to ask
 	WantFull         bool                   `protobuf:"varint,1,opt,name=want_full,json=wantFull,proto3" json:"want_full,omitempty"`
 	SetAsideUnneeded bool                   `protobuf:"varint,71,opt,name=set_aside_unneeded,json=setAsideUnneeded,proto3" json:"set_aside_unneeded,omitempty"` // all that the node's earlier stores held is safe on other nodes
 	LostStores       []uint64               `protobuf:"fixed64,2,rep,packed,name=lost_stores,json=lostStores,proto3" json:"lost_stores,omitempty"`              // declared lost for good by an operator; nobody waits for their responses
@@ -2114,6 +2147,13 @@ func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
 // Deprecated: Use NodeReportAck.ProtoReflect.Descriptor instead.
 func (*NodeReportAck) Descriptor() ([]byte, []int) {
 	return file_node_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *NodeReportAck) GetRefillsToBegin() bool {
+	if x != nil {
+		return x.RefillsToBegin
+	}
+	return false
 }
 
 func (x *NodeReportAck) GetReplicated() bool {
@@ -2265,13 +2305,15 @@ const file_node_proto_rawDesc = "" +
 	"\fAdminRequest\x12&\n" +
 	"\x03ops\x18\x01 \x03(\v2\x14.heatsink.v1.AdminOpR\x03ops\"C\n" +
 	"\rAdminResponse\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.heatsink.v1.AdminResultR\aresults\"\xac\x06\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.heatsink.v1.AdminResultR\aresults\"\xcb\x06\n" +
 	"\aAdminOp\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\x124\n" +
+	"generation\x12\x1d\n" +
+	"\n" +
+	"vouched_to\x18F \x01(\x06R\tvouchedTo\x124\n" +
 	"\x06create\x18\x04 \x01(\v2\x1a.heatsink.v1.CreateReplicaH\x00R\x06create\x125\n" +
 	"\tconfigure\x18\x05 \x01(\v2\x15.heatsink.v1.SettingsH\x00R\tconfigure\x12*\n" +
 	"\x05split\x18\x06 \x01(\v2\x12.heatsink.v1.EmptyH\x00R\x05split\x12.\n" +
@@ -2315,14 +2357,17 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\x06FAILED\x10\x00\x12\x06\n" +
 	"\x02OK\x10\x01\x12\x10\n" +
-	"\fMISADDRESSED\x10\x02\"\xbc\x01\n" +
+	"\fMISADDRESSED\x10\x02\"\x9c\x02\n" +
 	"\fRecentWrites\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\"\n" +
 	"\ffingerprints\x18\x03 \x03(\aR\ffingerprints\x12\x19\n" +
 	"\btoo_many\x18\x04 \x01(\bR\atooMany\x12(\n" +
 	"\x10latest_signed_ms\x18\x05 \x01(\x03R\x0elatestSignedMs\x12\x19\n" +
-	"\bahead_ms\x18\x06 \x01(\rR\aaheadMs\"\x86\x03\n" +
+	"\bahead_ms\x18\x06 \x01(\rR\aaheadMs\x12\x12\n" +
+	"\x04fast\x18\a \x03(\aR\x04fast\x12\"\n" +
+	"\rtoo_many_fast\x18\b \x01(\bR\vtooManyFast\x12&\n" +
+	"\x0flatest_other_ms\x18\t \x01(\x03R\rlatestOtherMs\"\x86\x03\n" +
 	"\x0fPartitionStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.heatsink.v1.RouteR\x05route\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -2367,8 +2412,9 @@ const file_node_proto_rawDesc = "" +
 	"\x12asks_if_replicated\x18[ \x01(\bR\x10asksIfReplicated\x1a>\n" +
 	"\x10DirectoriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xba\x02\n" +
-	"\rNodeReportAck\x12\x1e\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe4\x02\n" +
+	"\rNodeReportAck\x12(\n" +
+	"\x10refills_to_begin\x18\\ \x01(\bR\x0erefillsToBegin\x12\x1e\n" +
 	"\n" +
 	"replicated\x18[ \x01(\bR\n" +
 	"replicated\x12\x1b\n" +

@@ -368,6 +368,7 @@ func (m *AdminOp) CloneVT() *AdminOp {
 	r.Table = m.Table
 	r.Hash = m.Hash
 	r.Generation = m.Generation
+	r.VouchedTo = m.VouchedTo
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isAdminOp_Kind }).CloneVT()
 	}
@@ -616,10 +617,17 @@ func (m *RecentWrites) CloneVT() *RecentWrites {
 	r.TooMany = m.TooMany
 	r.LatestSignedMs = m.LatestSignedMs
 	r.AheadMs = m.AheadMs
+	r.TooManyFast = m.TooManyFast
+	r.LatestOtherMs = m.LatestOtherMs
 	if rhs := m.Fingerprints; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Fingerprints = tmpContainer
+	}
+	if rhs := m.Fast; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Fast = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -722,6 +730,7 @@ func (m *NodeReportAck) CloneVT() *NodeReportAck {
 		return (*NodeReportAck)(nil)
 	}
 	r := new(NodeReportAck)
+	r.RefillsToBegin = m.RefillsToBegin
 	r.Replicated = m.Replicated
 	r.WantFull = m.WantFull
 	r.SetAsideUnneeded = m.SetAsideUnneeded
@@ -1354,6 +1363,9 @@ func (this *AdminOp) EqualVT(that *AdminOp) bool {
 	if this.Generation != that.Generation {
 		return false
 	}
+	if this.VouchedTo != that.VouchedTo {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1850,6 +1862,21 @@ func (this *RecentWrites) EqualVT(that *RecentWrites) bool {
 	if this.AheadMs != that.AheadMs {
 		return false
 	}
+	if len(this.Fast) != len(that.Fast) {
+		return false
+	}
+	for i, vx := range this.Fast {
+		vy := that.Fast[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.TooManyFast != that.TooManyFast {
+		return false
+	}
+	if this.LatestOtherMs != that.LatestOtherMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2078,6 +2105,9 @@ func (this *NodeReportAck) EqualVT(that *NodeReportAck) bool {
 		return false
 	}
 	if this.Replicated != that.Replicated {
+		return false
+	}
+	if this.RefillsToBegin != that.RefillsToBegin {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3106,6 +3136,14 @@ func (m *AdminOp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.VouchedTo != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.VouchedTo))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb1
+	}
 	if m.Generation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
 		i--
@@ -3675,6 +3713,30 @@ func (m *RecentWrites) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LatestOtherMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestOtherMs))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.TooManyFast {
+		i--
+		if m.TooManyFast {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if len(m.Fast) > 0 {
+		for iNdEx := len(m.Fast) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Fast[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Fast)*4))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.AheadMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AheadMs))
 		i--
@@ -4079,6 +4141,18 @@ func (m *NodeReportAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RefillsToBegin {
+		i--
+		if m.RefillsToBegin {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Replicated {
 		i--
@@ -4571,6 +4645,9 @@ func (m *AdminOp) SizeVT() (n int) {
 	if vtmsg, ok := m.Kind.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.VouchedTo != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4855,6 +4932,15 @@ func (m *RecentWrites) SizeVT() (n int) {
 	if m.AheadMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AheadMs))
 	}
+	if len(m.Fast) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Fast)*4)) + len(m.Fast)*4
+	}
+	if m.TooManyFast {
+		n += 2
+	}
+	if m.LatestOtherMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestOtherMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5017,6 +5103,9 @@ func (m *NodeReportAck) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Replicated {
+		n += 3
+	}
+	if m.RefillsToBegin {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -7772,6 +7861,16 @@ func (m *AdminOp) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &AdminOp_Merge{Merge: v}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VouchedTo", wireType)
+			}
+			m.VouchedTo = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VouchedTo = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8566,6 +8665,97 @@ func (m *RecentWrites) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AheadMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.Fast = append(m.Fast, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.Fast) == 0 {
+					m.Fast = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.Fast = append(m.Fast, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fast", wireType)
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TooManyFast", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TooManyFast = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestOtherMs", wireType)
+			}
+			m.LatestOtherMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestOtherMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9682,6 +9872,26 @@ func (m *NodeReportAck) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Replicated = bool(v != 0)
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefillsToBegin", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RefillsToBegin = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

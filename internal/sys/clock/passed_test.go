@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"heatsink/internal/lab/knownbug"
 )
 
 const month = 30 * 24 * time.Hour
@@ -132,6 +134,19 @@ func TestNoJumpMakesTheDateEarlyOrLeavesItLate(t *testing.T) {
 			f.routers = append(f.routers, all[1:]...)
 			f.run()
 		},
+		"the routers restart with the wrong time before the nodes jump to it": func(f *fleet, by time.Duration) {
+			f.restart(by, f.routers...)
+			f.set(by, f.nodes...)
+		},
+		"the nodes restart with the wrong time before the routers jump to it": func(f *fleet, by time.Duration) {
+			f.restart(by, f.nodes...)
+			f.set(by, f.routers...)
+		},
+		"all jump, and the nodes restart with one router of two": func(f *fleet, by time.Duration) {
+			f.routers = f.routers[:2]
+			f.set(by, f.all()...)
+			f.restart(by, append(f.nodes, f.routers[0])...)
+		},
 		"the nodes start wrong":   func(f *fleet, by time.Duration) { f.restart(by, f.nodes...) },
 		"the routers start wrong": func(f *fleet, by time.Duration) { f.restart(by, f.routers...) },
 	} {
@@ -176,5 +191,48 @@ func TestClocksThatAllStartedBehindAreBelievedAfterARollingRestart(t *testing.T)
 	}
 	if lag := f.lag(f.nodes[0]); lag != 0 {
 		t.Errorf("after it, the date is %v late", lag)
+	}
+}
+
+// A table that takes a busy one's name refuses all writes that were signed before control's date of the deletion.
+// A date that is ahead would shut every client out, and one that is behind would let late copies in.
+func TestControlsDateIgnoresWhicheverClocksHaveJumped(t *testing.T) {
+	for _, by := range []time.Duration{month, -month} {
+		f := newFleet(t, 3)
+		f.run()
+		for who, jumpers := range map[string][]*process{"the nodes": f.nodes, "control": {f.control}} {
+			f.set(by, jumpers...)
+			if off := time.UnixMilli(f.control.poll.Date(f.now(f.control))).Sub(f.truth()); off != 0 {
+				t.Errorf("%s jumped by %v, and the date is off by %v", who, by, off)
+			}
+			f.set(0, jumpers...)
+		}
+	}
+}
+
+// Restarts are also how an operator says that a new time is right, and nothing tells the two apart.
+func TestNothingExpiresEarlyIfAllRestartWhileTheirClocksAreAhead(t *testing.T) {
+	if knownbug.Fails(t, "D8") {
+		return
+	}
+	f := newFleet(t, 3)
+	f.run()
+	f.set(month, f.all()...)
+	for _, p := range f.all() {
+		f.restart(month, p)
+	}
+}
+
+// It never saw the nodes agree with it, so it takes its own clock for the wrong one.
+func TestControlThatIsElectedWhileTheNodesAreAheadKeepsItsDate(t *testing.T) {
+	if knownbug.Fails(t, "D8") {
+		return
+	}
+	f := newFleet(t, 3)
+	f.run()
+	f.set(month, f.nodes...)
+	f.restart(0, f.control)
+	if off := time.UnixMilli(f.control.poll.Date(f.now(f.control))).Sub(f.truth()); off != 0 {
+		t.Errorf("its date is off by %v", off)
 	}
 }
