@@ -20,3 +20,6 @@ Steady keys still lose a quarter, though they have baselines, and writes of 16 K
 
 Bystanders with large items are also refused in the first 5 s of a smooth surge of large writes, with or without this fix. Their size makes suspects of them, so they wait among the keys of the surge (reasoned), which is F9.
 `TestASurgeOfLargeWritesRefusesNoBystanderWithALargeItem` is marked for it.
+
+`bench tournament --preset large-items` refused one bystander of 23,154 in a traced run. Of the leaders' refusals only one fits: a read of 1 unit, whose key had asked for 4. That made it a suspect, with a watermark of 0.24,
+while hot keys that were not yet found held the budget's level at 0.20. It had waited 355 ms, short of a suspect's probation, when the ordinary queue stood and it was refused. That is F9 too.
