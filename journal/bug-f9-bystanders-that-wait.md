@@ -5,16 +5,17 @@ This bug is open.
 **How it shows.** At `8412c88`, 12 of 7,800 new seeds of the simulation failed, none by a wrong answer. About half had a useless leader, which is [H18](bug-h18-useless-leaders.md). The rest are this bug.
 On real processes, a bystander waited 2.4 s in `heatsink bench tournament --preset crammed --seed 73`, and 1 to 3 requests of 25,000 were refused just after an outage.
 
-**Causes**, as traced then:
+**Causes**:
 
 | when | what happens |
 |---|---|
 | With no fault, in a partition that is far over its ceiling and may not split | A bystander that comes back quickly is a suspect, and waits behind all who have less against them until its evidence has drained: 1.6 to 2.2 s. If the line stands meanwhile, it is refused. |
+| In the first 5 s of a surge of large writes | Bystanders with large items are refused. Their size makes suspects of them, so they wait among the keys of the surge (reasoned). |
 | After a failover | It takes 1.0 s to give the leader up. A request then waits 0.5 to 0.9 s behind other keys' retries, at a new leader that has saved nothing. |
 | After an outage | The backlog uses the budget, and a client's retries make its key a suspect for 2.4 s. A move of the leader then starts its wait again. |
 | As an outage ends | A request that joins an old hold at a router is taken for stale by the hold's age, and not by its own. |
 
 **What was tried.** Nothing was aimed at these causes. Six trial fixes of other bugs of fairness left 9 of the 7,800 seeds failing, which is within chance. [Backlogs](backlogs.md) has the earlier work.
 
-**Test.** Any change to the store reshuffles what a seed does, so the seeds that show this don't stay the same. They are marked in [`knownSeeds`](../internal/lab/sim/known_seeds_test.go), and `TestSeedsThatShowOpenBugs` runs them.
+**Tests.** `TestASurgeOfLargeWritesRefusesNoBystanderWithALargeItem` is marked as expected to fail. The other cases show in seeds of the simulation. Any change to the store reshuffles what a seed does, so the seeds that show this don't stay the same. They are marked in [`knownSeeds`](../internal/lab/sim/known_seeds_test.go), and `TestSeedsThatShowOpenBugs` runs them.
 A mark excuses one promise of prompt service. The seed's checks of data and answers still count.
