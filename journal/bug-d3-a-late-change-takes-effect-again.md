@@ -31,3 +31,7 @@ Without any ID, a retry that is signed anew can't be told from a second call.
 and `TestALateCopyOfAMergeUndoesNoSplit`, on real processes. `TestHonestChangesWithOneSignatureAreAllMade` guards against a wrong fix. The rules and the bounds are in [`decisions_test.go`](../internal/control/controller/decisions_test.go).
 
 **Attacked, and held.** Plain boto3 created, deleted, tagged, untagged and switched time to live in quick succession, and every call had its effect. On a private network it needed no retry; elsewhere, five in 31 changes.
+
+**A bug that the fix caused.** At first every outcome was remembered as final but two that clients retry. `TestABackupOutlivesFaultsAndItsCluster` then failed once:
+its caller gave up on a slow `MergePartitions`, control remembered "context canceled", and every retry was told that. Now only success and the four kinds of rejection are final
+(`TestAnAttemptThatWasCutShortDecidesNothing`).

@@ -62,7 +62,7 @@ func Once[T any](s *Controller, now time.Duration, origin *wire.Origin, change f
 			answer, err = change()
 			return err
 		})
-		if code := status.Code(err); code != codes.Unavailable && code != codes.ResourceExhausted { // which clients retry
+		if decides(err) {
 			d.remember(now, origin, decisionOf(origin, answer, err))
 		}
 		return answer, err
@@ -77,6 +77,15 @@ func Once[T any](s *Controller, now time.Duration, origin *wire.Origin, change f
 		return none, rejectionErr(first.Rejection)
 	}
 	return again(first)
+}
+
+// decides reports whether the outcome is one that a client takes as final. It retries after any other, and must then get a new attempt.
+func decides(err error) bool {
+	switch status.Code(err) {
+	case codes.OK, codes.InvalidArgument, codes.NotFound, codes.AlreadyExists, codes.FailedPrecondition:
+		return true
+	}
+	return false
 }
 
 func rejectionErr(r *wire.Rejection) error { return status.Error(codes.Code(r.Code), r.Message) }

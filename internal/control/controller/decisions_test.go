@@ -125,3 +125,12 @@ func TestOneKeysChangesLeaveRoomForAnothers(t *testing.T) {
 	w.pass(wire.LateCopyLife)
 	w.wantAttempt("the first key's, later", signedAt("later", wire.LateCopyLife), true, codes.OK)
 }
+
+// A merge takes many steps, and its caller may hang up during any of them.
+func TestAnAttemptThatWasCutShortDecidesNothing(t *testing.T) {
+	for _, code := range []codes.Code{codes.Canceled, codes.DeadlineExceeded, codes.Unknown} {
+		w := newWorld(t, 3)
+		w.attempt(signedAt("a", 0), status.Error(code, "cut short"))
+		w.wantAttempt("the retry after "+code.String(), signedAt("a", time.Second), true, codes.OK)
+	}
+}
