@@ -21,3 +21,6 @@ By reasoning it could be worse: a member that skips the beginning of a term fail
 Now each write ends in 8 random bytes, and a database's last write must be the last in the log that it claims to have applied (`catalog/applied.go`). One that claims to be ahead of its log doesn't resume.
 Writes of 0.2 have no such stamp, so the first start after the upgrade has only the second check.
 The tests are `TestAProcessWhoseAppliedIndexIsFlippedTakesAnothersCopy` and `TestADatabaseThatMisnamesItsLastEntryIsDamaged`.
+
+**Can the stamps condemn a sound folder?** They condemned none of 1,369 that were read from frozen processes, amid changes, long pauses, restarts and lost marks.
+Only reasoned: a follower that is behind can save its database before its log, and a power cut between the two would get it set aside. A majority of the others has all that it held.
