@@ -60,3 +60,11 @@ The bar on forgotten catalog calls holds (reasoned): a date that is ahead widens
 
 `TestAJumpOfTheNodesClocksDeletesNoItem`, `TestAnItemStillExpiresAfterTheNodesClocksHaveJumped` and `TestNodesThatRestartWithWrongClocksDeleteOnlyWhatIsDue` run on real processes.
 `TestNoJumpMakesTheDateEarlyOrLeavesItLate` tries eleven orders of jumps and restarts, each with four sizes, on a fake clock.
+
+## A router whose own clock had just been put right
+
+The check of the promises found this on real processes, in the release before these fixes too. A router's clock jumped 30 days ahead and came back, and two seconds later every node's clock jumped as far.
+That router rejected 114 sound signatures. It had not heard from control between the two changes, so it still blamed itself, and went by the nodes alone.
+
+A clock that was wrong is now cleared if it agrees with what the cluster *last* said, carried forward: it is then the cluster that has moved. That costs nothing.
+`TestAClockThatHasJustBeenPutRightIsKeptThoughTheClusterJumps` shows it.

@@ -74,6 +74,15 @@ type check struct {
 	ownIsWrong bool
 }
 
+// blames reports whether a disagreement that is found now is this machine's fault. It isn't if a clock
+// that was wrong has been set to what the cluster then said: it is the cluster that has moved since.
+func (c *check) blames(now Instant) bool {
+	if c.ownIsWrong {
+		return !agree(now.Wall, c.carriedTo(now))
+	}
+	return now.jumpedSince(c.heard)
+}
+
 // Hear takes control's answer to a call: the cluster's time in Unix milliseconds, or zero if
 // it has none. An answer that may have lain unread through a pause or a sleep is ignored.
 func (c *Clock) Hear(asked, now Instant, clusterMs int64) {
@@ -82,7 +91,7 @@ func (c *Clock) Hear(asked, now Instant, clusterMs int64) {
 	}
 	next, last := &check{sample: sample{time.UnixMilli(clusterMs), now}}, c.last.Load()
 	wasWrong := last != nil && last.ownIsWrong
-	next.ownIsWrong = !agree(now.Wall, next.said) && (last == nil || wasWrong || now.jumpedSince(last.heard))
+	next.ownIsWrong = !agree(now.Wall, next.said) && (last == nil || last.blames(now))
 	c.last.Store(next)
 	if next.ownIsWrong && !wasWrong {
 		slog.Warn("this machine's clock is wrong; going by the cluster's", "ahead_by", now.Wall.Sub(next.said).Round(time.Second))

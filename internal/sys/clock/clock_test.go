@@ -92,6 +92,17 @@ func TestASteadyClockIsKeptThoughTheClusterJumps(t *testing.T) {
 	m.expect(t, "outvoted", 0, year)
 }
 
+func TestAClockThatHasJustBeenPutRightIsKeptThoughTheClusterJumps(t *testing.T) {
+	const month = 30 * 24 * time.Hour
+	m := newMachine(0)
+	m.hear(0)
+	m.off = month
+	m.hear(0)
+	m.off = 0
+	m.hear(month)
+	m.expect(t, "once it is back and the cluster is ahead", 0, month)
+}
+
 func TestAPollNeedsAMajorityThatAgrees(t *testing.T) {
 	const none = -1
 	for _, c := range []struct {
