@@ -20,7 +20,11 @@ type knownFailure struct {
 
 // knownSeeds are those that fail for a bug in the README's known issues. Nearly any change to the store
 // reshuffles what a seed does, and a mark that no longer holds fails the run.
-var knownSeeds = map[uint64]knownFailure{}
+var knownSeeds = map[uint64]knownFailure{
+	700354:     {"F9", StaysUp},
+	704292:     {"F9", history.NotRefused},
+	9000700047: {"H14", MajorityHasTokens},
+}
 
 // markable are the promises of prompt service. No mark covers lost data or a wrong answer.
 var markable = []history.Promise{StaysUp, MajorityHasTokens, NotKeptWaiting, history.NotRefused}
@@ -72,5 +76,15 @@ func TestASeedsMarkCoversOneBrokenPromiseOfService(t *testing.T) {
 		if err := (knownFailure{"X1", c.marked}).expectedOf(r); (err == nil) != c.passes {
 			t.Errorf("%s: %v", c.name, err)
 		}
+	}
+}
+
+// No mark of a seed covers the bound on work, since a run that passes it ends there, before its other checks.
+func TestALongOutageStaysWithinTheBoundOnWork(t *testing.T) {
+	if knownbug.Fails(t, "H21") {
+		return
+	}
+	if err := Run(firstOutageSeed+701007, nil).Err(); err != nil {
+		t.Error(err)
 	}
 }
