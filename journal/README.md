@@ -68,6 +68,7 @@ wrong answers don't suffer from that. Latencies do.
 - [front-door](front-door.md): event loops, against a goroutine for each connection
 - [congestion](congestion.md): larger batches and fewer leaders for a node that is behind
 - [scale](scale.md)
+- [promises-checked-after-the-fixes](promises-checked-after-the-fixes.md): 83 runs on real processes, and what each broke
 - [what-the-fixes-cost](what-the-fixes-cost.md): the peak and the tournament, before and after the fixes of the bugs below
 
 **Finding bugs**

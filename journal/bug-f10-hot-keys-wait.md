@@ -14,3 +14,5 @@ The last case was not traced. Most likely the new leaders, or the keys' baseline
 **What was tried.** Nothing yet. The router could also recall a request by its age. More of the hot keys' writes would then end as unknown.
 
 **Test.** `TestAKnownHotKeyIsNeverKeptWaitingForARefusal` has the first two cases, and is marked as expected to fail.
+
+**Worse since the other fixes.** In the tournament's `twice`, `retries` and `fixed,packed`, hot keys' longest wait rose from 34–38 ms to 56–92 ms ([the figures](what-the-fixes-cost.md)). Which fix did that was not traced.

@@ -166,3 +166,8 @@ Two to five ran side by side on four cores for seed 7301, beside other work, and
 | 8412c88 | odd-requests | 7301 | 14,077 | 58% | 0 | P7 (58), P15 (2,146), P18 (58) |
 | 8412c88 | old-disks | 7301 |  |  |  | never healthy again; stopped after 900 s, with no verdicts |
 | 8412c88 | power-cuts | 7301 | 3,922 | 51% | 0 | none |
+
+## Afterwards
+
+The router that rejected sound signatures was [mended](bug-d8-clocks-jump.md#a-router-whose-own-clock-had-just-been-put-right) in 64588f5, the only change to the store since b1f29c4.
+There its author ran `clocks` again with seed 7402, and it had no breach.
