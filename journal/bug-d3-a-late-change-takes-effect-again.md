@@ -35,3 +35,5 @@ and `TestALateCopyOfAMergeUndoesNoSplit`, on real processes. `TestHonestChangesW
 **A bug that the fix caused.** At first every outcome was remembered as final but two that clients retry. `TestABackupOutlivesFaultsAndItsCluster` then failed once:
 its caller gave up on a slow `MergePartitions`, control remembered "context canceled", and every retry was told that. Now only success and the four kinds of rejection are final
 (`TestAnAttemptThatWasCutShortDecidesNothing`).
+So a call that was refused for a limit is not remembered, and a late copy of it can still take effect, once. A merge whose caller gave up, and never tried again, may also end unremembered:
+a late copy of that could undo a later split, which changes no item (reasoned).
