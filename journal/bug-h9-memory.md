@@ -25,6 +25,21 @@ A node with very many partitions has more pointers to trace, and was not measure
 
 **Test.** `TestAReleasedNodeThatServesReadsTakesUnderTwiceItsCache`, which builds without cgo, and runs only at full size. With Go's own rule (`GOGC=100`) it fails, at 2,173 MiB.
 
+### One start in twenty took 640 MiB more
+
+**How it showed.** That test later failed once, at 2,091 MiB, on code that had passed it. One node had taken about 700 MiB more than usual, and its log showed nothing.
+
+**Cause.** The heap's floor is a ballast: memory that the collector counts as live, and that nothing touches. The fix above made a node's five times as large, 640 MiB, in one allocation.
+But Go clears the whole of an allocation that begins in pages that it has used before, and whether this one did depended on the last collection. Of 300 idle nodes, 15 had over 600 MiB resident within a second of their start.
+A router's or control's ballast, of 128 MiB, was open to the same (only reasoned).
+
+**Fix.** The ballast is made of pieces of 1 MiB, so only those that lie in used pages are cleared. Of 480 idle nodes, none then had 60 MiB.
+Setting the collector's percentage after each collection would need no ballast. It was rejected without a trial: it stops the world each time, and a percentage that suits a small heap is dangerous if the heap has grown meanwhile.
+
+**Cost.** None that we know of.
+
+**Test.** `TestTheHeapsFloorTakesNoMemoryThoughTheHeapEndsInFreedPages`. The test above is unchanged.
+
 ## In a catch-up (open)
 
 **How it shows.** A node with `--cache 256` misses updates of 380 KB items in 192 partitions. As it catches up it reaches about 970 MiB, and the leaders 720. Before the fix above it was 1,300 and 1,100.

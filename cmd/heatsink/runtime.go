@@ -28,11 +28,19 @@ func tuned(percent, mib int, role func() error) error {
 		runtime.GOMAXPROCS(maxThreads)
 	}
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		floor := max(0, min(mib, floorPerThread*runtime.GOMAXPROCS(0)))
+		defer runtime.KeepAlive(ballast(floor * 100 / percent))
 		debug.SetGCPercent(percent)
-		// The ballast is never touched, and takes no memory itself.
-		floor := max(0, min(mib, floorPerThread*runtime.GOMAXPROCS(0))) << 20
-		ballast := make([]byte, floor/percent*100)
-		defer runtime.KeepAlive(ballast)
 	}
 	return role()
+}
+
+// ballast returns so many MiB that the collector counts as live. They are never touched, and so take no memory.
+// They come in pieces, because Go clears the whole of an allocation that begins in pages that it has used before.
+func ballast(mib int) [][]byte {
+	pieces := make([][]byte, mib)
+	for i := range pieces {
+		pieces[i] = make([]byte, 1<<20)
+	}
+	return pieces
 }
