@@ -11,7 +11,7 @@
 // the pool calls on accounts for what they can spare. What the pool learns in passing
 // is the table's level, which tells every node how hot a key may be and still be served.
 //
-// A token pays for one unit, and a slice is the budget times a partition's share of the hashes.
+// A token pays for one unit, and a slice is a partition's part of the budget: about its share of the hashes (DivideSlice).
 // A watermark is how full a limit must be for a key to take from it: the hotter, the higher.
 //
 // The one exception is an item dearer than the tokens that can be gathered. It pays what it

@@ -110,7 +110,7 @@ func After(cmd *wire.MergeCommand, d, right *wire.Descriptor) *wire.Descriptor {
 		next.Merge = cmd.Merge
 	case wire.MergeCommand_COMMIT:
 		next.Last, next.Generation = right.Last, max(d.Generation, right.Generation)+1
-		next.Lineage = lineage.Join(next, right)
+		next.Lineage, next.Slice = lineage.Join(next, right), d.BudgetShare()+right.BudgetShare()
 		next.SplitCredit += right.SplitCredit + 1 // for the partition that the table has fewer
 	}
 	return next

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"heatsink/internal/fairness/budget"
 	"heatsink/internal/fairness/split"
 	"heatsink/internal/node/lineage"
 	"heatsink/internal/rpc/wire"
@@ -142,6 +143,7 @@ func (l *Leader) Split(now time.Duration, proposal uint64, plan split.Plan) erro
 		}
 		cmd.Pieces = append(cmd.Pieces, desc)
 	}
+	budget.DivideSlice(l.state.Desc, cmd.Pieces)
 	lineage.ProposeSplit(cmd, l.settledLineage())
 	if !l.Propose(now, &wire.Command{Proposal: proposal, Kind: &wire.Command_Split{Split: cmd}}) {
 		return errBusy

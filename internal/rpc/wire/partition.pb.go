@@ -144,6 +144,7 @@ type Descriptor struct {
 	// divides it, which keeps the table's limit without asking anyone.
 	SplitCredit uint32       `protobuf:"varint,8,opt,name=split_credit,json=splitCredit,proto3" json:"split_credit,omitempty"`
 	Lineage     []*Reshaping `protobuf:"bytes,9,rep,name=lineage,proto3" json:"lineage,omitempty"` // that it comes from, oldest first: every unsettled split, and the latest few others (package lineage)
+	Slice       float64      `protobuf:"fixed64,10,opt,name=slice,proto3" json:"slice,omitempty"`  // its part of the table's budgets; zero for its part of the hashes. See Descriptor.BudgetShare
 	Merge       *Merge       `protobuf:"bytes,50,opt,name=merge,proto3" json:"merge,omitempty"`    // that the partition is a side of, if one is under way
 	// Only in the catalog's record: the nodes to which control has ordered a move at this generation.
 	Invited       []string `protobuf:"bytes,70,rep,name=invited,proto3" json:"invited,omitempty"`
@@ -242,6 +243,13 @@ func (x *Descriptor) GetLineage() []*Reshaping {
 		return x.Lineage
 	}
 	return nil
+}
+
+func (x *Descriptor) GetSlice() float64 {
+	if x != nil {
+		return x.Slice
+	}
+	return 0
 }
 
 func (x *Descriptor) GetMerge() *Merge {
@@ -2187,7 +2195,7 @@ var File_partition_proto protoreflect.FileDescriptor
 
 const file_partition_proto_rawDesc = "" +
 	"\n" +
-	"\x0fpartition.proto\x12\vheatsink.v1\"\xe7\x02\n" +
+	"\x0fpartition.proto\x12\vheatsink.v1\"\xfd\x02\n" +
 	"\n" +
 	"Descriptor\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x0e\n" +
@@ -2200,7 +2208,9 @@ const file_partition_proto_rawDesc = "" +
 	"\amembers\x18\x06 \x03(\v2\x13.heatsink.v1.MemberR\amembers\x12!\n" +
 	"\fnext_replica\x18\a \x01(\x04R\vnextReplica\x12!\n" +
 	"\fsplit_credit\x18\b \x01(\rR\vsplitCredit\x120\n" +
-	"\alineage\x18\t \x03(\v2\x16.heatsink.v1.ReshapingR\alineage\x12(\n" +
+	"\alineage\x18\t \x03(\v2\x16.heatsink.v1.ReshapingR\alineage\x12\x14\n" +
+	"\x05slice\x18\n" +
+	" \x01(\x01R\x05slice\x12(\n" +
 	"\x05merge\x182 \x01(\v2\x12.heatsink.v1.MergeR\x05merge\x12\x18\n" +
 	"\ainvited\x18F \x03(\tR\ainvited\"\x9d\x01\n" +
 	"\x05Merge\x12\x12\n" +

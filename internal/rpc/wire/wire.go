@@ -21,6 +21,15 @@ func (d *Descriptor) Range() keyspace.Range {
 	return keyspace.Range{First: d.First, Last: d.Last}
 }
 
+// BudgetShare returns the part of its table's budgets that the partition mints. A split
+// divides it and a merge adds two up, so the shares of a table's partitions always come to 1.
+func (d *Descriptor) BudgetShare() float64 {
+	if d.Slice > 0 {
+		return d.Slice
+	}
+	return d.Range().Share()
+}
+
 // Replaces reports whether d shows that another partition has been merged away.
 // A partition holds its first hash for as long as it exists.
 func (d *Descriptor) Replaces(old *Descriptor) bool {
