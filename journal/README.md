@@ -127,7 +127,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [H11](bug-h11-hung-backup-folder.md) | a backup folder that hung took all of control down | fixed |
 | [H12](bug-h12-elected-and-out-of-reach.md) | an elected control process that only its peers could reach was never replaced | **partly open** |
 | [H13](bug-h13-proof-does-not-count-for-a-piece.md) | a node with its proof waited for a dead peer, for a piece that came by snapshot | fixed |
-| [H14](bug-h14-no-tokens-for-a-lone-majority.md) | a partition with a majority gets no tokens while the rest of its table has none | **open** |
+| [H14](bug-h14-no-tokens-for-a-lone-majority.md) | a partition with a majority gets no tokens while the rest of its table has none | fixed |
 | [H15](bug-h15-moved-table.md) | with control down, a router couldn't find a table that had moved | **partly open** |
 | [H16](bug-h16-three-of-five.md) | three of five control processes never served | fixed |
 | [H17](bug-h17-no-room-to-recover.md) | a store that was set aside took the room for its refill, and the ballast was too small to delete a table | fixed |
@@ -156,8 +156,8 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [F1](bug-f1-crowd-fills-the-links.md) | when a surge on hundreds of keys filled the links, half of the bystanders were refused for as long as it lasted | **partly open** |
 | [F2](bug-f2-standing-for-good.md) | after a short overload, a table at a third of its budget was refused for good | **partly open** |
 | [F3](bug-f3-keys-hot-in-ticks.md) | hot keys that came in ticks were never found, and a third of the bystanders were refused | **partly open** |
-| [F4](bug-f4-large-items-pass-the-budget.md) | large items take a table past 110% of its budget, and a partition past its ceiling | **open** |
-| [F5](bug-f5-debts.md) | a hot key's debt takes bystanders' tokens, and a debt that was repaid returns with the next leader | **open** |
+| [F4](bug-f4-large-items-pass-the-budget.md) | large items take a table past 110% of its budget, and a partition past its ceiling | fixed |
+| [F5](bug-f5-debts.md) | a hot key's debt takes bystanders' tokens, and a debt that was repaid returns with the next leader | fixed |
 | [F6](bug-f6-players-who-join.md) | players who join during a surge, or on a late network, are taken for hot | **partly open** |
 | [F7](bug-f7-waits-shut-the-window.md) | one table's wait for tokens shut a node to other tables, if the network was at all late | **partly open** |
 | [F8](bug-f8-scans-split.md) | scans split a partition again and again, and so put their table over its budget | **partly open** |

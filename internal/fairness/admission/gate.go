@@ -43,6 +43,9 @@ type Config struct {
 	Boot    uint64         // differs from one run of the process, and so of its clock, to the next
 	Hints   *heat.Bulletin // shared by the node's shards
 	Minted  Ledger         // may be nil
+	// Pledge puts one in a partition's log, and calls logged if that takes effect. It is called only from Tick.
+	// Without it, no request is admitted that needs one.
+	Pledge func(table, partition uint64, pledge *wire.Pledge, logged func())
 }
 
 // A Ledger is told of each stretch of time for which a range's slice is minted.
@@ -108,7 +111,7 @@ func (g *Gate) Receive(now time.Duration, from string, table uint64, m *wire.Adm
 		t.wake(now)
 		t.receive(now, from, m)
 		t.exchange(now)
-	case m.Kind == wire.AdmissionMessage_CALL:
+	case isQuestion(m) && m.Kind != wire.AdmissionMessage_ASK:
 		g.host.Send(from, table, budget.Decline(m))
 	default:
 		g.lackPool(from, table, m)

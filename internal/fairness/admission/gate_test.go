@@ -32,7 +32,7 @@ func newLone(rate, ceiling uint64) *lone {
 	n.gate = admission.New(admission.Config{Address: "a", Boot: 1, Hints: &n.hints}, n)
 	n.Table = n.gate.Table(1)
 	n.Configure(0, &wire.Settings{Version: 1, ReadBudget: rate, WriteBudget: rate, Ceiling: ceiling})
-	n.Lead(0, whole, 0, 0)
+	n.Lead(0, whole, 0, nil)
 	return n
 }
 
@@ -169,7 +169,7 @@ func TestAShortLapseOfTheLeaseIsMadeUp(t *testing.T) {
 func TestASuccessorLeavesItsPredecessorsLeaseUnminted(t *testing.T) {
 	for after, tokens := range map[time.Duration]int{30 * time.Millisecond: 10, 450 * time.Millisecond: 150, 750 * time.Millisecond: 450} {
 		n := newLone(1000, 100000)
-		n.Lead(n.now, whole, n.now+300*time.Millisecond, 0)
+		n.Lead(n.now, whole, n.now+300*time.Millisecond, nil)
 		n.pass(after)
 		if got := n.drain(1, 1000); got < tokens-1 || got > tokens {
 			t.Errorf("it had %d tokens after %v, want %d", got, after, tokens)
@@ -177,20 +177,23 @@ func TestASuccessorLeavesItsPredecessorsLeaseUnminted(t *testing.T) {
 	}
 }
 
-func TestASuccessorStartsEmptyAndInDebt(t *testing.T) {
+func TestASuccessorStartsEmptyAndKeepsItsPredecessorsPledge(t *testing.T) {
 	n := newLone(100, 10000)
-	n.Lead(n.now, whole, n.now, 150)
+	n.Lead(n.now, whole, n.now, &wire.Pledge{Writes: 0.75})
 	tk, d := n.cold(1)
 	want(t, "at first", d.Verdict, admission.Waiting)
-	n.pass(time.Second)
+	n.pass(100 * time.Millisecond)
 	want(t, "resolved", len(n.resolved), 1)
 	want(t, "then", n.resolved[tk], admission.Decision{})
-	want(t, "most of the debt is still to be logged", tk.Debt > 100 && tk.Debt <= 150, true)
 	n.Finish(n.now, tk, 1)
-
-	n.pass(2 * time.Second)
-	tk, _ = n.cold(1)
-	want(t, "debt, two idle seconds later", tk.Debt, 0)
+	n.pass(time.Second)
+	if got := n.drain(1, 1000); got < 15 || got > 20 {
+		t.Errorf("it had %d tokens, want a quarter of 80", got)
+	}
+	n.pass(12 * time.Second)
+	if got := n.drain(1, 1000); got < 75 {
+		t.Errorf("it had %d tokens once the pledge was kept", got)
+	}
 }
 
 func TestATruePriceIsPaidAndRemembered(t *testing.T) {
@@ -260,7 +263,7 @@ func TestWaitingRequestsFollowASplitAndLeaveWithTheLeadership(t *testing.T) {
 
 func TestANewLeaderTakesTheRoutersWord(t *testing.T) {
 	n := newLone(1000, 1000)
-	n.Lead(n.now, whole, n.now, 0)
+	n.Lead(n.now, whole, n.now, nil)
 	n.pass(50 * time.Millisecond)
 	req := write(7, 1)
 	req.Heat = 500
@@ -273,7 +276,7 @@ func TestANewLeaderTakesTheRoutersWord(t *testing.T) {
 
 func TestABacklogIsServedOldestFirstAndIsNoFlood(t *testing.T) {
 	n := newLone(1e6, 500)
-	n.Lead(n.now, whole, n.now, 0)
+	n.Lead(n.now, whole, n.now, nil)
 	for range 4 { // one key's, over the three seconds of an outage
 		req := write(7, 1)
 		req.WaitedMs = 2000
@@ -293,7 +296,7 @@ func TestABacklogIsServedOldestFirstAndIsNoFlood(t *testing.T) {
 
 func TestANewLeaderServesAHotKeyBelowTheCeilingAtOnce(t *testing.T) {
 	n := newLone(1e6, 500)
-	n.Lead(n.now, whole, n.now, 0)
+	n.Lead(n.now, whole, n.now, nil)
 	for i := range 1000 {
 		n.pass(3 * time.Millisecond)
 		req := write(7, 1)
@@ -369,7 +372,7 @@ func TestAStallOfManyPartitionsIsMadeUpFor(t *testing.T) {
 
 func TestSmallRequestsDoNotOvertakeAnOlderOneOfSeveralUnits(t *testing.T) {
 	for limit, n := range map[string]*lone{"budget": newLone(100, 1e6), "ceiling": newLone(1e6, 100)} {
-		n.Lead(n.now, whole, n.now, 0)
+		n.Lead(n.now, whole, n.now, nil)
 		req := write(7, 3)
 		req.WaitedMs = 1000
 		tk, _ := n.offer(req)
@@ -411,7 +414,7 @@ func TestANarrowPartitionThatWasQuietCanHaveWorkInFlight(t *testing.T) {
 
 func TestAFullQueueTurnsOutASuspectFirst(t *testing.T) {
 	n := newLone(10, 1e6)
-	n.Lead(n.now, whole, n.now, 0)
+	n.Lead(n.now, whole, n.now, nil)
 	large, _ := n.cold(100)
 	waiting := 0
 	for _, d := n.cold(1); d.Verdict == admission.Waiting && waiting < 100_000; _, d = n.cold(1) {
@@ -443,7 +446,7 @@ func TestASuccessorKnowsASteadyKeyThoughItsLeaderGaveNoNotice(t *testing.T) {
 			n.gate.Receive(n.now, "b", 1, old.sent[len(old.sent)-1])
 		}
 		n.pass(4 * time.Second) // since it last told, and until it was given up
-		n.Lead(n.now, whole, n.now, 0)
+		n.Lead(n.now, whole, n.now, nil)
 		refused := false
 		for step := range 1000 { // a surge holds the partition at its ceiling from the start
 			hashes := []uint64{8, 8}
@@ -484,4 +487,19 @@ func TestAFollowerForgetsTheBaselinesThatItIsNoLongerTold(t *testing.T) {
 	n.pass(15 * time.Second)
 	_, ticks := n.gate.NextTick()
 	want(t, "it still ticks", ticks, false)
+}
+
+func TestAnItemThatALimitCouldNeverHoldIsToldTheLeastThatWould(t *testing.T) {
+	for _, c := range []struct {
+		rate, ceiling uint64
+		cause         wire.Refusal
+		least         uint32
+	}{{39, 500, wire.Refusal_TABLE_BUDGET, 40}, {1000, 275, wire.Refusal_PARTITION_CEILING, 276}} {
+		n := newLone(c.rate, c.ceiling)
+		_, known := n.cold(400)
+		tk, _ := n.cold(1) // a delete, say
+		for _, d := range []admission.Decision{known, n.Reprice(n.now, tk, 400)} {
+			want(t, "the refusal", d, admission.Decision{Verdict: admission.Refused, Cause: c.cause, RetryAfter: time.Second, Least: c.least})
+		}
+	}
 }

@@ -39,7 +39,7 @@ func (n *neighbour) lead(table uint64, r keyspace.Range) *admission.Table {
 	t := n.gate.Table(table)
 	t.Configure(0, &wire.Settings{Version: 1, ReadBudget: 1000, WriteBudget: 1000, Ceiling: 1000})
 	t.SetDirectory(&wire.Directory{Version: 1, Hosts: []string{"a", "b"}, PoolHomes: []string{"b"}})
-	t.Lead(0, &wire.Descriptor{Id: r.First + 1, First: r.First, Last: r.Last}, 0, 0)
+	t.Lead(0, &wire.Descriptor{Id: r.First + 1, First: r.First, Last: r.Last}, 0, nil)
 	return t
 }
 

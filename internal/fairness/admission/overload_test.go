@@ -44,7 +44,7 @@ func newMesh(tables uint64) *mesh {
 			t := n.gate.Table(id)
 			t.Configure(0, &wire.Settings{Version: 1, ReadBudget: meshBudget, WriteBudget: meshBudget, Ceiling: 100 * meshBudget, ReshapeOff: true})
 			t.SetDirectory(&wire.Directory{Version: 1, Hosts: memberNames, PoolHomes: memberNames[:1]})
-			t.Lead(0, &wire.Descriptor{Id: uint64(i + 1), First: r.First, Last: r.Last}, 0, 0)
+			t.Lead(0, &wire.Descriptor{Id: uint64(i + 1), First: r.First, Last: r.Last}, 0, nil)
 		}
 		m.members[n.name] = n
 	}

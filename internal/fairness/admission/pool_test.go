@@ -59,7 +59,7 @@ func newLenders(rate uint64, nodes int, ranges []keyspace.Range, delay time.Dura
 	}
 	for i, r := range ranges {
 		n := c.byName[directory.Hosts[i%nodes]]
-		n.gate.Table(1).Lead(n.offset, &wire.Descriptor{Table: 1, Id: uint64(i + 1), First: r.First, Last: r.Last}, n.offset, 0)
+		n.gate.Table(1).Lead(n.offset, &wire.Descriptor{Table: 1, Id: uint64(i + 1), First: r.First, Last: r.Last}, n.offset, nil)
 		c.leaders.Set(r, n)
 	}
 	return c

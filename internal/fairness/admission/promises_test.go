@@ -227,7 +227,7 @@ func TestEvenLoadWithinBudgetIsNeverRefused(t *testing.T) {
 	}
 }
 
-func TestAnOversizedItemOvershootsByOneItemAtMost(t *testing.T) {
+func TestAnItemOfFourSecondsOfTheBudgetIsServedWithinIt(t *testing.T) {
 	t.Parallel()
 	const budget, item = 50, 200
 	for _, partitions := range []int{1, 6} {
@@ -237,14 +237,14 @@ func TestAnOversizedItemOvershootsByOneItemAtMost(t *testing.T) {
 		if b := r.Bystanders(); b.Refused > 0 {
 			t.Errorf("%d partitions: bystanders: %+v", partitions, b)
 		}
-		if peak, share := r.Peak(true), r.HotShare(0); peak > 11*budget+item || share < 0.6 {
+		if peak, share := r.Peak(true), r.HotShare(0); peak > 11*budget || share < 0.6 {
 			t.Errorf("%d partitions: %v units in 10 s, and large items got %.0f%% of the room", partitions, peak, 100*share)
 		}
 	}
 }
 
-// Whichever node is in debt falls silent, and for a second nobody leads in its place.
-func TestASilentDebtorLetsNoSecondItemOvershoot(t *testing.T) {
+// The table has no room for the item beside its other load. Each node in turn falls silent, and for a second nobody leads in its place.
+func TestASilentLeaderLetsNoItemOvershoot(t *testing.T) {
 	t.Parallel()
 	const budget, item, nodes = 50, 400, 6
 	for _, kind := range []string{sim.Pause, sim.Cut} {
@@ -253,7 +253,7 @@ func TestASilentDebtorLetsNoSecondItemOvershoot(t *testing.T) {
 			s.Routers = 2
 			s.Traffic.Hot, s.Traffic.HotKeys, s.Traffic.HotUnits = 20, 12, item
 			s.Faults = []sim.Fault{{At: 5 * second, For: 3 * second, Node: node, Kind: kind}}
-			if peak := sim.Play(s).Peak(true); peak < item+budget || peak > 11*budget+item {
+			if peak := sim.Play(s).Peak(true); peak > 11*budget {
 				t.Errorf("%v units in 10 s after %+v", peak, s.Faults[0])
 			}
 		}

@@ -25,7 +25,11 @@ type questions struct {
 }
 
 func isQuestion(m *wire.AdmissionMessage) bool {
-	return m.Kind == wire.AdmissionMessage_ASK || m.Kind == wire.AdmissionMessage_CALL
+	switch m.Kind {
+	case wire.AdmissionMessage_ASK, wire.AdmissionMessage_CALL, wire.AdmissionMessage_SURVEY, wire.AdmissionMessage_DRAW:
+		return true
+	}
+	return false
 }
 
 // admit reports whether there is room for another, and if so takes it. Pool messages pass others
@@ -40,7 +44,7 @@ func (q *questions) admit(now, delay time.Duration) bool {
 
 // send passes a message to the host, unless it is a question too many.
 func (g *Gate) send(address string, table uint64, m *wire.AdmissionMessage) {
-	if isQuestion(m) && !m.InDebt { // the pool must hear of a debt, and a table has only one
+	if isQuestion(m) {
 		if g.questions[address] == nil {
 			g.questions[address] = new(questions)
 		}

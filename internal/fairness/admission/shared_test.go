@@ -24,7 +24,7 @@ func watch(rate, ceiling uint64, gap time.Duration, readers, units uint32) (a au
 	n.gate = admission.New(admission.Config{Address: "a", Boot: 1, Hints: hints}, n)
 	n.Table = n.gate.Table(1)
 	n.Configure(0, &wire.Settings{Version: 1, ReadBudget: rate, WriteBudget: rate, Ceiling: ceiling})
-	n.Lead(0, whole, 0, 0)
+	n.Lead(0, whole, 0, nil)
 	settle := func(tk *admission.Ticket, d admission.Decision) {
 		if d.Verdict == admission.Admitted && tk.Units < units {
 			d = n.Reprice(n.now, tk, units)

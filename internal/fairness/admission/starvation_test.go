@@ -12,7 +12,7 @@ import (
 // each busy key asks 20 times a second. It counts each one's requests served from 0.75 s to 2 s.
 func behindABacklog(busyKeys uint64, past string) (served map[uint64]int) {
 	n := newLone(1e6, 100)
-	n.Lead(n.now, whole, n.now, 0)
+	n.Lead(n.now, whole, n.now, nil)
 	if past == "steady" {
 		for key := range busyKeys {
 			n.knowsSteady(20, key)
@@ -70,7 +70,7 @@ func TestACrowdOfBusyKeysYieldsToABacklog(t *testing.T) {
 
 func TestAKeyThatComesAfterAFailoverWaitsBehindOneRequestOfEachOtherKey(t *testing.T) {
 	n := newLone(1e6, 100)
-	n.Lead(n.now, whole, n.now, 0)
+	n.Lead(n.now, whole, n.now, nil)
 	for i := range uint64(80) { // ten keys have each sent eight in the last second
 		req := write(i%10, 1)
 		req.WaitedMs = uint32(1000 - 10*i)
@@ -91,7 +91,7 @@ func TestAKeyThatComesAfterAFailoverWaitsBehindOneRequestOfEachOtherKey(t *testi
 // Eight steady keys go on asking for nearly all of the ceiling, so their backlog takes seconds to drain.
 func TestAKeyThatKeepsAskingANewLeaderDoesNotWaitOutTheBacklog(t *testing.T) {
 	n := newLone(1e6, 120)
-	n.Lead(n.now, whole, n.now, 0)
+	n.Lead(n.now, whole, n.now, nil)
 	n.knowsSteady(14, 10, 20, 30, 40, 50, 60, 70, 80)
 	for i := range uint64(90) {
 		req := write(10*(1+i%8), 1)
@@ -204,7 +204,7 @@ func TestWhatOutlastedAFailoverTakesOnlyWhatLaterRequestsLeave(t *testing.T) {
 
 func TestRetriesOfWhatALongOutageHeldUpDoNotMakeAKeyHot(t *testing.T) {
 	n := newLone(1e6, 100)
-	n.Lead(n.now, whole, n.now, 0) // so it has no tokens
+	n.Lead(n.now, whole, n.now, nil) // so it has no tokens
 	for range 8 {
 		req := write(7, 1)
 		req.WaitedMs, req.Stale, req.TimeoutMs = 3900, true, 1

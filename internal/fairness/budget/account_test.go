@@ -11,26 +11,30 @@ func borrowing() *Account {
 	return &Account{Terms: &Terms{Budget: 1000, Boot: 1, Hosts: []string{"a", "b"}, Send: func(string, *wire.AdmissionMessage) {}}}
 }
 
-func loanOf(now time.Duration, tokens float64, credit bool) *wire.AdmissionMessage {
+func loanOf(now time.Duration, tokens float64) *wire.AdmissionMessage {
 	return &wire.AdmissionMessage{
 		Kind: wire.AdmissionMessage_LOAN, Boot: 1, StampNs: int64(now), Level: 1,
-		Tokens: []float64{tokens}, LifeNs: int64(Life / 2), Credit: credit,
+		Tokens: []float64{tokens}, LifeNs: int64(Life / 2),
 	}
 }
 
 func TestACallRightBehindALoanDoesNotTakeItBack(t *testing.T) {
 	const now = time.Minute
-	for _, c := range []struct {
-		units, lent float64
-		credit      bool
-	}{{250, 260, false}, {400, 310, true}} {
-		a, claim := borrowing(), Claim{Units: c.units}
-		a.Await(claim)
-		a.Receive(now, "b", loanOf(now, c.lent, c.credit))
-		a.Receive(now, "b", &wire.AdmissionMessage{Kind: wire.AdmissionMessage_CALL, Want: 1000, Need: 1000, Level: 1})
-		if _, paid := a.Pay(now, claim); !paid {
-			t.Errorf("%+v: not paid", c)
-		}
+	call := &wire.AdmissionMessage{Kind: wire.AdmissionMessage_CALL, Want: 1000, Need: 1000, Level: 1}
+	a, claim := borrowing(), Claim{Units: 250}
+	a.Await(claim)
+	a.Receive(now, "b", loanOf(now, 260))
+	a.Receive(now, "b", call)
+	if _, paid := a.Pay(now, claim); !paid {
+		t.Error("a loan was taken back")
+	}
+
+	a, claim, offer := borrowing(), Claim{Units: 400}, loanOf(now, 400)
+	offer.Kind = wire.AdmissionMessage_OFFER
+	a.Receive(now, "b", offer)
+	a.Receive(now, "b", call)
+	if _, paid := a.Pay(now, claim); !paid {
+		t.Error("what was gathered was taken back")
 	}
 }
 
@@ -39,7 +43,7 @@ func TestClaimsLeaveTokensForAnOrdinaryOneThatWaits(t *testing.T) {
 	for waiting, left := range map[Claim]bool{{Units: 6}: true, {Units: 20}: false, {Units: 6, Watermark: 0.1}: false} {
 		a := borrowing()
 		a.Await(waiting)
-		a.Receive(now, "b", loanOf(now, 5, false))
+		a.Receive(now, "b", loanOf(now, 5))
 		if _, paid := a.Pay(now, Claim{Units: 1}); paid == left {
 			t.Errorf("behind %+v, paid is %v", waiting, paid)
 		}

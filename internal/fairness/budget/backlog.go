@@ -16,19 +16,16 @@ type Backlog struct {
 	// take each token as it came, and a larger one would starve.
 	ordinary, others float64
 	least            float64 // what the first in line needs
-	credit           bool    // one of them can only be paid by going into debt
 }
 
-// add counts a claim that needs so much at once.
-func (b *Backlog) add(claim Claim, down float64) {
+func (b *Backlog) add(claim Claim) {
 	ordinary := claim.Watermark == 0 && claim.Units <= ModestUnits
 	if b.least == 0 || b.ordinary == 0 && ordinary {
-		b.least = down
+		b.least = claim.Units
 	}
-	b.credit = b.credit || down < claim.Units
 	if ordinary {
-		b.ordinary += down
+		b.ordinary += claim.Units
 	} else {
-		b.others += down
+		b.others += claim.Units
 	}
 }

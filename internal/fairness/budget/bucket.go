@@ -14,8 +14,8 @@
 // A token pays for one unit, and a slice is a partition's part of the budget: about its share of the hashes (DivideSlice).
 // A watermark is how full a limit must be for a key to take from it: the hotter, the higher.
 //
-// The one exception is an item dearer than the tokens that can be gathered. It pays what it
-// can and leaves a debt, and a table may have only one debt at a time.
+// An item that is dearer than a loan can be has its tokens gathered from all the hosts. Leaders may mint for it
+// in advance, as far as they have saved before and will withhold after (Ledger). Nothing is admitted unpaid.
 //
 // The package decides and does no I/O: time is an argument, and messages go to a function.
 package budget
@@ -46,6 +46,8 @@ type bucket struct {
 	tokens [slots]float64 // those of slot s are at s % slots, and expire at s × slot
 	first  int64          // the earliest slot that hasn't expired
 	total  float64
+	// expired counts the tokens that have, until its owner sets it back.
+	expired float64
 }
 
 // expire must precede every other use at a later time.
@@ -55,6 +57,7 @@ func (b *bucket) expire(now time.Duration) {
 		return
 	}
 	for s := b.first; s < min(first, b.first+slots); s++ {
+		b.expired += b.tokens[s%slots]
 		b.tokens[s%slots] = 0
 	}
 	b.first, b.total = first, 0
@@ -105,6 +108,15 @@ func (b *bucket) lasting(until time.Duration) (n float64) {
 		n += b.tokens[s%slots]
 	}
 	return n
+}
+
+// move passes up to n tokens that will outlive until to another bucket.
+func (b *bucket) move(to *bucket, until time.Duration, n float64) {
+	for s := max(b.first, int64(until/slot)+1); s < b.first+slots && n > 0; s++ {
+		taken := b.takeFrom(s, n)
+		to.add(time.Duration(s)*slot, taken)
+		n -= taken
+	}
 }
 
 // give moves up to n tokens that will outlive until into an answer, and returns how many.

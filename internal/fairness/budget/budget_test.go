@@ -59,7 +59,7 @@ func TestALoanToAnEarlierRunIsIgnored(t *testing.T) {
 	}
 }
 
-func TestACeilingOvershootsByOneItemAtMost(t *testing.T) {
+func TestNoItemPassesTheCeiling(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const rate = 500
 		type taking struct {
@@ -67,10 +67,13 @@ func TestACeilingOvershootsByOneItemAtMost(t *testing.T) {
 			units float64
 		}
 		var taken []taking
-		c, now := NewCeiling(0, rate), time.Duration(0)
-		largest := rapid.SampledFrom([]int{1, 100, 400}).Draw(t, "largest")
+		c, now := NewCeiling(0, rate, 0), time.Duration(0)
+		largest := rapid.SampledFrom([]int{1, 100, 400, 725}).Draw(t, "largest")
 		for range 100 {
 			now += duration(t, "gap", 600*time.Millisecond)
+			if rapid.IntRange(0, 9).Draw(t, "a new leader") == 0 {
+				c = NewCeiling(now, rate, c.Settle(now)) // the least that a pledge can say
+			}
 			claim := Claim{Units: float64(rapid.IntRange(1, largest).Draw(t, "units"))}
 			claim.Watermark = rapid.SampledFrom([]float64{0, 0.3, 0.8}).Draw(t, "watermark")
 			for c.Allows(now, claim) && len(taken) < 2000 {
@@ -78,26 +81,25 @@ func TestACeilingOvershootsByOneItemAtMost(t *testing.T) {
 				taken = append(taken, taking{now, claim.Units})
 			}
 		}
-		allowance := rate * ceilingDepth.Seconds()
-		if largest > rate/4 {
-			allowance += float64(largest)
-		}
-		var excess float64 // over the rate, in the worst window that ends here
-		for i, x := range taken {
-			if i > 0 {
-				excess = max(0, excess-rate*(x.at-taken[i-1].at).Seconds())
-			}
-			if excess += x.units; excess > allowance+0.001 {
-				t.Fatalf("%v units over the rate at %v", excess, x.at)
+		for i, first := range taken {
+			units := 0.0
+			for _, last := range taken[i:] {
+				window := last.at - first.at
+				if largest > rate/4 {
+					window = max(window, time.Second)
+				}
+				if units += last.units; units > rate*(window+ceilingDepth).Seconds()+0.001 {
+					t.Fatalf("%v units from %v to %v", units, first.at, last.at)
+				}
 			}
 		}
 	})
 }
 
 func TestAHotKeysDebtLeavesColdKeysTheirReserve(t *testing.T) {
-	c, large := NewCeiling(0, 500), Claim{Units: 400, Watermark: 0.7}
+	c, large := NewCeiling(0, 500, 0), Claim{Units: 400, Watermark: 0.7}
 	if !c.Allows(time.Minute, large) {
-		t.Fatal("a full ceiling must admit an item of any size")
+		t.Fatal("an idle ceiling must admit the largest item")
 	}
 	c.Take(large)
 	if !c.Allows(time.Minute, Claim{Units: 100}) || c.Level(time.Minute+400*time.Millisecond) > heat.HotWatermark {

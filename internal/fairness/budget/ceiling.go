@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"math"
 	"time"
 
 	"heatsink/internal/fairness/heat"
@@ -9,6 +10,13 @@ import (
 const (
 	// ceilingDepth is how much of its rate a Ceiling can save up.
 	ceilingDepth = 500 * time.Millisecond
+	// The ceiling is promised over any time from ceilingWindow up. Overflow is remembered for that long, in so many parts.
+	ceilingWindow = time.Second
+	overflowParts = 40
+	// No ceiling holds a request of more than ceilingMostSeconds of itself: nearly all that one window may have.
+	ceilingMostSeconds = 1.45
+	// Hot keys yield to a large item for at most savingTime, and as long again passes before they do so for one that it didn't help.
+	savingTime = 3 * ceilingWindow / 2
 	// Youth is for how long a leader counts as new.
 	Youth = 3 * time.Second
 )
@@ -23,18 +31,32 @@ func Unsaved(age time.Duration) float64 { return max(0, 1-float64(age)/float64(Y
 
 // A Ceiling is the hard limit of one partition: a token bucket with watermarks.
 //
-// An item that costs more than half the bucket pays that much and owes the rest. There is
-// one debt at a time. It is repaid from what hot keys would have had, and they get nothing until it is.
+// A large item may cost more than the bucket holds. It can then also have what has overflowed in the last second, since no
+// window that reaches back further would have been allowed those tokens. It owes that much. There is one debt at a time, which is repaid from what
+// hot keys would have had, or else from anybody's as the overflow is forgotten. So no window gets more than its length and the bucket.
 type Ceiling struct {
 	Backlog Backlog
 
 	rate, tokens, owed float64
 	born, at           time.Duration
+	overflow           [overflowParts]float64 // that of part n of time is at n % overflowParts
+	saving             saving
 }
 
-// NewCeiling returns an empty ceiling of so many units a second.
-func NewCeiling(now time.Duration, rate float64) Ceiling {
-	return Ceiling{rate: rate, born: now, at: now}
+// A saving is a time in which hot keys let the bucket overflow, for a large item that has been turned down.
+type saving struct {
+	from, until time.Duration
+	watermark   float64 // the item's
+}
+
+// LeastCeiling returns the smallest ceiling that holds a request of this price.
+func LeastCeiling(units uint32) uint32 {
+	return uint32(math.Ceil(float64(units)/ceilingMostSeconds - epsilon))
+}
+
+// NewCeiling returns an empty ceiling of so many units a second. It first makes up for the seconds' worth that its predecessor may have owed.
+func NewCeiling(now time.Duration, rate, owedSeconds float64) Ceiling {
+	return Ceiling{rate: rate, tokens: -owedSeconds * rate, born: now, at: now}
 }
 
 // SetRate changes the ceiling from now on.
@@ -46,13 +68,35 @@ func (c *Ceiling) SetRate(now time.Duration, rate float64) {
 func (c *Ceiling) depth() float64 { return c.rate * ceilingDepth.Seconds() }
 
 func (c *Ceiling) fill(now time.Duration) {
-	if now > c.at {
-		c.tokens += c.rate * (now - c.at).Seconds()
-		c.at = now
+	const part = ceilingWindow / overflowParts
+	now = max(now, c.at)
+	c.tokens += c.rate * (now - c.at).Seconds()
+	for n := max(c.at/part+1, now/part-overflowParts+1); n <= now/part; n++ {
+		c.overflow[n%overflowParts] = 0
 	}
-	repaid := max(0, min(c.owed, c.tokens-heat.HotWatermark*c.depth()))
-	c.owed -= repaid
-	c.tokens = min(c.tokens-repaid, c.depth())
+	c.at = now
+	c.repay(c.tokens - heat.HotWatermark*c.depth())
+	excess, length := c.tokens-c.depth(), now%part
+	for n := now / part; excess > 0 && n >= max(0, now/part-overflowParts+1); n-- {
+		tokens := min(excess, c.rate*length.Seconds())
+		c.overflow[n%overflowParts] += tokens
+		excess, length = excess-tokens, part
+	}
+	if c.tokens = min(c.tokens, c.depth()); c.owed > 0 {
+		c.repay(c.owed - c.overflowed())
+	}
+}
+
+func (c *Ceiling) repay(most float64) {
+	repaid := max(0, min(c.owed, most))
+	c.tokens, c.owed = c.tokens-repaid, c.owed-repaid
+}
+
+func (c *Ceiling) overflowed() (tokens float64) {
+	for _, n := range c.overflow {
+		tokens += n
+	}
+	return tokens
 }
 
 // grown is how much of its depth the ceiling is expected to have filled by now.
@@ -69,23 +113,68 @@ func (c *Ceiling) Saved(now time.Duration) time.Duration {
 	return time.Duration(c.Level(now) * float64(ceilingDepth))
 }
 
-func (c *Ceiling) downPayment(claim Claim) float64 { return min(claim.Units, c.depth()/2) }
+func (c *Ceiling) large(claim Claim) bool { return claim.Units > c.depth()/2 }
+
+// room is what the claim may take from the bucket. Its floor always leaves enough for it.
+func (c *Ceiling) room(claim Claim) float64 {
+	floor := min(min(claim.Watermark, 0.5)*c.grown(), ceilingMostSeconds*c.rate-claim.Units)
+	return c.tokens - max(0, floor) - c.Backlog.ordinary + epsilon
+}
+
+// Yields reports whether the claim is a hot key's, and must leave the ceiling to be saved up for a large item that ranks no lower.
+func (c *Ceiling) Yields(now time.Duration, claim Claim) bool {
+	s := c.saving
+	return now < s.until && claim.isHot() && claim.Watermark >= s.watermark && (!c.large(claim) || s.watermark < heat.HotWatermark)
+}
+
+// downPayment is what the claim must take from the bucket. It owes the rest.
+func (c *Ceiling) downPayment(claim Claim) float64 {
+	if !c.large(claim) || c.owed > 0 || c.room(claim) >= claim.Units {
+		return claim.Units
+	}
+	return max(c.depth()/2, claim.Units-c.overflowed())
+}
 
 // Allows reports whether Take would keep the partition under its ceiling, and leave enough for cooler keys.
 func (c *Ceiling) Allows(now time.Duration, claim Claim) bool {
 	c.fill(now)
-	down := c.downPayment(claim)
-	floor := min(claim.Watermark, 0.5)*c.grown() + c.Backlog.ordinary // which leaves room for any down payment
-	return c.tokens-floor+epsilon >= down && (c.owed == 0 || down == claim.Units)
+	if allowed := c.room(claim) >= c.downPayment(claim); allowed || !c.large(claim) {
+		return allowed
+	}
+	s := &c.saving
+	if s.from == 0 || now-s.from > 2*savingTime {
+		s.from = now
+	}
+	if now >= s.until || claim.Watermark < s.watermark {
+		s.watermark = claim.Watermark
+	}
+	s.until = min(now+levelLife, s.from+savingTime)
+	return false
+}
+
+// Owing returns how many seconds' worth a claim would owe that Allows has just allowed.
+func (c *Ceiling) Owing(claim Claim) float64 { return (claim.Units - c.downPayment(claim)) / c.rate }
+
+// Settle repays the debt at once, and returns how many seconds' worth the bucket is then short of empty.
+func (c *Ceiling) Settle(now time.Duration) float64 {
+	c.fill(now)
+	c.repay(c.owed)
+	return max(0, -c.tokens) / c.rate
 }
 
 // Await adds a claim that Allows has just turned down to the backlog.
-func (c *Ceiling) Await(claim Claim) { c.Backlog.add(claim, c.downPayment(claim)) }
+func (c *Ceiling) Await(claim Claim) {
+	if !c.large(claim) {
+		c.Backlog.add(claim)
+	}
+}
 
 // Take charges a claim that Allows has just allowed.
 func (c *Ceiling) Take(claim Claim) {
-	down := c.downPayment(claim)
-	c.tokens, c.owed = c.tokens-down, c.owed+claim.Units-down
+	paid := c.downPayment(claim)
+	if c.tokens, c.owed = c.tokens-paid, c.owed+claim.Units-paid; c.large(claim) {
+		c.saving = saving{}
+	}
 }
 
 // Refund returns units that were taken and not used.

@@ -150,13 +150,13 @@ func TestAMoveExcusesNoMoreThanItsGroupsLost(t *testing.T) {
 	}
 }
 
-// At a ceiling of 100 a second holds 150 units, and an item pays at most 25 at once.
-func TestOnlyOneLargeItemsDebtMayPassACeiling(t *testing.T) {
+// At a ceiling of 100 a second holds 150 units, whatever the items.
+func TestNoLargeItemMayPassACeiling(t *testing.T) {
 	for _, c := range []struct {
 		small  int
 		large  []int
 		passes bool
-	}{{125, []int{60}, true}, {126, []int{60}, false}, {65, []int{60, 60}, true}, {66, []int{60, 60}, false}, {126, []int{25}, false}} {
+	}{{90, []int{60}, true}, {91, []int{60}, false}, {30, []int{60, 60}, true}, {31, []int{60, 60}, false}, {126, []int{25}, false}} {
 		h := &History{Ceiling: 100}
 		for i, units := range append(slices.Repeat([]int{1}, c.small), c.large...) {
 			h.Attempts = append(h.Attempts, try(uint64(i+1), EventualRead, i, i+1, Done))

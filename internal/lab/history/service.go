@@ -2,7 +2,6 @@ package history
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 )
@@ -41,15 +40,15 @@ func (f Fault) hit(a *Attempt) bool {
 
 // busiest returns the most units that were certainly admitted within one window,
 // and when that window began. An operation was admitted at some time between its
-// start and its result, so it counts only if the window holds both. None counts for more than dearest.
-func busiest(ops []*operation, window time.Duration, dearest int) (most int, from time.Duration) {
+// start and its result, so it counts only if the window holds both.
+func busiest(ops []*operation, window time.Duration) (most int, from time.Duration) {
 	type change struct {
 		at    time.Duration
 		units int
 	}
 	var changes []change
 	for _, o := range ops {
-		if earliest, units := o.result.Ended-window, max(1, min(o.result.Units, dearest)); earliest <= o.start {
+		if earliest, units := o.result.Ended-window, max(1, o.result.Units); earliest <= o.start {
 			changes = append(changes, change{earliest, units}, change{o.start, -units})
 		}
 	}
@@ -90,7 +89,7 @@ func checkBudgets(h *History, items []*item, breach reporter) (peak float64) {
 		if rate == 0 {
 			continue
 		}
-		units, from := busiest(ops, budgetWindow, math.MaxInt)
+		units, from := busiest(ops, budgetWindow)
 		share := float64(units) / (float64(rate) * budgetWindow.Seconds())
 		if peak = max(peak, share); share > budgetTolerance {
 			breach("%s was admitted %.1f%% of its %s budget in the %v from %v", acc.table, 100*share, side, budgetWindow, from)
@@ -107,17 +106,9 @@ func checkCeilings(h *History, items []*item, breach reporter) {
 		if h.Budgets[partition[0]].SharedReads {
 			ops = slices.DeleteFunc(ops, func(o *operation) bool { return !o.Kind.Writes() })
 		}
-		// An item that costs more than half of what can be saved up pays that much, and owes the rest. There is one debt at a time.
-		down, debt := int(math.Ceil(float64(h.Ceiling)*ceilingBurst.Seconds()/2)), 0
-		for _, o := range ops {
-			debt = max(debt, o.result.Units-down)
-		}
 		for _, window := range []time.Duration{time.Second, budgetWindow} {
 			limit := float64(h.Ceiling) * (window + ceilingBurst).Seconds()
-			units, from := busiest(ops, window, math.MaxInt)
-			if debt > 0 && float64(units-debt) <= limit { // then the debt must be all of the excess
-				units, from = busiest(ops, window, down)
-			}
+			units, from := busiest(ops, window)
 			if float64(units) > limit {
 				breach("partition %v was admitted %d units in the %v from %v, at a ceiling of %d", partition, units, window, from, h.Ceiling)
 			}

@@ -1,7 +1,7 @@
 // Package knownbug marks tests that show a bug which is still open, so that they run without failing the build.
 // The README's "Known issues" describes each bug under the label that its tests give. A marked test begins:
 //
-//	if knownbug.Fails(t, "F4") {
+//	if knownbug.Fails(t, "X1") {
 //		return
 //	}
 //

@@ -5,15 +5,10 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"heatsink/internal/lab/knownbug"
 )
 
 // The 110% has no exception for large items. Each of these items fits in ten seconds of its budget.
 func TestLargeItemsStayWithin110PercentOfTheBudget(t *testing.T) {
-	if knownbug.Fails(t, "F4") {
-		return
-	}
 	t.Parallel()
 	for _, c := range []struct {
 		budget float64
@@ -32,9 +27,6 @@ func TestLargeItemsStayWithin110PercentOfTheBudget(t *testing.T) {
 
 // A partition may be admitted its ceiling, and half a second's worth that it has saved up.
 func TestLargeItemsStayUnderTheCeiling(t *testing.T) {
-	if knownbug.Fails(t, "F4") {
-		return
-	}
 	t.Parallel()
 	const ceiling = 500
 	r := Play(Scenario{

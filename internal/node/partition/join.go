@@ -27,7 +27,9 @@ func Join(w store.Writer, left, right *wire.PartitionState, joined *wire.Descrip
 		left.Census = &wire.Census{Next: familySpan(store.Items, right.Desc).Start, Items: left.Items, Bytes: left.Bytes}
 	}
 	left.Desc, left.Items, left.Bytes = joined, left.Items+right.Items, left.Bytes+right.Bytes
-	left.Debt = max(left.Debt, right.Debt) // each is all that its leader's node owed, and that is usually one node
+	if l, r := left.Pledge, right.Pledge; r != nil {
+		left.Pledge = &wire.Pledge{Reads: max(l.GetReads(), r.Reads), Writes: max(l.GetWrites(), r.Writes), Ceiling: max(l.GetCeiling(), r.Ceiling)}
+	}
 }
 
 // joinDedup keeps each volume until both its halves may go.

@@ -42,7 +42,7 @@ type Outcome struct {
 }
 
 // Apply runs a command, changes the state in place, and reports whether the command took effect.
-// Every command must pass through it to advance the clock, but it acts only on writes, sweeps and loads.
+// Every command must pass through it to advance the clock, but it acts only on writes, sweeps, loads and pledges.
 // The caller has checked that a write's hash lies in the partition.
 func Apply(w store.Writer, st *wire.PartitionState, cmd *wire.Command) (took bool) {
 	st.ClockMs = max(st.ClockMs, cmd.ClockMs)
@@ -55,6 +55,11 @@ func Apply(w store.Writer, st *wire.PartitionState, cmd *wire.Command) (took boo
 		return applySweep(w, st, kind.Sweep)
 	case *wire.Command_Load:
 		return applyLoad(w, st, kind.Load)
+	case *wire.Command_Pledge:
+		if kind.Pledge.Generation != st.Desc.Generation { // a merge may have brought another's
+			return false
+		}
+		st.Pledge = kind.Pledge.Pledge
 	}
 	return true
 }
@@ -87,16 +92,11 @@ func Spans(st *wire.PartitionState) []store.Span {
 // parent's, with its own descriptor, and an estimate of its share of the items.
 func Divide(st *wire.PartitionState, pieces []*wire.Descriptor) []*wire.PartitionState {
 	states := make([]*wire.PartitionState, len(pieces))
-	widest := 0
 	for i, desc := range pieces {
-		piece := st.CloneVT()
-		piece.Desc, piece.Debt = desc, 0
-		estimateCounts(piece, st.Desc.Range())
-		if states[i] = piece; desc.Last-desc.First > pieces[widest].Last-pieces[widest].First {
-			widest = i
-		}
+		states[i] = st.CloneVT()
+		states[i].Desc = desc
+		estimateCounts(states[i], st.Desc.Range())
 	}
-	states[widest].Debt = st.Debt // it has the largest slice to repay from
 	return states
 }
 

@@ -110,7 +110,6 @@ func applyWrite(w store.Writer, st *wire.PartitionState, cmd *wire.WriteCommand)
 	if cmd.Fence != st.Fence {
 		return false
 	}
-	st.Debt = cmd.Debt
 	if cmd.Change != nil {
 		replace(w, st, placeOf(st.Desc.Table, cmd.Hash, cmd.Key), cmd.Change)
 	}

@@ -126,13 +126,16 @@ func TestAWriteThatWouldStallItsNeighboursIsRejected(t *testing.T) {
 	}
 }
 
-func TestDebtOutlivesTheLeaderAndASplit(t *testing.T) {
+func TestAPledgeOutlivesTheLeaderAndASplit(t *testing.T) {
 	tb := newTable()
-	e := tb.evaluate(put(key).request(), 1, unlimited)
-	e.Command.Debt = 300
-	tb.commit(e)
+	st := tb.parts[0].state
+	pledge := func(generation uint64, writes float64) bool {
+		cmd := &wire.PledgeCommand{Generation: generation, Pledge: &wire.Pledge{Writes: writes}}
+		return Apply(nil, st, &wire.Command{Kind: &wire.Command_Pledge{Pledge: cmd}})
+	}
+	expect(t, [2]bool{pledge(st.Desc.Generation, 0.5), pledge(st.Desc.Generation-1, 0)}, [2]bool{true, false})
 	tb.split(1000)
-	expect(t, [2]uint32{tb.parts[0].state.Debt, tb.parts[1].state.Debt}, [2]uint32{0, 300})
+	expect(t, [2]float64{tb.parts[0].state.Pledge.Writes, tb.parts[1].state.Pledge.Writes}, [2]float64{0.5, 0.5})
 }
 
 func TestARetryGetsTheFirstResult(t *testing.T) {

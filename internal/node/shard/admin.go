@@ -133,6 +133,9 @@ func (g *group) transfer(toStore uint64) error {
 	if to != nil && to.Replica != g.name.Replica && g.replica.AsLeader().Rebuilding() {
 		return errors.New("the leader is rebuilding a replica, and another would have to start again")
 	}
+	if to != nil && to.Replica != g.name.Replica {
+		g.lead.settle()
+	}
 	if to == nil || to.Replica != g.name.Replica && !g.replica.AsLeader().Transfer(g.s.now, to.Replica) {
 		return errors.New("that store has no voter that is up and caught up")
 	}

@@ -171,13 +171,10 @@ func (l *leadership) divided(cmd *wire.SplitCommand, children []*group) {
 }
 
 // merged takes over the right side's hashes in admission.
-func (l *leadership) merged(right *group) {
-	st, debt := l.g.replica.State(), right.replica.State().Debt
-	if right.lead != nil && right.lead.admitting { // this node owes it already
-		debt = 0
-	}
+func (l *leadership) merged() {
+	st := l.g.replica.State()
 	l.g.table.admission.Configure(l.s.now, st.Settings)
-	l.g.table.admission.Merge(l.s.now, st.Desc, debt)
+	l.g.table.admission.Merge(l.s.now, st.Desc, st.Pledge)
 	l.generation, l.splitReason = st.Desc.Generation, ""
 	l.maintainAt(l.s.now + maintenanceDelay)
 }
@@ -199,7 +196,7 @@ func (l *leadership) review() {
 	case !l.admitting && r.Established():
 		l.admitting, l.generation = true, st.Desc.Generation
 		admission.Configure(l.s.now, st.Settings)
-		admission.Lead(l.s.now, st.Desc, r.Takeover().Moment(l.s.now), st.Debt)
+		admission.Lead(l.s.now, st.Desc, r.Takeover().Moment(l.s.now), st.Pledge)
 		l.maintainAt(l.s.now)
 	case l.admitting && l.generation != st.Desc.Generation:
 		l.generation = st.Desc.Generation
@@ -249,10 +246,25 @@ func (l *leadership) maintainAt(at time.Duration) {
 	l.maintenanceDue = earliest(l.maintenanceDue, max(at, 1))
 }
 
+// settle comes before a handover, so that the successor makes up for no more large items than it must.
+func (l *leadership) settle() {
+	if !l.open() {
+		return
+	}
+	if pledge := l.s.gate.Settle(l.s.now, l.g.name.Table, l.g.name.Partition); pledge != nil {
+		l.pledge(pledge, nil)
+	}
+}
+
+func (l *leadership) pledge(pledge *wire.Pledge, done func(took bool)) {
+	l.command(&wire.Command{Kind: &wire.Command_Pledge{Pledge: &wire.PledgeCommand{Generation: l.generation, Pledge: pledge}}}, done)
+}
+
 // transferToAny reports whether a handover has begun. Either way it is looked at again.
 func (l *leadership) transferToAny(again time.Duration) bool {
 	l.s.runQueue.add(l.g)
 	l.maintainAt(l.s.now + again)
+	l.settle()
 	return l.g.replica.AsLeader().TransferToAny(l.s.now)
 }
 

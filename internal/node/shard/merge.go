@@ -159,7 +159,7 @@ func (m *merger) Merged(plan *wire.Merge) {
 	if g.lead != nil && g.lead.admitting {
 		g.s.stats.Merges++
 		g.s.cfg.Log.Info("merged", append(g.logAttrs(), "with", keyspace.Format(plan.Right), "reason", plan.Reason)...)
-		g.lead.merged(right)
+		g.lead.merged()
 	}
 	right.dissolve(g.s.host.Batch(), merge.Ended(right.applied())) // the requests that it held find the joined partition
 }

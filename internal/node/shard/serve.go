@@ -209,7 +209,8 @@ func (s *server) decided(c *call, d admission.Decision) {
 		}
 	case admission.Refused:
 		c.admitter = nil
-		s.refuse(c, d.Cause, d.RetryAfter)
+		s.stats.Refused[d.Cause]++
+		s.reply(c, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: d.Cause, RetryAfterMs: uint32(d.RetryAfter.Milliseconds()), Least: d.Least}, 0)
 	case admission.NotLed:
 		c.admitter = nil
 		s.reply(c, &wire.Reply{Status: wire.Reply_MISADDRESSED}, 0)
@@ -311,6 +312,16 @@ func (k gatekeeper) Send(address string, table uint64, m *wire.AdmissionMessage)
 
 func (k gatekeeper) Resolve(t *admission.Ticket, d admission.Decision) {
 	k.s.decided(t.Handle.(*call), d)
+}
+
+func (k gatekeeper) pledge(table, partition uint64, pledge *wire.Pledge, logged func()) {
+	if g := k.s.tables.group(table, partition); g.leads() {
+		g.lead.pledge(pledge, func(took bool) {
+			if took { // or else the gate asks again
+				logged()
+			}
+		})
+	}
 }
 
 func (k gatekeeper) Split(table, partition uint64, plan split.Plan) {

@@ -213,9 +213,8 @@ func (w *writeQueues) propose() {
 	w.evaluated = nil
 	var commands []*wire.Command
 	for _, j := range jobs {
-		for i, e := range j.evaluations {
+		for _, e := range j.evaluations {
 			if e.Command != nil {
-				e.Command.Debt = j.calls[i].ticket.Debt
 				commands = append(commands, &wire.Command{Proposal: l.s.nextProposal(), Kind: &wire.Command_Write{Write: e.Command}})
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 	mathrand "math/rand/v2"
 
 	"google.golang.org/grpc/codes"
@@ -149,8 +150,16 @@ func (c *call) undone(t *table, reply *wire.Reply, write bool) error {
 
 func (t *table) refusal(reply *wire.Reply, write bool) refusal {
 	r := refusal{reason: cmp.Or(reply.Refusal, wire.Refusal_UNREACHABLE), retryAfterMs: reply.RetryAfterMs, table: t.name, write: write}
-	if reply.DiskFull {
+	switch {
+	case reply.DiskFull:
 		r.detail = "The disks that hold this key's partition are full"
+	case reply.Least == 0:
+	case r.reason == wire.Refusal_PARTITION_CEILING:
+		r.detail = fmt.Sprintf("This item is too large for the cluster's ceiling ever to serve. The least ceiling that would is %d units a second", reply.Least)
+	case write:
+		r.detail = fmt.Sprintf("This item is too large for the table's budget ever to serve. The least write budget that would is %d units a second", reply.Least)
+	default:
+		r.detail = fmt.Sprintf("This item is too large for the table's budget ever to serve. The least read budget that would is %d units a second", reply.Least)
 	}
 	return r
 }

@@ -140,6 +140,9 @@ const (
 	AdmissionMessage_SPILL     AdmissionMessage_Kind = 3 // the answer
 	AdmissionMessage_NO_POOL   AdmissionMessage_Kind = 4 // the answer to an ASK, from a node that doesn't keep the pool
 	AdmissionMessage_BASELINES AdmissionMessage_Kind = 5 // a leader to a follower, which may be its successor
+	AdmissionMessage_SURVEY    AdmissionMessage_Kind = 6 // a node that gathers for a large item, to any host
+	AdmissionMessage_DRAW      AdmissionMessage_Kind = 7 // the same, but it takes what it wants
+	AdmissionMessage_OFFER     AdmissionMessage_Kind = 8 // the answer to either
 )
 
 // Enum value maps for AdmissionMessage_Kind.
@@ -151,6 +154,9 @@ var (
 		3: "SPILL",
 		4: "NO_POOL",
 		5: "BASELINES",
+		6: "SURVEY",
+		7: "DRAW",
+		8: "OFFER",
 	}
 	AdmissionMessage_Kind_value = map[string]int32{
 		"ASK":       0,
@@ -159,6 +165,9 @@ var (
 		"SPILL":     3,
 		"NO_POOL":   4,
 		"BASELINES": 5,
+		"SURVEY":    6,
+		"DRAW":      7,
+		"OFFER":     8,
 	}
 )
 
@@ -352,26 +361,26 @@ type AdmissionMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  AdmissionMessage_Kind  `protobuf:"varint,1,opt,name=kind,proto3,enum=heatsink.v1.AdmissionMessage_Kind" json:"kind,omitempty"`
 	Write bool                   `protobuf:"varint,2,opt,name=write,proto3" json:"write,omitempty"` // which of the two budgets
-	// The run and the clock of whoever sent the ASK or the CALL. Answers echo them.
+	// The run and the clock of whoever sent the question. Answers echo them.
 	Boot    uint64  `protobuf:"fixed64,3,opt,name=boot,proto3" json:"boot,omitempty"`
 	StampNs int64   `protobuf:"varint,4,opt,name=stamp_ns,json=stampNs,proto3" json:"stamp_ns,omitempty"`
-	Want    float64 `protobuf:"fixed64,5,opt,name=want,proto3" json:"want,omitempty"`                   // ASK, CALL: tokens
-	Need    float64 `protobuf:"fixed64,6,opt,name=need,proto3" json:"need,omitempty"`                   // ASK, CALL: the part of want that is for ordinary keys
-	Least   float64 `protobuf:"fixed64,7,opt,name=least,proto3" json:"least,omitempty"`                 // ASK: a smaller loan would be of no use
-	Level   float32 `protobuf:"fixed32,8,opt,name=level,proto3" json:"level,omitempty"`                 // LOAN, CALL: how full the table's budget is, from 0 to 1
-	Credit  bool    `protobuf:"varint,9,opt,name=credit,proto3" json:"credit,omitempty"`                // ASK: may I go into debt? LOAN: you may
-	InDebt  bool    `protobuf:"varint,10,opt,name=in_debt,json=inDebt,proto3" json:"in_debt,omitempty"` // ASK, SPILL: it owes, or has leave to
-	Owed    float64 `protobuf:"fixed64,16,opt,name=owed,proto3" json:"owed,omitempty"`                  // ASK, SPILL
+	Want    float64 `protobuf:"fixed64,5,opt,name=want,proto3" json:"want,omitempty"`   // ASK, CALL, SURVEY, DRAW: tokens
+	Need    float64 `protobuf:"fixed64,6,opt,name=need,proto3" json:"need,omitempty"`   // ASK, CALL: the part of want that is for ordinary keys
+	Least   float64 `protobuf:"fixed64,7,opt,name=least,proto3" json:"least,omitempty"` // ASK: a smaller loan would be of no use
+	Level   float32 `protobuf:"fixed32,8,opt,name=level,proto3" json:"level,omitempty"` // LOAN, CALL: how full the table's budget is, from 0 to 1. SURVEY, DRAW: the item's watermark
 	// ASK: the usual keeper of the pool doesn't answer, so keep one in its place. LOAN: it comes from such a pool.
-	StandIn bool  `protobuf:"varint,17,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`
-	Partial bool  `protobuf:"varint,18,opt,name=partial,proto3" json:"partial,omitempty"`                // LOAN, CALL: some of the budget isn't being minted, or is out of the pool's reach
-	DelayNs int64 `protobuf:"varint,19,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"` // CALL: how much longer than usual the answer may take, which its tokens must outlast
-	Fresh   bool  `protobuf:"varint,30,opt,name=fresh,proto3" json:"fresh,omitempty"`                    // CALL: lend the newest tokens, if there are plenty
-	// LOAN, SPILL: tokens[i] expire life_ns, and i slots, after the stamp.
+	StandIn  bool    `protobuf:"varint,17,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`
+	Partial  bool    `protobuf:"varint,18,opt,name=partial,proto3" json:"partial,omitempty"`                // LOAN, CALL: some of the budget isn't being minted, or is out of the pool's reach
+	DelayNs  int64   `protobuf:"varint,19,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"` // CALL, SURVEY, DRAW: how much longer than usual the answer may take, which its tokens must outlast
+	Fresh    bool    `protobuf:"varint,30,opt,name=fresh,proto3" json:"fresh,omitempty"`                    // CALL: lend the newest tokens, if there are plenty
+	Withhold float64 `protobuf:"fixed64,20,opt,name=withhold,proto3" json:"withhold,omitempty"`             // SURVEY, DRAW: the largest share of a slice that may be withheld for an advance
+	Saving   bool    `protobuf:"varint,21,opt,name=saving,proto3" json:"saving,omitempty"`                  // SURVEY: hot keys are to yield, since an ordinary key's item is short of tokens
+	Ready    bool    `protobuf:"varint,22,opt,name=ready,proto3" json:"ready,omitempty"`                    // OFFER: a DRAW of as much would need no pledge to be logged first
+	// LOAN, SPILL, OFFER: tokens[i] expire life_ns, and i slots, after the stamp.
 	Tokens []float64 `protobuf:"fixed64,11,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
 	LifeNs int64     `protobuf:"varint,12,opt,name=life_ns,json=lifeNs,proto3" json:"life_ns,omitempty"`
-	// SPILL: the lender's position when it was called.
-	Slice         float64     `protobuf:"fixed64,13,opt,name=slice,proto3" json:"slice,omitempty"`       // tokens minted a second
+	// SPILL, OFFER: the lender's position when it was called.
+	Slice         float64     `protobuf:"fixed64,13,opt,name=slice,proto3" json:"slice,omitempty"`       // tokens minted a second. LOAN: by all that the pool can reach
 	Stock         float64     `protobuf:"fixed64,14,opt,name=stock,proto3" json:"stock,omitempty"`       // tokens held, less those owed or waited for
 	Spare         float64     `protobuf:"fixed64,15,opt,name=spare,proto3" json:"spare,omitempty"`       // tokens that it would have lent
 	Baselines     []*Baseline `protobuf:"bytes,31,rep,name=baselines,proto3" json:"baselines,omitempty"` // BASELINES
@@ -465,27 +474,6 @@ func (x *AdmissionMessage) GetLevel() float32 {
 	return 0
 }
 
-func (x *AdmissionMessage) GetCredit() bool {
-	if x != nil {
-		return x.Credit
-	}
-	return false
-}
-
-func (x *AdmissionMessage) GetInDebt() bool {
-	if x != nil {
-		return x.InDebt
-	}
-	return false
-}
-
-func (x *AdmissionMessage) GetOwed() float64 {
-	if x != nil {
-		return x.Owed
-	}
-	return 0
-}
-
 func (x *AdmissionMessage) GetStandIn() bool {
 	if x != nil {
 		return x.StandIn
@@ -510,6 +498,27 @@ func (x *AdmissionMessage) GetDelayNs() int64 {
 func (x *AdmissionMessage) GetFresh() bool {
 	if x != nil {
 		return x.Fresh
+	}
+	return false
+}
+
+func (x *AdmissionMessage) GetWithhold() float64 {
+	if x != nil {
+		return x.Withhold
+	}
+	return 0
+}
+
+func (x *AdmissionMessage) GetSaving() bool {
+	if x != nil {
+		return x.Saving
+	}
+	return false
+}
+
+func (x *AdmissionMessage) GetReady() bool {
+	if x != nil {
+		return x.Ready
 	}
 	return false
 }
@@ -574,7 +583,7 @@ const file_admission_proto_rawDesc = "" +
 	"\bBaseline\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x16\n" +
 	"\x06visits\x18\x02 \x01(\x02R\x06visits\x12\x18\n" +
-	"\aseconds\x18\x03 \x01(\x02R\aseconds\"\x82\x05\n" +
+	"\aseconds\x18\x03 \x01(\x02R\aseconds\"\xba\x05\n" +
 	"\x10AdmissionMessage\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".heatsink.v1.AdmissionMessage.KindR\x04kind\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\bR\x05write\x12\x12\n" +
@@ -583,28 +592,33 @@ const file_admission_proto_rawDesc = "" +
 	"\x04want\x18\x05 \x01(\x01R\x04want\x12\x12\n" +
 	"\x04need\x18\x06 \x01(\x01R\x04need\x12\x14\n" +
 	"\x05least\x18\a \x01(\x01R\x05least\x12\x14\n" +
-	"\x05level\x18\b \x01(\x02R\x05level\x12\x16\n" +
-	"\x06credit\x18\t \x01(\bR\x06credit\x12\x17\n" +
-	"\ain_debt\x18\n" +
-	" \x01(\bR\x06inDebt\x12\x12\n" +
-	"\x04owed\x18\x10 \x01(\x01R\x04owed\x12\x19\n" +
+	"\x05level\x18\b \x01(\x02R\x05level\x12\x19\n" +
 	"\bstand_in\x18\x11 \x01(\bR\astandIn\x12\x18\n" +
 	"\apartial\x18\x12 \x01(\bR\apartial\x12\x19\n" +
 	"\bdelay_ns\x18\x13 \x01(\x03R\adelayNs\x12\x14\n" +
-	"\x05fresh\x18\x1e \x01(\bR\x05fresh\x12\x16\n" +
+	"\x05fresh\x18\x1e \x01(\bR\x05fresh\x12\x1a\n" +
+	"\bwithhold\x18\x14 \x01(\x01R\bwithhold\x12\x16\n" +
+	"\x06saving\x18\x15 \x01(\bR\x06saving\x12\x14\n" +
+	"\x05ready\x18\x16 \x01(\bR\x05ready\x12\x16\n" +
 	"\x06tokens\x18\v \x03(\x01R\x06tokens\x12\x17\n" +
 	"\alife_ns\x18\f \x01(\x03R\x06lifeNs\x12\x14\n" +
 	"\x05slice\x18\r \x01(\x01R\x05slice\x12\x14\n" +
 	"\x05stock\x18\x0e \x01(\x01R\x05stock\x12\x14\n" +
 	"\x05spare\x18\x0f \x01(\x01R\x05spare\x123\n" +
-	"\tbaselines\x18\x1f \x03(\v2\x15.heatsink.v1.BaselineR\tbaselines\"J\n" +
+	"\tbaselines\x18\x1f \x03(\v2\x15.heatsink.v1.BaselineR\tbaselines\"k\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03ASK\x10\x00\x12\b\n" +
 	"\x04LOAN\x10\x01\x12\b\n" +
 	"\x04CALL\x10\x02\x12\t\n" +
 	"\x05SPILL\x10\x03\x12\v\n" +
 	"\aNO_POOL\x10\x04\x12\r\n" +
-	"\tBASELINES\x10\x05*k\n" +
+	"\tBASELINES\x10\x05\x12\n" +
+	"\n" +
+	"\x06SURVEY\x10\x06\x12\b\n" +
+	"\x04DRAW\x10\a\x12\t\n" +
+	"\x05OFFER\x10\bJ\x04\b\t\x10\n" +
+	"J\x04\b\n" +
+	"\x10\vJ\x04\b\x10\x10\x11*k\n" +
 	"\aRefusal\x12\x0f\n" +
 	"\vNOT_REFUSED\x10\x00\x12\v\n" +
 	"\aHOT_KEY\x10\x01\x12\x15\n" +

@@ -76,13 +76,13 @@ func (m *AdmissionMessage) CloneVT() *AdmissionMessage {
 	r.Need = m.Need
 	r.Least = m.Least
 	r.Level = m.Level
-	r.Credit = m.Credit
-	r.InDebt = m.InDebt
-	r.Owed = m.Owed
 	r.StandIn = m.StandIn
 	r.Partial = m.Partial
 	r.DelayNs = m.DelayNs
 	r.Fresh = m.Fresh
+	r.Withhold = m.Withhold
+	r.Saving = m.Saving
+	r.Ready = m.Ready
 	r.LifeNs = m.LifeNs
 	r.Slice = m.Slice
 	r.Stock = m.Stock
@@ -202,12 +202,6 @@ func (this *AdmissionMessage) EqualVT(that *AdmissionMessage) bool {
 	if this.Level != that.Level {
 		return false
 	}
-	if this.Credit != that.Credit {
-		return false
-	}
-	if this.InDebt != that.InDebt {
-		return false
-	}
 	if len(this.Tokens) != len(that.Tokens) {
 		return false
 	}
@@ -229,9 +223,6 @@ func (this *AdmissionMessage) EqualVT(that *AdmissionMessage) bool {
 	if this.Spare != that.Spare {
 		return false
 	}
-	if this.Owed != that.Owed {
-		return false
-	}
 	if this.StandIn != that.StandIn {
 		return false
 	}
@@ -239,6 +230,15 @@ func (this *AdmissionMessage) EqualVT(that *AdmissionMessage) bool {
 		return false
 	}
 	if this.DelayNs != that.DelayNs {
+		return false
+	}
+	if this.Withhold != that.Withhold {
+		return false
+	}
+	if this.Saving != that.Saving {
+		return false
+	}
+	if this.Ready != that.Ready {
 		return false
 	}
 	if this.Fresh != that.Fresh {
@@ -452,6 +452,38 @@ func (m *AdmissionMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.Ready {
+		i--
+		if m.Ready {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.Saving {
+		i--
+		if m.Saving {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.Withhold != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.Withhold))))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa1
+	}
 	if m.DelayNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DelayNs))
 		i--
@@ -482,14 +514,6 @@ func (m *AdmissionMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0x88
-	}
-	if m.Owed != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.Owed))))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x81
 	}
 	if m.Spare != 0 {
 		i -= 8
@@ -523,26 +547,6 @@ func (m *AdmissionMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tokens)*8))
 		i--
 		dAtA[i] = 0x5a
-	}
-	if m.InDebt {
-		i--
-		if m.InDebt {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x50
-	}
-	if m.Credit {
-		i--
-		if m.Credit {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x48
 	}
 	if m.Level != 0 {
 		i -= 4
@@ -677,12 +681,6 @@ func (m *AdmissionMessage) SizeVT() (n int) {
 	if m.Level != 0 {
 		n += 5
 	}
-	if m.Credit {
-		n += 2
-	}
-	if m.InDebt {
-		n += 2
-	}
 	if len(m.Tokens) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Tokens)*8)) + len(m.Tokens)*8
 	}
@@ -698,9 +696,6 @@ func (m *AdmissionMessage) SizeVT() (n int) {
 	if m.Spare != 0 {
 		n += 9
 	}
-	if m.Owed != 0 {
-		n += 10
-	}
 	if m.StandIn {
 		n += 3
 	}
@@ -709,6 +704,15 @@ func (m *AdmissionMessage) SizeVT() (n int) {
 	}
 	if m.DelayNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DelayNs))
+	}
+	if m.Withhold != 0 {
+		n += 10
+	}
+	if m.Saving {
+		n += 3
+	}
+	if m.Ready {
+		n += 3
 	}
 	if m.Fresh {
 		n += 3
@@ -1081,46 +1085,6 @@ func (m *AdmissionMessage) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.Level = float32(math.Float32frombits(v))
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Credit", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Credit = bool(v != 0)
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InDebt", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.InDebt = bool(v != 0)
 		case 11:
 			if wireType == 1 {
 				var v uint64
@@ -1227,17 +1191,6 @@ func (m *AdmissionMessage) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Spare = float64(math.Float64frombits(v))
-		case 16:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Owed", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.Owed = float64(math.Float64frombits(v))
 		case 17:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StandIn", wireType)
@@ -1297,6 +1250,57 @@ func (m *AdmissionMessage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Withhold", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Withhold = float64(math.Float64frombits(v))
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Saving", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Saving = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ready", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Ready = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Fresh", wireType)

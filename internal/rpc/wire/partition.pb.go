@@ -124,7 +124,7 @@ func (x MergeCommand_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MergeCommand_Step.Descriptor instead.
 func (MergeCommand_Step) EnumDescriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{16, 0}
+	return file_partition_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // A Descriptor says which hashes a partition holds and who replicates it.
@@ -756,7 +756,7 @@ type PartitionState struct {
 	ClockMs       uint64                 `protobuf:"varint,5,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"` // time elapsed under this partition's leaders, and its ancestors'
 	Bytes         int64                  `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`                    // of items; an estimate while there is a census
 	Items         int64                  `protobuf:"varint,7,opt,name=items,proto3" json:"items,omitempty"`
-	Debt          uint32                 `protobuf:"varint,20,opt,name=debt,proto3" json:"debt,omitempty"` // as of the last write
+	Pledge        *Pledge                `protobuf:"bytes,30,opt,name=pledge,proto3" json:"pledge,omitempty"`
 	Dedup         *Dedup                 `protobuf:"bytes,21,opt,name=dedup,proto3" json:"dedup,omitempty"`
 	Census        *Census                `protobuf:"bytes,22,opt,name=census,proto3" json:"census,omitempty"`                               // absent when none is under way
 	Expiry        *Expiry                `protobuf:"bytes,23,opt,name=expiry,proto3" json:"expiry,omitempty"`                               // absent when items never expire
@@ -845,11 +845,11 @@ func (x *PartitionState) GetItems() int64 {
 	return 0
 }
 
-func (x *PartitionState) GetDebt() uint32 {
+func (x *PartitionState) GetPledge() *Pledge {
 	if x != nil {
-		return x.Debt
+		return x.Pledge
 	}
-	return 0
+	return nil
 }
 
 func (x *PartitionState) GetDedup() *Dedup {
@@ -887,6 +887,120 @@ func (x *PartitionState) GetUnsettledAt() uint64 {
 	return 0
 }
 
+// A Pledge bounds what a partition's leader has admitted large items ahead of. A new leader makes up for that much.
+type Pledge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reads         float64                `protobuf:"fixed64,1,opt,name=reads,proto3" json:"reads,omitempty"` // the share of its slice that is to be withheld for 11 s
+	Writes        float64                `protobuf:"fixed64,2,opt,name=writes,proto3" json:"writes,omitempty"`
+	Ceiling       float64                `protobuf:"fixed64,3,opt,name=ceiling,proto3" json:"ceiling,omitempty"` // seconds of the ceiling
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pledge) Reset() {
+	*x = Pledge{}
+	mi := &file_partition_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pledge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pledge) ProtoMessage() {}
+
+func (x *Pledge) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pledge.ProtoReflect.Descriptor instead.
+func (*Pledge) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Pledge) GetReads() float64 {
+	if x != nil {
+		return x.Reads
+	}
+	return 0
+}
+
+func (x *Pledge) GetWrites() float64 {
+	if x != nil {
+		return x.Writes
+	}
+	return 0
+}
+
+func (x *Pledge) GetCeiling() float64 {
+	if x != nil {
+		return x.Ceiling
+	}
+	return 0
+}
+
+// A PledgeCommand replaces the pledge, unless the partition has changed.
+type PledgeCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Pledge        *Pledge                `protobuf:"bytes,2,opt,name=pledge,proto3" json:"pledge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PledgeCommand) Reset() {
+	*x = PledgeCommand{}
+	mi := &file_partition_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PledgeCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PledgeCommand) ProtoMessage() {}
+
+func (x *PledgeCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PledgeCommand.ProtoReflect.Descriptor instead.
+func (*PledgeCommand) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PledgeCommand) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *PledgeCommand) GetPledge() *Pledge {
+	if x != nil {
+		return x.Pledge
+	}
+	return nil
+}
+
 // A Dedup describes the records of request IDs, which are kept in two volumes.
 type Dedup struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -901,7 +1015,7 @@ type Dedup struct {
 
 func (x *Dedup) Reset() {
 	*x = Dedup{}
-	mi := &file_partition_proto_msgTypes[8]
+	mi := &file_partition_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +1027,7 @@ func (x *Dedup) String() string {
 func (*Dedup) ProtoMessage() {}
 
 func (x *Dedup) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[8]
+	mi := &file_partition_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1040,7 @@ func (x *Dedup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dedup.ProtoReflect.Descriptor instead.
 func (*Dedup) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{8}
+	return file_partition_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Dedup) GetVolumes() []*Dedup_Volume {
@@ -975,7 +1089,7 @@ type DateRange struct {
 
 func (x *DateRange) Reset() {
 	*x = DateRange{}
-	mi := &file_partition_proto_msgTypes[9]
+	mi := &file_partition_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1101,7 @@ func (x *DateRange) String() string {
 func (*DateRange) ProtoMessage() {}
 
 func (x *DateRange) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[9]
+	mi := &file_partition_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1114,7 @@ func (x *DateRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DateRange.ProtoReflect.Descriptor instead.
 func (*DateRange) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{9}
+	return file_partition_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DateRange) GetFirstMs() int64 {
@@ -1030,7 +1144,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_partition_proto_msgTypes[10]
+	mi := &file_partition_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1156,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[10]
+	mi := &file_partition_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1169,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{10}
+	return file_partition_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Census) GetNext() []byte {
@@ -1102,7 +1216,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_partition_proto_msgTypes[11]
+	mi := &file_partition_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1228,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[11]
+	mi := &file_partition_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1241,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{11}
+	return file_partition_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Expiry) GetAttribute() string {
@@ -1185,6 +1299,7 @@ type Command struct {
 	//	*Command_Credit
 	//	*Command_Sweep
 	//	*Command_Settle
+	//	*Command_Pledge
 	//	*Command_Merge
 	//	*Command_Load
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
@@ -1194,7 +1309,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_partition_proto_msgTypes[12]
+	mi := &file_partition_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1321,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[12]
+	mi := &file_partition_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1334,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{12}
+	return file_partition_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Command) GetProposal() uint64 {
@@ -1297,6 +1412,15 @@ func (x *Command) GetSettle() uint64 {
 	return 0
 }
 
+func (x *Command) GetPledge() *PledgeCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Pledge); ok {
+			return x.Pledge
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetMerge() *MergeCommand {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Merge); ok {
@@ -1343,6 +1467,10 @@ type Command_Settle struct {
 	Settle uint64 `protobuf:"varint,28,opt,name=settle,proto3,oneof"` // the generation that a split began, which the proposer has applied
 }
 
+type Command_Pledge struct {
+	Pledge *PledgeCommand `protobuf:"bytes,30,opt,name=pledge,proto3,oneof"`
+}
+
 type Command_Merge struct {
 	Merge *MergeCommand `protobuf:"bytes,50,opt,name=merge,proto3,oneof"`
 }
@@ -1363,6 +1491,8 @@ func (*Command_Sweep) isCommand_Kind() {}
 
 func (*Command_Settle) isCommand_Kind() {}
 
+func (*Command_Pledge) isCommand_Kind() {}
+
 func (*Command_Merge) isCommand_Kind() {}
 
 func (*Command_Load) isCommand_Kind() {}
@@ -1374,7 +1504,6 @@ type WriteCommand struct {
 	Key    []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Fence  uint64                 `protobuf:"varint,9,opt,name=fence,proto3" json:"fence,omitempty"`   // under which it was evaluated; under any other, nothing happens
 	Change *Change                `protobuf:"bytes,10,opt,name=change,proto3" json:"change,omitempty"` // absent if the item stays as it is
-	Debt   uint32                 `protobuf:"varint,6,opt,name=debt,proto3" json:"debt,omitempty"`     // all the units that the leader has admitted and no token has yet covered
 	// For the record of its ID:
 	RequestId     []byte `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Digest        uint64 `protobuf:"fixed64,11,opt,name=digest,proto3" json:"digest,omitempty"` // of the request's body
@@ -1388,7 +1517,7 @@ type WriteCommand struct {
 
 func (x *WriteCommand) Reset() {
 	*x = WriteCommand{}
-	mi := &file_partition_proto_msgTypes[13]
+	mi := &file_partition_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1529,7 @@ func (x *WriteCommand) String() string {
 func (*WriteCommand) ProtoMessage() {}
 
 func (x *WriteCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[13]
+	mi := &file_partition_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1542,7 @@ func (x *WriteCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteCommand.ProtoReflect.Descriptor instead.
 func (*WriteCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{13}
+	return file_partition_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WriteCommand) GetHash() uint64 {
@@ -1442,13 +1571,6 @@ func (x *WriteCommand) GetChange() *Change {
 		return x.Change
 	}
 	return nil
-}
-
-func (x *WriteCommand) GetDebt() uint32 {
-	if x != nil {
-		return x.Debt
-	}
-	return 0
 }
 
 func (x *WriteCommand) GetRequestId() []byte {
@@ -1506,7 +1628,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_partition_proto_msgTypes[14]
+	mi := &file_partition_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1640,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[14]
+	mi := &file_partition_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1653,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{14}
+	return file_partition_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Change) GetRow() []byte {
@@ -1573,7 +1695,7 @@ type SplitCommand struct {
 
 func (x *SplitCommand) Reset() {
 	*x = SplitCommand{}
-	mi := &file_partition_proto_msgTypes[15]
+	mi := &file_partition_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1707,7 @@ func (x *SplitCommand) String() string {
 func (*SplitCommand) ProtoMessage() {}
 
 func (x *SplitCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[15]
+	mi := &file_partition_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1720,7 @@ func (x *SplitCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCommand.ProtoReflect.Descriptor instead.
 func (*SplitCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{15}
+	return file_partition_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SplitCommand) GetGeneration() uint64 {
@@ -1633,7 +1755,7 @@ type MergeCommand struct {
 
 func (x *MergeCommand) Reset() {
 	*x = MergeCommand{}
-	mi := &file_partition_proto_msgTypes[16]
+	mi := &file_partition_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1767,7 @@ func (x *MergeCommand) String() string {
 func (*MergeCommand) ProtoMessage() {}
 
 func (x *MergeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[16]
+	mi := &file_partition_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1780,7 @@ func (x *MergeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeCommand.ProtoReflect.Descriptor instead.
 func (*MergeCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{16}
+	return file_partition_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MergeCommand) GetStep() MergeCommand_Step {
@@ -1694,7 +1816,7 @@ type LoadCommand struct {
 
 func (x *LoadCommand) Reset() {
 	*x = LoadCommand{}
-	mi := &file_partition_proto_msgTypes[17]
+	mi := &file_partition_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1828,7 @@ func (x *LoadCommand) String() string {
 func (*LoadCommand) ProtoMessage() {}
 
 func (x *LoadCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[17]
+	mi := &file_partition_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1841,7 @@ func (x *LoadCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadCommand.ProtoReflect.Descriptor instead.
 func (*LoadCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{17}
+	return file_partition_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LoadCommand) GetFirst() uint64 {
@@ -1753,7 +1875,7 @@ type CreditCommand struct {
 
 func (x *CreditCommand) Reset() {
 	*x = CreditCommand{}
-	mi := &file_partition_proto_msgTypes[18]
+	mi := &file_partition_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1887,7 @@ func (x *CreditCommand) String() string {
 func (*CreditCommand) ProtoMessage() {}
 
 func (x *CreditCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[18]
+	mi := &file_partition_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1900,7 @@ func (x *CreditCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditCommand.ProtoReflect.Descriptor instead.
 func (*CreditCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{18}
+	return file_partition_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CreditCommand) GetGeneration() uint64 {
@@ -1810,7 +1932,7 @@ type SweepCommand struct {
 
 func (x *SweepCommand) Reset() {
 	*x = SweepCommand{}
-	mi := &file_partition_proto_msgTypes[19]
+	mi := &file_partition_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1944,7 @@ func (x *SweepCommand) String() string {
 func (*SweepCommand) ProtoMessage() {}
 
 func (x *SweepCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[19]
+	mi := &file_partition_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1957,7 @@ func (x *SweepCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepCommand.ProtoReflect.Descriptor instead.
 func (*SweepCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{19}
+	return file_partition_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SweepCommand) GetFence() uint64 {
@@ -1878,7 +2000,7 @@ type SweptItem struct {
 
 func (x *SweptItem) Reset() {
 	*x = SweptItem{}
-	mi := &file_partition_proto_msgTypes[20]
+	mi := &file_partition_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +2012,7 @@ func (x *SweptItem) String() string {
 func (*SweptItem) ProtoMessage() {}
 
 func (x *SweptItem) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[20]
+	mi := &file_partition_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +2025,7 @@ func (x *SweptItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweptItem.ProtoReflect.Descriptor instead.
 func (*SweptItem) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{20}
+	return file_partition_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SweptItem) GetPlace() []byte {
@@ -1939,7 +2061,7 @@ type CensusStep struct {
 
 func (x *CensusStep) Reset() {
 	*x = CensusStep{}
-	mi := &file_partition_proto_msgTypes[21]
+	mi := &file_partition_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2073,7 @@ func (x *CensusStep) String() string {
 func (*CensusStep) ProtoMessage() {}
 
 func (x *CensusStep) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[21]
+	mi := &file_partition_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2086,7 @@ func (x *CensusStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusStep.ProtoReflect.Descriptor instead.
 func (*CensusStep) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{21}
+	return file_partition_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CensusStep) GetNext() []byte {
@@ -2007,7 +2129,7 @@ type PassStep struct {
 
 func (x *PassStep) Reset() {
 	*x = PassStep{}
-	mi := &file_partition_proto_msgTypes[22]
+	mi := &file_partition_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2141,7 @@ func (x *PassStep) String() string {
 func (*PassStep) ProtoMessage() {}
 
 func (x *PassStep) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[22]
+	mi := &file_partition_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2154,7 @@ func (x *PassStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassStep.ProtoReflect.Descriptor instead.
 func (*PassStep) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{22}
+	return file_partition_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PassStep) GetNext() []byte {
@@ -2073,7 +2195,7 @@ type Reshaping_Piece struct {
 
 func (x *Reshaping_Piece) Reset() {
 	*x = Reshaping_Piece{}
-	mi := &file_partition_proto_msgTypes[23]
+	mi := &file_partition_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2085,7 +2207,7 @@ func (x *Reshaping_Piece) String() string {
 func (*Reshaping_Piece) ProtoMessage() {}
 
 func (x *Reshaping_Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[23]
+	mi := &file_partition_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2128,7 +2250,7 @@ type Dedup_Volume struct {
 
 func (x *Dedup_Volume) Reset() {
 	*x = Dedup_Volume{}
-	mi := &file_partition_proto_msgTypes[24]
+	mi := &file_partition_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2262,7 @@ func (x *Dedup_Volume) String() string {
 func (*Dedup_Volume) ProtoMessage() {}
 
 func (x *Dedup_Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[24]
+	mi := &file_partition_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2275,7 @@ func (x *Dedup_Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dedup_Volume.ProtoReflect.Descriptor instead.
 func (*Dedup_Volume) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{8, 0}
+	return file_partition_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *Dedup_Volume) GetKeepUntilMs() uint64 {
@@ -2265,7 +2387,7 @@ const file_partition_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05hosts\x18\x03 \x03(\tR\x05hosts\x12\x1d\n" +
 	"\n" +
-	"pool_homes\x18\x04 \x03(\tR\tpoolHomes\"\xd1\x03\n" +
+	"pool_homes\x18\x04 \x03(\tR\tpoolHomes\"\xf0\x03\n" +
 	"\x0ePartitionState\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x12\x18\n" +
@@ -2273,13 +2395,22 @@ const file_partition_proto_rawDesc = "" +
 	"\fapplied_term\x18\x04 \x01(\x04R\vappliedTerm\x12\x19\n" +
 	"\bclock_ms\x18\x05 \x01(\x04R\aclockMs\x12\x14\n" +
 	"\x05bytes\x18\x06 \x01(\x03R\x05bytes\x12\x14\n" +
-	"\x05items\x18\a \x01(\x03R\x05items\x12\x12\n" +
-	"\x04debt\x18\x14 \x01(\rR\x04debt\x12(\n" +
+	"\x05items\x18\a \x01(\x03R\x05items\x12+\n" +
+	"\x06pledge\x18\x1e \x01(\v2\x13.heatsink.v1.PledgeR\x06pledge\x12(\n" +
 	"\x05dedup\x18\x15 \x01(\v2\x12.heatsink.v1.DedupR\x05dedup\x12+\n" +
 	"\x06census\x18\x16 \x01(\v2\x13.heatsink.v1.CensusR\x06census\x12+\n" +
 	"\x06expiry\x18\x17 \x01(\v2\x13.heatsink.v1.ExpiryR\x06expiry\x12\x14\n" +
 	"\x05fence\x18\x18 \x01(\x04R\x05fence\x12!\n" +
-	"\funsettled_at\x18\x1c \x01(\x04R\vunsettledAtJ\x04\b\b\x10\tJ\x04\b\x19\x10\x1a\"\xb1\x03\n" +
+	"\funsettled_at\x18\x1c \x01(\x04R\vunsettledAtJ\x04\b\b\x10\tJ\x04\b\x14\x10\x15J\x04\b\x19\x10\x1a\"P\n" +
+	"\x06Pledge\x12\x14\n" +
+	"\x05reads\x18\x01 \x01(\x01R\x05reads\x12\x16\n" +
+	"\x06writes\x18\x02 \x01(\x01R\x06writes\x12\x18\n" +
+	"\aceiling\x18\x03 \x01(\x01R\aceiling\"\\\n" +
+	"\rPledgeCommand\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12+\n" +
+	"\x06pledge\x18\x02 \x01(\v2\x13.heatsink.v1.PledgeR\x06pledge\"\xb1\x03\n" +
 	"\x05Dedup\x123\n" +
 	"\avolumes\x18\x01 \x03(\v2\x19.heatsink.v1.Dedup.VolumeR\avolumes\x12\x12\n" +
 	"\x04open\x18\x02 \x01(\rR\x04open\x12\x1b\n" +
@@ -2306,7 +2437,7 @@ const file_partition_proto_rawDesc = "" +
 	"\rrest_until_ms\x18\x03 \x01(\x04R\vrestUntilMs\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\fR\x04next\x12'\n" +
 	"\x0fearliest_passed\x18\x05 \x01(\x03R\x0eearliestPassed\x12\x16\n" +
-	"\x06passed\x18\x06 \x01(\x04R\x06passed\"\xc9\x03\n" +
+	"\x06passed\x18\x06 \x01(\x04R\x06passed\"\xff\x03\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x121\n" +
@@ -2315,24 +2446,24 @@ const file_partition_proto_rawDesc = "" +
 	"\bsettings\x18\x05 \x01(\v2\x15.heatsink.v1.SettingsH\x00R\bsettings\x124\n" +
 	"\x06credit\x18\x06 \x01(\v2\x1a.heatsink.v1.CreditCommandH\x00R\x06credit\x121\n" +
 	"\x05sweep\x18\a \x01(\v2\x19.heatsink.v1.SweepCommandH\x00R\x05sweep\x12\x18\n" +
-	"\x06settle\x18\x1c \x01(\x04H\x00R\x06settle\x121\n" +
+	"\x06settle\x18\x1c \x01(\x04H\x00R\x06settle\x124\n" +
+	"\x06pledge\x18\x1e \x01(\v2\x1a.heatsink.v1.PledgeCommandH\x00R\x06pledge\x121\n" +
 	"\x05merge\x182 \x01(\v2\x19.heatsink.v1.MergeCommandH\x00R\x05merge\x12.\n" +
 	"\x04load\x18F \x01(\v2\x18.heatsink.v1.LoadCommandH\x00R\x04loadB\x06\n" +
-	"\x04kind\"\xcd\x02\n" +
+	"\x04kind\"\xa7\x02\n" +
 	"\fWriteCommand\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05fence\x18\t \x01(\x04R\x05fence\x12+\n" +
 	"\x06change\x18\n" +
-	" \x01(\v2\x13.heatsink.v1.ChangeR\x06change\x12\x12\n" +
-	"\x04debt\x18\x06 \x01(\rR\x04debt\x12\x1d\n" +
+	" \x01(\v2\x13.heatsink.v1.ChangeR\x06change\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\fR\trequestId\x12\x16\n" +
 	"\x06digest\x18\v \x01(\x06R\x06digest\x12\x14\n" +
 	"\x05units\x18\f \x01(\rR\x05units\x12\x16\n" +
 	"\x06result\x18\r \x01(\fR\x06result\x12\x1b\n" +
 	"\tsigned_ms\x18\x0e \x01(\x03R\bsignedMs\x12&\n" +
-	"\x0fsigned_ahead_ms\x18\x0f \x01(\rR\rsignedAheadMsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\a\x10\bJ\x04\b\b\x10\t\"l\n" +
+	"\x0fsigned_ahead_ms\x18\x0f \x01(\rR\rsignedAheadMsJ\x04\b\x04\x10\t\"l\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x19\n" +
 	"\bold_size\x18\x02 \x01(\rR\aoldSize\x12\x1d\n" +
@@ -2401,7 +2532,7 @@ func file_partition_proto_rawDescGZIP() []byte {
 }
 
 var file_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_partition_proto_goTypes = []any{
 	(Member_Role)(0),        // 0: heatsink.v1.Member.Role
 	(MergeCommand_Step)(0),  // 1: heatsink.v1.MergeCommand.Step
@@ -2413,59 +2544,64 @@ var file_partition_proto_goTypes = []any{
 	(*Settings)(nil),        // 7: heatsink.v1.Settings
 	(*Directory)(nil),       // 8: heatsink.v1.Directory
 	(*PartitionState)(nil),  // 9: heatsink.v1.PartitionState
-	(*Dedup)(nil),           // 10: heatsink.v1.Dedup
-	(*DateRange)(nil),       // 11: heatsink.v1.DateRange
-	(*Census)(nil),          // 12: heatsink.v1.Census
-	(*Expiry)(nil),          // 13: heatsink.v1.Expiry
-	(*Command)(nil),         // 14: heatsink.v1.Command
-	(*WriteCommand)(nil),    // 15: heatsink.v1.WriteCommand
-	(*Change)(nil),          // 16: heatsink.v1.Change
-	(*SplitCommand)(nil),    // 17: heatsink.v1.SplitCommand
-	(*MergeCommand)(nil),    // 18: heatsink.v1.MergeCommand
-	(*LoadCommand)(nil),     // 19: heatsink.v1.LoadCommand
-	(*CreditCommand)(nil),   // 20: heatsink.v1.CreditCommand
-	(*SweepCommand)(nil),    // 21: heatsink.v1.SweepCommand
-	(*SweptItem)(nil),       // 22: heatsink.v1.SweptItem
-	(*CensusStep)(nil),      // 23: heatsink.v1.CensusStep
-	(*PassStep)(nil),        // 24: heatsink.v1.PassStep
-	(*Reshaping_Piece)(nil), // 25: heatsink.v1.Reshaping.Piece
-	(*Dedup_Volume)(nil),    // 26: heatsink.v1.Dedup.Volume
+	(*Pledge)(nil),          // 10: heatsink.v1.Pledge
+	(*PledgeCommand)(nil),   // 11: heatsink.v1.PledgeCommand
+	(*Dedup)(nil),           // 12: heatsink.v1.Dedup
+	(*DateRange)(nil),       // 13: heatsink.v1.DateRange
+	(*Census)(nil),          // 14: heatsink.v1.Census
+	(*Expiry)(nil),          // 15: heatsink.v1.Expiry
+	(*Command)(nil),         // 16: heatsink.v1.Command
+	(*WriteCommand)(nil),    // 17: heatsink.v1.WriteCommand
+	(*Change)(nil),          // 18: heatsink.v1.Change
+	(*SplitCommand)(nil),    // 19: heatsink.v1.SplitCommand
+	(*MergeCommand)(nil),    // 20: heatsink.v1.MergeCommand
+	(*LoadCommand)(nil),     // 21: heatsink.v1.LoadCommand
+	(*CreditCommand)(nil),   // 22: heatsink.v1.CreditCommand
+	(*SweepCommand)(nil),    // 23: heatsink.v1.SweepCommand
+	(*SweptItem)(nil),       // 24: heatsink.v1.SweptItem
+	(*CensusStep)(nil),      // 25: heatsink.v1.CensusStep
+	(*PassStep)(nil),        // 26: heatsink.v1.PassStep
+	(*Reshaping_Piece)(nil), // 27: heatsink.v1.Reshaping.Piece
+	(*Dedup_Volume)(nil),    // 28: heatsink.v1.Dedup.Volume
 }
 var file_partition_proto_depIdxs = []int32{
 	6,  // 0: heatsink.v1.Descriptor.members:type_name -> heatsink.v1.Member
 	4,  // 1: heatsink.v1.Descriptor.lineage:type_name -> heatsink.v1.Reshaping
 	3,  // 2: heatsink.v1.Descriptor.merge:type_name -> heatsink.v1.Merge
-	25, // 3: heatsink.v1.Reshaping.unsettled:type_name -> heatsink.v1.Reshaping.Piece
+	27, // 3: heatsink.v1.Reshaping.unsettled:type_name -> heatsink.v1.Reshaping.Piece
 	0,  // 4: heatsink.v1.Member.role:type_name -> heatsink.v1.Member.Role
 	2,  // 5: heatsink.v1.PartitionState.desc:type_name -> heatsink.v1.Descriptor
 	7,  // 6: heatsink.v1.PartitionState.settings:type_name -> heatsink.v1.Settings
-	10, // 7: heatsink.v1.PartitionState.dedup:type_name -> heatsink.v1.Dedup
-	12, // 8: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
-	13, // 9: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
-	26, // 10: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
-	11, // 11: heatsink.v1.Dedup.forgotten_signed:type_name -> heatsink.v1.DateRange
-	15, // 12: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
-	17, // 13: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
-	7,  // 14: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
-	20, // 15: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
-	21, // 16: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
-	18, // 17: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
-	19, // 18: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
-	16, // 19: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
-	2,  // 20: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
-	1,  // 21: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
-	3,  // 22: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
-	4,  // 23: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
-	23, // 24: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
-	24, // 25: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
-	22, // 26: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
-	22, // 27: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
-	11, // 28: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	10, // 7: heatsink.v1.PartitionState.pledge:type_name -> heatsink.v1.Pledge
+	12, // 8: heatsink.v1.PartitionState.dedup:type_name -> heatsink.v1.Dedup
+	14, // 9: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
+	15, // 10: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
+	10, // 11: heatsink.v1.PledgeCommand.pledge:type_name -> heatsink.v1.Pledge
+	28, // 12: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
+	13, // 13: heatsink.v1.Dedup.forgotten_signed:type_name -> heatsink.v1.DateRange
+	17, // 14: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
+	19, // 15: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
+	7,  // 16: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
+	22, // 17: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
+	23, // 18: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
+	11, // 19: heatsink.v1.Command.pledge:type_name -> heatsink.v1.PledgeCommand
+	20, // 20: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
+	21, // 21: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
+	18, // 22: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
+	2,  // 23: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
+	1,  // 24: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
+	3,  // 25: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
+	4,  // 26: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
+	25, // 27: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
+	26, // 28: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
+	24, // 29: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
+	24, // 30: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
+	13, // 31: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
@@ -2473,13 +2609,14 @@ func file_partition_proto_init() {
 	if File_partition_proto != nil {
 		return
 	}
-	file_partition_proto_msgTypes[12].OneofWrappers = []any{
+	file_partition_proto_msgTypes[14].OneofWrappers = []any{
 		(*Command_Write)(nil),
 		(*Command_Split)(nil),
 		(*Command_Settings)(nil),
 		(*Command_Credit)(nil),
 		(*Command_Sweep)(nil),
 		(*Command_Settle)(nil),
+		(*Command_Pledge)(nil),
 		(*Command_Merge)(nil),
 		(*Command_Load)(nil),
 	}
@@ -2489,7 +2626,7 @@ func file_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_partition_proto_rawDesc), len(file_partition_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -173,6 +173,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Refusal = m.Refusal
 	r.RetryAfterMs = m.RetryAfterMs
 	r.DiskFull = m.DiskFull
+	r.Least = m.Least
 	r.Readers = m.Readers
 	r.GatherNs = m.GatherNs
 	r.Timing = m.Timing.CloneVT()
@@ -526,6 +527,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		}
 	}
 	if this.DiskFull != that.DiskFull {
+		return false
+	}
+	if this.Least != that.Least {
 		return false
 	}
 	if this.Readers != that.Readers {
@@ -1105,6 +1109,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.Least != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Least))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.DiskFull {
 		i--
 		if m.DiskFull {
@@ -1495,6 +1506,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.DiskFull {
 		n += 2
+	}
+	if m.Least != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Least))
 	}
 	if m.Readers != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Readers))
@@ -2809,6 +2823,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DiskFull = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Least", wireType)
+			}
+			m.Least = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Least |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Readers", wireType)

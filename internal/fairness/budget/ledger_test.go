@@ -1,0 +1,51 @@
+package budget
+
+import (
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+// A leader mints, lets tokens expire, advances all that it may, and is replaced by one that knows only its pledge.
+func TestNoSpanIsGivenMoreThanItsLength(t *testing.T) {
+	const step = 20 * time.Millisecond
+	rapid.Check(t, func(t *rapid.T) {
+		var (
+			ledger Ledger
+			pledge float64
+			given  []float64 // seconds of the slice that were spent, by the step in which they were minted
+			now    = time.Minute + duration(t, "phase", page)
+		)
+		for range 30 {
+			spent := rapid.SampledFrom([]float64{0, 0, 0.3, 1, 1}).Draw(t, "share spent")
+			for range duration(t, "length", 6*time.Second)/step + 1 {
+				withheld := ledger.Withheld(now)
+				ledger.Save(now+step, now, now+step, withheld)
+				minted := (1 - withheld) * step.Seconds()
+				ledger.Expired(now+step, now, (1-spent)*minted)
+				given, now = append(given, spent*minted), now+step
+			}
+			switch rapid.IntRange(0, 3).Draw(t, "event") {
+			case 0:
+				ledger = Inherit(now, pledge)
+			case 1:
+				pledge = min(pledge, ledger.Costs(now, 0))
+			default:
+				seconds := ledger.Room(now, rapid.Float64Range(0.1, 1).Draw(t, "share to withhold"))
+				pledge = max(pledge, ledger.Costs(now, seconds))
+				ledger.Advance(now, seconds)
+				given[len(given)-1] += seconds
+			}
+		}
+		sum, steps := 0.0, int(span/step)
+		for i, seconds := range given {
+			if sum += seconds; i >= steps {
+				sum -= given[i-steps]
+			}
+			if sum > (span + step).Seconds() { // an advance is counted in the step before it
+				t.Fatalf("%v s were spent in the span that ends with step %d", sum, i)
+			}
+		}
+	})
+}

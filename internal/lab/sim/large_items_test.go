@@ -1,0 +1,217 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+// One key floods with items of 400 KB, on a small budget. The bystanders come once each, and ask for a fifth of it.
+func TestAHotKeysDebtRefusesNoBystander(t *testing.T) {
+	t.Parallel()
+	const surgeAt, end = 10 * time.Second, 40 * time.Second
+	for name, c := range map[string]struct {
+		budget     float64
+		partitions int
+		units      uint32
+	}{"of 1 KiB": {25, 6, 1}, "of 8 KiB": {100, 4, 8}, "of 40 KiB": {100, 4, 40}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(1, 1))
+			script := scriptedWrites(random, 0, end, c.budget/5/float64(c.units), 0, c.units, Cold)
+			script = append(script, scriptedWrites(random, surgeAt, end, 20, random.Uint64(), 400, Hot)...)
+			s := scriptedTable(c.budget, c.partitions, end)
+			s.Reshape = true
+			r := playScripted(s, script)
+			if asked, refused := scriptedTally(r, Cold, 0, surgeAt); refused > 0 {
+				t.Fatalf("%d of %d were refused before the surge", refused, asked)
+			}
+			if asked, refused := scriptedTally(r, Cold, surgeAt, end); refused > 0 {
+				t.Errorf("%d of %d bystanders were refused, and one that was served waited %v", refused, asked, r.Bystanders().Longest)
+			}
+		})
+	}
+}
+
+// One large write is followed by small ones, at just the budget's rate. No fault is needed.
+func TestALargeItemKeepsATableWithinItsBudget(t *testing.T) {
+	t.Parallel()
+	const end = 20 * time.Second
+	for _, c := range []struct {
+		budget float64
+		units  uint32
+	}{{5, 400}, {25, 400}, {100, 400}, {200, 400}, {25, 64}, {10, 16}} {
+		random := rand.New(rand.NewPCG(1, 1))
+		script := scriptedWrites(random, time.Second, 2*time.Second, 1, 0, c.units, Hot)
+		script = append(script, scriptedWrites(random, time.Second+10*ms, end, c.budget, 0, 1, Hot)...)
+		if peak := playScripted(scriptedTable(c.budget, 1, end), script).PeakShare(); peak > 1.1 {
+			t.Errorf("with one item of %d units, a budget of %.0f was admitted %.0f%% in 10 s", c.units, c.budget, 100*peak)
+		}
+	}
+}
+
+// A write of 400 units on a budget of 10 is paid off in 40 s. The table is idle for 50 s more, and its leader then hands over.
+func TestADebtThatWasRepaidDoesNotReturnWithTheNextLeader(t *testing.T) {
+	t.Parallel()
+	const handover, end = 90 * time.Second, 130 * time.Second
+	random := rand.New(rand.NewPCG(1, 1))
+	s := scriptedTable(10, 1, end)
+	s.Nodes, s.Faults = 3, []Fault{{Kind: Handover, At: handover}}
+	script := scriptedWrites(random, 0, time.Second, 1, 0, 400, Hot)
+	script = append(script, scriptedWrites(random, handover+5*time.Second, end, 0.2, 0, 12, Cold)...)
+	if asked, refused := scriptedTally(playScripted(s, script), Cold, 0, end); refused > 0 {
+		t.Errorf("%d of %d writes were refused, which together ask for a quarter of the budget", refused, asked)
+	}
+}
+
+// An item of 400 KB is read every 2 s on a budget of 10, while the nodes are restarted in turn.
+func TestReadsOfALargeItemKeepToTheBudgetThroughRestarts(t *testing.T) {
+	t.Parallel()
+	const hash, end = 77, 30 * time.Second
+	s := scriptedTable(1000, 1, end)
+	s.Nodes, s.ReadBudget = 3, 10
+	for i := range 8 {
+		s.Faults = append(s.Faults, Fault{Kind: "graceful stop", At: 6*time.Second + time.Duration(i)*2500*ms, For: 200 * ms, Node: i % 3})
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	script := scriptedWrites(random, 5*time.Second, end, 0.5, hash, 1, Hot)
+	for i := range script {
+		script[i].Write = false
+	}
+	r := playScripted(s, append(script, scriptedWrites(random, 0, time.Second, 1, hash, 400, Hot)...))
+	if peak := r.Peak(false) / s.ReadBudget / 10; peak > 1.1 {
+		t.Errorf("%.0f%% of the budget was admitted in 10 s", 100*peak)
+	}
+}
+
+// The table may be admitted 550 units in 10 s, and its largest item costs 200. Nothing fails.
+func TestLargeItemsKeepToTheBudget(t *testing.T) {
+	t.Parallel()
+	r := Play(Scenario{
+		ReadBudget: 50, WriteBudget: 50, Partitions: 1, Cluster: Cluster{Nodes: 3, Routers: 2, Ceiling: 500},
+		Traffic: Traffic{Duration: 60 * time.Second, Writes: 1, Cold: 10, Hot: 20, HotKeys: 6, HotUnits: 200},
+	})
+	if peak := r.PeakShare(); peak > 1.1 {
+		t.Errorf("it was admitted %.1f%% of its budget in 10 s", 100*peak)
+	}
+}
+
+// An idle table is sent one item of up to ten seconds of its budget, and a crowd then takes all that it can get.
+// Meanwhile leaders are replaced, so their successors must make up for what the item was advanced.
+func TestALargeItemIsServedAndMadeUpForWhoeverLeads(t *testing.T) {
+	t.Parallel()
+	const itemAt, end = 12 * time.Second, 30 * time.Second
+	for _, fault := range []string{"", Crash, Pause, Handover, "graceful stop"} {
+		for _, c := range []struct {
+			budget     float64
+			partitions int
+			units      uint32
+		}{{40, 1, 400}, {40, 6, 400}, {100, 4, 400}, {5, 3, 20}} {
+			t.Run(fmt.Sprint(fault, c), func(t *testing.T) {
+				t.Parallel()
+				random := rand.New(rand.NewPCG(1, 1))
+				s := scriptedTable(c.budget, c.partitions, end)
+				s.Nodes = 3
+				for i := 0; i < 3 && fault != ""; i++ {
+					s.Faults = append(s.Faults, Fault{Kind: fault, At: itemAt + 500*ms + time.Duration(i)*2500*ms, For: time.Second, Node: i})
+				}
+				script := scriptedWrites(random, itemAt, itemAt+time.Second, 1, 0, c.units, Cold)
+				r := playScripted(s, append(script, scriptedWrites(random, itemAt+400*ms, end, 2*c.budget, 0, 1, Hot)...))
+				if _, refused := scriptedTally(r, Cold, 0, end); refused > 0 || r.PeakShare() > 1.1 {
+					t.Errorf("the item was refused %d times, and %.0f%% of the budget was admitted in 10 s", refused, 100*r.PeakShare())
+				}
+				if served := r.Served(end - 4*time.Second); fault == "" && served < 0.9*c.budget {
+					t.Errorf("once it was made up for, only %.0f units were served a second", served)
+				}
+			})
+		}
+	}
+}
+
+// The same for reads, of which a partition's log knows nothing else. The item is a quarter of what ten seconds hold.
+func TestReadsOfALargeItemAreServedThroughRestarts(t *testing.T) {
+	t.Parallel()
+	const hash, end = 77, 40 * time.Second
+	s := scriptedTable(1000, 1, end)
+	s.Nodes, s.ReadBudget = 3, 40
+	for i := range 4 {
+		s.Faults = append(s.Faults, Fault{Kind: "graceful stop", At: 6*time.Second + time.Duration(i)*7*time.Second, For: 200 * ms, Node: i % 3})
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	script := scriptedWrites(random, 5*time.Second, end, 1, hash, 100, Hot)
+	for i := range script {
+		script[i].Write = false
+	}
+	r := playScripted(s, append(script, scriptedWrites(random, 0, time.Second, 1, hash, 400, Cold)...))
+	if asked, refused := scriptedTally(r, Hot, 0, end); asked-refused < 5 || r.PeakShare() > 1.1 {
+		t.Errorf("%d of %d reads were served, and %.0f%% of the budget was admitted in 10 s", asked-refused, asked, 100*r.PeakShare())
+	}
+}
+
+// A hot key with small items would take all that the bystanders leave, of the budget or of the ceiling. A player tries a large item every 3 s.
+func TestAHotKeyDoesNotKeepALargeItemFromBeingServed(t *testing.T) {
+	t.Parallel()
+	const from, end = 12 * time.Second, 27 * time.Second
+	for _, c := range []struct {
+		budget     float64
+		partitions int
+	}{{100, 1}, {100, 4}, {2000, 1}} {
+		random := rand.New(rand.NewPCG(1, 1))
+		script := scriptedWrites(random, 0, end, 20, 0, 1, Cold)
+		script = append(script, scriptedWrites(random, 0, end, min(2*c.budget, 700), random.Uint64(), 1, Hot)...)
+		script = append(script, scriptedWrites(random, from, end, 1.0/3, random.Uint64(), 390, Steady)...)
+		r := playScripted(scriptedTable(c.budget, c.partitions, end), script)
+		asked, refused := scriptedTally(r, Steady, 0, end)
+		if b := r.Bystanders(Cold); refused == asked || b.Refused > 0 || r.PeakShare() > 1.1 {
+			t.Errorf("%+v: %d of %d tries were refused, the peak was %.0f%%, and bystanders: %+v", c, refused, asked, 100*r.PeakShare(), b)
+		}
+	}
+}
+
+// These items are admitted, where the hot key's in TestAHotKeysDebtRefusesNoBystander are too large for one of its budgets.
+func TestAHotKeysLargeItemsAreServedAndRefuseNoBystander(t *testing.T) {
+	t.Parallel()
+	const surgeAt, end = 10 * time.Second, 40 * time.Second
+	for _, c := range []struct {
+		budget          float64
+		partitions      int
+		units, hotUnits uint32
+	}{{25, 6, 1, 100}, {25, 1, 1, 150}, {100, 4, 8, 400}, {100, 4, 40, 400}, {100, 1, 40, 100}} {
+		random := rand.New(rand.NewPCG(2, 1))
+		script := scriptedWrites(random, 0, end, c.budget/5/float64(c.units), 0, c.units, Cold)
+		script = append(script, scriptedWrites(random, surgeAt, end, 20, random.Uint64(), c.hotUnits, Hot)...)
+		r := playScripted(scriptedTable(c.budget, c.partitions, end), script)
+		asked, refused := scriptedTally(r, Hot, 0, end)
+		if b := r.Bystanders(); asked-refused < 2 || b.Refused > 0 || r.PeakShare() > 1.1 {
+			t.Errorf("%+v: %d large items were served, the peak was %.0f%%, and bystanders: %+v", c, asked-refused, 100*r.PeakShare(), b)
+		}
+	}
+}
+
+// The item is admitted, unlike that of TestADebtThatWasRepaidDoesNotReturnWithTheNextLeader. The load after the handover is nearly all of the budget.
+func TestAnAdvanceThatWasMadeUpForIsNotWithheldByTheNextLeader(t *testing.T) {
+	t.Parallel()
+	const itemAt, handover, end = 12 * time.Second, 40 * time.Second, 50 * time.Second
+	random := rand.New(rand.NewPCG(1, 1))
+	s := scriptedTable(50, 1, end)
+	s.Nodes = 3
+	for node := range s.Nodes {
+		s.Faults = append(s.Faults, Fault{Kind: Handover, At: handover + time.Duration(node)*100*ms, Node: node})
+	}
+	script := scriptedWrites(random, itemAt, itemAt+time.Second, 1, 0, 400, Cold)
+	r := playScripted(s, append(script, scriptedWrites(random, handover+time.Second, end, 45, 0, 1, Cold)...))
+	if b := r.Bystanders(); b.Refused > 0 || b.Longest > 500*ms {
+		t.Errorf("%+v", b)
+	}
+}
+
+func TestAnItemThatNoTenSecondsCouldHoldIsRefusedAtOnce(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(1, 1))
+	r := playScripted(scriptedTable(39, 1, 20*time.Second), scriptedWrites(random, 12*time.Second, 20*time.Second, 1, 0, 400, Cold))
+	if i := slices.IndexFunc(r.Outcomes, func(o Outcome) bool { return o.Admitted || o.Decided-o.At > 50*ms }); i >= 0 {
+		t.Errorf("%+v", r.Outcomes[i])
+	}
+}
