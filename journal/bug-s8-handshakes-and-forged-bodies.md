@@ -22,12 +22,13 @@ The same cause had made its slowest write take 3.3 s before. A head must be read
 | 2,000 | 1.3 | 7 ms | 12 ms at most | 3 s |
 | 6,000 | 1.4 | 5 ms | 3 s | 9 s |
 
-All of those reads were served. The second row's 3 s is open: past 4,096 strangers, newcomers wait in the kernel's queue, which knows no addresses. Evicting the flood's would also evict a load balancer's honest rush.
-`TestOneAddressCannotKeepAnothersNewConnectionsWaiting` shows it, and is marked as expected to fail.
+All of those reads were served. The second row's 3 s had a cause of its own: past 4,096 strangers, newcomers waited in the kernel's queue, which knows no addresses. Evicting the flood's would also have evicted a load balancer's honest rush.
+Now the router goes on accepting, and newcomers wait in a lobby that is fair by address (`httpd/lobby.go`). There they hold a file, but no goroutine or buffer. An address that has nobody waiting gets one of a few further places at once.
+If the lobby takes the last slot for a connection, the newest from the address that has most waiting is closed unread. `TestOneAddressCannotKeepAnothersNewConnectionsWaiting` shows both cases.
 
 **What is left.** Strangers who share an address with honest clients, as behind a load balancer, can delay those clients' new connections, since nothing tells them apart until a signature has been checked.
 Nor can a forgery under a key's ID be told from that key's own large first request. Connections that are trusted don't wait for them. Accepting a connection takes no turn, but one goroutine does it.
 
-**Cost.** That of S3.
+**Cost.** That of S3. And a rush of more connections than a router may have sees some closed with no answer, where the kernel would have had them try again.
 
 **Tests.** `TestStrangersHandshakesTakeTurnsAndHoldUpNoTrustedClient`, `TestNewcomersWhoWaitForATurnAreNotEvictedForOthers`, `TestAConnectionThatHasBegunGoesBeforeThoseThatHaveNot` and `TestForgedBodiesDoNotKeepATrustedClientFromItsTurn`.

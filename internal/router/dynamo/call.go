@@ -39,6 +39,7 @@ type call struct {
 	// What a call that begins again needn't repeat, or mustn't.
 	auth      sigv4.Authorization
 	caller    *wire.AccessKey // once the signature has been checked
+	charged   int             // the bytes of its body, once they count against the caller
 	signedMs  int64           // the signature's date
 	screened  bool
 	tableGone bool
@@ -109,6 +110,7 @@ func (c *call) run(step func(*call) error) (answered bool) {
 		c.respond(err)
 	}
 	c.leaveLane() // only now, since a failed condition's response may have an item too
+	c.dischargeBody()
 	c.params.Reset()
 	*c = call{scratch: c.scratch}
 	calls.Put(c)

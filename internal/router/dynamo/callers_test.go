@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/queue"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/router/lane"
 	"heatsink/internal/rpc/sigv4"
 	"heatsink/internal/rpc/wire"
@@ -145,11 +144,8 @@ func (s slowTable) Send(r *wire.Request, deadline time.Time, answer func(*wire.R
 	}()
 }
 
-// A body can't be evicted while its request waits for the cluster, so it is the newcomer that is.
+// A body can't be evicted while its request waits for the cluster, so it would be the newcomer that is.
 func TestAKeysPaddedWritesLeaveRoomForOthersLargeOnes(t *testing.T) {
-	if knownbug.Fails(t, "S5") {
-		return
-	}
 	const bodyBytes, bodies = 1 << 20, 2 * callersBytes >> 20
 	progress, end := make(chan struct{}, 2*bodies), make(chan struct{})
 	d := openDoorWith(t, Config{}, func(s *Server) {
@@ -168,4 +164,33 @@ func TestAKeysPaddedWritesLeaveRoomForOthersLargeOnes(t *testing.T) {
 		<-progress
 	}
 	d.call("PutItem", putWith(text(300<<10))).is(`{}`)
+}
+
+func TestKeysThatTakeAllTheyCanLeaveRoomForBodiesAndGetItBack(t *testing.T) {
+	const room, body = 1024, 2
+	b := bodies{byKey: map[string]int64{}}
+	takeAll := func(key string) (taken int64) {
+		for b.take(key, body, room) {
+			taken += body
+		}
+		return taken
+	}
+	first, second := takeAll("first"), takeAll("second")
+	if first < room*7/8-body || second < (room-first)*7/8-body || !b.take("third", body, room) {
+		t.Errorf("two keys took %d and %d of %d", first, second, room)
+	}
+	b.release("first", first)
+	b.release("second", second)
+	b.release("third", body)
+	if len(b.byKey) > 0 || takeAll("first") != first {
+		t.Error("memory that was released is still counted")
+	}
+}
+
+func TestAnsweredAndRejectedBodiesNoLongerCountAgainstTheirKey(t *testing.T) {
+	d := openDoorWith(t, Config{}, func(s *Server) { s.http.Limits.Bodies = 4 << 20 })
+	for range 16 {
+		d.call("PutItem", putWith(text(300<<10))).is(`{}`)
+		d.call("PutItem", putWith(text(500<<10))) // too large an item
+	}
 }

@@ -93,6 +93,7 @@ type Server struct {
 	verifier sigv4.Verifier
 	lanes    *lanes
 	callers  callers
+	bodies   bodies
 	waste    waste
 	metrics  metrics
 	auditor  auditor
@@ -118,8 +119,8 @@ func NewServer(config Config, backend Backend, registry prometheus.Registerer) (
 	cores := cmp.Or(config.Cores, runtime.GOMAXPROCS(0))
 	s := &Server{
 		backend: backend, lanes: newLanes(cores), metrics: newMetrics(registry),
-		callers: callers{byID: map[string]*caller{}},
-		routes:  map[string]*route{}, views: map[string]func(*call) error{},
+		callers: callers{byID: map[string]*caller{}}, bodies: bodies{byKey: map[string]int64{}},
+		routes: map[string]*route{}, views: map[string]func(*call) error{},
 		auditor: newAuditor(), private: config.PrivateNetwork || config.TLSCert != "",
 	}
 	s.http = httpd.Server{Handler: s.handle, Screen: s.screen, Limits: limits, Loops: (cores + 1) / 2}
@@ -197,6 +198,9 @@ func (c *call) begin() error {
 		return err
 	}
 	if err := mayEver(c.caller, c.route.needs); err != nil {
+		return err
+	}
+	if err := c.chargeBody(); err != nil {
 		return err
 	}
 	if err := item.CheckUnicode(c.body); err != nil {

@@ -57,6 +57,14 @@ func (x *Exchange) Sender() (sender uint64, trusted bool) {
 	return x.conn.sender, x.conn.trusted.Load()
 }
 
+// BodyMemory returns what the request's body holds of Limits.Bodies, until it has been answered.
+func (x *Exchange) BodyMemory() int {
+	if x.large == nil {
+		return 0
+	}
+	return cap(x.Body)
+}
+
 // HoldOut is for a handler that is about to wait with part of its response in Out. It counts that against the limit
 // on responses, or returns false if there is no room. The handler must then end the response without waiting.
 func (x *Exchange) HoldOut() bool {

@@ -51,9 +51,8 @@ func newRoster(limits Limits, files int) *roster {
 	return r
 }
 
-// add takes the slot that makeRoom found.
+// add fills the slot that the connection was given.
 func (r *roster) add(c *conn) {
-	c.slot = <-r.free
 	c.sparedUntil.Store(sinceStart() + int64(r.limits.FirstRequest))
 	r.strangers.Add(1)
 	r.slots[c.slot].Store(c)
@@ -105,26 +104,29 @@ func (r *roster) worstFirst(fault func(*conn) float64) []*conn {
 	return conns
 }
 
-// makeRoom returns true once there is room for another connection, or false when the context ends.
-func (r *roster) makeRoom(ctx context.Context) bool {
-	for r.full() && ctx.Err() == nil {
+// makeRoom returns true once there is some room, or false when the context ends.
+func (r *roster) makeRoom(ctx context.Context, room func() int) bool {
+	for room() <= 0 && ctx.Err() == nil {
 		r.evictSilent()
 		// If they are all being served, none goes at once.
-		for began := time.Now(); r.full() && time.Since(began) < lastWordsTimeout; {
+		for began := time.Now(); room() <= 0 && time.Since(began) < lastWordsTimeout; {
 			time.Sleep(time.Millisecond)
 		}
 	}
 	return ctx.Err() == nil
 }
 
-func (r *roster) full() bool {
-	return len(r.free) == 0 || r.strangers.Load() >= int64(r.limits.Strangers)
-}
+func (r *roster) freeSlots() int { return len(r.free) }
+
+func (r *roster) placesForStrangers() int { return r.limits.Strangers - int(r.strangers.Load()) }
+
+// few is a small part of the strangers that there may be.
+func (r *roster) few() int { return max(1, min(len(r.slots), r.limits.Strangers)/evictedShare) }
 
 // evictSilent evicts those that have been silent longest, and strangers rather than trusted connections.
 // But every connection begins as a stranger, so a few are always left to prove themselves, and each has the time to.
 func (r *roster) evictSilent() {
-	few, now := max(1, min(len(r.slots), r.limits.Strangers)/evictedShare), sinceStart()
+	few, now := r.few(), sinceStart()
 	trustedToo := len(r.free) == 0 && r.strangers.Load() < int64(2*few)
 	victims := r.worstFirst(func(c *conn) float64 {
 		if c.trusted.Load() && !trustedToo || !c.trusted.Load() && now < c.sparedUntil.Load() {

@@ -6,7 +6,7 @@
 //
 // And no client can use it up. When connections or memory run short, the clients that have kept the
 // router waiting longest are told so and cut off, and the newcomer is served (roster.go).
-// Connections that have yet to prove themselves take turns on a few of the cores (turns.go).
+// Connections that have yet to prove themselves take turns on a few of the cores (turns.go), and past a limit wait to begin (lobby.go).
 //
 // A loop does only what is quick: a small request of the form that SDKs send (parse.go), from a connection
 // that has proved itself. For anything else the connection gets a goroutine, and package net/http reads what
@@ -19,6 +19,8 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"net/netip"
+	"sync"
 	"time"
 
 	"heatsink/internal/sys/fdtable"
@@ -36,7 +38,7 @@ type Handler func(*Exchange) (answered bool)
 type Limits struct {
 	Connections          int           // fewer, if the process may not open so many files
 	Strangers            int           // connections that have yet to be trusted
-	FirstRequest         time.Duration // for which a stranger isn't evicted to make room, besides its wait for a first turn: newer ones wait in the kernel's queue
+	FirstRequest         time.Duration // for which a stranger isn't evicted to make room, besides its wait for a first turn: newer ones wait in the lobby
 	Turns                int           // strangers, pages and pipelined requests that may be computed at once; one at least
 	ConnectionsPerClient int           // from one IP address; zero for no limit
 	Body                 int           // bytes
@@ -89,16 +91,26 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	defer loops.stop()
 	defer s.roster.drain()
-	go s.roster.watch(ctx)
-	for s.roster.makeRoom(ctx) {
+	lobby := newLobby(s.roster, func(n newcomer) { s.admit(n, loops) })
+	defer lobby.clear()
+	var background sync.WaitGroup
+	defer background.Wait()
+	accepting, stop := context.WithCancel(ctx)
+	defer stop()
+	background.Go(func() { s.roster.watch(accepting) })
+	background.Go(func() { lobby.usher(accepting) })
+	return s.accept(ctx, listener, lobby)
+}
+
+func (s *Server) accept(ctx context.Context, listener net.Listener, lobby *lobby) error {
+	for s.roster.makeRoom(ctx, s.roster.freeSlots) {
 		socket, err := listener.Accept()
-		if err == nil {
-			err = s.admit(socket, loops)
-		}
-		if errors.Is(err, net.ErrClosed) && ctx.Err() == nil {
+		switch {
+		case err == nil:
+			lobby.receive(newcomer{socket, <-s.roster.free})
+		case errors.Is(err, net.ErrClosed) && ctx.Err() == nil:
 			return err
-		}
-		if err != nil {
+		default:
 			slog.Debug("can't accept a connection", "err", err)
 			wait.For(ctx, acceptPause)
 		}
@@ -106,13 +118,17 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	return nil
 }
 
-func (s *Server) admit(socket net.Conn, loops *loops) error {
-	c := &conn{server: s, socket: socket, finished: make(chan struct{}, 1)}
-	if address, ok := socket.RemoteAddr().(*net.TCPAddr); ok {
-		c.client = address.AddrPort().Addr()
-	}
+func clientOf(socket net.Conn) netip.Addr {
+	address, _ := socket.RemoteAddr().(*net.TCPAddr)
+	return address.AddrPort().Addr() // which is the zero address if that is nil
+}
+
+func (s *Server) admit(n newcomer, loops *loops) {
+	c := &conn{server: s, slot: n.slot, client: clientOf(n.socket), socket: n.socket, finished: make(chan struct{}, 1)}
 	if err := loops.adopt(c); err != nil {
-		return err
+		slog.Debug("can't accept a connection", "err", err)
+		s.roster.free <- n.slot
+		return
 	}
 	c.stream = turnTaker{c.socket, c}
 	if s.TLS != nil {
@@ -124,5 +140,4 @@ func (s *Server) admit(socket net.Conn, loops *loops) error {
 		c.evict(ErrCrowded) // the kernel's limit on watches is the only likely cause
 	}
 	go c.attend()
-	return nil
 }

@@ -397,9 +397,7 @@ func TestAClientThatBlocksAWriteInMidRequestIsCutOff(t *testing.T) {
 	go s.roster.watch(t.Context())
 	near, far := net.Pipe() // which has no room for what isn't being read
 	defer far.Close()
-	if err := s.admit(near, nil); err != nil {
-		t.Fatal(err)
-	}
+	s.admit(newcomer{near, <-s.roster.free}, nil)
 	io.WriteString(far, post("a", "Expect: 100-continue"))
 	far.SetWriteDeadline(time.Now().Add(patience))
 	if _, err := io.WriteString(far, "more"); err != io.ErrClosedPipe {

@@ -3,6 +3,7 @@ package httpd
 import (
 	"bufio"
 	"crypto/tls"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -10,7 +11,6 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/queue"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/router/lane"
 )
 
@@ -183,15 +183,17 @@ func TestAConnectionThatHasBegunGoesBeforeThoseThatHaveNot(t *testing.T) {
 	}
 }
 
-// Turns go fairly by address, but the kernel's queue doesn't. That is where newcomers wait once the places for strangers are taken.
+// The kernel's queue knows no addresses, so newcomers mustn't wait there once the places for strangers are taken.
 func TestOneAddressCannotKeepAnothersNewConnectionsWaiting(t *testing.T) {
-	if knownbug.Fails(t, "S8") {
-		return
-	}
+	t.Run("the flood has slots", func(t *testing.T) { floodBesideAnotherAddress(t, roomy.Connections) })
+	t.Run("the flood wants every slot", func(t *testing.T) { floodBesideAnotherAddress(t, 16) })
+}
+
+func floodBesideAnotherAddress(t *testing.T, connections int) {
 	var turns atomic.Pointer[lane.Lane]
 	var served, place atomic.Int32
 	limits := roomy
-	limits.Strangers, limits.FirstRequest = 8, time.Hour
+	limits.Connections, limits.Strangers, limits.FirstRequest = connections, 8, time.Hour
 	s := open(t, &Server{Limits: limits, Loops: 1, Handler: func(x *Exchange) bool {
 		turns.Store(x.conn.server.roster.turns)
 		if n := served.Add(1); string(x.Body) == "other" {
@@ -203,7 +205,7 @@ func TestOneAddressCannotKeepAnothersNewConnectionsWaiting(t *testing.T) {
 	served.Store(0)
 	awaitQueue, leave := s.takeTheOnlyTurn(turns.Load())
 	for range 4 * limits.Strangers {
-		s.dial().send(post("flood"))
+		io.WriteString(s.dial(), post("flood")) // it may have been closed
 	}
 	awaitQueue(limits.Strangers)
 	socket, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}).Dial("tcp", s.address)
@@ -213,7 +215,7 @@ func TestOneAddressCannotKeepAnothersNewConnectionsWaiting(t *testing.T) {
 	}
 	defer socket.Close()
 	other := (&client{socket, t, bufio.NewReader(socket)}).send(post("other"))
-	time.Sleep(2 * lastWordsTimeout) // in which room could be made for it
+	awaitQueue(limits.Strangers + 1)
 	leave()
 	if other.expect(200, "other"); int(place.Load()) > limits.Strangers {
 		t.Errorf("it waited for %d of another address's connections", place.Load()-1)

@@ -1,0 +1,101 @@
+package httpd
+
+import (
+	"context"
+	"hash/maphash"
+	"net"
+	"sync"
+
+	"heatsink/internal/fairness/queue"
+)
+
+// A newcomer has been accepted, and has a slot on the roster. Nothing has been read from it, and it has no goroutine or buffer.
+type newcomer struct {
+	socket net.Conn
+	slot   int32
+}
+
+// A lobby is where newcomers wait while the places for strangers are taken. They leave it fairly by address,
+// whereas in the kernel's queue one address's flood would stand before everybody. The roster's slots bound it.
+type lobby struct {
+	roster  *roster
+	admit   func(newcomer)
+	arrived chan struct{} // wakes usher
+
+	mu      sync.Mutex
+	waiting queue.Queue[newcomer]
+}
+
+func newLobby(r *roster, admit func(newcomer)) *lobby {
+	return &lobby{roster: r, admit: admit, arrived: make(chan struct{}, 1)}
+}
+
+// receive admits a newcomer, or has it wait.
+func (l *lobby) receive(n newcomer) {
+	if !l.detain(n) {
+		l.admit(n)
+	}
+}
+
+func (l *lobby) detain(n newcomer) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	flow := queue.Flow{ID: maphash.Comparable(strangerSeed, network(clientOf(n.socket)))}
+	places := l.roster.placesForStrangers()
+	if l.waiting.Len() > 0 { // an address that has no part in the rush gets one of a few more
+		places += l.roster.few()
+	}
+	if places > 0 && l.waiting.Queued(flow) == 0 {
+		return false
+	}
+	// So that accepting goes on, the last slot is taken back from the address that has the most waiting.
+	l.waiting.MaxLen = l.waiting.Len() + len(l.roster.free)
+	l.dismiss(l.waiting.Push(queue.Request{Flow: flow, Cost: 1}, n))
+	select {
+	case l.arrived <- struct{}{}:
+	default:
+	}
+	return true
+}
+
+// usher admits those who wait as places come free, until the context ends.
+func (l *lobby) usher(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.arrived:
+		}
+		for l.occupied() && l.roster.makeRoom(ctx, l.roster.placesForStrangers) {
+			l.admit(l.next())
+		}
+	}
+}
+
+func (l *lobby) occupied() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.waiting.Len() > 0
+}
+
+// next is for usher alone. Nothing else shortens the queue while it runs.
+func (l *lobby) next() newcomer {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	n, _ := l.waiting.Pop()
+	return n
+}
+
+// clear dismisses everybody. It is to follow usher.
+func (l *lobby) clear() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.dismiss(l.waiting.Drain())
+}
+
+func (l *lobby) dismiss(newcomers []newcomer) {
+	for _, n := range newcomers {
+		n.socket.Close()
+		l.roster.free <- n.slot
+	}
+}
