@@ -1,22 +1,40 @@
-# F4: large items take a table past 110% of its budget, and a partition past its ceiling
+# F4: large items took a table past 110% of its budget, and a partition past its ceiling
 
-This bug is open.
-
-**How it shows.** No fault is needed. In the simulation at `8412c88`, one large write among small ones gave:
+**How it showed.** No fault was needed. In the simulation at `8412c88`, one large write among small ones gave:
 
 | budget | 5 | 25 | 100 | 200 | 500 | 25 | 10 |
 |---|--:|--:|--:|--:|--:|--:|--:|
 | the item, in units | 400 | 400 | 400 | 400 | 400 | 64 | 16 |
 | most in 10 s | 900% | 260% | 140% | 120% | 108% | 126% | 116% |
 
-Reads of a 400 KB item on a budget of 10 reach 200%, and 400% in a rolling restart. On real processes a table reached 254%, and a partition 838 units in a second where 750 are allowed.
+Reads of a 400 KB item on a budget of 10 reached 200%, and 400% in a rolling restart. On real processes a table reached 254%, and a partition 838 units in a second where 750 are allowed.
 
-**Cause.** A large item is admitted for a down payment, and owes the rest. Ordinary keys may spend the whole budget beside that debt. The ceiling lends in the same way, and a new leader forgets what a read owed.
+**Cause.** A large item was admitted for a down payment, and owed the rest. Ordinary keys could spend the whole budget beside that debt. The ceiling lent in the same way, and a new leader forgot what a read owed.
 
-**What was tried.** Nothing was built. This is reasoned, for an item of cost *c* on a budget of *B*:
+**The fix.** Nothing is admitted unpaid any more, and the budget's debts are gone.
 
-- If *c* is over 11 *B*, any window that holds it is over. It must be refused at once as `table-budget`, with the least budget that would serve it. Small tables could then not hold items that DynamoDB's can.
-- Otherwise it must be paid for on both sides: *c*/10 a second left unspent in the 10 s before, and as much withheld in the 10 s after. A new leader would have to allow no credit for 10 s, and learn what is still to be withheld.
+- A request of over 10 s of the budget, or 1.45 s of the ceiling, is refused at once, with the least that would serve it.
+- For any other, tokens are [gathered](../internal/fairness/budget/gather.go) from all hosts. Leaders mint what is lacking in advance, and a [ledger](../internal/fairness/budget/ledger.go) keeps every 10.8 s of a slice within its length.
+  A debt alone protects only the windows that begin with the item, and saving only those that end with it, so it takes both.
+- It is the minters who make up for it, and not the node that spent the tokens. That one may die, and could not keep the others from spending their slices anyway.
+- A leader first logs a [pledge](../internal/fairness/admission/large.go), which binds its successors, and takes it back as it makes up for the advance.
+- A [ceiling](../internal/fairness/budget/ceiling.go) lends only what has overflowed in the last second, and is repaid before that is forgotten.
 
-**Tests.** `TestALargeItemKeepsATableWithinItsBudget`, `TestReadsOfALargeItemKeepToTheBudgetThroughRestarts`, `TestLargeItemsKeepToTheBudget`, `TestLargeItemsStayWithin110PercentOfTheBudget` and `TestLargeItemsStayUnderTheCeiling`,
-all marked as expected to fail. The other checks still allow for one debt, and a fix should take that allowance out.
+**Wrong turns.**
+
+- Holding the request while it pays would only have hidden the excess from a client that counts whole requests. It was not built.
+- Gathering through the pool would draw all tokens to one node, where they expire, so that no minter has savings. That was only reasoned.
+- At first any two nodes could draw at once, and both fell short: hot keys got 33% of the room, where they now get about 66%.
+- At first every successor made up for the whole of a ceiling's pledge. With hot items of 300 KB, 107 of 19,256 bystanders waited, up to 0.4 s after each handover. A leader now settles before it hands over.
+
+**Cost.**
+
+- Small tables can't hold every item: one of 400 KB needs a write budget of 40, and a read budget of 10. A request of between 10 and 11 s of the budget would fit the promise in theory, and is refused too.
+- A new table, or one with new leaders, has no savings. An item of 400 KB on a budget of 100 then takes about 4 s, and so a retry.
+- Items of 4 s of the budget fill only about two thirds of what bystanders leave, in the simulation. Those of 0.4 s fill all of it.
+- After a crash, a partition that served an item of over a quarter of its ceiling in the last 2 s waits up to 0.55 s longer at a ceiling of 500. One that had advanced withholds that share for another 11 s.
+- Logs and states have a new entry, nodes three new messages, and a leader 2 KB more for each partition. What 0.2 logged as a debt is forgotten.
+
+**Tests.** `TestALargeItemKeepsATableWithinItsBudget`, `TestReadsOfALargeItemKeepToTheBudgetThroughRestarts`, `TestLargeItemsKeepToTheBudget`, `TestLargeItemsStayWithin110PercentOfTheBudget` and `TestLargeItemsStayUnderTheCeiling` showed it.
+Some of their items are now refused, so `TestALargeItemIsServedAndMadeUpForWhoeverLeads`, `TestReadsOfALargeItemAreServedThroughRestarts` and `TestAHotKeyDoesNotKeepALargeItemFromBeingServed` have ones that are admitted.
+`TestNoSpanIsGivenMoreThanItsLength` and `TestNoItemPassesTheCeiling` try the two rules alone. The history's checker no longer allows for a debt.

@@ -1,15 +1,22 @@
-# H14: a partition with a majority gets no tokens while the rest of its table has none
+# H14: a partition with a majority got no tokens while the rest of its table had none
 
-This bug is open.
+**How it showed.** On an idle table of 100 units a second, a key had been cut out for heat, and the wide partition beside it lost two of its three nodes. Every request to the narrow one was refused as `busy`.
+Likewise with four nodes of six down: the one partition that kept its majority was served on a budget of 1,000, and not at all on a budget of 10.
+About one in a hundred of the simulation's seeds that reshape all the time met it.
 
-**How it shows.** On an idle table of 100 units a second, a key has been cut out for heat, and the wide partition beside it loses two of its three nodes. Every request to the narrow one is refused as `busy`.
-Likewise with four nodes of six down: the one partition that keeps its majority is served on a budget of 1,000, and not at all on a budget of 10.
-About one in a hundred of the simulation's seeds that reshape all the time meets it.
+**Cause.** Only leaders mint, each for its own slice, and a token lasts 0.8 s. There were two ways to have none:
 
-**Cause.** Only leaders mint, each for its own slice of the hashes, and a token lasts 0.8 s. If the live leaders' slices come to less than about 1.25 units a second, there is never a whole token.
-A leader that stands in for the pool allows no debt, and a down payment is reckoned from the whole budget, not from what is being minted.
+- A slice was a share of the hashes, so that of a key that had been cut out was about zero.
+- A request could not cost more than 0.8 s of the live leaders' slices. It could go into debt only with leave from the usual keeper of the pool, and for a down payment reckoned from the whole budget.
 
-**What was tried.** Only a check of the cause: seven failing seeds passed once the survivors minted the whole budget. That is no fix, since the other leaders may be alive behind a cut, and minting too.
-Saving for longer doesn't help either, since the slice of one hash is about zero. What is left to try is a small, paced credit at the stand-in, out of the 10% that the budget's promise leaves. There can be two stand-ins, and a small budget leaves little room.
+**The fix.** A descriptor now carries its slice. A split divides it by hashes, but counts each piece for at least a quarter of an equal part ([`slice.go`](../internal/fairness/budget/slice.go)), and a merge adds two up. So slices still come to the budget, and nobody mints another's.
+And a request is gathered for, with [F4's advances](bug-f4-large-items-pass-the-budget.md), if it costs over 0.3 s of what is *being minted*. So the survivors can serve up to about 10 s of their slices at once.
 
-**Tests.** `TestANarrowPartitionWithAMajorityServesThoughItsWideNeighbourHasNone` and `TestAPartitionWithAMajorityServesWhileTheRestOfItsTableHasNone`, marked as expected to fail.
+**Wrong turns**, all only reasoned. The survivors can't mint the whole budget, since the other leaders may be alive behind a cut. A small credit at the pool's stand-in doesn't fit either: there can be many stand-ins, and the 10% is all spoken for.
+
+**Cost.** A descriptor has a new field. Cutting out a key moves about a thirteenth of the parent's slice to it, which its neighbours borrow back.
+
+**What is left.** A lone partition serves only its own slice. If the live slices come to less than a tenth of a request's price, it is still refused as `busy`. No fix can cover that for every partition, since a budget of 1 can't give each of twelve groups that are cut off from each other a unit in 10 s.
+A narrow partition that release 0.2 cut out keeps its share of the hashes until it is merged.
+
+**Tests.** `TestANarrowPartitionWithAMajorityServesThoughItsWideNeighbourHasNone`, `TestAPartitionWithAMajorityServesWhileTheRestOfItsTableHasNone` and `TestAKeyThatIsCutOutHasASliceAndTheSlicesStillAddUp`.

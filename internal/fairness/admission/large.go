@@ -46,8 +46,9 @@ type advances struct {
 	neededAt   [len(figures{})]time.Duration
 }
 
-func inherit(now time.Duration, pledge *wire.Pledge) advances {
-	a := advances{accounted: now, sure: figuresOf(pledge), proposed: figuresOf(pledge)}
+// inherit is for a leader whose predecessor may mint until mintFrom.
+func inherit(now, mintFrom time.Duration, pledge *wire.Pledge) advances {
+	a := advances{accounted: max(now, mintFrom), sure: figuresOf(pledge), proposed: figuresOf(pledge)}
 	a.neededAt[ofCeiling] = now
 	for kind := range a.ledgers {
 		a.ledgers[kind] = budget.Inherit(now, a.sure[kind])
@@ -68,7 +69,7 @@ func (a *advances) mint(now, from, to time.Duration, pace float64) (withheld [he
 		}
 	}
 	if from < to {
-		a.accounted = to
+		a.accounted = max(a.accounted, to)
 	}
 	return withheld
 }

@@ -189,6 +189,22 @@ func TestOutcomes(t *testing.T) {
 	}
 }
 
+func TestAnItemThatIsTooLargeForALimitIsToldTheLeastThatWouldServeIt(t *testing.T) {
+	d := openDoor(t)
+	refuse := func(cause wire.Refusal) {
+		r := &wire.Reply{Status: wire.Reply_REFUSED, Refusal: cause, Least: 40}
+		d.with(func() { d.intercept = func(*wire.Request) *wire.Reply { return r } })
+	}
+	const kind = "ProvisionedThroughputExceededException"
+	refuse(wire.Refusal_TABLE_BUDGET)
+	d.call("PutItem", putAnn).fails(400, kind, "least write budget that would is 40 units").has("X-Heatsink-Refusal", "table-budget")
+	d.call("BatchWriteItem", `{'RequestItems':{'players':[`+putAnnEntry+`]}}`).fails(400, kind, "least write budget that would is 40 units")
+	d.call("GetItem", getAnn).fails(400, kind, "least read budget that would is 40 units")
+	d.call("Scan", `{'TableName':'players'}`).fails(400, kind, "least read budget that would is 40 units")
+	refuse(wire.Refusal_PARTITION_CEILING)
+	d.call("PutItem", putAnn).fails(400, kind, "least ceiling that would is 40 units").has("X-Heatsink-Refusal", "partition-ceiling")
+}
+
 func TestAPanicFailsOneRequest(t *testing.T) {
 	d := openDoor(t)
 	d.with(func() {
