@@ -38,6 +38,16 @@ func TestACallRightBehindALoanDoesNotTakeItBack(t *testing.T) {
 	}
 }
 
+func TestASurchargeThatCannotBePaidIsNotAskedForForEver(t *testing.T) {
+	a, now := borrowing(), time.Minute
+	a.Surcharge(now, Receipt{expiry: now - time.Second}, 10)
+	for ; now != Never; now = a.Tick(now) { // nothing is minted, and nobody answers
+		if now > time.Minute+2*window {
+			t.Fatalf("it still wants %v tokens", a.Owed())
+		}
+	}
+}
+
 func TestClaimsLeaveTokensForAnOrdinaryOneThatWaits(t *testing.T) {
 	const now = time.Minute
 	for waiting, left := range map[Claim]bool{{Units: 6}: true, {Units: 20}: false, {Units: 6, Watermark: 0.1}: false} {

@@ -8,13 +8,16 @@ type arrears struct {
 	left   float64
 	rate   float64 // of the instalments, a second
 	paidTo time.Duration
+	// After this no window holds the work that they are for, so what is left is forgiven.
+	// Or a node that can get no tokens would ask for them for as long as its outage lasted.
+	until time.Duration
 }
 
 func (a *arrears) add(now time.Duration, units float64) {
 	if a.left == 0 {
 		*a = arrears{paidTo: now}
 	}
-	a.left += units
+	a.left, a.until = a.left+units, now+span
 	a.rate = max(a.rate, a.left/window.Seconds())
 }
 

@@ -78,11 +78,9 @@ func TestASeedsMarkCoversOneBrokenPromiseOfService(t *testing.T) {
 	}
 }
 
-// No mark of a seed covers the bound on work, since a run that passes it ends there, before its other checks.
+// In this seed, nodes were cut off while they owed for work that had stalled, and asked for tokens for as long as that lasted.
 func TestALongOutageStaysWithinTheBoundOnWork(t *testing.T) {
-	if knownbug.Fails(t, "H21") {
-		return
-	}
+	t.Parallel()
 	if err := Run(firstOutageSeed+701007, nil).Err(); err != nil {
 		t.Error(err)
 	}
