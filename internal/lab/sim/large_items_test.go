@@ -215,3 +215,37 @@ func TestAnItemThatNoTenSecondsCouldHoldIsRefusedAtOnce(t *testing.T) {
 		t.Errorf("%+v", r.Outcomes[i])
 	}
 }
+
+// Calm, large items and crowds come in any order, while leaders fail and the ceiling has partitions split.
+func TestNoOrderOfLargeItemsAndFaultsPassesTheBudget(t *testing.T) {
+	t.Parallel()
+	const end = 45 * time.Second
+	for seed := *first; seed < *first+*seeds/10; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := &world{rng: rand.New(rand.NewPCG(seed, 4))}
+			budget := pick(w, 2.0, 10, 40, 100)
+			s := scriptedTable(budget, 1+w.rng.IntN(6), end)
+			s.Seed, s.Nodes, s.Reshape, s.Ceiling = seed, 3+w.rng.IntN(3), true, pick(w, 500, max(10, budget))
+			var script []Request
+			for at := time.Duration(0); at < end; {
+				to := min(end, at+w.between(time.Second, 11*time.Second))
+				switch units := uint32(1 + w.rng.IntN(min(400, int(10*budget)))); w.rng.IntN(3) {
+				case 1:
+					script = append(script, scriptedWrites(w.rng, at, to, pick(w, 0.5, 5), 0, units, Hot)...)
+					fallthrough
+				case 2:
+					script = append(script, scriptedWrites(w.rng, at+300*ms, to, pick(w, 0.2, 2)*budget, 0, 1, Hot)...)
+				}
+				if !w.oneIn(3) {
+					s.Faults = append(s.Faults, Fault{At: at + w.between(0, time.Second), For: w.between(100*ms, 3*time.Second), Node: w.rng.IntN(s.Nodes), Kind: pick(w, Crash, Pause, Cut, Handover)})
+				}
+				at = to
+			}
+			r := playScripted(s, script)
+			if t.Logf("%.1f%% of the budget", 100*r.PeakShare()); r.PeakShare() > 1.1 {
+				t.Fail()
+			}
+		})
+	}
+}
