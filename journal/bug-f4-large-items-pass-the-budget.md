@@ -32,6 +32,7 @@ Reads of a 400 KB item on a budget of 10 reached 200%, and 400% in a rolling res
 - Small tables can't hold every item: one of 400 KB needs a write budget of 40, and a read budget of 10. A request of between 10 and 11 s of the budget would fit the promise in theory, and is refused too.
 - A new table, or one with new leaders, has no savings. An item of 400 KB on a budget of 100 then takes about 4 s, and so a retry.
 - Items of 4 s of the budget fill only about two thirds of what bystanders leave, in the simulation. Those of 0.4 s fill all of it.
+- A hot key whose items cost over a quarter of the ceiling is served up to a fifth less at that ceiling, and fifty keys with items of 390 KB 28% less: the bucket must overflow before each.
 - After a crash, a partition that served an item of over a quarter of its ceiling in the last 2 s waits up to 0.55 s longer at a ceiling of 500. One that had advanced withholds that share for another 11 s.
 - Logs and states have a new entry, nodes three new messages, and a leader 2 KB more for each partition. What 0.2 logged as a debt is forgotten.
 
