@@ -23,26 +23,30 @@ func (k *timekeeper) hearNode(report *wire.NodeReport, nodes int, ack *wire.Node
 	k.poll.Voters, k.tally.Nodes = nodes, nodes
 	k.poll.Vote(now, report.Node.Address, report.WallMs)
 	k.tally.NodeVotes(now, report.Node.Address, report.SteadyMs)
-	ack.ClusterMs = k.poll.Result(now)
+	k.tally.Remembers(now, report.Node.Address, report.RememberedMs)
+	ack.ClusterMs, ack.AgreedMs = k.poll.Result(now), k.tally.Agreed(now)
 	ack.NodesReachedMs, ack.RoutersReachedMs = k.tally.Reached(now)
 }
 
 func (k *timekeeper) hearRouter(request *wire.WatchRequest) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.tally.RouterVotes(clock.Now(), strconv.FormatUint(request.Voter, 16), request.SteadyMs)
+	now, router := clock.Now(), strconv.FormatUint(request.Voter, 16)
+	k.tally.Remembers(now, router, request.RememberedMs)
+	k.tally.RouterVotes(now, router, request.SteadyMs)
 }
 
 func (k *timekeeper) tellRouter(changes *wire.Changes) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	now := clock.Now()
-	changes.ClusterMs = k.poll.Result(now)
+	changes.ClusterMs, changes.AgreedMs = k.poll.Result(now), k.tally.Agreed(now)
 	changes.NodesReachedMs, _ = k.tally.Reached(now)
 }
 
 func (k *timekeeper) date() int64 {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.poll.Date(clock.Now())
+	now := clock.Now()
+	return k.poll.Date(now, k.tally.Agreed(now))
 }

@@ -52,13 +52,14 @@ func (b *backend) Clock() *clock.Clock { return &b.date }
 func (b *backend) watch(ctx context.Context) {
 	var cursor, nodesDigest uint64
 	var steady clock.Steady
+	var remembered clock.Memory
 	voter := rand.Uint64()
 	for ctx.Err() == nil {
 		pollCtx, cancel := context.WithTimeout(ctx, watchTimeout)
 		asked := clock.Now()
 		request := &wire.WatchRequest{
 			Cursor: cursor, NodesDigest: nodesDigest,
-			WantsTime: !b.date.Read(asked).Checked, Voter: voter, SteadyMs: steady.Vote(asked),
+			WantsTime: !b.date.Read(asked).Checked, Voter: voter, SteadyMs: steady.Vote(asked), RememberedMs: remembered.Ms(asked),
 		}
 		changes, err := b.control.Watch(pollCtx, request)
 		cancel()
@@ -73,8 +74,9 @@ func (b *backend) watch(ctx context.Context) {
 			slog.Info("in touch with control")
 		}
 		cursor, nodesDigest = changes.Cursor, changes.NodesDigest
-		b.date.Hear(asked, clock.Now(), changes.ClusterMs) // before the keys, which let requests in
+		b.date.Hear(asked, clock.Now(), changes.ClusterMs, changes.AgreedMs) // before the keys, which let requests in
 		steady.Hear(clock.Now(), changes.NodesReachedMs)
+		remembered.Hear(clock.Now(), changes.AgreedMs)
 		b.apply(changes)
 	}
 }

@@ -63,7 +63,7 @@ func newFakeCluster() *fakeCluster {
 		forgotten: func(string) {},
 	}
 	f.keys["root"] = &wire.AccessKey{Id: "root", Secret: "root-secret", Tables: []string{"*"}, Read: true, Write: true, Admin: true}
-	f.date.Hear(clock.Now(), clock.Now(), time.Now().UnixMilli())
+	f.date.Hear(clock.Now(), clock.Now(), time.Now().UnixMilli(), 0)
 	f.addTable(1, "players", nil)
 	f.addTable(2, "bags", &wire.KeyAttribute{Name: "sk", Type: "N"})
 	return f

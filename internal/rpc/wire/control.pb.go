@@ -1254,11 +1254,12 @@ func (x *PartitionList) GetPartitions() []*PartitionStatus {
 
 type WatchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cursor        uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`                                // from the last Changes; zero at first
-	WantsTime     bool                   `protobuf:"varint,2,opt,name=wants_time,json=wantsTime,proto3" json:"wants_time,omitempty"`         // the caller has yet to hear a cluster_ms, so don't keep it long
-	Voter         uint64                 `protobuf:"fixed64,40,opt,name=voter,proto3" json:"voter,omitempty"`                                // random, for each run of a router
-	SteadyMs      int64                  `protobuf:"varint,41,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`           // its date, ignoring jumps: see clock.Steady
-	NodesDigest   uint64                 `protobuf:"fixed64,42,opt,name=nodes_digest,json=nodesDigest,proto3" json:"nodes_digest,omitempty"` // from the last Changes
+	Cursor        uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`                                  // from the last Changes; zero at first
+	WantsTime     bool                   `protobuf:"varint,2,opt,name=wants_time,json=wantsTime,proto3" json:"wants_time,omitempty"`           // the caller has yet to hear a cluster_ms, so don't keep it long
+	Voter         uint64                 `protobuf:"fixed64,40,opt,name=voter,proto3" json:"voter,omitempty"`                                  // random, for each run of a router
+	SteadyMs      int64                  `protobuf:"varint,41,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`             // its date, ignoring jumps: see clock.Steady
+	RememberedMs  int64                  `protobuf:"varint,43,opt,name=remembered_ms,json=rememberedMs,proto3" json:"remembered_ms,omitempty"` // see clock.Memory
+	NodesDigest   uint64                 `protobuf:"fixed64,42,opt,name=nodes_digest,json=nodesDigest,proto3" json:"nodes_digest,omitempty"`   // from the last Changes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1321,6 +1322,13 @@ func (x *WatchRequest) GetSteadyMs() int64 {
 	return 0
 }
 
+func (x *WatchRequest) GetRememberedMs() int64 {
+	if x != nil {
+		return x.RememberedMs
+	}
+	return 0
+}
+
 func (x *WatchRequest) GetNodesDigest() uint64 {
 	if x != nil {
 		return x.NodesDigest
@@ -1341,6 +1349,7 @@ type Changes struct {
 	Nodes          []string       `protobuf:"bytes,41,rep,name=nodes,proto3" json:"nodes,omitempty"`                          // every node's address, unless the caller's digest shows that it has them
 	NodesDigest    uint64         `protobuf:"fixed64,42,opt,name=nodes_digest,json=nodesDigest,proto3" json:"nodes_digest,omitempty"`
 	NodesReachedMs int64          `protobuf:"varint,40,opt,name=nodes_reached_ms,json=nodesReachedMs,proto3" json:"nodes_reached_ms,omitempty"` // the steady date that most nodes have reached, or zero
+	AgreedMs       int64          `protobuf:"varint,45,opt,name=agreed_ms,json=agreedMs,proto3" json:"agreed_ms,omitempty"`                     // see clock.Tally.Agreed
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1427,6 +1436,13 @@ func (x *Changes) GetNodesDigest() uint64 {
 func (x *Changes) GetNodesReachedMs() int64 {
 	if x != nil {
 		return x.NodesReachedMs
+	}
+	return 0
+}
+
+func (x *Changes) GetAgreedMs() int64 {
+	if x != nil {
+		return x.AgreedMs
 	}
 	return 0
 }
@@ -2907,14 +2923,15 @@ const file_control_proto_rawDesc = "" +
 	"\rPartitionList\x12<\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1c.heatsink.v1.PartitionStatusR\n" +
-	"partitions\"\x9b\x01\n" +
+	"partitions\"\xc0\x01\n" +
 	"\fWatchRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x1d\n" +
 	"\n" +
 	"wants_time\x18\x02 \x01(\bR\twantsTime\x12\x14\n" +
 	"\x05voter\x18( \x01(\x06R\x05voter\x12\x1b\n" +
-	"\tsteady_ms\x18) \x01(\x03R\bsteadyMs\x12!\n" +
-	"\fnodes_digest\x18* \x01(\x06R\vnodesDigest\"\xa4\x02\n" +
+	"\tsteady_ms\x18) \x01(\x03R\bsteadyMs\x12#\n" +
+	"\rremembered_ms\x18+ \x01(\x03R\frememberedMs\x12!\n" +
+	"\fnodes_digest\x18* \x01(\x06R\vnodesDigest\"\xc1\x02\n" +
 	"\aChanges\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x1d\n" +
 	"\n" +
@@ -2925,7 +2942,8 @@ const file_control_proto_rawDesc = "" +
 	"cluster_ms\x18\x05 \x01(\x03R\tclusterMs\x12\x14\n" +
 	"\x05nodes\x18) \x03(\tR\x05nodes\x12!\n" +
 	"\fnodes_digest\x18* \x01(\x06R\vnodesDigest\x12(\n" +
-	"\x10nodes_reached_ms\x18( \x01(\x03R\x0enodesReachedMs\"l\n" +
+	"\x10nodes_reached_ms\x18( \x01(\x03R\x0enodesReachedMs\x12\x1b\n" +
+	"\tagreed_ms\x18- \x01(\x03R\bagreedMs\"l\n" +
 	"\vTableChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +

@@ -386,6 +386,7 @@ func (m *WatchRequest) CloneVT() *WatchRequest {
 	r.WantsTime = m.WantsTime
 	r.Voter = m.Voter
 	r.SteadyMs = m.SteadyMs
+	r.RememberedMs = m.RememberedMs
 	r.NodesDigest = m.NodesDigest
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -409,6 +410,7 @@ func (m *Changes) CloneVT() *Changes {
 	r.ClusterMs = m.ClusterMs
 	r.NodesDigest = m.NodesDigest
 	r.NodesReachedMs = m.NodesReachedMs
+	r.AgreedMs = m.AgreedMs
 	if rhs := m.Tables; rhs != nil {
 		tmpContainer := make([]*TableChange, len(rhs))
 		for k, v := range rhs {
@@ -1378,6 +1380,9 @@ func (this *WatchRequest) EqualVT(that *WatchRequest) bool {
 	if this.NodesDigest != that.NodesDigest {
 		return false
 	}
+	if this.RememberedMs != that.RememberedMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1436,6 +1441,9 @@ func (this *Changes) EqualVT(that *Changes) bool {
 		}
 	}
 	if this.NodesDigest != that.NodesDigest {
+		return false
+	}
+	if this.AgreedMs != that.AgreedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3090,6 +3098,13 @@ func (m *WatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RememberedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RememberedMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.NodesDigest != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NodesDigest))
@@ -3160,6 +3175,13 @@ func (m *Changes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AgreedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgreedMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.NodesDigest != 0 {
 		i -= 8
@@ -4892,6 +4914,9 @@ func (m *WatchRequest) SizeVT() (n int) {
 	if m.NodesDigest != 0 {
 		n += 10
 	}
+	if m.RememberedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RememberedMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4932,6 +4957,9 @@ func (m *Changes) SizeVT() (n int) {
 	}
 	if m.NodesDigest != 0 {
 		n += 10
+	}
+	if m.AgreedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AgreedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8143,6 +8171,25 @@ func (m *WatchRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NodesDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RememberedMs", wireType)
+			}
+			m.RememberedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RememberedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8383,6 +8430,25 @@ func (m *Changes) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NodesDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgreedMs", wireType)
+			}
+			m.AgreedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgreedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

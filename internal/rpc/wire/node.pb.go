@@ -1948,6 +1948,7 @@ type NodeReport struct {
 	Slow              bool                   `protobuf:"varint,10,opt,name=slow,proto3" json:"slow,omitempty"`                                                        // it is much later than its peers, and leaves leading to them
 	WallMs            int64                  `protobuf:"varint,15,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`                                      // by the machine's own clock, uncorrected
 	SteadyMs          int64                  `protobuf:"varint,40,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`                                // the same, ignoring jumps: see clock.Steady
+	RememberedMs      int64                  `protobuf:"varint,45,opt,name=remembered_ms,json=rememberedMs,proto3" json:"remembered_ms,omitempty"`                    // see clock.Memory
 	QueueingNs        int64                  `protobuf:"varint,12,opt,name=queueing_ns,json=queueingNs,proto3" json:"queueing_ns,omitempty"`                          // how long cold requests wait to be taken up; zero unless there are a great many
 	Version           string                 `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
 	AsksIfReplicated  bool                   `protobuf:"varint,91,opt,name=asks_if_replicated,json=asksIfReplicated,proto3" json:"asks_if_replicated,omitempty"` // it is ready, and has not yet been told so in this run
@@ -2083,6 +2084,13 @@ func (x *NodeReport) GetSteadyMs() int64 {
 	return 0
 }
 
+func (x *NodeReport) GetRememberedMs() int64 {
+	if x != nil {
+		return x.RememberedMs
+	}
+	return 0
+}
+
 func (x *NodeReport) GetQueueingNs() int64 {
 	if x != nil {
 		return x.QueueingNs
@@ -2114,6 +2122,7 @@ type NodeReportAck struct {
 	ClusterMs        int64                  `protobuf:"varint,15,opt,name=cluster_ms,json=clusterMs,proto3" json:"cluster_ms,omitempty"`                        // the time that most nodes agree on, or zero
 	NodesReachedMs   int64                  `protobuf:"varint,40,opt,name=nodes_reached_ms,json=nodesReachedMs,proto3" json:"nodes_reached_ms,omitempty"`       // the steady date that most nodes have reached, or zero
 	RoutersReachedMs int64                  `protobuf:"varint,41,opt,name=routers_reached_ms,json=routersReachedMs,proto3" json:"routers_reached_ms,omitempty"` // likewise
+	AgreedMs         int64                  `protobuf:"varint,45,opt,name=agreed_ms,json=agreedMs,proto3" json:"agreed_ms,omitempty"`                           // see clock.Tally.Agreed
 	Ops              []*AdminOp             `protobuf:"bytes,3,rep,name=ops,proto3" json:"ops,omitempty"`                                                       // that could wait for this report, and need no answer
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -2201,6 +2210,13 @@ func (x *NodeReportAck) GetNodesReachedMs() int64 {
 func (x *NodeReportAck) GetRoutersReachedMs() int64 {
 	if x != nil {
 		return x.RoutersReachedMs
+	}
+	return 0
+}
+
+func (x *NodeReportAck) GetAgreedMs() int64 {
+	if x != nil {
+		return x.AgreedMs
 	}
 	return 0
 }
@@ -2384,7 +2400,7 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"recovering\x18\x15 \x01(\bR\n" +
 	"recovering\x12#\n" +
-	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\"\xc8\x05\n" +
+	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\"\xed\x05\n" +
 	"\n" +
 	"NodeReport\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +
@@ -2405,14 +2421,15 @@ const file_node_proto_rawDesc = "" +
 	"\x04slow\x18\n" +
 	" \x01(\bR\x04slow\x12\x17\n" +
 	"\awall_ms\x18\x0f \x01(\x03R\x06wallMs\x12\x1b\n" +
-	"\tsteady_ms\x18( \x01(\x03R\bsteadyMs\x12\x1f\n" +
+	"\tsteady_ms\x18( \x01(\x03R\bsteadyMs\x12#\n" +
+	"\rremembered_ms\x18- \x01(\x03R\frememberedMs\x12\x1f\n" +
 	"\vqueueing_ns\x18\f \x01(\x03R\n" +
 	"queueingNs\x12\x18\n" +
 	"\aversion\x18Z \x01(\tR\aversion\x12,\n" +
 	"\x12asks_if_replicated\x18[ \x01(\bR\x10asksIfReplicated\x1a>\n" +
 	"\x10DirectoriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe4\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x81\x03\n" +
 	"\rNodeReportAck\x12(\n" +
 	"\x10refills_to_begin\x18\\ \x01(\bR\x0erefillsToBegin\x12\x1e\n" +
 	"\n" +
@@ -2425,7 +2442,8 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"cluster_ms\x18\x0f \x01(\x03R\tclusterMs\x12(\n" +
 	"\x10nodes_reached_ms\x18( \x01(\x03R\x0enodesReachedMs\x12,\n" +
-	"\x12routers_reached_ms\x18) \x01(\x03R\x10routersReachedMs\x12&\n" +
+	"\x12routers_reached_ms\x18) \x01(\x03R\x10routersReachedMs\x12\x1b\n" +
+	"\tagreed_ms\x18- \x01(\x03R\bagreedMs\x12&\n" +
 	"\x03ops\x18\x03 \x03(\v2\x14.heatsink.v1.AdminOpR\x03ops2F\n" +
 	"\x04Node\x12>\n" +
 	"\x05Admin\x12\x19.heatsink.v1.AdminRequest\x1a\x1a.heatsink.v1.AdminResponseB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"

@@ -683,6 +683,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.Slow = m.Slow
 	r.WallMs = m.WallMs
 	r.SteadyMs = m.SteadyMs
+	r.RememberedMs = m.RememberedMs
 	r.QueueingNs = m.QueueingNs
 	r.Version = m.Version
 	r.AsksIfReplicated = m.AsksIfReplicated
@@ -737,6 +738,7 @@ func (m *NodeReportAck) CloneVT() *NodeReportAck {
 	r.ClusterMs = m.ClusterMs
 	r.NodesReachedMs = m.NodesReachedMs
 	r.RoutersReachedMs = m.RoutersReachedMs
+	r.AgreedMs = m.AgreedMs
 	if rhs := m.LostStores; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2021,6 +2023,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 	if this.SteadyMs != that.SteadyMs {
 		return false
 	}
+	if this.RememberedMs != that.RememberedMs {
+		return false
+	}
 	if len(this.Tombstones) != len(that.Tombstones) {
 		return false
 	}
@@ -2099,6 +2104,9 @@ func (this *NodeReportAck) EqualVT(that *NodeReportAck) bool {
 		return false
 	}
 	if this.RoutersReachedMs != that.RoutersReachedMs {
+		return false
+	}
+	if this.AgreedMs != that.AgreedMs {
 		return false
 	}
 	if this.SetAsideUnneeded != that.SetAsideUnneeded {
@@ -3990,6 +3998,13 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x92
 		}
 	}
+	if m.RememberedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RememberedMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.SteadyMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SteadyMs))
 		i--
@@ -4177,6 +4192,13 @@ func (m *NodeReportAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb8
+	}
+	if m.AgreedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgreedMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.RoutersReachedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoutersReachedMs))
@@ -5052,6 +5074,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.SteadyMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SteadyMs))
 	}
+	if m.RememberedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RememberedMs))
+	}
 	if len(m.Tombstones) > 0 {
 		for _, e := range m.Tombstones {
 			l = e.SizeVT()
@@ -5098,6 +5123,9 @@ func (m *NodeReportAck) SizeVT() (n int) {
 	}
 	if m.RoutersReachedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RoutersReachedMs))
+	}
+	if m.AgreedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AgreedMs))
 	}
 	if m.SetAsideUnneeded {
 		n += 3
@@ -9512,6 +9540,25 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RememberedMs", wireType)
+			}
+			m.RememberedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RememberedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Tombstones", wireType)
@@ -9828,6 +9875,25 @@ func (m *NodeReportAck) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RoutersReachedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgreedMs", wireType)
+			}
+			m.AgreedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgreedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -41,6 +41,9 @@ func (i Instant) jumpedSince(earlier Instant) bool {
 	return !agree(i.Wall, earlier.Wall.Add(i.Mono-earlier.Mono))
 }
 
+// shows reports whether the wall clock agrees with a date in Unix milliseconds. Zero is none.
+func (i Instant) shows(ms int64) bool { return ms != 0 && agree(i.Wall, time.UnixMilli(ms)) }
+
 // longAfter counts a jump as a long time, because the machine may have slept.
 func (i Instant) longAfter(earlier Instant, long time.Duration) bool {
 	return i.Mono-earlier.Mono > long || i.jumpedSince(earlier)
@@ -85,13 +88,15 @@ func (c *check) blames(now Instant) bool {
 
 // Hear takes control's answer to a call: the cluster's time in Unix milliseconds, or zero if
 // it has none. An answer that may have lain unread through a pause or a sleep is ignored.
-func (c *Clock) Hear(asked, now Instant, clusterMs int64) {
+//
+// A clock that shows the date of [Tally.Agreed] is never blamed, whatever it has done before: it is the nodes' that have jumped.
+func (c *Clock) Hear(asked, now Instant, clusterMs, agreedMs int64) {
 	if clusterMs == 0 || now.longAfter(asked, tolerance/2) {
 		return
 	}
 	next, last := &check{sample: sample{time.UnixMilli(clusterMs), now}}, c.last.Load()
 	wasWrong := last != nil && last.ownIsWrong
-	next.ownIsWrong = !agree(now.Wall, next.said) && (last == nil || last.blames(now))
+	next.ownIsWrong = !agree(now.Wall, next.said) && !now.shows(agreedMs) && (last == nil || last.blames(now))
 	c.last.Store(next)
 	if next.ownIsWrong && !wasWrong {
 		slog.Warn("this machine's clock is wrong; going by the cluster's", "ahead_by", now.Wall.Sub(next.said).Round(time.Second))

@@ -24,7 +24,7 @@ func (m *machine) sleep(d time.Duration) { m.truth = m.truth.Add(d) }
 func (m *machine) hear(off time.Duration) {
 	asked := m.now()
 	m.run(2 * time.Second)
-	m.Hear(asked, m.now(), m.truth.Add(off).UnixMilli())
+	m.Hear(asked, m.now(), m.truth.Add(off).UnixMilli(), 0)
 }
 
 // expect takes the errors that the two opinions should have.
@@ -58,7 +58,7 @@ func TestAJumpIsNeverBelieved(t *testing.T) {
 
 func TestAClockThatStartsWrongIsCorrected(t *testing.T) {
 	m := newMachine(time.Hour)
-	if m.Hear(m.now(), m.now(), 0); m.Read(m.now()).Checked {
+	if m.Hear(m.now(), m.now(), 0, 0); m.Read(m.now()).Checked {
 		t.Error("checked, though the cluster had no time to give")
 	}
 	m.hear(0)
@@ -80,7 +80,7 @@ func TestAnAnswerThatWaitedThroughAPauseIsIgnored(t *testing.T) {
 	m.hear(0)
 	asked, answer := m.now(), m.truth.UnixMilli()
 	m.run(20 * time.Minute)
-	m.Hear(asked, m.now(), answer)
+	m.Hear(asked, m.now(), answer, 0)
 	m.expect(t, "afterwards", 0, 0)
 }
 
@@ -151,7 +151,7 @@ func TestDatesFollowTheHoldersClockUnlessThatIsWrong(t *testing.T) {
 		m, p := newMachine(own), new(Poll)
 		p.Vote(m.now(), "a", m.truth.Add(-late).UnixMilli())
 		p.Vote(m.now(), "b", m.truth.Add(-late).UnixMilli())
-		if got := time.UnixMilli(p.Date(m.now())).Sub(m.truth); got != want {
+		if got := time.UnixMilli(p.Date(m.now(), 0)).Sub(m.truth); got != want {
 			t.Errorf("with a clock that is off by %v, a date is off by %v", own, got)
 		}
 	}

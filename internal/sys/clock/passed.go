@@ -11,9 +11,10 @@ import (
 // A deletion can't be undone, so it doesn't go by the best guess at the date, but by a date that has surely passed.
 //
 //  1. Each node and router keeps a [Steady] date, which ignores jumps of its wall clock.
-//  2. Control's [Tally] takes the date that most nodes have reached, and most routers too. So it is not enough for all
-//     clocks to jump: both most nodes and most routers must also have lost their memory of the time before, by restarting.
-//  3. Each node carries that date forward in a [Passed], on its monotonic clock.
+//  2. Control's [Tally] takes the date that most nodes have reached, and most routers too.
+//  3. Once the two have agreed, every process keeps that date in a [Memory], and hands it on to those that restart. The Tally
+//     never runs ahead of it. So it is not enough for all clocks to jump: every process must also stop, all at one time.
+//  4. Each node carries the result forward in a [Passed], on its monotonic clock.
 //
 // Every doubt makes the date earlier. See journal/bug-d8-clocks-jump.md.
 const (
@@ -22,6 +23,8 @@ const (
 	// routersGather is how long it takes every router to find a control process that has just been elected.
 	// Nobody knows how many there are, and until then the first to call would be a majority.
 	routersGather = 3 * time.Second
+	// largestCatchUp is how far the votes may move the agreed date on. It may be that late, since it was made of votes that took time to arrive.
+	largestCatchUp = voteLife
 )
 
 // A Steady is the date that a process started with, carried forward on its monotonic clock. It is for one goroutine.
@@ -64,16 +67,31 @@ func (s *Steady) follow(now Instant) {
 	}
 }
 
+// A Memory is the date of [Tally.Agreed], carried forward on the monotonic clock. No wall clock has a say in it. It is for one goroutine.
+type Memory struct{ date *sample }
+
+// Ms returns the date in Unix milliseconds, or zero if none has been heard.
+func (m *Memory) Ms(now Instant) int64 { return m.date.msAt(now) }
+
+// Hear keeps the later date. A message's delay makes a date earlier, and that would add up as it goes round.
+func (m *Memory) Hear(now Instant, agreedMs int64) {
+	if agreedMs > m.Ms(now) {
+		m.date = &sample{time.UnixMilli(agreedMs), now}
+	}
+}
+
 // A Tally counts the [Steady] dates of nodes and of routers. All are in Unix milliseconds, and zero is none. The zero Tally is ready.
 type Tally struct {
 	// Nodes is how many there are, heard or not.
 	Nodes int
 
 	nodes, routers     ballots
+	memories           ballots
 	routersSince       time.Duration // when the first of the present routers' votes came
 	own                Steady        // this machine's date
 	counted            *Instant
 	byNodes, byRouters *sample
+	agreed             *sample
 }
 
 // NodeVotes takes a node's date.
@@ -87,10 +105,28 @@ func (t *Tally) RouterVotes(now Instant, router string, ms int64) {
 	t.routers.cast(now, router, ms)
 }
 
-// Reached returns the latest date that most nodes have reached, and the same for routers. The earlier of them has surely passed.
+// Remembers takes what a node's or a router's [Memory] says.
+func (t *Tally) Remembers(now Instant, process string, ms int64) {
+	if t.memories.cast(now, process, ms); t.agreed == nil && ms != 0 {
+		t.counted = nil
+	}
+}
+
+// Agreed returns the date that nodes and routers once agreed on, as it has run on since, or zero if nobody remembers one.
+func (t *Tally) Agreed(now Instant) int64 {
+	t.count(now)
+	return t.agreed.msAt(now)
+}
+
+// Reached returns the latest date that most nodes have reached, and the same for routers, but none that is later than the agreed one.
+// The earlier of them has surely passed.
 func (t *Tally) Reached(now Instant) (byNodes, byRouters int64) {
 	t.count(now)
-	return t.byNodes.msAt(now), t.byRouters.msAt(now)
+	byNodes, byRouters = t.byNodes.msAt(now), t.byRouters.msAt(now)
+	if agreed := t.agreed.msAt(now); agreed != 0 {
+		return min(byNodes, agreed), min(byRouters, agreed)
+	}
+	return byNodes, byRouters
 }
 
 func (t *Tally) count(now Instant) {
@@ -98,6 +134,29 @@ func (t *Tally) count(now Instant) {
 		return
 	}
 	t.counted = &now
+	t.countVotes(now)
+	t.countMemories(now)
+}
+
+func (t *Tally) countMemories(now Instant) {
+	if dates := t.memories.dates(now); len(dates) > 0 {
+		t.agreed = reachedByMost(now, dates, len(dates))
+	}
+	if t.byNodes == nil || t.byRouters == nil {
+		return
+	}
+	both := []time.Time{t.byNodes.said, t.byRouters.said}
+	slices.SortFunc(both, time.Time.Compare)
+	if t.agreed == nil {
+		if agree(both[0], both[1]) { // the later, or a clock that started a little slow could never be put right
+			t.agreed = &sample{both[1], now}
+		}
+	} else if lead := both[0].Sub(t.agreed.carriedTo(now)); 0 < lead && lead < largestCatchUp {
+		t.agreed = &sample{both[0], now}
+	}
+}
+
+func (t *Tally) countVotes(now Instant) {
 	nodes, routers := t.nodes.dates(now), t.routers.dates(now)
 	t.byNodes, t.byRouters = reachedByMost(now, nodes, max(t.Nodes, len(nodes))), nil
 	t.own.Hear(now, t.byNodes.msAt(now))
@@ -158,7 +217,7 @@ func (p *Passed) Hear(now Instant, date Reading, byNodes, byRouters int64) {
 	lag, wasLagging := date.Best.Sub(passed), p.lagging
 	if p.lagging = lag > tolerance; p.lagging && !wasLagging {
 		slog.Warn("time to live goes by an earlier date than the nodes' clocks, which have jumped or are ahead of the routers'; "+
-			"if every clock is right, restart the nodes and routers one at a time", "earlier_by", lag.Round(time.Second))
+			"if every clock is right, stop every process of the cluster, and then start them again", "earlier_by", lag.Round(time.Second))
 	}
 }
 

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"heatsink/internal/lab/knownbug"
 )
 
 const month = 30 * 24 * time.Hour
@@ -20,6 +18,7 @@ type process struct {
 type memory struct {
 	date   Clock
 	steady Steady
+	agreed Memory
 	passed Passed
 	poll   Poll
 	tally  Tally
@@ -53,20 +52,31 @@ func (f *fleet) lag(n *process) time.Duration {
 	return f.truth().Sub(time.UnixMilli(n.passed.Ms(f.now(n), n.date.Read(f.now(n)))))
 }
 
+// controlsError returns how far control's date is ahead of the true one.
+func (f *fleet) controlsError() time.Duration {
+	c, at := f.control, f.now(f.control)
+	return time.UnixMilli(c.poll.Date(at, c.tally.Agreed(at))).Sub(f.truth())
+}
+
 func (f *fleet) exchange() {
 	c, at := f.control, f.now(f.control)
 	c.poll.Voters, c.tally.Nodes = len(f.nodes), len(f.nodes)
 	for i, r := range f.routers {
+		c.tally.Remembers(at, fmt.Sprint("router ", i), r.agreed.Ms(f.now(r)))
 		c.tally.RouterVotes(at, fmt.Sprint(i), r.steady.Vote(f.now(r)))
 		byNodes, _ := c.tally.Reached(at)
+		r.date.Hear(f.now(r), f.now(r), c.poll.Result(at), c.tally.Agreed(at))
 		r.steady.Hear(f.now(r), byNodes)
+		r.agreed.Hear(f.now(r), c.tally.Agreed(at))
 	}
 	for i, n := range f.nodes {
 		now := f.now(n)
 		c.poll.Vote(at, fmt.Sprint(i), now.Wall.UnixMilli())
 		c.tally.NodeVotes(at, fmt.Sprint(i), n.steady.Vote(now))
+		c.tally.Remembers(at, fmt.Sprint(i), n.agreed.Ms(now))
 		byNodes, byRouters := c.tally.Reached(at)
-		n.date.Hear(now, now, c.poll.Result(at))
+		n.date.Hear(now, now, c.poll.Result(at), c.tally.Agreed(at))
+		n.agreed.Hear(now, c.tally.Agreed(at))
 		n.steady.Hear(now, byRouters)
 		n.passed.Hear(now, n.date.Read(now), byNodes, byRouters)
 	}
@@ -179,16 +189,14 @@ func TestOneMachineThatStartsBehindDelaysNoDeletion(t *testing.T) {
 }
 
 // That looks just like a bad time server, so it takes an operator to say that the new time is right.
-func TestClocksThatAllStartedBehindAreBelievedAfterARollingRestart(t *testing.T) {
+func TestClocksThatAllStartedBehindAreBelievedOnceAllHaveStoppedTogether(t *testing.T) {
 	f := newFleet(t, 3)
 	f.restart(-month, f.all()...)
 	f.set(0, f.all()...)
 	if lag := f.lag(f.nodes[0]); lag != month {
 		t.Errorf("before the restart, the date is %v late", lag)
 	}
-	for _, p := range slices.Concat(f.nodes, f.routers) {
-		f.restart(0, p)
-	}
+	f.restart(0, f.all()...)
 	if lag := f.lag(f.nodes[0]); lag != 0 {
 		t.Errorf("after it, the date is %v late", lag)
 	}
@@ -202,7 +210,7 @@ func TestControlsDateIgnoresWhicheverClocksHaveJumped(t *testing.T) {
 		f.run()
 		for who, jumpers := range map[string][]*process{"the nodes": f.nodes, "control": {f.control}} {
 			f.set(by, jumpers...)
-			if off := time.UnixMilli(f.control.poll.Date(f.now(f.control))).Sub(f.truth()); off != 0 {
+			if off := f.controlsError(); off != 0 {
 				t.Errorf("%s jumped by %v, and the date is off by %v", who, by, off)
 			}
 			f.set(0, jumpers...)
@@ -210,11 +218,8 @@ func TestControlsDateIgnoresWhicheverClocksHaveJumped(t *testing.T) {
 	}
 }
 
-// Restarts are also how an operator says that a new time is right, and nothing tells the two apart.
+// Each process that restarts is told the date by those that haven't yet.
 func TestNothingExpiresEarlyIfAllRestartWhileTheirClocksAreAhead(t *testing.T) {
-	if knownbug.Fails(t, "D8") {
-		return
-	}
 	f := newFleet(t, 3)
 	f.run()
 	f.set(month, f.all()...)
@@ -223,16 +228,57 @@ func TestNothingExpiresEarlyIfAllRestartWhileTheirClocksAreAhead(t *testing.T) {
 	}
 }
 
-// It never saw the nodes agree with it, so it takes its own clock for the wrong one.
+// It never saw the nodes agree with it, and only what they remember clears its own clock.
 func TestControlThatIsElectedWhileTheNodesAreAheadKeepsItsDate(t *testing.T) {
-	if knownbug.Fails(t, "D8") {
-		return
-	}
 	f := newFleet(t, 3)
 	f.run()
 	f.set(month, f.nodes...)
 	f.restart(0, f.control)
-	if off := time.UnixMilli(f.control.poll.Date(f.now(f.control))).Sub(f.truth()); off != 0 {
+	if off := f.controlsError(); off != 0 {
 		t.Errorf("its date is off by %v", off)
+	}
+}
+
+func TestOneSurvivorKeepsTheDateFromBeingEarly(t *testing.T) {
+	for _, routers := range []int{1, 3} {
+		for _, by := range []time.Duration{largestCatchUp, month} {
+			for survivor := range 4 + routers {
+				f := newFleet(t, routers)
+				f.run()
+				f.set(by, f.all()...)
+				f.restart(by, slices.Delete(f.all(), survivor, survivor+1)...)
+				f.restart(by, f.all()[survivor])
+				if f.set(0, f.all()...); f.lag(f.nodes[0]) != 0 {
+					t.Errorf("every clock is right again, and the date is %v late", f.lag(f.nodes[0]))
+				}
+			}
+		}
+	}
+}
+
+func TestALoneRouterThatStartedSlowDelaysNothingOnceItIsPutRight(t *testing.T) {
+	for _, by := range []time.Duration{-30 * time.Second, -month} {
+		f := newFleet(t, 1)
+		f.restart(by, f.routers...)
+		if f.restart(0, f.routers...); f.lag(f.nodes[0]) != 0 {
+			t.Errorf("it was off by %v, and the date is %v late", by, f.lag(f.nodes[0]))
+		}
+	}
+}
+
+func TestARouterWhoseClockIsRightKeepsItWhileTheNodesAreAhead(t *testing.T) {
+	for name, story := range map[string]func(f *fleet, r *process){
+		"it starts meanwhile":            func(f *fleet, r *process) { f.set(month, f.nodes...); f.restart(0, r) },
+		"it jumped with them, and back":  func(f *fleet, r *process) { f.set(month, f.all()...); f.set(0, r) },
+		"it jumped elsewhere, and back":  func(f *fleet, r *process) { f.set(-month, r); f.set(month, f.nodes...); f.set(0, r) },
+		"it came back just as they went": func(f *fleet, r *process) { f.set(month, r); r.off = 0; f.set(month, f.nodes...) },
+	} {
+		f := newFleet(t, 3)
+		f.run()
+		r := f.routers[0]
+		story(f, r)
+		if off := r.date.Read(f.now(r)).Best.Sub(f.truth()); off != 0 {
+			t.Errorf("%s: its date is off by %v", name, off)
+		}
 	}
 }

@@ -32,17 +32,18 @@ func (p *Poll) Vote(now Instant, node string, wallMs int64) { p.votes.cast(now, 
 func (p *Poll) Result(now Instant) int64 {
 	if p.result == nil || now.longAfter(p.result.heard, countEvery) {
 		p.result = p.count(now)
-		p.own.Hear(now, now, p.result.msAt(now))
+		p.own.Hear(now, now, p.result.msAt(now), 0)
 	}
 	return p.result.msAt(now)
 }
 
 // Date is for saying when something was made or deleted. It is this machine's time, unless the nodes agree on quite another.
-// As in a router, a clock that was right and has run steadily is kept: the date is compared with those that routers accept.
+// As in a router, a clock that was right and has run steadily is kept, and so is one that shows the date of [Tally.Agreed]:
+// the date is compared with those that routers accept.
 // The nodes' time is only as good as their reports are prompt, and may step back by a second.
-func (p *Poll) Date(now Instant) int64 {
-	if agreed := p.Result(now); agreed != 0 && p.own.last.Load().ownIsWrong {
-		return agreed
+func (p *Poll) Date(now Instant, agreedMs int64) int64 {
+	if polled := p.Result(now); polled != 0 && p.own.last.Load().ownIsWrong && !now.shows(agreedMs) {
+		return polled
 	}
 	return now.Wall.UnixMilli()
 }
