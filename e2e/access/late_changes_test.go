@@ -248,3 +248,39 @@ func TestATableMadeAgainAfterABusyOneServesAtOnceAndRefusesCopies(t *testing.T) 
 		}
 	}
 }
+
+// The old table has too many writes to list, and the retry is dated after its deletion. So only the backup's record of its ID can tell it.
+func TestARetryThatIsSignedAfterABusyTablesRestoreDoesNotApplyAgain(t *testing.T) {
+	t.Parallel()
+	c, router, operator := lateCopyCluster(t)
+	ctx := Patiently(t)
+	const partitions, writes = 256, 300 // each partition may list 256
+	Check(t, operator.DeleteTable(ctx, Table))
+	Check(t, operator.CreateTable(ctx, client.Table{Name: Table, ReadBudget: 100, WriteBudget: 100_000, Partitions: partitions, Fixed: true}))
+	add := func(id int) {
+		t.Helper()
+		Check(t, workload.Until(ctx, func() error {
+			text := lateCopyText(c, router, client.Dynamo+"UpdateItem", fmt.Sprint("write ", id), lateCopyAdd)
+			if status, body := lateCopySend(t, router, text)(); status != http.StatusOK {
+				return fmt.Errorf("%d %s", status, body)
+			}
+			return nil
+		}))
+	}
+	for id := range writes {
+		add(id)
+	}
+
+	var made struct{ BackupDetails struct{ BackupArn string } }
+	Check(t, operator.Call(ctx, client.Dynamo+"CreateBackup", Fields{"TableName": Table, "BackupName": "nightly"}, &made))
+	Check(t, workload.Until(ctx, func() error { return operator.DeleteTable(ctx, Table) })) // which waits for the backup
+	Check(t, workload.Until(ctx, func() error {
+		return operator.Call(ctx, client.Dynamo+"RestoreTableFromBackup", Fields{"BackupArn": made.BackupDetails.BackupArn, "TargetTableName": Table}, nil)
+	}))
+	for _, id := range []int{0, writes - 1, writes} { // two retries, and a new write
+		add(id)
+	}
+	if gold := lateCopyGold(operator); gold != fmt.Sprint(writes+1) {
+		t.Errorf("%d ADDs of 1 have left %s", writes+1, gold)
+	}
+}

@@ -91,3 +91,46 @@ func TestNodesThatRestartWithWrongClocksDeleteOnlyWhatIsDue(t *testing.T) {
 		t.Error("an acknowledged item with a week to live is gone")
 	}
 }
+
+// Every clock is a month ahead, and every process is restarted in turn. So none saw the jump, and each has the date only from the others.
+func TestARollingRestartWithWrongClocksDeletesOnlyWhatIsDue(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	rig, traps := startWithClocks(t)
+	ms, ctx := rig.Machines, Patiently(t)
+	put := func(key string, life time.Duration) {
+		Check(t, workload.Until(ctx, func() error {
+			return Send(rig.Operator, 0, "PutItem", "", Put(key, fmt.Sprintf(`{"N":"%d"}`, time.Now().Add(life).Unix()))).Err()
+		}))
+	}
+	exists := func(key string) (found bool) {
+		Check(t, workload.Until(ctx, func() error {
+			answer := Send(rig.Operator, 0, "GetItem", "", fmt.Sprintf(`{"TableName":%q,"ConsistentRead":true,"Key":{"pk":{"S":%q}}}`, Table, key))
+			found = strings.Contains(string(answer.Body()), key)
+			return answer.Err()
+		}))
+		return found
+	}
+	awaitExpiry := func() {
+		ctx = Patiently(t)
+		for put("passing", time.Second); exists("passing"); time.Sleep(100 * time.Millisecond) {
+			Check(t, ctx.Err())
+		}
+	}
+	put("lasting", 7*day)
+	awaitExpiry() // so nodes and routers have agreed
+	for _, role := range []cluster.Role{cluster.Control, cluster.Node, cluster.Router} {
+		for _, m := range ms.Members(role) {
+			ms.Down(m)
+			traps[m].SetClock(30 * day)
+			Check(t, errors.Join(ms.Up(m), ms.AwaitReady(ctx, m)))
+		}
+	}
+	time.Sleep(8 * time.Second) // the old routers' votes lapse
+	for _, trap := range traps {
+		trap.SetClock(0)
+	}
+	if awaitExpiry(); !exists("lasting") {
+		t.Error("an acknowledged item with a week to live is gone")
+	}
+}

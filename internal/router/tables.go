@@ -249,7 +249,7 @@ func (ts *tables) recheck(ctx context.Context) {
 // Meta implements dynamo.Table.
 func (t *table) Meta() *wire.Table { return t.meta }
 
-// inherit keeps the writes of earlier tables for as long as copies of them can come.
+// inherit keeps the writes of earlier tables for as long as copies of them can come, and then their dates.
 func (t *table) inherit(earlier *wire.EarlierWrites) {
 	if earlier == nil {
 		return
@@ -258,7 +258,7 @@ func (t *table) inherit(earlier *wire.EarlierWrites) {
 	forgettable := weak.Make(t) // a table that is loaded again and again must not leave a list behind each time
 	time.AfterFunc(wire.LateCopyLife, func() {
 		if t := forgettable.Value(); t != nil {
-			t.earlier.Store(nil)
+			t.earlier.Store(t.earlier.Load().Aged())
 		}
 	})
 }

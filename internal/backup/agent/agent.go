@@ -43,6 +43,9 @@ type Snapshot interface {
 	Hashes() keyspace.Range
 	// Each visits the items in order, with their sizes, until visit returns false. An entry is valid only during its visit.
 	Each(visit func(e item.Entry, size int) bool)
+	// EachRecord does the same for the records of request IDs up to a hash, in no order. Dedup describes them, and is nil if there are none.
+	EachRecord(last uint64, visit func(item.Entry) bool)
+	Dedup() *wire.Dedup
 	Close()
 }
 
@@ -115,9 +118,16 @@ func (a *Agent) Export(ctx context.Context, req *wire.ExportRequest) (*wire.Back
 
 // export never stops within a hash, so that the items of one partition key are all of one moment.
 func (a *Agent) export(ctx context.Context, snapshot Snapshot, w *archive.Writer, enough int64) (_ *wire.BackupSegment, err error) {
-	segment := &wire.BackupSegment{First: snapshot.Hashes().First, Last: snapshot.Hashes().Last}
+	segment := &wire.BackupSegment{First: snapshot.Hashes().First, Last: snapshot.Hashes().Last, Dedup: snapshot.Dedup()}
 	var previous uint64
 	unpaid := 0
+	add := func(e item.Entry) bool {
+		err = w.Add(ctx, e)
+		if unpaid += cost(e); err == nil && unpaid >= stride {
+			err, unpaid = a.pay(ctx, unpaid), 0
+		}
+		return err == nil
+	}
 	snapshot.Each(func(e item.Entry, size int) bool {
 		if segment.Bytes >= enough && e.Hash != previous {
 			segment.Last = e.Hash - 1
@@ -125,17 +135,19 @@ func (a *Agent) export(ctx context.Context, snapshot Snapshot, w *archive.Writer
 		}
 		previous, segment.Items, segment.Bytes = e.Hash, segment.Items+1, segment.Bytes+int64(size)
 		a.Exported.Add(uint64(size))
-		err = w.Add(ctx, e)
-		if unpaid += cost(e); err == nil && unpaid >= stride {
-			err, unpaid = a.pay(ctx, unpaid), 0
-		}
-		return err == nil
+		return add(e)
 	})
+	if err == nil {
+		segment.Files, err = w.Close(ctx)
+	}
+	if err == nil {
+		snapshot.EachRecord(segment.Last, add)
+	}
 	if err == nil {
 		err = a.pay(ctx, unpaid)
 	}
 	if err == nil {
-		segment.Files, err = w.Close(ctx)
+		segment.RecordFiles, err = w.Close(ctx)
 	}
 	return segment, err
 }
@@ -150,39 +162,63 @@ func (a *Agent) Load(ctx context.Context, req *wire.LoadRequest) (*wire.LoadResu
 	if err != nil {
 		return nil, err
 	}
-	result, hashes := new(wire.LoadResult), keyspace.Range{First: req.Segment.GetFirst(), Last: req.Segment.GetLast()}
-	for _, file := range req.Segment.GetFiles() {
+	result, segment := new(wire.LoadResult), req.Segment
+	err = a.read(ctx, from, req, segment.GetFiles(), func(hashes keyspace.Range, items item.Packed) error {
+		bytes := 0
+		for e, rest, ok := items.Cut(); ok; e, rest, ok = rest.Cut() {
+			bytes, result.Items = bytes+e.Item.Size(), result.Items+1
+		}
+		if err := a.node.Load(ctx, req.Table, &wire.LoadCommand{First: hashes.First, Last: hashes.Last, Items: items}); err != nil {
+			return err
+		}
+		a.Loaded.Add(uint64(bytes))
+		return nil
+	})
+	if err != nil || segment.GetDedup() == nil {
+		return result, err
+	}
+	loadRecords := func(hashes keyspace.Range, records item.Packed) error {
+		return a.node.Load(ctx, req.Table, &wire.LoadCommand{First: hashes.First, Last: hashes.Last, Records: records, Dedup: segment.Dedup})
+	}
+	if err := a.read(ctx, from, req, segment.RecordFiles, loadRecords); err != nil {
+		return nil, err
+	}
+	// The dates of forgotten IDs are for every hash, even where there is no record.
+	return result, loadRecords(keyspace.Range{First: segment.First, Last: segment.Last}, nil)
+}
+
+// read passes on what the files hold for the segment's hashes. It does so one stride at a time and waits, so it never gets ahead of a majority's disks.
+func (a *Agent) read(ctx context.Context, from *archive.Archive, req *wire.LoadRequest, files []*wire.BackupFile, load func(keyspace.Range, item.Packed) error) error {
+	hashes := keyspace.Range{First: req.Segment.GetFirst(), Last: req.Segment.GetLast()}
+	for _, file := range files {
 		if file.Last < hashes.First || file.First > hashes.Last {
 			continue
 		}
-		items, err := from.Items(ctx, req.Backup, file)
+		entries, err := from.Items(ctx, req.Backup, file)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if err := a.load(ctx, req.Table, items, hashes, result); err != nil {
-			return nil, err
+		if err := a.inStrides(ctx, entries, hashes, load); err != nil {
+			return err
 		}
 	}
-	return result, nil
+	return nil
 }
 
-// load logs one stride at a time and waits for it, so it never gets ahead of a majority's disks.
-func (a *Agent) load(ctx context.Context, table uint64, items item.Packed, hashes keyspace.Range, result *wire.LoadResult) error {
-	for len(items) > 0 {
-		load, work, bytes := new(wire.LoadCommand), 0, 0
-		for len(items) > 0 && work < stride {
-			e, rest, ok := items.Cut()
+func (a *Agent) inStrides(ctx context.Context, entries item.Packed, hashes keyspace.Range, load func(keyspace.Range, item.Packed) error) error {
+	for len(entries) > 0 {
+		var some item.Packed
+		span, work := keyspace.Range{First: hashes.Last, Last: hashes.First}, 0
+		for len(entries) > 0 && work < stride {
+			e, rest, ok := entries.Cut()
 			if !ok {
 				return fmt.Errorf("%w: a file ends within an item", archive.ErrDamaged)
 			}
-			if items = rest; !hashes.Contains(e.Hash) {
+			if entries = rest; !hashes.Contains(e.Hash) {
 				continue
 			}
-			if work == 0 {
-				load.First = e.Hash
-			}
-			load.Last, load.Items = e.Hash, item.Packed(load.Items).Append(e)
-			work, bytes, result.Items = work+cost(e), bytes+e.Item.Size(), result.Items+1
+			span.First, span.Last = min(span.First, e.Hash), max(span.Last, e.Hash)
+			some, work = some.Append(e), work+cost(e)
 		}
 		if work == 0 {
 			break
@@ -190,10 +226,9 @@ func (a *Agent) load(ctx context.Context, table uint64, items item.Packed, hashe
 		if err := a.pay(ctx, work); err != nil {
 			return err
 		}
-		if err := a.node.Load(ctx, table, load); err != nil {
+		if err := load(span, some); err != nil {
 			return err
 		}
-		a.Loaded.Add(uint64(bytes))
 	}
 	return nil
 }

@@ -22,6 +22,9 @@ func (n *fakeNode) Snapshot(context.Context, uint64, keyspace.Range) (Snapshot, 
 func (n *fakeNode) Hashes() keyspace.Range                                             { return keyspace.All }
 func (n *fakeNode) Close()                                                             {}
 
+func (n *fakeNode) Dedup() *wire.Dedup                       { return nil }
+func (n *fakeNode) EachRecord(uint64, func(item.Entry) bool) {}
+
 func (n *fakeNode) Each(visit func(item.Entry, int) bool) {
 	for _, e := range n.entries {
 		if !visit(e, e.Item.Size()) {

@@ -1,7 +1,7 @@
 // Package archive is the form that backups take in a bucket:
 //
 //	tables/TABLE/ID   the summary: a SHA-256, and then the wire.Backup that it is of
-//	data/ID/NAME      the manifest, and the files of items that it lists
+//	data/ID/NAME      the manifest, and the files of items and of request IDs that it lists
 //	deleted/ID        empty: the backup has been deleted, whatever a late writer does
 //
 // The summary holds the manifest's checksum, and the manifest those of the files, so damage to any
@@ -132,7 +132,7 @@ func (a *Archive) Publish(ctx context.Context, backup *wire.Backup) error {
 	}
 	keep := map[string]bool{dataName(backup.Id, backup.Manifest.Name): true}
 	for _, segment := range manifest.Segments {
-		for _, file := range segment.Files {
+		for _, file := range slices.Concat(segment.Files, segment.RecordFiles) {
 			keep[dataName(backup.Id, file.Name)] = true
 		}
 	}
@@ -225,7 +225,7 @@ func (a *Archive) checkWhole(ctx context.Context, id string, manifest *wire.Back
 		if ended || segment.First != next {
 			return damaged("its segments don't meet at %016x", next)
 		}
-		for _, file := range segment.Files {
+		for _, file := range slices.Concat(segment.Files, segment.RecordFiles) {
 			if name := dataName(id, file.Name); sizes[name] != file.Size {
 				return damaged("%s is missing, or doesn't have its %d bytes", name, file.Size)
 			}

@@ -17,7 +17,7 @@ import (
 // uses any of it, so this is also what a reader holds in memory.
 const fileBytes = 4 << 20
 
-// A Writer files items, which come in key order, as an item.Packed compressed with Zstandard.
+// A Writer files items, or records of request IDs, as an item.Packed compressed with Zstandard.
 // It compresses and sums as it goes, so that no one call keeps a core for long.
 type Writer struct {
 	archive *Archive
@@ -45,9 +45,9 @@ func (w *Writer) Add(ctx context.Context, e item.Entry) error {
 		w.compressed.Reset()
 		w.sum.Reset()
 		w.encoder.Reset(io.MultiWriter(&w.compressed, w.sum))
-		w.first = e.Hash
+		w.first, w.last = e.Hash, e.Hash
 	}
-	w.entry, w.last = w.entry[:0].Append(e), e.Hash
+	w.entry, w.first, w.last = w.entry[:0].Append(e), min(w.first, e.Hash), max(w.last, e.Hash)
 	if _, err := w.encoder.Write(w.entry); err != nil {
 		return err
 	}
@@ -67,12 +67,13 @@ func (w *Writer) endFile(ctx context.Context) error {
 	return err
 }
 
-// Close returns the files, once all are durable.
-func (w *Writer) Close(ctx context.Context) (_ []*wire.BackupFile, err error) {
+// Close returns the files, once all are durable. Whatever is added after that begins a new list of files.
+func (w *Writer) Close(ctx context.Context) (files []*wire.BackupFile, err error) {
 	if w.size > 0 {
 		err = w.endFile(ctx)
 	}
-	return w.files, err
+	files, w.files = w.files, nil
+	return files, err
 }
 
 // Items returns what a file holds, if that is just what was written.

@@ -83,6 +83,9 @@ func (m *Manager) load(ctx context.Context, job *wire.BackupJob) error {
 	err = m.cover(ctx, job, job.Id, func(ctx context.Context, agent wire.BackupAgentClient, hashes keyspace.Range) (uint64, error) {
 		whole := manifest.Segments[sort.Search(len(manifest.Segments), func(i int) bool { return manifest.Segments[i].Last >= hashes.First })]
 		part := &wire.BackupSegment{First: hashes.First, Last: min(hashes.Last, whole.Last), Files: whole.Files}
+		if job.KeepsName {
+			part.RecordFiles, part.Dedup = whole.RecordFiles, whole.Dedup
+		}
 		result, err := agent.Load(ctx, &wire.LoadRequest{Url: m.store.url, Backup: job.Backup.Id, Table: job.Id, Segment: part})
 		loaded.Add(result.GetItems())
 		return part.Last, err

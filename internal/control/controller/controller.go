@@ -71,7 +71,10 @@ func newController(cfg Config) *Controller {
 	s := &Controller{cfg: cfg, out: new(outbox), changes: newChangelog(), placement: placement.New(cfg.Rand)}
 	s.Keys = &Keyring{out: s.out, changes: s.changes}
 	s.decisions = newDecisions(s.out, &s.uptime, s.date)
-	s.earlier = &earlierWrites{byName: map[string]*wire.EarlierWrites{}, uptime: &s.uptime, date: s.date, out: s.out}
+	s.earlier = &earlierWrites{
+		byName: map[string]*wire.EarlierWrites{}, forgotten: map[string]*wire.ForgottenDates{},
+		uptime: &s.uptime, date: s.date, out: s.out,
+	}
 	s.allowances = &allowances{fullAt: map[string]time.Duration{}, out: s.out}
 	s.history = newHistory(s.out)
 	s.processes = &processSet{byAddress: map[string]*process{}, history: s.history, out: s.out}

@@ -3,7 +3,10 @@ package controller
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"heatsink/internal/rpc/wire"
 )
@@ -14,6 +17,8 @@ const (
 	// barredDatesWait is how long a table stays CREATING after the last date that it bars. A signature is dated to the
 	// second, so it then serves at once every client whose clock is less than two seconds slow.
 	barredDatesWait = 3 * time.Second
+	// shelves is how many records of dates the names share. With only one, a table that took wrong dates would have them barred in every other.
+	shelves = 1024
 	// forgetNamesEvery paces the walk over all names.
 	forgetNamesEvery = time.Minute
 )
@@ -24,8 +29,12 @@ const (
 // Routers refuse such copies. Dates alone would also shut out a client whose clock is slow, so the writes are listed.
 // If there are too many, the dates up to the deletion's are barred, and only the writes of fast clocks are listed.
 // Only if those too are too many are their dates barred, and the next table then waits until they have passed.
+//
+// Once the signatures have expired, only their dates are kept, as the old partitions would have kept them. Names are
+// without number, so they share records. Those have only dates that clients wrote, and bar nothing unless the clocks are set back.
 type earlierWrites struct {
-	byName     map[string]*wire.EarlierWrites // replaced, never altered
+	byName     map[string]*wire.EarlierWrites  // replaced, never altered
+	forgotten  map[string]*wire.ForgottenDates // by shelfOf; likewise
 	listed     int
 	nextForget time.Duration
 
@@ -41,6 +50,7 @@ func (t *table) take(writes *wire.RecentWrites) {
 	}
 	r := t.recent
 	r.LatestSignedMs, r.AheadMs = max(r.LatestSignedMs, writes.LatestSignedMs), max(r.AheadMs, writes.AheadMs)
+	r.Signed, r.Forgotten = wire.JoinDates(r.Signed, writes.Signed), wire.JoinDates(r.Forgotten, writes.Forgotten)
 	r.Fingerprints = append(r.Fingerprints, writes.Fingerprints...)
 	if r.TooMany || writes.TooMany || len(r.Fingerprints) > maxListedWrites {
 		r.Fingerprints, r.TooMany = nil, true
@@ -59,12 +69,14 @@ func (t *table) listingLimit() uint32 {
 
 // add takes the writes of a table that is gone. Those of its predecessors may still matter too.
 func (e *earlierWrites) add(now time.Duration, name string, writes *wire.RecentWrites) {
+	e.keepDates(name, writes.GetForgotten())
 	if len(writes.GetFingerprints()) == 0 && !writes.GetTooMany() {
 		return
 	}
 	before, date := e.byName[name], e.date()
 	next := &wire.EarlierWrites{
 		StampMs:       e.uptime.stamp(now),
+		Signed:        wire.JoinDates(before.GetSigned(), writes.Signed),
 		AllUntilMs:    before.GetAllUntilMs(),
 		ListedUntilMs: max(before.GetListedUntilMs(), writes.LatestSignedMs, date+int64(writes.AheadMs)), // a retry is signed anew
 	}
@@ -89,6 +101,17 @@ func (e *earlierWrites) joined(before *wire.EarlierWrites, more []uint64) (list 
 	return list, len(list) <= maxListedWrites && e.listed+len(list) <= maxListedInAll
 }
 
+func shelfOf(name string) string { return strconv.FormatUint(xxhash.Sum64String(name)%shelves, 10) }
+
+func (e *earlierWrites) keepDates(name string, signed []*wire.DateRange) {
+	if len(signed) == 0 {
+		return
+	}
+	shelf := shelfOf(name)
+	e.forgotten[shelf] = &wire.ForgottenDates{Signed: wire.JoinDates(e.forgotten[shelf].GetSigned(), signed)}
+	e.out.put(earlierDatesPrefix+shelf, e.forgotten[shelf])
+}
+
 func (e *earlierWrites) load(name string, writes *wire.EarlierWrites) {
 	e.byName[name] = writes
 	e.listed += len(writes.Fingerprints)
@@ -99,14 +122,22 @@ func (e *earlierWrites) drop(name string) {
 	delete(e.byName, name)
 }
 
-// barredIn returns the writes that the table refuses. A restored one may hold their effects,
+// barredIn returns the writes that the table refuses. A restored one may hold their effects, and a backup of release 0.2 lacks their records,
 // so it also refuses retries of the listed ones that are signed after the deletion, for as long as an ID lasts.
 func (e *earlierWrites) barredIn(meta *wire.Table) *wire.EarlierWrites {
 	writes := e.byName[meta.Name]
-	if writes == nil || meta.Restore == nil {
-		return writes
+	forgotten := e.forgotten[shelfOf(meta.Name)]
+	if writes == nil && forgotten == nil {
+		return nil
 	}
-	return &wire.EarlierWrites{AllUntilMs: writes.AllUntilMs, ListedUntilMs: writes.ListedUntilMs + wire.RetrySpanMs, Fingerprints: writes.Fingerprints}
+	barred := &wire.EarlierWrites{
+		AllUntilMs: writes.GetAllUntilMs(), ListedUntilMs: writes.GetListedUntilMs(), Fingerprints: writes.GetFingerprints(),
+		Signed: writes.GetSigned(), Forgotten: forgotten.GetSigned(),
+	}
+	if writes != nil && meta.Restore != nil {
+		barred.ListedUntilMs += wire.RetrySpanMs
+	}
+	return barred
 }
 
 // holdsBack reports whether a new table of that name would refuse an honest client's first writes.
@@ -123,6 +154,7 @@ func (e *earlierWrites) review(now time.Duration) {
 	e.nextForget = now + forgetNamesEvery
 	for name, writes := range e.byName {
 		if e.uptime.since(now, writes.StampMs) >= wire.LateCopyLife {
+			e.keepDates(name, writes.Signed)
 			e.drop(name)
 			e.out.delete(earlierWritesPrefix + name)
 		}

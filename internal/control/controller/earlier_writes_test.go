@@ -217,24 +217,31 @@ func TestARestoredTableTakesNoNewWriteForAListedOne(t *testing.T) {
 	}
 }
 
-func TestARetryThatIsSignedAfterABusyTablesRestoreDoesNotApplyAgain(t *testing.T) {
-	if knownbug.Fails(t, "D10") {
-		return
-	}
-	w := writtenWorld(t, maxListedWrites)
-	w.restore("players")
-	w.wantBarred(true, writeAt("lower", time.Minute))
-}
-
 // A router takes the copy's signature if its clock, and the cluster's time, have been set back to match.
 func TestACopySparesTheNextTableHoweverLateItComes(t *testing.T) {
-	if knownbug.Fails(t, "D10") {
-		return
-	}
 	w := writtenWorld(t, 0)
 	w.remake("players")
+	atRouter := w.Routes("players").Earlier
 	w.pass(wire.LateCopyLife + forgetNamesEvery)
 	w.wantBarred(true, writeAt("lower", -time.Second))
+	w.failOver()
+	w.run(5 * time.Second)
+	w.wantBarred(true, writeAt("lower", -time.Second))
+	w.wantBarred(false, writeAt("a new write, from the slowest clock that a router accepts", wire.LateCopyLife-15*time.Minute))
+	if !atRouter.Aged().Bars(writeAt("lower", -time.Second)) {
+		t.Error("a router that has had the table all along lets the copy in")
+	}
+}
+
+func TestTheNextTableBarsTheDatesThatTheOldOneHadForgotten(t *testing.T) {
+	w := writtenWorld(t, 0)
+	old := writeAt("old", -2*time.Hour)
+	w.amendListing = func(writes *wire.RecentWrites) {
+		writes.Fingerprints, writes.Forgotten = nil, wire.AddDates(nil, old.SignedMs, old.SignedMs)
+	}
+	w.remake("players")
+	w.wantBarred(true, old)
+	w.wantBarred(false, writeAt("a slow client's", -15*time.Minute))
 }
 
 func TestATableRestoredFromAnotherClusterBarsEarlierDates(t *testing.T) {

@@ -19,6 +19,7 @@ const (
 	keyringKey          = "keys"
 	lostKey             = "lost"
 	forgottenKey        = "forgotten"
+	earlierDatesPrefix  = "earlier-dates/"  // see shelfOf
 	decisionsPrefix     = "decisions/"      // a batch's number
 	earlierWritesPrefix = "earlier-writes/" // a table's name
 	nodePrefix          = "node/"           // address
@@ -80,6 +81,9 @@ func (s *Controller) load(key string, value []byte) (err error) {
 		err, s.nodes.lost = lost.UnmarshalVT(value), lost.Stores
 	case key == forgottenKey:
 		return s.decisions.forgotten.UnmarshalVT(value)
+	case prefix+"/" == earlierDatesPrefix:
+		s.earlier.forgotten[rest] = new(wire.ForgottenDates)
+		return s.earlier.forgotten[rest].UnmarshalVT(value)
 	case prefix+"/" == decisionsPrefix:
 		batch := new(wire.DecisionBatch)
 		if err = batch.UnmarshalVT(value); err == nil {

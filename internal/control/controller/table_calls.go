@@ -59,9 +59,10 @@ func (s *Controller) RestoreTable(now time.Duration, call uint64, wallMs int64, 
 	if err != nil {
 		return nil, err
 	}
-	s.Backups.save(&wire.BackupJob{Id: call, Stage: wire.BackupJob_RESTORING, Backup: backup, By: request.By})
+	keepsName := backup.Table.Name == table.Name
+	s.Backups.save(&wire.BackupJob{Id: call, Stage: wire.BackupJob_RESTORING, Backup: backup, By: request.By, KeepsName: keepsName})
 	// A table of another cluster, or of a catalog that was lost, has listed no writes here.
-	if old := backup.Table; old.Name == table.Name && !s.tables.deleted(old.Id) {
+	if keepsName && !s.tables.deleted(backup.Table.Id) {
 		s.earlier.add(now, table.Name, &wire.RecentWrites{TooMany: true})
 	}
 	return table, nil

@@ -7,15 +7,23 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// A Snapshot is a frozen copy of some of a table's items, for another goroutine to read.
+// A Snapshot is a frozen copy of some of a table's items, for another goroutine to read. It also has the records
+// of their request IDs: a write's effect must not reach a restored table without what keeps a retry from repeating it.
 type Snapshot struct {
-	view   store.View
-	hashes keyspace.Range
+	view    store.View
+	records [volumes]store.View
+	dedup   *wire.Dedup
+	hashes  keyspace.Range
 }
 
-// TakeSnapshot freezes what has been committed to the engine.
-func TakeSnapshot(engine store.Engine, table uint64, hashes keyspace.Range) *Snapshot {
-	return &Snapshot{engine.View([]store.Span{store.Hashes(store.Items.Key(table), hashes)}), hashes}
+// TakeSnapshot freezes what has been committed to the engine. The views are of one moment, since only the caller writes this partition.
+func TakeSnapshot(engine store.Engine, st *wire.PartitionState, hashes keyspace.Range) *Snapshot {
+	view := func(prefix []byte) store.View { return engine.View([]store.Span{store.Hashes(prefix, hashes)}) }
+	s := &Snapshot{view: view(store.Items.Key(st.Desc.Table)), dedup: st.Dedup.CloneVT(), hashes: hashes}
+	for volume := range uint32(volumes) {
+		s.records[volume] = view(volumePrefix(st.Desc.Table, volume))
+	}
+	return s
 }
 
 // Hashes returns those whose items it holds.
@@ -29,8 +37,31 @@ func (s *Snapshot) Each(visit func(e item.Entry, size int) bool) {
 	})
 }
 
+// Dedup returns what the partition knew of the dates of its request IDs, or nil if it has had none.
+func (s *Snapshot) Dedup() *wire.Dedup { return s.dedup }
+
+// EachRecord visits the records of request IDs up to a hash, until visit returns false.
+func (s *Snapshot) EachRecord(last uint64, visit func(item.Entry) bool) {
+	wanted := true
+	for _, view := range s.records {
+		view.Each(func(key, value []byte) bool {
+			hash, name := splitRecordKey(key)
+			if !wanted || hash > last {
+				return false
+			}
+			wanted = visit(item.Entry{Hash: hash, Key: name[:], Item: value})
+			return wanted
+		})
+	}
+}
+
 // Close lets the engine forget it.
-func (s *Snapshot) Close() { s.view.Close() }
+func (s *Snapshot) Close() {
+	s.view.Close()
+	for _, view := range s.records {
+		view.Close()
+	}
+}
 
 // applyLoad puts restored items into the partition. The table opens to clients
 // only once every partition has logged that it is no longer restoring, so a load that is late undoes no write.
@@ -41,9 +72,24 @@ func applyLoad(w store.Writer, st *wire.PartitionState, cmd *wire.LoadCommand) b
 	for e, rest, ok := item.Packed(cmd.Items).Cut(); ok; e, rest, ok = rest.Cut() {
 		replace(w, st, placeOf(st.Desc.Table, e.Hash, e.Key), &wire.Change{Row: rowOf(e.Item).encode()})
 	}
+	if cmd.Dedup != nil {
+		loadRecords(w, st, cmd)
+	}
 	// An earlier try may have brought the same items, and applying reads nothing. So the counts are
 	// estimates until a census, which must start after the last load and take no step from before it.
 	st.Fence++
 	startCensus(st, censusDelayMs)
 	return true
+}
+
+// loadRecords keeps the records as if all their writes had just been made, since nobody knows how long ago that was.
+func loadRecords(w store.Writer, st *wire.PartitionState, cmd *wire.LoadCommand) {
+	open := openVolume(st)
+	for e, rest, ok := item.Packed(cmd.Records).Cut(); ok; e, rest, ok = rest.Cut() {
+		w.Set(request{hash: e.Hash, name: [nameBytes]byte(e.Key)}.keyIn(st.Desc.Table, open), e.Item)
+	}
+	inheritForgotten(st.Dedup, cmd.Dedup)
+	for _, theirs := range cmd.Dedup.Volumes {
+		joinVolume(st.Dedup.Volumes[open], theirs, st.ClockMs+keepMs+maxSkewMs+uint64(theirs.SignedAheadMs))
+	}
 }

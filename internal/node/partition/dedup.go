@@ -20,6 +20,8 @@ import (
 // A write pays for that by looking in both. See journal/request-ids.md.
 const (
 	volumes = 2
+	// nameBytes is the length of a wire.WriteName.
+	nameBytes = 16
 
 	// promisedMs is how long clients are told that an ID is remembered.
 	promisedMs = wire.RetrySpanMs
@@ -59,7 +61,7 @@ func (b Basis) Recall(r store.Reader, req *wire.Request) (Outcome, bool) {
 type request struct {
 	id     []byte
 	hash   uint64
-	name   [16]byte
+	name   [nameBytes]byte
 	digest uint64 // of the body; a collision would only replay a result in place of a mismatch
 }
 
@@ -69,6 +71,11 @@ func identify(hash uint64, key, id []byte, digest uint64) request {
 
 func (q request) keyIn(table uint64, volume uint32) []byte {
 	return append(binary.BigEndian.AppendUint64(volumePrefix(table, volume), q.hash), q.name[:]...)
+}
+
+func splitRecordKey(key []byte) (hash uint64, name [nameBytes]byte) {
+	at := len(key) - nameBytes
+	return binary.BigEndian.Uint64(key[at-8:]), [nameBytes]byte(key[at:])
 }
 
 func volumePrefix(table uint64, volume uint32) []byte {

@@ -38,16 +38,24 @@ func joinDedup(left, right *wire.PartitionState) {
 	if left.Dedup == nil {
 		left.Dedup = &wire.Dedup{Volumes: []*wire.Dedup_Volume{{}, {}}, Open: right.Dedup.Open, OpenedMs: left.ClockMs}
 	}
-	left.Dedup.ForgottenUuidMs = max(left.Dedup.ForgottenUuidMs, right.Dedup.ForgottenUuidMs)
-	left.Dedup.ForgottenSigned = wire.JoinDates(left.Dedup.ForgottenSigned, right.Dedup.ForgottenSigned)
+	inheritForgotten(left.Dedup, right.Dedup)
 	for i, theirs := range right.Dedup.Volumes {
-		if ours := left.Dedup.Volumes[i]; theirs.KeepUntilMs != 0 {
+		if theirs.KeepUntilMs != 0 {
 			remaining := theirs.KeepUntilMs - min(theirs.KeepUntilMs-1, right.ClockMs)
-			ours.KeepUntilMs = max(ours.KeepUntilMs, left.ClockMs+remaining)
-			ours.NewestUuidMs = max(ours.NewestUuidMs, theirs.NewestUuidMs)
-			ours.SignedAheadMs = max(ours.SignedAheadMs, theirs.SignedAheadMs)
-			ours.LatestOtherMs = max(latestOther(ours), latestOther(theirs))
-			ours.Signed = wire.JoinDates(ours.Signed, theirs.Signed)
+			joinVolume(left.Dedup.Volumes[i], theirs, left.ClockMs+remaining)
 		}
 	}
+}
+
+func inheritForgotten(ours, theirs *wire.Dedup) {
+	ours.ForgottenUuidMs = max(ours.ForgottenUuidMs, theirs.ForgottenUuidMs)
+	ours.ForgottenSigned = wire.JoinDates(ours.ForgottenSigned, theirs.ForgottenSigned)
+}
+
+func joinVolume(ours, theirs *wire.Dedup_Volume, keepUntilMs uint64) {
+	ours.KeepUntilMs = max(ours.KeepUntilMs, keepUntilMs)
+	ours.NewestUuidMs = max(ours.NewestUuidMs, theirs.NewestUuidMs)
+	ours.SignedAheadMs = max(ours.SignedAheadMs, theirs.SignedAheadMs)
+	ours.LatestOtherMs = max(latestOther(ours), latestOther(theirs))
+	ours.Signed = wire.JoinDates(ours.Signed, theirs.Signed)
 }

@@ -69,13 +69,14 @@ type Listing struct {
 
 // ListWrites takes what it needs of the state.
 func ListWrites(st *wire.PartitionState) Listing {
-	l := Listing{writes: &wire.RecentWrites{First: st.Desc.First, Last: st.Desc.Last}}
+	l := Listing{writes: &wire.RecentWrites{First: st.Desc.First, Last: st.Desc.Last, Forgotten: wire.JoinDates(st.Dedup.GetForgottenSigned(), nil)}}
 	for i, volume := range st.Dedup.GetVolumes() {
 		if volume.KeepUntilMs != 0 {
 			l.spans = append(l.spans, volumeSpan(st.Desc, uint32(i)))
 			l.writes.AheadMs = max(l.writes.AheadMs, volume.SignedAheadMs)
 			l.writes.LatestOtherMs = max(l.writes.LatestOtherMs, latestOther(volume))
 		}
+		l.writes.Signed = wire.JoinDates(l.writes.Signed, volume.Signed)
 		for _, r := range volume.Signed {
 			l.writes.LatestSignedMs = max(l.writes.LatestSignedMs, r.LastMs)
 		}
@@ -86,7 +87,7 @@ func ListWrites(st *wire.PartitionState) Listing {
 // Read lists the writes, and those of fast clocks apart, each unless there are more than the limit.
 // It returns nil if that would take more than the effort.
 func (l Listing) Read(r store.Reader, limit, maxEffort int) *wire.RecentWrites {
-	const nameBytes, effortEach = 16, 50
+	const effortEach = 50
 	writes, effort, bytesRead := l.writes.CloneVT(), 0, 0
 	anyFast := writes.AheadMs > wire.FastMs
 	wantsMore := func() bool { return effort <= maxEffort && (!writes.TooMany || anyFast && !writes.TooManyFast) }
@@ -97,7 +98,8 @@ func (l Listing) Read(r store.Reader, limit, maxEffort int) *wire.RecentWrites {
 				writes.TooMany, writes.TooManyFast = true, anyFast
 				return false
 			}
-			fingerprint := wire.Fingerprint([nameBytes]byte(key[len(key)-nameBytes:]))
+			_, name := splitRecordKey(key)
+			fingerprint := wire.Fingerprint(name)
 			if !writes.TooMany {
 				writes.Fingerprints = append(writes.Fingerprints, fingerprint)
 				writes.TooMany = len(writes.Fingerprints) > limit

@@ -32,7 +32,7 @@ func (s *Shard) SnapshotItems(now time.Duration, table uint64, hashes keyspace.R
 				return
 			}
 			hashes.Last = min(hashes.Last, applied.Last, g.held.Last)
-			done(partition.TakeSnapshot(s.cfg.Engine, table, hashes), nil)
+			done(partition.TakeSnapshot(s.cfg.Engine, g.replica.State(), hashes), nil)
 		})
 	})
 }

@@ -258,12 +258,15 @@ func (x *BackupManifest) GetSegments() []*BackupSegment {
 
 // A BackupSegment holds all the items of a range of hashes, as they were at one moment.
 type BackupSegment struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	First         uint64                 `protobuf:"fixed64,1,opt,name=first,proto3" json:"first,omitempty"`
-	Last          uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"` // inclusive
-	Files         []*BackupFile          `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"` // in key order
-	Items         int64                  `protobuf:"varint,4,opt,name=items,proto3" json:"items,omitempty"`
-	Bytes         int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"` // of items, as DynamoDB counts them
+	state protoimpl.MessageState `protogen:"open.v1"`
+	First uint64                 `protobuf:"fixed64,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last  uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"` // inclusive
+	Files []*BackupFile          `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"` // in key order
+	Items int64                  `protobuf:"varint,4,opt,name=items,proto3" json:"items,omitempty"`
+	Bytes int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"` // of items, as DynamoDB counts them
+	// The records of request IDs at that moment, and what their partition knew of their dates. Release 0.2 wrote neither, and ignores both.
+	RecordFiles   []*BackupFile `protobuf:"bytes,6,rep,name=record_files,json=recordFiles,proto3" json:"record_files,omitempty"`
+	Dedup         *Dedup        `protobuf:"bytes,7,opt,name=dedup,proto3" json:"dedup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -333,12 +336,26 @@ func (x *BackupSegment) GetBytes() int64 {
 	return 0
 }
 
+func (x *BackupSegment) GetRecordFiles() []*BackupFile {
+	if x != nil {
+		return x.RecordFiles
+	}
+	return nil
+}
+
+func (x *BackupSegment) GetDedup() *Dedup {
+	if x != nil {
+		return x.Dedup
+	}
+	return nil
+}
+
 type BackupFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	Sha256        []byte                 `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"`
-	First         uint64                 `protobuf:"fixed64,4,opt,name=first,proto3" json:"first,omitempty"` // the hashes of its first and last items
+	First         uint64                 `protobuf:"fixed64,4,opt,name=first,proto3" json:"first,omitempty"` // the lowest and the highest of its hashes
 	Last          uint64                 `protobuf:"fixed64,5,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -413,7 +430,7 @@ var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
 	"\n" +
-	"\fbackup.proto\x12\vheatsink.v1\"y\n" +
+	"\fbackup.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\"y\n" +
 	"\rExportRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\tR\x06backup\x12\x14\n" +
@@ -429,13 +446,15 @@ const file_backup_proto_rawDesc = "" +
 	"LoadResult\x12\x14\n" +
 	"\x05items\x18\x01 \x01(\x03R\x05items\"H\n" +
 	"\x0eBackupManifest\x126\n" +
-	"\bsegments\x18\x01 \x03(\v2\x1a.heatsink.v1.BackupSegmentR\bsegments\"\x94\x01\n" +
+	"\bsegments\x18\x01 \x03(\v2\x1a.heatsink.v1.BackupSegmentR\bsegments\"\xfa\x01\n" +
 	"\rBackupSegment\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12-\n" +
 	"\x05files\x18\x03 \x03(\v2\x17.heatsink.v1.BackupFileR\x05files\x12\x14\n" +
 	"\x05items\x18\x04 \x01(\x03R\x05items\x12\x14\n" +
-	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\"v\n" +
+	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\x12:\n" +
+	"\frecord_files\x18\x06 \x03(\v2\x17.heatsink.v1.BackupFileR\vrecordFiles\x12(\n" +
+	"\x05dedup\x18\a \x01(\v2\x12.heatsink.v1.DedupR\x05dedup\"v\n" +
 	"\n" +
 	"BackupFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -467,20 +486,23 @@ var file_backup_proto_goTypes = []any{
 	(*BackupManifest)(nil), // 3: heatsink.v1.BackupManifest
 	(*BackupSegment)(nil),  // 4: heatsink.v1.BackupSegment
 	(*BackupFile)(nil),     // 5: heatsink.v1.BackupFile
+	(*Dedup)(nil),          // 6: heatsink.v1.Dedup
 }
 var file_backup_proto_depIdxs = []int32{
 	4, // 0: heatsink.v1.LoadRequest.segment:type_name -> heatsink.v1.BackupSegment
 	4, // 1: heatsink.v1.BackupManifest.segments:type_name -> heatsink.v1.BackupSegment
 	5, // 2: heatsink.v1.BackupSegment.files:type_name -> heatsink.v1.BackupFile
-	0, // 3: heatsink.v1.BackupAgent.Export:input_type -> heatsink.v1.ExportRequest
-	1, // 4: heatsink.v1.BackupAgent.Load:input_type -> heatsink.v1.LoadRequest
-	4, // 5: heatsink.v1.BackupAgent.Export:output_type -> heatsink.v1.BackupSegment
-	2, // 6: heatsink.v1.BackupAgent.Load:output_type -> heatsink.v1.LoadResult
-	5, // [5:7] is the sub-list for method output_type
-	3, // [3:5] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 3: heatsink.v1.BackupSegment.record_files:type_name -> heatsink.v1.BackupFile
+	6, // 4: heatsink.v1.BackupSegment.dedup:type_name -> heatsink.v1.Dedup
+	0, // 5: heatsink.v1.BackupAgent.Export:input_type -> heatsink.v1.ExportRequest
+	1, // 6: heatsink.v1.BackupAgent.Load:input_type -> heatsink.v1.LoadRequest
+	4, // 7: heatsink.v1.BackupAgent.Export:output_type -> heatsink.v1.BackupSegment
+	2, // 8: heatsink.v1.BackupAgent.Load:output_type -> heatsink.v1.LoadResult
+	7, // [7:9] is the sub-list for method output_type
+	5, // [5:7] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -488,6 +510,7 @@ func file_backup_proto_init() {
 	if File_backup_proto != nil {
 		return
 	}
+	file_partition_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -110,12 +110,20 @@ func (m *BackupSegment) CloneVT() *BackupSegment {
 	r.Last = m.Last
 	r.Items = m.Items
 	r.Bytes = m.Bytes
+	r.Dedup = m.Dedup.CloneVT()
 	if rhs := m.Files; rhs != nil {
 		tmpContainer := make([]*BackupFile, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Files = tmpContainer
+	}
+	if rhs := m.RecordFiles; rhs != nil {
+		tmpContainer := make([]*BackupFile, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.RecordFiles = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -297,6 +305,26 @@ func (this *BackupSegment) EqualVT(that *BackupSegment) bool {
 		return false
 	}
 	if this.Bytes != that.Bytes {
+		return false
+	}
+	if len(this.RecordFiles) != len(that.RecordFiles) {
+		return false
+	}
+	for i, vx := range this.RecordFiles {
+		vy := that.RecordFiles[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &BackupFile{}
+			}
+			if q == nil {
+				q = &BackupFile{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if !this.Dedup.EqualVT(that.Dedup) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -581,6 +609,28 @@ func (m *BackupSegment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Dedup != nil {
+		size, err := m.Dedup.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
+	}
+	if len(m.RecordFiles) > 0 {
+		for iNdEx := len(m.RecordFiles) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RecordFiles[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
 	if m.Bytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Bytes))
 		i--
@@ -786,6 +836,16 @@ func (m *BackupSegment) SizeVT() (n int) {
 	}
 	if m.Bytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Bytes))
+	}
+	if len(m.RecordFiles) > 0 {
+		for _, e := range m.RecordFiles {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.Dedup != nil {
+		l = m.Dedup.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1400,6 +1460,76 @@ func (m *BackupSegment) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordFiles", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecordFiles = append(m.RecordFiles, &BackupFile{})
+			if err := m.RecordFiles[len(m.RecordFiles)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Dedup", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Dedup == nil {
+				m.Dedup = &Dedup{}
+			}
+			if err := m.Dedup.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -636,6 +636,7 @@ type BackupJob struct {
 	Backup        *Backup                `protobuf:"bytes,3,opt,name=backup,proto3" json:"backup,omitempty"`
 	DeletedBy     uint64                 `protobuf:"fixed64,4,opt,name=deleted_by,json=deletedBy,proto3" json:"deleted_by,omitempty"` // the call
 	By            string                 `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"`                                  // the access key that started it
+	KeepsName     bool                   `protobuf:"varint,45,opt,name=keeps_name,json=keepsName,proto3" json:"keeps_name,omitempty"` // a restore under the name that was backed up, which retries of the old table's writes can reach
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -703,6 +704,13 @@ func (x *BackupJob) GetBy() string {
 		return x.By
 	}
 	return ""
+}
+
+func (x *BackupJob) GetKeepsName() bool {
+	if x != nil {
+		return x.KeepsName
+	}
+	return false
 }
 
 type NodeRecord struct {
@@ -1177,14 +1185,16 @@ const file_catalog_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\achanged\x18\x03 \x01(\x04R\achanged\x12\x1d\n" +
 	"\n" +
-	"deleted_by\x18\x04 \x01(\x06R\tdeletedBy\"\xee\x01\n" +
+	"deleted_by\x18\x04 \x01(\x06R\tdeletedBy\"\x8d\x02\n" +
 	"\tBackupJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x122\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x1c.heatsink.v1.BackupJob.StageR\x05stage\x12+\n" +
 	"\x06backup\x18\x03 \x01(\v2\x13.heatsink.v1.BackupR\x06backup\x12\x1d\n" +
 	"\n" +
 	"deleted_by\x18\x04 \x01(\x06R\tdeletedBy\x12\x0e\n" +
-	"\x02by\x18\x05 \x01(\tR\x02by\"A\n" +
+	"\x02by\x18\x05 \x01(\tR\x02by\x12\x1d\n" +
+	"\n" +
+	"keeps_name\x18- \x01(\bR\tkeepsName\"A\n" +
 	"\x05Stage\x12\v\n" +
 	"\aWRITING\x10\x00\x12\x0e\n" +
 	"\n" +

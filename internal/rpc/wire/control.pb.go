@@ -1146,6 +1146,8 @@ type EarlierWrites struct {
 	ListedUntilMs int64                  `protobuf:"varint,2,opt,name=listed_until_ms,json=listedUntilMs,proto3" json:"listed_until_ms,omitempty"` // and so may a listed one that was signed by then
 	Fingerprints  []uint64               `protobuf:"fixed64,3,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`                  // the list, in order
 	StampMs       int64                  `protobuf:"varint,4,opt,name=stamp_ms,json=stampMs,proto3" json:"stamp_ms,omitempty"`                     // when the last of the tables went, in time elapsed under elected control processes
+	Signed        []*DateRange           `protobuf:"bytes,5,rep,name=signed,proto3" json:"signed,omitempty"`                                       // when their last writes were signed. These dates are barred once the rest has been forgotten
+	Forgotten     []*DateRange           `protobuf:"bytes,6,rep,name=forgotten,proto3" json:"forgotten,omitempty"`                                 // the dates that are barred already: see BarsDate. Some may be of other names
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1206,6 +1208,20 @@ func (x *EarlierWrites) GetStampMs() int64 {
 		return x.StampMs
 	}
 	return 0
+}
+
+func (x *EarlierWrites) GetSigned() []*DateRange {
+	if x != nil {
+		return x.Signed
+	}
+	return nil
+}
+
+func (x *EarlierWrites) GetForgotten() []*DateRange {
+	if x != nil {
+		return x.Forgotten
+	}
+	return nil
 }
 
 type PartitionList struct {
@@ -2814,7 +2830,7 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\vheatsink.v1\x1a\fbackup.proto\x1a\n" +
+	"\rcontrol.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\fbackup.proto\x1a\n" +
 	"node.proto\x1a\rrequest.proto\x1a\rtraffic.proto\"\x8f\x01\n" +
 	"\x06Origin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
@@ -2913,13 +2929,15 @@ const file_control_proto_rawDesc = "" +
 	"\vTableRoutes\x12(\n" +
 	"\x05table\x18\x01 \x01(\v2\x12.heatsink.v1.TableR\x05table\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.heatsink.v1.RouteR\x06routes\x124\n" +
-	"\aearlier\x18\x03 \x01(\v2\x1a.heatsink.v1.EarlierWritesR\aearlier\"\x98\x01\n" +
+	"\aearlier\x18\x03 \x01(\v2\x1a.heatsink.v1.EarlierWritesR\aearlier\"\xfe\x01\n" +
 	"\rEarlierWrites\x12 \n" +
 	"\fall_until_ms\x18\x01 \x01(\x03R\n" +
 	"allUntilMs\x12&\n" +
 	"\x0flisted_until_ms\x18\x02 \x01(\x03R\rlistedUntilMs\x12\"\n" +
 	"\ffingerprints\x18\x03 \x03(\x06R\ffingerprints\x12\x19\n" +
-	"\bstamp_ms\x18\x04 \x01(\x03R\astampMs\"M\n" +
+	"\bstamp_ms\x18\x04 \x01(\x03R\astampMs\x12.\n" +
+	"\x06signed\x18\x05 \x03(\v2\x16.heatsink.v1.DateRangeR\x06signed\x124\n" +
+	"\tforgotten\x18\x06 \x03(\v2\x16.heatsink.v1.DateRangeR\tforgotten\"M\n" +
 	"\rPartitionList\x12<\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1c.heatsink.v1.PartitionStatusR\n" +
@@ -3166,17 +3184,18 @@ var file_control_proto_goTypes = []any{
 	nil,                        // 39: heatsink.v1.TableUpdate.SetTagsEntry
 	(*TableTraffic)(nil),       // 40: heatsink.v1.TableTraffic
 	(*Route)(nil),              // 41: heatsink.v1.Route
-	(*PartitionStatus)(nil),    // 42: heatsink.v1.PartitionStatus
-	(*BackupFile)(nil),         // 43: heatsink.v1.BackupFile
-	(*Process)(nil),            // 44: heatsink.v1.Process
-	(*Traffic)(nil),            // 45: heatsink.v1.Traffic
-	(*Identity)(nil),           // 46: heatsink.v1.Identity
-	(*NodeReport)(nil),         // 47: heatsink.v1.NodeReport
-	(*MemberReport)(nil),       // 48: heatsink.v1.MemberReport
-	(*Empty)(nil),              // 49: heatsink.v1.Empty
-	(*HistoryRequest)(nil),     // 50: heatsink.v1.HistoryRequest
-	(*NodeReportAck)(nil),      // 51: heatsink.v1.NodeReportAck
-	(*History)(nil),            // 52: heatsink.v1.History
+	(*DateRange)(nil),          // 42: heatsink.v1.DateRange
+	(*PartitionStatus)(nil),    // 43: heatsink.v1.PartitionStatus
+	(*BackupFile)(nil),         // 44: heatsink.v1.BackupFile
+	(*Process)(nil),            // 45: heatsink.v1.Process
+	(*Traffic)(nil),            // 46: heatsink.v1.Traffic
+	(*Identity)(nil),           // 47: heatsink.v1.Identity
+	(*NodeReport)(nil),         // 48: heatsink.v1.NodeReport
+	(*MemberReport)(nil),       // 49: heatsink.v1.MemberReport
+	(*Empty)(nil),              // 50: heatsink.v1.Empty
+	(*HistoryRequest)(nil),     // 51: heatsink.v1.HistoryRequest
+	(*NodeReportAck)(nil),      // 52: heatsink.v1.NodeReportAck
+	(*History)(nil),            // 53: heatsink.v1.History
 }
 var file_control_proto_depIdxs = []int32{
 	7,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
@@ -3194,79 +3213,81 @@ var file_control_proto_depIdxs = []int32{
 	6,  // 12: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
 	41, // 13: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
 	16, // 14: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
-	42, // 15: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
-	20, // 16: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
-	32, // 17: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
-	1,  // 18: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
-	6,  // 19: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
-	43, // 20: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
-	24, // 21: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
-	22, // 22: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
-	8,  // 23: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
-	2,  // 24: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
-	22, // 25: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
-	30, // 26: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
-	29, // 27: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	34, // 28: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	44, // 29: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	45, // 30: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
-	46, // 31: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	3,  // 32: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	47, // 33: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	48, // 34: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	6,  // 35: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	10, // 36: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	9,  // 37: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	9,  // 38: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	11, // 39: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	13, // 40: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	9,  // 41: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	18, // 42: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	29, // 43: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	49, // 44: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	31, // 45: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	21, // 46: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	22, // 47: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	25, // 48: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	23, // 49: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	27, // 50: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	49, // 51: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	50, // 52: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	35, // 53: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	36, // 54: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	37, // 55: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	9,  // 56: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	37, // 57: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	51, // 58: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	49, // 59: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.Empty
-	6,  // 60: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	6,  // 61: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	6,  // 62: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	6,  // 63: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	12, // 64: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	14, // 65: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	17, // 66: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	19, // 67: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	29, // 68: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	32, // 69: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	49, // 70: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	24, // 71: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	24, // 72: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	26, // 73: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	24, // 74: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	6,  // 75: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	33, // 76: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	52, // 77: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	34, // 78: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	49, // 79: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	49, // 80: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	6,  // 81: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	49, // 82: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	58, // [58:83] is the sub-list for method output_type
-	33, // [33:58] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	42, // 15: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
+	42, // 16: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
+	43, // 17: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	20, // 18: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
+	32, // 19: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
+	1,  // 20: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
+	6,  // 21: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
+	44, // 22: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
+	24, // 23: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
+	22, // 24: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
+	8,  // 25: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
+	2,  // 26: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
+	22, // 27: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
+	30, // 28: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
+	29, // 29: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	34, // 30: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	45, // 31: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	46, // 32: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	47, // 33: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	3,  // 34: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	48, // 35: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	49, // 36: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	6,  // 37: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	10, // 38: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	9,  // 39: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	9,  // 40: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	11, // 41: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	13, // 42: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	9,  // 43: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	18, // 44: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	29, // 45: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	50, // 46: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	31, // 47: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	21, // 48: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	22, // 49: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	25, // 50: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	23, // 51: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	27, // 52: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	50, // 53: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	51, // 54: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	35, // 55: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	36, // 56: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	37, // 57: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	9,  // 58: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	37, // 59: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	52, // 60: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	50, // 61: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.Empty
+	6,  // 62: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	6,  // 63: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	6,  // 64: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	6,  // 65: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	12, // 66: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	14, // 67: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	17, // 68: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	19, // 69: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	29, // 70: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	32, // 71: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	50, // 72: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	24, // 73: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	24, // 74: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	26, // 75: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	24, // 76: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	6,  // 77: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	33, // 78: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	53, // 79: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	34, // 80: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	50, // 81: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	50, // 82: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	6,  // 83: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	50, // 84: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	60, // [60:85] is the sub-list for method output_type
+	35, // [35:60] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -3274,6 +3295,7 @@ func file_control_proto_init() {
 	if File_control_proto != nil {
 		return
 	}
+	file_partition_proto_init()
 	file_backup_proto_init()
 	file_node_proto_init()
 	file_request_proto_init()

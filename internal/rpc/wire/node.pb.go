@@ -1700,6 +1700,8 @@ type RecentWrites struct {
 	Fast           []uint64               `protobuf:"fixed64,7,rep,packed,name=fast,proto3" json:"fast,omitempty"`              // those that were dated over FastMs ahead, which are listed even if the rest are too many
 	TooManyFast    bool                   `protobuf:"varint,8,opt,name=too_many_fast,json=tooManyFast,proto3" json:"too_many_fast,omitempty"`
 	LatestOtherMs  int64                  `protobuf:"varint,9,opt,name=latest_other_ms,json=latestOtherMs,proto3" json:"latest_other_ms,omitempty"` // the latest date among the rest
+	Signed         []*DateRange           `protobuf:"bytes,10,rep,name=signed,proto3" json:"signed,omitempty"`                                      // when they were signed
+	Forgotten      []*DateRange           `protobuf:"bytes,11,rep,name=forgotten,proto3" json:"forgotten,omitempty"`                                // and when those were that it has forgotten
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1795,6 +1797,20 @@ func (x *RecentWrites) GetLatestOtherMs() int64 {
 		return x.LatestOtherMs
 	}
 	return 0
+}
+
+func (x *RecentWrites) GetSigned() []*DateRange {
+	if x != nil {
+		return x.Signed
+	}
+	return nil
+}
+
+func (x *RecentWrites) GetForgotten() []*DateRange {
+	if x != nil {
+		return x.Forgotten
+	}
+	return nil
 }
 
 // PartitionStatus is a replica's view of its partition. Health and load come only from leaders.
@@ -2373,7 +2389,7 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\x06FAILED\x10\x00\x12\x06\n" +
 	"\x02OK\x10\x01\x12\x10\n" +
-	"\fMISADDRESSED\x10\x02\"\x9c\x02\n" +
+	"\fMISADDRESSED\x10\x02\"\x82\x03\n" +
 	"\fRecentWrites\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\"\n" +
@@ -2383,7 +2399,10 @@ const file_node_proto_rawDesc = "" +
 	"\bahead_ms\x18\x06 \x01(\rR\aaheadMs\x12\x12\n" +
 	"\x04fast\x18\a \x03(\x06R\x04fast\x12\"\n" +
 	"\rtoo_many_fast\x18\b \x01(\bR\vtooManyFast\x12&\n" +
-	"\x0flatest_other_ms\x18\t \x01(\x03R\rlatestOtherMs\"\x86\x03\n" +
+	"\x0flatest_other_ms\x18\t \x01(\x03R\rlatestOtherMs\x12.\n" +
+	"\x06signed\x18\n" +
+	" \x03(\v2\x16.heatsink.v1.DateRangeR\x06signed\x124\n" +
+	"\tforgotten\x18\v \x03(\v2\x16.heatsink.v1.DateRangeR\tforgotten\"\x86\x03\n" +
 	"\x0fPartitionStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.heatsink.v1.RouteR\x05route\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -2496,7 +2515,8 @@ var file_node_proto_goTypes = []any{
 	(*Settings)(nil),         // 30: heatsink.v1.Settings
 	(*HeatQuestion)(nil),     // 31: heatsink.v1.HeatQuestion
 	(*HeatReport)(nil),       // 32: heatsink.v1.HeatReport
-	(*Route)(nil),            // 33: heatsink.v1.Route
+	(*DateRange)(nil),        // 33: heatsink.v1.DateRange
+	(*Route)(nil),            // 34: heatsink.v1.Route
 }
 var file_node_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
@@ -2537,20 +2557,22 @@ var file_node_proto_depIdxs = []int32{
 	20, // 35: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
 	32, // 36: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
 	19, // 37: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	33, // 38: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	1,  // 39: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	20, // 40: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	20, // 41: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	23, // 42: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	27, // 43: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	13, // 44: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	11, // 45: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	12, // 46: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	46, // [46:47] is the sub-list for method output_type
-	45, // [45:46] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	33, // 38: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	33, // 39: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	34, // 40: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	1,  // 41: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	20, // 42: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	20, // 43: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	23, // 44: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	27, // 45: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	13, // 46: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	11, // 47: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	12, // 48: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	48, // [48:49] is the sub-list for method output_type
+	47, // [47:48] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }

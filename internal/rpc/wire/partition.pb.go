@@ -1677,9 +1677,11 @@ func (x *MergeCommand) GetLineage() []*Reshaping {
 // A LoadCommand brings in items from a backup.
 type LoadCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	First         uint64                 `protobuf:"fixed64,1,opt,name=first,proto3" json:"first,omitempty"` // the hashes of its first and last items
+	First         uint64                 `protobuf:"fixed64,1,opt,name=first,proto3" json:"first,omitempty"` // the lowest and the highest of its hashes
 	Last          uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`
-	Items         []byte                 `protobuf:"bytes,3,opt,name=items,proto3" json:"items,omitempty"` // an item.Packed
+	Items         []byte                 `protobuf:"bytes,3,opt,name=items,proto3" json:"items,omitempty"`     // an item.Packed
+	Records       []byte                 `protobuf:"bytes,4,opt,name=records,proto3" json:"records,omitempty"` // of request IDs, packed likewise: a name for each key, and a record for each item
+	Dedup         *Dedup                 `protobuf:"bytes,5,opt,name=dedup,proto3" json:"dedup,omitempty"`     // of the partition that was backed up. It comes with any records
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1731,6 +1733,20 @@ func (x *LoadCommand) GetLast() uint64 {
 func (x *LoadCommand) GetItems() []byte {
 	if x != nil {
 		return x.Items
+	}
+	return nil
+}
+
+func (x *LoadCommand) GetRecords() []byte {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *LoadCommand) GetDedup() *Dedup {
+	if x != nil {
+		return x.Dedup
 	}
 	return nil
 }
@@ -2345,11 +2361,13 @@ const file_partition_proto_rawDesc = "" +
 	"\x06FREEZE\x10\x01\x12\n" +
 	"\n" +
 	"\x06COMMIT\x10\x02\x12\t\n" +
-	"\x05ABORT\x10\x03\"M\n" +
+	"\x05ABORT\x10\x03\"\x91\x01\n" +
 	"\vLoadCommand\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x14\n" +
-	"\x05items\x18\x03 \x01(\fR\x05items\"R\n" +
+	"\x05items\x18\x03 \x01(\fR\x05items\x12\x18\n" +
+	"\arecords\x18\x04 \x01(\fR\arecords\x12(\n" +
+	"\x05dedup\x18\x05 \x01(\v2\x12.heatsink.v1.DedupR\x05dedup\"R\n" +
 	"\rCreditCommand\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2446,16 +2464,17 @@ var file_partition_proto_depIdxs = []int32{
 	1,  // 21: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
 	3,  // 22: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
 	4,  // 23: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
-	23, // 24: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
-	24, // 25: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
-	22, // 26: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
-	22, // 27: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
-	11, // 28: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	10, // 24: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
+	23, // 25: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
+	24, // 26: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
+	22, // 27: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
+	22, // 28: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
+	11, // 29: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }

@@ -22,9 +22,20 @@ func Fingerprint(name [16]byte) uint64 { return binary.BigEndian.Uint64(name[:])
 
 // Bars reports whether a write may be a late copy of one to an earlier table of the same name.
 func (w *EarlierWrites) Bars(write *Request) bool {
-	if w == nil || write.SignedMs > max(w.AllUntilMs, w.ListedUntilMs) {
+	if w == nil {
+		return false
+	}
+	if BarsDate(w.Forgotten, write.SignedMs, 0) {
+		return true
+	}
+	if write.SignedMs > max(w.AllUntilMs, w.ListedUntilMs) {
 		return false
 	}
 	_, listed := slices.BinarySearch(w.Fingerprints, Fingerprint(WriteName(write.Key, write.RequestId)))
 	return listed || write.SignedMs <= w.AllUntilMs
+}
+
+// Aged returns what is kept after LateCopyLife: only dates, which a router accepts again if the clocks are set back.
+func (w *EarlierWrites) Aged() *EarlierWrites {
+	return &EarlierWrites{Forgotten: JoinDates(w.Forgotten, w.Signed)}
 }
