@@ -13,7 +13,6 @@ import (
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/clustertest"
 	. "heatsink/internal/lab/e2etest"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/lab/workload"
 )
 
@@ -190,9 +189,6 @@ func TestALateCopyOfAMergeUndoesNoSplit(t *testing.T) {
 }
 
 func TestALateCopyOfASplitUndoesNoMerge(t *testing.T) {
-	if knownbug.FailsSlowly(t, "D3") {
-		return
-	}
 	t.Parallel()
 	c, router, operator := lateCopyCluster(t)
 	const at = `{"TableName":"scores","AtHash":"8000000000000000"}`

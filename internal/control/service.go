@@ -415,10 +415,12 @@ func (s *service) ReserveSplit(ctx context.Context, at *wire.PartitionBoundary) 
 	})
 }
 
-// MergePartitions takes many steps, and is decided only by the last. Until then any attempt may carry it on.
+// MergePartitions takes many steps, and is decided only by the last. Until then an attempt that is signed anew may carry it on.
 func (s *service) MergePartitions(ctx context.Context, at *wire.PartitionBoundary) (*wire.Empty, error) {
 	undecided := status.Error(codes.Unavailable, "the merge has yet to be made")
-	answer, err := s.changeCluster(ctx, func(*controller.Controller, time.Duration) error { return undecided })
+	answer, err := s.changeCluster(ctx, func(st *controller.Controller, now time.Duration) error {
+		return cmp.Or(st.Begin(now, client.OriginOf(ctx)), undecided)
+	})
 	if err != undecided {
 		return answer, err
 	}

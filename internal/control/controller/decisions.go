@@ -79,6 +79,23 @@ func Once[T any](s *Controller, now time.Duration, origin *wire.Origin, change f
 	return again(first)
 }
 
+// Begin is for a change that takes steps before Once can decide it. An attempt may be cut short and its steps still have their effect,
+// so its date is remembered first. From then on only that attempt, or one that is signed later, may take a step.
+func (s *Controller) Begin(now time.Duration, origin *wire.Origin) error {
+	name := origin.Id
+	if origin.Contents != nil && !origin.Private {
+		name = origin.Contents
+	}
+	name = append([]byte("begun "), name...)
+	switch begun := s.decisions.byName[string(name)]; {
+	case begun == nil || origin.SignedMs > begun.SignedMs:
+		s.decisions.remember(now, &wire.Origin{Id: name, By: origin.By, SignedMs: origin.SignedMs}, &wire.Decision{Call: origin.Call})
+	case origin.Call != begun.Call:
+		return status.Error(codes.Aborted, "an attempt of this call has already been made with this date or a later one, so it may be a late copy. This attempt had no effect; sign it anew")
+	}
+	return nil
+}
+
 // decides reports whether the outcome is one that a client takes as final. It retries after any other, and must then get a new attempt.
 func decides(err error) bool {
 	switch status.Code(err) {

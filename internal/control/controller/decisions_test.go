@@ -134,3 +134,25 @@ func TestAnAttemptThatWasCutShortDecidesNothing(t *testing.T) {
 		w.wantAttempt("the retry after "+code.String(), signedAt("a", time.Second), true, codes.OK)
 	}
 }
+
+// A merge whose caller has given up may yet happen, and is then never decided.
+func TestACopyOfAnAttemptThatWasCutShortTakesNoStep(t *testing.T) {
+	w := newWorld(t, 3)
+	begin := func(what string, signed time.Duration, call uint64, want codes.Code) {
+		t.Helper()
+		origin := signedAt("merge", signed)
+		origin.Call = call
+		if err := w.Begin(w.clock, origin); status.Code(err) != want {
+			t.Errorf("%s: %v, want %v", what, err, want)
+		}
+		w.commit()
+		w.failOver()
+	}
+	begin("the first attempt", 0, 1, codes.OK)
+	begin("its router's next try", 0, 1, codes.OK)
+	begin("a copy", 0, 2, codes.Aborted)
+	begin("a retry", time.Second, 3, codes.OK)
+	begin("a copy of that", time.Second, 4, codes.Aborted)
+	w.pass(wire.LateCopyLife)
+	w.wantAttempt("a very late copy", signedAt("merge", time.Second), false, codes.InvalidArgument)
+}

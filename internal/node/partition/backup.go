@@ -40,7 +40,7 @@ func (s *Snapshot) Each(visit func(e item.Entry, size int) bool) {
 // Dedup returns what the partition knew of the dates of its request IDs, or nil if it has had none.
 func (s *Snapshot) Dedup() *wire.Dedup { return s.dedup }
 
-// EachRecord visits the records of request IDs up to a hash, until visit returns false.
+// EachRecord visits the records of results up to a hash, until visit returns false. Bars are left out, since one could be loaded over a result.
 func (s *Snapshot) EachRecord(last uint64, visit func(item.Entry) bool) {
 	wanted := true
 	for _, view := range s.records {
@@ -49,7 +49,7 @@ func (s *Snapshot) EachRecord(last uint64, visit func(item.Entry) bool) {
 			if !wanted || hash > last {
 				return false
 			}
-			wanted = visit(item.Entry{Hash: hash, Key: name[:], Item: value})
+			wanted = marked(value, barMark) || visit(item.Entry{Hash: hash, Key: name[:], Item: value})
 			return wanted
 		})
 	}

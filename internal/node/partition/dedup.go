@@ -52,8 +52,11 @@ var mismatch = marshal(&wire.WriteResult{Status: wire.WriteResult_MISMATCH})
 // Recall returns the recorded result of a write, if it has one, without proposing it.
 // What it finds is final. If it finds nothing, the write may yet turn out to be a replay, such as one that must be logged.
 func (b Basis) Recall(r store.Reader, req *wire.Request) (Outcome, bool) {
+	if req.Kind == wire.Request_PROBE {
+		return b.probe(r, req)
+	}
 	q := identify(req.Hash, req.Key, req.RequestId, xxhash.Sum64(req.Body))
-	first, found := q.recall(r, b)
+	first, found, _ := q.recall(r, b)
 	return first, found && !q.mustRecordAgain(r, b, req, first)
 }
 
@@ -86,7 +89,8 @@ func volumeSpan(desc *wire.Descriptor, volume uint32) store.Span {
 	return store.Hashes(volumePrefix(desc.Table, volume), desc.Range())
 }
 
-func (q request) recall(r store.Reader, b Basis) (Outcome, bool) {
+// recall returns the ID's result if it has one, and otherwise any bar.
+func (q request) recall(r store.Reader, b Basis) (first Outcome, found bool, barred bar) {
 	for i, inUse := range b.inUse {
 		if !inUse {
 			continue
@@ -95,21 +99,24 @@ func (q request) recall(r store.Reader, b Basis) (Outcome, bool) {
 		if !ok {
 			continue
 		}
-		if binary.BigEndian.Uint64(record) != q.digest {
-			return Outcome{Body: mismatch, Replayed: true}, true
+		switch units, n := binary.Uvarint(record[8:]); {
+		case units&barMark != 0:
+			barred = barred.later(decodeBar(record[8+n:]))
+		case binary.BigEndian.Uint64(record) != q.digest:
+			return Outcome{Body: mismatch, Replayed: true}, true, bar{}
+		default:
+			return Outcome{Body: record[8+n:], Units: uint32(units), Replayed: true}, true, bar{}
 		}
-		units, n := binary.Uvarint(record[8:])
-		return Outcome{Body: record[8+n:], Units: uint32(units), Replayed: true}, true
 	}
-	return Outcome{}, false
+	return Outcome{}, false, barred
 }
 
 // fastMark is set in a record, above the 32 bits of its units, if the write was dated over wire.FastMs ahead.
 const fastMark = 1 << 32
 
-func markedFast(record []byte) bool {
+func marked(record []byte, mark uint64) bool {
 	units, _ := binary.Uvarint(record[8:])
-	return units&fastMark != 0
+	return units&mark != 0
 }
 
 // latestOther returns the latest date of a write that isn't marked as fast, and never zero. Release 0.2 marked none, and kept no such date.
@@ -131,6 +138,9 @@ func record(w store.Writer, st *wire.PartitionState, cmd *wire.WriteCommand) {
 	units, fast := uint64(cmd.Units), cmd.SignedAheadMs > wire.FastMs
 	if fast {
 		units |= fastMark
+	}
+	if cmd.Bar {
+		units |= barMark
 	}
 	value = binary.AppendUvarint(binary.BigEndian.AppendUint64(value, q.digest), units)
 	w.Set(q.keyIn(st.Desc.Table, open), append(value, cmd.Result...))

@@ -37,8 +37,9 @@ import (
 type Outcome struct {
 	Body      []byte // a WriteResult or a ReadResult, rejections included
 	Units     uint32
-	Replayed  bool // the request ID was known, so nothing happened; Units is what it cost the first time
-	Underpaid bool // no effect and no Body; it costs at least Units
+	Replayed  bool         // the request ID was known, so nothing happened; Units is what it cost the first time
+	Refusal   wire.Refusal // if not zero, a bar has stopped it: no effect and no Body
+	Underpaid bool         // no effect and no Body; it costs at least Units
 }
 
 // Apply runs a command, changes the state in place, and reports whether the command took effect.

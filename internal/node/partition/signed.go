@@ -56,8 +56,8 @@ func (q request) mustRecordAgain(r store.Reader, b Basis, req *wire.Request, fir
 		return false
 	}
 	return !slices.ContainsFunc(barring, func(volume uint32) bool {
-		_, holds := r.Get(q.keyIn(b.table, volume))
-		return holds
+		record, holds := r.Get(q.keyIn(b.table, volume))
+		return holds && !marked(record, barMark)
 	})
 }
 
@@ -104,7 +104,7 @@ func (l Listing) Read(r store.Reader, limit, maxEffort int) *wire.RecentWrites {
 				writes.Fingerprints = append(writes.Fingerprints, fingerprint)
 				writes.TooMany = len(writes.Fingerprints) > limit
 			}
-			if markedFast(value) {
+			if marked(value, fastMark) {
 				writes.Fast = append(writes.Fast, fingerprint)
 				writes.TooManyFast = len(writes.Fast) > limit
 			}

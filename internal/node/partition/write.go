@@ -53,8 +53,15 @@ const (
 // Evaluate works out a write that has paid so many units. Stored is the item's row as the log will
 // leave it, and the disk holds all that has been applied. No unapplied write may have the same ID.
 func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, paid uint32, maxEffort int) Evaluation {
+	if req.Bar != 0 {
+		return b.evaluateBar(disk, req)
+	}
 	q := identify(req.Hash, req.Key, req.RequestId, xxhash.Sum64(req.Body))
-	if first, ok := q.recall(disk, b); ok {
+	first, found, barred := q.recall(disk, b)
+	if barred.stops(req.SignedMs) {
+		return Evaluation{Outcome: Outcome{Refusal: barred.refusal}, Effort: lookupEffort}
+	}
+	if found {
 		// A replay is a read of its record, and the ceiling must pay for that. It never costs more than the write did.
 		if units := min(item.ReadUnits(len(first.Body)), first.Units); units > paid {
 			return Evaluation{Outcome: Outcome{Underpaid: true, Units: units}, Effort: lookupEffort}
@@ -110,7 +117,9 @@ func applyWrite(w store.Writer, st *wire.PartitionState, cmd *wire.WriteCommand)
 	if cmd.Fence != st.Fence {
 		return false
 	}
-	st.Debt = cmd.Debt
+	if !cmd.Bar { // admission never saw a bar
+		st.Debt = cmd.Debt
+	}
 	if cmd.Change != nil {
 		replace(w, st, placeOf(st.Desc.Table, cmd.Hash, cmd.Key), cmd.Change)
 	}

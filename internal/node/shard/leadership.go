@@ -22,7 +22,7 @@ const (
 )
 
 // A leadership holds the requests that wait on a group for one term as its leader.
-// Admission bounds all its queues but held, and the probes among reads.
+// Admission bounds all its queues but held, and the probes among reads and writes.
 type leadership struct {
 	s     *server
 	g     *group
@@ -39,6 +39,9 @@ type leadership struct {
 	proposed []proposal // in log order
 	reads    []pendingRead
 	pace     share.Pace // of shared reads
+
+	bars      int // that it has taken since barsSince
+	barsSince time.Duration
 
 	sweep          sweep
 	maintenanceDue time.Duration

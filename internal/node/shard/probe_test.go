@@ -47,3 +47,50 @@ func TestADeposedLeaderDoesNotSayThatARequestIDHasNoRecord(t *testing.T) {
 		t.Fatal("the old leader said that a write which was acknowledged has no record")
 	}
 }
+
+func barFor(write *wire.Request) *wire.Request {
+	return &wire.Request{
+		Table: testTable, Hash: write.Hash, Kind: wire.Request_PROBE, Key: write.Key, RequestId: write.RequestId,
+		SignedMs: write.SignedMs, Bar: wire.Refusal_HOT_KEY,
+	}
+}
+
+func TestABarOutlivesItsLeaderAndADeposedOneSetsNone(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	late := st.increment(1)
+	late.SignedMs = 1000
+	if r := st.do(barFor(late)); len(r.Body) > 0 {
+		t.Fatalf("before the write: %v", r)
+	}
+	st.cut[pair("a", "b")], st.cut[pair("a", "c")] = true, true
+	st.actors["b"].learn("a")
+	st.actors["c"].learn("a")
+	written := st.increment(1)
+	successor := st.do(written, "a")
+	if r := st.ask("a", barFor(written)); r.GetStatus() == wire.Reply_DONE && len(r.Body) == 0 {
+		t.Error("the old leader barred a write that was acknowledged")
+	}
+	if r := st.do(barFor(written), "a"); len(r.Body) == 0 {
+		t.Errorf("after %v, the new leader barred it too", successor)
+	}
+	if st.ask("b", late).GetRefusal() != wire.Refusal_HOT_KEY && st.ask("c", late).GetRefusal() != wire.Refusal_HOT_KEY {
+		t.Error("the new leader didn't refuse the late attempt")
+	}
+	late = late.CloneVT()
+	late.SignedMs += 1000
+	st.do(late, "a")
+}
+
+func TestALeaderLogsOnlySoManyBarsASecond(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	leader := st.leader(1)
+	for range maxBars {
+		st.send(leader, barFor(st.increment(1)))
+	}
+	if r := st.ask(leader, barFor(st.increment(1))); r.GetRefusal() != wire.Refusal_BUSY {
+		t.Errorf("one more got %v", r)
+	}
+	st.runUntil(time.Second, func() bool { return false })
+	st.do(barFor(st.increment(1)))
+}

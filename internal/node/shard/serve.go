@@ -12,10 +12,11 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// How long a client is asked to wait when a queue is full, and when the disks are.
+// How long a client is asked to wait when a queue is full, when the disks are, and when its date is barred.
 const (
 	busyRetry   = 100 * time.Millisecond
 	fullRetryMs = 1000
+	barRetry    = time.Second // a signature is dated to the second
 )
 
 // A call is one request on its way through the shard:
@@ -23,6 +24,7 @@ const (
 //	route → admit → evaluate → propose → applied    (a write)
 //	route → admit → confirmed → read                (a strong read; an eventual one skips the round)
 //	route → confirmed → recall                      (a probe for a request ID)
+//	route → evaluate → propose → applied            (one that asks for a bar)
 //
 // Whenever a step comes to nothing, as after a split, it goes back to route with what it has paid.
 type call struct {
@@ -138,6 +140,8 @@ func (s *server) route(c *call) {
 		s.turnAway(c)
 	case !g.lead.open():
 		g.lead.hold(c)
+	case c.req.Bar != 0:
+		s.bar(g, c)
 	case c.req.Kind == wire.Request_PROBE:
 		s.probeForID(g, c)
 	case c.admitter == nil:
@@ -176,6 +180,23 @@ func (s *server) write(g *group, c *call) {
 		c.wait(s.now, 0)
 		g.lead.writes.add(c)
 	}
+}
+
+// maxBars is how many bars a leader logs in a second, since no budget pays for them.
+const maxBars = 256
+
+// bar queues a probe among its item's writes. It may use the disks' reserves, so that a batch of deletes gets its answer.
+func (s *server) bar(g *group, c *call) {
+	l := g.lead
+	if s.now >= l.barsSince+time.Second {
+		l.bars, l.barsSince = 0, s.now
+	}
+	if l.bars == maxBars || !g.replica.AsLeader().HasRoom(wire.Fullness_SPENT) {
+		s.refuse(c, wire.Refusal_BUSY, busyRetry)
+		return
+	}
+	l.bars++
+	l.writes.add(c)
 }
 
 // refuseForRoom ends a write that the disks have no room for. If only this one is full, the partition
@@ -224,6 +245,8 @@ func (s *server) written(c *call, took bool, r result) {
 	switch {
 	case !took:
 		s.route(c)
+	case r.outcome.Refusal != 0:
+		s.refuse(c, r.outcome.Refusal, barRetry)
 	case r.outcome.Underpaid:
 		s.decided(c, c.admitter.Reprice(s.now, &c.ticket, r.outcome.Units))
 	default:

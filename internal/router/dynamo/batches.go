@@ -179,7 +179,7 @@ func (c *call) batchGet() error {
 // called unprocessed only if it is sure never to have been written under this one.
 // If any item's outcome is unknown, so is the call's. And when an SDK says that this
 // is a retry, a refusal isn't enough: the earlier attempt may have written the item.
-// A call that could be a retry without saying so has its items' leaders asked.
+// A call that could be a retry without saying so has its refused items' leaders bar any earlier attempt.
 func (c *call) batchWrite() error {
 	if err := c.enterBatch(Write); err != nil {
 		return err
@@ -223,7 +223,7 @@ func (c *call) batchWrite() error {
 		return cmp.Or(rejected, firstError)
 	case rejected != nil: // a rejection would promise that nothing was written
 		return errUnknown("Some items of the batch were written, and at least one was rejected. For that item: " + rejected.Error())
-	case firstError != nil && (attempt == laterAttempt || attempt == anyAttempt && mayBeRecorded(parts, c.deadline())):
+	case firstError != nil && (attempt == laterAttempt || attempt == anyAttempt && !barRefused(parts, c.deadline())):
 		return errWriteUnknown
 	}
 	c.put("{")
@@ -257,8 +257,9 @@ func attemptOf(header *httpd.Header) attempt {
 	return firstAttempt
 }
 
-// mayBeRecorded reports false only if the leader of each item that was refused has no record of the request ID on it.
-func mayBeRecorded(parts []*part, deadline time.Time) bool {
+// barRefused reports whether no attempt so far has written, or ever will write, any item that was refused.
+// One may still be on its way, so each leader must both find no result and log a bar up to this attempt's date.
+func barRefused(parts []*part, deadline time.Time) bool {
 	var asking sync.WaitGroup
 	var doubt atomic.Bool
 	for _, p := range parts {
@@ -268,6 +269,7 @@ func mayBeRecorded(parts []*part, deadline time.Time) bool {
 			}
 			asking.Add(1)
 			probe := &wire.Request{Kind: wire.Request_PROBE, Hash: e.compiled.Hash, Key: e.compiled.Key, RequestId: e.compiled.RequestId}
+			probe.SignedMs, probe.Bar = e.compiled.SignedMs, cmp.Or(e.reply.Refusal, wire.Refusal_BUSY)
 			p.table.Send(probe, deadline, func(reply *wire.Reply) {
 				if reply.Status != wire.Reply_DONE || len(reply.Body) > 0 {
 					doubt.Store(true)
@@ -277,7 +279,7 @@ func mayBeRecorded(parts []*part, deadline time.Time) bool {
 		}
 	}
 	asking.Wait()
-	return doubt.Load()
+	return !doubt.Load()
 }
 
 // tally reports whether any entry was processed, and why the first one that wasn't, wasn't.

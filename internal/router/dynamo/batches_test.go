@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -108,6 +108,7 @@ func TestAnItemThatAnEarlierAttemptWroteIsNeverCalledUnprocessed(t *testing.T) {
 		d.call("BatchWriteItem", putBoth, header, header).is(`{'UnprocessedItems':{'players':[` + putBobEntry + `]}}`)
 
 		// That answer is lost. Now bob is written for the first time, so nothing about him shows that this is a retry.
+		d.skew += time.Second // his date is barred
 		d.with(func() { clear(d.hot); d.hot[hashOf("ann")] = true })
 		d.call("BatchWriteItem", putBoth, header, header).fails(500, "InternalServerError", "")
 
@@ -127,11 +128,8 @@ func TestAnItemThatAnEarlierAttemptWroteIsNeverCalledUnprocessed(t *testing.T) {
 	}
 }
 
-// A leader knows nothing of an attempt that has yet to reach it, and nothing bars that attempt once the leader has answered.
+// A leader knows nothing of an attempt that has yet to reach it, so it must bar that attempt before it answers.
 func TestAnItemWhoseEarlierAttemptIsOnItsWayIsNotCalledUnprocessed(t *testing.T) {
-	if knownbug.Fails(t, "D13") {
-		return
-	}
 	d := openDoor(t)
 	const id, value = "X-Heatsink-Request-Id", "mine"
 	var late *wire.Request

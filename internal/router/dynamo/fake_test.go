@@ -174,13 +174,13 @@ func (t *fakeTable) do(r *wire.Request, deadline time.Time) *wire.Reply {
 
 func (t *fakeTable) serve(r *wire.Request) *wire.Reply {
 	state, _ := t.partitions.Get(r.Hash)
-	if r.Kind == wire.Request_PROBE {
+	if r.Kind == wire.Request_PROBE && r.Bar == 0 {
 		recorded, _ := partition.BasisOf(state, 0).Recall(t.disk, r)
 		return &wire.Reply{Status: wire.Reply_DONE, Body: recorded.Body}
 	}
 	stored, _ := t.disk.Get(partition.Place(state.Desc.Table, r.Hash, r.Key))
 	var result partition.Outcome
-	if r.Kind == wire.Request_WRITE {
+	if r.Kind == wire.Request_WRITE || r.Bar != 0 {
 		e := partition.BasisOf(state, 0).Evaluate(t.disk, r, stored, math.MaxUint32, math.MaxInt32)
 		if result = e.Outcome; e.Command != nil {
 			batch := t.disk.NewBatch()
@@ -191,6 +191,9 @@ func (t *fakeTable) serve(r *wire.Request) *wire.Reply {
 		result = partition.Get(stored)
 	} else {
 		result, _ = partition.ReadRange(t.disk, state.Desc, r, t.pageUnits, math.MaxInt32)
+	}
+	if result.Refusal != 0 {
+		return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: result.Refusal}
 	}
 	return &wire.Reply{Status: wire.Reply_DONE, Body: result.Body, Units: result.Units, Partition: state.Desc.Id}
 }

@@ -30,6 +30,7 @@ type Operation struct {
 type Scope struct {
 	Caller *wire.AccessKey
 	Table  string
+	Origin *wire.Origin // of a change
 }
 
 // Object is a JSON object in a response.
@@ -69,11 +70,10 @@ func Handle[In any](s *Server, op Operation, answer func(context.Context, Scope,
 			if change, err = s.auditor.describe(c, op, scope, in); err != nil {
 				return err
 			}
-			origin, err := originOf(c, op.Target)
-			if err != nil {
+			if scope.Origin, err = originOf(c, op.Target); err != nil {
 				return err
 			}
-			ctx = client.WithOrigin(ctx, origin)
+			ctx = client.WithOrigin(ctx, scope.Origin)
 		}
 
 		out, err := answer(ctx, scope, in)

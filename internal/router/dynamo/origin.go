@@ -1,12 +1,17 @@
 package dynamo
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"heatsink/internal/data/item"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/wait"
 )
 
 const (
@@ -63,6 +68,56 @@ func originOf(c *call, target string) (*wire.Origin, error) {
 		origin.Contents = contents
 	}
 	return origin, err
+}
+
+// onceAt makes a change that must work with control down, unless it has been made before. So it is the table that remembers it,
+// under a hash and no key. Like a write's, that record goes with its hash through splits and merges, and leaves its date behind.
+func onceAt(ctx context.Context, table Table, hash uint64, origin *wire.Origin, change func() error) error {
+	probe := &wire.Request{Kind: wire.Request_PROBE, Hash: hash, RequestId: origin.Id, SignedMs: origin.SignedMs}
+	bySignature := origin.Contents != nil && !origin.Private // whoever captured it could alter its ID
+	if bySignature {
+		probe.RequestId = binary.AppendVarint(origin.Contents, origin.SignedMs)
+	}
+	if probe.RequestId == nil {
+		return change()
+	}
+	if table.EarlierWrites().Bars(probe) {
+		return status.Error(codes.Aborted, "the call may be a late copy of one for an earlier table of this name. This attempt had no effect; sign it anew")
+	}
+	switch known, err := insist(ctx, table, probe); {
+	case err != nil:
+		return err
+	case known.Status == wire.WriteResult_INVALID:
+		return item.Invalid(known.Message)
+	case known.Status == wire.WriteResult_MISMATCH && bySignature:
+		return status.Error(codes.Aborted, "the call has no signed request ID, and has already been made with this date, so it may be a late copy. This attempt had no effect; sign it anew")
+	case known.Status == wire.WriteResult_MISMATCH:
+		return nil
+	}
+	if err := change(); err != nil {
+		return err
+	}
+	probe.Bar = wire.Refusal_BUSY
+	_, err := insist(ctx, table, probe)
+	return err
+}
+
+// insist sends a probe until a leader has answered it. The result is empty if its ID isn't on record.
+func insist(ctx context.Context, table Table, probe *wire.Request) (*wire.WriteResult, error) {
+	deadline, _ := ctx.Deadline()
+	for replies := make(chan *wire.Reply, 1); ; {
+		table.Send(probe.CloneVT(), deadline, func(reply *wire.Reply) { replies <- reply })
+		switch reply := <-replies; reply.Status {
+		case wire.Reply_DONE:
+			result := new(wire.WriteResult)
+			return result, result.UnmarshalVT(reply.Body)
+		case wire.Reply_NO_TABLE:
+			return nil, status.Error(codes.NotFound, "the table has been deleted")
+		}
+		if !wait.For(ctx, insistencePause) {
+			return nil, status.Error(codes.Unavailable, "the partition has no leader, or no room for a record of the call")
+		}
+	}
 }
 
 func digest(parts ...[]byte) []byte {

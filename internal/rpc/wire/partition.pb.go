@@ -1374,6 +1374,7 @@ type WriteCommand struct {
 	Result        []byte `protobuf:"bytes,13,opt,name=result,proto3" json:"result,omitempty"`                                       // a WriteResult
 	SignedMs      int64  `protobuf:"varint,14,opt,name=signed_ms,json=signedMs,proto3" json:"signed_ms,omitempty"`                  // as in Request
 	SignedAheadMs uint32 `protobuf:"varint,15,opt,name=signed_ahead_ms,json=signedAheadMs,proto3" json:"signed_ahead_ms,omitempty"` // how far that was ahead of the group's clocks; the record is kept so much longer
+	Bar           bool   `protobuf:"varint,16,opt,name=bar,proto3" json:"bar,omitempty"`                                            // the record is a bar, and has no digest: see package partition
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1483,6 +1484,13 @@ func (x *WriteCommand) GetSignedAheadMs() uint32 {
 		return x.SignedAheadMs
 	}
 	return 0
+}
+
+func (x *WriteCommand) GetBar() bool {
+	if x != nil {
+		return x.Bar
+	}
+	return false
 }
 
 // A Change replaces an item. A size of zero is no item, and a date of zero is never.
@@ -2324,7 +2332,7 @@ const file_partition_proto_rawDesc = "" +
 	"\x06settle\x18\x1c \x01(\x04H\x00R\x06settle\x121\n" +
 	"\x05merge\x182 \x01(\v2\x19.heatsink.v1.MergeCommandH\x00R\x05merge\x12.\n" +
 	"\x04load\x18F \x01(\v2\x18.heatsink.v1.LoadCommandH\x00R\x04loadB\x06\n" +
-	"\x04kind\"\xcd\x02\n" +
+	"\x04kind\"\xdf\x02\n" +
 	"\fWriteCommand\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -2338,7 +2346,8 @@ const file_partition_proto_rawDesc = "" +
 	"\x05units\x18\f \x01(\rR\x05units\x12\x16\n" +
 	"\x06result\x18\r \x01(\fR\x06result\x12\x1b\n" +
 	"\tsigned_ms\x18\x0e \x01(\x03R\bsignedMs\x12&\n" +
-	"\x0fsigned_ahead_ms\x18\x0f \x01(\rR\rsignedAheadMsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\a\x10\bJ\x04\b\b\x10\t\"l\n" +
+	"\x0fsigned_ahead_ms\x18\x0f \x01(\rR\rsignedAheadMs\x12\x10\n" +
+	"\x03bar\x18\x10 \x01(\bR\x03barJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\a\x10\bJ\x04\b\b\x10\t\"l\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x19\n" +
 	"\bold_size\x18\x02 \x01(\rR\aoldSize\x12\x1d\n" +

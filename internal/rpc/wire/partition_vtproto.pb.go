@@ -487,6 +487,7 @@ func (m *WriteCommand) CloneVT() *WriteCommand {
 	r.Units = m.Units
 	r.SignedMs = m.SignedMs
 	r.SignedAheadMs = m.SignedAheadMs
+	r.Bar = m.Bar
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1564,6 +1565,9 @@ func (this *WriteCommand) EqualVT(that *WriteCommand) bool {
 		return false
 	}
 	if this.SignedAheadMs != that.SignedAheadMs {
+		return false
+	}
+	if this.Bar != that.Bar {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3115,6 +3119,18 @@ func (m *WriteCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Bar {
+		i--
+		if m.Bar {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.SignedAheadMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignedAheadMs))
 		i--
@@ -4280,6 +4296,9 @@ func (m *WriteCommand) SizeVT() (n int) {
 	}
 	if m.SignedAheadMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SignedAheadMs))
+	}
+	if m.Bar {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7615,6 +7634,26 @@ func (m *WriteCommand) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bar", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Bar = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12051,6 +12090,26 @@ func (m *WriteCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bar", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Bar = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

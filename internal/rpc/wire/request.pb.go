@@ -32,7 +32,7 @@ const (
 	Request_SCAN  Request_Kind = 3 // the body is a RangeRead from hash onward, within one partition
 	// Who leads here? No key, body, cost or effect: DONE from the leader, MISADDRESSED
 	// from anyone else, at once and with the route either way. One with a key and a request ID also asks
-	// whether the leader has a record of that ID on that item. Only then has the reply a body.
+	// whether the leader has a record of that ID on that item. Only then has the reply a body. See also bar.
 	Request_PROBE Request_Kind = 4
 )
 
@@ -386,30 +386,32 @@ func (x *ReplyBatch) GetGapNs() int64 {
 // by a split finds its new partition on the same node.
 // Admission reads everything but the body.
 type Request struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	Id                 uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // unique on its stream
-	Table              uint64                 `protobuf:"fixed64,2,opt,name=table,proto3" json:"table,omitempty"`
-	Hash               uint64                 `protobuf:"fixed64,3,opt,name=hash,proto3" json:"hash,omitempty"`
-	Kind               Request_Kind           `protobuf:"varint,4,opt,name=kind,proto3,enum=heatsink.v1.Request_Kind" json:"kind,omitempty"`
-	Key                []byte                 `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"` // the item's encoded primary key
-	Body               []byte                 `protobuf:"bytes,6,opt,name=body,proto3" json:"body,omitempty"`
-	RequestId          []byte                 `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`                              // writes only
-	SignedMs           int64                  `protobuf:"varint,45,opt,name=signed_ms,json=signedMs,proto3" json:"signed_ms,omitempty"`                               // writes only: the date of the client's signature, in Unix milliseconds; zero if there is none
-	Strong             bool                   `protobuf:"varint,8,opt,name=strong,proto3" json:"strong,omitempty"`                                                    // reads only
-	Units              uint32                 `protobuf:"varint,9,opt,name=units,proto3" json:"units,omitempty"`                                                      // the least that it can cost
-	Generation         uint64                 `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`                                           // of the router's descriptor; if it is old, the reply corrects it
-	TimeoutMs          uint32                 `protobuf:"varint,11,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`                            // how long the router will still wait
-	WaitedMs           uint32                 `protobuf:"varint,15,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`                               // how long ago it arose, if a failover, a pause or an earlier try has held it up
-	Stale              bool                   `protobuf:"varint,32,opt,name=stale,proto3" json:"stale,omitempty"`                                                     // it was caught in an outage that lasted longer than a failover
-	Retry              bool                   `protobuf:"varint,12,opt,name=retry,proto3" json:"retry,omitempty"`                                                     // an earlier attempt may have applied
-	Heat               float32                `protobuf:"fixed32,13,opt,name=heat,proto3" json:"heat,omitempty"`                                                      // what the router was last told of this key; zero if cold
-	Shed               float32                `protobuf:"fixed32,21,opt,name=shed,proto3" json:"shed,omitempty"`                                                      // how many requests like this the router refuses for each that it sends
-	LeaderUnreachable  bool                   `protobuf:"varint,14,opt,name=leader_unreachable,json=leaderUnreachable,proto3" json:"leader_unreachable,omitempty"`    // sent to a follower because the leader doesn't answer this router
-	UnreachableReplica uint64                 `protobuf:"varint,50,opt,name=unreachable_replica,json=unreachableReplica,proto3" json:"unreachable_replica,omitempty"` // which leader that is, since it may have been replaced already; zero for whoever leads
-	OnlyBadLink        bool                   `protobuf:"varint,51,opt,name=only_bad_link,json=onlyBadLink,proto3" json:"only_bad_link,omitempty"`                    // with leader_unreachable: the leader does answer, but over a bad link
-	Readers            uint32                 `protobuf:"varint,30,opt,name=readers,proto3" json:"readers,omitempty"`                                                 // the clients that a shared GET is made for; zero if it isn't shared. Units and shed are for each
-	Noticed            bool                   `protobuf:"varint,31,opt,name=noticed,proto3" json:"noticed,omitempty"`                                                 // a Notice of it has been sent, so it is no news of its key
-	Timed              bool                   `protobuf:"varint,40,opt,name=timed,proto3" json:"timed,omitempty"`                                                     // the reply is to say where the time went
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // unique on its stream
+	Table     uint64                 `protobuf:"fixed64,2,opt,name=table,proto3" json:"table,omitempty"`
+	Hash      uint64                 `protobuf:"fixed64,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	Kind      Request_Kind           `protobuf:"varint,4,opt,name=kind,proto3,enum=heatsink.v1.Request_Kind" json:"kind,omitempty"`
+	Key       []byte                 `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"` // the item's encoded primary key
+	Body      []byte                 `protobuf:"bytes,6,opt,name=body,proto3" json:"body,omitempty"`
+	RequestId []byte                 `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"` // writes and probes only
+	SignedMs  int64                  `protobuf:"varint,45,opt,name=signed_ms,json=signedMs,proto3" json:"signed_ms,omitempty"`  // likewise: the date of the client's signature, in Unix milliseconds; zero if there is none
+	// For a probe with an ID: if that has no result, log that its attempts signed up to signed_ms are to get this refusal.
+	Bar                Refusal `protobuf:"varint,46,opt,name=bar,proto3,enum=heatsink.v1.Refusal" json:"bar,omitempty"`
+	Strong             bool    `protobuf:"varint,8,opt,name=strong,proto3" json:"strong,omitempty"`                                                    // reads only
+	Units              uint32  `protobuf:"varint,9,opt,name=units,proto3" json:"units,omitempty"`                                                      // the least that it can cost
+	Generation         uint64  `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`                                           // of the router's descriptor; if it is old, the reply corrects it
+	TimeoutMs          uint32  `protobuf:"varint,11,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`                            // how long the router will still wait
+	WaitedMs           uint32  `protobuf:"varint,15,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`                               // how long ago it arose, if a failover, a pause or an earlier try has held it up
+	Stale              bool    `protobuf:"varint,32,opt,name=stale,proto3" json:"stale,omitempty"`                                                     // it was caught in an outage that lasted longer than a failover
+	Retry              bool    `protobuf:"varint,12,opt,name=retry,proto3" json:"retry,omitempty"`                                                     // an earlier attempt may have applied
+	Heat               float32 `protobuf:"fixed32,13,opt,name=heat,proto3" json:"heat,omitempty"`                                                      // what the router was last told of this key; zero if cold
+	Shed               float32 `protobuf:"fixed32,21,opt,name=shed,proto3" json:"shed,omitempty"`                                                      // how many requests like this the router refuses for each that it sends
+	LeaderUnreachable  bool    `protobuf:"varint,14,opt,name=leader_unreachable,json=leaderUnreachable,proto3" json:"leader_unreachable,omitempty"`    // sent to a follower because the leader doesn't answer this router
+	UnreachableReplica uint64  `protobuf:"varint,50,opt,name=unreachable_replica,json=unreachableReplica,proto3" json:"unreachable_replica,omitempty"` // which leader that is, since it may have been replaced already; zero for whoever leads
+	OnlyBadLink        bool    `protobuf:"varint,51,opt,name=only_bad_link,json=onlyBadLink,proto3" json:"only_bad_link,omitempty"`                    // with leader_unreachable: the leader does answer, but over a bad link
+	Readers            uint32  `protobuf:"varint,30,opt,name=readers,proto3" json:"readers,omitempty"`                                                 // the clients that a shared GET is made for; zero if it isn't shared. Units and shed are for each
+	Noticed            bool    `protobuf:"varint,31,opt,name=noticed,proto3" json:"noticed,omitempty"`                                                 // a Notice of it has been sent, so it is no news of its key
+	Timed              bool    `protobuf:"varint,40,opt,name=timed,proto3" json:"timed,omitempty"`                                                     // the reply is to say where the time went
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -498,6 +500,13 @@ func (x *Request) GetSignedMs() int64 {
 		return x.SignedMs
 	}
 	return 0
+}
+
+func (x *Request) GetBar() Refusal {
+	if x != nil {
+		return x.Bar
+	}
+	return Refusal_NOT_REFUSED
 }
 
 func (x *Request) GetStrong() bool {
@@ -919,7 +928,7 @@ const file_request_proto_rawDesc = "" +
 	"\bstamp_ns\x18\a \x01(\x03R\astampNs\x12\x1f\n" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
 	"latenessNs\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xc2\x05\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xea\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -929,7 +938,8 @@ const file_request_proto_rawDesc = "" +
 	"\x04body\x18\x06 \x01(\fR\x04body\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\a \x01(\fR\trequestId\x12\x1b\n" +
-	"\tsigned_ms\x18- \x01(\x03R\bsignedMs\x12\x16\n" +
+	"\tsigned_ms\x18- \x01(\x03R\bsignedMs\x12&\n" +
+	"\x03bar\x18. \x01(\x0e2\x14.heatsink.v1.RefusalR\x03bar\x12\x16\n" +
 	"\x06strong\x18\b \x01(\bR\x06strong\x12\x14\n" +
 	"\x05units\x18\t \x01(\rR\x05units\x12\x1e\n" +
 	"\n" +
@@ -1021,16 +1031,17 @@ var file_request_proto_depIdxs = []int32{
 	6,  // 2: heatsink.v1.ReplyBatch.replies:type_name -> heatsink.v1.Reply
 	9,  // 3: heatsink.v1.ReplyBatch.hints:type_name -> heatsink.v1.HeatHint
 	0,  // 4: heatsink.v1.Request.kind:type_name -> heatsink.v1.Request.Kind
-	1,  // 5: heatsink.v1.Reply.status:type_name -> heatsink.v1.Reply.Status
-	10, // 6: heatsink.v1.Reply.refusal:type_name -> heatsink.v1.Refusal
-	8,  // 7: heatsink.v1.Reply.routes:type_name -> heatsink.v1.Route
-	7,  // 8: heatsink.v1.Reply.timing:type_name -> heatsink.v1.Timing
-	11, // 9: heatsink.v1.Route.desc:type_name -> heatsink.v1.Descriptor
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 5: heatsink.v1.Request.bar:type_name -> heatsink.v1.Refusal
+	1,  // 6: heatsink.v1.Reply.status:type_name -> heatsink.v1.Reply.Status
+	10, // 7: heatsink.v1.Reply.refusal:type_name -> heatsink.v1.Refusal
+	8,  // 8: heatsink.v1.Reply.routes:type_name -> heatsink.v1.Route
+	7,  // 9: heatsink.v1.Reply.timing:type_name -> heatsink.v1.Timing
+	11, // 10: heatsink.v1.Route.desc:type_name -> heatsink.v1.Descriptor
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }

@@ -120,6 +120,7 @@ func (m *Request) CloneVT() *Request {
 	r.Hash = m.Hash
 	r.Kind = m.Kind
 	r.SignedMs = m.SignedMs
+	r.Bar = m.Bar
 	r.Strong = m.Strong
 	r.Units = m.Units
 	r.Generation = m.Generation
@@ -463,6 +464,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.SignedMs != that.SignedMs {
+		return false
+	}
+	if this.Bar != that.Bar {
 		return false
 	}
 	if this.UnreachableReplica != that.UnreachableReplica {
@@ -881,6 +885,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.Bar != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Bar))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.SignedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignedMs))
@@ -1448,6 +1459,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.SignedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SignedMs))
+	}
+	if m.Bar != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Bar))
 	}
 	if m.UnreachableReplica != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreachableReplica))
@@ -2522,6 +2536,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SignedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bar", wireType)
+			}
+			m.Bar = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Bar |= Refusal(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,39 @@
+package partition
+
+import (
+	"testing"
+	"time"
+
+	"heatsink/internal/data/item"
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/rpc/wire"
+)
+
+func TestARestoredTableKnowsTheRequestIDsOfItsBackup(t *testing.T) {
+	tb := newTable()
+	forgotten := increment(key).as("forgotten").signed(tb.now())
+	expect(t, tb.do(forgotten), counted(1))
+	tb.wait(2 * time.Hour)
+	older, newer := increment(key).as("older").signed(tb.now()), increment(key).as("newer")
+	expect(t, tb.do(older), counted(2))
+	tb.wait(12 * time.Minute)
+	expect(t, tb.do(newer.signed(tb.now())), counted(3))
+
+	snapshot := TakeSnapshot(tb.parts[0].disk, tb.parts[0].state, keyspace.All)
+	defer snapshot.Close()
+	var items, records item.Packed
+	snapshot.Each(func(e item.Entry, _ int) bool { items = items.Append(e); return true })
+	snapshot.EachRecord(keyspace.All.Last, func(e item.Entry) bool { records = records.Append(e); return true })
+	restored := newTable()
+	restored.elapsed, restored.parts[0].state.Settings.Restoring = tb.elapsed, true
+	load := &wire.LoadCommand{Last: keyspace.All.Last, Items: items, Records: records, Dedup: snapshot.Dedup()}
+	restored.parts[0].apply(&wire.Command{ClockMs: restored.clockMs(), Kind: &wire.Command_Load{Load: load}})
+
+	restored.wait(9 * time.Minute)
+	expect(t, restored.do(newer.signed(restored.now())), counted(3)+" again")
+	expect(t, restored.do(older), counted(2)+" again")
+	expect(t, restored.do(forgotten), string(errStale))
+	expect(t, restored.do(increment(key).as("new").signed(restored.now())), counted(4))
+	restored.wait(2 * time.Hour)
+	expect(t, restored.do(older), string(errStale))
+}

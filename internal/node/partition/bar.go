@@ -1,0 +1,64 @@
+package partition
+
+import (
+	"cmp"
+	"encoding/binary"
+
+	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/wire"
+)
+
+// A bar is a record of a request ID that has no result. It refuses the attempts under that ID that were signed up to some date,
+// so a router can say that none which is still on its way will take effect. A later attempt is served, and its result then counts instead.
+type bar struct {
+	refusal wire.Refusal // zero if there is no bar
+	untilMs int64
+}
+
+// barMark is set in the record of a bar, above the bits of its units. The record's result is then the bar.
+const barMark = 1 << 33
+
+func (b bar) encode() []byte {
+	return append(binary.BigEndian.AppendUint64(nil, uint64(b.untilMs)), byte(b.refusal))
+}
+
+func decodeBar(result []byte) bar {
+	return bar{wire.Refusal(result[8]), int64(binary.BigEndian.Uint64(result))}
+}
+
+func (b bar) stops(signedMs int64) bool { return b.refusal != 0 && signedMs <= b.untilMs }
+
+// later returns the bar that stops more.
+func (b bar) later(other bar) bar {
+	if b.stops(other.untilMs) {
+		return b
+	}
+	return other
+}
+
+// evaluateBar works out a probe that asks for a bar. The outcome has a body if the ID has, or may have had, a result.
+// A bar that is there already is logged again, since only the log shows that no other leader has recorded a result.
+func (b Basis) evaluateBar(disk store.Reader, req *wire.Request) Evaluation {
+	q := identify(req.Hash, req.Key, req.RequestId, 0)
+	first, found, old := q.recall(disk, b)
+	if found {
+		return Evaluation{Outcome: first, Effort: lookupEffort}
+	}
+	if err := cmp.Or(q.checkDate(b), b.checkSigned(req.SignedMs)); err != nil {
+		return Evaluation{Outcome: Outcome{Body: marshal(invalid(err))}, Effort: lookupEffort}
+	}
+	cmd := b.command(q, req, 0, old.later(bar{req.Bar, req.SignedMs}).encode())
+	cmd.Bar = true
+	return Evaluation{Command: cmd, Effort: lookupEffort}
+}
+
+// probe tells whether the ID has a record of any kind, or may have had one.
+func (b Basis) probe(disk store.Reader, req *wire.Request) (Outcome, bool) {
+	if _, found, old := identify(req.Hash, req.Key, req.RequestId, 0).recall(disk, b); found || old.refusal != 0 {
+		return Outcome{Body: mismatch, Replayed: true}, true
+	}
+	if err := b.checkSigned(req.SignedMs); err != nil {
+		return Outcome{Body: marshal(invalid(err))}, true
+	}
+	return Outcome{}, false
+}
