@@ -74,6 +74,9 @@ func (e *earlierWrites) add(now time.Duration, name string, writes *wire.RecentW
 		return
 	}
 	before, date := e.byName[name], e.date()
+	if writes.LatestSignedMs != 0 { // no retry is signed later than this, so a wrong date can't bar more
+		date = min(date, writes.LatestSignedMs+wire.RetrySpanMs)
+	}
 	next := &wire.EarlierWrites{
 		StampMs:       e.uptime.stamp(now),
 		Signed:        wire.JoinDates(before.GetSigned(), writes.Signed),

@@ -125,6 +125,14 @@ func TestATableIsNotActiveWhileItBarsThePresentDate(t *testing.T) {
 	w.wantBarred(false, writeAt("any", time.Minute+time.Second))
 }
 
+func TestADeletionWhileControlsClockIsFarAheadBarsOnlyTheDatesOfRetries(t *testing.T) {
+	w := writtenWorld(t, maxListedWrites)
+	w.moveDate(30 * 24 * time.Hour)
+	w.remake("players")
+	w.wantBarred(true, writeAt("lower", 10*time.Minute-time.Second))
+	w.wantBarred(false, writeAt("any", 10*time.Minute))
+}
+
 func TestOnlyABusyTablesFirstSuccessorIsHeldBack(t *testing.T) {
 	w := writtenWorld(t, maxListedWrites)
 	w.remake("players")

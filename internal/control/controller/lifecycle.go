@@ -212,7 +212,7 @@ func (l *lifecycle) delete(now time.Duration, p *partition) bool {
 	switch {
 	case p.listed:
 	case l.nodes.beyondRepair(p.route.Desc):
-		t.take(&wire.RecentWrites{TooMany: true})
+		t.take(&wire.RecentWrites{TooMany: true, LatestSignedMs: l.earlier.date()})
 		p.listed = true
 	case l.configure(now, p) && now >= p.notBefore:
 		p.listingSince = cmp.Or(p.listingSince, max(now, 1))
