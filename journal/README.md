@@ -91,18 +91,18 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 |---|---|---|
 | [D1](bug-d1-logged-split-deleted.md) | a replica that had logged a split deleted the last copy of acknowledged writes | fixed |
 | [D2](bug-d2-passing-io-error.md) | one passing I/O error threw a sound store away, and on two nodes the table with it | fixed |
-| [D3](bug-d3-a-late-change-takes-effect-again.md) | a late `DeleteTable` deleted the next table of that name, and late updates undid later ones | **partly open** |
+| [D3](bug-d3-a-late-change-takes-effect-again.md) | a late `DeleteTable` deleted the next table of that name, and late updates undid later ones | fixed |
 | [D4](bug-d4-check-passed-with-a-majority-in-one-zone.md) | `status --check` passed while one zone held a partition's majority, and an emptied node looked ready to Kubernetes | fixed |
 | [D5](bug-d5-a-corrupt-catalog-spreads.md) | one corrupt copy of the catalog replaced the good ones in a rolling reboot | fixed |
 | [D6](bug-d6-old-disk-beside-a-lost-voter.md) | after any earlier `declare-lost`, one old disk rolled a partition back for good | fixed |
 | [D7](bug-d7-a-founder-takes-the-catalog-back.md) | a founder of the catalog that was done without took it back | fixed |
-| [D8](bug-d8-clocks-jump.md) | a jump of the nodes' clocks deleted live items, or kept expired ones for ever | **partly open** |
+| [D8](bug-d8-clocks-jump.md) | a jump of the nodes' clocks deleted live items, or kept expired ones for ever | fixed |
 | [D9](bug-d9-forgetful-voters.md) | a former member's old disk vouched for a member's, and strong reads were stale | fixed |
 | [D10](bug-d10-a-late-copy-of-a-write.md) | a late copy of a write applied again, after a late retry or on a table that had taken its table's name | **partly open** |
 | [D11](bug-d11-set-aside-whole-node.md) | a node's store that had lost one empty file had its tables deleted, and a power cut could pass for damage | fixed |
 | [D11](bug-d11-the-only-copy-control.md) | control replaced the only copy of the catalog with an empty one | fixed |
 | [D12](bug-d12-not-unicode.md) | keys with half a surrogate pair, or bad UTF-8, overwrote each other | fixed |
-| [D13](bug-d13-rejected-batch.md) | a batch that was "rejected" had written items, and a retry could call a written item unprocessed | **partly open** |
+| [D13](bug-d13-rejected-batch.md) | a batch that was "rejected" had written items, and a retry could call a written item unprocessed | fixed |
 | [D14](bug-d14-a-write-without-a-signed-id.md) | a captured write whose ID wasn't signed applied once for each copy | fixed |
 | [D15](bug-d15-operator-calls-and-a-new-table.md) | operator calls said that an `ACTIVE` table had been deleted | fixed |
 | [D16](bug-d16-a-deleted-backup.md) | a deleted backup could be listed again, and a restore could start from one | fixed |
@@ -135,6 +135,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [H19](bug-h19-wait-for-a-key.md) | a large request to a starting router was answered after 5.5 s | fixed |
 | [H20](bug-h20-failure-passes-for-success.md) | a failing backup goes unseen, the systemd units can't write a backup folder, and `trust-disks` exits 0 though it may have missed nodes | **open** |
 | [H21](bug-h21-work-in-a-long-outage.md) | routers and nodes don't come to rest during a long outage | **open** |
+| [H24](bug-h24-a-right-clock-was-blamed.md) | a router whose clock was right rejected every signature while the nodes' clocks were ahead | fixed |
 
 **Security**
 

@@ -34,16 +34,28 @@ A retry that is signed over 10 minutes after its write costs an entry in the log
   (`TestARestoredTableTakesNoNewWriteForAListedOne`).
 - Every later table of a busy one's name was held for 3 s, however long after.
 
-**What is still open.** Both need the IDs of a busy table, which are millions: see the two options above.
+**A retry across the restore of a busy table** applied again, since it is signed after the deletion and no list had its ID. The cause was that a backup held a write's effect without its record.
+It now holds both, from one moment, with the dates of the IDs that the partition had forgotten ([`backup.go`](../internal/node/partition/backup.go)). A restore under the same name loads them, in any cluster, and a retry gets its first result.
+Under another name they are left out, since no retry names that table. Their files are still checked: at first they weren't, and `TestADamagedBackupIsNeverRestoredAsIfWhole` failed. The list of IDs is still refused for ten minutes, for backups of 0.2, which have no records.
 
-- After a busy table, a client whose clock is over 2 s slow is refused until it has passed the deletion (`TestABusyTablesSuccessorServesASlowClock`).
-- After a busy table's restore, a retry that is signed after the deletion applies again (`TestARetryThatIsSignedAfterABusyTablesRestoreDoesNotApplyAgain`).
+That costs a backup, and a restore, about 170 bytes of `--backup-rate` for each write of the last 26 to 52 minutes, plus any attributes that the write returned. At the default that is about 95,000 records a second for each node (calculated).
+The records are in files of their own, which 0.2 ignores. Only reasoned: keeping the restored table `CREATING` until the backup is ten minutes old would be exact too, but would hold up just the restores that are most urgent.
 
-A copy also gets in if it comes over 41 minutes late to a router whose clock has been set back to match (`TestACopySparesTheNextTableHoweverLateItComes`).
-Only reasoned: so it does if a fast clock dated it and its partition was lost or never listed its writes.
+**A copy that came over 41 minutes late**, to a router whose clock had been set back to match, got in because control then forgot the name altogether. The dates of the old table's writes now stay, as they would have in its partitions.
+Names are without number, so they share 1,024 records, of four ranges of dates each. These bar nothing that a router with a right clock accepts, unless a deleted table had taken writes that were dated in the future.
+
+**A wrong date of deletion** shut everybody out of a busy table's successor for 41 minutes. Control's date [is harder to mislead now](bug-d8-clocks-jump.md#restarts), and counts for no more than 10 minutes after the table's last write,
+since no retry is signed later (`TestADeletionWhileControlsClockIsFarAheadBarsOnlyTheDatesOfRetries`).
+
+**What is still open** is a refusal, and no wrong answer. After a busy table, a client whose clock is over 2 s slow is refused until it has passed the deletion (`TestABusyTablesSuccessorServesASlowClock`).
+Its write differs from a late copy only by its ID, so serving it takes all the old IDs, which are millions. No list of bounded size can do that. Keeping the old partitions for 41 minutes, and asking them, could. That was not tried.
+
+**What no fix can reach.** What was in a lost partition is lost: a copy of one of its writes gets in if a fast clock dated it, or if the clocks are set back and no other partition had a write of about that date.
+And a backup of 0.2 has no records, so if its table was busy, a retry across its restore applies again.
 
 **Tests.** `TestACopyOfAnAnsweredRetryNeverApplies`; on real processes `TestACapturedWriteDoesNotApplyToATableMadeAgain`, `TestALateCopyOfAWriteSparesTheRestoredTable`, `TestACapturedWriteDoesNotApplyAgainToItsRestoredTable`
-and `TestATableMadeAgainServesEveryClockAtOnce`. The fallback and the bounds are in `TestATableMadeAgainAfterABusyOneServesAtOnceAndRefusesCopies`, [`earlier_writes_test.go`](../internal/control/controller/earlier_writes_test.go) and `TestAListingHasEveryRememberedWriteOrSaysThatThereAreTooMany`.
+and `TestATableMadeAgainServesEveryClockAtOnce`. `TestARetryThatIsSignedAfterABusyTablesRestoreDoesNotApplyAgain` runs on real processes too, and `TestARestoredTableKnowsTheRequestIDsOfItsBackup` on one partition.
+For clocks that are set back: `TestACopySparesTheNextTableHoweverLateItComes` and `TestTheNextTableBarsTheDatesThatTheOldOneHadForgotten`. The fallback and the bounds are in `TestATableMadeAgainAfterABusyOneServesAtOnceAndRefusesCopies`, [`earlier_writes_test.go`](../internal/control/controller/earlier_writes_test.go) and `TestAListingHasEveryRememberedWriteOrSaysThatThereAreTooMany`.
 
 **Attacked, and held.** On real processes, 618 tables were deleted and made again amid 1,867 merges, while nodes and control processes were killed and paused. No call took 3 s, no copy applied, and clocks a minute slow or fast were served at once.
 A table with lost partitions was deleted too, and its successor refused a copy and served a new write.

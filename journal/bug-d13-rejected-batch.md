@@ -16,12 +16,15 @@ but its client could then never learn which items a hot key has held up.
 At first any replica that took itself for the leader answered that probe. One that had been deposed without knowing it then denied a write that its successor had acknowledged.
 It now confirms its lead first, as for a strong read (`TestADeposedLeaderDoesNotSayThatARequestIDHasNoRecord`).
 
-**What is left open.** The answer is true of the partition as it is asked. An earlier attempt that is still on its way, as in a paused router, may write the item afterwards. That breaks the promise that an item whose outcome
-is unknown is never called unprocessed. `TestAnItemWhoseEarlierAttemptIsOnItsWayIsNotCalledUnprocessed` shows it, and is marked as expected to fail.
-To bar that attempt, the leader would have to log something for each refused item, which is the work that a refusal is there to spare. That was not tried.
-So the reference still says to send unprocessed items under the same ID, which is safe in every case. SDKs' own retries are not affected.
+**An earlier attempt that was still on its way**, as in a paused router, could write the item after that answer (`TestAnItemWhoseEarlierAttemptIsOnItsWayIsNotCalledUnprocessed`).
+So the probe now goes through the item's queue and the log, and leaves a [bar](../internal/node/partition/bar.go) under the ID: attempts that were signed up to this one's date get the same refusal.
+A bar is a record like any other, so it outlives leaders, splits and merges, and leaves its date behind. An attempt that is signed later is served, so a client can still send the item again under the same ID.
 
-**Cost.** For such a call, one more round trip to the leader and one from there to a follower, and a search for the ID for each refused item, which no budget pays for. A batch must have had an item admitted to cause any.
+A bar can't be narrower than that. An attempt that was held up, and one that is sent again within the same second, are the same bytes. Nor can it be wider: an earlier attempt with a *later* date, from a client whose clock
+has been set back, looks just like one that is sent again, and that must be served.
+
+**Cost.** For such a call, one more round trip to the leader, and a small entry in the log for each refused item, which no budget pays for. A batch must have had an item admitted to cause any,
+and a leader logs at most 256 a second: beyond that the call is unknown. An unprocessed item that is sent again under the same ID is refused for the rest of that second.
 If one of its partitions is unreachable, such a call is now unknown, where it used to list that partition's items as unprocessed.
 
-**Tests.** `TestABatchThatIsRejectedHasWrittenNothing`, `TestAnItemThatAnEarlierAttemptWroteIsNeverCalledUnprocessed` and `TestAProbeTellsWhetherARequestIDIsOnRecord`.
+**Tests.** `TestABatchThatIsRejectedHasWrittenNothing`, `TestAnItemThatAnEarlierAttemptWroteIsNeverCalledUnprocessed`, `TestABarStopsEarlierAttemptsAndNoOthers`, `TestABarOutlivesItsLeaderAndADeposedOneSetsNone` and `TestALeaderLogsOnlySoManyBarsASecond`.

@@ -24,8 +24,11 @@ Holding each answer until the client's second is over would keep all honest sign
 `BenchmarkControlAtScale` created 30,000 tables at 640 a second, and at 672 before (one run each, on four cores of a busy machine).
 A client with no signed ID whose clock is behind another's is refused, for that long, if it makes the very call that the other has just made.
 
-**What it doesn't cover.** `SplitPartition` works with control down, so it has no ID: a late copy can split a partition again (`TestALateCopyOfASplitUndoesNoMerge`, which is expected to fail). Nor has `RebuildMap`, which only repeats a survey. Neither changes an item.
-Without any ID, a retry that is signed anew can't be told from a second call.
+**`SplitPartition`** works with control down, so at first a late copy split again what had since been merged (`TestALateCopyOfASplitUndoesNoMerge`). Now the table remembers the call, as it does a write:
+the router asks the leader at that hash whether the ID is on record, splits, and logs [a record](bug-d13-rejected-batch.md) before it answers. That costs a split two more round trips, and one entry in the log.
+A split whose router dies before that entry was never answered, and a copy of it counts as its retry. A router that is paused between its question and its split can still split, but only within the 15 s that a call lasts (reasoned).
+
+**What it doesn't cover.** A late `RebuildMap` asks the leaders again, and takes what they say *then*, so it has nothing to undo. Without any ID, a retry that is signed anew can't be told from a second call.
 
 **Tests.** `TestALateCopyOfDeleteTableSparesTheNextTable`, `TestADeleteTableThatAPausedRouterHeldSparesTheNextTableOfThatName`, `TestALateCopyOfAChangeUndoesNoLaterOne`, `TestAFirstAttemptWithoutAnIDSparesTheNextTable`
 and `TestALateCopyOfAMergeUndoesNoSplit`, on real processes. `TestHonestChangesWithOneSignatureAreAllMade` guards against a wrong fix. The rules and the bounds are in [`decisions_test.go`](../internal/control/controller/decisions_test.go).
@@ -35,5 +38,7 @@ and `TestALateCopyOfAMergeUndoesNoSplit`, on real processes. `TestHonestChangesW
 **A bug that the fix caused.** At first every outcome was remembered as final but two that clients retry. `TestABackupOutlivesFaultsAndItsCluster` then failed once:
 its caller gave up on a slow `MergePartitions`, control remembered "context canceled", and every retry was told that. Now only success and the four kinds of rejection are final
 (`TestAnAttemptThatWasCutShortDecidesNothing`).
-So a call that was refused for a limit is not remembered, and a late copy of it can still take effect, once. A merge whose caller gave up, and never tried again, may also end unremembered:
-a late copy of that could undo a later split, which changes no item (reasoned).
+So a call that was refused for a limit is not remembered, and a late copy of it can still take effect, once, as can that of a write that was refused. It can't be otherwise: one of the limits is the room to remember it in.
+
+A merge whose caller gave up could also happen and never be decided, and a late copy of it would then undo a later split (reasoned). Control now remembers each attempt's date before its first step, and lets only a later one carry on
+(`TestACopyOfAnAttemptThatWasCutShortTakesNoStep`). That costs one more decision for each attempt, and a retry that is signed within the same second is refused once.

@@ -25,8 +25,10 @@ Pledges are on the disks, so `trust-disks` with an old or empty disk among the m
 
 **Attacked afterwards.** One hole was found. Two processes founded twice without the third; then one was switched off and the other's disk was replaced. `trust-disks`, run as advised, made a founding with a lower number,
 and when the first process returned in a power cut its log won: a table that was acknowledged after `trust-disks` was lost. Now a number is also no lower than the founder's time, in tenths of a second
-(`TestAFoundingThatNobodyRemembersNeverOutranksLaterChanges`). That leaves the same story with a clock that is behind by more than the time between the two foundings. By reasoning, nothing can close that:
-those who are up know nothing else of the forgotten founding. The log that loses is then kept, as `overruled-*`, unless the two numbers happen to be equal.
+(`TestAFoundingThatNobodyRemembersNeverOutranksLaterChanges`). That leaves the same story with a clock that is behind by more than the time between the two foundings. Nothing can close that.
+Those who are up know nothing else of the forgotten founding, so they can't outbid it. And when it returns, the disks hold two logs of a lower founding and one of a higher. They hold just the same if the higher one came last,
+took changes, and then had one of its two disks replaced by an old copy. There the higher must win, so it wins in both. The log that loses is kept, as `overruled-*`, unless the two numbers happen to be equal
+(`TestChangesThatLoseToAForgottenFoundingAreKept`).
 
 Random overlapping kills, pauses, reboots, power cuts, wipes, old copies, flips and `trust-disks`, on three and on five processes, lost no table and undid no revocation, and one command ended each wait of a majority.
 Fresh clusters whose processes started in any order and froze at random were ready within 2 s of the last freeze. Catalogs written by a real 0.2 opened after a stop, a kill and a power cut.

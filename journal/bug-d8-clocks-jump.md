@@ -35,7 +35,7 @@ Control's history of refusals drops minutes that seem 25 to 50 hours old, so a j
 ## The cost
 
 - Nothing expires for about 4 s after a cluster starts. Nothing expires in a group whose nodes have mostly restarted while control, every router or half of the nodes are down.
-- If all clocks started behind and are stepped forward, or all machines sleep, that looks just like a bad time server. Items expire late by the step until the nodes and routers are restarted. Nodes log this, if it is over a minute.
+- If all clocks started behind and are stepped forward, or all machines sleep, that looks just like a bad time server. Items expire late by the step until the whole cluster is stopped and started. Nodes log this, if it is over a minute.
 - Items are as late as most routers' clocks are slow.
 - Pings, reports and routers' calls to control carry one more date.
 
@@ -50,21 +50,29 @@ Control's history of refusals drops minutes that seem 25 to 50 hours old, so a j
 
 The bar on forgotten catalog calls holds (reasoned): a date that is ahead widens it only to signatures that have long expired.
 
-## Still open
+## Restarts
 
-- Items expire early if most nodes and most routers have all *started* with the same wrong time, or if one role starts with it and the other jumps to it before the two have ever agreed.
-  After a cold start nothing could tell that from an outage of that length. A rolling restart could be told, but it is also how an operator says that a new time is right. `TestNothingExpiresEarlyIfAllRestartWhileTheirClocksAreAhead` shows it.
-- A control process that is elected while the nodes' clocks are wrong, or whose clock jumps with theirs, still takes their date for a deletion's. `TestControlThatIsElectedWhileTheNodesAreAheadKeepsItsDate` shows it.
+The first fix left two holes. A process that restarted forgot the time before the jump, so a rolling restart under wrong clocks deleted items early. And a control process that was elected while the nodes were ahead took their date.
+
+Once nodes and routers have agreed on the date, every process now remembers it, carries it forward on its monotonic clock, and tells control. Control takes what most of those that remember say, and hands it to those that have restarted.
+The date that expires items is never later than that, so one process that lives through the trouble is enough. A clock that shows that date is not blamed for differing from the nodes', which mends control's date and [a router's](bug-h24-a-right-clock-was-blamed.md).
+
+The votes may move the remembered date on by less than 5 s at a time. It is made of messages that took time to arrive, and would otherwise stay late for good by the slowest start that the cluster ever had.
+
+**The cost.** A rolling restart was how an operator said that a new time is right, and a test required that. Nothing tells it from a rolling restart under a wrong time, and an item may be late but never early.
+So it now takes a stop of all processes at once (`TestClocksThatAllStartedBehindAreBelievedOnceAllHaveStoppedTogether`). Reports and routers' calls carry one more date.
+
+## What no fix can reach
+
+Take two clusters whose machines are all switched off at noon. One is switched on a minute later with its clocks a month ahead, and the other a month later with its clocks right. Their disks, clocks and messages are the same,
+so they do the same. Either the first deletes early, or the second is a month late, and so is every cluster by the sum of all its outages. We believe the clocks after a stop of everything.
+
+If only the processes stop and the machines stay up, the kernel's monotonic clock could tell the two apart. We don't ask it (reasoned): an operator would then have to reboot every machine at once to say that a corrected time is right.
+A step of under 5 s, followed by restarts, is also believed, since it looks like a delayed message.
 
 ## The tests
 
 `TestAJumpOfTheNodesClocksDeletesNoItem`, `TestAnItemStillExpiresAfterTheNodesClocksHaveJumped` and `TestNodesThatRestartWithWrongClocksDeleteOnlyWhatIsDue` run on real processes.
 `TestNoJumpMakesTheDateEarlyOrLeavesItLate` tries eleven orders of jumps and restarts, each with four sizes, on a fake clock.
-
-## A router whose own clock had just been put right
-
-The check of the promises found this on real processes, in the release before these fixes too. A router's clock jumped 30 days ahead and came back, and two seconds later every node's clock jumped as far.
-That router rejected 114 sound signatures. It had not heard from control between the two changes, so it still blamed itself, and went by the nodes alone.
-
-A clock that was wrong is now cleared if it agrees with what the cluster *last* said, carried forward: it is then the cluster that has moved. That costs nothing.
-`TestAClockThatHasJustBeenPutRightIsKeptThoughTheClusterJumps` shows it.
+For restarts: `TestNothingExpiresEarlyIfAllRestartWhileTheirClocksAreAhead`, `TestOneSurvivorKeepsTheDateFromBeingEarly`, `TestControlThatIsElectedWhileTheNodesAreAheadKeepsItsDate`,
+and on real processes `TestARollingRestartWithWrongClocksDeletesOnlyWhatIsDue`.

@@ -3,12 +3,15 @@ package control_test
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"heatsink/internal/cli/cluster"
+	"heatsink/internal/lab/clustertest"
+	"heatsink/internal/lab/trap"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -179,5 +182,47 @@ func TestAFoundingThatNobodyRemembersNeverOutranksLaterChanges(t *testing.T) {
 	for _, m := range r.controls {
 		r.must(m.Start())
 	}
+	r.wantAllTables()
+}
+
+// The same, but the last founder's clock is a day behind. The disks are then just as if the forgotten founding had come last, and one
+// of them were an old copy, so no rule can prefer the later changes. They are set aside, though, and an operator can go back to them.
+func TestChangesThatLoseToAForgottenFoundingAreKept(t *testing.T) {
+	if err := trap.Supported(); err != nil {
+		t.Skip(err)
+	}
+	t.Parallel()
+	binary, clocks := filepath.Join(t.TempDir(), "heatsink"), new(trap.Trap)
+	if err := trap.WithoutVDSO(clustertest.Binary(t), binary); err != nil {
+		t.Fatal(err)
+	}
+	r := start(t, cluster.Config{Controls: 3, Binary: binary, Customize: func(m *cluster.Member) error {
+		m.Prepare = append(m.Prepare, clocks.Set)
+		return nil
+	}})
+	r.create()
+	r.wantAllTables()
+	time.Sleep(brief / 4) // so that all three have it
+	away, emptied, late := r.controls[0], r.controls[1], r.controls[2]
+	for range 2 {
+		r.cutPower(r.controls...)
+		r.must(errors.Join(away.Start(), emptied.Start()))
+		r.followAdvice(away)
+		r.awaitReady(away, emptied)
+	}
+	r.cutPower(r.controls...)
+	clocks.SetClock(-24 * time.Hour)
+	r.must(errors.Join(emptied.Wipe(), emptied.Start(), late.Start()))
+	r.followAdvice(late)
+	r.create()
+
+	r.cutPower(r.controls...)
+	clocks.SetClock(0)
+	r.extendPatience(0)
+	for _, m := range r.controls {
+		r.must(m.Start())
+	}
+	r.awaitReady(r.controls...)
+	r.goBackTo(r.setAside(late, "overruled-*"))
 	r.wantAllTables()
 }

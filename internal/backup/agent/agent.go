@@ -174,8 +174,11 @@ func (a *Agent) Load(ctx context.Context, req *wire.LoadRequest) (*wire.LoadResu
 		a.Loaded.Add(uint64(bytes))
 		return nil
 	})
-	if err != nil || segment.GetDedup() == nil {
-		return result, err
+	if err != nil {
+		return nil, err
+	}
+	if segment.GetDedup() == nil { // the records aren't wanted, but a damaged backup must not pass for whole
+		return result, a.read(ctx, from, req, segment.GetRecordFiles(), func(keyspace.Range, item.Packed) error { return nil })
 	}
 	loadRecords := func(hashes keyspace.Range, records item.Packed) error {
 		return a.node.Load(ctx, req.Table, &wire.LoadCommand{First: hashes.First, Last: hashes.Last, Records: records, Dedup: segment.Dedup})

@@ -82,9 +82,9 @@ func (m *Manager) load(ctx context.Context, job *wire.BackupJob) error {
 	var loaded atomic.Int64
 	err = m.cover(ctx, job, job.Id, func(ctx context.Context, agent wire.BackupAgentClient, hashes keyspace.Range) (uint64, error) {
 		whole := manifest.Segments[sort.Search(len(manifest.Segments), func(i int) bool { return manifest.Segments[i].Last >= hashes.First })]
-		part := &wire.BackupSegment{First: hashes.First, Last: min(hashes.Last, whole.Last), Files: whole.Files}
+		part := &wire.BackupSegment{First: hashes.First, Last: min(hashes.Last, whole.Last), Files: whole.Files, RecordFiles: whole.RecordFiles}
 		if job.KeepsName {
-			part.RecordFiles, part.Dedup = whole.RecordFiles, whole.Dedup
+			part.Dedup = whole.Dedup
 		}
 		result, err := agent.Load(ctx, &wire.LoadRequest{Url: m.store.url, Backup: job.Backup.Id, Table: job.Id, Segment: part})
 		loaded.Add(result.GetItems())

@@ -100,7 +100,9 @@ func declareSources() error {
 // The test fails if a member has exited by itself, and a failed test shows the end of every log.
 func Start(t testing.TB, cfg cluster.Config) *cluster.Cluster {
 	t.Helper()
-	cfg.Binary = Binary(t)
+	if cfg.Binary == "" {
+		cfg.Binary = Binary(t)
+	}
 	if cfg.Dir == "" {
 		cfg.Dir = t.TempDir()
 	}
