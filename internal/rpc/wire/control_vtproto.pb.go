@@ -343,6 +343,20 @@ func (m *EarlierWrites) CloneVT() *EarlierWrites {
 		copy(tmpContainer, rhs)
 		r.Fingerprints = tmpContainer
 	}
+	if rhs := m.Signed; rhs != nil {
+		tmpContainer := make([]*DateRange, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Signed = tmpContainer
+	}
+	if rhs := m.Forgotten; rhs != nil {
+		tmpContainer := make([]*DateRange, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Forgotten = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -386,6 +400,7 @@ func (m *WatchRequest) CloneVT() *WatchRequest {
 	r.WantsTime = m.WantsTime
 	r.Voter = m.Voter
 	r.SteadyMs = m.SteadyMs
+	r.RememberedMs = m.RememberedMs
 	r.NodesDigest = m.NodesDigest
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -409,6 +424,7 @@ func (m *Changes) CloneVT() *Changes {
 	r.ClusterMs = m.ClusterMs
 	r.NodesDigest = m.NodesDigest
 	r.NodesReachedMs = m.NodesReachedMs
+	r.AgreedMs = m.AgreedMs
 	if rhs := m.Tables; rhs != nil {
 		tmpContainer := make([]*TableChange, len(rhs))
 		for k, v := range rhs {
@@ -1314,6 +1330,40 @@ func (this *EarlierWrites) EqualVT(that *EarlierWrites) bool {
 	if this.StampMs != that.StampMs {
 		return false
 	}
+	if len(this.Signed) != len(that.Signed) {
+		return false
+	}
+	for i, vx := range this.Signed {
+		vy := that.Signed[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &DateRange{}
+			}
+			if q == nil {
+				q = &DateRange{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.Forgotten) != len(that.Forgotten) {
+		return false
+	}
+	for i, vx := range this.Forgotten {
+		vy := that.Forgotten[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &DateRange{}
+			}
+			if q == nil {
+				q = &DateRange{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1378,6 +1428,9 @@ func (this *WatchRequest) EqualVT(that *WatchRequest) bool {
 	if this.NodesDigest != that.NodesDigest {
 		return false
 	}
+	if this.RememberedMs != that.RememberedMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1436,6 +1489,9 @@ func (this *Changes) EqualVT(that *Changes) bool {
 		}
 	}
 	if this.NodesDigest != that.NodesDigest {
+		return false
+	}
+	if this.AgreedMs != that.AgreedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2988,6 +3044,30 @@ func (m *EarlierWrites) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Forgotten) > 0 {
+		for iNdEx := len(m.Forgotten) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Forgotten[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
+	if len(m.Signed) > 0 {
+		for iNdEx := len(m.Signed) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Signed[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if m.StampMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StampMs))
 		i--
@@ -3090,6 +3170,13 @@ func (m *WatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RememberedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RememberedMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.NodesDigest != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NodesDigest))
@@ -3160,6 +3247,13 @@ func (m *Changes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AgreedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgreedMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.NodesDigest != 0 {
 		i -= 8
@@ -4851,6 +4945,18 @@ func (m *EarlierWrites) SizeVT() (n int) {
 	if m.StampMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StampMs))
 	}
+	if len(m.Signed) > 0 {
+		for _, e := range m.Signed {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Forgotten) > 0 {
+		for _, e := range m.Forgotten {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4892,6 +4998,9 @@ func (m *WatchRequest) SizeVT() (n int) {
 	if m.NodesDigest != 0 {
 		n += 10
 	}
+	if m.RememberedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RememberedMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4932,6 +5041,9 @@ func (m *Changes) SizeVT() (n int) {
 	}
 	if m.NodesDigest != 0 {
 		n += 10
+	}
+	if m.AgreedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AgreedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7929,6 +8041,74 @@ func (m *EarlierWrites) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Signed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Signed = append(m.Signed, &DateRange{})
+			if err := m.Signed[len(m.Signed)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forgotten", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Forgotten = append(m.Forgotten, &DateRange{})
+			if err := m.Forgotten[len(m.Forgotten)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8143,6 +8323,25 @@ func (m *WatchRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NodesDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RememberedMs", wireType)
+			}
+			m.RememberedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RememberedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8383,6 +8582,25 @@ func (m *Changes) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NodesDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgreedMs", wireType)
+			}
+			m.AgreedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgreedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

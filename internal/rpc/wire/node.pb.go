@@ -1700,6 +1700,8 @@ type RecentWrites struct {
 	Fast           []uint64               `protobuf:"fixed64,7,rep,packed,name=fast,proto3" json:"fast,omitempty"`              // those that were dated over FastMs ahead, which are listed even if the rest are too many
 	TooManyFast    bool                   `protobuf:"varint,8,opt,name=too_many_fast,json=tooManyFast,proto3" json:"too_many_fast,omitempty"`
 	LatestOtherMs  int64                  `protobuf:"varint,9,opt,name=latest_other_ms,json=latestOtherMs,proto3" json:"latest_other_ms,omitempty"` // the latest date among the rest
+	Signed         []*DateRange           `protobuf:"bytes,10,rep,name=signed,proto3" json:"signed,omitempty"`                                      // when they were signed
+	Forgotten      []*DateRange           `protobuf:"bytes,11,rep,name=forgotten,proto3" json:"forgotten,omitempty"`                                // and when those were that it has forgotten
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1795,6 +1797,20 @@ func (x *RecentWrites) GetLatestOtherMs() int64 {
 		return x.LatestOtherMs
 	}
 	return 0
+}
+
+func (x *RecentWrites) GetSigned() []*DateRange {
+	if x != nil {
+		return x.Signed
+	}
+	return nil
+}
+
+func (x *RecentWrites) GetForgotten() []*DateRange {
+	if x != nil {
+		return x.Forgotten
+	}
+	return nil
 }
 
 // PartitionStatus is a replica's view of its partition. Health and load come only from leaders.
@@ -1948,6 +1964,7 @@ type NodeReport struct {
 	Slow              bool                   `protobuf:"varint,10,opt,name=slow,proto3" json:"slow,omitempty"`                                                        // it is much later than its peers, and leaves leading to them
 	WallMs            int64                  `protobuf:"varint,15,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`                                      // by the machine's own clock, uncorrected
 	SteadyMs          int64                  `protobuf:"varint,40,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`                                // the same, ignoring jumps: see clock.Steady
+	RememberedMs      int64                  `protobuf:"varint,45,opt,name=remembered_ms,json=rememberedMs,proto3" json:"remembered_ms,omitempty"`                    // see clock.Memory
 	QueueingNs        int64                  `protobuf:"varint,12,opt,name=queueing_ns,json=queueingNs,proto3" json:"queueing_ns,omitempty"`                          // how long cold requests wait to be taken up; zero unless there are a great many
 	Version           string                 `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
 	AsksIfReplicated  bool                   `protobuf:"varint,91,opt,name=asks_if_replicated,json=asksIfReplicated,proto3" json:"asks_if_replicated,omitempty"` // it is ready, and has not yet been told so in this run
@@ -2083,6 +2100,13 @@ func (x *NodeReport) GetSteadyMs() int64 {
 	return 0
 }
 
+func (x *NodeReport) GetRememberedMs() int64 {
+	if x != nil {
+		return x.RememberedMs
+	}
+	return 0
+}
+
 func (x *NodeReport) GetQueueingNs() int64 {
 	if x != nil {
 		return x.QueueingNs
@@ -2114,6 +2138,7 @@ type NodeReportAck struct {
 	ClusterMs        int64                  `protobuf:"varint,15,opt,name=cluster_ms,json=clusterMs,proto3" json:"cluster_ms,omitempty"`                        // the time that most nodes agree on, or zero
 	NodesReachedMs   int64                  `protobuf:"varint,40,opt,name=nodes_reached_ms,json=nodesReachedMs,proto3" json:"nodes_reached_ms,omitempty"`       // the steady date that most nodes have reached, or zero
 	RoutersReachedMs int64                  `protobuf:"varint,41,opt,name=routers_reached_ms,json=routersReachedMs,proto3" json:"routers_reached_ms,omitempty"` // likewise
+	AgreedMs         int64                  `protobuf:"varint,45,opt,name=agreed_ms,json=agreedMs,proto3" json:"agreed_ms,omitempty"`                           // see clock.Tally.Agreed
 	Ops              []*AdminOp             `protobuf:"bytes,3,rep,name=ops,proto3" json:"ops,omitempty"`                                                       // that could wait for this report, and need no answer
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -2201,6 +2226,13 @@ func (x *NodeReportAck) GetNodesReachedMs() int64 {
 func (x *NodeReportAck) GetRoutersReachedMs() int64 {
 	if x != nil {
 		return x.RoutersReachedMs
+	}
+	return 0
+}
+
+func (x *NodeReportAck) GetAgreedMs() int64 {
+	if x != nil {
+		return x.AgreedMs
 	}
 	return 0
 }
@@ -2357,7 +2389,7 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\x06FAILED\x10\x00\x12\x06\n" +
 	"\x02OK\x10\x01\x12\x10\n" +
-	"\fMISADDRESSED\x10\x02\"\x9c\x02\n" +
+	"\fMISADDRESSED\x10\x02\"\x82\x03\n" +
 	"\fRecentWrites\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\"\n" +
@@ -2367,7 +2399,10 @@ const file_node_proto_rawDesc = "" +
 	"\bahead_ms\x18\x06 \x01(\rR\aaheadMs\x12\x12\n" +
 	"\x04fast\x18\a \x03(\x06R\x04fast\x12\"\n" +
 	"\rtoo_many_fast\x18\b \x01(\bR\vtooManyFast\x12&\n" +
-	"\x0flatest_other_ms\x18\t \x01(\x03R\rlatestOtherMs\"\x86\x03\n" +
+	"\x0flatest_other_ms\x18\t \x01(\x03R\rlatestOtherMs\x12.\n" +
+	"\x06signed\x18\n" +
+	" \x03(\v2\x16.heatsink.v1.DateRangeR\x06signed\x124\n" +
+	"\tforgotten\x18\v \x03(\v2\x16.heatsink.v1.DateRangeR\tforgotten\"\x86\x03\n" +
 	"\x0fPartitionStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.heatsink.v1.RouteR\x05route\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -2384,7 +2419,7 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"recovering\x18\x15 \x01(\bR\n" +
 	"recovering\x12#\n" +
-	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\"\xc8\x05\n" +
+	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\"\xed\x05\n" +
 	"\n" +
 	"NodeReport\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +
@@ -2405,14 +2440,15 @@ const file_node_proto_rawDesc = "" +
 	"\x04slow\x18\n" +
 	" \x01(\bR\x04slow\x12\x17\n" +
 	"\awall_ms\x18\x0f \x01(\x03R\x06wallMs\x12\x1b\n" +
-	"\tsteady_ms\x18( \x01(\x03R\bsteadyMs\x12\x1f\n" +
+	"\tsteady_ms\x18( \x01(\x03R\bsteadyMs\x12#\n" +
+	"\rremembered_ms\x18- \x01(\x03R\frememberedMs\x12\x1f\n" +
 	"\vqueueing_ns\x18\f \x01(\x03R\n" +
 	"queueingNs\x12\x18\n" +
 	"\aversion\x18Z \x01(\tR\aversion\x12,\n" +
 	"\x12asks_if_replicated\x18[ \x01(\bR\x10asksIfReplicated\x1a>\n" +
 	"\x10DirectoriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe4\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x81\x03\n" +
 	"\rNodeReportAck\x12(\n" +
 	"\x10refills_to_begin\x18\\ \x01(\bR\x0erefillsToBegin\x12\x1e\n" +
 	"\n" +
@@ -2425,7 +2461,8 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"cluster_ms\x18\x0f \x01(\x03R\tclusterMs\x12(\n" +
 	"\x10nodes_reached_ms\x18( \x01(\x03R\x0enodesReachedMs\x12,\n" +
-	"\x12routers_reached_ms\x18) \x01(\x03R\x10routersReachedMs\x12&\n" +
+	"\x12routers_reached_ms\x18) \x01(\x03R\x10routersReachedMs\x12\x1b\n" +
+	"\tagreed_ms\x18- \x01(\x03R\bagreedMs\x12&\n" +
 	"\x03ops\x18\x03 \x03(\v2\x14.heatsink.v1.AdminOpR\x03ops2F\n" +
 	"\x04Node\x12>\n" +
 	"\x05Admin\x12\x19.heatsink.v1.AdminRequest\x1a\x1a.heatsink.v1.AdminResponseB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
@@ -2478,7 +2515,8 @@ var file_node_proto_goTypes = []any{
 	(*Settings)(nil),         // 30: heatsink.v1.Settings
 	(*HeatQuestion)(nil),     // 31: heatsink.v1.HeatQuestion
 	(*HeatReport)(nil),       // 32: heatsink.v1.HeatReport
-	(*Route)(nil),            // 33: heatsink.v1.Route
+	(*DateRange)(nil),        // 33: heatsink.v1.DateRange
+	(*Route)(nil),            // 34: heatsink.v1.Route
 }
 var file_node_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
@@ -2519,20 +2557,22 @@ var file_node_proto_depIdxs = []int32{
 	20, // 35: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
 	32, // 36: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
 	19, // 37: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	33, // 38: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	1,  // 39: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	20, // 40: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	20, // 41: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	23, // 42: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	27, // 43: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	13, // 44: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	11, // 45: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	12, // 46: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	46, // [46:47] is the sub-list for method output_type
-	45, // [45:46] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	33, // 38: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	33, // 39: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	34, // 40: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	1,  // 41: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	20, // 42: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	20, // 43: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	23, // 44: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	27, // 45: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	13, // 46: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	11, // 47: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	12, // 48: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	48, // [48:49] is the sub-list for method output_type
+	47, // [47:48] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }

@@ -629,6 +629,20 @@ func (m *RecentWrites) CloneVT() *RecentWrites {
 		copy(tmpContainer, rhs)
 		r.Fast = tmpContainer
 	}
+	if rhs := m.Signed; rhs != nil {
+		tmpContainer := make([]*DateRange, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Signed = tmpContainer
+	}
+	if rhs := m.Forgotten; rhs != nil {
+		tmpContainer := make([]*DateRange, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Forgotten = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -683,6 +697,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.Slow = m.Slow
 	r.WallMs = m.WallMs
 	r.SteadyMs = m.SteadyMs
+	r.RememberedMs = m.RememberedMs
 	r.QueueingNs = m.QueueingNs
 	r.Version = m.Version
 	r.AsksIfReplicated = m.AsksIfReplicated
@@ -737,6 +752,7 @@ func (m *NodeReportAck) CloneVT() *NodeReportAck {
 	r.ClusterMs = m.ClusterMs
 	r.NodesReachedMs = m.NodesReachedMs
 	r.RoutersReachedMs = m.RoutersReachedMs
+	r.AgreedMs = m.AgreedMs
 	if rhs := m.LostStores; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1877,6 +1893,40 @@ func (this *RecentWrites) EqualVT(that *RecentWrites) bool {
 	if this.LatestOtherMs != that.LatestOtherMs {
 		return false
 	}
+	if len(this.Signed) != len(that.Signed) {
+		return false
+	}
+	for i, vx := range this.Signed {
+		vy := that.Signed[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &DateRange{}
+			}
+			if q == nil {
+				q = &DateRange{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.Forgotten) != len(that.Forgotten) {
+		return false
+	}
+	for i, vx := range this.Forgotten {
+		vy := that.Forgotten[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &DateRange{}
+			}
+			if q == nil {
+				q = &DateRange{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2021,6 +2071,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 	if this.SteadyMs != that.SteadyMs {
 		return false
 	}
+	if this.RememberedMs != that.RememberedMs {
+		return false
+	}
 	if len(this.Tombstones) != len(that.Tombstones) {
 		return false
 	}
@@ -2099,6 +2152,9 @@ func (this *NodeReportAck) EqualVT(that *NodeReportAck) bool {
 		return false
 	}
 	if this.RoutersReachedMs != that.RoutersReachedMs {
+		return false
+	}
+	if this.AgreedMs != that.AgreedMs {
 		return false
 	}
 	if this.SetAsideUnneeded != that.SetAsideUnneeded {
@@ -3713,6 +3769,30 @@ func (m *RecentWrites) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Forgotten) > 0 {
+		for iNdEx := len(m.Forgotten) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Forgotten[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5a
+		}
+	}
+	if len(m.Signed) > 0 {
+		for iNdEx := len(m.Signed) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Signed[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
 	if m.LatestOtherMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestOtherMs))
 		i--
@@ -3990,6 +4070,13 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x92
 		}
 	}
+	if m.RememberedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RememberedMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.SteadyMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SteadyMs))
 		i--
@@ -4177,6 +4264,13 @@ func (m *NodeReportAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb8
+	}
+	if m.AgreedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgreedMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.RoutersReachedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoutersReachedMs))
@@ -4941,6 +5035,18 @@ func (m *RecentWrites) SizeVT() (n int) {
 	if m.LatestOtherMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestOtherMs))
 	}
+	if len(m.Signed) > 0 {
+		for _, e := range m.Signed {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Forgotten) > 0 {
+		for _, e := range m.Forgotten {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5052,6 +5158,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.SteadyMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SteadyMs))
 	}
+	if m.RememberedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RememberedMs))
+	}
 	if len(m.Tombstones) > 0 {
 		for _, e := range m.Tombstones {
 			l = e.SizeVT()
@@ -5098,6 +5207,9 @@ func (m *NodeReportAck) SizeVT() (n int) {
 	}
 	if m.RoutersReachedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RoutersReachedMs))
+	}
+	if m.AgreedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AgreedMs))
 	}
 	if m.SetAsideUnneeded {
 		n += 3
@@ -8760,6 +8872,74 @@ func (m *RecentWrites) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Signed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Signed = append(m.Signed, &DateRange{})
+			if err := m.Signed[len(m.Signed)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forgotten", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Forgotten = append(m.Forgotten, &DateRange{})
+			if err := m.Forgotten[len(m.Forgotten)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9512,6 +9692,25 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RememberedMs", wireType)
+			}
+			m.RememberedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RememberedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Tombstones", wireType)
@@ -9828,6 +10027,25 @@ func (m *NodeReportAck) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RoutersReachedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgreedMs", wireType)
+			}
+			m.AgreedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgreedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
