@@ -1,6 +1,6 @@
 # H8: one disk below its reserve and one crash left no reads and no repair
 
-**This is mended in part.** It is still open where the full disk has no room for what it missed.
+**This is mended in part.** Where the full disk has no room for what it missed, the items that were written last still can't be read.
 
 **How it showed.** One node's disk was full, and later another node died. Its partitions refused every read, and couldn't be repaired, until it returned. With five roomy nodes beside the full one, control moved nothing off it.
 
@@ -25,11 +25,38 @@ For an hour, or until another control process is elected, such a node now gets n
 Giving it nothing was tried first, and left it empty beside four full nodes. In a cluster that is nearly full, relieving one disk can still fill others.
 `TestADiskThatIsTooSmallForItsShareIsNotFilledAgainAndAgain` and `TestTheNodesOfANearlyFullClusterStopPassingReplicasRound`.
 
+## Reads without a commit
+
+**How it showed.** With 30 MiB free and 64 missed, nothing could bring the follower up to date, and so the new leader served nothing. So it was on a disk whose last byte another program had taken.
+
+**Fix.** A leader that finds itself short of such a follower becomes *read-only* (`replica/undecided.go`). Its log has all that was ever committed, and only the entries after its commit index are in doubt.
+It reads those once, and then serves every read that none of them could change. Raft confirms no read before a commit, so the leader counts the answers to a round of heartbeats itself.
+It refuses writes, saying that the disks are full. It holds reads of the items in doubt, searches for request IDs, and writes that may have applied already.
+
+Another way was rejected: the follower could acknowledge a position without holding the entries. The end of the leader's log would then be committed with one copy.
+
+**Cost.** Such a leader asks both followers for each round of reads, and wakes four times a second. No format or message has changed.
+
+**Tests.** `TestTwoOfThreeServeReadsThoughOneIsBelowItsReserve` on real disks, and `TestALeaderThatCanCommitNothingServesReads`. What it must not serve is held by
+`TestAReadOnlyLeaderReadsNothingThatItsLogMayHaveChanged`, `TestALeaderReadsNothingWithoutACommitIfItsLogEndsInASplit` and `TestAReadOnlyLeaderThatHasBeenReplacedServesNoStrongRead`.
+
+## A full disk that couldn't log its vote
+
+**How it showed.** Another program took one node's last byte for 5 s, and then another node was killed. Most runs refused 600 to 1,000 requests of about 8,000, but two refused 2,509 and 2,881.
+
+**Cause.** In the run whose logs we read, the store needed room while the disk was being filled. It gave up its ballast, and the other program took that too. At the election it needed room again, and stalled,
+so even the surviving leader's partitions lost their majority. By reasoning, it had just begun a new log file, and a log that is begun on a full disk had no room set aside.
+We suspected the first fix of this bug. But the binary from before that fix lost its ballast in the same way, in one run of two, though it did not stall in that run.
+
+**Fix.** On a full disk the log keeps up to 4 MiB beyond its end allocated (`roomAhead` in `store/disk/room.go`), and takes that as soon as the ballast has been given up.
+`TestALogThatWasBegunOnAFullDiskTakesVotesOnceTheLastByteIsGone`.
+
+**Cost.** That much of the reserve. A program that takes freed room faster than the node can, or a file system that can't set room aside, still leaves the node stalled.
+
 ## What is open
 
-`TestTwoOfThreeServeReadsThoughOneIsBelowItsReserve` leaves 30 MiB free and then writes 64, on three nodes. Nothing can bring that follower up to date, so the test is still marked as failing.
-A disk whose last byte another program keeps taking is the same case: on real processes 985 of 8,280 requests were still refused, as before.
-Reads would have to be served without a commit. Two ways were reasoned about, and neither was built, since a mistake in either gives a wrong answer:
+The entries that the dead leader committed last, typically one write or one batch, are in doubt until the full disk has room or that node is back. So those items can't be read, nor can a `Scan` get past them
+(`TestTheLastItemWrittenIsReadThoughNoFollowerHasRoom`, expected to fail). If the entries in doubt hold a split, a move or a change of settings, or a merge is under way, nothing of the partition is read.
 
-- The leader answers for keys that no uncommitted entry touches, after a round of heartbeats. Raft confirms no read before a commit in the term, and admission and minting also wait for that.
-- The follower acknowledges a position without holding the entries, and only promises to vote for no worse log. The leader's uncommitted tail would then be committed with one copy.
+The two survivors can't tell whether the dead node logged such an entry. If it did, the write may have been acknowledged. If it didn't, it could be elected later and overwrite it.
+So either answer can be wrong, unless the entry is first committed with one known copy. We prefer the wait.

@@ -13,7 +13,6 @@ import (
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	. "heatsink/internal/lab/e2etest"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/lab/workload"
 	"heatsink/internal/sys/wait"
@@ -123,9 +122,6 @@ func TestAFullDiskTakesASnapshotThatItsMajorityNeeds(t *testing.T) {
 
 // The full disk has missed 64 MiB, and has room for less than half of that.
 func TestTwoOfThreeServeReadsThoughOneIsBelowItsReserve(t *testing.T) {
-	if knownbug.FailsSlowly(t, "H8") {
-		return
-	}
 	t.Parallel()
 	rig, nodes := startWithOneDiskLongFull(t)
 	partition, err := rig.Locate(Patiently(t), "hoard", 0)

@@ -179,3 +179,11 @@ func walk(r store.Reader, span store.Span, position []byte, visit func(key, valu
 	})
 	return s
 }
+
+// SweptHashes returns the hashes of the items that a sweep may delete.
+func SweptHashes(cmd *wire.SweepCommand) (hashes []uint64) {
+	for _, it := range cmd.Pass.GetDue() {
+		hashes = append(hashes, place(it.Place).hash())
+	}
+	return hashes
+}

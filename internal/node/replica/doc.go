@@ -28,6 +28,7 @@
 //	  followers         how far each has got, and the rebuild of one that needs a snapshot
 //	  lease             until when it may mint tokens
 //	  reads             the rounds that confirm strong reads, by the follower that answers first (answers.go)
+//	  Undecided         what it can't read, if it must serve reads without a commit
 //	  partitionClock    the time by which request IDs are forgotten
 //	  lag               whether its own disk holds the group up
 //
@@ -38,6 +39,7 @@
 //   - The founder of a new group leads it without an election (life.go).
 //   - A leader is established once it has applied all that
 //     earlier leaders committed, and stranded while it is out of touch with its majority.
+//     It is read-only while it can't be established for want of a follower with room (undecided.go).
 //   - A transfer passes leadership to a transferee.
 //   - A follower grants its leader a lease for as long as its node has promised not to give the leader's
 //     node up for dead. Only the minting of tokens relies on that. A leader that doubts a

@@ -29,7 +29,7 @@ const (
 type followers struct {
 	*core
 	list  []*follower
-	round uint64 // of doubt (lease.go)
+	round uint64 // of doubt (lease.go), or of reads that Raft won't confirm (reads.go)
 	// The group is short if the followers that are up to date, or have room, make no majority. One that is full and behind is then needed.
 	short      bool
 	shortSince time.Duration // or zero; short follows it after a while
@@ -43,6 +43,7 @@ type follower struct {
 	// It is confirmed once it has accepted this leader during its node's present epoch, by answering in this round or later.
 	confirmed    bool
 	epoch, round uint64
+	answered     uint64 // the latest round that it has repeated
 	// It has caught up only when it reaches where the log ended when it was last doubted.
 	catchUpTo  uint64
 	progressed bool          // since the last inspection
@@ -90,6 +91,7 @@ func (fs *followers) hear(f *follower, m *wire.RaftMessage) (logged bool) {
 		f.confirmed, f.epoch = true, fs.host.Peer(fs.member(f).Address).Epoch
 	}
 	f.unanswered, f.silent, f.fullness = 0, false, m.Fullness
+	f.answered = max(f.answered, m.Round)
 	if logged = raftpb.MessageType(m.Type) == raftpb.MsgAppResp && !m.Reject && m.Index > f.match; logged {
 		f.match, f.progressed, f.stalled = m.Index, true, false
 		if f.rebuild.phase == snapshotQueued && f.match >= fs.log.record.Truncated { // the log reaches it after all
@@ -170,6 +172,16 @@ func (fs *followers) quorum(test func(*follower) bool) bool {
 		}
 		return 0
 	}) == 1
+}
+
+// answeredRound returns the latest round in which a majority has accepted the leader.
+func (fs *followers) answeredRound() uint64 {
+	return uint64(Majority(fs.state.Desc, func(m *wire.Member) int64 {
+		if f := fs.find(m.Replica); f != nil {
+			return int64(f.answered)
+		}
+		return int64(fs.round)
+	}))
 }
 
 func (fs *followers) timer(f *follower) *AnswerTimer {

@@ -15,11 +15,15 @@ import (
 //
 // The leader and one follower are a majority, so only the quickest is asked, and the others if it is late. To Raft,
 // which counts the answers, the heartbeats that are withheld are merely lost. A later round's answer confirms the earlier ones.
+//
+// Raft confirms nothing for a leader that has yet to commit an entry. One that is read-only (undecided.go) counts the
+// answers itself, by the number of the followers' round, which its messages name and their answers repeat.
 type reads struct {
 	started, confirmed uint64
 	wanted             bool
 	unapplied          []readRound // confirmed, and waiting for the log to be applied
 	inspected          uint64      // the latest round started before the last inspection
+	unestablished      []ownRound  // unconfirmed, and begun while the leader was read-only
 
 	lastAsked *follower // for the latest round, if that has no second ask yet
 	secondAsk secondAsk
@@ -33,6 +37,9 @@ type secondAsk struct {
 }
 
 type readRound struct{ round, index uint64 }
+
+// An ownRound is confirmed once a majority has answered in that round of the followers', or a later one.
+type ownRound struct{ round, followersRound uint64 }
 
 func (q *reads) waiting() bool { return q.confirmed < q.started }
 
@@ -76,12 +83,18 @@ func (q *reads) confirm(term, applied uint64, states []raft.ReadState) (round ui
 	return round
 }
 
-// ReadRound returns the round that a strong read arriving now must wait for. The leader must be Serving.
+// ReadRound returns the round that a strong read arriving now must wait for. The leader must be Serving or ReadOnly.
 func (l *Leader) ReadRound() uint64 { return l.reads.join() }
 
 func (l *Leader) startReadRound(now time.Duration) {
 	context := l.reads.start(l.term)
 	if context == nil {
+		return
+	}
+	if !l.established {
+		l.followers.round++
+		l.reads.unestablished = append(l.reads.unestablished, ownRound{l.reads.started, l.followers.round})
+		l.raft.Tick()
 		return
 	}
 	if l.reads.lastAsked = l.followers.quickest(now, nil); l.reads.lastAsked != nil {
@@ -122,5 +135,14 @@ func (l *Leader) askAgain(now time.Duration) {
 func (l *Leader) confirmReads(states []raft.ReadState) {
 	if round := l.reads.confirm(l.term, l.state.Applied, states); round != 0 {
 		l.owner.Confirmed(round)
+	}
+}
+
+// confirmOwn waits for no entry to be applied: none that is left changes what those reads ask for.
+func (q *reads) confirmOwn(fs *followers, owner Owner) {
+	for len(q.unestablished) > 0 && q.unestablished[0].followersRound <= fs.answeredRound() {
+		round := q.unestablished[0].round
+		q.unestablished, q.confirmed = q.unestablished[1:], max(q.confirmed, round)
+		owner.Confirmed(round)
 	}
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"heatsink/internal/data/keyspace"
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/fairness/share"
 	"heatsink/internal/fairness/split"
@@ -12,11 +13,12 @@ import (
 )
 
 const (
-	// Requests wait here only for the round trip that starts a leadership or hands it over.
+	// Requests wait here only for the round trip that starts a leadership or hands it over, unless the leader is read-only.
 	maxHeld = 4096
 	// Maintenance follows a write by this long, so that a busy partition does it rarely and an idle one never.
 	maintenanceDelay = time.Second
 	maintenanceRetry = 50 * time.Millisecond
+	readOnlyReview   = 250 * time.Millisecond
 	// A leader that must hand over first lets the writes that it is evaluating reach the log. Any that take longer are redirected.
 	handoverGrace = 2 * time.Millisecond
 )
@@ -65,6 +67,21 @@ func newLeadership(g *group, term uint64) *leadership {
 }
 
 func (l *leadership) open() bool { return l.admitting && l.g.replica.AsLeader().Serving() }
+
+// readsWithoutCommit reports whether the request is a read that a leader which is read-only can serve.
+func (l *leadership) readsWithoutCommit(req *wire.Request) bool {
+	undecided := l.g.replica.AsLeader().ReadOnly()
+	if !l.admitting || undecided == nil {
+		return false
+	}
+	switch req.Kind {
+	case wire.Request_GET, wire.Request_QUERY:
+		return undecided.LeavesAlone(keyspace.Range{First: req.Hash, Last: req.Hash})
+	case wire.Request_SCAN:
+		return undecided.LeavesAlone(keyspace.Range{First: req.Hash, Last: keyspace.All.Last})
+	}
+	return false
+}
 
 func (l *leadership) hold(c *call) {
 	l.held.MaxLen = maxHeld
@@ -195,11 +212,12 @@ func (l *leadership) review() {
 		admission.Forfeit(l.s.now, l.g.name.Partition)
 		l.maintainAt(l.s.now)
 	}
+	wasAdmitting := l.admitting
 	switch st := l.g.replica.State(); {
-	case !l.admitting && r.Established():
+	case !l.admitting && (r.Established() || r.ReadOnly() != nil):
 		l.admitting, l.generation = true, st.Desc.Generation
 		admission.Configure(l.s.now, st.Settings)
-		admission.Lead(l.s.now, st.Desc, r.Takeover().Moment(l.s.now), st.Debt)
+		admission.Lead(l.s.now, st.Desc, r.Takeover().Moment(l.s.now), max(st.Debt, r.ReadOnly().Debt()))
 		l.maintainAt(l.s.now)
 	case l.admitting && l.generation != st.Desc.Generation:
 		l.generation = st.Desc.Generation
@@ -208,7 +226,7 @@ func (l *leadership) review() {
 	if l.maintenanceDue != 0 && l.maintenanceDue <= l.s.now {
 		l.maintain()
 	}
-	if l.held.Len() > 0 && l.open() {
+	if l.held.Len() > 0 && (l.open() || l.admitting && !wasAdmitting) {
 		l.reroute(l.held.Drain())
 	}
 }
@@ -262,6 +280,10 @@ func (l *leadership) maintain() {
 	l.maintenanceDue = 0
 	st := l.g.replica.State()
 	switch {
+	case r.ReadOnly() != nil: // what it holds may wait far longer than its routers do
+		l.s.turnAway(l.held.Sweep(func(c *call) bool { return c.expired(now) })...)
+		l.maintainAt(now + readOnlyReview)
+		return
 	case !r.Serving():
 		l.maintainAt(now + maintenanceRetry)
 		return

@@ -136,8 +136,8 @@ func (s *server) route(c *call) {
 		s.reply(c, &wire.Reply{Status: wire.Reply_DONE}, 0)
 	case c.expired(s.now):
 		s.turnAway(c)
-	case !g.lead.open():
-		g.lead.hold(c)
+	case !g.lead.open() && !g.lead.readsWithoutCommit(c.req):
+		s.holdOrRefuse(g, c)
 	case c.req.Kind == wire.Request_PROBE:
 		s.probeForID(g, c)
 	case c.admitter == nil:
@@ -148,6 +148,15 @@ func (s *server) route(c *call) {
 		g.lead.confirm(c)
 	default:
 		s.read(c)
+	}
+}
+
+// holdOrRefuse takes a call that the leader can't serve yet. A write that is in doubt waits to learn its result.
+func (s *server) holdOrRefuse(g *group, c *call) {
+	if r := g.replica.AsLeader(); r.ReadOnly() != nil && c.req.Kind == wire.Request_WRITE && !c.req.Retry && !hasRoom(r, c.req) {
+		s.refuseForRoom(g, c)
+	} else {
+		g.lead.hold(c)
 	}
 }
 

@@ -182,7 +182,7 @@ func (g guardedFS) guard(category vfs.DiskWriteCategory, open func() (vfs.File, 
 		return nil, err
 	}
 	if category == logCategory {
-		file = logFile{file, &g.engine.logCall}
+		file = logFile{&roomAhead{File: file, room: g.engine.room}, &g.engine.logCall}
 	}
 	return guardedFile{file, g.engine, category}, nil
 }
@@ -220,7 +220,7 @@ func (f guardedFile) Write(p []byte) (written int, err error) {
 	return written, err
 }
 
-// Preallocate only makes the log's syncs quicker, which is not worth a full disk's room.
+// Preallocate only makes the log's syncs quicker, which is not worth a full disk's room. It keeps a little (roomAhead).
 func (f guardedFile) Preallocate(offset, length int64) error {
 	room := f.engine.room
 	if room.look(); room.full.Load() {

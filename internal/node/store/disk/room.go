@@ -20,6 +20,8 @@ const (
 	maxLastRoom = 512 << 20
 	// lookEveryBytes is the most that is written to a full disk between two looks at it.
 	lookEveryBytes = 256 << 10
+	// maxRoomAhead is enough for some votes of each of thousands of partitions.
+	maxRoomAhead = 4 << 20
 	// ballastBelow is how many reserves may be free before ballast is worth its room.
 	ballastBelow = 8
 )
@@ -159,6 +161,25 @@ func (r *room) patiently(write func() error) error {
 		}
 	}
 	return err
+}
+
+// roomAhead is a log that holds a little room beyond its end while the disk is full, where nobody else can take it.
+// A full disk is sent no entries unless they are needed, but it must log its votes: if it couldn't, the node would stall
+// at the first election, and be no part of any majority. The ballast is no help, since whoever fills the disk may take that too.
+type roomAhead struct {
+	vfs.File
+	room          *room
+	written, held int64
+}
+
+func (f *roomAhead) Write(p []byte) (int, error) {
+	n, err := f.File.Write(p)
+	f.written += int64(n)
+	want := min(maxRoomAhead, f.room.margin/4)
+	if err == nil && f.room.full.Load() && f.held < f.written+want/2 && f.File.Preallocate(f.written, want) == nil {
+		f.held = f.written + want
+	}
+	return n, err
 }
 
 func isNoRoom(err error) bool {

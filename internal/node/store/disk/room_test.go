@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"math/bits"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -206,6 +207,64 @@ func TestTheStoreNoticesAtOnceThatItHasFilledTheDisk(t *testing.T) {
 	if m := e.Metrics(); m.WAL.BytesIn > 9<<20 {
 		t.Errorf("it took %d bytes to notice that 8 MiB were gone", m.WAL.BytesIn)
 	}
+}
+
+// A takenFS is nearly full. Once the rest is taken, a file can grow only into room that it has set aside.
+type takenFS struct {
+	*smallFS
+	taken *atomic.Bool
+}
+
+func (s takenFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := s.smallFS.Create(name, category)
+	return &takenFile{File: file, taken: s.taken}, err
+}
+
+func (s takenFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := s.smallFS.ReuseForWrite(old, name, category)
+	return &takenFile{File: file, taken: s.taken}, err
+}
+
+type takenFile struct {
+	vfs.File
+	taken         *atomic.Bool
+	written, held int64
+}
+
+func (f *takenFile) Preallocate(offset, length int64) error {
+	if f.taken.Load() {
+		return syscall.ENOSPC
+	}
+	f.held = max(f.held, offset+length)
+	return nil
+}
+
+func (f *takenFile) Write(p []byte) (int, error) {
+	if f.taken.Load() && f.written+int64(len(p)) > f.held {
+		return 0, syscall.ENOSPC
+	}
+	f.written += int64(len(p))
+	return f.File.Write(p)
+}
+
+func TestALogThatWasBegunOnAFullDiskTakesVotesOnceTheLastByteIsGone(t *testing.T) {
+	fs := takenFS{&smallFS{FS: vfs.NewMem(), size: 200 << 20}, new(atomic.Bool)}
+	o := options(fs)
+	o.Reserve = 256 << 20
+	e := open(t, o)
+	defer e.Close()
+	if !isFull(e) {
+		t.Fatal("not full")
+	}
+	e.check(e.db.Flush()) // it begins another log
+	put(e, 0)
+	fs.taken.Store(true)
+	defer fs.taken.Store(false)
+	finish(t, fs.smallFS, "voting", func() {
+		for i := range 200 {
+			e.put(scattered(i), make([]byte, 100))
+		}
+	})
 }
 
 // A heldFS holds up compactions until the channel is closed.

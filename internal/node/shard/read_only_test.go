@@ -1,0 +1,141 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/rpc/wire"
+)
+
+// fallBehindForGood leaves b behind, with no room for what it has missed. The counter at hash 1 is then 1, and c knows that.
+func (st *stage) fallBehindForGood() {
+	st.t.Helper()
+	st.do(st.increment(1))
+	st.tell(Conditions{Disk: wire.Fullness_EXHAUSTED}, "b")
+	st.write(400)
+	st.run(2 * time.Second)
+}
+
+// loseLeaderAfter has a commit something, and die before c has heard that it did. c is then elected, and can commit nothing.
+func (st *stage) loseLeaderAfter(commit func()) {
+	st.t.Helper()
+	logged := st.holder("c", 1).replica.State().Applied + 1
+	st.drop = func(_, _ string, m *wire.PeerMessage) bool {
+		return m.GetAdmission() == nil && m.Partition != firstPartition || m.GetRaft().GetCommit() >= logged
+	}
+	commit()
+	st.kill("a")
+	st.drop = nil
+	if st.run(2 * time.Second); !st.holder("c", 1).leads() || st.holder("c", 1).replica.AsLeader().Established() {
+		st.t.Fatal("c should lead, and not be established")
+	}
+}
+
+func (st *stage) wantUnserved(name string, req *wire.Request, what string) {
+	st.t.Helper()
+	if reply := st.ask(name, req); reply.GetStatus() == wire.Reply_DONE {
+		st.t.Fatalf("%s served %s", name, what)
+	}
+}
+
+func scanFrom(hash uint64) *wire.Request {
+	body, err := (&wire.RangeRead{LastHash: ^uint64(0)}).MarshalVT()
+	must(err)
+	return &wire.Request{Table: testTable, Kind: wire.Request_SCAN, Hash: hash, Body: body, Strong: true, Units: 1}
+}
+
+func TestALeaderThatCanCommitNothingServesReads(t *testing.T) {
+	for name, fallBehind := range map[string]func(*stage){
+		"no room for a backlog": (*stage).fallBehindForGood,
+		"no room for a snapshot": func(st *stage) {
+			st.actors["b"].cramped = true
+			st.leaveBehindWithAFullDisk("b")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			st := newStage(t, "a", "b", "c")
+			fallBehind(st)
+			st.loseLeaderAfter(func() { st.do(st.increment(2)) })
+			st.wantCount(1, 1)
+			st.wantCount(1100, 1)
+			st.do(scanFrom(3))
+			if reply := st.ask("c", st.increment(1)); !reply.GetDiskFull() {
+				t.Errorf("a write got %v", reply)
+			}
+		})
+	}
+}
+
+func TestAReadThatCameBeforeTheLeaderFoundItselfShortIsServed(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.fallBehindForGood()
+	st.kill("a")
+	st.runUntil(2*time.Second, st.holder("c", 1).leads)
+	if reply := st.ask("c", get(1)); reply.GetStatus() != wire.Reply_DONE {
+		t.Fatalf("it got %v", reply)
+	}
+}
+
+func TestAReadOnlyLeaderReadsNothingThatItsLogMayHaveChanged(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.fallBehindForGood()
+	write := st.increment(2)
+	st.loseLeaderAfter(func() { st.do(write) })
+	eventual := get(2)
+	eventual.Strong = false
+	st.wantUnserved("c", get(2), "an item whose last write it hasn't applied")
+	st.wantUnserved("c", eventual, "an eventual read of it")
+	st.wantUnserved("c", scanFrom(1), "a scan that passes it")
+	st.wantUnserved("c", &wire.Request{Table: testTable, Kind: wire.Request_PROBE, Hash: 2, Key: testKey, RequestId: write.RequestId}, "a search for the write's ID")
+
+	timed := get(2)
+	timed.TimeoutMs = 500
+	if reply := st.ask("c", timed); reply.GetStatus() != wire.Reply_REFUSED {
+		t.Errorf("a read whose time had run out got %v", reply)
+	}
+	st.tell(Conditions{}, "b")
+	st.wantCount(2, 1)
+	st.do(st.increment(2))
+	st.wantCount(2, 2)
+}
+
+// The pieces of such a split could be taking writes under other leaders.
+func TestALeaderReadsNothingWithoutACommitIfItsLogEndsInASplit(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.fallBehindForGood()
+	st.loseLeaderAfter(func() { st.admin(loggedSplitAt, splitOp()) })
+	if st.holder("c", loggedSplitAt).name.Partition != firstPartition {
+		t.Fatal("c has heard that the split was committed")
+	}
+	st.wantUnserved("c", get(loggedSplitAt), "a hash that has gone to another partition")
+}
+
+func TestAReadOnlyLeaderThatHasBeenReplacedServesNoStrongRead(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.fallBehindForGood()
+	st.loseLeaderAfter(func() {})
+	st.wantCount(1, 1)
+	// The others give c up, and c hears nothing of it.
+	st.cut[pair("c", "a")], st.cut[pair("c", "b")] = true, true
+	st.epochs[pair("c", "b")]++
+	st.actors["b"].learn("c")
+	st.tell(Conditions{}, "b")
+	st.resume("a")
+	st.do(st.increment(1), "c")
+	if !st.holder("c", 1).leads() {
+		t.Fatal("c should still believe that it leads")
+	}
+	st.wantUnserved("c", get(1), "a stale read")
+}
+
+// a has acknowledged the write, and c can't tell that from one that a never logged, and that a later leader may overwrite.
+func TestTheLastItemWrittenIsReadThoughNoFollowerHasRoom(t *testing.T) {
+	if knownbug.Fails(t, "H8") {
+		return
+	}
+	st := newStage(t, "a", "b", "c")
+	st.fallBehindForGood()
+	st.loseLeaderAfter(func() { st.do(st.increment(2)) })
+	st.wantCount(2, 1)
+}
