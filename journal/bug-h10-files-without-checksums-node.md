@@ -7,6 +7,11 @@
 **Fix.** Pebble is shown an empty options file, since the store's label already settles the format. `HEATSINK` now has its line twice. If either line is ours, the file is mended.
 If a line is legible and none is ours, the folder is refused. If nothing is legible, or two reads fail, the folder is treated as one whose file is missing, and claimed.
 
-**Cost.** Another cluster's folder whose claim is wholly destroyed is taken, as one without the file always was. A claim that 0.2 wrote has one line, so a flip in its cluster ID before the upgrade is still refused; deleting the file ends that.
+That left two cases, which were mended later. A claim that 0.2 wrote has one line, so a flip in it was still refused: one that differs from ours in a single byte is now taken for ours.
+And another cluster's folder was taken if its claim was wholly destroyed: a node's store now has the cluster's ID in its label too, under Pebble's checksums.
+
+**Cost.** A control folder whose claim is destroyed or missing, or a node's that this release has never opened, is still taken by whichever cluster is started on it.
+A node that refuses a store by its label has by then written its own claim, so delete `HEATSINK` before you start the right one. Do the same if a claim of 0.2's is damaged in several bytes and still legible.
 
 **Tests.** `TestAFlippedBitInTheOptionsFileDoesNotStopEveryStart`, and `TestADamagedClaimIsMended`, which flips a bit of each byte and cuts the file at each length.
+For the later two, `TestAFlippedBitInAClaimOfRelease02IsMended` and `TestAnotherClustersStoreIsRefusedWhateverBecameOfItsClaim`.

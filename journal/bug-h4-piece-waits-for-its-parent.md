@@ -8,19 +8,25 @@ or b's old replica stands in the way of a piece that is five or more splits furt
 **Fix.** b now [asks around, and reads every descriptor that it hears](bug-h1-pieces-refuse-each-other.md). A piece at any depth [lists the split until it is settled](bug-d1-logged-split-deleted.md),
 so b either finds it there and applies it, or may safely yield.
 
-**Cost.** Those of D1 and H1. A replica still waits if 0.2 proposed the split, and nobody who knows its partition can be reached.
+**Cost.** Those of D1 and H1. A replica still waits if 0.2 proposed the split, and nobody who knows what became of its pieces can be reached.
 
 **Tests.** `TestAMajorityServesAPieceThatOnlyALoggedSplitHolds`, `TestAMajorityServesHoweverDeepItsPieceLiesBelowALoggedSplit`, `TestAMajorityServesThoughItsSplitIsManyAncestorsBack`
 and `TestAReplicaYieldsThoughItHasLoggedASplitThatIsLongSettled`.
 
-## Still open: a split that 0.2 logged
+## A split that 0.2 logged
 
 0.2 listed a split only in its own partition, and only among the last eight. So absence proves nothing of such a split, and a replica that has logged one and can't place it keeps its data.
 The fix for D1 thereby made a new wait, with every node up: the replica refused its leader's snapshots for good, and stood in the way of every piece. Those partitions served on two copies.
 
-- **If the split was committed**, this is mended. No other entry has a new piece's ID, so a snapshot of a piece proves the commit (`lineage.Made`, `TestAPieceShowsThatASplitOfRelease02WasCommitted`).
-- **If it never was**, nothing in 0.2's records says so, once 0.2 has split the partition eight more times, or has merged it away and collected its tombstone.
-  The replica waits for good (`TestAReplicaGetsPastASplitOfRelease02ThatWasNeverCommitted`, expected to fail). So it does, by reasoning, if none of a committed split's pieces is still its node's.
-  A fix would need control's word that every partition in the range has a majority elsewhere. That was not tried.
+- **If the split was committed**, no other entry has a new piece's ID, so a snapshot of a piece proves the commit (`lineage.Made`, `TestAPieceShowsThatASplitOfRelease02WasCommitted`).
+- **If it never was**, its own partition's descriptor doesn't say so, once 0.2 has split that eight more times, or has merged it away and collected its tombstone. But the other partitions in its range do, since generations only rise.
+  One of the pieces' generation that is none of them shows that the split took no effect. A later one with a piece's first hash shows that the piece, if it was made, has a majority without this replica.
+  The replica gathers descriptors until each piece is accounted for (`replica/oldsplit.go`, `lineage.Unaccounted`), and then its data may go.
+- **If those partitions are on other nodes**, it asks control for them, in the way that a node asks whether its tombstones can go. Control answers with partitions that are healthy.
 
-It takes a node that went down under 0.2 in the middle of a split, and had not caught up when 0.2 was stopped. Once every partition has two healthy replicas on other nodes, empty that node's folder, and it is refilled.
+It takes a node that went down under 0.2 in the middle of a split, and had not caught up when 0.2 was stopped.
+
+**Cost.** Such a replica may wait for control, and for the other partitions of its range to be healthy. Its own partition serves on two copies meanwhile. No format or message has changed.
+
+**Tests.** `TestAReplicaGetsPastASplitOfRelease02ThatWasNeverCommitted`, `TestControlAccountsForThePiecesOfASplitOfRelease02` and `TestOnlyALaterHolderOfItsFirstHashOrARivalAccountsForAPiece`.
+They propose splits as 0.2 did, and play control's part. No folder that a real 0.2 left in this state was tried.

@@ -89,7 +89,7 @@ func TestAReleasedNodeThatServesReadsTakesUnderTwiceItsCache(t *testing.T) {
 	wantPeakMemoryUnder(t, rig, 2*cacheMiB)
 }
 
-// Each partition that catches up holds entries in memory, on its leader and on its follower, and nothing bounds their sum.
+// Each partition that catches up holds entries in memory, on its leader and on its follower, so their sum must be bounded.
 func TestACatchUpOfManyPartitionsTakesUnderThreeTimesTheCache(t *testing.T) {
 	if knownbug.FailsSlowly(t, "H9") {
 		return

@@ -14,8 +14,9 @@ const (
 	// turnPeerBytes of messages are written at once, so that a disk that they fill is noticed before the rest are taken.
 	turnPeerBytes = 2 * mib
 
-	// maxPeerBytes bounds the messages from other nodes. Beyond it their streams wait.
-	maxPeerBytes = 64 * mib
+	// maxPeerBytes bounds the messages from other nodes. Beyond it their streams wait. In a catch-up three times as much is
+	// in memory: those that wait, those of the turn in progress, and those of the last, whose sync is reported behind them.
+	maxPeerBytes = 16 * mib
 )
 
 // An inbox is all that waits for one worker. Events go first and keep their order.

@@ -148,3 +148,22 @@ func Excludes(later *wire.Descriptor, cmd *wire.SplitCommand, index uint64) bool
 	}
 	return len(later.Lineage) < legacyKept || !legacy(later.Lineage[legacyKept-1]) || later.Lineage[0].Index <= index
 }
+
+// Unaccounted is for a logged split that Excludes can't speak for. It returns those of the given pieces that may still need
+// the replica's data, once a descriptor has been heard of. Generations of the partitions that hold a hash only rise, so:
+//
+//   - One of the pieces' own generation that has some of their hashes, and is none of them, shows that the split took no effect.
+//   - A later one that has a piece's first hash shows that piece to be settled, if it was ever made.
+func Unaccounted(cmd *wire.SplitCommand, pieces []*wire.Descriptor, heard *wire.Descriptor) []*wire.Descriptor {
+	if len(heard.Members) == 0 { // it is made up, or a range tombstone
+		return pieces
+	}
+	first, last := cmd.Pieces[0], cmd.Pieces[len(cmd.Pieces)-1]
+	overlaps := heard.First <= last.Last && first.First <= heard.Last
+	if overlaps && heard.Generation == first.Generation && heard.Id != first.Id && !Made(cmd, heard) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(pieces), func(piece *wire.Descriptor) bool {
+		return heard.Generation > piece.Generation && heard.Range().Contains(piece.First)
+	})
+}

@@ -53,3 +53,28 @@ func TestAMergeKeepsEveryUnsettledSplitOfBothSides(t *testing.T) {
 		t.Fatalf("the joined partition lists %v", joined)
 	}
 }
+
+func TestOnlyALaterHolderOfItsFirstHashOrARivalAccountsForAPiece(t *testing.T) {
+	desc := func(id, first, last, generation uint64) *wire.Descriptor {
+		return &wire.Descriptor{Id: id, First: first, Last: last, Generation: generation, Members: []*wire.Member{{Replica: 1}}}
+	}
+	split := &wire.SplitCommand{Generation: 4, Pieces: []*wire.Descriptor{desc(1, 10, 19, 5), desc(2, 20, 29, 5)}}
+	for name, c := range map[string]struct {
+		heard *wire.Descriptor
+		left  int
+	}{
+		"the parent":                            {desc(1, 10, 29, 4), 2},
+		"the first piece, as the split left it": {desc(1, 10, 19, 5), 2},
+		"the second, likewise":                  {desc(2, 20, 29, 5), 2},
+		"a neighbour of the same generation":    {desc(3, 30, 39, 5), 2},
+		"the first piece, later":                {desc(1, 10, 14, 13), 1},
+		"the second's first hash, later":        {desc(3, 15, 24, 7), 1},
+		"both, merged":                          {desc(1, 10, 29, 9), 0},
+		"a piece of another split":              {desc(3, 25, 29, 5), 0},
+		"one that is made up":                   {&wire.Descriptor{Id: 3, First: 10, Last: 29, Generation: 9}, 2},
+	} {
+		if left := Unaccounted(split, split.Pieces, c.heard); len(left) != c.left {
+			t.Errorf("after %s, %d pieces are unaccounted for, want %d", name, len(left), c.left)
+		}
+	}
+}

@@ -3,7 +3,9 @@ package replica
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"heatsink/internal/node/store"
 )
@@ -13,6 +15,8 @@ const (
 	catchUpBytes = 64 << 10
 	// maxLogReads is more than a leader has followers.
 	maxLogReads = 4
+	// largeEntry is about the most that a write logs: an item, and as much again for its result.
+	largeEntry = 1 << 20
 )
 
 // A catchUp fetches, for followers that are behind, entries that the leader has applied and no longer has in memory.
@@ -29,6 +33,7 @@ type LogRead struct {
 	from          uint64 // the first entry that has yet to be taken
 	logEnd        uint64 // where the log ended when the read was asked for
 	started, done bool
+	holds         uint64 // bytes: the most that it may bring while it runs, and then those that have yet to be taken
 
 	span store.Span
 	run  entryRun
@@ -69,9 +74,9 @@ func (c *catchUp) take(l *raftLog, from, applied, maxBytes uint64) (entries []*r
 func (r *LogRead) next(maxBytes uint64) []*raftpb.Entry {
 	piece := entryRun{next: r.from, maxBytes: maxBytes}
 	for len(r.run.entries) > 0 && piece.take(r.run.entries[0]) {
-		r.run.entries = r.run.entries[1:]
+		r.run.entries[0], r.run.entries = nil, r.run.entries[1:]
 	}
-	r.from = piece.next
+	r.from, r.holds = piece.next, r.holds-piece.bytes
 	return piece.entries
 }
 
@@ -85,6 +90,32 @@ func (c *catchUp) makeRoom() bool {
 		c.reads = slices.Delete(c.reads, 0, 1)
 	}
 	return len(c.reads) < maxLogReads
+}
+
+// ReadAheadBytes returns what the reads that have been started hold, or may be about to. The host bounds the sum.
+func (c *core) ReadAheadBytes() (sum uint64) {
+	for _, r := range c.catchUp.reads {
+		sum += r.holds
+	}
+	return sum
+}
+
+// dropUnwantedReads keeps only those that a follower is about to be sent. Others would hold memory that other partitions' reads wait for.
+// Nothing is dropped for its age: on a late network each read would go just before it was asked for.
+func (fs *followers) dropUnwantedReads() {
+	fs.catchUp.reads = slices.DeleteFunc(fs.catchUp.reads, func(r *LogRead) bool {
+		running := r.started && !r.done
+		return !running && !fs.awaits(r.from)
+	})
+}
+
+// awaits reports whether the entry is the next to be sent to a follower that answers.
+func (fs *followers) awaits(index uint64) (awaited bool) {
+	fs.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		f := fs.find(id)
+		awaited = awaited || f != nil && p.Next == index && !f.silent && fs.alive(fs.member(f))
+	})
+	return awaited && index > fs.log.record.Truncated
 }
 
 // WantsLogRead reports whether TakeLogRead has a read to give.
@@ -117,7 +148,7 @@ func (l *Leader) CatchingUp(yield func(address string) bool) {
 func (l *Leader) TakeLogRead() *LogRead {
 	for _, read := range l.catchUp.reads {
 		if !read.started {
-			read.started = true
+			read.started, read.holds = true, max(read.run.maxBytes, largeEntry)
 			return read
 		}
 	}
@@ -126,6 +157,6 @@ func (l *Leader) TakeLogRead() *LogRead {
 
 // LogWasRead ends what TakeLogRead began. The caller must Flush.
 func (l *Leader) LogWasRead(read *LogRead) {
-	read.done = true
+	read.done, read.holds = true, read.run.bytes
 	l.raft.Tick()
 }

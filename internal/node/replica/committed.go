@@ -29,6 +29,9 @@ func (c *core) HearOf(desc *wire.Descriptor) {
 	for _, entry := range lineage.Committed(desc, c.name.Partition) {
 		c.HearCommitted(entry)
 	}
+	for _, s := range c.oldSplits {
+		s.hear(c, desc)
+	}
 }
 
 // hearApplied takes the last entry that another replica has applied. That is seldom needed: a leader will say the
@@ -84,7 +87,12 @@ func (c *core) mustSplitFirst(later *wire.Descriptor) (must bool) {
 		if lineage.Made(split, later) {
 			made = &wire.LogPosition{Term: e.GetTerm(), Index: e.GetIndex()}
 		}
-		must = made != nil || e.GetIndex() <= max(c.commit, c.proven.index) || !lineage.Excludes(later, split, e.GetIndex())
+		must = made != nil || e.GetIndex() <= max(c.commit, c.proven.index)
+		if !must && !lineage.Excludes(later, split, e.GetIndex()) {
+			old := c.oldSplits.find(position{e.GetTerm(), e.GetIndex()}, split)
+			old.hear(c, later)
+			must = len(old.unaccounted) > 0
+		}
 		return !must
 	})
 	c.HearCommitted(made)

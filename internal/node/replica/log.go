@@ -49,21 +49,23 @@ type logDisk interface {
 	LogLimits() LogLimits
 	// Reader sees everything that has been written to Batch.
 	Reader() store.Reader
-	// Batch is committed once every replica with work to do has been flushed.
+	// Batch is committed once every replica with work to do has been flushed, or sooner, but never during one's Flush.
 	Batch() store.ReadWriter
 }
 
 // raftLog is a replica's log on the disk. Only entries
 // that have yet to be applied, or to end a rebuild, are kept in memory, so an idle replica holds none.
+// The host bounds the sum of those (ShortenTail), and what it drops is read back when it is needed.
 type raftLog struct {
 	disk   logDisk
 	name   Name
 	record *wire.ReplicaRecord
 	last   position
 	// Every entry from runStart to the last has the last one's term, which answers nearly every call of Term.
-	runStart uint64
-	tail     []*raftpb.Entry
-	bytes    uint64 // an estimate, which leaves out what was written before this run
+	runStart  uint64
+	tail      []*raftpb.Entry
+	tailBytes uint64
+	bytes     uint64 // an estimate, which leaves out what was written before this run
 	// The index of the latest change of membership appended in this run.
 	lastMembership uint64
 }
@@ -103,7 +105,8 @@ func (l *raftLog) append(entries []*raftpb.Entry) {
 	if first := entries[0].GetIndex(); first <= l.last.index {
 		batch.DeleteSpan(l.span(first, l.last.index+1))
 		for len(l.tail) > 0 && l.tail[len(l.tail)-1].GetIndex() >= first {
-			l.tail = l.tail[: len(l.tail)-1 : len(l.tail)-1] // the library may still hold the old slice
+			l.forget(len(l.tail) - 1)
+			l.tail = l.tail[:len(l.tail)-1]
 		}
 		l.runStart = first
 	}
@@ -116,6 +119,7 @@ func (l *raftLog) append(entries []*raftpb.Entry) {
 			l.lastMembership = e.GetIndex()
 		}
 		l.last = position{e.GetTerm(), e.GetIndex()}
+		l.tailBytes += sizeOf(e)
 	}
 	l.tail = append(l.tail, entries...)
 	l.release(l.last.index - min(l.last.index, l.entriesIn(maxTailBytes)))
@@ -138,10 +142,27 @@ func writeEntry(w store.Writer, key []byte, e *raftpb.Entry) (size int) {
 // release drops from memory the entries up to an index.
 func (l *raftLog) release(index uint64) {
 	for len(l.tail) > 0 && l.tail[0].GetIndex() <= index {
+		l.forget(0)
 		l.tail = l.tail[1:]
 	}
 	if len(l.tail) == 0 {
 		l.tail = nil
+	}
+}
+
+// forget lets go of an entry that is about to leave the tail. The library is given copies of the slice, never the tail itself.
+func (l *raftLog) forget(i int) {
+	l.tailBytes -= sizeOf(l.tail[i])
+	l.tail[i] = nil
+}
+
+// TailBytes returns the size of the entries that the log keeps in memory.
+func (c *core) TailBytes() uint64 { return c.log.tailBytes }
+
+// ShortenTail drops the oldest of those, until they take no more than so many bytes.
+func (c *core) ShortenTail(bytes uint64) {
+	for c.log.tailBytes > bytes {
+		c.log.release(c.log.tail[0].GetIndex())
 	}
 }
 
@@ -256,10 +277,14 @@ type entryRun struct {
 	bytes          uint64
 }
 
-func (r *entryRun) take(e *raftpb.Entry) bool {
-	// An upper bound on the entry's coded size: the library expects its own measure to be kept.
+// sizeOf is an upper bound on an entry's coded size: the library expects its own measure to be kept.
+func sizeOf(e *raftpb.Entry) uint64 {
 	const framing = 32
-	bytes := r.bytes + uint64(len(e.Data)) + framing
+	return uint64(len(e.Data)) + framing
+}
+
+func (r *entryRun) take(e *raftpb.Entry) bool {
+	bytes := r.bytes + sizeOf(e)
 	if e.GetIndex() != r.next || len(r.entries) > 0 && bytes > r.maxBytes {
 		return false
 	}

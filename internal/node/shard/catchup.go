@@ -9,26 +9,47 @@ import (
 	"heatsink/internal/rpc/liveness"
 )
 
+// maxReadAhead bounds the old entries that a shard's leaders have read and not yet sent. Further reads wait to begin.
+// Those without which nothing can be committed may go on to twice as much, so that no slow follower can keep them waiting.
+const maxReadAhead = 16 << 20
+
 // catchUps paces the old entries that are sent to followers who have been away. A node that returns would otherwise be
 // sent all that it has missed at once, by every leader, over links that the requests of the moment may nearly fill.
 // They take turns even in calm, or all would have been sent before the first lateness could be seen.
 type catchUps struct {
-	waiting  []*leadership // each at most once
-	reading  int
+	waiting  [urgencies][]*leadership // each at most once in each
+	reading  int                      // in turn
 	pausedTo time.Duration
 }
 
-// readLog starts the reads of old entries that followers need, or has the leadership wait for its turn.
-// One that can't commit without those followers doesn't wait. Nor does a rebuild: if its replay fell behind, the whole snapshot would be sent again.
-// And none waits so long that its follower loses ground. Those that don't wait take no turn, or they could take them all.
+// An urgency says what a leadership's reads of old entries wait for. Those that aren't paced take no turn, or they could take them all.
+type urgency int
+
+const (
+	// needed is for a leader that can't commit without the followers that are behind.
+	needed urgency = iota
+	// hurried reads wait only for memory. They are for a follower that would lose ground, and for
+	// a rebuild: if its replay fell behind, the whole snapshot would be sent again.
+	hurried
+	// paced reads wait for their turn too.
+	paced
+	urgencies
+)
+
+// readLog queues the leadership if followers need old entries. The end of the Flush starts the reads that needn't wait.
 func (l *leadership) readLog() {
-	switch leader := l.g.replica.AsLeader(); {
+	leader, u := l.g.replica.AsLeader(), paced
+	switch {
 	case !leader.WantsLogRead():
-	case !leader.HasMajorityInStep() || leader.Rebuilding() || leader.LogReadIsOverdue():
-		l.startLogReads(false)
-	case !l.awaitsCatchUp:
-		l.awaitsCatchUp = true
-		l.s.catchUps.waiting = append(l.s.catchUps.waiting, l)
+		return
+	case !leader.HasMajorityInStep():
+		u = needed
+	case leader.Rebuilding() || leader.LogReadIsOverdue():
+		u = hurried
+	}
+	if !l.awaitsCatchUp[u] {
+		l.awaitsCatchUp[u] = true
+		l.s.catchUps.waiting[u] = append(l.s.catchUps.waiting[u], l)
 	}
 }
 
@@ -51,21 +72,33 @@ func (l *leadership) startLogReads(inTurn bool) {
 	}
 }
 
-// release gives the next leadership its turn, once the last has had its own and the pause after it.
-func (c *catchUps) release(now time.Duration) {
-	for len(c.waiting) > 0 && c.reading == 0 && now >= c.pausedTo {
-		l := c.waiting[0]
-		c.waiting[0], c.waiting = nil, c.waiting[1:]
-		l.awaitsCatchUp = false
-		if l.g.lead == l && !l.g.retired {
-			l.startLogReads(true)
+// release starts the reads whose wait is over. A paced one has its turn once the last has had its own and the pause after it.
+func (c *catchUps) release(now time.Duration, m *footprint) {
+	for u := range urgencies {
+		for c.mayStart(u, m) && (u != paced || now >= c.pausedTo) {
+			l := c.waiting[u][0]
+			c.waiting[u][0], c.waiting[u] = nil, c.waiting[u][1:]
+			l.awaitsCatchUp[u] = false
+			if l.g.lead == l && !l.g.retired {
+				l.startLogReads(u == paced)
+				m.recount(l.g)
+			}
 		}
 	}
 }
 
-// next returns when release has work, or zero. The end of a read brings a Flush anyway.
-func (c *catchUps) next() time.Duration {
-	if len(c.waiting) == 0 || c.reading > 0 {
+// mayStart reports whether a leadership waits with this urgency, and for nothing but a pause.
+func (c *catchUps) mayStart(u urgency, m *footprint) bool {
+	limit := uint64(maxReadAhead)
+	if u == needed {
+		limit *= 2
+	}
+	return len(c.waiting[u]) > 0 && m.readAhead < limit && (u != paced || c.reading == 0)
+}
+
+// next returns when release has work, or zero. The end of a read brings a Flush anyway, and memory is freed only in one.
+func (c *catchUps) next(m *footprint) time.Duration {
+	if !c.mayStart(paced, m) {
 		return 0
 	}
 	return max(c.pausedTo, 1)

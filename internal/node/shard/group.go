@@ -21,14 +21,15 @@ type group struct {
 	merger
 	obstruction obstruction
 
-	held     *keyspace.Range // under which the table finds it; nil while it is uninitialized
-	watching []string
-	ticket   uint64 // the latest sync that it is listed as waiting for
-	waiting  bool   // it is counted in Stats.Waiting
-	started  time.Duration
-	retired  bool
-	run      runEntry
-	report   reportEntry
+	held      *keyspace.Range // under which the table finds it; nil while it is uninitialized
+	watching  []string
+	ticket    uint64 // the latest sync that it is listed as waiting for
+	waiting   bool   // it is counted in Stats.Waiting
+	started   time.Duration
+	retired   bool
+	run       runEntry
+	report    reportEntry
+	footprint footprint // as the shard has counted it
 }
 
 func (s *Shard) add(name replica.Name, start func(*group) *replica.Replica) *group {
@@ -90,6 +91,7 @@ func (g *group) flush() {
 		g.s.host.waiters = append(g.s.host.waiters, syncWaiter{ticket: ticket, group: g})
 	}
 	g.track()
+	g.s.footprint.recount(g)
 	due := g.replica.Due()
 	if g.lead != nil {
 		g.lead.review()
@@ -203,6 +205,7 @@ const reclaimBytes = 16 << 20
 // retire takes the group out of the shard, and leaves the disk alone.
 func (g *group) retire() {
 	g.retired = true
+	g.s.footprint.recount(g)
 	g.hold(nil)
 	if g.lead != nil {
 		g.resign()

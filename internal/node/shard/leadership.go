@@ -34,7 +34,7 @@ type leadership struct {
 	admitting     bool   // the table's admission knows of it
 	generation    uint64 // of the descriptor that admission knows
 	stranded      bool
-	awaitsCatchUp bool // it is in the server's catchUps
+	awaitsCatchUp [urgencies]bool // it is in that queue of the server's catchUps
 
 	held     queue.Queue[*call]
 	writes   writeQueues

@@ -17,6 +17,12 @@ func (s *Shard) hearOf(desc *wire.Descriptor) {
 			s.runQueue.add(g)
 		}
 	}
+	for _, g := range s.reports.inquirers {
+		if !g.retired && g.name.Table == desc.GetTable() {
+			g.replica.HearOf(desc)
+			s.runQueue.add(g)
+		}
+	}
 }
 
 // tellCommitted is for a replica on another store that has shown its descriptor, by asking around or by offering a snapshot.

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -60,11 +59,8 @@ func TestAPieceShowsThatASplitOfRelease02WasCommitted(t *testing.T) {
 	st.wantCount(loggedSplitAt, 1)
 }
 
-// Only a logged its split. It can't tell that from a split which was committed, and whose piece has no other copy.
+// Only a logged its split. Its own partition's descriptor can't tell that from a split which was committed, and whose piece has no other copy.
 func TestAReplicaGetsPastASplitOfRelease02ThatWasNeverCommitted(t *testing.T) {
-	if knownbug.Fails(t, "H4") {
-		return
-	}
 	st := newStage(t, "a", "b", "c")
 	st.cutLogsEarly()
 	st.drop = func(from, _ string, _ *wire.PeerMessage) bool { return from == "a" }
@@ -77,4 +73,52 @@ func TestAReplicaGetsPastASplitOfRelease02ThatWasNeverCommitted(t *testing.T) {
 		t.Fatal("all three are up, and a refuses every snapshot for the sake of a split that never happened")
 	}
 	st.wantSettled(1, "a", "b", "c")
+}
+
+// answerInquiries plays control: it answers each of a node's tombstones with the partition that has replaced it on another node.
+func (st *stage) answerInquiries(name, informed string) {
+	a, report := st.actors[name], new(wire.NodeReport)
+	a.shard.Report(st.now, report)
+	for _, dead := range report.Tombstones {
+		if newest := st.holder(informed, dead.First).applied().CloneVT(); newest.Replaces(dead) {
+			op := &wire.AdminOp{Table: testTable, Hash: newest.First, Kind: &wire.AdminOp_Collect{Collect: newest}}
+			a.do(func() { a.shard.Admin(st.now, op, func(*wire.AdminResult) {}) })
+		}
+	}
+}
+
+// No other partition of the range is a's any more, so no snapshot or message shows it one.
+func TestControlAccountsForThePiecesOfASplitOfRelease02(t *testing.T) {
+	for _, committed := range []bool{false, true} {
+		st := newStage(t, "a", "b", "c", "d")
+		st.cutLogsEarly()
+		st.do(st.increment(loggedSplitAt))
+		st.run(time.Second)
+		logged := st.holder("a", 1).replica.State().Applied + 1
+		st.drop = func(from, to string, m *wire.PeerMessage) bool {
+			return to == "a" || !committed && m.GetRaft().GetIndex()+1 >= logged
+		}
+		st.splitAsRelease02("a", loggedSplitAt)
+		st.kill("a")
+		st.drop = nil
+		st.outrunRelease02sList()
+		for i := range uint64(9) {
+			if hash := loggedSplitAt - i<<58; st.holder("b", hash).applied().MemberOn(st.actors["a"].self.Store) != nil {
+				st.admin(hash, st.moveOp("a", "d"))
+				st.run(5 * time.Second)
+			}
+		}
+		st.resume("a")
+		if st.run(time.Minute); st.holder("a", loggedSplitAt) == nil {
+			t.Fatal("a gave up its data with no word of the split's second piece")
+		}
+		st.answerInquiries("a", "b")
+		st.run(time.Minute)
+		st.wantSettled(1, "a", "b", "c")
+		st.wantCount(loggedSplitAt, 1)
+		report := new(wire.NodeReport)
+		if st.actors["a"].shard.Report(st.now, report); len(st.actors["a"].shard.reports.inquirers) > 0 {
+			t.Errorf("a still asks for %v", report.Tombstones)
+		}
+	}
 }

@@ -28,13 +28,14 @@ const (
 type reports struct {
 	changed    []*group
 	leaderless map[*group]time.Duration // since when
+	inquirers  []*group                 // whose replicas must hear what became of the pieces of a split that 0.2 proposed
 }
 
 // A reportEntry is a group's place in the reports.
 type reportEntry struct {
-	changed, leaderless bool
-	last                *wire.PartitionStatus // as last reported, while it leads
-	at                  time.Duration         // and when
+	changed, leaderless, inquires bool
+	last                          *wire.PartitionStatus // as last reported, while it leads
+	at                            time.Duration         // and when
 }
 
 // pressing reports whether a status that differs from the last can't wait.
@@ -54,6 +55,10 @@ func (r *reports) note(now time.Duration, g *group) {
 	if g.lead != nil && !g.report.changed {
 		g.report.changed = true
 		r.changed = append(r.changed, g)
+	}
+	if !g.report.inquires && len(g.replica.UnaccountedPieces()) > 0 {
+		g.report.inquires = true
+		r.inquirers = append(r.inquirers, g)
 	}
 	leader, _ := g.replica.Leader()
 	switch leaderless := leader == 0 || g.lead != nil && g.lead.stranded || merge.Frozen(g.applied()); {
@@ -82,6 +87,22 @@ func (s *Shard) Report(now time.Duration, report *wire.NodeReport) {
 	report.Led = append(report.Led, s.reports.takeChanges(now)...)
 	report.Leaderless = append(report.Leaderless, s.reports.stuck(now, s.cfg.Rand)...)
 	report.Tombstones = append(report.Tombstones, s.collector.report(now, s.cfg.Rand)...)
+	report.Tombstones = append(report.Tombstones, s.reports.inquiries()...)
+}
+
+// inquiries asks control for the partitions that now hold those pieces' first hashes. It answers a tombstone with
+// the partition that has replaced it, so each is put as the tombstone of a partition with no ID, from just before the split.
+func (r *reports) inquiries() (asked []*wire.Descriptor) {
+	r.inquirers = slices.DeleteFunc(r.inquirers, func(g *group) bool {
+		g.report.inquires = !g.retired && len(g.replica.UnaccountedPieces()) > 0
+		return !g.report.inquires
+	})
+	for _, g := range r.inquirers {
+		for _, piece := range g.replica.UnaccountedPieces() {
+			asked = append(asked, &wire.Descriptor{Table: g.name.Table, First: piece.First, Generation: piece.Generation - 1})
+		}
+	}
+	return asked
 }
 
 // takeChanges returns the leaders' news that control should hear now.

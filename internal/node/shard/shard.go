@@ -120,6 +120,7 @@ type Shard struct {
 	server *server
 
 	runQueue   runQueue
+	footprint  footprint
 	early      earlyMessages
 	snapshots  snapshotQueue
 	reports    reports
@@ -223,15 +224,20 @@ func (s *Shard) Flush(now time.Duration) (next time.Duration) {
 	s.server.gate.Tick(now)
 	s.server.sharing.begin()
 	s.early.expire(now, s.startUninitialized)
-	s.runQueue.takeTurns(now, (*group).flush)
+	s.runQueue.takeTurns(now, func(g *group) {
+		g.flush()
+		if s.host.disk.Unwritten() >= maxBatch {
+			s.host.disk.Commit()
+		}
+	})
 	s.host.commit()
 	s.server.releaseBulk()
-	s.server.catchUps.release(now)
+	s.server.catchUps.release(now, &s.footprint)
 	s.server.handOutJobs()
 	s.startSnapshots()
 
 	next = earliest(earliest(s.runQueue.next(now), s.early.next()), s.server.sharing.next())
-	next = earliest(next, s.server.catchUps.next())
+	next = earliest(next, s.server.catchUps.next(&s.footprint))
 	if at, ok := s.server.gate.NextTick(); ok {
 		next = earliest(next, max(at, 1))
 	}

@@ -42,13 +42,29 @@ func (s *Secrets) Claim(dir string) error {
 		return nil
 	}
 	found := claimLine.FindAllString(string(text), -1)
-	if len(found) > 0 && !slices.Contains(found, ours) && !slices.Contains(found, s.claim(oldestFormat)) {
+	old := s.claim(oldestFormat)
+	isOurs := slices.Contains(found, ours) || slices.Contains(found, old) || differsInOneByte(text, old+"\n")
+	if len(found) > 0 && !isOurs {
 		return fmt.Errorf("%s holds %s, but this process needs %s: check --dir and --secrets", dir, found[0], ours)
 	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
 	return WriteFile(path, []byte(whole))
+}
+
+// differsInOneByte recognises a damaged claim of release 0.2, which has one line. Clusters' IDs are random, and never so alike.
+func differsInOneByte(text []byte, claim string) bool {
+	if len(text) != len(claim) {
+		return false
+	}
+	differences := 0
+	for i := range text {
+		if text[i] != claim[i] {
+			differences++
+		}
+	}
+	return differences == 1
 }
 
 // WriteFile replaces a file that only its owner may read. After a power cut the file

@@ -55,3 +55,18 @@ func TestADamagedClaimIsMended(t *testing.T) {
 		}
 	}
 }
+
+func TestAFlippedBitInAClaimOfRelease02IsMended(t *testing.T) {
+	s, stranger := newSecrets(t), newSecrets(t)
+	whole := []byte(s.claim(oldestFormat) + "\n")
+	for bit := range 8 * len(whole) {
+		flipped := bytes.Clone(whole)
+		flipped[bit/8] ^= 1 << (bit % 8)
+		if claimLine.Match(flipped) && stranger.Claim(claimed(t, flipped)) == nil {
+			t.Errorf("another cluster took %q", flipped)
+		}
+		if dir := claimed(t, flipped); s.Claim(dir) != nil || !strings.Contains(string(claimIn(dir)), s.claim(formatVersion)) {
+			t.Errorf("%q became %q", flipped, claimIn(dir))
+		}
+	}
+}

@@ -25,8 +25,9 @@ const (
 // A Disk is a store.ReadWriter that reads its own writes.
 // Its owner must be the only writer of the items that it reads.
 type Disk struct {
-	engine store.Engine
-	batch  store.Batch // nil until something is written
+	engine    store.Engine
+	batch     store.Batch // nil until something is written
+	unwritten int         // bytes of keys and values in it
 
 	// Two generations stand in for a list by recency: when young is full it becomes old,
 	// and what is used again meanwhile moves back. An absent item has a nil value.
@@ -110,6 +111,7 @@ func (d *Disk) Scan(span store.Span, reverse bool, visit func(key, value []byte)
 // Set implements store.Writer.
 func (d *Disk) Set(key, value []byte) {
 	d.writer().Set(key, value)
+	d.unwritten += len(key) + len(value)
 	d.changed(key, value)
 }
 
@@ -148,11 +150,14 @@ func (d *Disk) DeleteLongSpan(span store.Span) {
 	}
 }
 
+// Unwritten returns about how many bytes wait for Commit.
+func (d *Disk) Unwritten() int { return d.unwritten }
+
 // Commit makes the writes so far visible to others. It doesn't wait for the disk.
 func (d *Disk) Commit() {
 	if d.batch != nil {
 		d.batch.Commit()
-		d.batch = nil
+		d.batch, d.unwritten = nil, 0
 	}
 }
 

@@ -345,3 +345,20 @@ func BenchmarkAbsent(b *testing.B) {
 		})
 	}
 }
+
+func TestAnotherClustersStoreIsRefusedWhateverBecameOfItsClaim(t *testing.T) {
+	ours := options(vfs.NewMem())
+	open(t, ours).Close() // as an earlier release made it
+	ours.Cluster = "ours"
+	open(t, ours).Close()
+	theirs := ours
+	theirs.Cluster = "theirs"
+	if _, err := Open(theirs); err == nil || !strings.Contains(err.Error(), "belongs to cluster ours") {
+		t.Fatalf("another cluster got %v", err)
+	}
+	e := open(t, ours)
+	defer e.Close()
+	if e.Fresh() {
+		t.Error("the store was not kept")
+	}
+}

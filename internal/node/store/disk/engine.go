@@ -28,6 +28,7 @@ type Engine struct {
 	chain   chain
 
 	room      *room
+	debt      debt
 	aside     atomic.Pointer[asideStores] // nil if there are none
 	scheduler *scheduler
 

@@ -33,6 +33,7 @@ import (
 
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/node/store"
+	"heatsink/internal/sys/wait"
 )
 
 // format numbers the layout of keys and values. A store of an earlier one, back to oldestFormat, is relabelled
@@ -45,6 +46,7 @@ const oldestFormat, format = 2, 3
 type Options struct {
 	Dir     string
 	Address string // the folder is refused if it was formatted for another
+	Cluster string // likewise, even if the file that says whose it is has been destroyed
 	Cache   int64  // bytes for blocks and memtables together
 	Reserve int64  // the disk counts as full with fewer bytes free than this
 
@@ -60,7 +62,8 @@ type label struct {
 	Format  int    `json:"format"`
 	Store   uint64 `json:"store"`
 	Address string `json:"address"`
-	Chained bool   `json:"chained"` // false in a store of an earlier release, until its first link is written
+	Cluster string `json:"cluster,omitempty"` // empty in a store of an earlier release, until it is adopted
+	Chained bool   `json:"chained"`           // false in a store of an earlier release, until its first link is written
 }
 
 var labelKey = append(store.Node.Key(), "label"...)
@@ -79,7 +82,7 @@ func Open(o Options) (*Engine, error) {
 	if o.sleep == nil {
 		o.sleep = time.Sleep
 	}
-	e := &Engine{options: o, room: newRoom(o)}
+	e := &Engine{options: o, room: newRoom(o), debt: debt{changed: make(chan struct{}, 1)}}
 	e.deletedSpans.queue, e.deletedItems.queue = make(chan []store.Span, maxReclaims), make(chan []store.Span, maxReclaims)
 	e.fs, e.pacer.room = guardedFS{o.fs, e}, e.room
 	if err := e.claimFolder(); err != nil {
@@ -102,6 +105,7 @@ func Open(o Options) (*Engine, error) {
 	e.background.Go(func() { e.reclaimLoop(ctx, &e.deletedSpans) })
 	e.background.Go(func() { e.reclaimLoop(ctx, &e.deletedItems) })
 	e.background.Go(func() { e.restLoop(ctx) })
+	e.background.Go(func() { e.debt.watch(ctx, e.db, e.room.changed) })
 	return e, nil
 }
 
@@ -216,7 +220,7 @@ func (e *Engine) adopt() error {
 		return err
 	}
 	e.id = l.Store
-	if current := (label{Format: format, Store: l.Store, Address: l.Address, Chained: true}); l != current {
+	if current := (label{Format: format, Store: l.Store, Address: l.Address, Cluster: e.options.Cluster, Chained: true}); l != current {
 		raw, _ := json.Marshal(current) // it can't fail
 		e.put(labelKey, raw)
 	}
@@ -234,6 +238,8 @@ func (e *Engine) readLabel() (l label, err error) {
 		return l, fmt.Errorf("its label can't be read: %w", err)
 	case l.Format < oldestFormat || l.Format > format:
 		return l, fmt.Errorf("it is in format %d, and this version of heatsink reads formats %d to %d", l.Format, oldestFormat, format)
+	case l.Cluster != "" && l.Cluster != e.options.Cluster:
+		return l, fmt.Errorf("it belongs to cluster %s, not %s: check --dir and --secrets", l.Cluster, e.options.Cluster)
 	case l.Address != e.options.Address:
 		return l, fmt.Errorf("it belongs to the node at %s, not %s; a node at a new address needs an empty folder", l.Address, e.options.Address)
 	}
@@ -273,6 +279,9 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { e.fail(fmt.Errorf("%w: %s", errDamaged, info)) },
 			BackgroundError: e.backgroundError,
+			FlushEnd:        func(pebble.FlushInfo) { wait.Wake(e.debt.changed) },
+			CompactionEnd:   func(pebble.CompactionInfo) { wait.Wake(e.debt.changed) },
+			TableIngested:   func(pebble.TableIngestInfo) { wait.Wake(e.debt.changed) },
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) { slog.Warn("writes wait for the disk", "why", info.Reason) },
 		},
 	}

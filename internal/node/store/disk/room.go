@@ -77,13 +77,14 @@ func sizeMemTableAndBallast(cache, last int64) (memTable, ballast int64) {
 }
 
 // Fullness looks at the disk. The store does so itself as it writes, but only regular calls notice what others write.
+// Compactions that are far behind count as a lack of room (debt.go).
 func (e *Engine) Fullness() (full, spent bool) {
 	free := e.room.look()
 	spent = free < e.room.last || e.WaitingForRoom()
 	if full = e.room.full.Load() || spent; !full && free < ballastBelow*e.room.reserve {
 		e.room.takeBallast()
 	}
-	return full, spent
+	return full || e.debt.full.Load(), spent || e.debt.spent.Load()
 }
 
 // FullnessChanged tells its one reader when to call Fullness at once. A busy node can write its whole reserve within a second.

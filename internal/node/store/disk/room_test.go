@@ -11,7 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/store"
 )
 
@@ -282,9 +281,6 @@ func (h heldFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, e
 
 // A stall stops every partition alike. Saying that it is full is the only way that the store has to get writes refused before that.
 func TestWritesAreRefusedBeforeCompactionsDebtStallsThem(t *testing.T) {
-	if knownbug.Fails(t, "H9") {
-		return
-	}
 	released := make(chan struct{})
 	e := open(t, options(heldFS{&smallFS{FS: vfs.NewMem(), size: 1 << 30}, released}))
 	defer e.Close()
@@ -296,4 +292,19 @@ func TestWritesAreRefusedBeforeCompactionsDebtStallsThem(t *testing.T) {
 		fill(e, store.Items, 2, nil)
 		e.check(e.db.Flush())
 	}
+}
+
+func TestTheStoreTakesWritesAgainOnceCompactionsHaveCaughtUp(t *testing.T) {
+	released, fs := make(chan struct{}), &smallFS{FS: vfs.NewMem(), size: 1 << 30}
+	e := open(t, options(heldFS{fs, released}))
+	defer e.Close()
+	for range layersSpent {
+		fill(e, store.Items, 2, nil)
+		e.check(e.db.Flush())
+	}
+	fill(e, store.Items, 2, nil) // the first flush may have gone straight to the lowest level
+	e.check(e.db.Flush())
+	finish(t, fs, "noticing", func() { until(func() bool { _, spent := e.Fullness(); return spent }) })
+	close(released)
+	finish(t, fs, "catching up", func() { until(func() bool { return !isFull(e) }) })
 }
