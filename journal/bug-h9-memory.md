@@ -1,6 +1,6 @@
 # H9: a released node took 2.6 times its cache under reads, and any node takes several times in a catch-up
 
-**The first is fixed. The second is open**, and so is the lack of any refusal of writes for compactions' debt.
+**The first is fixed. The second now has a bound**, but its test passes too narrowly to be relied on, and so it counts as open. Writes are now refused for compactions' debt.
 
 ## Under reads
 
@@ -40,17 +40,41 @@ Setting the collector's percentage after each collection would need no ballast. 
 
 **Test.** `TestTheHeapsFloorTakesNoMemoryThoughTheHeapEndsInFreedPages`. The test above is unchanged.
 
-## In a catch-up (open)
+## In a catch-up
 
-**How it shows.** A node with `--cache 256` misses updates of 380 KB items in 192 partitions. As it catches up it reaches about 970 MiB, and the leaders 720. Before the fix above it was 1,300 and 1,100.
+**How it showed.** A node with `--cache 256` missed updates of 380 KB items in 192 partitions. As it caught up it reached about 970 MiB, and the leaders 720. Before the fix above it was 1,300 and 1,100.
 
-**Cause.** Everything is bounded for one partition, and not for the node: a leader's reads ahead (`replica/catchup.go`), a follower's entries that are logged and not yet applied (`maxTailBytes`),
+**Cause.** Everything was bounded for one partition, and not for the node: a leader's reads ahead (`replica/catchup.go`), a follower's entries that are logged and not yet applied (`maxTailBytes`),
 and the shard's batch, to which each partition adds at least one entry in a turn. Heap profiles showed 90 MB of entries on each side, and a batch of 90 MB.
 
-**What was considered**, and only reasoned. Dropping the oldest reads ahead beyond a budget can livelock: on a late network each is dropped just before it is asked for.
-Reads must instead wait to begin, and those whose follower has gone must expire. That bounds only the leader. The follower, which takes the most, also needs a limit
-on what a shard has logged and not applied, and to commit its batch between partitions' turns. Both change what is atomic or what can wait in replication, and were not attempted.
+**Fix.** Each of those now has a bound for the shard (`shard/footprint.go`).
 
-**Until then**, leave a node 2 GiB besides twice its cache, and more if many of its partitions hold large items.
+- **Reads ahead** wait to begin while the shard's hold 16 MiB. Those without which a partition has no majority go first, and on to 32 MiB, so that a slow follower can't keep them waiting.
+  A read is dropped once no follower that answers is about to be sent it. Dropping the oldest was rejected: on a late network each would go just before it was asked for.
+- **Entries that wait to be applied** are kept in memory up to 16 MiB, and the rest are read back from the log.
+- **The batch** is committed between two partitions' turns once it has 1 MiB.
 
-**Tests.** `TestACatchUpOfManyPartitionsTakesUnderThreeTimesTheCache` and `TestWritesAreRefusedBeforeCompactionsDebtStallsThem`, both marked as expected to fail.
+Those three brought the leaders down to 590 MiB, and left the follower at 945. Its heap profile showed 235 MB of entries, and we put most of those down to its inbox of 64 MiB, which counts three times:
+the messages that wait, those of the turn in progress, and those of the last turn, which Raft keeps until it hears of their sync. The inbox now holds 16 MiB, and the follower took 721.
+
+A rebuild of the same table on an empty disk took 210 MiB on that node, and 512 on the larger of the others, which includes filling the table (one run).
+
+**Cost.** A peer's stream waits sooner for a shard that is behind, and holds up that peer's messages for other shards meanwhile. A follower that is far behind reads entries that it has only just written.
+Neither was measured. No format or message has changed.
+
+**Tests.** `TestALeadersReadsAheadAreBoundedForTheShard`, `TestReadsForAFollowerThatHasGoneHoldNoMemory` and `TestAFollowersEntriesAndItsBatchAreBoundedForTheShard`. Each fails with its part of the fix taken out.
+
+**What is open.** `TestACatchUpOfManyPartitionsTakesUnderThreeTimesTheCache` allows 768 MiB, and stays marked: 721 is too near that, and more cores raise the heap's floor. By the profile, about 310 MiB is Pebble's cache and memtables,
+and about as much is garbage and freed pages. A leader's queue for each peer that is catching up can still reach 128 MiB, and only the number of such peers bounds their sum.
+
+## Compactions' debt
+
+**How it showed.** Once 200 flushes wait for a compaction, Pebble stalls every write of every partition, and nothing was refused before that.
+
+**Fix.** From 100 the store calls itself full, until it is down to 75, and from 150 spent (`store/disk/debt.go`). So its node hands over what it leads, and is sent only the entries that a majority needs.
+A partition with two such nodes refuses writes, and serves reads.
+
+**Cost.** The refusal and the alert say that the disk is full. Only the node's log gives the true reason. If it lasts for `--grace`, control moves replicas off the node.
+Debt in the lower levels stalls nothing by itself, and is still not a reason to refuse.
+
+**Tests.** `TestWritesAreRefusedBeforeCompactionsDebtStallsThem` and `TestTheStoreTakesWritesAgainOnceCompactionsHaveCaughtUp`, which hold compactions up. No real flood was run for long enough to reach the limit.

@@ -90,6 +90,7 @@ func TestAReleasedNodeThatServesReadsTakesUnderTwiceItsCache(t *testing.T) {
 }
 
 // Each partition that catches up holds entries in memory, on its leader and on its follower, so their sum must be bounded.
+// It is marked because it passes only narrowly.
 func TestACatchUpOfManyPartitionsTakesUnderThreeTimesTheCache(t *testing.T) {
 	if knownbug.FailsSlowly(t, "H9") {
 		return
