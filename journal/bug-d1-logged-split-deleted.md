@@ -31,7 +31,7 @@ These were only reasoned about, and lost:
   A split into many pieces adds 20 bytes for each to every one of them, until that next splits, merges or moves. With the most, 64, that is 1.3 KB, in a state that is written with each batch of entries.
 - The lineage has no fixed bound. An entry stays while a piece has no majority, or while no leader is on a store that knows of the piece. In 40 splits and 40 merges it never had more than five.
 - A replica that is more than four splits behind may now take snapshots, where it would have applied a logged split.
-- A split that 0.2 proposed is listed as 0.2 did. A replica that was stopped with one logged, and can't place it, keeps its data and waits. That is [still open in one case](bug-h4-piece-waits-for-its-parent.md#a-split-that-02-logged).
+- A split that 0.2 proposed is listed as 0.2 did. A replica that was stopped with one logged, and can't place it, keeps its data [until it has heard what became of the pieces](bug-h4-piece-waits-for-its-parent.md#a-split-that-02-logged).
 
 ## Tests
 
