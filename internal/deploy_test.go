@@ -4,15 +4,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"heatsink/internal/lab/knownbug"
 )
 
 // Under ProtectSystem=strict a service can write only to the folders that its unit names.
 func TestTheSystemdUnitsCanWriteTheDocumentedBackupFolder(t *testing.T) {
-	if knownbug.Fails(t, "H20") {
-		return
-	}
 	folder, units := matches("`file://(/[^`]+)`", read(t, ".md")["docs/backups.md"])[0], read(t, ".service")
 	for _, name := range []string{"deploy/systemd/heatsink-control.service", "deploy/systemd/heatsink-node.service"} {
 		writable := strings.Fields(strings.Join(matches(`(?m)^ReadWritePaths=(.*)$`, units[name]), " "))

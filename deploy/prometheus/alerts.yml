@@ -56,6 +56,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Some partitions have long been short of a replica."}
 
+      # Not "for": an election of control hides the problem until the job has failed again.
+      - alert: HeatsinkBackupHeldUp
+        expr: sum_over_time((max(heatsink_control_backups_held_up) > bool 0)[15m:1m]) >= 10
+        labels: {severity: ticket}
+        annotations: {summary: "A backup or restore keeps failing."}
+
       - alert: HeatsinkProcessDown
         expr: up{job="heatsink"} == 0
         for: 5m

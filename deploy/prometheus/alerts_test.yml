@@ -274,3 +274,20 @@ tests:
       - {series: 'heatsink_router_out_of_touch{instance="a"}', values: 1x40}
       - {series: 'heatsink_control_elected{instance="c"}', values: 0x40}
     alert_rule_test: [{alertname: HeatsinkRouterOutOfTouch, eval_time: 40m}]
+
+  - name: HeatsinkBackupHeldUp fires, through an election
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_control_backups_held_up{instance="a"}', values: 1x34 stale}
+      - {series: 'heatsink_control_backups_held_up{instance="b"}', values: _x36 0 1x5}
+    alert_rule_test:
+      - alertname: HeatsinkBackupHeldUp
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "A backup or restore keeps failing."}
+  - name: but not for a failover during a backup
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_control_backups_held_up{instance="a"}', values: 0x38 1 1}
+    alert_rule_test: [{alertname: HeatsinkBackupHeldUp, eval_time: 40m}]

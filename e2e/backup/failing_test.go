@@ -9,14 +9,10 @@ import (
 
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/clustertest"
-	"heatsink/internal/lab/knownbug"
 )
 
 // A backup never gives up by itself, so whoever watches the cluster must be told that it is getting nowhere.
 func TestAFailingBackupShowsInStatusAndMetrics(t *testing.T) {
-	if knownbug.FailsSlowly(t, "H20") {
-		return
-	}
 	dir, cfg := inFolder(t)
 	check(t, os.WriteFile(filepath.Join(dir, "data"), nil, 0o600)) // where a folder should be
 	s := start(t, cfg)
@@ -33,7 +29,7 @@ func TestAFailingBackupShowsInStatusAndMetrics(t *testing.T) {
 	s.startBackup("scores")
 	s.await("the backup says what is wrong", func() bool { return strings.Contains(s.command("backups"), "not a directory") })
 
-	if out, err := status(); !strings.Contains(strings.ToLower(string(out)), "backup") {
+	if out, err := status(); err == nil || !strings.Contains(strings.ToLower(string(out)), "backup") {
 		t.Errorf("status --check says nothing of it, and ends with %v:\n%s", err, out)
 	}
 	for _, m := range s.Members(cluster.Control) {

@@ -43,6 +43,7 @@ var (
 	unhealthyGauge  = gauge("unhealthy_partitions", "Partitions with fewer than three replicas up and caught up.")
 	leaderlessGauge = gauge("leaderless_partitions", "Partitions with no known leader.")
 	movesGauge      = gauge("moves", "Replicas being moved.")
+	heldUpGauge     = gauge("backups_held_up", "Backups, restores and deletions of backups that are failing, and being tried again.")
 	processesGauge  = gauge("processes", "Routers and control processes, by state: up, waiting or down.", "role", "state")
 	hurtingGauge    = gauge("hurting_tables", "Tables that are unavailable, in whole or part, and others that have requests refused.", "how")
 
@@ -93,6 +94,7 @@ func (g clusterGauges) Collect(out chan<- prometheus.Metric) {
 	emit(unhealthyGauge, c.UnhealthyPartitions)
 	emit(leaderlessGauge, c.LeaderlessPartitions)
 	emit(movesGauge, c.Moves)
+	emit(heldUpGauge, uint32(len(l.backups.HeldUp())))
 	states := map[string]uint32{"up": 0, "down": 0, "draining": 0, "disk_full": 0}
 	for _, n := range c.Nodes {
 		states[nodeState(n)]++

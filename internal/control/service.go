@@ -168,6 +168,9 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 		ack.RefillsToBegin = st.RefillsToBegin(now, report.Node.Address)
 		ack.SetAsideUnneeded = report.CrowdedBySetAside && st.EarlierStoresUnneeded(now, report.Node)
 		voters = st.NodesInService()
+		if addresses, digest := st.NodeAddresses(report.NodesDigest); addresses != nil {
+			ack.Nodes = &wire.NodeList{Addresses: addresses, Digest: digest}
+		}
 	})
 	s.time.hearNode(report, voters, ack)
 	s.metrics.reports.Inc()
@@ -351,9 +354,13 @@ func (s *service) RevokeAccessKey(ctx context.Context, key *wire.AccessKeyId) (*
 }
 
 func (s *service) DescribeCluster(ctx context.Context, _ *wire.Empty) (*wire.ClusterStatus, error) {
-	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.ClusterStatus, error) {
+	l, err := s.elected(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return decide(ctx, l, func(st *controller.Controller, now time.Duration) (*wire.ClusterStatus, error) {
 		cluster := st.DescribeCluster(now)
-		cluster.Elected, cluster.Controls = s.cfg.Advertise, s.cfg.Control
+		cluster.Elected, cluster.Controls, cluster.BackupsHeldUp = s.cfg.Advertise, s.cfg.Control, l.backups.HeldUp()
 		return cluster, nil
 	})
 }
@@ -364,18 +371,16 @@ func (s *service) DescribeHistory(ctx context.Context, request *wire.HistoryRequ
 	})
 }
 
-// TrustDisk needs no elected process. One that is elected also names the nodes: a node that has no replicas names no others.
+// TrustDisk needs no elected process. One that is elected also names the nodes.
 func (s *service) TrustDisk(ctx context.Context, _ *wire.Empty) (*wire.DiskTrusted, error) {
 	answer := &wire.DiskTrusted{WasWaiting: s.member.Trust(), Others: slices.Clone(s.cfg.Control)}
-	if s.leader.Load() != nil {
-		cluster, err := s.DescribeCluster(ctx, nil)
-		answer.AskAgain = err != nil
-		for _, n := range cluster.GetNodes() { // just after an election, those that are up have yet to say so
-			answer.Others = append(answer.Others, n.Node.Address)
+	cluster, err := s.DescribeCluster(ctx, nil)
+	answer.Elected, answer.AskAgain = err == nil, err != nil
+	for _, n := range cluster.GetNodes() { // just after an election, those that are up have yet to say so
+		answer.Others = append(answer.Others, n.Node.Address)
+		if n.Up {
+			answer.Running = append(answer.Running, n.Node.Address)
 		}
-	} else {
-		elected := s.member.Elected()
-		answer.AskAgain = elected == "" || elected == s.cfg.Advertise
 	}
 	return answer, nil
 }

@@ -97,6 +97,7 @@ func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAc
 	report.PaceNs, report.Slow = int64(liveness.Pace(n.mesh.lateness())), c.Slow
 	report.QueueingNs, report.Version = int64(n.congestion.Queueing(n.now())), version.String()
 	report.AsksIfReplicated = !n.replicated.Load() && n.ready() == nil
+	report.NodesDigest = n.allNodes.latest.Load().GetDigest()
 	report.CrowdedBySetAside = n.disk.CrowdedBySetAside()
 	for _, w := range n.workers {
 		if _, err := ask(n.life, w, func(now time.Duration) any { w.shard.Report(now, report); return nil }); err != nil {
@@ -125,6 +126,9 @@ func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAc
 
 func (n *node) acknowledged(ack *wire.NodeReportAck, afterFailure bool) {
 	n.refillsToBegin.Store(ack.RefillsToBegin)
+	if ack.Nodes != nil {
+		n.allNodes.set(ack.Nodes)
+	}
 	if !n.registered.Swap(true) || afterFailure {
 		slog.Info("reporting to control")
 	}

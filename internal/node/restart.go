@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -93,7 +94,8 @@ func (n *node) TrustDisk(ctx context.Context, _ *wire.Empty) (*wire.DiskTrusted,
 	n.marked.trust()
 	n.changeConditions(func(c *shard.Conditions) { c.TrustDisk = true })
 	alive, _ := n.mesh.census()
-	return &wire.DiskTrusted{WasWaiting: waiting > 0, Others: append(alive, n.cfg.Control...)}, nil
+	listed := n.allNodes.latest.Load().GetAddresses()
+	return &wire.DiskTrusted{WasWaiting: waiting > 0, Others: slices.Concat(alive, listed, n.cfg.Control), Running: alive, Partial: len(listed) == 0}, nil
 }
 
 // remedy follows the reason why a replica waits.

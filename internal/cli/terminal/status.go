@@ -22,7 +22,7 @@ func (a *Access) describeCluster(ctx context.Context) (s inspect.Cluster, err er
 
 // Status shows the cluster.
 type Status struct {
-	Check  bool `help:"Fail unless every partition, control process and router is healthy and no partition depends on one zone of three or more, now and 3 s later, as before the next step of a rolling restart."`
+	Check  bool `help:"Fail unless every partition, control process and router is healthy, no backup or restore is held up, and no partition depends on one zone of three or more, now and 3 s later, as before the next step of a rolling restart."`
 	Access `embed:""`
 }
 
@@ -56,6 +56,9 @@ func faults(s inspect.Cluster) (faults []string) {
 	if s.PartitionsInOneZone > 0 {
 		faults = append(faults, fmt.Sprintf("%d partitions have a majority of their replicas in one zone", s.PartitionsInOneZone))
 	}
+	if n := len(s.BackupsHeldUp); n > 0 {
+		faults = append(faults, fmt.Sprintf("%d backups or restores are held up", n))
+	}
 	for _, p := range s.Processes {
 		if p.State != "up" {
 			faults = append(faults, fmt.Sprintf("%s %s is %s", p.Role, p.Address, p.State))
@@ -84,6 +87,9 @@ func showSummary(p *page, s inspect.Cluster) {
 	}
 	for _, what := range s.Waiting {
 		p.line("Waiting:     %s", what)
+	}
+	for _, what := range s.BackupsHeldUp {
+		p.line("Held up:     %s", what)
 	}
 	for _, process := range s.Processes {
 		if process.State == "waiting" {

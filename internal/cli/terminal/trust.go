@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -22,8 +24,8 @@ import (
 const (
 	// trustTimeout is for one process, which has to sync its disk.
 	trustTimeout = 5 * time.Second
-	// Only an elected control process knows every node, and control may itself have been waiting. It has so many gaps in which to elect one.
-	electionAsks, electionGap = 20, 250 * time.Millisecond
+	// trustPatience lets control, which knows the nodes best and may itself have been waiting, elect a process and notice who has died.
+	trustPatience, askAgainAfter = 5 * time.Second, 250 * time.Millisecond
 )
 
 // TrustDisks ends the wait for a process that is down. It talks to the processes themselves,
@@ -35,7 +37,7 @@ type TrustDisks struct {
 
 // Help is shown by --help.
 func (*TrustDisks) Help() string {
-	return `Tells every running node and control process that its disk is not an old copy, so that none waits for a peer that is down. It needs neither control nor a router. If one of them was started on an old copy, stop that one first: otherwise acknowledged writes can be lost. If the peer can be started again, do that instead.`
+	return `Tells every running node and control process that its disk is not an old copy, so that none waits for a peer that is down. It needs neither control nor a router, and fails if it may have missed a node. If one of them was started on an old copy, stop that one first: otherwise acknowledged writes can be lost. If the peer can be started again, do that instead.`
 }
 
 // Run runs the command.
@@ -50,47 +52,104 @@ func (c *TrustDisks) Run(ctx context.Context, cli *kong.Context) error {
 	return trustAll(ctx, cli.Stdout, c.Addresses, func(address string) (*wire.DiskTrusted, error) { return trustDisk(ctx, address, config) })
 }
 
-// trustAll asks the given processes, and then all that their answers name.
+// trustAll asks the given processes, and then all that their answers name. It tells all that it can find, and then fails if it may have missed one.
 func trustAll(ctx context.Context, out io.Writer, round []string, ask func(address string) (*wire.DiskTrusted, error)) error {
-	known, told := slices.Clone(round), map[string]bool{}
-	for patience := electionAsks; len(round) > 0; {
-		answers, failures := make([]*wire.DiskTrusted, len(round)), make([]error, len(round))
-		var asking sync.WaitGroup
-		for i, address := range round {
-			asking.Go(func() { answers[i], failures[i] = ask(address) })
+	s := &search{out: out, known: slices.Clone(round), told: map[string]*wire.DiskTrusted{}, failed: map[string]bool{}}
+	var giveUp time.Time
+	for len(round) > 0 {
+		began, asked := time.Now(), len(s.known)
+		s.askAll(round, ask)
+		round = slices.Clone(s.known[asked:])
+		again := s.worthAskingAgain()
+		if len(again) > 0 && giveUp.IsZero() {
+			giveUp = time.Now().Add(trustPatience)
 		}
-		asking.Wait()
-		var again []string
-		asked := len(known)
-		for i, address := range round {
-			if failures[i] != nil {
-				fmt.Fprintf(out, "%s didn't answer: %v\n", address, failures[i])
-				continue
-			}
-			if answers[i].WasWaiting && !told[address] {
-				fmt.Fprintf(out, "%s was waiting, and goes on.\n", address)
-			}
-			told[address] = true
-			if answers[i].AskAgain {
-				again = append(again, address)
-			}
-			for _, other := range answers[i].Others {
-				if !slices.Contains(known, other) {
-					known = append(known, other)
-				}
-			}
-		}
-		round = slices.Clone(known[asked:])
-		if len(again) > 0 && patience > 0 && wait.For(ctx, electionGap) {
-			round, patience = append(round, again...), patience-1
-		} else if len(again) > 0 {
-			fmt.Fprintln(out, "No control process is elected, so some nodes may not have been found. Name any that still wait.")
+		if len(again) > 0 && began.Before(giveUp) && wait.For(ctx, askAgainAfter) {
+			round = append(round, again...)
 		}
 	}
-	if len(told) == 0 {
+	return s.verdict()
+}
+
+// A search is what trustAll has learned.
+type search struct {
+	out    io.Writer
+	known  []string                     // in the order of their discovery
+	told   map[string]*wire.DiskTrusted // the latest answer of each
+	failed map[string]bool
+}
+
+func (s *search) askAll(round []string, ask func(address string) (*wire.DiskTrusted, error)) {
+	answers, failures := make([]*wire.DiskTrusted, len(round)), make([]error, len(round))
+	var asking sync.WaitGroup
+	for i, address := range round {
+		asking.Go(func() { answers[i], failures[i] = ask(address) })
+	}
+	asking.Wait()
+	for i, address := range round {
+		if failures[i] != nil {
+			if !s.failed[address] {
+				fmt.Fprintf(s.out, "%s didn't answer: %v\n", address, failures[i])
+			}
+			s.failed[address] = true
+			continue
+		}
+		if answers[i].WasWaiting && s.told[address] == nil {
+			fmt.Fprintf(s.out, "%s was waiting, and goes on.\n", address)
+		}
+		s.told[address] = answers[i]
+		for _, other := range answers[i].Others {
+			if !slices.Contains(s.known, other) {
+				s.known = append(s.known, other)
+			}
+		}
+	}
+}
+
+// missed returns the nodes that haven't answered though others hear from them, and those others.
+func (s *search) missed() (nodes, witnesses []string) {
+	for address, answer := range s.told {
+		for _, running := range answer.Running {
+			if s.failed[running] && s.told[running] == nil {
+				nodes, witnesses = append(nodes, running), append(witnesses, address)
+			}
+		}
+	}
+	return distinct(nodes), distinct(witnesses)
+}
+
+func distinct(addresses []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(addresses)))
+}
+
+// worthAskingAgain returns those whose answers may soon be better. A node that has just died is taken for running for a few seconds.
+func (s *search) worthAskingAgain() []string {
+	again := slices.Concat(s.missed())
+	for address, answer := range s.told {
+		if answer.AskAgain && !s.electedAnswered() {
+			again = append(again, address)
+		}
+	}
+	return distinct(again)
+}
+
+func (s *search) anyAnswer(is func(*wire.DiskTrusted) bool) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.told)), is)
+}
+
+func (s *search) electedAnswered() bool { return s.anyAnswer((*wire.DiskTrusted).GetElected) }
+
+func (s *search) verdict() error {
+	if len(s.told) == 0 {
 		return errors.New("nothing was done. Name a node or control process that is running, and give its cluster's --secrets")
 	}
-	fmt.Fprintf(out, "%d processes trust their disks.\n", len(told))
+	fmt.Fprintf(s.out, "%d processes trust their disks.\n", len(s.told))
+	if missed, _ := s.missed(); len(missed) > 0 {
+		return fmt.Errorf("these nodes are running, and didn't answer: %s. Run this again from where they can be reached", strings.Join(missed, ", "))
+	}
+	if !s.anyAnswer(func(a *wire.DiskTrusted) bool { return !a.AskAgain && !a.Partial }) {
+		return errors.New("some nodes may not have been found: no control process is elected, and no node that answered has control's list of them. Name any that still wait")
+	}
 	return nil
 }
 

@@ -1,11 +1,12 @@
 package terminal
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -27,11 +28,8 @@ func TestNodesAreFoundThroughAControlThatWasWaitingToo(t *testing.T) {
 	}
 }
 
-// Only an elected control process knows every node. A script sees the exit status, and not the warning.
+// A control process that is not elected knows no node. A script sees the exit status, and not the warning.
 func TestTrustDisksFailsIfItMayHaveMissedNodes(t *testing.T) {
-	if knownbug.Fails(t, "H20") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		var out strings.Builder
 		neverElected := func(string) (*wire.DiskTrusted, error) { return &wire.DiskTrusted{AskAgain: true}, nil }
@@ -39,4 +37,37 @@ func TestTrustDisksFailsIfItMayHaveMissedNodes(t *testing.T) {
 			t.Errorf("it succeeded, after %q", out.String())
 		}
 	})
+}
+
+func TestTrustDisksSucceedsOnlyIfEveryRunningNodeWasTold(t *testing.T) {
+	others := []string{"control", "node", "silent"}
+	for name, c := range map[string]struct {
+		partial  bool
+		heardFor time.Duration // how long the node goes on hearing from the silent one
+		succeeds bool
+	}{
+		"control and one node are down":      {succeeds: true},
+		"the node has just died":             {heardFor: 3 * time.Second, succeeds: true},
+		"the node runs, out of reach":        {heardFor: time.Hour},
+		"control has never listed the nodes": {partial: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var out strings.Builder
+			began := time.Now()
+			err := trustAll(t.Context(), &out, []string{"node"}, func(address string) (*wire.DiskTrusted, error) {
+				if address != "node" {
+					time.Sleep(trustTimeout)
+					return nil, errors.New("no answer")
+				}
+				answer := &wire.DiskTrusted{WasWaiting: true, Others: others, Partial: c.partial}
+				if time.Since(began) < c.heardFor {
+					answer.Running = []string{"silent"}
+				}
+				return answer, nil
+			})
+			if (err == nil) != c.succeeds || !strings.Contains(out.String(), "node was waiting") || time.Since(began) > time.Minute {
+				t.Errorf("%s: %v, after %v and %q", name, err, time.Since(began), out.String())
+			}
+		})
+	}
 }

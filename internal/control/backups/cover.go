@@ -12,6 +12,7 @@ import (
 
 	"heatsink/internal/backup/agent"
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/rpc/wire"
 )
 
 var errNoLeader = errors.New("a partition has no leader")
@@ -20,6 +21,7 @@ var errNoLeader = errors.New("a partition has no leader")
 // It keeps account of hashes and never of partitions, so a split, a merge or a failover only
 // changes who is asked for what is left. Everything but the steps happens on one goroutine.
 type coverage struct {
+	before  []*wire.BackupSegment // what earlier runs have done, in hash order
 	leaders func(context.Context) (*keyspace.Map[string], error)
 	// step works from the first hash on, and returns the last that it has done. If it fails it has done none.
 	step func(ctx context.Context, address string, hashes keyspace.Range) (last uint64, err error)
@@ -44,7 +46,7 @@ type task struct {
 
 // run returns nil once all is done. It fails only if the context ends, or the table is gone.
 func (c *coverage) run(ctx context.Context) error {
-	c.unplanned, c.tasks, c.ended = []keyspace.Range{keyspace.All}, map[*task]struct{}{}, make(chan *task)
+	c.unplanned, c.tasks, c.ended = gaps(c.before), map[*task]struct{}{}, make(chan *task)
 	ctx, cancel := context.WithCancel(ctx)
 	defer c.steps.Wait()
 	defer cancel()
@@ -68,6 +70,21 @@ func (c *coverage) run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// gaps returns the hashes that are in none of the segments, which are in order.
+func gaps(segments []*wire.BackupSegment) (left []keyspace.Range) {
+	next := keyspace.All.First
+	for _, s := range segments {
+		if s.First > next {
+			left = append(left, keyspace.Range{First: next, Last: s.First - 1})
+		}
+		if s.Last == keyspace.All.Last {
+			return left
+		}
+		next = s.Last + 1
+	}
+	return append(left, keyspace.Range{First: next, Last: keyspace.All.Last})
 }
 
 func (c *coverage) done() bool { return len(c.unplanned)+len(c.queued)+len(c.tasks) == 0 }

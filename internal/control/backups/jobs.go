@@ -1,18 +1,19 @@
 package backups
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"sort"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"heatsink/internal/backup/archive"
 	"heatsink/internal/control/controller"
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/rpc/wire"
@@ -56,22 +57,17 @@ func (m *Manager) write(ctx context.Context, job *wire.BackupJob) (*wire.Backup,
 	if err := m.store.Begin(ctx, id); err != nil {
 		return nil, err
 	}
-	var mu sync.Mutex
-	var segments []*wire.BackupSegment
-	err := m.cover(ctx, job, table, func(ctx context.Context, agent wire.BackupAgentClient, hashes keyspace.Range) (uint64, error) {
-		segment, err := agent.Export(ctx, &wire.ExportRequest{Url: m.store.url, Backup: id, Table: table, First: hashes.First, Last: hashes.Last})
-		if err != nil {
-			return 0, err
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		segments = append(segments, segment)
-		return segment.Last, nil
+	segments, err := m.cover(ctx, job, table, func(ctx context.Context, agent wire.BackupAgentClient, hashes keyspace.Range) (*wire.BackupSegment, error) {
+		return agent.Export(ctx, &wire.ExportRequest{Url: m.store.url, Backup: id, Table: table, First: hashes.First, Last: hashes.Last})
 	})
 	if err != nil {
 		return nil, err
 	}
-	return m.store.Seal(ctx, job.Backup, segments)
+	sealed, err := m.store.Seal(ctx, job.Backup, segments)
+	if errors.Is(err, archive.ErrDamaged) {
+		return nil, m.startOver(ctx, job, err)
+	}
+	return sealed, err
 }
 
 func (m *Manager) load(ctx context.Context, job *wire.BackupJob) error {
@@ -79,18 +75,31 @@ func (m *Manager) load(ctx context.Context, job *wire.BackupJob) error {
 	if err != nil {
 		return err
 	}
-	var loaded atomic.Int64
-	err = m.cover(ctx, job, job.Id, func(ctx context.Context, agent wire.BackupAgentClient, hashes keyspace.Range) (uint64, error) {
+	parts, err := m.cover(ctx, job, job.Id, func(ctx context.Context, agent wire.BackupAgentClient, hashes keyspace.Range) (*wire.BackupSegment, error) {
 		whole := manifest.Segments[sort.Search(len(manifest.Segments), func(i int) bool { return manifest.Segments[i].Last >= hashes.First })]
 		part := &wire.BackupSegment{First: hashes.First, Last: min(hashes.Last, whole.Last), Files: whole.Files}
 		result, err := agent.Load(ctx, &wire.LoadRequest{Url: m.store.url, Backup: job.Backup.Id, Table: job.Id, Segment: part})
-		loaded.Add(result.GetItems())
-		return part.Last, err
+		return &wire.BackupSegment{First: part.First, Last: part.Last, Items: result.GetItems()}, err
 	})
-	if want := job.Backup.Table.Items; err == nil && loaded.Load() != want {
-		return fmt.Errorf("%d items were loaded, and the backup has %d", loaded.Load(), want)
+	var loaded int64
+	for _, part := range parts {
+		loaded += part.Items
+	}
+	if want := job.Backup.Table.Items; err == nil && loaded != want {
+		return m.startOver(ctx, job, fmt.Errorf("%d items were loaded, and the backup has %d", loaded, want))
 	}
 	return err
+}
+
+// startOver is for a job that has been through every hash, and whose result is wrong. It returns the reason.
+func (m *Manager) startOver(ctx context.Context, job *wire.BackupJob, reason error) error {
+	m.mu.Lock()
+	m.running[job.Id].startedOver = "it had to start over: " + reason.Error()
+	m.mu.Unlock()
+	return cmp.Or(m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
+		c.Backups.ForgetProgress(job.Id)
+		return nil
+	}), reason)
 }
 
 func (m *Manager) leaders(ctx context.Context, table uint64) (leaders *keyspace.Map[string], err error) {
@@ -101,27 +110,77 @@ func (m *Manager) leaders(ctx context.Context, table uint64) (leaders *keyspace.
 	return leaders, err
 }
 
-// cover has the table's leaders call step until it has been through every hash.
-func (m *Manager) cover(ctx context.Context, job *wire.BackupJob, table uint64, step func(context.Context, wire.BackupAgentClient, keyspace.Range) (last uint64, _ error)) error {
-	turns := m.turnsOf(job)
+// progress commits the segments, and returns all that the job has done.
+func (m *Manager) progress(ctx context.Context, job *wire.BackupJob, segments []*wire.BackupSegment) (done []*wire.BackupSegment, err error) {
+	err = m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
+		c.Backups.Advance(job, segments)
+		done = c.Backups.Progress(job)
+		return nil
+	})
+	return done, err
+}
+
+// A copyStep has a node work from the first hash on, and returns what it has done.
+type copyStep func(context.Context, wire.BackupAgentClient, keyspace.Range) (*wire.BackupSegment, error)
+
+// cover has the table's leaders call step on the hashes that the job has yet to do, and returns the segments of all hashes.
+func (m *Manager) cover(ctx context.Context, job *wire.BackupJob, table uint64, step copyStep) ([]*wire.BackupSegment, error) {
+	done, err := m.progress(ctx, job, nil)
+	if err != nil {
+		return nil, err
+	}
+	turns, unrecorded := m.turnsOf(job), new(segmentList)
 	c := &coverage{
-		leaders: func(ctx context.Context) (*keyspace.Map[string], error) { return m.leaders(ctx, table) },
-		note:    func(err error) { m.note(job, err) },
+		before: done,
+		// Each plan waits for a commit anyway, so that one carries the progress, and no step has to wait.
+		leaders: func(ctx context.Context) (leaders *keyspace.Map[string], err error) {
+			err = m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
+				c.Backups.Advance(job, unrecorded.take())
+				leaders, err = c.Backups.Leaders(table)
+				return err
+			})
+			return leaders, err
+		},
+		note: func(err error) { m.note(job, err) },
 		step: func(ctx context.Context, address string, hashes keyspace.Range) (last uint64, err error) {
 			turn := turns.at(address)
 			if err := turn.Acquire(ctx, 1); err != nil {
 				return 0, err
 			}
 			defer turn.Release(1)
+			var segment *wire.BackupSegment
 			agent, err := m.dial(address)
 			if err == nil {
-				last, err = step(ctx, agent, hashes)
+				segment, err = step(ctx, agent, hashes)
 			}
 			if err != nil {
 				return 0, fmt.Errorf("node %s: %s", address, status.Convert(err).Message())
 			}
-			return last, nil
+			unrecorded.add(segment)
+			return segment.Last, nil
 		},
 	}
-	return c.run(ctx)
+	if err := c.run(ctx); err != nil {
+		return nil, err
+	}
+	return m.progress(ctx, job, unrecorded.take())
+}
+
+// A segmentList is safe for concurrent use.
+type segmentList struct {
+	mu       sync.Mutex
+	segments []*wire.BackupSegment
+}
+
+func (l *segmentList) add(segment *wire.BackupSegment) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.segments = append(l.segments, segment)
+}
+
+func (l *segmentList) take() (segments []*wire.BackupSegment) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	segments, l.segments = l.segments, nil
+	return segments
 }

@@ -1,14 +1,18 @@
 // Package backups is control's part in backups. It answers the calls about them (calls.go), and works
 // through the jobs that the catalog holds (jobs.go) by having partitions' leaders do the copying (cover.go).
 //
-// A job's progress is kept only in memory. After an election the new manager starts the job's present stage
-// again, which is safe because files never change and loading an item twice is loading it once.
+// The catalog holds a job's progress too. After an election the new manager copies again only the segments that
+// were in hand, which is safe because files never change and loading an item twice is loading it once.
 package backups
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"maps"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -56,13 +60,16 @@ type backupKey struct{ table, id string }
 
 // A run is the goroutine that works on one stage of a job.
 type run struct {
-	stage   wire.BackupJob_Stage
-	by      string // the access key
-	turns   *turns // shared by that key's runs
-	cancel  context.CancelFunc
-	problem string
-	ended   bool
+	job    *wire.BackupJob
+	turns  *turns // shared by the runs of the job's access key
+	cancel context.CancelFunc
+	ended  bool
+
+	problem     string // until the job next advances
+	startedOver string // why, if it has. That outlasts advances, since the same may happen at the end of every attempt.
 }
+
+func (r *run) heldUpBy() string { return cmp.Or(r.problem, r.startedOver) }
 
 // NewManager returns a manager. Without a store it only says that there is none.
 func NewManager(store *Store, decide Decide, dial func(address string) (wire.BackupAgentClient, error)) *Manager {
@@ -83,9 +90,9 @@ func (m *Manager) Run(ctx context.Context) {
 		for _, job := range jobs {
 			if r := m.running[job.Id]; r == nil {
 				ctx, cancel := context.WithCancel(ctx)
-				m.running[job.Id] = &run{stage: job.Stage, by: job.By, turns: m.turnsFor(job.By), cancel: cancel}
+				m.running[job.Id] = &run{job: job, turns: m.turnsFor(job.By), cancel: cancel}
 				runs.Go(func() { m.persist(ctx, job) })
-			} else if r.stage != job.Stage {
+			} else if r.job.Stage != job.Stage {
 				r.cancel()
 			}
 		}
@@ -114,7 +121,7 @@ func (m *Manager) turnsOf(job *wire.BackupJob) *turns {
 // turnsFor finds the turns of an access key, or makes them. The caller holds the mutex.
 func (m *Manager) turnsFor(by string) *turns {
 	for _, r := range m.running {
-		if r.by == by {
+		if r.job.By == by {
 			return r.turns
 		}
 	}
@@ -166,7 +173,21 @@ func (m *Manager) Problem(job uint64) string {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if r := m.running[job]; r != nil {
-		return r.problem
+		return r.heldUpBy()
 	}
 	return ""
+}
+
+// HeldUp describes each job that has a problem.
+func (m *Manager) HeldUp() (jobs []string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, r := range m.running {
+		if problem := r.heldUpBy(); problem != "" && !r.ended {
+			backup := r.job.Backup
+			jobs = append(jobs, fmt.Sprintf("%s backup %s of table %s: %s", strings.ToLower(r.job.Stage.String()), backup.Id, backup.Table.Name, problem))
+		}
+	}
+	slices.Sort(jobs)
+	return jobs
 }

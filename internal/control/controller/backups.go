@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -19,7 +20,8 @@ const backupPlaces = 100
 // Backups holds the jobs on backups that are under way, and keeps them and their tables out of each other's way.
 // A finished backup is known only to the archive, which is how it outlives the catalog.
 type Backups struct {
-	jobs map[uint64]*wire.BackupJob // replaced, never altered
+	jobs     map[uint64]*wire.BackupJob        // replaced, never altered
+	progress map[uint64][]*wire.BackupManifest // by job: the records of what its present stage has copied
 
 	tables    *tableSet
 	lifecycle *lifecycle
@@ -28,9 +30,59 @@ type Backups struct {
 
 func backupJobKey(id uint64) string { return backupJobPrefix + keyspace.Format(id) }
 
+// save begins a stage of a job.
 func (b *Backups) save(job *wire.BackupJob) {
+	b.ForgetProgress(job.Id)
 	b.jobs[job.Id] = job
 	b.out.put(backupJobKey(job.Id), job)
+}
+
+// current reports whether the job is still at that stage.
+func (b *Backups) current(job *wire.BackupJob) bool {
+	now := b.jobs[job.Id]
+	return now != nil && now.Stage == job.Stage
+}
+
+func backupProgressKey(id uint64, done *wire.BackupManifest) string {
+	return backupProgressPrefix + keyspace.Format(id) + "/" + keyspace.Format(done.Segments[0].First)
+}
+
+// Advance records segments that the job has written or loaded, so that a successor need not copy them again.
+// Each call makes a record of its own, so it costs the same however far the job has got.
+func (b *Backups) Advance(job *wire.BackupJob, segments []*wire.BackupSegment) {
+	if len(segments) > 0 && b.current(job) {
+		done := &wire.BackupManifest{Segments: segments}
+		b.progress[job.Id] = append(b.progress[job.Id], done)
+		b.out.put(backupProgressKey(job.Id, done), done)
+	}
+}
+
+// Progress returns all that Advance has recorded, in hash order.
+func (b *Backups) Progress(job *wire.BackupJob) (segments []*wire.BackupSegment) {
+	for _, done := range b.progress[job.Id] {
+		segments = append(segments, done.Segments...)
+	}
+	slices.SortFunc(segments, func(a, b *wire.BackupSegment) int { return cmp.Compare(a.First, b.First) })
+	return segments
+}
+
+// ForgetProgress makes a job start over.
+func (b *Backups) ForgetProgress(id uint64) {
+	for _, done := range b.progress[id] {
+		b.out.delete(backupProgressKey(id, done))
+	}
+	delete(b.progress, id)
+}
+
+func (b *Backups) loadProgress(name string, value []byte) error {
+	job, _, _ := strings.Cut(name, "/")
+	id, err := keyspace.Parse(job)
+	done := new(wire.BackupManifest)
+	if err := errors.Join(err, done.UnmarshalVT(value)); err != nil {
+		return err
+	}
+	b.progress[id] = append(b.progress[id], done)
+	return nil
 }
 
 // Jobs returns all the jobs.
@@ -130,9 +182,10 @@ func restoredTable(request *wire.RestoreRequest, backup *wire.Backup) *wire.Tabl
 
 // Finish ends a job whose work is done, unless it has been given other work since. A restored table then opens.
 func (b *Backups) Finish(done *wire.BackupJob) {
-	if job := b.jobs[done.Id]; job == nil || job.Stage != done.Stage {
+	if !b.current(done) {
 		return
 	}
+	b.ForgetProgress(done.Id)
 	delete(b.jobs, done.Id)
 	b.out.delete(backupJobKey(done.Id))
 	if t := b.tables.byID[done.Id]; done.Stage == wire.BackupJob_RESTORING && t != nil && t.Table.Status != wire.Table_DELETING {

@@ -29,7 +29,7 @@
 //   - splitCredit: how many more pieces each partition may make without asking.
 //   - merger: which neighbours have cooled, and the next step toward joining them.
 //   - confirmations: what reports have said that would change a record, until the table's nodes have been asked.
-//   - Backups: the backups that are being written, deleted or restored.
+//   - Backups: the backups that are being written, deleted or restored, and how far each has got.
 //
 // The Controller's own methods are the calls that it answers (table_calls.go, cluster_calls.go, rebuild.go, trouble.go)
 // and what it hears from nodes (reports.go).

@@ -16,18 +16,19 @@ import (
 // The catalog's keys. Each partition has a record of its own, so that a split or
 // a move costs the same however large its table is.
 const (
-	keyringKey          = "keys"
-	lostKey             = "lost"
-	forgottenKey        = "forgotten"
-	decisionsPrefix     = "decisions/"      // a batch's number
-	earlierWritesPrefix = "earlier-writes/" // a table's name
-	nodePrefix          = "node/"           // address
-	tablePrefix         = "table/"          // ID
-	partitionPrefix     = "partition/"      // table ID, first hash
-	backupJobPrefix     = "backup-job/"     // ID
-	tombstonePrefix     = "tombstone/"      // ID
-	routerPrefix        = "router/"         // address
-	historyPrefix       = "history/"        // the start of a minute
+	keyringKey           = "keys"
+	lostKey              = "lost"
+	forgottenKey         = "forgotten"
+	decisionsPrefix      = "decisions/"       // a batch's number
+	earlierWritesPrefix  = "earlier-writes/"  // a table's name
+	nodePrefix           = "node/"            // address
+	tablePrefix          = "table/"           // ID
+	partitionPrefix      = "partition/"       // table ID, first hash
+	backupJobPrefix      = "backup-job/"      // ID
+	backupProgressPrefix = "backup-progress/" // a job's ID, the first hash of the record's first segment
+	tombstonePrefix      = "tombstone/"       // ID
+	routerPrefix         = "router/"          // address
+	historyPrefix        = "history/"         // the start of a minute
 )
 
 func tableKey(id uint64) string { return tablePrefix + keyspace.Format(id) }
@@ -112,6 +113,8 @@ func (s *Controller) load(key string, value []byte) (err error) {
 		if err = job.UnmarshalVT(value); err == nil {
 			s.Backups.jobs[job.Id] = job
 		}
+	case prefix+"/" == backupProgressPrefix:
+		return s.Backups.loadProgress(rest, value)
 	case prefix+"/" == routerPrefix:
 		s.processes.byAddress[rest] = &process{Process: &wire.Process{Address: rest}}
 	case prefix+"/" == historyPrefix:

@@ -58,6 +58,8 @@ type Cluster struct {
 	Processes []Process
 	Nodes     []Node
 	Waiting   []string // some of what replicas are waiting for
+
+	BackupsHeldUp []string // each backup, restore or deletion of a backup that is failing, and why
 }
 
 // A Process is a control process or a router.
@@ -89,7 +91,7 @@ func (c calls) describeCluster(ctx context.Context, scope dynamo.Scope, _ *struc
 		Tables: s.Tables, Partitions: s.Partitions, UnhealthyPartitions: s.UnhealthyPartitions,
 		LeaderlessPartitions: s.LeaderlessPartitions, Moves: s.Moves, Nodes: []Node{}, Waiting: append([]string{}, s.Waiting...),
 		Traffic: showTraffic(s.Traffic, scope.Caller), UnavailableTables: s.UnavailableTables, RefusedTables: s.RefusedTables,
-		Zones: s.Zones, PartitionsInOneZone: s.PartitionsInOneZone,
+		Zones: s.Zones, PartitionsInOneZone: s.PartitionsInOneZone, BackupsHeldUp: append([]string{}, s.BackupsHeldUp...),
 	}
 	for _, p := range s.Processes {
 		cluster.Processes = append(cluster.Processes, Process{

@@ -2321,6 +2321,7 @@ type ClusterStatus struct {
 	RefusedTables        uint32                 `protobuf:"varint,93,opt,name=refused_tables,json=refusedTables,proto3" json:"refused_tables,omitempty"`                       // that are available, but have had requests refused
 	Zones                uint32                 `protobuf:"varint,94,opt,name=zones,proto3" json:"zones,omitempty"`                                                            // that nodes name
 	PartitionsInOneZone  uint32                 `protobuf:"varint,95,opt,name=partitions_in_one_zone,json=partitionsInOneZone,proto3" json:"partitions_in_one_zone,omitempty"` // with a majority there, though there are zones enough
+	BackupsHeldUp        []string               `protobuf:"bytes,96,rep,name=backups_held_up,json=backupsHeldUp,proto3" json:"backups_held_up,omitempty"`                      // for each job on a backup that is failing: which it is, and why
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -2472,6 +2473,13 @@ func (x *ClusterStatus) GetPartitionsInOneZone() uint32 {
 		return x.PartitionsInOneZone
 	}
 	return 0
+}
+
+func (x *ClusterStatus) GetBackupsHeldUp() []string {
+	if x != nil {
+		return x.BackupsHeldUp
+	}
+	return nil
 }
 
 type NodeStatus struct {
@@ -3004,7 +3012,7 @@ const file_control_proto_rawDesc = "" +
 	"\vAccessKeyId\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\";\n" +
 	"\rAccessKeyList\x12*\n" +
-	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\"\x8f\x05\n" +
+	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\"\xb7\x05\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\aelected\x18\x01 \x01(\tR\aelected\x12\x1a\n" +
 	"\bcontrols\x18\x02 \x03(\tR\bcontrols\x12-\n" +
@@ -3025,7 +3033,8 @@ const file_control_proto_rawDesc = "" +
 	"\x12unavailable_tables\x18\\ \x01(\rR\x11unavailableTables\x12%\n" +
 	"\x0erefused_tables\x18] \x01(\rR\rrefusedTables\x12\x14\n" +
 	"\x05zones\x18^ \x01(\rR\x05zones\x123\n" +
-	"\x16partitions_in_one_zone\x18_ \x01(\rR\x13partitionsInOneZone\"\xd5\x02\n" +
+	"\x16partitions_in_one_zone\x18_ \x01(\rR\x13partitionsInOneZone\x12&\n" +
+	"\x0fbackups_held_up\x18` \x03(\tR\rbackupsHeldUp\"\xd5\x02\n" +
 	"\n" +
 	"NodeStatus\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +

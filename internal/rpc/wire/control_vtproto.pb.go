@@ -752,6 +752,11 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 		}
 		r.Processes = tmpContainer
 	}
+	if rhs := m.BackupsHeldUp; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.BackupsHeldUp = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1942,6 +1947,15 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 	}
 	if this.PartitionsInOneZone != that.PartitionsInOneZone {
 		return false
+	}
+	if len(this.BackupsHeldUp) != len(that.BackupsHeldUp) {
+		return false
+	}
+	for i, vx := range this.BackupsHeldUp {
+		vy := that.BackupsHeldUp[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4065,6 +4079,17 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.BackupsHeldUp) > 0 {
+		for iNdEx := len(m.BackupsHeldUp) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.BackupsHeldUp[iNdEx])
+			copy(dAtA[i:], m.BackupsHeldUp[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BackupsHeldUp[iNdEx])))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.PartitionsInOneZone != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartitionsInOneZone))
 		i--
@@ -5326,6 +5351,12 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	}
 	if m.PartitionsInOneZone != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartitionsInOneZone))
+	}
+	if len(m.BackupsHeldUp) > 0 {
+		for _, s := range m.BackupsHeldUp {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10884,6 +10915,38 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 96:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupsHeldUp", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BackupsHeldUp = append(m.BackupsHeldUp, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1951,6 +1951,7 @@ type NodeReport struct {
 	QueueingNs        int64                  `protobuf:"varint,12,opt,name=queueing_ns,json=queueingNs,proto3" json:"queueing_ns,omitempty"`                          // how long cold requests wait to be taken up; zero unless there are a great many
 	Version           string                 `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
 	AsksIfReplicated  bool                   `protobuf:"varint,91,opt,name=asks_if_replicated,json=asksIfReplicated,proto3" json:"asks_if_replicated,omitempty"` // it is ready, and has not yet been told so in this run
+	NodesDigest       uint64                 `protobuf:"fixed64,96,opt,name=nodes_digest,json=nodesDigest,proto3" json:"nodes_digest,omitempty"`                 // of the NodeList that it has
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2104,6 +2105,13 @@ func (x *NodeReport) GetAsksIfReplicated() bool {
 	return false
 }
 
+func (x *NodeReport) GetNodesDigest() uint64 {
+	if x != nil {
+		return x.NodesDigest
+	}
+	return 0
+}
+
 type NodeReportAck struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	RefillsToBegin   bool                   `protobuf:"varint,92,opt,name=refills_to_begin,json=refillsToBegin,proto3" json:"refills_to_begin,omitempty"` // its store has just taken the place of another, and some partition has yet to begin replacing what that held
@@ -2115,6 +2123,7 @@ type NodeReportAck struct {
 	NodesReachedMs   int64                  `protobuf:"varint,40,opt,name=nodes_reached_ms,json=nodesReachedMs,proto3" json:"nodes_reached_ms,omitempty"`       // the steady date that most nodes have reached, or zero
 	RoutersReachedMs int64                  `protobuf:"varint,41,opt,name=routers_reached_ms,json=routersReachedMs,proto3" json:"routers_reached_ms,omitempty"` // likewise
 	Ops              []*AdminOp             `protobuf:"bytes,3,rep,name=ops,proto3" json:"ops,omitempty"`                                                       // that could wait for this report, and need no answer
+	Nodes            *NodeList              `protobuf:"bytes,96,opt,name=nodes,proto3" json:"nodes,omitempty"`                                                  // unless the report's digest shows that the node has it
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2210,6 +2219,66 @@ func (x *NodeReportAck) GetOps() []*AdminOp {
 		return x.Ops
 	}
 	return nil
+}
+
+func (x *NodeReportAck) GetNodes() *NodeList {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+// A NodeList is every node that control knows of, up or down.
+type NodeList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeList) Reset() {
+	*x = NodeList{}
+	mi := &file_node_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeList) ProtoMessage() {}
+
+func (x *NodeList) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
+func (*NodeList) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *NodeList) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *NodeList) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
 }
 
 var File_node_proto protoreflect.FileDescriptor
@@ -2384,7 +2453,7 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"recovering\x18\x15 \x01(\bR\n" +
 	"recovering\x12#\n" +
-	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\"\xc8\x05\n" +
+	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\"\xeb\x05\n" +
 	"\n" +
 	"NodeReport\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +
@@ -2409,10 +2478,11 @@ const file_node_proto_rawDesc = "" +
 	"\vqueueing_ns\x18\f \x01(\x03R\n" +
 	"queueingNs\x12\x18\n" +
 	"\aversion\x18Z \x01(\tR\aversion\x12,\n" +
-	"\x12asks_if_replicated\x18[ \x01(\bR\x10asksIfReplicated\x1a>\n" +
+	"\x12asks_if_replicated\x18[ \x01(\bR\x10asksIfReplicated\x12!\n" +
+	"\fnodes_digest\x18` \x01(\x06R\vnodesDigest\x1a>\n" +
 	"\x10DirectoriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe4\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x91\x03\n" +
 	"\rNodeReportAck\x12(\n" +
 	"\x10refills_to_begin\x18\\ \x01(\bR\x0erefillsToBegin\x12\x1e\n" +
 	"\n" +
@@ -2426,7 +2496,11 @@ const file_node_proto_rawDesc = "" +
 	"cluster_ms\x18\x0f \x01(\x03R\tclusterMs\x12(\n" +
 	"\x10nodes_reached_ms\x18( \x01(\x03R\x0enodesReachedMs\x12,\n" +
 	"\x12routers_reached_ms\x18) \x01(\x03R\x10routersReachedMs\x12&\n" +
-	"\x03ops\x18\x03 \x03(\v2\x14.heatsink.v1.AdminOpR\x03ops2F\n" +
+	"\x03ops\x18\x03 \x03(\v2\x14.heatsink.v1.AdminOpR\x03ops\x12+\n" +
+	"\x05nodes\x18` \x01(\v2\x15.heatsink.v1.NodeListR\x05nodes\"@\n" +
+	"\bNodeList\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest2F\n" +
 	"\x04Node\x12>\n" +
 	"\x05Admin\x12\x19.heatsink.v1.AdminRequest\x1a\x1a.heatsink.v1.AdminResponseB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
@@ -2443,7 +2517,7 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
 	(*Identity)(nil),         // 1: heatsink.v1.Identity
@@ -2468,71 +2542,73 @@ var file_node_proto_goTypes = []any{
 	(*PartitionStatus)(nil),  // 20: heatsink.v1.PartitionStatus
 	(*NodeReport)(nil),       // 21: heatsink.v1.NodeReport
 	(*NodeReportAck)(nil),    // 22: heatsink.v1.NodeReportAck
-	nil,                      // 23: heatsink.v1.NodeReport.DirectoriesEntry
-	(*RaftMessage)(nil),      // 24: heatsink.v1.RaftMessage
-	(*AdmissionMessage)(nil), // 25: heatsink.v1.AdmissionMessage
-	(*LogPosition)(nil),      // 26: heatsink.v1.LogPosition
-	(*Descriptor)(nil),       // 27: heatsink.v1.Descriptor
-	(*PartitionState)(nil),   // 28: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 29: heatsink.v1.Directory
-	(*Settings)(nil),         // 30: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 31: heatsink.v1.HeatQuestion
-	(*HeatReport)(nil),       // 32: heatsink.v1.HeatReport
-	(*Route)(nil),            // 33: heatsink.v1.Route
+	(*NodeList)(nil),         // 23: heatsink.v1.NodeList
+	nil,                      // 24: heatsink.v1.NodeReport.DirectoriesEntry
+	(*RaftMessage)(nil),      // 25: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 26: heatsink.v1.AdmissionMessage
+	(*LogPosition)(nil),      // 27: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 28: heatsink.v1.Descriptor
+	(*PartitionState)(nil),   // 29: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 30: heatsink.v1.Directory
+	(*Settings)(nil),         // 31: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 32: heatsink.v1.HeatQuestion
+	(*HeatReport)(nil),       // 33: heatsink.v1.HeatReport
+	(*Route)(nil),            // 34: heatsink.v1.Route
 }
 var file_node_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
 	3,  // 1: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
 	2,  // 2: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
 	5,  // 3: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	24, // 4: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	25, // 4: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
 	6,  // 5: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
 	7,  // 6: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
-	25, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	26, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
-	26, // 9: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	27, // 10: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	27, // 11: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	26, // 12: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	26, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	27, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
+	27, // 9: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	28, // 10: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	28, // 11: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	27, // 12: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
 	1,  // 13: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	28, // 14: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	29, // 15: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	29, // 14: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	30, // 15: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
 	8,  // 16: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
 	13, // 17: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
 	18, // 18: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
 	15, // 19: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	30, // 20: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	31, // 20: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
 	14, // 21: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
 	17, // 22: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
 	14, // 23: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
 	14, // 24: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	29, // 25: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	30, // 25: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
 	14, // 26: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	27, // 27: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	31, // 28: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	28, // 27: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	32, // 28: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
 	16, // 29: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	27, // 30: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	30, // 31: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	29, // 32: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	28, // 30: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	31, // 31: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	30, // 32: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
 	1,  // 33: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
 	0,  // 34: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
 	20, // 35: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	32, // 36: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	33, // 36: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
 	19, // 37: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	33, // 38: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	34, // 38: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
 	1,  // 39: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
 	20, // 40: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
 	20, // 41: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	23, // 42: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	27, // 43: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	24, // 42: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	28, // 43: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
 	13, // 44: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	11, // 45: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	12, // 46: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	46, // [46:47] is the sub-list for method output_type
-	45, // [45:46] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	23, // 45: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	11, // 46: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	12, // 47: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	47, // [47:48] is the sub-list for method output_type
+	46, // [46:47] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -2575,7 +2651,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

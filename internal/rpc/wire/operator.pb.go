@@ -27,7 +27,10 @@ type DiskTrusted struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WasWaiting    bool                   `protobuf:"varint,1,opt,name=was_waiting,json=wasWaiting,proto3" json:"was_waiting,omitempty"`
 	Others        []string               `protobuf:"bytes,2,rep,name=others,proto3" json:"others,omitempty"`                      // the addresses of the nodes and control processes that it knows of
-	AskAgain      bool                   `protobuf:"varint,3,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"` // it is a control process that may yet be elected, and would then name every node
+	AskAgain      bool                   `protobuf:"varint,3,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"` // it is a control process that isn't elected. One soon may be, and would name every node
+	Partial       bool                   `protobuf:"varint,4,opt,name=partial,proto3" json:"partial,omitempty"`                   // it is a node to which control has never listed the others
+	Running       []string               `protobuf:"bytes,5,rep,name=running,proto3" json:"running,omitempty"`                    // those of the others that it hears from
+	Elected       bool                   `protobuf:"varint,6,opt,name=elected,proto3" json:"elected,omitempty"`                   // it is the elected control process
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,17 +86,41 @@ func (x *DiskTrusted) GetAskAgain() bool {
 	return false
 }
 
+func (x *DiskTrusted) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+func (x *DiskTrusted) GetRunning() []string {
+	if x != nil {
+		return x.Running
+	}
+	return nil
+}
+
+func (x *DiskTrusted) GetElected() bool {
+	if x != nil {
+		return x.Elected
+	}
+	return false
+}
+
 var File_operator_proto protoreflect.FileDescriptor
 
 const file_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoperator.proto\x12\vheatsink.v1\x1a\n" +
-	"node.proto\"c\n" +
+	"node.proto\"\xb1\x01\n" +
 	"\vDiskTrusted\x12\x1f\n" +
 	"\vwas_waiting\x18\x01 \x01(\bR\n" +
 	"wasWaiting\x12\x16\n" +
 	"\x06others\x18\x02 \x03(\tR\x06others\x12\x1b\n" +
-	"\task_again\x18\x03 \x01(\bR\baskAgain2E\n" +
+	"\task_again\x18\x03 \x01(\bR\baskAgain\x12\x18\n" +
+	"\apartial\x18\x04 \x01(\bR\apartial\x12\x18\n" +
+	"\arunning\x18\x05 \x03(\tR\arunning\x12\x18\n" +
+	"\aelected\x18\x06 \x01(\bR\aelected2E\n" +
 	"\bOperator\x129\n" +
 	"\tTrustDisk\x12\x12.heatsink.v1.Empty\x1a\x18.heatsink.v1.DiskTrustedB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 

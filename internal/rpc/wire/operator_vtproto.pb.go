@@ -26,10 +26,17 @@ func (m *DiskTrusted) CloneVT() *DiskTrusted {
 	r := new(DiskTrusted)
 	r.WasWaiting = m.WasWaiting
 	r.AskAgain = m.AskAgain
+	r.Partial = m.Partial
+	r.Elected = m.Elected
 	if rhs := m.Others; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Others = tmpContainer
+	}
+	if rhs := m.Running; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Running = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -61,6 +68,21 @@ func (this *DiskTrusted) EqualVT(that *DiskTrusted) bool {
 		}
 	}
 	if this.AskAgain != that.AskAgain {
+		return false
+	}
+	if this.Partial != that.Partial {
+		return false
+	}
+	if len(this.Running) != len(that.Running) {
+		return false
+	}
+	for i, vx := range this.Running {
+		vy := that.Running[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.Elected != that.Elected {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -102,6 +124,35 @@ func (m *DiskTrusted) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Elected {
+		i--
+		if m.Elected {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if len(m.Running) > 0 {
+		for iNdEx := len(m.Running) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Running[iNdEx])
+			copy(dAtA[i:], m.Running[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Running[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
+	if m.Partial {
+		i--
+		if m.Partial {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.AskAgain {
 		i--
@@ -151,6 +202,18 @@ func (m *DiskTrusted) SizeVT() (n int) {
 		}
 	}
 	if m.AskAgain {
+		n += 2
+	}
+	if m.Partial {
+		n += 2
+	}
+	if len(m.Running) > 0 {
+		for _, s := range m.Running {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.Elected {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -258,6 +321,78 @@ func (m *DiskTrusted) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AskAgain = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Partial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Partial = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Running", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Running = append(m.Running, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Elected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Elected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -35,6 +35,7 @@ function verdict(cluster) {
   const wrongs = [
     cluster.UnavailableTables && state("bad", `${tables(cluster.UnavailableTables)} unavailable`),
     cluster.RefusedTables && state("refused", `${tables(cluster.RefusedTables)} with requests refused`),
+    cluster.BackupsHeldUp?.length && state("warn", "A backup or restore is held up"),
     (cluster.UnhealthyPartitions || ailing) && state("warn", "Less to spare"),
   ].filter(Boolean);
   return wrongs.length ? wrongs : state("good", "Healthy");
