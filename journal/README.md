@@ -146,7 +146,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [S4](bug-s4-costly-expressions.md) | one valid `contains`, or a long filter, took 20 s of a node or a router | fixed |
 | [S5](bug-s5-calls-not-for-items.md) | nothing bounded a key's calls that aren't for items, and they exhausted control or a router | **partly open** |
 | [S6](bug-s6-responses-and-replays.md) | responses were made outside the router's budget of memory, and replays of a large result were nearly free | fixed |
-| [S7](bug-s7-partitions-of-deleted-tables.md) | a key that is limited to 500 partitions can put 39,000 replicas on a node | **open** |
+| [S7](bug-s7-partitions-of-deleted-tables.md) | a key that was limited to 500 partitions could put 39,000 replicas on a node | fixed |
 | [S8](bug-s8-handshakes-and-forged-bodies.md) | nothing bounded the CPU of strangers' TLS handshakes, or of bodies sent under a known key's ID | **partly open** |
 
 **Bystanders, budgets and overload**

@@ -7,15 +7,11 @@ import (
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	. "heatsink/internal/lab/e2etest"
-	"heatsink/internal/lab/knownbug"
 )
 
-// A table that is deleted while it is CREATING stops counting against its key at once, though the orders
-// to make its replicas are still on their way. So a key that is limited to 500 partitions can order any number.
+// A table can be deleted while it is CREATING, and the orders to make its replicas are still on their way.
+// If it stopped counting then, a key that is limited to 500 partitions could order any number.
 func TestAGuestKeysLimitOnPartitionsHoldsOnTheNodes(t *testing.T) {
-	if knownbug.FailsSlowly(t, "S7") {
-		return
-	}
 	const limit = 500
 	c, g := guestAndHost(t, 1)
 	node := c.Members(cluster.Node)[0] // of three, so it has a replica of every partition

@@ -53,6 +53,7 @@ type Controller struct {
 	placement     *placement.Cluster
 	nodes         *nodeSet
 	tables        *tableSet
+	leftovers     *leftovers
 	partitions    *partitionMap
 	directories   *directories
 	lifecycle     *lifecycle
@@ -80,12 +81,13 @@ func newController(cfg Config) *Controller {
 	}
 	s.nodes = &nodeSet{history: s.history, byAddress: map[string]*node{}, grace: cfg.Grace, placement: s.placement, out: s.out, log: cfg.Log}
 	s.tables = newTableSet(s.out, s.changes)
-	s.Limits = &Limits{keys: s.Keys, tables: s.tables}
+	s.leftovers = &leftovers{nodes: s.nodes, out: s.out}
+	s.Limits = &Limits{keys: s.Keys, tables: s.tables, leftovers: s.leftovers}
 	s.partitions = &partitionMap{history: s.history, window: cfg.MergeAfter, placement: s.placement, out: s.out}
 	s.directories = &directories{stale: map[*table]struct{}{}, tables: s.tables, nodes: s.nodes, placement: s.placement}
 	s.lifecycle = &lifecycle{
 		unsettled: map[*table]struct{}{}, due: map[*table]struct{}{},
-		policy: cfg.Policy, tables: s.tables, partitions: s.partitions, nodes: s.nodes, earlier: s.earlier, out: s.out,
+		policy: cfg.Policy, tables: s.tables, partitions: s.partitions, nodes: s.nodes, earlier: s.earlier, leftovers: s.leftovers, out: s.out,
 	}
 	s.credit = &splitCredit{wanting: map[*table]struct{}{}, tables: s.tables, ask: s.lifecycle.ask}
 	s.merger = &merger{surplus: map[*table]struct{}{}, after: cfg.MergeAfter, tables: s.tables, placement: s.placement, out: s.out, take: s.takeStep}
@@ -111,6 +113,7 @@ func (s *Controller) review(now time.Duration) {
 	s.allowances.review(now)
 	s.processes.review(now)
 	s.nodes.review(now)
+	s.leftovers.review(now)
 	s.recordOutages(now)
 	s.credit.review(now)
 	s.earlier.review(now)

@@ -48,6 +48,7 @@ type lifecycle struct {
 	partitions *partitionMap
 	nodes      *nodeSet
 	earlier    *earlierWrites
+	leftovers  *leftovers
 	out        *outbox
 }
 
@@ -270,16 +271,13 @@ func (l *lifecycle) abandon(now time.Duration, t *table) {
 	}
 }
 
-// finishDeleting replaces the table with a tombstone, and frees its space. A node that
-// misses this is told when it next lists its tables.
+// finishDeleting replaces the table with a tombstone, and frees its space.
 func (l *lifecycle) finishDeleting(now time.Duration, t *table) {
 	l.earlier.add(now, t.Table.Name, t.recent)
+	l.leftovers.add(now, t)
 	l.partitions.remove(t)
 	l.tables.remove(t)
 	l.settle(t)
-	for _, address := range t.Directory.Hosts {
-		l.nodes.tell(now, address, dropTable(t.Table.Id))
-	}
 }
 
 func dropTable(id uint64) *wire.AdminOp {

@@ -23,8 +23,9 @@ const reservationLife = time.Minute
 // There is no counter to keep right. Usage is summed from the tables' own records, in the same turn
 // on the controller as the change that it allows, and committed with it.
 type Limits struct {
-	keys   *Keyring
-	tables *tableSet
+	keys      *Keyring
+	tables    *tableSet
+	leftovers *leftovers
 }
 
 // ReserveSplit counts a split before it is made, since control hears of one only afterwards.
@@ -61,6 +62,7 @@ func (l *Limits) expire(now time.Duration, t *table) {
 }
 
 // allow checks a change by this key in what one table takes. A key that is over a limit may still do whatever doesn't add to it.
+// If only deleted tables are in the way, the error is one on which the router tries again, so the client just waits a moment.
 func (l *Limits) allow(now time.Duration, id string, before, after *wire.Usage) error {
 	if id == "" {
 		return nil
@@ -73,16 +75,22 @@ func (l *Limits) allow(now time.Duration, id string, before, after *wire.Usage) 
 	if key.Limits == nil {
 		return nil
 	}
-	used := l.usage(now, key)
+	used, left := l.usage(now, key), l.leftovers.usage(key)
+	var notYet error
 	for _, c := range []struct {
 		what string
 		of   func(*wire.Usage) uint64
 	}{{"tables", (*wire.Usage).GetTables}, {"units a second of budget", (*wire.Usage).GetBudget}, {"partitions", (*wire.Usage).GetPartitions}} {
-		if limit, more := c.of(key.Limits), c.of(after)-min(c.of(after), c.of(before)); limit > 0 && more > 0 && c.of(used)+more > limit {
+		limit, more := c.of(key.Limits), c.of(after)-min(c.of(after), c.of(before))
+		switch {
+		case limit == 0 || more == 0:
+		case c.of(used)+more > limit:
 			return status.Errorf(codes.ResourceExhausted, "the access key %s is limited to %d %s; it has %d, and this needs %d more", id, limit, c.what, c.of(used), more)
+		case c.of(used)+c.of(left)+more > limit:
+			notYet = status.Errorf(codes.Unavailable, "the access key %s is limited to %d %s, and the nodes have yet to drop its deleted tables", id, limit, c.what)
 		}
 	}
-	return nil
+	return notYet
 }
 
 // usage sums the key's tables. It looks only at names that begin as a pattern does.

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+
 	"heatsink/internal/rpc/wire"
 )
 
@@ -118,5 +120,92 @@ func TestAKeyThatMakesKeysCannotBeLimited(t *testing.T) {
 	w := newWorld(t, 3)
 	if _, err := w.Keys.Create(w.call(), &wire.AccessKey{Id: "k", Tables: []string{"*"}, Admin: true, Limits: &wire.Usage{Tables: 1}}); err == nil {
 		t.Error("it was created")
+	}
+}
+
+// slowNodes works through each node's commands in order, a few in each round, as control's sender does for a node that is busy.
+type slowNodes struct {
+	tenant
+	queues map[string][]Command
+	most   int // replicas that the first node has held or been ordered to make
+}
+
+func (w *slowNodes) round() {
+	const commandsInRound = 20
+	if w.clock%(500*time.Millisecond) == 0 {
+		w.report()
+	}
+	for _, c := range w.commit() {
+		w.queues[c.Address] = append(w.queues[c.Address], c)
+	}
+	for _, h := range w.hosts {
+		queue := w.queues[h.id.Address]
+		n := min(len(queue), commandsInRound)
+		w.queues[h.id.Address] = queue[n:]
+		for _, c := range queue[:n] {
+			w.Answer(w.clock, c, w.perform(h, c.Op))
+		}
+	}
+	ordered := 0
+	for _, c := range w.queues["n0"] {
+		if c.Op.GetCreate() != nil {
+			ordered++
+		}
+	}
+	for _, g := range w.groups {
+		if g.created["n0"] && w.host("n0").directories[g.desc.Table] != nil {
+			ordered++
+		}
+	}
+	w.most, w.clock = max(w.most, ordered), w.clock+RetryEvery
+}
+
+func TestAKeyThatCreatesAndDeletesInALoopOrdersNoMoreReplicasThanItsLimit(t *testing.T) {
+	const limit = 100
+	w := &slowNodes{tenant: newTenant(t, &wire.Usage{Partitions: limit}), queues: map[string][]Command{}}
+	others, made := len(w.groups), 0
+	for range 200 {
+		err := w.createTable("t.a", 1, partitionsTag, "90")
+		if w.round(); err == nil {
+			made++
+			w.must(w.DeleteTable(w.clock, w.call(), "t.a"))
+		} else {
+			wantCode(t, "a creation that need only wait", err, codes.Unavailable)
+		}
+	}
+	if w.most > limit+others || made < 20 {
+		t.Errorf("%d tables were made, and a node held or had been ordered to make %d replicas", made, w.most)
+	}
+}
+
+func TestADeletedTableCountsOnlyWhileItsNodesMayYetDropIt(t *testing.T) {
+	drops := func(c Command) bool { return c.Address == "n0" && c.Op.GetDropTable() != nil }
+	for name, c := range map[string]struct {
+		fault       func(tenant)
+		least, most time.Duration
+	}{
+		"all is well":           {func(tenant) {}, 0, 2 * RetryEvery},
+		"a node has died":       {func(w tenant) { w.hosts[0].down = true }, 0, silence + reviewEvery},
+		"no order gets through": {func(w tenant) { w.deliver = func(c Command) bool { return !drops(c) } }, dropPatience, dropPatience + time.Second},
+		"orders are lost for a second": {func(w tenant) {
+			until := w.clock + time.Second
+			w.deliver = func(c Command) bool { return !drops(c) || w.clock >= until }
+		}, time.Second, 2 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newTenant(t, &wire.Usage{Tables: 1})
+			w.hosts = append(w.hosts, &host{id: &wire.Identity{Address: "spare", Store: 1, Boot: 1}, full: true, directories: map[uint64]*wire.Directory{}})
+			w.allowed(w.createTable("t.a", 1))
+			w.run(RetryEvery)
+			c.fault(w)
+			began := w.clock
+			w.must(w.DeleteTable(w.clock, w.call(), "t.a"))
+			for w.createTable("t.b", 1) != nil && w.clock < began+2*dropPatience {
+				w.run(RetryEvery)
+			}
+			if waited := w.clock - began; waited < c.least || waited > c.most {
+				t.Errorf("the next table waited for %v", waited)
+			}
+		})
 	}
 }
