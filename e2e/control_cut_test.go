@@ -3,13 +3,14 @@ package e2e
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	. "heatsink/internal/lab/e2etest"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/lab/relay"
 	"heatsink/internal/lab/workload"
 )
@@ -90,11 +91,8 @@ func TestAProcessThatHandedOverTakesTheJobBackIfNoOtherIsInReach(t *testing.T) {
 	}
 }
 
-// Too few miss the elected process for it to hand over, and the other two, which this router reaches, pass no calls on.
+// Too few miss the elected process for it to hand over, so the other two, which this router reaches, must relay its calls.
 func TestOneRouterIsServedThoughItAloneCannotReachTheElectedProcess(t *testing.T) {
-	if knownbug.FailsSlowly(t, "H12") {
-		return
-	}
 	if !relay.Supported {
 		t.Skip("links can't be cut here")
 	}
@@ -112,6 +110,19 @@ func TestOneRouterIsServedThoughItAloneCannotReachTheElectedProcess(t *testing.T
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
 	if err := workload.Until(ctx, func() error { return throughFirst.Call(ctx, client.Dynamo+"ListTables", Fields{}, nil) }); err != nil {
-		t.Errorf("it reaches two of three control processes, and after 30 s: %v", err)
+		t.Fatalf("it reaches two of three control processes, and after 30 s: %v", err)
 	}
+
+	// Changes are relayed too, and so are rejections, and the long poll by which it hears of a key.
+	Check(t, throughFirst.CreateTable(Patiently(t), client.Table{Name: "during-the-cut", ReadBudget: 10, WriteBudget: 10}))
+	if err := throughFirst.Call(Patiently(t), client.Dynamo+"DescribeTable", Fields{"TableName": "missing"}, nil); !strings.Contains(fmt.Sprint(err), "ResourceNotFound") {
+		t.Errorf("a table that is missing: %v", err)
+	}
+	var made struct {
+		AccessKey struct{ AccessKeyId, SecretAccessKey string }
+	}
+	Check(t, throughFirst.Call(Patiently(t), client.Operator+"CreateAccessKey", Fields{"Tables": []string{"*"}, "Rights": []string{"read"}}, &made))
+	withNewKey := client.New(manifest.Endpoints()[:1], made.AccessKey.AccessKeyId, made.AccessKey.SecretAccessKey)
+	defer withNewKey.Close()
+	Check(t, workload.Until(Patiently(t), func() error { return withNewKey.Call(Patiently(t), client.Dynamo+"ListTables", Fields{}, nil) }))
 }

@@ -9,6 +9,7 @@ import (
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	. "heatsink/internal/lab/e2etest"
+	"heatsink/internal/lab/relay"
 	"heatsink/internal/lab/workload"
 )
 
@@ -50,4 +51,39 @@ func TestARouterServesAMovedTableWithControlDown(t *testing.T) {
 	}); err != nil {
 		t.Errorf("every node is up, and after %v: %v", patience, err)
 	}
+}
+
+// The first router is cut off from control. Three nodes then join, and the table moves to them.
+func TestARouterThatIsCutOffFromControlFindsATableOnNewNodes(t *testing.T) {
+	t.Parallel()
+	if !relay.Supported {
+		t.Skip("links can't be cut here")
+	}
+	rig := Start(t, cluster.Config{Nodes: 3, Routers: 2, Ceiling: RoomyCeiling}, Roomy)
+	ms := rig.Machines
+	Check(t, Send(rig.Operator, 0, "PutItem", "before", Put("player", `{"N":"1"}`)).Err())
+	ms.Separate(ms.Members(cluster.Router)[:1], ms.Members(cluster.Control))
+	defer ms.Heal()
+	old := ms.Members(cluster.Node)
+	for range old {
+		m, err := ms.Add(Patiently(t), cluster.Node)
+		Check(t, err)
+		Check(t, m.WaitReady(Patiently(t)))
+	}
+	for _, m := range old {
+		Check(t, workload.Until(Patiently(t), func() error {
+			var answer client.Answer
+			rig.Operator.Send(client.Request{Router: 1, Target: client.Operator + "DrainNode", Body: []byte(`{"Node":"` + m.Address + `"}`)}, &answer)
+			return answer.Err()
+		}))
+		Check(t, workload.Until(Patiently(t), func() error {
+			if replicas, err := m.Metric(Patiently(t), "heatsink_node_replicas"); err != nil || replicas > 0 {
+				return errors.Join(err, errors.New("it has not been drained"))
+			}
+			return nil
+		}))
+	}
+	Check(t, workload.Until(Patiently(t), func() error {
+		return Send(rig.Operator, 0, "PutItem", "after", Put("player", `{"N":"2"}`)).Err()
+	}))
 }

@@ -17,4 +17,14 @@ By reasoning only: if nodes reach only one process and routers only another, the
 **Attacked afterwards.** The minute's rest was a hole. A caller whose leader is silent tries only the next process that answers, so if that one was resting, control stayed out of reach for the rest of the minute.
 A resting process is now passed over only if fewer nodes or fewer routers reach it than reach the leader, which is the case that could go back and forth (`TestAProcessThatHandedOverTakesTheJobBackIfNoOtherIsInReach`).
 
-There was no handover when the leader stuttered, when the followers were cut off, or when one node or one of two routers couldn't reach the leader. Such a router stays cut from control, though the followers answer it: they don't pass calls on.
+There was no handover when the leader stuttered, when the followers were cut off, or when one node or one of two routers couldn't reach the leader. Such a router stayed cut from control, though the followers answered it.
+
+**One router alone.** It couldn't manage tables, and heard of no revoked key. A handover can't be the cure, since each process may be out of some router's reach. So followers now relay ([`relay.go`](../internal/control/relay.go)).
+Each call names the processes that have answered nothing of the caller's for 2 s. A follower relays it if the elected one is among those, with the call's number and origin, so a change still takes effect once.
+It gives the call up as soon as another process is elected, so that a paused leader delays no failover.
+
+Relaying every call that is slow would have been simpler, but would triple the work of a control that is only busy.
+Reports aren't relayed: who gets them decides a handover, and they are how the router finds that its link is mended.
+
+That costs such a router 2 to 3 s without control, and then one more hop. While the link is down `status` shows the router as down, and lacks its traffic and its complaints about nodes.
+A node that alone can't reach the elected process still counts as dead, and is replaced. `TestOneRouterIsServedThoughItAloneCannotReachTheElectedProcess` shows the fix.

@@ -17,10 +17,16 @@ It stops if none of the 32 answers, since then the network is more likely at fau
 ## The cost
 
 Each router keeps the list, and is sent it again when a node joins or is removed. A search for a moved table may ask every node once.
-A router that has been cut off from control since before a node joined still doesn't know of that node. That is open: `TestATableIsFoundOnNodesThatControlNeverListed` shows it.
+
+## Nodes that joined while the router was cut off
+
+A router that had been cut off from control since before a node joined still didn't know of that node. Nodes now [keep control's list](bug-h20-failure-passes-for-success.md#trust-disks) too.
+If a search ends with some range still lost, the router asks three of the nodes that answered for their lists, and searches the nodes that are new to it. That is three more calls for each search that fails.
+A router that reaches no control process, and none of the nodes that it knows, has nobody to ask.
 
 ## The tests
 
 `TestARouterServesAMovedTableWithControlDown`, on real processes, and `TestWhollyStaleRoute`, which now has a case with 600 nodes.
+For nodes that joined later: `TestATableIsFoundOnNodesThatControlNeverListed`, and on real processes `TestARouterThatIsCutOffFromControlFindsATableOnNewNodes`.
 
 Tried once on real processes: the table moved to three nodes that joined after the router had used it, its old nodes and control were stopped, and a `DeleteTable` failed. The router then served it in 1.3 s.

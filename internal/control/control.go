@@ -18,6 +18,8 @@ import (
 	"syscall"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"heatsink/internal/control/backups"
 	"heatsink/internal/control/catalog"
 	"heatsink/internal/control/client"
@@ -73,7 +75,8 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := cfg.Mark.Prepare(cfg.Dir); err != nil {
 		return err
 	}
-	server := link.NewServer(keys.TLS(secrets.Roles...))
+	relay := new(relay)
+	server := link.NewServer(keys.TLS(secrets.Roles...), grpc.UnaryInterceptor(relay.intercept))
 	member, err := catalog.New(catalog.Config{
 		Dir: cfg.Dir, Listen: cfg.Listen, Advertise: cfg.Advertise, Controls: cfg.Control, Secrets: keys, TrustDisk: cfg.TrustDisk,
 		Mark: cfg.Mark.Path(keys.ClusterID, cfg.Advertise), Remedy: wire.TrustAdvice(cfg.Secrets, cfg.Advertise), OutOfRoom: outOfRoom,
@@ -93,7 +96,9 @@ func Run(ctx context.Context, cfg Config) error {
 	defer elected.Close()
 
 	s := &service{cfg: cfg, secrets: keys, member: member, backups: store}
+	relay.service, relay.peers = s, elected
 	wire.RegisterControlServer(server, s)
+	wire.RegisterRelayServer(server, relay)
 	wire.RegisterOperatorServer(server, s)
 	s.metrics = newMetrics(obs.Registry, s)
 	revision := keys.Revision() // etcd's, which lasts for this run

@@ -30,7 +30,11 @@ func (n *node) Admin(ctx context.Context, req *wire.AdminRequest) (*wire.AdminRe
 	if err := link.MayOrder(ctx, req.Ops); err != nil {
 		return nil, err
 	}
-	return &wire.AdminResponse{Results: n.administer(ctx, req.Ops)}, nil
+	response := &wire.AdminResponse{Results: n.administer(ctx, req.Ops)}
+	if req.ListNodes {
+		response.Nodes = n.allNodes.latest.Load().GetAddresses()
+	}
+	return response, nil
 }
 
 func (n *node) administer(ctx context.Context, ops []*wire.AdminOp) []*wire.AdminResult {

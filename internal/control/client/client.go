@@ -32,6 +32,8 @@ const (
 	// ElectedTrailer comes with a refusal, and names the process to ask instead, or is Self.
 	ElectedTrailer = "heatsink-elected"
 	Self           = "self"
+	// SilentHeader names the processes that have stopped answering the caller. If one of them is elected, another relays the call.
+	SilentHeader = "heatsink-silent"
 )
 
 const (
@@ -40,6 +42,9 @@ const (
 	// patience is how long a process may be silent before another is tried as well.
 	// A paused process accepts calls and never answers them.
 	patience = 300 * time.Millisecond
+	// silentAfter is how long a process may answer none of a client's calls, and still be only busy. Members report
+	// every second, which waits for no commit. Relaying to a process that is merely slow would triple its work.
+	silentAfter = 2 * time.Second
 	// Pauses between rounds of refusals. Their cap is what 800 waiting processes
 	// cost a control that comes back: about 2,000 calls a second.
 	firstPause, longestPause = 20 * time.Millisecond, 500 * time.Millisecond
@@ -59,6 +64,7 @@ func Dial(addresses []string, config *tls.Config) (*Client, error) {
 		return nil, errors.New("--control must name the control processes")
 	}
 	f := &failover{addresses: addresses, mismatches: make([]atomic.Pointer[error], len(addresses))}
+	f.unanswered = make([]atomic.Pointer[time.Time], len(addresses))
 	f.complaints.Interval = 10 * time.Second
 	f.favourite.Store(rand.Int32N(int32(len(addresses))))
 	for _, address := range addresses {
@@ -73,9 +79,10 @@ func Dial(addresses []string, config *tls.Config) (*Client, error) {
 
 // failover is one connection to whichever process is elected.
 type failover struct {
-	addresses []string
-	conns     []*grpc.ClientConn
-	favourite atomic.Int32 // who answered last
+	addresses  []string
+	conns      []*grpc.ClientConn
+	favourite  atomic.Int32                // who answered last
+	unanswered []atomic.Pointer[time.Time] // for each process, when it was first tried since it last answered
 
 	mismatches []atomic.Pointer[error] // of secrets, as the latest try of each process found
 	complaints rate.Sometimes
@@ -155,11 +162,32 @@ func (f *failover) Invoke(ctx context.Context, method string, request, reply any
 
 func (f *failover) try(ctx context.Context, i int, method string, request any, reply proto.Message, answers chan<- answer) {
 	var trailer metadata.MD
-	err := f.conns[i].Invoke(ctx, method, request, reply, grpc.Trailer(&trailer))
+	f.unanswered[i].CompareAndSwap(nil, new(time.Now()))
+	err := f.conns[i].Invoke(f.namingTheSilent(ctx), method, request, reply, grpc.Trailer(&trailer))
+	if len(trailer) > 0 || err == nil {
+		f.unanswered[i].Store(nil)
+	}
 	if ctx.Err() == nil {
 		f.noteHandshake(i, err)
 	}
 	answers <- answer{i, reply, err, strings.Join(trailer.Get(ElectedTrailer), "")}
+}
+
+func (f *failover) namingTheSilent(ctx context.Context) context.Context {
+	for i, address := range f.addresses {
+		if since := f.unanswered[i].Load(); since != nil && time.Since(*since) > silentAfter {
+			ctx = metadata.AppendToOutgoingContext(ctx, SilentHeader, address)
+		}
+	}
+	return ctx
+}
+
+// Conn returns the connection to one process, or nil if there is none at that address.
+func (f *failover) Conn(address string) *grpc.ClientConn {
+	if i := slices.Index(f.addresses, address); i >= 0 {
+		return f.conns[i]
+	}
+	return nil
 }
 
 // firstIdle returns the first process, counting round from start, that has no try running, or -1.

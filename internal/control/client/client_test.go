@@ -121,3 +121,22 @@ func TestGivingUpSaysWhatTheElectedProcessLacked(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestOnlyAProcessThatHasStoppedAnsweringIsNamedAsSilent(t *testing.T) {
+	refusing := func(ctx context.Context) (*wire.Table, error) {
+		_ = grpc.SetTrailer(ctx, metadata.Pairs(ElectedTrailer, ""))
+		return nil, status.Error(codes.Unavailable, "not elected")
+	}
+	c := dial(t, nil, refusing, func(ctx context.Context) (*wire.Table, error) {
+		if silent := metadata.ValueFromIncomingContext(ctx, SilentHeader); len(silent) == 1 {
+			return &wire.Table{Name: silent[0]}, nil
+		}
+		return refusing(ctx)
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	began := time.Now()
+	if table, err := c.DescribeTable(ctx, &wire.TableName{}); table.GetName() != c.addresses[0] || time.Since(began) < silentAfter {
+		t.Errorf("after %v: %v, %v", time.Since(began), table, err)
+	}
+}

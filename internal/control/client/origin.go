@@ -37,3 +37,13 @@ func OriginOf(ctx context.Context) *wire.Origin {
 	}
 	return origin
 }
+
+// Relaying returns a context whose calls pass for further tries of the call that control has received.
+func Relaying(ctx context.Context) context.Context {
+	for _, header := range []string{CallHeader, originHeader} {
+		for _, value := range metadata.ValueFromIncomingContext(ctx, header) {
+			ctx = metadata.AppendToOutgoingContext(ctx, header, value)
+		}
+	}
+	return ctx
+}

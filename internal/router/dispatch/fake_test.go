@@ -280,6 +280,13 @@ func (w *world) Admin(ctx context.Context, address string, request *wire.AdminRe
 		for _, op := range request.Ops {
 			response.Results = append(response.Results, w.administer(replicaOn(address), op))
 		}
+		if request.ListNodes { // the nodes are in touch with control
+			for _, r := range w.truth.Overlapping(keyspace.All) {
+				for _, m := range r.Desc.Members {
+					response.Nodes = append(response.Nodes, m.Address)
+				}
+			}
+		}
 	})
 	return response, nil
 }

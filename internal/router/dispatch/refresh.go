@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/rpc/wire"
 )
 
 const (
@@ -15,6 +16,8 @@ const (
 	catalogTimeout = time.Second
 	// maxStrangers is how many nodes with no known tie to a table are asked about it at once.
 	maxStrangers = 32
+	// listsAsked is how many nodes are asked for their lists of all nodes. They differ only if some are cut off from control too.
+	listsAsked = 3
 )
 
 // ErrNoTable says that the table has been deleted.
@@ -41,7 +44,7 @@ func (d *Dispatcher) SetNodes(addresses []string) {
 }
 
 // askAround asks the table's nodes, and some others: a small table may have left them all.
-// It goes on to more of the others until each range has been described by somebody, unless the network seems to be at fault.
+// It may even have moved to nodes that joined since the router last heard from control, which the others can name.
 func (t *Table) askAround(ctx context.Context) {
 	s, q := t.newSurvey(), questions{}
 	for _, route := range t.knownRoutes().Overlapping(keyspace.All) {
@@ -49,7 +52,15 @@ func (t *Table) askAround(ctx context.Context) {
 			q[m.Address] = nil
 		}
 	}
-	for strangers := range slices.Chunk(t.shuffledNodes(), maxStrangers) {
+	if lost := s.search(ctx, q, t.shuffledNodes()); lost {
+		s.search(ctx, questions{}, s.newcomers(ctx))
+	}
+}
+
+// search adds some of the candidates to the questions. It goes on to more until each range has been
+// described by somebody, unless the network seems to be at fault. It reports whether some range is still lost.
+func (s *survey) search(ctx context.Context, q questions, candidates []string) (lost bool) {
+	for strangers := range slices.Chunk(candidates, maxStrangers) {
 		for _, address := range strangers {
 			q[address] = nil
 		}
@@ -57,11 +68,38 @@ func (t *Table) askAround(ctx context.Context) {
 		members, _ := s.aboutTheLeaderless()
 		s.ask(ctx, members)
 		answered := slices.ContainsFunc(strangers, func(address string) bool { return !s.failed[address] })
-		if _, lost := s.aboutTheLeaderless(); !lost || !answered {
-			return
+		if _, lost = s.aboutTheLeaderless(); !lost || !answered {
+			break
 		}
 		q = questions{}
 	}
+	return lost
+}
+
+// newcomers returns the nodes that the router doesn't know of, as a few of those that have answered list them.
+func (s *survey) newcomers(ctx context.Context) (addresses []string) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	known, lists, asked := map[string]bool{}, make(chan []string, listsAsked), 0
+	for _, address := range s.table.shuffledNodes() {
+		known[address] = true
+		if failed, tried := s.failed[address]; tried && !failed && asked < listsAsked {
+			asked++
+			go func() {
+				response, _ := s.table.network.Admin(ctx, address, &wire.AdminRequest{ListNodes: true}) // the next refresh asks others
+				lists <- response.GetNodes()
+			}()
+		}
+	}
+	for range asked {
+		for _, address := range <-lists {
+			if !known[address] {
+				known[address], addresses = true, append(addresses, address)
+			}
+		}
+	}
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	return addresses
 }
 
 // shuffledNodes returns the nodes that control has listed, or that the router has met.

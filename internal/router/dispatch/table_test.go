@@ -9,7 +9,6 @@ import (
 
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/fairness/heat"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -430,9 +429,6 @@ func TestWhollyStaleRoute(t *testing.T) {
 
 // The nodes joined while the router was cut off from control, and it still is.
 func TestATableIsFoundOnNodesThatControlNeverListed(t *testing.T) {
-	if knownbug.Fails(t, "H15") {
-		return
-	}
 	inWorld(t, func(w *world) {
 		w.control = errors.New("down")
 		w.SetNodes([]string{"a", "b", "c"})

@@ -40,8 +40,8 @@ var reconnect = backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 2, 
 
 // NewServer returns a server for Dial to talk to.
 // Every config in this package must come from package secrets, and callers says which roles may do what.
-func NewServer(config *tls.Config) *grpc.Server {
-	return newServer(newCredentials(config))
+func NewServer(config *tls.Config, more ...grpc.ServerOption) *grpc.Server {
+	return newServer(newCredentials(config), more...)
 }
 
 func newServer(creds credentials.TransportCredentials, more ...grpc.ServerOption) *grpc.Server {

@@ -32,6 +32,7 @@ var callers = map[string][]secrets.Role{
 	wire.Control_Report_FullMethodName:       {secrets.Node},
 	wire.Control_ReportMember_FullMethodName: {secrets.Control, secrets.Router},
 	wire.Control_ServiceDesc.ServiceName:     {secrets.Router},
+	wire.Relay_ServiceDesc.ServiceName:       {secrets.Control},
 	wire.Catalog_ServiceDesc.ServiceName:     {secrets.Control},
 	wire.Node_ServiceDesc.ServiceName:        {secrets.Control, secrets.Router}, // and see MayOrder
 	wire.BackupAgent_ServiceDesc.ServiceName: {secrets.Control},

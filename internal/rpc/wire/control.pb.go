@@ -2802,6 +2802,102 @@ func (x *PartitionBoundary) GetBy() string {
 	return ""
 }
 
+type RelayedCall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Method        string                 `protobuf:"bytes,1,opt,name=method,proto3" json:"method,omitempty"` // without the service's name
+	Request       []byte                 `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayedCall) Reset() {
+	*x = RelayedCall{}
+	mi := &file_control_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayedCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayedCall) ProtoMessage() {}
+
+func (x *RelayedCall) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayedCall.ProtoReflect.Descriptor instead.
+func (*RelayedCall) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *RelayedCall) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *RelayedCall) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+type RelayedAnswer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Response      []byte                 `protobuf:"bytes,1,opt,name=response,proto3" json:"response,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayedAnswer) Reset() {
+	*x = RelayedAnswer{}
+	mi := &file_control_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayedAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayedAnswer) ProtoMessage() {}
+
+func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayedAnswer.ProtoReflect.Descriptor instead.
+func (*RelayedAnswer) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *RelayedAnswer) GetResponse() []byte {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
 var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
@@ -3069,7 +3165,12 @@ const file_control_proto_rawDesc = "" +
 	"\x11PartitionBoundary\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x0e\n" +
-	"\x02by\x18P \x01(\tR\x02by2\xdb\f\n" +
+	"\x02by\x18P \x01(\tR\x02by\"?\n" +
+	"\vRelayedCall\x12\x16\n" +
+	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\"+\n" +
+	"\rRelayedAnswer\x12\x1a\n" +
+	"\bresponse\x18\x01 \x01(\fR\bresponse2\xdb\f\n" +
 	"\aControl\x12=\n" +
 	"\x06Report\x12\x17.heatsink.v1.NodeReport\x1a\x1a.heatsink.v1.NodeReportAck\x12=\n" +
 	"\fReportMember\x12\x19.heatsink.v1.MemberReport\x1a\x12.heatsink.v1.Empty\x125\n" +
@@ -3098,7 +3199,9 @@ const file_control_proto_rawDesc = "" +
 	"\x0fMergePartitions\x12\x1e.heatsink.v1.PartitionBoundary\x1a\x12.heatsink.v1.Empty\x128\n" +
 	"\n" +
 	"RebuildMap\x12\x16.heatsink.v1.TableName\x1a\x12.heatsink.v1.Table\x12B\n" +
-	"\fReserveSplit\x12\x1e.heatsink.v1.PartitionBoundary\x1a\x12.heatsink.v1.EmptyB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
+	"\fReserveSplit\x12\x1e.heatsink.v1.PartitionBoundary\x1a\x12.heatsink.v1.Empty2F\n" +
+	"\x05Relay\x12=\n" +
+	"\x05Relay\x12\x18.heatsink.v1.RelayedCall\x1a\x1a.heatsink.v1.RelayedAnswerB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
 var (
 	file_control_proto_rawDescOnce sync.Once
@@ -3113,7 +3216,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_control_proto_goTypes = []any{
 	(Table_Status)(0),          // 0: heatsink.v1.Table.Status
 	(Backup_Status)(0),         // 1: heatsink.v1.Backup.Status
@@ -3153,44 +3256,46 @@ var file_control_proto_goTypes = []any{
 	(*NodeChange)(nil),         // 35: heatsink.v1.NodeChange
 	(*PartitionMove)(nil),      // 36: heatsink.v1.PartitionMove
 	(*PartitionBoundary)(nil),  // 37: heatsink.v1.PartitionBoundary
-	nil,                        // 38: heatsink.v1.Table.TagsEntry
-	nil,                        // 39: heatsink.v1.TableUpdate.SetTagsEntry
-	(*TableTraffic)(nil),       // 40: heatsink.v1.TableTraffic
-	(*Route)(nil),              // 41: heatsink.v1.Route
-	(*PartitionStatus)(nil),    // 42: heatsink.v1.PartitionStatus
-	(*BackupFile)(nil),         // 43: heatsink.v1.BackupFile
-	(*Process)(nil),            // 44: heatsink.v1.Process
-	(*Traffic)(nil),            // 45: heatsink.v1.Traffic
-	(*Identity)(nil),           // 46: heatsink.v1.Identity
-	(*NodeReport)(nil),         // 47: heatsink.v1.NodeReport
-	(*MemberReport)(nil),       // 48: heatsink.v1.MemberReport
-	(*Empty)(nil),              // 49: heatsink.v1.Empty
-	(*HistoryRequest)(nil),     // 50: heatsink.v1.HistoryRequest
-	(*NodeReportAck)(nil),      // 51: heatsink.v1.NodeReportAck
-	(*History)(nil),            // 52: heatsink.v1.History
+	(*RelayedCall)(nil),        // 38: heatsink.v1.RelayedCall
+	(*RelayedAnswer)(nil),      // 39: heatsink.v1.RelayedAnswer
+	nil,                        // 40: heatsink.v1.Table.TagsEntry
+	nil,                        // 41: heatsink.v1.TableUpdate.SetTagsEntry
+	(*TableTraffic)(nil),       // 42: heatsink.v1.TableTraffic
+	(*Route)(nil),              // 43: heatsink.v1.Route
+	(*PartitionStatus)(nil),    // 44: heatsink.v1.PartitionStatus
+	(*BackupFile)(nil),         // 45: heatsink.v1.BackupFile
+	(*Process)(nil),            // 46: heatsink.v1.Process
+	(*Traffic)(nil),            // 47: heatsink.v1.Traffic
+	(*Identity)(nil),           // 48: heatsink.v1.Identity
+	(*NodeReport)(nil),         // 49: heatsink.v1.NodeReport
+	(*MemberReport)(nil),       // 50: heatsink.v1.MemberReport
+	(*Empty)(nil),              // 51: heatsink.v1.Empty
+	(*HistoryRequest)(nil),     // 52: heatsink.v1.HistoryRequest
+	(*NodeReportAck)(nil),      // 53: heatsink.v1.NodeReportAck
+	(*History)(nil),            // 54: heatsink.v1.History
 }
 var file_control_proto_depIdxs = []int32{
 	7,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
 	7,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
 	8,  // 2: heatsink.v1.Table.billing:type_name -> heatsink.v1.Billing
-	38, // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
+	40, // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
 	0,  // 4: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
 	28, // 5: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
-	40, // 6: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
+	42, // 6: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
 	8,  // 7: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
-	39, // 8: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
+	41, // 8: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
 	5,  // 9: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
 	6,  // 10: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
 	15, // 11: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
 	6,  // 12: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	41, // 13: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	43, // 13: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
 	16, // 14: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
-	42, // 15: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	44, // 15: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
 	20, // 16: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
 	32, // 17: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
 	1,  // 18: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
 	6,  // 19: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
-	43, // 20: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
+	45, // 20: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
 	24, // 21: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
 	22, // 22: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
 	8,  // 23: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
@@ -3199,12 +3304,12 @@ var file_control_proto_depIdxs = []int32{
 	30, // 26: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
 	29, // 27: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
 	34, // 28: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	44, // 29: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	45, // 30: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
-	46, // 31: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	46, // 29: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	47, // 30: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	48, // 31: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
 	3,  // 32: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	47, // 33: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	48, // 34: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	49, // 33: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	50, // 34: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
 	6,  // 35: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
 	10, // 36: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
 	9,  // 37: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
@@ -3214,47 +3319,49 @@ var file_control_proto_depIdxs = []int32{
 	9,  // 41: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
 	18, // 42: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
 	29, // 43: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	49, // 44: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	51, // 44: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
 	31, // 45: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
 	21, // 46: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
 	22, // 47: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
 	25, // 48: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
 	23, // 49: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
 	27, // 50: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	49, // 51: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	50, // 52: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	51, // 51: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	52, // 52: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
 	35, // 53: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
 	36, // 54: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
 	37, // 55: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
 	9,  // 56: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
 	37, // 57: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	51, // 58: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	49, // 59: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.Empty
-	6,  // 60: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	6,  // 61: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	6,  // 62: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	6,  // 63: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	12, // 64: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	14, // 65: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	17, // 66: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	19, // 67: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	29, // 68: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	32, // 69: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	49, // 70: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	24, // 71: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	24, // 72: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	26, // 73: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	24, // 74: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	6,  // 75: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	33, // 76: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	52, // 77: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	34, // 78: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	49, // 79: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	49, // 80: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	6,  // 81: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	49, // 82: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	58, // [58:83] is the sub-list for method output_type
-	33, // [33:58] is the sub-list for method input_type
+	38, // 58: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	53, // 59: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	51, // 60: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.Empty
+	6,  // 61: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	6,  // 62: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	6,  // 63: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	6,  // 64: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	12, // 65: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	14, // 66: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	17, // 67: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	19, // 68: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	29, // 69: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	32, // 70: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	51, // 71: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	24, // 72: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	24, // 73: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	26, // 74: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	24, // 75: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	6,  // 76: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	33, // 77: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	54, // 78: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	34, // 79: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	51, // 80: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	51, // 81: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	6,  // 82: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	51, // 83: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	39, // 84: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	59, // [59:85] is the sub-list for method output_type
+	33, // [33:59] is the sub-list for method input_type
 	33, // [33:33] is the sub-list for extension type_name
 	33, // [33:33] is the sub-list for extension extendee
 	0,  // [0:33] is the sub-list for field type_name
@@ -3276,9 +3383,9 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_control_proto_goTypes,
 		DependencyIndexes: file_control_proto_depIdxs,

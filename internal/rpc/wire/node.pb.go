@@ -1019,6 +1019,7 @@ func (*SnapshotAck) Descriptor() ([]byte, []int) {
 type AdminRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ops           []*AdminOp             `protobuf:"bytes,1,rep,name=ops,proto3" json:"ops,omitempty"`
+	ListNodes     bool                   `protobuf:"varint,96,opt,name=list_nodes,json=listNodes,proto3" json:"list_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1060,9 +1061,17 @@ func (x *AdminRequest) GetOps() []*AdminOp {
 	return nil
 }
 
+func (x *AdminRequest) GetListNodes() bool {
+	if x != nil {
+		return x.ListNodes
+	}
+	return false
+}
+
 type AdminResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Results       []*AdminResult         `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"` // one for each op, in order
+	Nodes         []string               `protobuf:"bytes,96,rep,name=nodes,proto3" json:"nodes,omitempty"`    // if asked for: all the cluster's, as control last listed them to this one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1100,6 +1109,13 @@ func (*AdminResponse) Descriptor() ([]byte, []int) {
 func (x *AdminResponse) GetResults() []*AdminResult {
 	if x != nil {
 		return x.Results
+	}
+	return nil
+}
+
+func (x *AdminResponse) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
 	}
 	return nil
 }
@@ -2370,11 +2386,14 @@ const file_node_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x1b.heatsink.v1.SnapshotHeaderR\x06header\x12\x14\n" +
 	"\x05pairs\x18\x02 \x03(\fR\x05pairs\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\bR\x04last\"\r\n" +
-	"\vSnapshotAck\"6\n" +
+	"\vSnapshotAck\"U\n" +
 	"\fAdminRequest\x12&\n" +
-	"\x03ops\x18\x01 \x03(\v2\x14.heatsink.v1.AdminOpR\x03ops\"C\n" +
+	"\x03ops\x18\x01 \x03(\v2\x14.heatsink.v1.AdminOpR\x03ops\x12\x1d\n" +
+	"\n" +
+	"list_nodes\x18` \x01(\bR\tlistNodes\"Y\n" +
 	"\rAdminResponse\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.heatsink.v1.AdminResultR\aresults\"\xcb\x06\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.heatsink.v1.AdminResultR\aresults\x12\x14\n" +
+	"\x05nodes\x18` \x03(\tR\x05nodes\"\xcb\x06\n" +
 	"\aAdminOp\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1e\n" +
