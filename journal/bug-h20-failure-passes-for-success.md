@@ -37,10 +37,11 @@ This was found and fixed by reading: the units have never been run. `TestTheSyst
 With every control process down it didn't even say so, though it then found only the nodes that were linked to the named one by shared partitions.
 
 **The fix.** Failing whenever control is down would have been honest, but the command is meant for just that case. So each node now keeps control's last list of all nodes in its store, and gives it to the command.
-The command tells everybody that it finds. It then fails if nobody gave it such a list, or if a node didn't answer which control or a peer still hears from 5 s later.
+The command tells everybody that it finds. It then fails if nobody gave it such a list, or if a node didn't answer which control or a peer still hears from.
+At first it failed after the old 5 s. `TestAFounderThatWasDoneWithoutRejoinsWhenItWakes` showed that an election beside a paused process can take longer, so it now keeps asking for 30 s before it fails.
 
 **The cost.** Each node is sent the list, and syncs it, whenever a node joins or is removed.
 By reasoning only: with control down, a node is still missed unnoticed if it joined after every node that answers last heard from control, and shares no partition with any of them.
 So is one that only the operator's machine can't reach, if it has no peer that answers. A control process that doesn't answer is named, and taken to be down.
 
-**The tests.** `TestTrustDisksFailsIfItMayHaveMissedNodes`, `TestTrustDisksSucceedsOnlyIfEveryRunningNodeWasTold`, and on real processes `TestTrustDisksFindsEveryNodeWithControlDown`.
+**The tests.** `TestTrustDisksFailsIfItMayHaveMissedNodes`, `TestTrustDisksSucceedsOnlyIfEveryRunningNodeWasTold`, `TestTrustDisksWaitsForASlowElectionRatherThanFail`, and on real processes `TestTrustDisksFindsEveryNodeWithControlDown`.

@@ -24,8 +24,10 @@ import (
 const (
 	// trustTimeout is for one process, which has to sync its disk.
 	trustTimeout = 5 * time.Second
-	// trustPatience lets control, which knows the nodes best and may itself have been waiting, elect a process and notice who has died.
-	trustPatience, askAgainAfter = 5 * time.Second, 250 * time.Millisecond
+	// Control knows the nodes best, and may itself have been waiting. It gets shortPatience in which to elect a process. The command
+	// waits for longPatience before it fails, since an election beside a process that hangs takes over 5 s.
+	shortPatience, longPatience = 5 * time.Second, 30 * time.Second
+	askAgainAfter               = 250 * time.Millisecond
 )
 
 // TrustDisks ends the wait for a process that is down. It talks to the processes themselves,
@@ -55,20 +57,24 @@ func (c *TrustDisks) Run(ctx context.Context, cli *kong.Context) error {
 // trustAll asks the given processes, and then all that their answers name. It tells all that it can find, and then fails if it may have missed one.
 func trustAll(ctx context.Context, out io.Writer, round []string, ask func(address string) (*wire.DiskTrusted, error)) error {
 	s := &search{out: out, known: slices.Clone(round), told: map[string]*wire.DiskTrusted{}, failed: map[string]bool{}}
-	var giveUp time.Time
+	var waitingSince time.Time
 	for len(round) > 0 {
 		began, asked := time.Now(), len(s.known)
 		s.askAll(round, ask)
 		round = slices.Clone(s.known[asked:])
 		again := s.worthAskingAgain()
-		if len(again) > 0 && giveUp.IsZero() {
-			giveUp = time.Now().Add(trustPatience)
+		if len(again) > 0 && waitingSince.IsZero() {
+			waitingSince = time.Now()
 		}
-		if len(again) > 0 && began.Before(giveUp) && wait.For(ctx, askAgainAfter) {
+		if len(again) > 0 && began.Sub(waitingSince) < s.patience() && wait.For(ctx, askAgainAfter) {
 			round = append(round, again...)
 		}
 	}
-	return s.verdict()
+	if len(s.told) == 0 {
+		return errors.New("nothing was done. Name a node or control process that is running, and give its cluster's --secrets")
+	}
+	fmt.Fprintf(out, "%d processes trust their disks.\n", len(s.told))
+	return s.checkComplete()
 }
 
 // A search is what trustAll has learned.
@@ -139,11 +145,15 @@ func (s *search) anyAnswer(is func(*wire.DiskTrusted) bool) bool {
 
 func (s *search) electedAnswered() bool { return s.anyAnswer((*wire.DiskTrusted).GetElected) }
 
-func (s *search) verdict() error {
-	if len(s.told) == 0 {
-		return errors.New("nothing was done. Name a node or control process that is running, and give its cluster's --secrets")
+func (s *search) patience() time.Duration {
+	if s.checkComplete() != nil {
+		return longPatience
 	}
-	fmt.Fprintf(s.out, "%d processes trust their disks.\n", len(s.told))
+	return shortPatience
+}
+
+// checkComplete fails if a running node may not have been told.
+func (s *search) checkComplete() error {
 	if missed, _ := s.missed(); len(missed) > 0 {
 		return fmt.Errorf("these nodes are running, and didn't answer: %s. Run this again from where they can be reached", strings.Join(missed, ", "))
 	}

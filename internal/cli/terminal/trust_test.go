@@ -71,3 +71,17 @@ func TestTrustDisksSucceedsOnlyIfEveryRunningNodeWasTold(t *testing.T) {
 		})
 	}
 }
+
+func TestTrustDisksWaitsForASlowElectionRatherThanFail(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var out strings.Builder
+		began := time.Now()
+		err := trustAll(t.Context(), &out, []string{"control"}, func(string) (*wire.DiskTrusted, error) {
+			elected := time.Since(began) > 20*time.Second
+			return &wire.DiskTrusted{Elected: elected, AskAgain: !elected}, nil
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	})
+}
