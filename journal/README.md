@@ -125,15 +125,15 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [H10](bug-h10-a-flipped-bit-control.md) | one flipped bit put a control process in a crash loop | fixed |
 | [H10](bug-h10-files-without-checksums-node.md) | a flipped bit in a file without a checksum stopped every start of a node | fixed |
 | [H11](bug-h11-hung-backup-folder.md) | a backup folder that hung took all of control down | fixed |
-| [H12](bug-h12-elected-and-out-of-reach.md) | an elected control process that only its peers could reach was never replaced | **partly open** |
+| [H12](bug-h12-elected-and-out-of-reach.md) | an elected control process that only its peers could reach was never replaced | fixed |
 | [H13](bug-h13-proof-does-not-count-for-a-piece.md) | a node with its proof waited for a dead peer, for a piece that came by snapshot | fixed |
 | [H14](bug-h14-no-tokens-for-a-lone-majority.md) | a partition with a majority gets no tokens while the rest of its table has none | **open** |
-| [H15](bug-h15-moved-table.md) | with control down, a router couldn't find a table that had moved | **partly open** |
+| [H15](bug-h15-moved-table.md) | with control down, a router couldn't find a table that had moved | fixed |
 | [H16](bug-h16-three-of-five.md) | three of five control processes never served | fixed |
 | [H17](bug-h17-no-room-to-recover.md) | a store that was set aside took the room for its refill, and the ballast was too small to delete a table | fixed |
 | [H18](bug-h18-useless-leaders.md) | a leader that couldn't do its job was kept, or was given the job again | **partly open** |
 | [H19](bug-h19-wait-for-a-key.md) | a large request to a starting router was answered after 5.5 s | fixed |
-| [H20](bug-h20-failure-passes-for-success.md) | a failing backup goes unseen, the systemd units can't write a backup folder, and `trust-disks` exits 0 though it may have missed nodes | **open** |
+| [H20](bug-h20-failure-passes-for-success.md) | a failing backup went unseen, the systemd units couldn't write a backup folder, and `trust-disks` exited 0 though it may have missed nodes | fixed |
 | [H21](bug-h21-work-in-a-long-outage.md) | routers and nodes don't come to rest during a long outage | **open** |
 | [H24](bug-h24-a-right-clock-was-blamed.md) | a router whose clock was right rejected every signature while the nodes' clocks were ahead | fixed |
 
@@ -147,7 +147,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [S4](bug-s4-costly-expressions.md) | one valid `contains`, or a long filter, took 20 s of a node or a router | fixed |
 | [S5](bug-s5-calls-not-for-items.md) | nothing bounded a key's calls that aren't for items, and they exhausted control or a router | fixed |
 | [S6](bug-s6-responses-and-replays.md) | responses were made outside the router's budget of memory, and replays of a large result were nearly free | fixed |
-| [S7](bug-s7-partitions-of-deleted-tables.md) | a key that is limited to 500 partitions can put 39,000 replicas on a node | **open** |
+| [S7](bug-s7-partitions-of-deleted-tables.md) | a key that was limited to 500 partitions could put 39,000 replicas on a node | fixed |
 | [S8](bug-s8-handshakes-and-forged-bodies.md) | nothing bounded the CPU of strangers' TLS handshakes, or of bodies sent under a known key's ID | fixed |
 
 **Bystanders, budgets and overload**
