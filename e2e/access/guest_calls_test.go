@@ -54,7 +54,7 @@ func TestAGuestKeyCannotExhaustControl(t *testing.T) {
 		control.Kill() // before it takes the machine's memory
 		t.Errorf("control's memory went from %d MiB to %d, at which it was stopped", before>>20, peak>>20)
 	}
-	t.Log("the guest's calls: ", stop())
+	t.Logf("control held at most %d MiB; the guest's calls: %v", peak>>20, stop())
 }
 
 // Each LocateKeys, DescribePartitions or DescribeHeat copies the table's map several times, under the lock that every request for items needs.

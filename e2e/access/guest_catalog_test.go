@@ -44,7 +44,7 @@ func TestAGuestKeyCannotFillTheCatalog(t *testing.T) {
 	before := size()
 	time.Sleep(period)
 	rate := (size() - before) / period.Seconds()
-	t.Log("the guest's calls: ", stop())
+	t.Logf("the catalog grew by %.1f MB a second; the guest's calls: %v", rate/1e6, stop())
 	if rate*compactedEvery.Seconds() > quota/4 {
 		t.Errorf("one limited key grows the catalog by %.0f MB a second, which reaches etcd's quota in %.0f s. Control now holds %d MiB of memory",
 			rate/1e6, quota/rate, must(control.Usage()).Memory>>20)

@@ -50,6 +50,7 @@ func TestAGuestKeysScansCannotExhaustARouter(t *testing.T) {
 		time.Sleep(time.Second / scansPerSecond)
 		peak = max(peak, int64(must(router.Usage()).Memory))
 	}
+	t.Logf("the router held at most %d MiB", peak>>20)
 	if peak >= most && !clustertest.Raced() {
 		router.Kill() // before it takes the machine's memory
 		t.Errorf("after %d Scans the router's memory has gone from %d MiB to %d", sent, before>>20, peak>>20)

@@ -25,9 +25,7 @@ const fiftyYears = 50 * 365 * 24 * time.Hour
 
 // startWithClocks starts a cluster whose members' wall clocks can be set.
 func startWithClocks(t *testing.T) (*torture.Rig, Traps) {
-	if err := trap.Supported(); err != nil {
-		t.Skip(err)
-	}
+	NeedTraps(t)
 	binary := filepath.Join(t.TempDir(), "heatsink")
 	Check(t, trap.WithoutVDSO(clustertest.Binary(t), binary))
 	rig, traps := StartTrapped(t, cluster.Config{Binary: binary, Ceiling: RoomyCeiling}, Roomy)

@@ -69,6 +69,7 @@ func TestReplaysOfALargeResultAreBounded(t *testing.T) {
 		}
 		weigh()
 	}
+	t.Logf("%d were served in %v, and the router held at most %d MiB", served, took, peak>>20)
 	// Were they reads, which are the cheapest by the byte, the ceiling would allow a tenth of this.
 	if most := int(10 * ceiling * took.Seconds() * (4 << 10) / itemBytes); served > most {
 		t.Errorf("in %v one partition gave %d copies of a result of 400 KB, and its ceiling pays for %d", took, served, most/10)

@@ -90,8 +90,11 @@ func TestOneClientCannotStopARouter(t *testing.T) {
 		return nil
 	})
 	ServedThroughout(t, Verdict(t, rig))
-	if peak, err := router.Metric(t.Context(), "process_resident_memory_bytes"); err == nil && peak > 2<<30 && !clustertest.Raced() {
-		t.Errorf("the router holds %.0f MB", peak/1e6)
+	held, err := router.Metric(Patiently(t), "process_resident_memory_bytes")
+	Check(t, err)
+	t.Logf("the router holds %.0f MiB", held/(1<<20))
+	if held > 2<<30 && !clustertest.Raced() {
+		t.Error("that is too much")
 	}
 }
 

@@ -40,7 +40,9 @@ func TestALargeWriteToAStartingRouterIsAnsweredInFiveSeconds(t *testing.T) {
 	ms.Resume(control)
 	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
 	Check(t, err)
-	if took := time.Since(sent); took > history.AnswerLimit {
-		t.Errorf("status %d came after %v", response.StatusCode, took.Round(10*time.Millisecond))
+	took := time.Since(sent)
+	t.Logf("status %d came after %v", response.StatusCode, took.Round(10*time.Millisecond))
+	if took > history.AnswerLimit {
+		t.Error("that is too late")
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -26,21 +27,31 @@ import (
 	"heatsink/internal/sys/wait"
 )
 
+// forbidden is what unshare or mount says if the system has no user namespaces, or allows none, or no mounts in them.
+var forbidden = regexp.MustCompile(`(?i)not permitted|permission denied|must be superuser|unshare failed: (no space left|invalid argument|function not implemented)`)
+
 // smallDisk returns a real file system of that size. It is mounted in a
 // namespace of its own, which takes no privilege, and is reached through /proc.
 func smallDisk(t *testing.T, mib int) string {
 	dir := t.TempDir()
 	script := fmt.Sprintf(`mount -t tmpfs -o size=%dm small "$0" && echo mounted && exec sleep 3600`, mib)
 	cmd := exec.Command("unshare", "--user", "--map-root-user", "--mount", "sh", "-c", script, dir)
-	out, err := cmd.StdoutPipe()
+	out, in, err := os.Pipe()
 	Check(t, err)
+	defer out.Close()
+	cmd.Stdout, cmd.Stderr, cmd.Env = in, in, append(os.Environ(), "LC_ALL=C")
 	holder, err := process.Start(cmd, nil)
-	if err != nil {
+	in.Close()
+	if errors.Is(err, exec.ErrNotFound) {
 		t.Skip("no file system can be mounted here: ", err)
 	}
+	Check(t, err)
 	t.Cleanup(holder.Kill)
-	if said, _ := bufio.NewReader(out).ReadString('\n'); said != "mounted\n" {
-		t.Skip("no file system can be mounted here")
+	switch said, _ := bufio.NewReader(out).ReadString('\n'); {
+	case forbidden.MatchString(said):
+		t.Skip("no file system can be mounted here: ", said)
+	case said != "mounted\n":
+		t.Fatal("mounting a small disk: ", said)
 	}
 	return fmt.Sprintf("/proc/%d/root%s", holder.Pid(), dir)
 }

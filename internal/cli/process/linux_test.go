@@ -4,6 +4,7 @@ package process
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -99,10 +100,13 @@ func TestActivityCountsPacketsButThoseOfExceptedAddresses(t *testing.T) {
 		}
 	}
 	both, err := ActivityOf(os.Getpid())
-	if err != nil {
+	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, os.ErrPermission) {
 		t.Skip("this sandbox doesn't lend sockets:", err)
 	}
-	clients, _ := ActivityOf(os.Getpid(), listener.Addr().String())
+	clients, clientsErr := ActivityOf(os.Getpid(), listener.Addr().String())
+	if err := errors.Join(err, clientsErr); err != nil {
+		t.Fatal(err)
+	}
 	if both.Packets-both.Bare != 2*trips || clients.Packets-clients.Bare != trips || both.WakeUps == 0 {
 		t.Errorf("%d round trips made %+v, and without the server's side %+v", trips, both, clients)
 	}

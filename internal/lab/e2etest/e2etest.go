@@ -5,6 +5,7 @@ package e2etest
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -90,12 +91,20 @@ func StartDirect(t *testing.T, cfg cluster.Config, shape client.Table) (*torture
 // Traps holds each member's.
 type Traps map[*cluster.Member]*trap.Trap
 
+// NeedTraps skips the test on a system that has no traps, or forbids them. Any other trouble with them fails it.
+func NeedTraps(t *testing.T) {
+	t.Helper()
+	err := trap.Supported()
+	if errors.Is(err, errors.ErrUnsupported) {
+		t.Skip(err)
+	}
+	Check(t, err)
+}
+
 // StartTrapped is Start, with every member under a trap.
 func StartTrapped(t *testing.T, cfg cluster.Config, shape client.Table) (*torture.Rig, Traps) {
 	t.Helper()
-	if err := trap.Supported(); err != nil {
-		t.Skip(err)
-	}
+	NeedTraps(t)
 	all := Traps{}
 	cfg.Customize = func(m *cluster.Member) error {
 		all[m] = new(trap.Trap)

@@ -278,7 +278,7 @@ func lastCopyCrashes(e *episode) error {
 // lastCopyIsUnsynced is lastCopyCrashes with that follower's syncs hanging, so that it needs
 // neither luck nor a slow disk. Where syncs can't be trapped, the two are the same.
 func lastCopyIsUnsynced(e *episode) error {
-	if trap.Supported() != nil {
+	if errors.Is(trap.Supported(), errors.ErrUnsupported) {
 		return lastCopyCrashes(e)
 	}
 	var disk trap.Trap

@@ -3,6 +3,7 @@
 package trap
 
 import (
+	"errors"
 	"fmt"
 	"runtime"
 	"sync"
@@ -50,7 +51,8 @@ func filter() []unix.SockFilter {
 	}
 }
 
-// Supported returns why traps can't be set here, or nil if they can.
+// Supported returns why traps can't be set here, or nil if they can. The error
+// is an errors.ErrUnsupported if the kernel lacks them, or a sandbox forbids them.
 func Supported() error {
 	result := make(chan error)
 	go func() {
@@ -64,7 +66,12 @@ func Supported() error {
 		}
 		result <- err
 	}()
-	return <-result
+	err := <-result
+	switch errno, _ := errors.AsType[syscall.Errno](err); errno {
+	case unix.ENOSYS, unix.EINVAL, unix.EPERM, unix.EACCES, unix.EBUSY: // the last if the sandbox has a trap of its own
+		return fmt.Errorf("%w: %w", errors.ErrUnsupported, err)
+	}
+	return err
 }
 
 // Set puts the trap on the calling thread, and so on the children that it starts from then on.

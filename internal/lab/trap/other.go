@@ -2,10 +2,15 @@
 
 package trap
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+)
 
 // Supported returns why traps can't be set here.
-func Supported() error { return errors.New("traps need Linux on amd64 or arm64") }
+func Supported() error {
+	return fmt.Errorf("%w: traps need Linux on amd64 or arm64", errors.ErrUnsupported)
+}
 
 // Set fails, as Supported says.
 func (*Trap) Set() error { return Supported() }

@@ -14,7 +14,7 @@ func TestTheTableGrowsAndNoFileStaysOpen(t *testing.T) {
 	after, _ := os.ReadDir("/proc/self/fd")
 	status, err := os.ReadFile("/proc/self/status")
 	if err != nil {
-		t.Skip(err)
+		t.Fatal(err)
 	}
 	size, _ := strconv.Atoi(string(regexp.MustCompile(`FDSize:\s*(\d+)`).FindSubmatch(status)[1]))
 	if size < files || len(after) != len(before) {

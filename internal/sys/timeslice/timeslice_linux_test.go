@@ -10,8 +10,11 @@ import (
 
 func TestOldAndNewThreadsGetTheSlice(t *testing.T) {
 	const slice, threads = 300 * time.Microsecond, 50
-	if before, err := unix.SchedGetAttr(0, 0); err != nil || before.Runtime == 0 || before.Policy != unix.SCHED_NORMAL {
+	switch before, err := unix.SchedGetAttr(0, 0); {
+	case err == unix.ENOSYS || err == unix.EPERM || err == nil && (before.Runtime == 0 || before.Policy != unix.SCHED_NORMAL):
 		t.Skip("this kernel has no slices to ask for")
+	case err != nil:
+		t.Fatal(err)
 	}
 	Request(slice)
 	got := make(chan *unix.SchedAttr)
