@@ -61,10 +61,20 @@ var certificates = sync.OnceValue(func() []tls.Certificate {
 // everyWay runs a test with and without event loops, and with and without TLS.
 func everyWay(t *testing.T, limits Limits, handler Handler, test func(*testing.T, *site)) {
 	t.Parallel()
+	eachWay(t, limits, handler, (*testing.T).Parallel, test)
+}
+
+// everyWayAlone is for a test with short time limits. Beside the others, which copy
+// gigabytes, even a connection that is only being set up can take seconds, and be cut off.
+func everyWayAlone(t *testing.T, limits Limits, handler Handler, test func(*testing.T, *site)) {
+	eachWay(t, limits, handler, func(*testing.T) {}, test)
+}
+
+func eachWay(t *testing.T, limits Limits, handler Handler, begin func(*testing.T), test func(*testing.T, *site)) {
 	for _, loops := range []int{0, 3} {
 		for _, secure := range []bool{false, true} {
 			t.Run(fmt.Sprintf("loops=%d,tls=%t", loops, secure), func(t *testing.T) {
-				t.Parallel()
+				begin(t)
 				s := &Server{Handler: handler, Limits: limits, Loops: loops}
 				if secure {
 					s.TLS = &tls.Config{Certificates: certificates()}
@@ -370,7 +380,7 @@ func TestUnreadResponsesGiveWayToOneThatIsRead(t *testing.T) {
 func TestClientsThatTakeTooLongAreCutOff(t *testing.T) {
 	limits := roomy
 	limits.Transfer, limits.Idle = time.Second, 2*time.Second
-	everyWay(t, limits, echo, func(t *testing.T, s *site) {
+	everyWayAlone(t, limits, echo, func(t *testing.T, s *site) {
 		const response = 32 << 20
 		silent, idler := s.dial(), s.trusted()
 		deaf := s.trusted().send(post("x", fmt.Sprint("X-Times: ", response)))

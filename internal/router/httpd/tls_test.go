@@ -49,8 +49,8 @@ func (s *sealer) updates() (records []byte) {
 	return s.seal(records, []byte("\r\n"), data)
 }
 
+// It has a short time limit, and so runs alone: see everyWayAlone.
 func TestAnswersToKeyUpdatesDoNotPileUp(t *testing.T) {
-	t.Parallel()
 	limits := roomy
 	limits.Transfer, limits.Idle = 3*time.Second, time.Hour
 	s := open(t, &Server{Handler: echo, Limits: limits, Loops: 1, TLS: &tls.Config{Certificates: certificates()}})

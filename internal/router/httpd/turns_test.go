@@ -130,8 +130,8 @@ func (s *site) rush(connections int) (wait func()) {
 }
 
 // As when a router has been restarted behind a load balancer. It is the router that keeps them waiting, so they aren't silent.
+// The test has a short time limit, and so runs alone: see everyWayAlone.
 func TestNewcomersWhoWaitForATurnAreNotEvictedForOthers(t *testing.T) {
-	t.Parallel()
 	var turns atomic.Pointer[lane.Lane]
 	limits := roomy
 	limits.Strangers, limits.FirstRequest = 8, 2*time.Second
