@@ -15,7 +15,9 @@ so from then on either can speak for the other. Otherwise only `trust-disks` end
 A node that is restarted with proof doesn't wait, nor does one that reboots once the refill has begun.
 
 **Tests.** `TestAnEmptyNodeAtAVotersAddressDoesNotLetAnOldDiskAnswer`, and `TestARebootDuringARefillWaitsForNobody` for the exception. Three tests had asserted the old choice, and now play the operator:
-`TestReplicaAsksControlWhenAWitnessHasLostItsDisk`, the simulation (only for a node that asks for that, and never for the disk that was swapped), and the torture's `last-copy-crashes` (only if a follower rebooted).
+`TestReplicaAsksControlWhenAWitnessHasLostItsDisk`, the simulation, and the torture's `last-copy-crashes`, which vouches only for a follower that rebooted.
+The simulation's operator goes by what has happened: the node has started without proof since the cluster was last whole, a voter's disk is gone, and no replica has heard of its refill.
+At first it obeyed any node that asked. A planted needless wait (no exception for a refill) passed then, and now fails 2 seeds of 400.
 
 ## A mark left behind
 

@@ -99,15 +99,31 @@ func (p *process) trustDisk() {
 	p.machine.syncNow(p.incarnation)
 }
 
-// callOperator ends the one wait that nothing else can: that of a replica which has rebooted while another
-// lost its disk. The operator knows which machine has been given another disk, and never vouches for that one.
+// callOperator ends the one wait that nothing else can: that of a replica which has rebooted while another lost its disk.
+// The operator goes by what has happened, and not by what a node says, so any other wait for one shows as a hang.
+// Nor does the operator ever vouch for the machine that has been given another disk.
 func (p *process) callOperator(report *wire.NodeReport) {
-	asks := func(s *wire.PartitionStatus) bool { return strings.HasPrefix(s.WaitingFor, "an operator's word") }
-	if p.w.swapped != p.machine && slices.ContainsFunc(report.Leaderless, asks) {
-		p.w.log("the operator trusts the disk of %s", p.machine.address)
-		p.w.counts["disks trusted beside an empty one"]++
+	w := p.w
+	mustWait := func(s *wire.PartitionStatus) bool {
+		return strings.HasPrefix(s.WaitingFor, "an operator's word") && w.lacksWitness(s.Route.Desc)
+	}
+	if p.machine.unproven && w.swapped != p.machine && slices.ContainsFunc(report.Leaderless, mustWait) {
+		w.log("the operator trusts the disk of %s", p.machine.address)
+		w.counts["disks trusted beside an empty one"]++
 		p.trustDisk()
 	}
+}
+
+// lacksWitness reports whether a voter's disk is gone, and no replica that is up has heard of its refill.
+func (w *world) lacksWitness(desc *wire.Descriptor) bool {
+	known := w.descriptors(w.control.tables[slices.IndexFunc(w.control.tables, func(t *table) bool { return t.id == desc.Table })], desc.First)
+	return slices.ContainsFunc(desc.Members, func(m *wire.Member) bool {
+		refilled := func(d *wire.Descriptor) bool {
+			replaces := func(n *wire.Member) bool { return n.Replaces == m.Replica && n.Address == m.Address }
+			return d.Id == desc.Id && d.Generation >= desc.Generation && (d.Member(m.Replica) == nil || slices.ContainsFunc(d.Members, replaces))
+		}
+		return m.Votes() && w.machine(m.Address).disk.store != m.Store && !slices.ContainsFunc(known, refilled)
+	})
 }
 
 // A probe is a strong read, which only a leader that has committed in its term can answer. Each try

@@ -97,11 +97,24 @@ func (f *faults) schedule(kinds []fault) {
 	w.every(w.around(500*ms), func() bool {
 		pick(w, w.machines...).backUp()
 		f.reviewTroubles()
-		if f.damaged != nil && f.damaged.process != nil && w.unwell() == "" {
-			f.damaged = nil
-		}
+		f.reviewDisks()
 		return !f.ended
 	})
+}
+
+// reviewDisks notes that no disk is in doubt any more, once the cluster is whole.
+func (f *faults) reviewDisks() {
+	w := f.w
+	inDoubt := func(m *machine) bool { return m.process != nil && (m.unproven || m == f.damaged) }
+	if !slices.ContainsFunc(w.machines, inDoubt) || w.unwell() != "" {
+		return
+	}
+	for _, m := range w.machines {
+		m.unproven = m.unproven && m.process == nil
+	}
+	if f.damaged != nil && f.damaged.process != nil {
+		f.damaged = nil
+	}
 }
 
 // calm also waits for a probe that began after the last fault ended, or two failovers would be timed as one.

@@ -21,6 +21,7 @@ type machine struct {
 	process   *process // nil while it is down
 	dark      bool     // down and without power: nothing answers, not even with a refusal
 	staysDown bool
+	unproven  bool // it has started without proof, and the cluster has not been whole since
 
 	rate      float64 // of its monotonic clock
 	wallError time.Duration
@@ -68,6 +69,7 @@ func (m *machine) start() {
 		m.disk.store = boot
 	} else if boot == run.First {
 		m.w.counts["restarts without proof"]++
+		m.unproven = true
 	} else {
 		m.w.counts["restarts with proof"]++
 	}

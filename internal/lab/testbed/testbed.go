@@ -145,12 +145,20 @@ func (ms *Machines) Resume(m member) {
 // Up starts members that are down. It doesn't wait for them.
 func (ms *Machines) Up(members ...member) error {
 	for _, m := range members {
-		ms.crashes[m] = errors.Join(ms.crashes[m], m.Crashed())
-		if err := errors.Join(ms.network.Open(m.Name), m.Start()); err != nil {
+		if err := ms.UpWith(m); err != nil {
 			return err
 		}
-		ms.outages.endOnceReady(m)
 	}
+	return nil
+}
+
+// UpWith is Up for one member, with more flags for this run.
+func (ms *Machines) UpWith(m member, flags ...string) error {
+	ms.crashes[m] = errors.Join(ms.crashes[m], m.Crashed())
+	if err := errors.Join(ms.network.Open(m.Name), m.Start(flags...)); err != nil {
+		return err
+	}
+	ms.outages.endOnceReady(m)
 	return nil
 }
 

@@ -261,18 +261,17 @@ func lastCopyCrashes(e *episode) error {
 		}, e.followers[1])
 	}, e.followers[0])
 	defer e.Refilling(e.leader)()
-	if err := errors.Join(e.leader.Wipe(), e.Up(e.leader, e.followers[0], e.followers[1])); err != nil {
-		return err
-	}
-	// A follower that has no proof can't tell its disk from an old copy, and the leader's is no longer there to say.
-	ctx, cancel := context.WithTimeout(e.ctx, recoveryLimit)
-	defer cancel()
-	for _, m := range slices.DeleteFunc(rebooted, func(m member) bool { return m == e.leader }) {
-		if err := workload.Until(ctx, func() error { return e.trustDisks(m) }); err != nil {
-			return err
+	err := errors.Join(e.leader.Wipe(), e.Up(e.leader))
+	for _, m := range e.followers[:2] {
+		// One that has no proof can't tell its disk from an old copy, and the leader's is no longer there to say.
+		// The operator vouches for no other process, so that a needless wait of any other shows.
+		var flags []string
+		if slices.Contains(rebooted, m) {
+			flags = []string{"--trust-disk"}
 		}
+		err = errors.Join(err, e.UpWith(m, flags...))
 	}
-	return e.whole()
+	return errors.Join(err, e.whole())
 }
 
 // lastCopyIsUnsynced is lastCopyCrashes with that follower's syncs hanging, so that it needs
