@@ -91,18 +91,18 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 |---|---|---|
 | [D1](bug-d1-logged-split-deleted.md) | a replica that had logged a split deleted the last copy of acknowledged writes | fixed |
 | [D2](bug-d2-passing-io-error.md) | one passing I/O error threw a sound store away, and on two nodes the table with it | fixed |
-| [D3](bug-d3-a-late-change-takes-effect-again.md) | a late `DeleteTable` deleted the next table of that name, and late updates undid later ones | **partly open** |
+| [D3](bug-d3-a-late-change-takes-effect-again.md) | a late `DeleteTable` deleted the next table of that name, and late updates undid later ones | fixed |
 | [D4](bug-d4-check-passed-with-a-majority-in-one-zone.md) | `status --check` passed while one zone held a partition's majority, and an emptied node looked ready to Kubernetes | fixed |
 | [D5](bug-d5-a-corrupt-catalog-spreads.md) | one corrupt copy of the catalog replaced the good ones in a rolling reboot | fixed |
 | [D6](bug-d6-old-disk-beside-a-lost-voter.md) | after any earlier `declare-lost`, one old disk rolled a partition back for good | fixed |
 | [D7](bug-d7-a-founder-takes-the-catalog-back.md) | a founder of the catalog that was done without took it back | fixed |
-| [D8](bug-d8-clocks-jump.md) | a jump of the nodes' clocks deleted live items, or kept expired ones for ever | **partly open** |
+| [D8](bug-d8-clocks-jump.md) | a jump of the nodes' clocks deleted live items, or kept expired ones for ever | fixed |
 | [D9](bug-d9-forgetful-voters.md) | a former member's old disk vouched for a member's, and strong reads were stale | fixed |
 | [D10](bug-d10-a-late-copy-of-a-write.md) | a late copy of a write applied again, after a late retry or on a table that had taken its table's name | **partly open** |
 | [D11](bug-d11-set-aside-whole-node.md) | a node's store that had lost one empty file had its tables deleted, and a power cut could pass for damage | fixed |
 | [D11](bug-d11-the-only-copy-control.md) | control replaced the only copy of the catalog with an empty one | fixed |
 | [D12](bug-d12-not-unicode.md) | keys with half a surrogate pair, or bad UTF-8, overwrote each other | fixed |
-| [D13](bug-d13-rejected-batch.md) | a batch that was "rejected" had written items, and a retry could call a written item unprocessed | **partly open** |
+| [D13](bug-d13-rejected-batch.md) | a batch that was "rejected" had written items, and a retry could call a written item unprocessed | fixed |
 | [D14](bug-d14-a-write-without-a-signed-id.md) | a captured write whose ID wasn't signed applied once for each copy | fixed |
 | [D15](bug-d15-operator-calls-and-a-new-table.md) | operator calls said that an `ACTIVE` table had been deleted | fixed |
 | [D16](bug-d16-a-deleted-backup.md) | a deleted backup could be listed again, and a restore could start from one | fixed |
@@ -116,7 +116,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [H1](bug-h1-pieces-refuse-each-other.md) | with one node of three lost, two pieces of a split refused each other's snapshots for ever | fixed |
 | [H2](bug-h2-joint-configuration-has-no-leader.md) | a repair that had just entered its joint configuration never elected a leader | fixed |
 | [H3](bug-h3-merge-never-ends.md) | a merge never ended once a member had made a range tombstone of it | fixed |
-| [H4](bug-h4-piece-waits-for-its-parent.md) | a piece with a majority waited for its parent's | **partly open** |
+| [H4](bug-h4-piece-waits-for-its-parent.md) | a piece with a majority waited for its parent's | fixed |
 | [H5](bug-h5-read-outlives-its-data.md) | a read that was under way when its replica yielded ended the process | fixed |
 | [H6](bug-h6-long-pause.md) | after a pause of five minutes a router never answered some requests, and could lose a node for good | fixed |
 | [H7](bug-h7-two-disks-fill-in-turn.md) | two disks that filled in turn stopped a partition with all three nodes up | fixed |
@@ -125,16 +125,17 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [H10](bug-h10-a-flipped-bit-control.md) | one flipped bit put a control process in a crash loop | fixed |
 | [H10](bug-h10-files-without-checksums-node.md) | a flipped bit in a file without a checksum stopped every start of a node | fixed |
 | [H11](bug-h11-hung-backup-folder.md) | a backup folder that hung took all of control down | fixed |
-| [H12](bug-h12-elected-and-out-of-reach.md) | an elected control process that only its peers could reach was never replaced | **partly open** |
+| [H12](bug-h12-elected-and-out-of-reach.md) | an elected control process that only its peers could reach was never replaced | fixed |
 | [H13](bug-h13-proof-does-not-count-for-a-piece.md) | a node with its proof waited for a dead peer, for a piece that came by snapshot | fixed |
 | [H14](bug-h14-no-tokens-for-a-lone-majority.md) | a partition with a majority gets no tokens while the rest of its table has none | fixed |
-| [H15](bug-h15-moved-table.md) | with control down, a router couldn't find a table that had moved | **partly open** |
+| [H15](bug-h15-moved-table.md) | with control down, a router couldn't find a table that had moved | fixed |
 | [H16](bug-h16-three-of-five.md) | three of five control processes never served | fixed |
 | [H17](bug-h17-no-room-to-recover.md) | a store that was set aside took the room for its refill, and the ballast was too small to delete a table | fixed |
 | [H18](bug-h18-useless-leaders.md) | a leader that couldn't do its job was kept, or was given the job again | **partly open** |
 | [H19](bug-h19-wait-for-a-key.md) | a large request to a starting router was answered after 5.5 s | fixed |
-| [H20](bug-h20-failure-passes-for-success.md) | a failing backup goes unseen, the systemd units can't write a backup folder, and `trust-disks` exits 0 though it may have missed nodes | **open** |
+| [H20](bug-h20-failure-passes-for-success.md) | a failing backup went unseen, the systemd units couldn't write a backup folder, and `trust-disks` exited 0 though it may have missed nodes | fixed |
 | [H21](bug-h21-work-in-a-long-outage.md) | routers and nodes don't come to rest during a long outage | fixed |
+| [H24](bug-h24-a-right-clock-was-blamed.md) | a router whose clock was right rejected every signature while the nodes' clocks were ahead | fixed |
 
 **Security**
 
@@ -146,7 +147,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [S4](bug-s4-costly-expressions.md) | one valid `contains`, or a long filter, took 20 s of a node or a router | fixed |
 | [S5](bug-s5-calls-not-for-items.md) | nothing bounded a key's calls that aren't for items, and they exhausted control or a router | fixed |
 | [S6](bug-s6-responses-and-replays.md) | responses were made outside the router's budget of memory, and replays of a large result were nearly free | fixed |
-| [S7](bug-s7-partitions-of-deleted-tables.md) | a key that is limited to 500 partitions can put 39,000 replicas on a node | **open** |
+| [S7](bug-s7-partitions-of-deleted-tables.md) | a key that was limited to 500 partitions could put 39,000 replicas on a node | fixed |
 | [S8](bug-s8-handshakes-and-forged-bodies.md) | nothing bounded the CPU of strangers' TLS handshakes, or of bodies sent under a known key's ID | fixed |
 
 **Bystanders, budgets and overload**

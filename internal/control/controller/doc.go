@@ -23,13 +23,14 @@
 //   - processSet: the routers and control processes, and the traffic that routers last reported.
 //   - nodeSet: the nodes, and which are alive. It is warm once they have had time to report.
 //   - tableSet: the tables, and the tombstones of deleted ones.
+//   - leftovers: deleted tables that nodes have yet to drop, which still count against keys' limits.
 //   - partitionMap: each table's partitions. One that has split is a placeholder for pieces not yet heard of.
 //   - directories: the list of each table's nodes, by which they lend each other tokens.
 //   - lifecycle: creating, updating and deleting. A table is settled when it is ACTIVE or gone.
 //   - splitCredit: how many more pieces each partition may make without asking.
 //   - merger: which neighbours have cooled, and the next step toward joining them.
 //   - confirmations: what reports have said that would change a record, until the table's nodes have been asked.
-//   - Backups: the backups that are being written, deleted or restored.
+//   - Backups: the backups that are being written, deleted or restored, and how far each has got.
 //
 // The Controller's own methods are the calls that it answers (table_calls.go, cluster_calls.go, rebuild.go, trouble.go)
 // and what it hears from nodes (reports.go).

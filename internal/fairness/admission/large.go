@@ -48,10 +48,11 @@ type advances struct {
 
 // inherit is for a leader whose predecessor may mint until mintFrom.
 func inherit(now, mintFrom time.Duration, pledge *wire.Pledge) advances {
-	a := advances{accounted: max(now, mintFrom), sure: figuresOf(pledge), proposed: figuresOf(pledge)}
+	a := advances{accounted: max(now, mintFrom), proposed: figuresOf(pledge)}
+	a.pending = a.proposed != figures{} // it may come from entries that are not committed, so it is logged again before it is used
 	a.neededAt[ofCeiling] = now
 	for kind := range a.ledgers {
-		a.ledgers[kind] = budget.Inherit(now, a.sure[kind])
+		a.ledgers[kind] = budget.Inherit(now, a.proposed[kind])
 	}
 	return a
 }

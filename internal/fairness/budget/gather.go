@@ -222,7 +222,7 @@ func (a *Account) Offer(now time.Duration, to string, m *wire.AdmissionMessage, 
 	rooms, room := make([]float64, len(minters)), 0.0
 	for i, minter := range minters {
 		if rooms[i] = minter.Ledger.Room(now, min(m.Withhold, a.unusedShare())); claim.isHot() {
-			rooms[i] = max(0, rooms[i]-hotReserve)
+			rooms[i] = max(0, rooms[i]-min(hotReserve, 2*max(0, 1-m.Withhold))) // less for an item that needs nearly all
 		}
 		room += rooms[i] * minter.Slice
 	}

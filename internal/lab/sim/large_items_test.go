@@ -207,6 +207,18 @@ func TestAnAdvanceThatWasMadeUpForIsNotWithheldByTheNextLeader(t *testing.T) {
 	}
 }
 
+// A hot key leaves some of the savings to others, and so does a scan. That mustn't keep it from an item that needs them all.
+func TestALargeItemIsServedOnTheLeastBudgetThoughItsKeyIsHot(t *testing.T) {
+	t.Parallel()
+	for _, partitions := range []int{1, 4} {
+		script := scriptedWrites(rand.New(rand.NewPCG(1, 1)), 0, 40*time.Second, 20, 77, 400, Hot)
+		asked, refused := scriptedTally(playScripted(scriptedTable(40, partitions, 40*time.Second), script), Hot, 0, time.Minute)
+		if asked-refused < 3 {
+			t.Errorf("%d partitions: %d were served in 40 s", partitions, asked-refused)
+		}
+	}
+}
+
 func TestAnItemThatNoTenSecondsCouldHoldIsRefusedAtOnce(t *testing.T) {
 	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 1))

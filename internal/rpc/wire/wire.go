@@ -84,3 +84,11 @@ func MergeIn(command []byte) *MergeCommand {
 	}
 	return nil
 }
+
+// JoinPledges returns the least pledge that covers both. Either may be nil.
+func JoinPledges(a, b *Pledge) *Pledge {
+	if b == nil {
+		return a
+	}
+	return &Pledge{Reads: max(a.GetReads(), b.Reads), Writes: max(a.GetWrites(), b.Writes), Ceiling: max(a.GetCeiling(), b.Ceiling)}
+}
