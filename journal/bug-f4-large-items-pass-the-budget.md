@@ -29,7 +29,7 @@ Reads of a 400 KB item on a budget of 10 reached 200%, and 400% in a rolling res
 
 **Cost.**
 
-- Small tables can't hold every item: one of 400 KB needs a write budget of 40, and a read budget of 10. A request of between 10 and 11 s of the budget would fit the promise in theory, and is refused too.
+- Small tables can't hold every item: one of 400 KB needs a write budget of 40, and a read budget of 10. A request of between 10 and 11 s of the budget would fit the promise in theory, and is refused too. `heatsink import` stops at such an item, and says why.
 - A new table, or one with new leaders, has no savings. An item of 400 KB on a budget of 100 then takes about 4 s, and so a retry.
 - Items of 4 s of the budget fill only about two thirds of what bystanders leave, in the simulation. Those of 0.4 s fill all of it.
 - A hot key whose items cost over a quarter of the ceiling is served up to a fifth less at that ceiling, and fifty keys with items of 390 KB 28% less: the bucket must overflow before each, and no second can hold two of those. Letting large items dig deeper into the bucket was tried, and gained nothing.

@@ -82,6 +82,12 @@ type Error struct {
 	Message string
 }
 
+// Retryable reports whether another attempt may do better while the table and the cluster stay as they are.
+// It would not for an item that a limit could never hold, though that is a refusal too.
+func (e *Error) Retryable() bool {
+	return e.Outcome.Retryable() && !(e.Outcome.OverLimit() && strings.HasPrefix(e.Message, "This item is too large"))
+}
+
 func (e *Error) Error() string {
 	if e.Type == "" {
 		return fmt.Sprintf("%s: %s", e.Outcome, e.Message)

@@ -189,7 +189,7 @@ func (im *Import) writeBatch(ctx context.Context, batch []writeRequest) error {
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		var out struct{ UnprocessedItems byTable }
 		err := im.Client.Call(ctx, client.Dynamo+"BatchWriteItem", struct{ RequestItems byTable }{byTable{im.Table: batch}}, &out)
-		if failure, ok := errors.AsType[*client.Error](err); err != nil && !(ok && failure.Outcome.Retryable()) {
+		if failure, ok := errors.AsType[*client.Error](err); err != nil && !(ok && failure.Retryable()) {
 			return err
 		}
 		if err == nil {

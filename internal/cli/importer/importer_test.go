@@ -84,6 +84,16 @@ func (f *flakyTable) Call(_ context.Context, target string, in, out any) error {
 	return json.Unmarshal(body, out)
 }
 
+// A smallTable can never hold the items.
+type smallTable struct{ flakyTable }
+
+func (s *smallTable) Call(ctx context.Context, target string, in, out any) error {
+	if strings.HasSuffix(target, "DescribeTable") {
+		return s.flakyTable.Call(ctx, target, in, out)
+	}
+	return &client.Error{Outcome: client.TableBudget, Message: "This item is too large for the table's budget ever to serve."}
+}
+
 func TestAnImportGoesOnWhereItStopped(t *testing.T) {
 	const all = 100 + 2*windowItems + 3
 	dir, _ := writeExport(t, 100, 0, 2*windowItems+3)
@@ -133,5 +143,15 @@ func TestWhatIsNotAWholeExportIsRefused(t *testing.T) {
 		if !strings.Contains(fmt.Sprint(err), c.want) {
 			t.Errorf("got %v, want %q", err, c.want)
 		}
+	}
+}
+
+func TestAnImportStopsAtAnItemThatTheBudgetCouldNeverHold(t *testing.T) {
+	dir, _ := writeExport(t, 1)
+	export, err := Open(dir)
+	check(t, err)
+	im := &Import{Export: export, Client: new(smallTable), Table: "players", Checkpoint: filepath.Join(t.TempDir(), "checkpoint")}
+	if err := im.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "too large") {
+		t.Errorf("it ended with %v", err)
 	}
 }

@@ -153,7 +153,7 @@ func (t *table) refusal(reply *wire.Reply, write bool) refusal {
 	switch {
 	case reply.DiskFull:
 		r.detail = "The disks that hold this key's partition are full"
-	case reply.Least == 0:
+	case reply.Least == 0: // the others' first words are documented, so that clients can stop retrying
 	case r.reason == wire.Refusal_PARTITION_CEILING:
 		r.detail = fmt.Sprintf("This item is too large for the cluster's ceiling ever to serve. The least ceiling that would is %d units a second", reply.Least)
 	case write:
