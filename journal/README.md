@@ -127,14 +127,14 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [H11](bug-h11-hung-backup-folder.md) | a backup folder that hung took all of control down | fixed |
 | [H12](bug-h12-elected-and-out-of-reach.md) | an elected control process that only its peers could reach was never replaced | fixed |
 | [H13](bug-h13-proof-does-not-count-for-a-piece.md) | a node with its proof waited for a dead peer, for a piece that came by snapshot | fixed |
-| [H14](bug-h14-no-tokens-for-a-lone-majority.md) | a partition with a majority gets no tokens while the rest of its table has none | **open** |
+| [H14](bug-h14-no-tokens-for-a-lone-majority.md) | a partition with a majority gets no tokens while the rest of its table has none | fixed |
 | [H15](bug-h15-moved-table.md) | with control down, a router couldn't find a table that had moved | fixed |
 | [H16](bug-h16-three-of-five.md) | three of five control processes never served | fixed |
 | [H17](bug-h17-no-room-to-recover.md) | a store that was set aside took the room for its refill, and the ballast was too small to delete a table | fixed |
 | [H18](bug-h18-useless-leaders.md) | a leader that couldn't do its job was kept, or was given the job again | **partly open** |
 | [H19](bug-h19-wait-for-a-key.md) | a large request to a starting router was answered after 5.5 s | fixed |
 | [H20](bug-h20-failure-passes-for-success.md) | a failing backup went unseen, the systemd units couldn't write a backup folder, and `trust-disks` exited 0 though it may have missed nodes | fixed |
-| [H21](bug-h21-work-in-a-long-outage.md) | routers and nodes don't come to rest during a long outage | **open** |
+| [H21](bug-h21-work-in-a-long-outage.md) | routers and nodes don't come to rest during a long outage | fixed |
 | [H24](bug-h24-a-right-clock-was-blamed.md) | a router whose clock was right rejected every signature while the nodes' clocks were ahead | fixed |
 
 **Security**
@@ -157,8 +157,8 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [F1](bug-f1-crowd-fills-the-links.md) | when a surge on hundreds of keys filled the links, half of the bystanders were refused for as long as it lasted | **partly open** |
 | [F2](bug-f2-standing-for-good.md) | after a short overload, a table at a third of its budget was refused for good | **partly open** |
 | [F3](bug-f3-keys-hot-in-ticks.md) | hot keys that came in ticks were never found, and a third of the bystanders were refused | **partly open** |
-| [F4](bug-f4-large-items-pass-the-budget.md) | large items take a table past 110% of its budget, and a partition past its ceiling | **open** |
-| [F5](bug-f5-debts.md) | a hot key's debt takes bystanders' tokens, and a debt that was repaid returns with the next leader | **open** |
+| [F4](bug-f4-large-items-pass-the-budget.md) | large items take a table past 110% of its budget, and a partition past its ceiling | fixed |
+| [F5](bug-f5-debts.md) | a hot key's debt takes bystanders' tokens, and a debt that was repaid returns with the next leader | fixed |
 | [F6](bug-f6-players-who-join.md) | players who join during a surge, or on a late network, are taken for hot | **partly open** |
 | [F7](bug-f7-waits-shut-the-window.md) | one table's wait for tokens shut a node to other tables, if the network was at all late | **partly open** |
 | [F8](bug-f8-scans-split.md) | scans split a partition again and again, and so put their table over its budget | **partly open** |
