@@ -159,15 +159,15 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [F4](bug-f4-large-items-pass-the-budget.md) | large items take a table past 110% of its budget, and a partition past its ceiling | **open** |
 | [F5](bug-f5-debts.md) | a hot key's debt takes bystanders' tokens, and a debt that was repaid returns with the next leader | **open** |
 | [F6](bug-f6-players-who-join.md) | players who join during a surge, or on a late network, are taken for hot | **partly open** |
-| [F7](bug-f7-waits-shut-the-window.md) | one table's wait for tokens shut a node to other tables, if the network was at all late | **partly open** |
+| [F7](bug-f7-waits-shut-the-window.md) | one table's wait for tokens shut a node to other tables, if the network was at all late | fixed |
 | [F8](bug-f8-scans-split.md) | scans split a partition again and again, and so put their table over its budget | **partly open** |
 | [F9](bug-f9-bystanders-that-wait.md) | now and then a bystander waits for seconds, or is refused | **open** |
 | [F10](bug-f10-hot-keys-wait.md) | hot keys hold their clients' connections for seconds before they are refused | **open** |
-| [F11](bug-f11-a-delay-that-fills-nothing.md) | a delay that fills nothing gets half to three quarters of all requests refused | **open** |
+| [F11](bug-f11-a-delay-that-fills-nothing.md) | a delay that fills nothing gets half to three quarters of all requests refused | **partly open** |
 | [F12](bug-f12-slow-recovery.md) | after an overload, service can take over 15 s to return for good | **open** |
 | [F13](bug-f13-slowed-neighbours.md) | a surge slows bystanders up to twice, and another table's batches 13 times | **open** |
 | [F14](bug-f14-full-size.md) | the store collapsed at production's size, and the cure has been run only on 72 nodes | **open** |
-| [F15](bug-f15-onset-of-a-plateau.md) | the onset of an overload of the network can cause elections, and leave writes in doubt | **open** |
+| [F15](bug-f15-onset-of-a-plateau.md) | the onset of an overload of the network can cause elections, and leave writes in doubt | **partly open** |
 
 **Tools**
 

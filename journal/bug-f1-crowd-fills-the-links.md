@@ -58,4 +58,21 @@ No key that comes once was refused, on two new seeds each of: 20 to 300 hot keys
 Such a key now takes its table's turn in the ordinary line while that is being cut for others, and they lose 0 to 2. `TestAQuietTablesBusyKeysKeepItsTurnBesideAnotherTablesOverload` shows it.
 A table with a key at 10 a second and no baseline still loses many ([F6](bug-f6-players-who-join.md)).
 
-**Still open.** As a surge on 600 keys begins, 84 requests of returning players are refused and 246 wait for over a second: `TestNoBystanderSuffersAsACrowdOfHotKeysBeginsToFillTheLinks` is marked as expected to fail.
+## The onset
+
+The smaller window of [F15](bug-f15-onset-of-a-plateau.md) took the bystanders' median, once the keys are found, from 300–350 ms to 230–290. Hot keys are served about 10% less for it.
+It does nothing for the onset, whose cause is another. A key at 2.3 a second passes for ordinary until its second or third visit, and for a suspect until its fifth. Six hundred such keys keep the ordinary line full for 3 s.
+Suspects get next to nothing meanwhile, and a player who has come back within half a second is one of them, with the same record as a hot key. Nearly all the bystanders that are refused are such players.
+
+These were tried, on four seeds with 600 keys, and only traded refusals for waits:
+
+| | refused | waited over a second |
+|---|--:|--:|
+| before the smaller window | 50–107 | 165–225 |
+| with it | 105–165 | 112–219 |
+| **and a line may grow longer in a surge** (24 times its room; 20 was kept) | 69–86 | 175–316 |
+| suspects are served oldest first | 32–99 | 201–252 |
+| a suspect that has sent nothing more for a second joins a short ordinary line | 22–52 | 383–483 |
+| or any ordinary line | 21–62 | 446–963 |
+
+**Still open.** As a surge on 600 keys begins, some 80 requests of returning players are refused, and over 200 wait for more than a second. With 300 keys it is up to 8, and 40 to 90. `TestNoBystanderSuffersAsACrowdOfHotKeysBeginsToFillTheLinks` is marked as expected to fail.

@@ -1,12 +1,31 @@
 # F11: a delay that fills nothing gets half to three quarters of all requests refused
 
-This bug is open.
+This bug is partly open.
 
 **How it shows.** In the simulation at `8412c88`, all that nodes send took 0 to 200 ms longer, and a table was asked for a quarter of its budget. From 10 s on, 9,965 of 13,000 requests were refused.
 That lasted as long as the delay did, and ended at once with it. On real processes [a steady 100 ms](plateau.md#a-steady-delay) cost 30 to 50%.
 
 **Cause.** A router's window takes a delay for part of the path only if it holds within 1.5 ms. Any other passes for a queue, so the window shrinks, though that shortens nothing. It settled at 6 to 28 requests, where about 100 were needed.
 
-**What was tried.** Nothing yet. A window should stay small only if shrinking it has shortened the delay. That is risky with 200 routers, since no one of them can shorten a queue that they all share.
+**Wrong guesses** (from traces, and not built). We looked for something in the round trips that tells jitter from a queue. Their least value doesn't: a full link is sent to in bursts, and is often empty between them.
+Lost packets show that a link is full, but a full link can go for many seconds without losing one on a router's connections, and a jitter over 200 ms looks like loss.
 
-**Test.** `TestAJitteryDelayThatFillsNothingRefusesLittle`, marked as expected to fail.
+**Fix.** Only more load tells them apart, so the router [tries it](../internal/router/routing/trial.go). It lets answers take 60% longer, and keeps to that while more are carried and the delay doesn't follow.
+The delay is shared, so what 200 routers add to a real queue ends all their trials (reasoned). A trial is made only while the node answers under three quarters of what it did in calm.
+So a surge causes none, and doesn't pay for them with lost packets.
+
+| jitter | refused from 10 s on, before | after |
+|---|--:|--:|
+| 0 to 100 ms | 0%, 0% | 0%, 0% |
+| 0 to 200 ms | 70%, 78% | 1%, 0% |
+| 0 to 300 ms | 91%, 90% | 13%, 15% |
+
+Those are two seeds each in the simulation. It was not measured on real processes.
+
+**Cost** (reasoned). Behind a link that has really been squeezed, answers take up to 60% longer for 1.5 to 3 s, at first every few seconds and in the end every 24 s or so.
+
+**Tests.** `TestAJitteryDelayThatFillsNothingRefusesLittle` and `TestATrialLastsOnlyWhileMoreIsCarriedInTheSameTime`.
+
+**Still open.** Requests are refused for the first 6 s or so. And only the rate of the last calm is won back: a router that began during the delay makes no trial.
+Trying whenever ordinary requests are refused would cover that, but would overfill the links in every plateau, which is [F15](bug-f15-onset-of-a-plateau.md) (reasoned).
+`TestAJitteryDelayThatWasThereBeforeTheLoadRefusesLittle` is marked as expected to fail.

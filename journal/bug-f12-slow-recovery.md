@@ -14,8 +14,15 @@ This is the percentage that was refused, or took over a second, in one run. The 
 
 Four seeds of six lost 10 to 23% from the 20th second on. With no fault, all six were served whole. At 600 and 900 a second there was no relapse, nor after a squeeze of all links, a delay or an outage (one seed each).
 
-**Cause.** Not traced. The first relapse comes about when leaders may move back to the node that was slow, so that is where to look.
+**Cause.** We had guessed that leaders move back too soon. It is the other way round: in the four seeds that we traced, the node that was slow led little or nothing for 10 to 17 s after its link was back.
+The other two can carry the load only while they are paced. The pace eases whenever their queues are short, so their links overflow every few seconds. Three things keep the leaders away:
 
-**What was tried.** Nothing since [the earlier work on recovery](recovery.md). The simulation can't show the cases in which CPU is the limit.
+- A node measures its lateness on its links to the others, so it seems nearly as late as they are. Control gives leaders only to one that is three times less late.
+- Routers that complained of it look again only after the network's allowance, and control remembers a complaint for 5 s more.
+- It has to catch up, which is slowed while the network is late (reasoned: with the first two mended, its partitions still came back one or two at a time).
+
+**What was tried.** We let control give leaders to a node that is no later and leads under half as much, without its usual patience, and shortened the routers' part.
+From the 20th second on, 5 seeds of 12 still lost over 1%, as without those changes, so they were not kept. The smaller window of [F15](bug-f15-onset-of-a-plateau.md) doesn't cure it either.
+What is left to try is to let a node catch up faster when its peers are overloaded for want of it. The simulation can't show the cases in which CPU is the limit.
 
 **Test.** `TestServiceReturnsForGoodAfterOneSlowLink`, marked as expected to fail.

@@ -1,6 +1,6 @@
 # F15: the onset of an overload of the network can cause elections, and leave writes in doubt
 
-This bug is open.
+This bug is partly open: it is about ten times rarer.
 
 ## How it showed
 
@@ -14,18 +14,41 @@ This bug is open.
 
 So it is an old bug. The differences are within chance. No answer is wrong: a write that ends unknown can be retried.
 
-## The cause
+## The causes, and their fixes
 
-We traced eight seeds. In seven a node gave up a live peer after a silence of 0.6 to 1.6 s. In the other, a router hung up on a live leader and complained of it.
+A full link drops packets, and TCP's backoff then keeps one connection silent for 1.4 s after three losses in a row, and 2.4 s after four. Such runs were common, since the silence itself made more traffic.
 
-A full link drops packets, and TCP's backoff can then keep one connection silent for over a second (reasoned). Patience grows with the lateness of the links that *answer*, and that was only 30 to 120 ms, or nothing yet.
-A node in a cluster of three has just two peers, too few for their silence to count as the network's fault.
+| cause | fix | the test that fails without it |
+|---|---|---|
+| A window aimed at 175 ms of queueing, which is more than these links can hold. So it filled them until they dropped. | It aims at 100 ms while packets are being lost, and grows more slowly on a strained link. | Only the seeds |
+| A silent connection had its partitions probed, 64 at a time. Each round drew 7 KB from the other nodes, a whole queue's worth. | On a strained link a round has half as many as the tries that are usually under way, or 8. | `TestRoundsOfProbesAreSmallOnAStrainedLink` |
+| When it spoke again, all that had been held went at once, if its last answers had been quick. | The window then takes the delay to be at its target. | `TestWhatWasHeldThroughAShortSilenceIsNotSentAllAtOnce` |
+| A node gave up a peer whose pings were held up, while its other messages were arriving. | While a link is strained, the wait counts from the last message of any kind. | `TestAPeerWhosePingsAloneAreHeldUpOnAFullLinkIsKept` |
+| A router complained of a leader just as it replaced the connection, or after 830 ms if the link was not yet paced. | It waits 2.8 s on a paced link, or if its link to the follower is strained too. | Only the seeds |
+| A write that had waited 3.7 s was still sent. | On a congested link it is refused once only 1.5 s are left. | `TestAWriteThatHasWaitedLongIsRefusedRatherThanRiskedOnACongestedLink` |
 
-## What was tried
+## Wrong guesses
 
-Waiting 2 s longer for any peer whose link is paced, much as routers do, took the failures among seeds 0 to 119 from 8 to 2. It can't help before any lateness has been measured, or with routers that hang up.
-It would also put off every real failover on a busy network by up to 2 s. It was not kept.
+- **That patience could go by lateness.** A node whose link overflows in bursts often measures none: the pings that get through are quick, and the others bring no round trip. Hence *strained*, for which one late ping is enough.
+- **Waiting 2 s longer for any peer on a paced link.** That took the failures among 120 seeds from 8 to 2, but would put off every real failover on a busy network. A peer that is paused or cut off sends no other messages either, so it now gets no longer than before.
+- **That any message is a sign of life.** A deaf node goes on sending until it gives its peers up, and a seed of `TestSeeds` then had writes stop for too long. A peer that says it has given us up now gets no reprieve (`TestADeafPeerThatHasGivenUsUpEarnsNoReprieve`).
+- **Growing by half on every strained link.** A network that was only 100 ms late then had 6% refused.
 
-## The test
+## The result
 
-`TestNoOnsetOfAPlateauLeavesAWriteInDoubt` runs 120 seeds, and is marked as failing.
+Of seeds 0 to 359, on which the fixes were chosen, 2 fail, and no write ends unknown.
+Packets are dropped a third less often, and as much is served as before: 1,020 a second, against 1,025.
+
+## The cost
+
+- On links that hot keys fill, those are served about 10% less.
+- A leader that is silent to a router alone is replaced after 2.8 s, not 2, on a paced link. It is 2.8 s too, not 0.83, for 5 s after that router's links to it and to its followers were both late.
+- After a failover on a paced network, a router with few requests under way finds its new leaders more slowly, 8 in a round (reasoned).
+- A node that falls silent for a stalled read gives no warning. If its shards go on sending and a link is strained, it is given up as much as 3 s later (reasoned).
+- Some writes that would have been served after waiting 2.5 s are refused.
+
+## What is left
+
+A connection can still lose a packet five times in a row. And the test counts elections from the start: in seed 194 they come as the table is created, before any load, because the nodes' first pings are lost and the founder is given only 500 ms.
+
+`TestNoOnsetOfAPlateauLeavesAWriteInDoubt` now runs 600 seeds, and is marked as failing.

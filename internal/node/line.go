@@ -43,6 +43,7 @@ type line[T any] struct {
 	receive func(*connection, *wire.PeerBatch) error // what comes back on a connection that it dialled, from the first batch on
 	offered atomic.Pointer[connection]
 	gap     atomic.Int64 // what the other node last asked for between batches of messages
+	heard   atomic.Int64 // when the last of those came
 	used    atomic.Bool  // since the mesh last looked
 
 	ctx   context.Context

@@ -61,6 +61,9 @@ func (m *mesh) run() {
 		m.track(func(now time.Duration) {
 			m.tracker.ShardsWaited(now, m.node.longestShardWait(now))
 			m.tracker.RouterEchoed(time.Duration(m.echoed.Load()))
+			for address, l := range m.messages {
+				m.tracker.Overheard(address, time.Duration(l.heard.Load()))
+			}
 			timer.Reset(m.tracker.Tick(now) - now)
 			m.late.Store(int64(m.tracker.Lateness()))
 			slow = m.tracker.Slow()
@@ -205,6 +208,7 @@ func (m *mesh) heard(address string, gap int64) {
 	defer m.mu.RUnlock()
 	if l := m.messages[address]; l != nil {
 		l.gap.Store(gap)
+		l.heard.Store(int64(m.node.now()))
 		l.used.Store(true) // closing it would end the other node's stream too
 	}
 }

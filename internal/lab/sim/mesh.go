@@ -94,6 +94,7 @@ func (p *process) takeMessages(from *wire.Identity, batch *wire.PeerBatch) {
 	if l := p.lines[from.Address]; l != nil {
 		l.gap = time.Duration(batch.GapNs)
 	}
+	p.tracker.Overheard(from.Address, p.now())
 	p.workerOf(batch.Messages[0].Table).spend(batchCost)
 	for _, m := range batch.Messages {
 		p.workerOf(m.Table).deliver(from, m)

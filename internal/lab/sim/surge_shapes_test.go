@@ -66,9 +66,6 @@ func TestPlayersWhoJoinDuringASurgeAreNotRefused(t *testing.T) {
 
 // Promise 9. All that nodes send takes up to 200 ms longer. No link, core, ceiling or budget is near full.
 func TestAJitteryDelayThatFillsNothingRefusesLittle(t *testing.T) {
-	if knownbug.Fails(t, "F11") {
-		return
-	}
 	t.Parallel()
 	const from, end = 2 * time.Second, 25 * time.Second
 	s := Scenario{
@@ -78,6 +75,23 @@ func TestAJitteryDelayThatFillsNothingRefusesLittle(t *testing.T) {
 	r := playScripted(s, scriptedWrites(rand.New(rand.NewPCG(1, 1)), 0, end, 1000, 0, 1, Cold))
 	if asked, refused := scriptedTally(r, Cold, from+10*time.Second, end); refused*20 > asked {
 		t.Errorf("%d of %d were refused, from 10 s after the delay began", refused, asked)
+	}
+}
+
+// Promise 9. The same, but the load begins after the delay has, so routers don't know what the nodes carry in calm.
+func TestAJitteryDelayThatWasThereBeforeTheLoadRefusesLittle(t *testing.T) {
+	if knownbug.Fails(t, "F11") {
+		return
+	}
+	t.Parallel()
+	const from, end = 2 * time.Second, 20 * time.Second
+	s := Scenario{
+		Seed: 1, Cluster: Cluster{Nodes: 3, Routers: 2, Ceiling: 5000}, ReadBudget: 1, WriteBudget: 4000, Partitions: 6,
+		Traffic: Traffic{Duration: end}, Faults: []Fault{{Kind: Lag, For: end, Delay: 200 * ms}},
+	}
+	r := playScripted(s, scriptedWrites(rand.New(rand.NewPCG(1, 1)), from, end, 1000, 0, 1, Cold))
+	if asked, refused := scriptedTally(r, Cold, from+10*time.Second, end); refused*20 > asked {
+		t.Errorf("%d of %d were refused, from 10 s after the load began", refused, asked)
 	}
 }
 
@@ -136,9 +150,6 @@ func TestHotKeysThatFillTheNetworkRefuseNoOtherKey(t *testing.T) {
 
 // Promises 6 and 9. As in TestOneTablesWaitForTokensShutsNoWindowOnAnother, but the other table sends too little to overtake those that wait.
 func TestOneTablesWaitForTokensShutsNoWindowOnAQuietOne(t *testing.T) {
-	if knownbug.Fails(t, "F7") {
-		return
-	}
 	t.Parallel()
 	const from, end = 10 * time.Second, 30 * time.Second
 	s := scriptedTable(2, 1, end)

@@ -35,6 +35,7 @@ type end struct {
 	paused   bool
 	stalling bool
 	cut      bool // what it sends is lost
+	talks    bool // its other messages arrive, even if its pings are lost
 	delay    func() time.Duration
 	inbox    []letter
 }
@@ -106,6 +107,9 @@ func (*end) HangUp(string) {}
 func (e *end) step() {
 	if e.paused {
 		return
+	}
+	if other := e.other(); other.talks && !other.paused {
+		e.tracker.Overheard(other.id.Address, e.clock())
 	}
 	if e.clock() >= e.due {
 		e.due = e.tracker.Tick(e.clock())
@@ -487,5 +491,56 @@ func TestAQuietPairIsNotLate(t *testing.T) {
 		if silence := p.a.tracker.peers[0].link.Silence(p.a.clock()); silence > 0 {
 			t.Fatalf("at %v its rest passes for a silence of %v", p.a.clock(), silence)
 		}
+	}
+}
+
+// newStrainedPair returns a pair whose messages flow, and one of whose pings has just met a long queue.
+func newStrainedPair() *pair {
+	p := newPair()
+	p.a.talks, p.b.talks = true, true
+	p.run(5 * time.Second)
+	prompt := p.b.delay
+	p.b.delay = func() time.Duration { return 90 * ms }
+	p.run(Interval)
+	p.b.delay = prompt
+	p.run(3 * Interval)
+	return p
+}
+
+func TestAPeerWhosePingsAloneAreHeldUpOnAFullLinkIsKept(t *testing.T) {
+	p := newStrainedPair()
+	p.b.cut = true
+	p.run(2400 * ms) // TCP's backoff after four losses
+	p.b.cut = false
+	if p.run(time.Second); p.a.deaths+p.b.deaths > 0 {
+		t.Errorf("they gave each other up %d and %d times", p.a.deaths, p.b.deaths)
+	}
+	p.b.cut = true
+	p.run(longestReprieve + 3*deadAfter)
+	p.want(t, false, "when its pings had ceased for good")
+}
+
+func TestMessagesEarnNoReprieveUnlessPingsMayHaveBeenLost(t *testing.T) {
+	calm := newPair()
+	calm.b.talks = true
+	calm.run(5 * time.Second)
+	stalled := newStrainedPair()
+	stalled.b.stalling = true
+	stalled.run(2 * Interval)
+	paused := newStrainedPair()
+	paused.b.paused = true
+	for name, p := range map[string]*pair{"in calm": calm, "with a stalled disk": stalled, "paused": paused} {
+		p.b.cut = true
+		if p.run(deadAfter + 2*Interval); p.a.sees.Alive {
+			t.Errorf("%s, it is still taken for alive", name)
+		}
+	}
+}
+
+func TestADeafPeerThatHasGivenUsUpEarnsNoReprieve(t *testing.T) {
+	p := newStrainedPair()
+	p.a.cut, p.a.talks = true, false
+	if p.run(deadAfter + 2*Interval); p.a.sees.Alive {
+		t.Error("it is still taken for alive")
 	}
 }

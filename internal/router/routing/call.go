@@ -12,6 +12,9 @@ import (
 // could still be refused would most likely end as unknown.
 const lastTry = 100 * time.Millisecond
 
+// lastCongestedTry is the same for a write on a congested link. It outlasts three losses of a packet in a row.
+const lastCongestedTry = 1500 * time.Millisecond
+
 // A call is one request on its way, or a probe.
 type call struct {
 	table    *Table
@@ -30,11 +33,12 @@ type call struct {
 	unread   time.Duration // how long it may have waited for its router to wake
 
 	// Of the latest try:
-	to     target
-	at     time.Duration // when it joined the stream
-	behind int           // how many other tries were under way as its batch left
-	parked bool          // see Stream.park
-	sent   bool          // the bytes may have left
+	to      target
+	at      time.Duration // when it joined the stream
+	behind  int           // how many other tries were under way as its batch left
+	parked  bool          // see Stream.park
+	overdue bool          // likewise
+	sent    bool          // the bytes may have left
 }
 
 func (c *call) hot() bool { return c.req.Heat > 0 }

@@ -31,7 +31,7 @@ func (r *Router) complains(h *hold, leader, follower *node) (complains, onlyBadL
 	switch {
 	case leader == nil || leader == follower || r.now < r.account.Rejoining(r.now):
 		return false, false
-	case r.silentTooLong(h, leader): // first, since a link may still count as bad after it has fallen silent
+	case r.silentTooLong(h, leader, follower): // first, since a link may still count as bad after it has fallen silent
 		return true, false
 	}
 	bad := leader.link.Bad(r.now) && !follower.link.Late()
@@ -40,12 +40,13 @@ func (r *Router) complains(h *hold, leader, follower *node) (complains, onlyBadL
 
 // silentTooLong reports whether a leader's silence calls for a complaint.
 // A node may have fallen silent long ago and not been tried since, so it gets some probes first.
-func (r *Router) silentTooLong(h *hold, leader *node) bool {
+func (r *Router) silentTooLong(h *hold, leader, follower *node) bool {
 	switch {
 	case h == nil || r.now-h.began < strangersFor+r.account.Grace():
 		return false
-	case leader.link.Pace() > 0: // on a full link, TCP's backoff alone can keep a connection silent until it is replaced
-		return leader.silentFor(r.now) >= liveness.RedialAfter
+	case leader.link.Pace() > 0 || leader.link.Strained(r.now) && follower.link.Strained(r.now):
+		// On a full network, TCP's backoff alone can keep a connection silent until it is replaced. The new one gets its chance.
+		return leader.silentFor(r.now) >= liveness.RedialAfter+liveness.ComplainAfter
 	}
 	return leader.silentFor(r.now) >= liveness.ComplainAfter
 }

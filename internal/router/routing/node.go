@@ -25,6 +25,7 @@ type node struct {
 	address string
 	link    *liveness.Link
 	window  window
+	trial   trial
 	probes  probes
 
 	stream   *Stream // nil if there is none
@@ -48,7 +49,9 @@ type Stream struct {
 	hot       int            // of the tries
 	parked    int            // likewise
 	yielding  int            // of those that aren't parked
-	began     time.Duration  // the sum of when those did, which may wrap around
+	overdue   int            // likewise
+	overdueOf map[uint64]int // those, by table
+	began     time.Duration  // the sum of when those did that aren't parked, which may wrap around
 	servedTo  time.Duration  // when the latest try began that has been served with the help of followers
 	dialled   time.Duration  // when it began
 	opened    time.Duration  // when it asked for its first batch, or zero
@@ -84,14 +87,21 @@ func (s *Stream) count(c *call, sign int) {
 	if c.yields() {
 		s.yielding += sign
 	}
+	if c.overdue {
+		s.overdue += sign
+		if s.overdueOf[c.req.Table] += sign; s.overdueOf[c.req.Table] == 0 {
+			delete(s.overdueOf, c.req.Table)
+		}
+	}
 }
 
 // park leaves a try out of the window once another has been served that began far later. Links and cores would have held that one up too.
 // So this one waits for something of its own, such as its table's tokens, and says nothing of the node.
-func (s *Stream) park(c *call) {
-	if !c.parked && !c.probe() && c.at+targetDelay < s.servedTo {
+// Until then it is overdue, if it began before the time given.
+func (s *Stream) park(c *call, late time.Duration) {
+	if !c.parked && !c.probe() {
 		s.count(c, -1)
-		c.parked = true
+		c.parked, c.overdue = c.at+targetDelay < s.servedTo, c.at <= late
 		s.count(c, +1)
 	}
 }
@@ -141,29 +151,39 @@ func (n *node) windowSize(now time.Duration) int {
 	if n.link.Silence(now) >= targetDelay+n.link.Pace() {
 		return 0
 	}
-	path, paced := n.unqueued()
-	if paced > 0 || n.link.Late() || n.underWay() > 0 && now-n.stream.quietFrom >= calmDelay+path {
+	aim := n.aim(now)
+	if aim.paced > 0 || n.link.Late() || n.underWay() > 0 && now-n.stream.quietFrom >= calmDelay+aim.path {
 		// The first answers to come back are the cheap ones, such as refusals, and by those alone the window would
 		// grow while all else was stuck. A try that is under way is on average halfway through.
 		// This can't wait for the pace: in the time that it takes to set in, a surge can send seconds of work.
-		return n.window.size(path, paced, 2*n.stream.meanAge(now))
+		return n.window.size(aim, 2*n.stream.meanAge(now))
 	}
-	size := n.window.size(path, 0, 0)
+	size := n.window.size(aim, 0)
 	if n.underWay() > 0 && n.link.Silence(now) < calmDelay {
 		return n.window.loosened(now, size)
 	}
 	return size
 }
 
-// unqueued returns the parts of a try's delay that are no queue: two round trips, and its waits for the pace, which are on average half of the most.
-func (n *node) unqueued() (path, paced time.Duration) {
-	return n.link.Path(), liveness.PacedHops * n.link.Pace() / 2
+// aim allows a try two round trips, and its waits for the pace, which are on average half of the most.
+func (n *node) aim(now time.Duration) aim {
+	a := aim{path: n.link.Path(), paced: liveness.PacedHops * n.link.Pace() / 2, queued: targetDelay, growth: backlogGrowth}
+	if n.link.Strained(now) {
+		a.growth = strainedGrowth
+	}
+	if n.link.Overflows(now) {
+		a.queued, a.growth = overflowDelay, overflowGrowth
+	}
+	a.queued = max(a.queued, n.trial.tolerated()-a.path-a.paced)
+	return a
 }
 
 // offer sends a call to its leader if the window has room. If not, a hot key's is refused, and any other waits.
 func (r *Router) offer(n *node, c *call) {
 	n.window.grantTurn(r.now, c)
 	switch size := n.windowSize(r.now); {
+	case n.tooLateFor(r.now, c):
+		r.turnAway(n, c)
 	case n.admits(r.now, c, size):
 		r.transmit(n, c)
 	case c.hot():
@@ -179,12 +199,27 @@ func (r *Router) offer(n *node, c *call) {
 	}
 }
 
+// tooLateFor reports whether the call is a write that can still be refused, and that lost packets could keep from its answer.
+// One that has not waited is let through, however short its time.
+func (n *node) tooLateFor(now time.Duration, c *call) bool {
+	return c.outcome.write && !c.outcome.doubt && c.deadline-now < lastCongestedTry && now-c.began > lastCongestedTry && n.link.Congested()
+}
+
 // admits reports whether a window of this size has room for the call, and nobody waits who comes before it.
 func (n *node) admits(now time.Duration, c *call, size int) bool {
 	if c.hot() {
 		return float64(n.underWay()) < hotShare*float64(size) && n.window.waiting() == 0
 	}
-	return n.hasRoom(now, size, c.yields()) && n.window.waitingTo(c.rank.Line) == 0
+	return n.hasRoom(now, size, c.yields()) && n.window.waitingTo(c.rank.Line) == 0 || size > 0 && n.sparePlaces(c) > 0
+}
+
+// sparePlaces is how many of the least places that any window has are free to the call, because only other tables' overdue tries hold them.
+// Those may wait for something of their own, and nothing could show that if they let nobody overtake them.
+func (n *node) sparePlaces(c *call) int {
+	if s := n.stream; s != nil && s.overdue > 0 && s.overdueOf[c.req.Table] == 0 {
+		return spareTries - (n.underWay() - s.overdue)
+	}
+	return 0
 }
 
 // announce has the next batch tell of a call that must wait, unless it tells of so many already. It causes no batch of its own, and accepts a nil stream.
@@ -213,10 +248,13 @@ func (r *Router) release(n *node) {
 	for w := &n.window; w.waiting() > 0 && (n.hasRoom(r.now, n.windowSize(r.now), w.waitingTo(wire.Line_ORDINARY) == 0) || n.silent(r.now, false)); {
 		c := w.pop()
 		c.to = *c.table.routes.at(c.req.Hash)
-		if c.to.leader == n && !n.silent(r.now, false) {
-			r.transmit(n, c)
-		} else {
+		switch {
+		case c.to.leader != n || n.silent(r.now, false):
 			r.route(c)
+		case n.tooLateFor(r.now, c):
+			r.turnAway(n, c)
+		default:
+			r.transmit(n, c)
 		}
 	}
 }
@@ -232,7 +270,7 @@ func (r *Router) transmit(n *node, c *call) {
 	}
 	s.lastID++
 	c.req.Id, c.req.Generation = s.lastID, c.to.route.Desc.Generation
-	c.at, c.sent, c.parked = r.now, false, false
+	c.at, c.sent, c.parked, c.overdue = r.now, false, false, false
 	s.tries[s.lastID] = c
 	s.count(c, +1)
 	r.watch(n)
@@ -269,7 +307,7 @@ func (r *Router) recall(s *Stream, test func(*call) bool) {
 }
 
 func (r *Router) dial(n *node) {
-	s := &Stream{node: n, tries: map[uint64]*call{}, dialled: r.now, quietFrom: r.now}
+	s := &Stream{node: n, tries: map[uint64]*call{}, overdueOf: map[uint64]int{}, dialled: r.now, quietFrom: r.now}
 	n.stream, s.outbox = s, r.env.Dial(s)
 }
 
@@ -324,7 +362,7 @@ func (r *Router) Receive(now time.Duration, s *Stream, batch *wire.ReplyBatch) {
 	r.now = now
 	n.broken, s.quietFrom, s.gap = false, now, time.Duration(batch.GapNs)
 	s.stamp = max(s.stamp, batch.StampNs)
-	returned := n.link.Silence(now) >= liveness.DeadAfter
+	returned, suspected := n.link.Silence(now) >= liveness.DeadAfter, n.silent(now, false)
 	n.link.Hear(now, time.Duration(batch.LatenessNs))
 	if batch.EchoNs != 0 {
 		n.link.Time(now, now-time.Duration(batch.EchoNs+batch.HeldNs))
@@ -340,14 +378,16 @@ func (r *Router) Receive(now time.Duration, s *Stream, batch *wire.ReplyBatch) {
 				s.servedTo = max(s.servedTo, c.at)
 			}
 			took := max(0, now-c.at-time.Duration(reply.OwnNs))
-			path, paced := n.unqueued()
 			n.window.observe(now, c.behind, took)
-			n.window.judge(now, c.at, took >= targetDelay+path+paced)
+			n.trial.observe(now, took, n.link.Pace() > 0, n.window.waiting() > 0)
+			n.window.judge(now, c.at, took >= n.aim(now).delay())
 		}
 		r.answered(c, reply)
 	}
 	if returned { // only now, since these answers tell of the silence, and not of what it can carry
 		n.window.restart(now)
+	} else if suspected {
+		n.window.resume()
 	}
 	r.release(n)
 	r.settle()
@@ -424,6 +464,9 @@ func (r *Router) review(n *node, s *Stream) {
 	for _, c := range refused {
 		r.turnAway(n, c)
 	}
+	if s.overdue > 0 && n.windowSize(r.now) > 0 {
+		moved = append(moved, n.window.pick(n.sparePlaces)...)
+	}
 	for _, c := range moved {
 		r.offer(n, c)
 	}
@@ -431,7 +474,7 @@ func (r *Router) review(n *node, s *Stream) {
 	suspected, hotSilent := n.silent(r.now, false), n.silent(r.now, true)
 	late := r.now - overdue - n.link.Allowance(liveness.PacedHops)
 	r.recall(s, func(c *call) bool {
-		s.park(c)
+		s.park(c, late)
 		switch {
 		case c.deadline <= expiry || c.hot() && hotSilent:
 			return true

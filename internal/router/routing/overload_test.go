@@ -574,3 +574,77 @@ func TestTheKeysThatAskMostPayForAFullWindow(t *testing.T) {
 		t.Errorf("the key that asks most: %+v; the others: %+v", most, spared)
 	}
 }
+
+// strain has the bench's links show a queue, after they have been prompt.
+func (b *bench) strain(load func()) {
+	for _, b.lateness = range []time.Duration{ms, 60 * ms} {
+		b.run(500*ms, load)
+	}
+}
+
+// Only eventual reads are sent, so nothing can show that the stuck tries wait for something of their own.
+func TestOneTablesOverdueTriesLeaveAnotherItsSparePlaces(t *testing.T) {
+	b := newBench(10_000)
+	b.strain(b.offer(b.table(3), 0, 100, new(tally)))
+	b.stuck = 1
+	var quiet tally
+	stuck := b.offer(b.table(1), 0, 4, new(tally))
+	b.run(2*time.Second, stuck)
+	b.run(10*time.Second, together(stuck, b.offer(b.table(2), 0, 5, &quiet)))
+	if quiet.refused != nil || quiet.served < 45 || quiet.longest > time.Second {
+		t.Errorf("%+v", quiet)
+	}
+}
+
+func TestRoundsOfProbesAreSmallOnAStrainedLink(t *testing.T) {
+	b := newBench(10_000)
+	load := b.offer(b.manyPartitions(), 0, 200, new(tally))
+	b.strain(load)
+	b.paused = "a"
+	most := 0
+	b.run(1500*ms, func() {
+		load()
+		most = max(most, b.nodeAt("b").probes.underWay)
+	})
+	if most == 0 || most > fewestProbes {
+		t.Errorf("a round had %d", most)
+	}
+}
+
+func TestWhatWasHeldThroughAShortSilenceIsNotSentAllAtOnce(t *testing.T) {
+	b := newBench(2000)
+	load := b.offer(b.table(1), 0, 1000, new(tally))
+	b.run(time.Second, load)
+	b.deaf = true
+	b.run(700*ms, load)
+	stream := b.nodes["a"].stream
+	cheap := new(wire.ReplyBatch)
+	for id, c := range stream.tries { // they have all waited for tokens, which says nothing against the link
+		if !c.probe() {
+			cheap.Replies = append(cheap.Replies, &wire.Reply{Id: id, Status: done, OwnNs: int64(b.time - c.at)})
+		}
+	}
+	slices.SortFunc(cheap.Replies, func(x, y *wire.Reply) int { return int(x.Id) - int(y.Id) })
+	b.Receive(b.time, stream, cheap)
+	b.run(longestProbeGap, func() {})
+	if sent := len(stream.tries); sent == 0 || sent > 100 {
+		t.Errorf("%d were sent", sent)
+	}
+}
+
+func TestAWriteThatHasWaitedLongIsRefusedRatherThanRiskedOnACongestedLink(t *testing.T) {
+	b := newBench(10_000)
+	table := b.table(1)
+	load := b.offer(b.table(2), 0, 100, new(tally))
+	b.strain(load)
+	var reply *wire.Reply
+	b.deaf = true
+	b.run(time.Second, load)
+	b.Send(b.time, table, &wire.Request{Kind: wire.Request_WRITE}, b.time+4*time.Second, func(r *wire.Reply) { reply = r })
+	b.run(3300*ms, func() {})
+	b.deaf, b.stuck = false, 1
+	b.run(time.Second, func() {})
+	if reply.GetStatus() != wire.Reply_REFUSED {
+		t.Errorf("it ended as %v", reply)
+	}
+}

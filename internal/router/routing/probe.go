@@ -10,6 +10,8 @@ import (
 const (
 	// maxProbes is the most in one round. A dead node's few hundred partitions take a few round trips.
 	maxProbes = 64
+	// fewestProbes is what a round may have however few tries there are.
+	fewestProbes = 8
 	// probeTimeout ends a round that isn't answered. A live node answers at once.
 	probeTimeout = time.Second
 )
@@ -42,6 +44,16 @@ func (r *Router) probeMembers(t *Table, hash uint64, asker *hold) {
 	}
 }
 
+// mostProbes is the size of a round. On a strained link it keeps to half of the tries that are usually under way.
+// One connection that has lost a packet looks like a silent leader, and full rounds about its partitions
+// would overflow the other links, whose leaders would then look silent too.
+func (n *node) mostProbes(now time.Duration) int {
+	if !n.link.Strained(now) {
+		return maxProbes
+	}
+	return min(max(int(n.window.behind/2), fewestProbes), maxProbes)
+}
+
 // sendProbes begins a round, if it may.
 func (r *Router) sendProbes(n *node) {
 	p := &n.probes
@@ -53,7 +65,7 @@ func (r *Router) sendProbes(n *node) {
 		return
 	}
 	p.nextRound = r.now + liveness.PacedHops*n.link.Pace()
-	for len(p.waiting) > 0 && p.underWay < maxProbes {
+	for most := n.mostProbes(r.now); len(p.waiting) > 0 && p.underWay < most; {
 		q := p.waiting[0]
 		p.waiting[0], p.waiting = question{}, p.waiting[1:]
 		if q.asker != nil && q.asker.ended || n.stream == nil && r.now < n.nextDial {

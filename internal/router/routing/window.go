@@ -16,11 +16,14 @@ const (
 	// cluster that keeps up, so that bursts, hiccups and a long path pass, and far enough below a second that
 	// leases and tokens survive it.
 	targetDelay, spareTries = 175 * time.Millisecond, 2
+	// That is more than many links can queue. So while one loses packets the target is this, or TCP's backoff would keep
+	// some connection silent for seconds: its writes would end unknown, and its node be taken for dead.
+	overflowDelay = 100 * time.Millisecond
 	// While answers take less than this, there is no window.
 	calmDelay = 25 * time.Millisecond
 	// While calls wait for it, it grows by at most this factor in a round trip.
-	// Those that yield get far less: their backlog has no end, and a burst of it would overflow a link that has only just drained.
-	backlogGrowth, yieldingGrowth = 4, 1.25
+	// It is less on a link that is strained or overflows, and for those that yield: a burst of the backlog would overflow a link that has only just drained.
+	backlogGrowth, strainedGrowth, overflowGrowth, yieldingGrowth = 4, 2, 1.5, 1.25
 	// Its means are over the last so many answers, or over this long if that is fewer.
 	windowSamples, windowMemory = 16, 200 * time.Millisecond
 
@@ -38,8 +41,8 @@ const (
 	standsAfter, standingRoom = 2 * time.Second, 8
 	// That is only before a node that is overloaded or a link that is congested, or if it is longer than this.
 	longQueue = 1024
-	// While busier keys wait behind it a surge is under way, and more of its keys will be found. It may then hold so many times that room, or about 2.5 s.
-	surgeRooms = 12
+	// While busier keys wait behind it a surge is under way, and more of its keys will be found. It may then hold so many times that room, or about 3 s.
+	surgeRooms = 20
 	// Only the last keptPlaces calls of a table, or of a suspect, then wait in it for longer than standingWait and the pace.
 	// Clients that are kept waiting send copies, which would be the overload.
 	standingWait, keptPlaces = 100 * time.Millisecond, standingRoom / 2
@@ -107,15 +110,24 @@ func (w *window) observe(now time.Duration, behind int, took time.Duration) {
 	w.updated = now
 }
 
-// size returns how many tries may be under way, given the parts of their delay that are no queue, and the least that the delay is known to be.
-func (w *window) size(path, paced, atLeast time.Duration) int {
+// An aim is what a window is sized for, which depends on the state of its link.
+type aim struct {
+	path, paced time.Duration // the parts of a try's delay that are no queue
+	queued      time.Duration // the rest
+	growth      float64       // the most in a round trip, while calls wait
+}
+
+func (a aim) delay() time.Duration { return a.path + a.paced + a.queued }
+
+// size returns how many tries may be under way, given the least that their delay is known to be.
+func (w *window) size(a aim, atLeast time.Duration) int {
 	delay := max(w.delay, atLeast.Seconds())
-	if delay < (calmDelay+path).Seconds() && w.waiting() == 0 {
+	if delay < (calmDelay+a.path).Seconds() && w.waiting() == 0 {
 		return math.MaxInt
 	}
-	growth := (targetDelay + path + paced).Seconds() / max(delay, calmDelay.Seconds())
+	growth := a.delay().Seconds() / max(delay, calmDelay.Seconds())
 	if w.waiting() > 0 { // a few quick answers don't show that a whole backlog would get them
-		growth = min(growth, backlogGrowth)
+		growth = min(growth, a.growth)
 	}
 	return int(w.behind*growth) + spareTries
 }
@@ -134,6 +146,10 @@ func (w *window) restart(now time.Duration) {
 	w.behind, w.delay, w.updated = 1, targetDelay.Seconds(), now
 	w.slowSince, w.overloaded = 0, false
 }
+
+// resume is for a node that is back from a short one. The calls that were held meanwhile come at once too, and answers
+// from before it, or the quick ones that are the first to arrive, would let them all through.
+func (w *window) resume() { w.delay = max(w.delay, targetDelay.Seconds()) }
 
 // judge takes an answered try, and whether it took too long for the window to grow.
 //
@@ -240,6 +256,20 @@ func (w *window) pop() *call {
 	}
 	c, _ := first.calls.Pop()
 	return c
+}
+
+// pick removes calls out of turn, each if there are more places for it than calls have been picked.
+func (w *window) pick(places func(*call) int) (picked []*call) {
+	for i := range w.lines {
+		w.lines[i].calls.Sweep(func(c *call) bool {
+			if places(c) <= len(picked) {
+				return false
+			}
+			picked = append(picked, c)
+			return true
+		})
+	}
+	return picked
 }
 
 // sweep removes the calls that pass the test or have waited too long, and those that the test has given another line.

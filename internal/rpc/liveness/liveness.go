@@ -24,6 +24,7 @@ type Account struct {
 	veryLateSince time.Duration // or zero
 	heard         time.Duration // the latest word on any link
 	deafUntil     time.Duration // the first word after the last time that there was none for deafAfter
+	lossyUntil    time.Duration // see Link.Overflows
 	reviewed      time.Duration
 	silenceCounts bool // as lateness, at the last Review
 	scratch       []time.Duration
@@ -31,14 +32,15 @@ type Account struct {
 
 // A Link is the account of one other process.
 type Link struct {
-	account    *Account
-	trips      roundTrips
-	reported   time.Duration // the other process's own lateness
-	reportedAt time.Duration // when it had it, at the earliest
-	owed       time.Duration // since when an answer is, or zero
-	used       time.Duration // when an answer was last expected or heard
-	slowSince  time.Duration // since when its round trips have been very late, or zero
-	pacedAt    time.Duration // when it last was, or zero
+	account       *Account
+	trips         roundTrips
+	reported      time.Duration // the other process's own lateness
+	reportedAt    time.Duration // when it had it, at the earliest
+	owed          time.Duration // since when an answer is, or zero
+	used          time.Duration // when an answer was last expected or heard
+	slowSince     time.Duration // since when its round trips have been very late, or zero
+	pacedAt       time.Duration // when it last was, or zero
+	strainedUntil time.Duration // see Strained
 }
 
 // Add starts a link.
@@ -256,11 +258,22 @@ func (l *Link) Absent() { l.used = 0 }
 func (l *Link) Time(now, roundTrip time.Duration) {
 	l.reportedAt = now - roundTrip
 	l.trips.add(now, max(roundTrip, 0))
+	l.Delayed(now, l.trips.excess(roundTrip))
+	if roundTrip-l.trips.recent.value() >= firstRetransmission {
+		l.account.lossyUntil = now + recentMemory
+	}
 	// Against the quickest trip, however long that is: a path that has always been long is not bad.
 	if roundTrip-l.trips.quickest.value() < slowAt {
 		l.slowSince = 0
 	} else if l.slowSince == 0 {
 		l.slowSince = now
+	}
+}
+
+// Delayed takes news of something that has arrived so much later than it would in calm.
+func (l *Link) Delayed(now, by time.Duration) {
+	if by >= strainAt || l.Pace() > 0 {
+		l.strainedUntil = now + recentMemory
 	}
 }
 
@@ -271,6 +284,21 @@ func (l *Link) Time(now, roundTrip time.Duration) {
 func (l *Link) Bad(now time.Duration) bool {
 	calm := l.Lateness() == 0 && (l.pacedAt == 0 || now-l.pacedAt > recentMemory)
 	return calm && l.inUse(now) && l.slowSince != 0 && l.reportedAt >= l.slowSince+badAfter
+}
+
+// Strained reports whether the link has lately been paced, or shown a long queue. It may then overflow at any moment, and lose packets.
+// Lateness alone would miss that: between bursts that overflow it, a link can be empty.
+func (l *Link) Strained(now time.Duration) bool { return l.Pace() > 0 || now < l.strainedUntil }
+
+// Overflows reports whether the link is strained, and a round trip on any has lately taken as long as one does that loses a packet.
+// A full link loses packets, and one that is only late does not. Which connection loses one is chance, so all are taken as witnesses.
+func (l *Link) Overflows(now time.Duration) bool {
+	return now < l.account.lossyUntil && l.Strained(now)
+}
+
+// Strained reports whether any of the links is.
+func (a *Account) Strained(now time.Duration) bool {
+	return slices.ContainsFunc(a.links, func(l *Link) bool { return l.Strained(now) })
 }
 
 // Path is how long a round trip to the other process and one from there to its peers take, without their queues.

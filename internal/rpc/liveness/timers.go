@@ -19,6 +19,10 @@ const (
 	usualMemory, longestUsual = 10 * time.Minute, 100 * time.Millisecond
 	// A queue that background work fills is empty at some moment in this long, since that work yields to it.
 	recentMemory = 5 * time.Second
+	// One round trip that is this late shows a queue that may well overflow.
+	strainAt = 50 * time.Millisecond
+	// TCP waits at least this long before it sends a lost packet again, unless later ones show the loss.
+	firstRetransmission = 200 * time.Millisecond
 	// A link has a say for this long after its last use.
 	inUseFor = 2 * time.Second
 
