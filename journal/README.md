@@ -164,7 +164,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [F9](bug-f9-bystanders-that-wait.md) | now and then a bystander waits for seconds, or is refused | **open** |
 | [F10](bug-f10-hot-keys-wait.md) | hot keys hold their clients' connections for seconds before they are refused | **open** |
 | [F11](bug-f11-a-delay-that-fills-nothing.md) | a delay that fills nothing gets half to three quarters of all requests refused | **partly open** |
-| [F12](bug-f12-slow-recovery.md) | after an overload, service can take over 15 s to return for good | **open** |
+| [F12](bug-f12-slow-recovery.md) | after an overload, service could take over 15 s to return for good | fixed in the simulation |
 | [F13](bug-f13-slowed-neighbours.md) | a surge slows bystanders up to twice, and another table's batches 13 times | **open** |
 | [F14](bug-f14-full-size.md) | the store collapsed at production's size, and the cure has been run only on 72 nodes | **open** |
 | [F15](bug-f15-onset-of-a-plateau.md) | the onset of an overload of the network can cause elections, and leave writes in doubt | **partly open** |

@@ -75,4 +75,4 @@ These were tried, on four seeds with 600 keys, and only traded refusals for wait
 | a suspect that has sent nothing more for a second joins a short ordinary line | 22–52 | 383–483 |
 | or any ordinary line | 21–62 | 446–963 |
 
-**Still open.** As a surge on 600 keys begins, some 80 requests of returning players are refused, and over 200 wait for more than a second. With 300 keys it is up to 8, and 40 to 90. `TestNoBystanderSuffersAsACrowdOfHotKeysBeginsToFillTheLinks` is marked as expected to fail.
+**Still open.** As a surge on 600 keys begins, 50 to 90 requests of returning players are refused, and over 200 wait for more than a second. With 300 keys it is up to 8, and 40 to 90. `TestNoBystanderSuffersAsACrowdOfHotKeysBeginsToFillTheLinks` is marked as expected to fail.

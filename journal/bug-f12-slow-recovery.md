@@ -1,11 +1,11 @@
-# F12: after an overload, service can take over 15 s to return for good
+# F12: after an overload, service could take over 15 s to return for good
 
-This bug is open. Everything should be served again within 10 s of the cause's end, with the load still on.
+Everything should be served again within 10 s of the cause's end, with the load still on.
 
-**How it shows.** In 13 of [the 90 cases of `heatsink bench overload`](../docs/overload.md#what-was-measured), and after three of six plateaus of CPU, service had not returned for good after 15 s. Four of the 13 followed one slow machine.
+**How it showed.** In 13 of [the 90 cases of `heatsink bench overload`](../docs/overload.md#what-was-measured), and after three of six plateaus of CPU, service had not returned for good after 15 s. Four of the 13 followed one slow machine.
 Those runs came before the fixes of [F2](bug-f2-standing-for-good.md) and [F7](bug-f7-waits-shut-the-window.md), which may explain some.
 
-The simulation shows it with those fixes in. Three nodes take 1,200 requests a second, and their links can carry at least 1,600. One link is cut to a tenth for 5 s. Service returns while it is still slow, and fails again after it has recovered.
+The simulation showed it with those fixes in. Three nodes take 1,200 requests a second, and their links can carry at least 1,600. One link is cut to a tenth for 5 s. Service returns while it is still slow, and fails again after it has recovered.
 This is the percentage that was refused, or took over a second, in one run. The link is back at 10 s.
 
 | second | 5 | 6 | 7 | 8–12 | 13 | 14 | 15 | 16 | 17 | 18–19 | 20 | 21 | 22 | 23 | 24 | 25 | 26 |
@@ -19,10 +19,17 @@ The other two can carry the load only while they are paced. The pace eases whene
 
 - A node measures its lateness on its links to the others, so it seems nearly as late as they are. Control gives leaders only to one that is three times less late.
 - Routers that complained of it look again only after the network's allowance, and control remembers a complaint for 5 s more.
-- It has to catch up, which is slowed while the network is late (reasoned: with the first two mended, its partitions still came back one or two at a time).
+- It can lead nothing until it has caught up, and that was slowed to 2 KiB for each span of lateness.
 
-**What was tried.** We let control give leaders to a node that is no later and leads under half as much, without its usual patience, and shortened the routers' part.
-From the 20th second on, 5 seeds of 12 still lost over 1%, as without those changes, so they were not kept. The smaller window of [F15](bug-f15-onset-of-a-plateau.md) doesn't cure it either.
-What is left to try is to let a node catch up faster when its peers are overloaded for want of it. The simulation can't show the cases in which CPU is the limit.
+**Fix.** Control also gives leaders to a node that is less late at all, if it leads under half as much. It remembers a complaint for 3 s. A follower catches up four times as fast on a late network.
 
-**Test.** `TestServiceReturnsForGoodAfterOneSlowLink`, marked as expected to fail.
+From the 20th second on, 8 seeds of 12 had lost over 1%. Now none of those does, nor any of 36 new ones. In the first 10 s after the link is back, 3% to 24% are still refused or late.
+
+**What lost.** The changes to control alone left 5 seeds of 12 failing. Easing the pace four times more slowly after a lost packet did nothing, and the smaller window of [F15](bug-f15-onset-of-a-plateau.md) little.
+Having routers look again sooner proved needless.
+
+**Cost** (reasoned). Catching up takes up to four times as much of a full link: 64 KiB a second for a shard at the slowest pace. A node that leads little is given leaders during an overload of all, at a handover each.
+
+**Not checked.** `heatsink bench overload` was not run again, so we don't know how many of its 13 cases remain. The simulation can't show those in which CPU is the limit, and their cause was never traced.
+
+**Tests.** `TestServiceReturnsForGoodAfterOneSlowLink` and `TestANodeThatLeadsNextToNothingRelievesOthersThoughItSharesTheirLateness`.

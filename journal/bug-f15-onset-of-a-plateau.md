@@ -1,6 +1,6 @@
 # F15: the onset of an overload of the network can cause elections, and leave writes in doubt
 
-This bug is partly open: it is about ten times rarer.
+This bug is partly open: it is about twenty times rarer.
 
 ## How it showed
 
@@ -36,7 +36,7 @@ A full link drops packets, and TCP's backoff then keeps one connection silent fo
 
 ## The result
 
-Of seeds 0 to 359, on which the fixes were chosen, 2 fail, and no write ends unknown.
+Of seeds 0 to 359, on which the fixes were chosen, 2 fail, and of 600 new ones, 1. All three have only elections: no write ended unknown.
 Packets are dropped a third less often, and as much is served as before: 1,020 a second, against 1,025.
 
 ## The cost
@@ -51,4 +51,4 @@ Packets are dropped a third less often, and as much is served as before: 1,020 a
 
 A connection can still lose a packet five times in a row. And the test counts elections from the start: in seed 194 they come as the table is created, before any load, because the nodes' first pings are lost and the founder is given only 500 ms.
 
-`TestNoOnsetOfAPlateauLeavesAWriteInDoubt` now runs 600 seeds, and is marked as failing.
+`TestNoOnsetOfAPlateauLeavesAWriteInDoubt` now runs 1,000 seeds, and is marked as failing.

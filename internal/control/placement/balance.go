@@ -165,7 +165,7 @@ func (pl *plan) transfer(from *node, c choice) {
 
 // mayLeadMore is false of a node that is busy with a repair, whose network is no better, or that a router can't reach.
 func (n *node) mayLeadMore(from *node, now time.Duration) bool {
-	return n.condition == Up && n.traffic <= balanceTraffic && n.congestion.hasNetworkFor(&from.congestion) && !n.harderToReach(from, now)
+	return n.condition == Up && n.traffic <= balanceTraffic && n.hasNetworkFor(from) && !n.harderToReach(from, now)
 }
 
 func (pl *plan) bestTransfer(n *node) (best choice) {

@@ -453,3 +453,24 @@ func TestALateNodeTakesPartInOneRepairAtATime(t *testing.T) {
 		t.Errorf("it is sent %d replicas at once", len(steps))
 	}
 }
+
+func TestANodeThatLeadsNextToNothingRelievesOthersThoughItSharesTheirLateness(t *testing.T) {
+	w := newWorld(t, 3, 3)
+	for _, id := range w.addTable(24) {
+		w.edit(id, func(p *Partition) {
+			p.Load = 50
+			if p.Leader == name(0) {
+				p.Leader = name(1)
+			}
+		})
+	}
+	for range 4 {
+		w.SetCongestion(name(1), 0, 40*time.Millisecond, false)
+		w.SetCongestion(name(2), 0, 40*time.Millisecond, false)
+		w.SetCongestion(name(0), 0, 25*time.Millisecond, false)
+		w.second()
+	}
+	if led := w.Usage(name(0)).Leaders; led < 4 {
+		t.Errorf("it leads %d", led)
+	}
+}

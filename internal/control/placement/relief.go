@@ -13,12 +13,14 @@ const (
 	congestedReports = 2
 	// A leader goes only to a node whose delay is this many times shorter, so nothing moves when all are behind.
 	reliefRatio = 3
+	// Or to one that is less late at all, and leads this many times less. That ends well before the two are even, so leaders don't go back and forth.
+	idleRatio = 2
 	// A node gives up at most this share of its load, in so many steps, until it has reported again.
 	reliefShare, reliefSteps = 1.0 / 3, 8
 	// sparedFor is how long it is then given no leaders for having too few by weight.
 	sparedFor = time.Minute
-	// outOfReachFor outlasts a few of a router's reports.
-	outOfReachFor = 5 * time.Second
+	// outOfReachFor outlasts a lost report of a router's.
+	outOfReachFor = 3 * time.Second
 )
 
 // congestion is what a node has lately said of its queue, and of its network.
@@ -74,14 +76,32 @@ func (g *congestion) delay() time.Duration { return max(g.queueing, g.pace) }
 
 func (g *congestion) late() bool { return g.pace > congestedDelay }
 
-// relieves reports whether the node has said that it is on time, since the other was known to be congested.
+// sharesLatenessOf reports whether the node may be late only because the other is. Each measures its lateness on its links to the rest,
+// so one that leads far less, as after it was slow, seems nearly as late as those that are overloaded with its share.
+func (n *node) sharesLatenessOf(from *node) bool {
+	return n.led.heat < from.led.heat/idleRatio && n.congestion.pace < from.congestion.pace
+}
+
+// relief is how much sooner requests would be served here, if the node has said that it has room since the other was known to be congested.
 // Each reports once a second, so as an overload of all begins, the first to tell of it seems to be alone.
-// And one that is late at all has no room: among such nodes, leaders would go round and round.
-func (g *congestion) relieves(from *congestion) bool { return g.heard > from.confirmed && !g.late() }
+// And one that is late at all by itself has no room: among such nodes, leaders would go round and round.
+func (n *node) relief(from *node) time.Duration {
+	g := &n.congestion
+	switch {
+	case g.heard <= from.congestion.confirmed:
+		return 0
+	case !g.late():
+		return from.congestion.delay() - reliefRatio*g.delay()
+	case n.sharesLatenessOf(from):
+		return from.congestion.delay() - reliefRatio*g.queueing
+	default:
+		return 0
+	}
+}
 
 // hasNetworkFor reports whether a leader would be better off here than where it is. When all are late, moving any only adds work.
-func (g *congestion) hasNetworkFor(from *congestion) bool {
-	return !g.slow && g.pace <= max(from.pace/reliefRatio, congestedDelay)
+func (n *node) hasNetworkFor(from *node) bool {
+	return !n.congestion.slow && (n.congestion.pace <= max(from.congestion.pace/reliefRatio, congestedDelay) || n.sharesLatenessOf(from))
 }
 
 // relieve gives some of a congested node's leaders to nodes that keep up.
@@ -112,8 +132,8 @@ func (pl *plan) bestRelief(n *node, least, most float64) (best choice) {
 			return
 		}
 		for _, to := range p.seats {
-			if lead := n.congestion.delay() - reliefRatio*to.congestion.delay(); to.mayLeadMore(n, pl.now) && to.congestion.relieves(&n.congestion) {
-				best.consider(choice{p, to, heat * lead.Seconds(), "its node can't keep up"})
+			if to.mayLeadMore(n, pl.now) {
+				best.consider(choice{p, to, heat * to.relief(n).Seconds(), "its node can't keep up"})
 			}
 		}
 	})

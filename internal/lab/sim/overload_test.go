@@ -14,12 +14,12 @@ func TestTheOnsetOfAPlateauLeavesNoWriteInDoubt(t *testing.T) {
 	playOnsets(t, 12)
 }
 
-// About one seed in 150 fails, and which ones changes with the code. So it takes many to be sure of showing it.
+// About one seed in 300 fails, and which ones changes with the code. So it takes many to be sure of showing it.
 func TestNoOnsetOfAPlateauLeavesAWriteInDoubt(t *testing.T) {
 	if knownbug.FailsSlowly(t, "F15") {
 		return
 	}
-	playOnsets(t, 600)
+	playOnsets(t, 1000)
 }
 
 func playOnsets(t *testing.T, seeds uint64) {

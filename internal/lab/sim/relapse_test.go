@@ -5,16 +5,11 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"heatsink/internal/lab/knownbug"
 )
 
 // Promise 9. The links carry the load whole until one of them is cut to a tenth for 5 s. From 10 s after that,
 // 99% must be served within a second, as "bench overload" asks. Not every seed relapses, so several are tried.
 func TestServiceReturnsForGoodAfterOneSlowLink(t *testing.T) {
-	if knownbug.Fails(t, "F12") {
-		return
-	}
 	t.Parallel()
 	const from, to, end = 5 * time.Second, 10 * time.Second, 27 * time.Second
 	for seed := range uint64(6) {

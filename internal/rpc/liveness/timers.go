@@ -40,8 +40,9 @@ const (
 	MaxPace  = 125 * time.Millisecond
 	// A request waits for the pace on its way to the leader, to a follower, and back over both hops.
 	PacedHops = 4
-	// Background work sends so many bytes between pauses. At the slowest, that is 16 KiB and 1 MiB a second.
-	catchUpBytes, snapshotBytes = 2 << 10, 128 << 10
+	// Background work sends so many bytes between pauses. At the slowest, that is 64 KiB and 1 MiB a second.
+	// A node can lead nothing until it has caught up, and the network may be late just for want of it.
+	catchUpBytes, snapshotBytes = 8 << 10, 128 << 10
 	// A node that is this late, and so many times later than its peers, gives up leading.
 	slowAt, slowRatio = 150 * time.Millisecond, 5
 	// Those that are late too have noticed it after this long.
