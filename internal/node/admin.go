@@ -30,7 +30,11 @@ func (n *node) Admin(ctx context.Context, req *wire.AdminRequest) (*wire.AdminRe
 	if err := link.MayOrder(ctx, req.Ops); err != nil {
 		return nil, err
 	}
-	return &wire.AdminResponse{Results: n.administer(ctx, req.Ops)}, nil
+	response := &wire.AdminResponse{Results: n.administer(ctx, req.Ops)}
+	if req.ListNodes {
+		response.Nodes = n.allNodes.latest.Load().GetAddresses()
+	}
+	return response, nil
 }
 
 func (n *node) administer(ctx context.Context, ops []*wire.AdminOp) []*wire.AdminResult {
@@ -97,6 +101,7 @@ func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAc
 	report.PaceNs, report.Slow = int64(liveness.Pace(n.mesh.lateness())), c.Slow
 	report.QueueingNs, report.Version = int64(n.congestion.Queueing(n.now())), version.String()
 	report.AsksIfReplicated = !n.replicated.Load() && n.ready() == nil
+	report.NodesDigest = n.allNodes.latest.Load().GetDigest()
 	report.CrowdedBySetAside = n.disk.CrowdedBySetAside()
 	for _, w := range n.workers {
 		if _, err := ask(n.life, w, func(now time.Duration) any { w.shard.Report(now, report); return nil }); err != nil {
@@ -114,10 +119,11 @@ func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAc
 	ctx, cancel := context.WithTimeout(n.life, reportTimeout)
 	defer cancel()
 	asked := clock.Now()
-	report.WallMs, report.SteadyMs = asked.Wall.UnixMilli(), n.steady.Vote(asked)
+	report.WallMs, report.SteadyMs, report.RememberedMs = asked.Wall.UnixMilli(), n.steady.Vote(asked), n.remembered.Ms(asked)
 	ack, err := control.Report(ctx, report)
 	now := clock.Now()
-	n.date.Hear(asked, now, ack.GetClusterMs())
+	n.date.Hear(asked, now, ack.GetClusterMs(), ack.GetAgreedMs())
+	n.remembered.Hear(now, ack.GetAgreedMs())
 	n.steady.Hear(now, ack.GetRoutersReachedMs())
 	n.passed.Hear(now, n.date.Read(now), ack.GetNodesReachedMs(), ack.GetRoutersReachedMs())
 	return ack, err
@@ -125,6 +131,9 @@ func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAc
 
 func (n *node) acknowledged(ack *wire.NodeReportAck, afterFailure bool) {
 	n.refillsToBegin.Store(ack.RefillsToBegin)
+	if ack.Nodes != nil {
+		n.allNodes.set(ack.Nodes)
+	}
 	if !n.registered.Swap(true) || afterFailure {
 		slog.Info("reporting to control")
 	}

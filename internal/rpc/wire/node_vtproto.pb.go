@@ -319,6 +319,7 @@ func (m *AdminRequest) CloneVT() *AdminRequest {
 		return (*AdminRequest)(nil)
 	}
 	r := new(AdminRequest)
+	r.ListNodes = m.ListNodes
 	if rhs := m.Ops; rhs != nil {
 		tmpContainer := make([]*AdminOp, len(rhs))
 		for k, v := range rhs {
@@ -348,6 +349,11 @@ func (m *AdminResponse) CloneVT() *AdminResponse {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Results = tmpContainer
+	}
+	if rhs := m.Nodes; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Nodes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -629,6 +635,20 @@ func (m *RecentWrites) CloneVT() *RecentWrites {
 		copy(tmpContainer, rhs)
 		r.Fast = tmpContainer
 	}
+	if rhs := m.Signed; rhs != nil {
+		tmpContainer := make([]*DateRange, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Signed = tmpContainer
+	}
+	if rhs := m.Forgotten; rhs != nil {
+		tmpContainer := make([]*DateRange, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Forgotten = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -683,9 +703,11 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.Slow = m.Slow
 	r.WallMs = m.WallMs
 	r.SteadyMs = m.SteadyMs
+	r.RememberedMs = m.RememberedMs
 	r.QueueingNs = m.QueueingNs
 	r.Version = m.Version
 	r.AsksIfReplicated = m.AsksIfReplicated
+	r.NodesDigest = m.NodesDigest
 	if rhs := m.Led; rhs != nil {
 		tmpContainer := make([]*PartitionStatus, len(rhs))
 		for k, v := range rhs {
@@ -737,6 +759,8 @@ func (m *NodeReportAck) CloneVT() *NodeReportAck {
 	r.ClusterMs = m.ClusterMs
 	r.NodesReachedMs = m.NodesReachedMs
 	r.RoutersReachedMs = m.RoutersReachedMs
+	r.AgreedMs = m.AgreedMs
+	r.Nodes = m.Nodes.CloneVT()
 	if rhs := m.LostStores; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -757,6 +781,28 @@ func (m *NodeReportAck) CloneVT() *NodeReportAck {
 }
 
 func (m *NodeReportAck) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *NodeList) CloneVT() *NodeList {
+	if m == nil {
+		return (*NodeList)(nil)
+	}
+	r := new(NodeList)
+	r.Digest = m.Digest
+	if rhs := m.Addresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Addresses = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *NodeList) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1295,6 +1341,9 @@ func (this *AdminRequest) EqualVT(that *AdminRequest) bool {
 			}
 		}
 	}
+	if this.ListNodes != that.ListNodes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1326,6 +1375,15 @@ func (this *AdminResponse) EqualVT(that *AdminResponse) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
+		}
+	}
+	if len(this.Nodes) != len(that.Nodes) {
+		return false
+	}
+	for i, vx := range this.Nodes {
+		vy := that.Nodes[i]
+		if vx != vy {
+			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1877,6 +1935,40 @@ func (this *RecentWrites) EqualVT(that *RecentWrites) bool {
 	if this.LatestOtherMs != that.LatestOtherMs {
 		return false
 	}
+	if len(this.Signed) != len(that.Signed) {
+		return false
+	}
+	for i, vx := range this.Signed {
+		vy := that.Signed[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &DateRange{}
+			}
+			if q == nil {
+				q = &DateRange{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.Forgotten) != len(that.Forgotten) {
+		return false
+	}
+	for i, vx := range this.Forgotten {
+		vy := that.Forgotten[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &DateRange{}
+			}
+			if q == nil {
+				q = &DateRange{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2021,6 +2113,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 	if this.SteadyMs != that.SteadyMs {
 		return false
 	}
+	if this.RememberedMs != that.RememberedMs {
+		return false
+	}
 	if len(this.Tombstones) != len(that.Tombstones) {
 		return false
 	}
@@ -2045,6 +2140,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 		return false
 	}
 	if this.AsksIfReplicated != that.AsksIfReplicated {
+		return false
+	}
+	if this.NodesDigest != that.NodesDigest {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2101,6 +2199,9 @@ func (this *NodeReportAck) EqualVT(that *NodeReportAck) bool {
 	if this.RoutersReachedMs != that.RoutersReachedMs {
 		return false
 	}
+	if this.AgreedMs != that.AgreedMs {
+		return false
+	}
 	if this.SetAsideUnneeded != that.SetAsideUnneeded {
 		return false
 	}
@@ -2110,11 +2211,42 @@ func (this *NodeReportAck) EqualVT(that *NodeReportAck) bool {
 	if this.RefillsToBegin != that.RefillsToBegin {
 		return false
 	}
+	if !this.Nodes.EqualVT(that.Nodes) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *NodeReportAck) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*NodeReportAck)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *NodeList) EqualVT(that *NodeList) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.Addresses) != len(that.Addresses) {
+		return false
+	}
+	for i, vx := range this.Addresses {
+		vy := that.Addresses[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.Digest != that.Digest {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *NodeList) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*NodeList)
 	if !ok {
 		return false
 	}
@@ -3037,6 +3169,18 @@ func (m *AdminRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ListNodes {
+		i--
+		if m.ListNodes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Ops) > 0 {
 		for iNdEx := len(m.Ops) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Ops[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3081,6 +3225,17 @@ func (m *AdminResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Nodes) > 0 {
+		for iNdEx := len(m.Nodes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Nodes[iNdEx])
+			copy(dAtA[i:], m.Nodes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Nodes[iNdEx])))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0x82
+		}
 	}
 	if len(m.Results) > 0 {
 		for iNdEx := len(m.Results) - 1; iNdEx >= 0; iNdEx-- {
@@ -3713,6 +3868,30 @@ func (m *RecentWrites) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Forgotten) > 0 {
+		for iNdEx := len(m.Forgotten) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Forgotten[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5a
+		}
+	}
+	if len(m.Signed) > 0 {
+		for iNdEx := len(m.Signed) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Signed[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
 	if m.LatestOtherMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestOtherMs))
 		i--
@@ -3943,6 +4122,14 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NodesDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NodesDigest))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x81
+	}
 	if m.AsksIfReplicated {
 		i--
 		if m.AsksIfReplicated {
@@ -3989,6 +4176,13 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x92
 		}
+	}
+	if m.RememberedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RememberedMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.SteadyMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SteadyMs))
@@ -4142,6 +4336,18 @@ func (m *NodeReportAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Nodes != nil {
+		size, err := m.Nodes.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.RefillsToBegin {
 		i--
 		if m.RefillsToBegin {
@@ -4177,6 +4383,13 @@ func (m *NodeReportAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb8
+	}
+	if m.AgreedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgreedMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.RoutersReachedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoutersReachedMs))
@@ -4227,6 +4440,54 @@ func (m *NodeReportAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *NodeList) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *NodeList) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *NodeList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Digest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Digest))
+		i--
+		dAtA[i] = 0x11
+	}
+	if len(m.Addresses) > 0 {
+		for iNdEx := len(m.Addresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Addresses[iNdEx])
+			copy(dAtA[i:], m.Addresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Addresses[iNdEx])))
+			i--
+			dAtA[i] = 0xa
+		}
 	}
 	return len(dAtA) - i, nil
 }
@@ -4607,6 +4868,9 @@ func (m *AdminRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ListNodes {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4621,6 +4885,12 @@ func (m *AdminResponse) SizeVT() (n int) {
 		for _, e := range m.Results {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Nodes) > 0 {
+		for _, s := range m.Nodes {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -4941,6 +5211,18 @@ func (m *RecentWrites) SizeVT() (n int) {
 	if m.LatestOtherMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestOtherMs))
 	}
+	if len(m.Signed) > 0 {
+		for _, e := range m.Signed {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Forgotten) > 0 {
+		for _, e := range m.Forgotten {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5052,6 +5334,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.SteadyMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SteadyMs))
 	}
+	if m.RememberedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RememberedMs))
+	}
 	if len(m.Tombstones) > 0 {
 		for _, e := range m.Tombstones {
 			l = e.SizeVT()
@@ -5067,6 +5352,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	}
 	if m.AsksIfReplicated {
 		n += 3
+	}
+	if m.NodesDigest != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5099,6 +5387,9 @@ func (m *NodeReportAck) SizeVT() (n int) {
 	if m.RoutersReachedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RoutersReachedMs))
 	}
+	if m.AgreedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AgreedMs))
+	}
 	if m.SetAsideUnneeded {
 		n += 3
 	}
@@ -5107,6 +5398,29 @@ func (m *NodeReportAck) SizeVT() (n int) {
 	}
 	if m.RefillsToBegin {
 		n += 3
+	}
+	if m.Nodes != nil {
+		l = m.Nodes.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *NodeList) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.Addresses) > 0 {
+		for _, s := range m.Addresses {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.Digest != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7184,6 +7498,26 @@ func (m *AdminRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 96:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListNodes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ListNodes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7268,6 +7602,38 @@ func (m *AdminResponse) UnmarshalVT(dAtA []byte) error {
 			if err := m.Results[len(m.Results)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 96:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Nodes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Nodes = append(m.Nodes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -8760,6 +9126,74 @@ func (m *RecentWrites) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Signed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Signed = append(m.Signed, &DateRange{})
+			if err := m.Signed[len(m.Signed)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forgotten", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Forgotten = append(m.Forgotten, &DateRange{})
+			if err := m.Forgotten[len(m.Forgotten)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9512,6 +9946,25 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RememberedMs", wireType)
+			}
+			m.RememberedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RememberedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Tombstones", wireType)
@@ -9618,6 +10071,16 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AsksIfReplicated = bool(v != 0)
+		case 96:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodesDigest", wireType)
+			}
+			m.NodesDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NodesDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9832,6 +10295,25 @@ func (m *NodeReportAck) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgreedMs", wireType)
+			}
+			m.AgreedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgreedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 71:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SetAsideUnneeded", wireType)
@@ -9892,6 +10374,135 @@ func (m *NodeReportAck) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RefillsToBegin = bool(v != 0)
+		case 96:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Nodes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Nodes == nil {
+				m.Nodes = &NodeList{}
+			}
+			if err := m.Nodes.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *NodeList) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: NodeList: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: NodeList: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Addresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Addresses = append(m.Addresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
+			}
+			m.Digest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Digest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
