@@ -19,6 +19,10 @@ const (
 	usualMemory, longestUsual = 10 * time.Minute, 100 * time.Millisecond
 	// A queue that background work fills is empty at some moment in this long, since that work yields to it.
 	recentMemory = 5 * time.Second
+	// One round trip that is this late shows a queue that may well overflow.
+	strainAt = 50 * time.Millisecond
+	// TCP waits at least this long before it sends a lost packet again, unless later ones show the loss.
+	firstRetransmission = 200 * time.Millisecond
 	// A link has a say for this long after its last use.
 	inUseFor = 2 * time.Second
 
@@ -36,8 +40,9 @@ const (
 	MaxPace  = 125 * time.Millisecond
 	// A request waits for the pace on its way to the leader, to a follower, and back over both hops.
 	PacedHops = 4
-	// Background work sends so many bytes between pauses. At the slowest, that is 16 KiB and 1 MiB a second.
-	catchUpBytes, snapshotBytes = 2 << 10, 128 << 10
+	// Background work sends so many bytes between pauses. At the slowest, that is 64 KiB and 1 MiB a second.
+	// A node can lead nothing until it has caught up, and the network may be late just for want of it.
+	catchUpBytes, snapshotBytes = 8 << 10, 128 << 10
 	// A node that is this late, and so many times later than its peers, gives up leading.
 	slowAt, slowRatio = 150 * time.Millisecond, 5
 	// Those that are late too have noticed it after this long.
