@@ -85,8 +85,11 @@ func newController(cfg Config) *Controller {
 	s.nodes = &nodeSet{history: s.history, byAddress: map[string]*node{}, grace: cfg.Grace, placement: s.placement, out: s.out, log: cfg.Log}
 	s.tables = newTableSet(s.out, s.changes)
 	s.leftovers = &leftovers{nodes: s.nodes, out: s.out}
-	s.Limits = &Limits{keys: s.Keys, tables: s.tables, leftovers: s.leftovers}
-	s.partitions = &partitionMap{history: s.history, window: cfg.MergeAfter, placement: s.placement, out: s.out}
+	s.Limits = &Limits{
+		keys: s.Keys, tables: s.tables, tallies: &tallies{byKey: map[string]*tally{}, tables: s.tables},
+		leftovers: s.leftovers, reserving: map[*table]struct{}{},
+	}
+	s.partitions = &partitionMap{history: s.history, window: cfg.MergeAfter, tables: s.tables, placement: s.placement, out: s.out}
 	s.directories = &directories{stale: map[*table]struct{}{}, tables: s.tables, nodes: s.nodes, placement: s.placement}
 	s.lifecycle = &lifecycle{
 		unsettled: map[*table]struct{}{}, due: map[*table]struct{}{},
@@ -117,6 +120,7 @@ func (s *Controller) review(now time.Duration) {
 	s.processes.review(now)
 	s.nodes.review(now)
 	s.leftovers.review(now)
+	s.Limits.review(now)
 	s.recordOutages(now)
 	s.credit.review(now)
 	s.earlier.review(now)

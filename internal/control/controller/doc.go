@@ -23,6 +23,7 @@
 //   - processSet: the routers and control processes, and the traffic that routers last reported.
 //   - nodeSet: the nodes, and which are alive. It is warm once they have had time to report.
 //   - tableSet: the tables, and the tombstones of deleted ones.
+//   - tallies: what each limited key's tables take, kept up as they change.
 //   - leftovers: deleted tables that nodes have yet to drop, which still count against keys' limits.
 //   - partitionMap: each table's partitions. One that has split is a placeholder for pieces not yet heard of.
 //   - directories: the list of each table's nodes, by which they lend each other tokens.

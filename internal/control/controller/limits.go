@@ -2,9 +2,7 @@ package controller
 
 import (
 	"maps"
-	"path"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -20,12 +18,32 @@ const reservationLife = time.Minute
 // Limits holds each access key to its limits. They are on the tables that its patterns match, whoever made
 // them, so a tenant's keys share one count and a new key doesn't start from nothing.
 //
-// There is no counter to keep right. Usage is summed from the tables' own records, in the same turn
-// on the controller as the change that it allows, and committed with it.
+// No counter is recorded. Usage is worked out from the tables' own records (tallies), in the same turn
+// on the controller as the change that it allows.
 type Limits struct {
 	keys      *Keyring
 	tables    *tableSet
+	tallies   *tallies
 	leftovers *leftovers
+	reserving map[*table]struct{} // those with ReservedSplits
+}
+
+// adopt takes charge of the table's reservations.
+func (l *Limits) adopt(t *table) {
+	if len(t.ReservedSplits) > 0 {
+		l.reserving[t] = struct{}{}
+	}
+}
+
+func (l *Limits) review(now time.Duration) {
+	for t := range l.reserving {
+		if l.tables.byID[t.Table.Id] != t || len(t.ReservedSplits) == 0 {
+			delete(l.reserving, t)
+		} else {
+			l.expire(now, t)
+		}
+	}
+	l.tallies.review(l.keys.record.Keys)
 }
 
 // ReserveSplit counts a split before it is made, since control hears of one only afterwards.
@@ -37,12 +55,13 @@ func (l *Limits) ReserveSplit(now time.Duration, at *wire.PartitionBoundary) err
 	l.expire(now, t)
 	if !slices.Contains(t.ReservedSplits, at.Hash) {
 		if !t.startsAt(at.Hash) {
-			if err := l.allow(now, at.By, &wire.Usage{}, &wire.Usage{Partitions: 1}); err != nil {
+			if err := l.allow(at.By, &wire.Usage{}, &wire.Usage{Partitions: 1}); err != nil {
 				return err
 			}
 		}
 		t.ReservedSplits = append(slices.Clip(t.ReservedSplits), at.Hash) // even if it exists: it may merge before the router acts
 		l.tables.save(t)
+		l.adopt(t)
 	}
 	if t.reservedAt == nil {
 		t.reservedAt = map[uint64]time.Duration{}
@@ -63,7 +82,7 @@ func (l *Limits) expire(now time.Duration, t *table) {
 
 // allow checks a change by this key in what one table takes. A key that is over a limit may still do whatever doesn't add to it.
 // If only deleted tables are in the way, the error is one on which the router tries again, so the client just waits a moment.
-func (l *Limits) allow(now time.Duration, id string, before, after *wire.Usage) error {
+func (l *Limits) allow(id string, before, after *wire.Usage) error {
 	if id == "" {
 		return nil
 	}
@@ -75,7 +94,7 @@ func (l *Limits) allow(now time.Duration, id string, before, after *wire.Usage) 
 	if key.Limits == nil {
 		return nil
 	}
-	used, left := l.usage(now, key), l.leftovers.usage(key)
+	used, left := l.tallies.usage(key), l.leftovers.usage(key)
 	var notYet error
 	for _, c := range []struct {
 		what string
@@ -91,27 +110,6 @@ func (l *Limits) allow(now time.Duration, id string, before, after *wire.Usage) 
 		}
 	}
 	return notYet
-}
-
-// usage sums the key's tables. It looks only at names that begin as a pattern does.
-func (l *Limits) usage(now time.Duration, key *wire.AccessKey) *wire.Usage {
-	sum, counted := &wire.Usage{}, map[string]bool{}
-	for _, pattern := range key.Tables {
-		prefix, _, _ := strings.Cut(pattern, "*")
-		first, _ := slices.BinarySearch(l.tables.names, prefix)
-		for _, name := range l.tables.names[first:] {
-			if !strings.HasPrefix(name, prefix) {
-				break
-			}
-			if matches, _ := path.Match(pattern, name); matches && !counted[name] {
-				t := l.tables.byName[name]
-				l.expire(now, t)
-				u := t.usage(t.Settings)
-				counted[name], sum.Tables, sum.Partitions, sum.Budget = true, sum.Tables+1, sum.Partitions+u.Partitions, sum.Budget+u.Budget
-			}
-		}
-	}
-	return sum
 }
 
 // usage returns what the table takes under these settings, with the splits that are on their way.

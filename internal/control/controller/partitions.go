@@ -60,6 +60,7 @@ func (p *partition) newcomers() []string {
 // a table's spans, routes and figures, and it keeps their records and placement in step.
 type partitionMap struct {
 	window    time.Duration // of the histories
+	tables    *tableSet
 	placement *placement.Cluster
 	history   *history
 	out       *outbox
@@ -141,6 +142,7 @@ func (m *partitionMap) cut(now time.Duration, p *partition, hash uint64) *partit
 	p.span.Last, p.figures = hash-1, figures{}
 	p.history, rest.history = split.NewHistory(now), split.NewHistory(now)
 	p.table.partitions.Set(rest.span, rest)
+	m.tables.touch(p.table)
 	m.out.put(partitionKey(rest.id()), rest.route.Desc)
 	m.tellPlacement(p)
 	m.tellPlacement(rest)
@@ -156,6 +158,7 @@ func (m *partitionMap) join(now time.Duration, p, next *partition) *partition {
 	p.bytes, p.items = p.bytes+next.bytes, p.items+next.items
 	p.history.Join(now, m.window, next.history)
 	p.table.partitions.Set(p.span, p)
+	m.tables.touch(p.table)
 	m.history.note(wire.Event_MERGE, p.table.Table.Name, "merged into %s", because(p.span, p.merging))
 	return p
 }
@@ -232,6 +235,7 @@ func (m *partitionMap) remove(t *table) {
 // replace forgets all that was known of the table's partitions. The statuses are their leaders', and cover every hash once.
 func (m *partitionMap) replace(now time.Duration, t *table, led []*wire.PartitionStatus) {
 	m.remove(t)
+	m.tables.touch(t)
 	for _, status := range led {
 		desc := status.Route.Desc
 		p := &partition{table: t, span: desc.Range(), route: status.Route, history: split.NewHistory(now)}

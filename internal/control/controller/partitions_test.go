@@ -12,7 +12,7 @@ import (
 // placedTable returns a table of one partition, on the nodes a, b and c.
 func placedTable(t *testing.T) (*table, *partitionMap, *nodeSet) {
 	nodes, table := testNodes("a", "b", "c"), bareTable(1, "players")
-	m := &partitionMap{history: newHistory(new(outbox)), placement: nodes.placement, out: nodes.out}
+	m := &partitionMap{tables: newTableSet(nil, nil), history: newHistory(new(outbox)), placement: nodes.placement, out: nodes.out}
 	if err := m.place(table, 0, nodes, rand.New(rand.NewPCG(1, 2))); err != nil {
 		t.Fatal(err)
 	}

@@ -34,7 +34,7 @@ func (s *Controller) CreateTable(now time.Duration, call uint64, wallMs int64, r
 	}
 	t := &table{TableRecord: &wire.TableRecord{Table: meta, Settings: s.cfg.settings(meta)}}
 	t.Settings.Version = 1
-	if err := s.Limits.allow(now, meta.CreatedBy, &wire.Usage{}, initialUsage(t, request.Bytes)); err != nil {
+	if err := s.Limits.allow(meta.CreatedBy, &wire.Usage{}, initialUsage(t, request.Bytes)); err != nil {
 		return nil, err
 	}
 	if err := s.partitions.place(t, request.Bytes, s.nodes, s.cfg.Rand); err != nil {
@@ -105,7 +105,7 @@ func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*
 	if meta.Status == wire.Table_DELETING || (meta.Status == wire.Table_CREATING || meta.Restoring()) && !s.cfg.inForce(t, meta) {
 		return nil, status.Errorf(codes.FailedPrecondition, "Attempt to change a resource which is still in use: Table %s is %s", meta.Name, t.describe().Status)
 	}
-	if err := s.Limits.allow(now, update.By, t.usage(t.Settings), t.usage(s.cfg.settings(meta))); err != nil {
+	if err := s.Limits.allow(update.By, t.usage(t.Settings), t.usage(s.cfg.settings(meta))); err != nil {
 		return nil, err
 	}
 	t.hold()

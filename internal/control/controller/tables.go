@@ -26,6 +26,7 @@ type table struct {
 	reservedAt map[uint64]time.Duration // for each of ReservedSplits that this controller has granted
 	recent     *wire.RecentWrites       // while it is being deleted: what its partitions have told this controller
 	answered   traffic.Outcomes         // as routers have reported to this controller
+	tallied    share                    // what keys' tallies hold of it
 }
 
 func (t *table) all() iter.Seq[*partition] {
@@ -85,13 +86,17 @@ type tableSet struct {
 	names      []string // sorted
 	tombstones map[uint64]struct{}
 	buried     []*wire.TableTombstone // the same, oldest first
+	touched    map[*table]struct{}    // whose usage may have changed since the tallies last looked
 
 	out     *outbox
 	changes *changelog
 }
 
 func newTableSet(out *outbox, changes *changelog) *tableSet {
-	return &tableSet{byID: map[uint64]*table{}, byName: map[string]*table{}, tombstones: map[uint64]struct{}{}, out: out, changes: changes}
+	return &tableSet{
+		byID: map[uint64]*table{}, byName: map[string]*table{}, tombstones: map[uint64]struct{}{}, touched: map[*table]struct{}{},
+		out: out, changes: changes,
+	}
 }
 
 // add takes a new table.
@@ -106,6 +111,7 @@ func (ts *tableSet) add(t *table) {
 func (ts *tableSet) load(t *table) {
 	ts.byID[t.Table.Id], ts.byName[t.Table.Name] = t, t
 	ts.changes.add(t.change())
+	ts.touch(t)
 }
 
 func (ts *tableSet) loaded() {
@@ -113,7 +119,18 @@ func (ts *tableSet) loaded() {
 	slices.SortFunc(ts.buried, func(a, b *wire.TableTombstone) int { return cmp.Compare(a.Changed, b.Changed) })
 }
 
-func (ts *tableSet) save(t *table) { ts.out.put(tableKey(t.Table.Id), t.TableRecord) }
+func (ts *tableSet) save(t *table) {
+	ts.out.put(tableKey(t.Table.Id), t.TableRecord)
+	ts.touch(t)
+}
+
+// touch notes a change in the table's record, or in its partitions' spans.
+func (ts *tableSet) touch(t *table) { ts.touched[t] = struct{}{} }
+
+func (ts *tableSet) takeTouched() (touched map[*table]struct{}) {
+	touched, ts.touched = ts.touched, map[*table]struct{}{} // not clear: a map that was once large stays slow to walk
+	return touched
+}
 
 // announce saves the table, and tells routers that it has changed.
 func (ts *tableSet) announce(t *table) {
@@ -130,6 +147,7 @@ func (ts *tableSet) remove(t *table) {
 	ts.names = slices.Delete(ts.names, i, i+1)
 	delete(ts.byID, id)
 	delete(ts.byName, name)
+	ts.touch(t)
 
 	tombstone := &wire.TableTombstone{Id: id, Name: name, Changed: ts.changes.next(), DeletedBy: t.DeletedBy}
 	ts.out.delete(tableKey(id))

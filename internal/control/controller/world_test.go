@@ -83,6 +83,7 @@ func (w *world) call() uint64 {
 
 func (w *world) commit() []Command {
 	out := w.Flush(w.clock)
+	w.checkTallies()
 	for key, value := range out.Records {
 		if w.catalog[key] = value; value == nil {
 			delete(w.catalog, key)
