@@ -28,3 +28,8 @@ Reports aren't relayed: who gets them decides a handover, and they are how the r
 
 That costs such a router 2 to 3 s without control, and then one more hop. While the link is down `status` shows the router as down, and lacks its traffic and its complaints about nodes.
 A node that alone can't reach the elected process still counts as dead, and is replaced. `TestOneRouterIsServedThoughItAloneCannotReachTheElectedProcess` shows the fix.
+
+**An attack on the relay** found that a router could end every control process. While none is elected, the elected address is empty, and a call that named the empty address as silent was relayed over a connection that didn't exist.
+It takes a router's certificate. Nothing is relayed now while none is elected (`TestNoCallIsRelayedWhileNoProcessIsElected`).
+The rest held. Through a router that was cut from the elected process, 912 keys were created while that process was paused, killed, and made to stutter. Each was made once, none failed, and the slowest took 2.5 s.
+A relayed call is served without passing the relay again, so none can loop (by reading).

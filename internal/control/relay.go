@@ -48,7 +48,7 @@ func (r *relay) intercept(ctx context.Context, request any, call *grpc.UnaryServ
 		return serve(ctx, request)
 	}
 	elected := r.service.member.Elected()
-	if elected == r.service.cfg.Advertise || !slices.Contains(silent, elected) {
+	if elected == "" || elected == r.service.cfg.Advertise || !slices.Contains(silent, elected) {
 		return serve(ctx, request)
 	}
 	return r.send(ctx, elected, path.Base(call.FullMethod), request.(encodable))
