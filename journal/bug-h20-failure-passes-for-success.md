@@ -45,3 +45,6 @@ By reasoning only: with control down, a node is still missed unnoticed if it joi
 So is one that only the operator's machine can't reach, if it has no peer that answers. A control process that doesn't answer is named, and taken to be down.
 
 **The tests.** `TestTrustDisksFailsIfItMayHaveMissedNodes`, `TestTrustDisksSucceedsOnlyIfEveryRunningNodeWasTold`, `TestTrustDisksWaitsForASlowElectionRatherThanFail`, and on real processes `TestTrustDisksFindsEveryNodeWithControlDown`.
+
+**Attacked, and held.** 300 backups and restores ran against fake nodes, with segments of random length, steps that failed or ended after they were given up, terms of under 8 s, commits that were lost or of unknown outcome,
+and a catalog that was rolled back in mid-job. Every backup counted each item once, every restore loaded every item, and none had to start over. The table had one partition, and the segments no files.

@@ -26,9 +26,33 @@ All of those reads were served. The second row's 3 s had a cause of its own: pas
 Now the router goes on accepting, and newcomers wait in a lobby that is fair by address (`httpd/lobby.go`). There they hold a file, but no goroutine or buffer. An address that has nobody waiting gets one of a few further places at once.
 If the lobby takes the last slot for a connection, the newest from the address that has most waiting is closed unread. `TestOneAddressCannotKeepAnothersNewConnectionsWaiting` shows both cases.
 
-**What is left.** Strangers who share an address with honest clients, as behind a load balancer, can delay those clients' new connections, since nothing tells them apart until a signature has been checked.
+**The flood again, with the lobby.** 6,000 handshakes under way from one address, RSA 2048, and four cores for the cluster and the flood together. One run each:
+
+| | handshakes a second | the router's cores | a trusted connection's slowest read | a new connection from another address | one from the same address |
+|---|---|---|---|---|---|
+| without the lobby | 659 | 1.1 | 7 ms | 3.1 s | 9.3 s |
+| with it | 676 | 1.3 | 12 ms | 45 ms at most, 7 ms in the median | 9.0 s |
+| with the two mends below | 626 | 1.2 | 8 ms | 17 ms at most, 7 ms in the median | 10 s |
+
+All of those reads were served, and the router stopped in 5 s with the flood still on. In an earlier run with the lobby, the flood bound each socket to its address before connecting, and only 258 handshakes a second were made (not traced).
+Another address then waited 62 ms at most, but a connection from the flood's own address was closed after 33 s.
+
+**The rush again** lost more connections with the lobby than without. We didn't find out why. In both, a client that shares its cores with 8,000 others can be silent for half a second: when the same rush was spread over 2 s, neither lost any.
+But evicting it gains nothing while hundreds wait for a first turn, since whoever gets its place only joins them. So nobody is evicted for a place until the turns have caught up.
+
+| | of 8,000, those that failed in each run |
+|---|---|
+| without the lobby | 56, 93, 10, 1,032, 707, 39 |
+| with it | 1,285, 386, 764, 1,027, 1,963, 292 |
+| with no eviction while the turns are behind | 0, 0, 0, 0 |
+
+**The lobby could be kept waiting for good.** An address that opened a connection before each that it closed never had anybody waiting. So it always got one of the further places, and no ordinary place came free.
+Now only a few more may pass the lobby than have left it. This was shown on the lobby alone, not on a real router.
+
+**What is left.** By reasoning: strangers who have many addresses, or know many keys' IDs, can slow the first turns, and so put off the eviction of silent ones until their 30 s are over. Strangers who share an address with honest clients, as behind a load balancer, can delay those clients' new connections, since nothing tells them apart until a signature has been checked.
 Nor can a forgery under a key's ID be told from that key's own large first request. Connections that are trusted don't wait for them. Accepting a connection takes no turn, but one goroutine does it.
 
 **Cost.** That of S3. And a rush of more connections than a router may have sees some closed with no answer, where the kernel would have had them try again.
 
-**Tests.** `TestStrangersHandshakesTakeTurnsAndHoldUpNoTrustedClient`, `TestNewcomersWhoWaitForATurnAreNotEvictedForOthers`, `TestAConnectionThatHasBegunGoesBeforeThoseThatHaveNot` and `TestForgedBodiesDoNotKeepATrustedClientFromItsTurn`.
+**Tests.** `TestStrangersHandshakesTakeTurnsAndHoldUpNoTrustedClient`, `TestNewcomersWhoWaitForATurnAreNotEvictedForOthers`, `TestAConnectionThatHasBegunGoesBeforeThoseThatHaveNot`,
+`TestNobodyIsEvictedForNewcomersWhoWouldOnlyWaitForATurn`, `TestThoseWhoPassTheLobbyCannotKeepItWaitingForGood` and `TestForgedBodiesDoNotKeepATrustedClientFromItsTurn`.

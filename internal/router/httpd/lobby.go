@@ -24,6 +24,7 @@ type lobby struct {
 
 	mu      sync.Mutex
 	waiting queue.Queue[newcomer]
+	passed  int // newcomers admitted ahead of those who wait, less those who have been admitted from the queue since
 }
 
 func newLobby(r *roster, admit func(newcomer)) *lobby {
@@ -41,11 +42,16 @@ func (l *lobby) detain(n newcomer) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	flow := queue.Flow{ID: maphash.Comparable(strangerSeed, network(clientOf(n.socket)))}
-	places := l.roster.placesForStrangers()
-	if l.waiting.Len() > 0 { // an address that has no part in the rush gets one of a few more
-		places += l.roster.few()
-	}
-	if places > 0 && l.waiting.Queued(flow) == 0 {
+	places, few := l.roster.placesForStrangers(), l.roster.few()
+	switch {
+	case l.waiting.Len() == 0:
+		if l.passed = 0; places > 0 {
+			return false
+		}
+	// An address that has no part in the rush gets one of a few more places. But only
+	// while the queue moves too, or a stream of such newcomers would keep every place taken.
+	case l.waiting.Queued(flow) == 0 && places+few > 0 && l.passed < few:
+		l.passed++
 		return false
 	}
 	// So that accepting goes on, the last slot is taken back from the address that has the most waiting.
@@ -83,6 +89,7 @@ func (l *lobby) next() newcomer {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	n, _ := l.waiting.Pop()
+	l.passed = max(0, l.passed-1)
 	return n
 }
 

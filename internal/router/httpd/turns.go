@@ -83,7 +83,9 @@ func (c *conn) takeFirstTurn(flow queue.Flow) {
 		turn.Cost = handshakeCost
 	}
 	began, spared := sinceStart(), c.sparedUntil.Swap(math.MaxInt64)
+	c.server.roster.unbegun.Add(1)
 	c.hasTurn, c.hadTurn = c.server.roster.turns.Enter(turn, time.Time{}), true
+	c.server.roster.unbegun.Add(-1)
 	c.sparedUntil.Store(spared + sinceStart() - began)
 }
 

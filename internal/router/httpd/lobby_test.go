@@ -1,0 +1,76 @@
+package httpd
+
+import (
+	"math"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"heatsink/internal/fairness/queue"
+)
+
+type socketFrom struct {
+	net.Conn
+	host byte
+}
+
+func (s socketFrom) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(10, 0, 0, s.host)} }
+
+// An address that has nobody waiting passes the lobby. One that opens a connection before each
+// that it closes never has anybody waiting, and yet lets no place come free for those who do.
+func TestThoseWhoPassTheLobbyCannotKeepItWaitingForGood(t *testing.T) {
+	const flood, honest = 1, 2
+	limits := roomy
+	limits.Strangers = 64
+	r, admitted := newRoster(limits, 1<<20), map[byte]int{}
+	l := newLobby(r, func(n newcomer) {
+		r.strangers.Add(1)
+		r.free <- n.slot
+		admitted[n.socket.(socketFrom).host]++
+	})
+	arrive := func(host byte) { l.receive(newcomer{socketFrom{host: host}, <-r.free}) }
+	for range limits.Strangers {
+		arrive(flood)
+	}
+	arrive(honest)
+	for range limits.Strangers {
+		arrive(flood)
+		r.strangers.Add(-1)
+		for l.occupied() && r.placesForStrangers() > 0 { // as usher does
+			l.admit(l.next())
+		}
+	}
+	if admitted[honest] == 0 {
+		t.Errorf("it still waits, and %d that came later have been admitted", admitted[flood]-limits.Strangers)
+	}
+}
+
+// In a rush of handshakes some honest clients are slow to begin. Their places would only let others wait for a turn, and not in the lobby.
+func TestNobodyIsEvictedForNewcomersWhoWouldOnlyWaitForATurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &Server{Limits: roomy}
+		s.Limits.Strangers, s.Limits.FirstRequest, s.Limits.Turns = 2, time.Second, 1
+		s.roster = newRoster(s.Limits, 1<<20)
+		stranger := func() *conn {
+			near, _ := net.Pipe()
+			c := &conn{server: s, slot: <-s.roster.free, socket: near}
+			c.enter(idle)
+			s.roster.add(c)
+			return c
+		}
+		slow, waiting := stranger(), stranger()
+		slow.sparedUntil.Store(math.MinInt64) // its time is over
+		s.roster.turns.Enter(queue.Request{Cost: 1}, time.Time{})
+		go waiting.takeTurn(1)
+		synctest.Wait()
+		if s.roster.evictSilent(); slow.evicted.Load() != nil {
+			t.Error("it was evicted while the turns were behind")
+		}
+		s.roster.turns.Leave()
+		synctest.Wait()
+		if s.roster.evictSilent(); slow.evicted.Load() == nil {
+			t.Error("it wasn't evicted once they had caught up")
+		}
+	})
+}
