@@ -44,12 +44,13 @@ Another way was rejected: the follower could acknowledge a position without hold
 
 **How it showed.** Another program took one node's last byte for 5 s, and then another node was killed. Most runs refused 600 to 1,000 requests of about 8,000, but two refused 2,509 and 2,881.
 
-**Cause.** In the run whose logs we read, the store needed room while the disk was being filled. It gave up its ballast, and the other program took that too. At the election it needed room again, and stalled,
-so even the surviving leader's partitions lost their majority. By reasoning, it had just begun a new log file, and a log that is begun on a full disk had no room set aside.
-We suspected the first fix of this bug. But the binary from before that fix lost its ballast in the same way, in one run of two, though it did not stall in that run.
+**Cause.** A memtable filled just as the disk did. Its flush waited for room, the store gave up its ballast, and the other program took the rest of that too. The new log file, being begun on a full disk, had no room set aside.
+So the node stalled at the election, and even the surviving leader's partitions lost their majority. It is a race, lost in about one run in three.
+We suspected the first fix of this bug. But the binary from before that fix lost its ballast in the same way, in one run of two. It did not stall in that run, and we didn't find out why.
 
-**Fix.** On a full disk the log keeps up to 4 MiB beyond its end allocated (`roomAhead` in `store/disk/room.go`), and takes that as soon as the ballast has been given up.
-`TestALogThatWasBegunOnAFullDiskTakesVotesOnceTheLastByteIsGone`.
+**Fix.** On a full disk the log keeps up to 4 MiB beyond its end allocated (`roomAhead` in `store/disk/room.go`), and gets that first when the ballast is given up.
+At first the log took its room only as it wrote. Two runs of six still stalled, since it was the flush that waited, and the log was idle while there was room.
+With both, twelve runs of twelve kept every promise that they check, and five of them lost the ballast. `TestALogThatWasBegunOnAFullDiskTakesVotesOnceTheLastByteIsGone`.
 
 **Cost.** That much of the reserve. A program that takes freed room faster than the node can, or a file system that can't set room aside, still leaves the node stalled.
 

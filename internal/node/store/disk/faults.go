@@ -182,7 +182,7 @@ func (g guardedFS) guard(category vfs.DiskWriteCategory, open func() (vfs.File, 
 		return nil, err
 	}
 	if category == logCategory {
-		file = logFile{&roomAhead{File: file, room: g.engine.room}, &g.engine.logCall}
+		file = logFile{g.engine.room.newLog(file), &g.engine.logCall}
 	}
 	return guardedFile{file, g.engine, category}, nil
 }

@@ -47,6 +47,7 @@ type room struct {
 	cramped atomic.Bool  // down to the margin
 	starved atomic.Int32 // writes that are waiting for room
 	changed chan struct{}
+	log     atomic.Pointer[roomAhead] // the latest
 
 	mu      sync.Mutex // for a look, and the ballast
 	ballast int64
@@ -153,7 +154,7 @@ func (r *room) patiently(write func() error) error {
 	if !isNoRoom(err) {
 		return err
 	}
-	slog.Error("the disk has no room at all; waiting for some", "dir", r.dir)
+	slog.Error("the disk has no room at all; waiting for some", "dir", r.dir, "err", err)
 	r.starved.Add(1)
 	defer r.starved.Add(-1)
 	for began := time.Now(); isNoRoom(err); err = write() {
@@ -169,18 +170,46 @@ func (r *room) patiently(write func() error) error {
 // at the first election, and be no part of any majority. The ballast is no help, since whoever fills the disk may take that too.
 type roomAhead struct {
 	vfs.File
-	room          *room
+	room *room
+
+	mu            sync.Mutex // never held during a write
 	written, held int64
+	closed        bool
+}
+
+// newLog takes the file that is to be the log from now on.
+func (r *room) newLog(file vfs.File) vfs.File {
+	log := &roomAhead{File: file, room: r}
+	r.log.Store(log)
+	return log
 }
 
 func (f *roomAhead) Write(p []byte) (int, error) {
 	n, err := f.File.Write(p)
+	f.mu.Lock()
 	f.written += int64(n)
-	want := min(maxRoomAhead, f.room.margin/4)
-	if err == nil && f.room.full.Load() && f.held < f.written+want/2 && f.File.Preallocate(f.written, want) == nil {
-		f.held = f.written + want
+	f.mu.Unlock()
+	if err == nil && f.room.full.Load() {
+		f.hold()
 	}
 	return n, err
+}
+
+// hold does its best. Any goroutine may call it.
+func (f *roomAhead) hold() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	want := min(maxRoomAhead, f.room.margin/4)
+	if !f.closed && f.held < f.written+want/2 && f.File.Preallocate(f.written, want) == nil {
+		f.held = f.written + want
+	}
+}
+
+func (f *roomAhead) Close() error {
+	f.mu.Lock()
+	f.closed = true
+	f.mu.Unlock()
+	return f.File.Close()
 }
 
 func isNoRoom(err error) bool {
@@ -217,6 +246,9 @@ func (r *room) dropBallast() {
 	defer r.mu.Unlock()
 	if r.ballast > 0 {
 		err := r.fs.Remove(r.ballastPath())
+		if log := r.log.Load(); log != nil { // at once, whichever write was waiting: the rest may be gone in a moment
+			log.hold()
+		}
 		slog.Warn("the disk has run out of room; giving up the ballast", "mib", r.ballast>>20, "err", err)
 		r.ballast = 0
 	}

@@ -247,23 +247,31 @@ func (f *takenFile) Write(p []byte) (int, error) {
 }
 
 func TestALogThatWasBegunOnAFullDiskTakesVotesOnceTheLastByteIsGone(t *testing.T) {
-	fs := takenFS{&smallFS{FS: vfs.NewMem(), size: 200 << 20}, new(atomic.Bool)}
-	o := options(fs)
-	o.Reserve = 256 << 20
-	e := open(t, o)
-	defer e.Close()
-	if !isFull(e) {
-		t.Fatal("not full")
+	for name, chance := range map[string]func(*Engine){
+		"it was written to while there was room": func(e *Engine) { put(e, 0) },
+		"the ballast was given up for a flush":   func(e *Engine) { e.room.dropBallast() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			fs := takenFS{&smallFS{FS: vfs.NewMem(), size: 200 << 20}, new(atomic.Bool)}
+			o := options(fs)
+			o.Reserve = 64 << 20
+			e := open(t, o)
+			defer e.Close()
+			e.Fullness() // it takes its ballast
+			if fs.shrink(20 << 20); !isFull(e) {
+				t.Fatal("not full")
+			}
+			e.check(e.db.Flush()) // it begins another log
+			chance(e)
+			fs.taken.Store(true)
+			defer fs.taken.Store(false)
+			finish(t, fs.smallFS, "voting", func() {
+				for i := range 200 {
+					e.put(scattered(i), make([]byte, 100))
+				}
+			})
+		})
 	}
-	e.check(e.db.Flush()) // it begins another log
-	put(e, 0)
-	fs.taken.Store(true)
-	defer fs.taken.Store(false)
-	finish(t, fs.smallFS, "voting", func() {
-		for i := range 200 {
-			e.put(scattered(i), make([]byte, 100))
-		}
-	})
 }
 
 // A heldFS holds up compactions until the channel is closed.
