@@ -16,18 +16,20 @@ import (
 // The catalog's keys. Each partition has a record of its own, so that a split or
 // a move costs the same however large its table is.
 const (
-	keyringKey          = "keys"
-	lostKey             = "lost"
-	forgottenKey        = "forgotten"
-	decisionsPrefix     = "decisions/"      // a batch's number
-	earlierWritesPrefix = "earlier-writes/" // a table's name
-	nodePrefix          = "node/"           // address
-	tablePrefix         = "table/"          // ID
-	partitionPrefix     = "partition/"      // table ID, first hash
-	backupJobPrefix     = "backup-job/"     // ID
-	tombstonePrefix     = "tombstone/"      // ID
-	routerPrefix        = "router/"         // address
-	historyPrefix       = "history/"        // the start of a minute
+	keyringKey           = "keys"
+	lostKey              = "lost"
+	forgottenKey         = "forgotten"
+	decisionsPrefix      = "decisions/"       // a batch's number
+	earlierWritesPrefix  = "earlier-writes/"  // a table's name
+	nodePrefix           = "node/"            // address
+	tablePrefix          = "table/"           // ID
+	partitionPrefix      = "partition/"       // table ID, first hash
+	backupJobPrefix      = "backup-job/"      // ID
+	backupProgressPrefix = "backup-progress/" // a job's ID, the first hash of the record's first segment
+	tombstonePrefix      = "tombstone/"       // ID
+	routerPrefix         = "router/"          // address
+	historyPrefix        = "history/"         // the start of a minute
+	earlierDatesPrefix   = "earlier-dates/"   // see shelfOf
 )
 
 func tableKey(id uint64) string { return tablePrefix + keyspace.Format(id) }
@@ -80,6 +82,9 @@ func (s *Controller) load(key string, value []byte) (err error) {
 		err, s.nodes.lost = lost.UnmarshalVT(value), lost.Stores
 	case key == forgottenKey:
 		return s.decisions.forgotten.UnmarshalVT(value)
+	case prefix+"/" == earlierDatesPrefix:
+		s.earlier.forgotten[rest] = new(wire.ForgottenDates)
+		return s.earlier.forgotten[rest].UnmarshalVT(value)
 	case prefix+"/" == decisionsPrefix:
 		batch := new(wire.DecisionBatch)
 		if err = batch.UnmarshalVT(value); err == nil {
@@ -112,6 +117,8 @@ func (s *Controller) load(key string, value []byte) (err error) {
 		if err = job.UnmarshalVT(value); err == nil {
 			s.Backups.jobs[job.Id] = job
 		}
+	case prefix+"/" == backupProgressPrefix:
+		return s.Backups.loadProgress(rest, value)
 	case prefix+"/" == routerPrefix:
 		s.processes.byAddress[rest] = &process{Process: &wire.Process{Address: rest}}
 	case prefix+"/" == historyPrefix:

@@ -120,6 +120,7 @@ func (m *Request) CloneVT() *Request {
 	r.Hash = m.Hash
 	r.Kind = m.Kind
 	r.SignedMs = m.SignedMs
+	r.Bar = m.Bar
 	r.Strong = m.Strong
 	r.Units = m.Units
 	r.Generation = m.Generation
@@ -173,6 +174,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Refusal = m.Refusal
 	r.RetryAfterMs = m.RetryAfterMs
 	r.DiskFull = m.DiskFull
+	r.Least = m.Least
 	r.Readers = m.Readers
 	r.GatherNs = m.GatherNs
 	r.Timing = m.Timing.CloneVT()
@@ -465,6 +467,9 @@ func (this *Request) EqualVT(that *Request) bool {
 	if this.SignedMs != that.SignedMs {
 		return false
 	}
+	if this.Bar != that.Bar {
+		return false
+	}
 	if this.UnreachableReplica != that.UnreachableReplica {
 		return false
 	}
@@ -526,6 +531,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		}
 	}
 	if this.DiskFull != that.DiskFull {
+		return false
+	}
+	if this.Least != that.Least {
 		return false
 	}
 	if this.Readers != that.Readers {
@@ -882,6 +890,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.Bar != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Bar))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.SignedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignedMs))
 		i--
@@ -1104,6 +1119,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.Least != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Least))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.DiskFull {
 		i--
@@ -1449,6 +1471,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.SignedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SignedMs))
 	}
+	if m.Bar != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Bar))
+	}
 	if m.UnreachableReplica != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreachableReplica))
 	}
@@ -1495,6 +1520,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.DiskFull {
 		n += 2
+	}
+	if m.Least != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Least))
 	}
 	if m.Readers != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Readers))
@@ -2526,6 +2554,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bar", wireType)
+			}
+			m.Bar = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Bar |= Refusal(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableReplica", wireType)
@@ -2809,6 +2856,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DiskFull = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Least", wireType)
+			}
+			m.Least = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Least |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Readers", wireType)
