@@ -78,3 +78,12 @@ A partition with two such nodes refuses writes, and serves reads.
 Debt in the lower levels stalls nothing by itself, and is still not a reason to refuse.
 
 **Tests.** `TestWritesAreRefusedBeforeCompactionsDebtStallsThem` and `TestTheStoreTakesWritesAgainOnceCompactionsHaveCaughtUp`, which hold compactions up. No real flood was run for long enough to reach the limit.
+
+## Attacked afterwards
+
+**Idle leaders used up the shard's bound.** A leader keeps applied entries in memory for the end of a replay, and let go of them only when it next applied one. If the partition fell idle after a rebuild, they stayed.
+Under the new bound a few dozen large ones would leave nothing for the shard's other partitions, and by reasoning a busy partition's rebuild could then not end. They are now released at the end of every turn, at no cost
+(`TestALeaderThatFallsIdleAfterARebuildKeepsNoEntriesInMemory`).
+
+**What held.** 2,300 seeded runs of shards with crashes, splits, merges and snapshots committed the batch after every turn, kept 300 bytes of entries, and read ahead for one partition at a time. None lost a write or diverged, and all caught up but those whose old disks must wait for an operator.
+Three real nodes with `--cache 32` on four cores took 1.5 GB of random items in a minute, and one was then refilled from nothing. None called itself full.

@@ -44,7 +44,7 @@ func (r *Replica) apply(now time.Duration, entries []*raftpb.Entry) {
 // memoryWanted returns the index after which entries must stay in memory.
 func (r *Replica) memoryWanted() uint64 {
 	if r.lead == nil {
-		return r.state.Applied
+		return r.state.GetApplied()
 	}
 	return r.lead.followers.memoryWanted()
 }

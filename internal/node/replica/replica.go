@@ -173,6 +173,7 @@ func (r *Replica) followUp(now time.Duration) {
 	} else {
 		r.election.review(now, r.recovery)
 	}
+	r.log.release(r.memoryWanted()) // a replay may have ended, and an idle replica has nothing more to apply
 	if r.election.leader != 0 {
 		r.endRecovery()
 	}

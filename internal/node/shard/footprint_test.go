@@ -102,6 +102,30 @@ func TestReadsForAFollowerThatHasGoneHoldNoMemory(t *testing.T) {
 	}
 }
 
+// A leader keeps applied entries in memory for the end of a replay. If it then fell idle with them, it would
+// keep its part of maxTails for good, and a few such would leave none for the next replay.
+func TestALeaderThatFallsIdleAfterARebuildKeepsNoEntriesInMemory(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	a, c := st.actors["a"], st.actors["c"]
+	a.shard.cfg.LogLimits, a.slow = shortLogs, true
+	st.sever("c", "a", "b")
+	st.write(150)
+	st.heal("c", "a", "b")
+	if !st.runUntil(time.Second, func() bool { return len(a.sending) > 0 }) {
+		t.Fatal("no snapshot was sent")
+	}
+	c.stuck = true
+	a.finishSnapshots()
+	st.write(20)
+	if a.inMemory().tails == 0 {
+		t.Fatal("nothing is kept for the replay")
+	}
+	c.unstick()
+	if st.run(10 * time.Second); a.inMemory() != (footprint{}) || a.shard.footprint != (footprint{}) {
+		t.Errorf("a holds %+v, and counts %+v", a.inMemory(), a.shard.footprint)
+	}
+}
+
 // A meteredEngine notes the largest batch.
 type meteredEngine struct {
 	store.Engine
