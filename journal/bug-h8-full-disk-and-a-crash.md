@@ -61,3 +61,12 @@ The entries that the dead leader committed last, typically one write or one batc
 
 The two survivors can't tell whether the dead node logged such an entry. If it did, the write may have been acknowledged. If it didn't, it could be elected later and overwrite it.
 So either answer can be wrong, unless the entry is first committed with one known copy. We prefer the wait.
+
+A read that costs about a second's worth of the table's read budget, or of the ceiling, is refused too, as if that limit were reached: 380 KB under a budget of 100, or any item under a budget of 1
+(`TestALargeItemIsReadThoughNoFollowerHasRoom`, expected to fail). Such a read is served ahead of the limit only once the log has a pledge to make up for it, and this leader can commit none.
+Without the pledge a successor could spend the same tokens. A larger budget avoids it, but only if it was set before.
+
+## Attacked afterwards
+
+That refusal was the only new fault found. 1,900 seeded runs of shards under full disks, cuts, pauses, restarts, old disks, splits, merges and moves checked every strong read and scan against the writes acknowledged before it.
+Leaders that had committed nothing served about 16,000 of them, and none was stale. Bars, backups and sweeps were only read for this: each needs the log, and so waits or fails.

@@ -139,3 +139,22 @@ func TestTheLastItemWrittenIsReadThoughNoFollowerHasRoom(t *testing.T) {
 	st.loseLeaderAfter(func() { st.do(st.increment(2)) })
 	st.wantCount(2, 1)
 }
+
+// An item that costs a second's worth of its budget or ceiling is served ahead of them, once the log has a pledge to make up for that.
+func TestALargeItemIsReadThoughNoFollowerHasRoom(t *testing.T) {
+	if knownbug.Fails(t, "H8") {
+		return
+	}
+	st := newStage(t, "a", "b", "c")
+	settings := st.holder("a", 1).replica.State().Settings.CloneVT()
+	settings.Version, settings.ReadBudget = settings.Version+1, 100
+	st.admin(1, &wire.AdminOp{Kind: &wire.AdminOp_Configure{Configure: settings}})
+	large := get(7)
+	large.Units, large.TimeoutMs = 95, 900
+	st.do(st.putOf(large.Hash, largeKiB))
+	st.do(large)
+	st.fallBehindForGood()
+	st.loseLeaderAfter(func() {})
+	st.wantCount(1, 1)
+	st.do(large)
+}
