@@ -9,9 +9,10 @@ If a line is legible and none is ours, the folder is refused. If nothing is legi
 
 That left two cases, which were mended later. A claim that 0.2 wrote has one line, so a flip in it was still refused: one that differs from ours in a single byte is now taken for ours.
 And another cluster's folder was taken if its claim was wholly destroyed: a node's store now has the cluster's ID in its label too, under Pebble's checksums.
+A control process claims each of its members' folders too, and those claims count if its own is illegible or missing.
 
-**Cost.** A control folder whose claim is destroyed or missing, or a node's that this release has never opened, is still taken by whichever cluster is started on it.
+**Cost.** A folder whose claim is destroyed before this release has run on it, or a control folder in which every claim is, is still taken by whichever cluster is started on it: nothing is left that says whose it is.
 A node that refuses a store by its label has by then written its own claim, so delete `HEATSINK` before you start the right one. Do the same if a claim of 0.2's is damaged in several bytes and still legible.
 
 **Tests.** `TestAFlippedBitInTheOptionsFileDoesNotStopEveryStart`, and `TestADamagedClaimIsMended`, which flips a bit of each byte and cuts the file at each length.
-For the later two, `TestAFlippedBitInAClaimOfRelease02IsMended` and `TestAnotherClustersStoreIsRefusedWhateverBecameOfItsClaim`.
+For the later ones, `TestAFlippedBitInAClaimOfRelease02IsMended`, `TestAnotherClustersStoreIsRefusedWhateverBecameOfItsClaim` and `TestAnotherClustersCatalogIsRefusedThoughItsClaimIsDestroyed`.

@@ -69,7 +69,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("--listen: %w", err)
 	}
 	defer listener.Close()
-	if err := keys.Claim(cfg.Dir); err != nil {
+	if err := catalog.Claim(keys, cfg.Dir); err != nil {
 		return err
 	}
 	if err := cfg.Mark.Prepare(cfg.Dir); err != nil {

@@ -124,3 +124,28 @@ func TestTheOnlyCopyIsNotReplacedByAnEmptyCatalog(t *testing.T) {
 	r.must(m.Start())
 	r.wantAllTables()
 }
+
+func TestAnotherClustersCatalogIsRefusedThoughItsClaimIsDestroyed(t *testing.T) {
+	t.Parallel()
+	r, other := start(t, cluster.Config{Controls: 1}), start(t, cluster.Config{Controls: 1})
+	r.create()
+	m := r.controls[0]
+	r.await("its member's folder is claimed", func() bool {
+		claims, err := filepath.Glob(filepath.Join(m.Dir, "etcd-*", "HEATSINK"))
+		return err == nil && len(claims) > 0
+	})
+	m.Kill()
+	r.must(os.WriteFile(filepath.Join(m.Dir, "HEATSINK"), make([]byte, 100), 0o600))
+	r.must(m.Start("--secrets", other.Secrets()))
+	r.await("it exits", func() bool {
+		if _, err := m.Get(r.ctx, "/readyz"); err == nil {
+			t.Fatal("another cluster serves the catalog")
+		}
+		return !m.Running()
+	})
+	if tail := m.LogTail(5); !strings.Contains(tail, "but this process needs") {
+		t.Fatalf("it said:\n%s", tail)
+	}
+	r.must(m.Start())
+	r.wantAllTables()
+}

@@ -19,6 +19,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
+
+	"heatsink/internal/sys/secrets"
 )
 
 // Each etcd member that a process has run has a folder of its own. One that is set aside gets another prefix, which says why.
@@ -55,6 +57,9 @@ func logDirs(root string) (dirs []string) {
 	}
 	return dirs
 }
+
+// Claim makes sure that a process's folder is this cluster's. Nothing in etcd's own files says so, and therefore each member's folder is claimed too.
+func Claim(keys *secrets.Secrets, root string) error { return keys.Claim(root, logDirs(root)...) }
 
 // bestLog returns the most advanced of the logs that can be read, and discards those that it outranks.
 // It also names one that can't be read, if there is any.

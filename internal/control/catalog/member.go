@@ -281,6 +281,9 @@ func (m *Member) run(e *etcd) {
 	}
 	m.id.Store(uint64(e.Server.MemberID()))
 	m.etcd.Store(e)
+	if err := m.cfg.Secrets.Claim(e.dir); err != nil {
+		slog.Warn("catalog: a member's folder could not be marked as this cluster's", "err", err)
+	}
 }
 
 // enter waits until it is safe to run etcd, and returns once this member votes.

@@ -27,7 +27,8 @@ func (s *Secrets) claim(format int) string {
 
 // Claim makes sure that a data folder belongs to this cluster and this role. It refuses
 // anyone else's, and creates and marks a folder that has no mark, or none that can be read.
-func (s *Secrets) Claim(dir string) error {
+// Witnesses are folders inside it that have been claimed too. Their marks count only if its own is gone.
+func (s *Secrets) Claim(dir string, witnesses ...string) error {
 	path := filepath.Join(dir, claimFile)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, syscall.EIO) { // it may pass, and if it lasts it mustn't stop every start
@@ -42,6 +43,9 @@ func (s *Secrets) Claim(dir string) error {
 		return nil
 	}
 	found := claimLine.FindAllString(string(text), -1)
+	if len(found) == 0 {
+		found = claimsIn(witnesses)
+	}
 	old := s.claim(oldestFormat)
 	isOurs := slices.Contains(found, ours) || slices.Contains(found, old) || differsInOneByte(text, old+"\n")
 	if len(found) > 0 && !isOurs {
@@ -51,6 +55,14 @@ func (s *Secrets) Claim(dir string) error {
 		return err
 	}
 	return WriteFile(path, []byte(whole))
+}
+
+func claimsIn(dirs []string) (found []string) {
+	for _, dir := range dirs {
+		text, _ := os.ReadFile(filepath.Join(dir, claimFile)) // one that can't be read says nothing
+		found = append(found, claimLine.FindAllString(string(text), -1)...)
+	}
+	return found
 }
 
 // differsInOneByte recognises a damaged claim of release 0.2, which has one line. Clusters' IDs are random, and never so alike.
