@@ -21,12 +21,12 @@ The other two can carry the load only while they are paced. The pace eases whene
 - Routers that complained of it look again only after the network's allowance, and control remembers a complaint for 5 s more.
 - It can lead nothing until it has caught up, and that was slowed to 2 KiB for each span of lateness.
 
-**Fix.** Control also gives leaders to a node that is less late at all, if it leads under half as much. It remembers a complaint for 3 s. A follower catches up four times as fast on a late network.
+**Fix.** Control also gives leaders to a node that is less late at all, if it leads under half as many partitions, and half as much load. It remembers a complaint for 3 s. A follower catches up four times as fast on a late network.
 
-From the 20th second on, 8 seeds of 12 had lost over 1%. Now none of those does, nor any of 36 new ones. In the first 10 s after the link is back, 3% to 24% are still refused or late.
+From the 20th second on, 8 seeds of 12 had lost over 1%. Now none of those does, nor any of 36 new ones. In the first 10 s after the link is back, 6% to 42% are still refused or late.
 
 **What lost.** The changes to control alone left 5 seeds of 12 failing. Easing the pace four times more slowly after a lost packet did nothing, and the smaller window of [F15](bug-f15-onset-of-a-plateau.md) little.
-Having routers look again sooner proved needless.
+Going by load alone moved a leader just as traffic began, in `TestTheOnsetOfAPlateauLeavesNoWriteInDoubt`. Having routers look again sooner proved needless.
 
 **Cost** (reasoned). Catching up takes up to four times as much of a full link: 64 KiB a second for a shard at the slowest pace. A node that leads little is given leaders during an overload of all, at a handover each.
 

@@ -78,8 +78,9 @@ func (g *congestion) late() bool { return g.pace > congestedDelay }
 
 // sharesLatenessOf reports whether the node may be late only because the other is. Each measures its lateness on its links to the rest,
 // so one that leads far less, as after it was slow, seems nearly as late as those that are overloaded with its share.
+// Load alone is no evidence of that: as traffic begins or surges, nodes report theirs at different times.
 func (n *node) sharesLatenessOf(from *node) bool {
-	return n.led.heat < from.led.heat/idleRatio && n.congestion.pace < from.congestion.pace
+	return n.led.bulk < from.led.bulk/idleRatio && n.led.heat < from.led.heat/idleRatio && n.congestion.pace < from.congestion.pace
 }
 
 // relief is how much sooner requests would be served here, if the node has said that it has room since the other was known to be congested.
