@@ -21,9 +21,8 @@ type knownFailure struct {
 // knownSeeds are those that fail for a bug in the README's known issues. Nearly any change to the store
 // reshuffles what a seed does, and a mark that no longer holds fails the run.
 var knownSeeds = map[uint64]knownFailure{
-	700354:     {"F9", StaysUp},
-	704292:     {"F9", history.NotRefused},
-	9000700047: {"H14", MajorityHasTokens},
+	700354: {"F9", StaysUp},
+	704292: {"F9", history.NotRefused},
 }
 
 // markable are the promises of prompt service. No mark covers lost data or a wrong answer.
@@ -79,11 +78,9 @@ func TestASeedsMarkCoversOneBrokenPromiseOfService(t *testing.T) {
 	}
 }
 
-// No mark of a seed covers the bound on work, since a run that passes it ends there, before its other checks.
+// In this seed, nodes were cut off while they owed for work that had stalled, and asked for tokens for as long as that lasted.
 func TestALongOutageStaysWithinTheBoundOnWork(t *testing.T) {
-	if knownbug.Fails(t, "H21") {
-		return
-	}
+	t.Parallel()
 	if err := Run(firstOutageSeed+701007, nil).Err(); err != nil {
 		t.Error(err)
 	}
