@@ -30,6 +30,7 @@ type Ceiling struct {
 
 	rate, tokens, owed float64
 	born, at           time.Duration
+	demand             demand
 }
 
 // NewCeiling returns an empty ceiling of so many units a second.
@@ -62,11 +63,6 @@ func (c *Ceiling) grown() float64 { return c.depth() * (1 - Unsaved(c.at-c.born)
 func (c *Ceiling) Level(now time.Duration) float64 {
 	c.fill(now)
 	return max(0, min(1, 1+(c.tokens-c.Backlog.ordinary-c.grown())/c.depth()))
-}
-
-// Saved is how much of its rate the ceiling has in store.
-func (c *Ceiling) Saved(now time.Duration) time.Duration {
-	return time.Duration(c.Level(now) * float64(ceilingDepth))
 }
 
 func (c *Ceiling) downPayment(claim Claim) float64 { return min(claim.Units, c.depth()/2) }

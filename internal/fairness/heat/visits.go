@@ -39,6 +39,7 @@ type visits struct {
 	visited, seen   time.Duration // its latest visit, and its latest request
 	calm            bool          // at that visit
 	run             int           // requests in that visit
+	runBefore       int           // and in the one before
 	retries         int           // that it is expected to make, through no fault of its own
 
 	// The baseline is the past's visits a second. Nothing is learned at a limit,
@@ -60,7 +61,8 @@ func (v *visits) add(now time.Duration, o Offer) {
 	n := o.Shed
 	now = max(now-o.Waited, v.seen) // one that has been overtaken joins the latest visit
 	if now-v.seen >= burstGap {
-		if v.run = 0; v.retries > 0 {
+		v.run, v.runBefore = 0, v.run
+		if v.retries > 0 {
 			v.retries--
 		} else {
 			n++

@@ -6,8 +6,6 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
-
-	"heatsink/internal/lab/knownbug"
 )
 
 // Promise 9. The load is within the limits and is served whole, until an overload of 6 s. It goes on unchanged after that.
@@ -78,9 +76,6 @@ func TestAnOverloadThatComesInTicksIsRefusedAtOnce(t *testing.T) {
 
 // The same, with ticks further apart. The queue is found to stand late, or is taken to have recovered from each.
 func TestAnOverloadThatComesInSlowTicksIsRefusedAtOnce(t *testing.T) {
-	if knownbug.Fails(t, "F2") {
-		return
-	}
 	t.Parallel()
 	for _, tick := range []time.Duration{750 * ms, 900 * ms, 2 * time.Second} {
 		if slow, asked := slowAnswersToTicks(tick); slow*100 > asked {
@@ -113,9 +108,6 @@ func slowAnswers(r *Record, from time.Duration) (slow, asked int) {
 
 // Promise 9. A small table stays at three times its budget. Too few requests wait on any one node for their queue to count as standing.
 func TestASmallTableThatStaysOverItsBudgetIsRefusedAtOnce(t *testing.T) {
-	if knownbug.Fails(t, "F2") {
-		return
-	}
 	t.Parallel()
 	const from, end = 10 * time.Second, 30 * time.Second
 	r := playScripted(scriptedTable(10, 4, end), scriptedWrites(rand.New(rand.NewPCG(1, 1)), 0, end, 30, 0, 1, Cold))

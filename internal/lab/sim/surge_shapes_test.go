@@ -152,9 +152,6 @@ func TestOneTablesWaitForTokensShutsNoWindowOnAQuietOne(t *testing.T) {
 
 // Promise 6. Keys that are hot in ticks ask for three times the budget. Bystanders who ask for more than a unit or two are refused with them.
 func TestKeysThatAreHotInTicksRefuseNoSteadyKeyOrLargeItem(t *testing.T) {
-	if knownbug.Fails(t, "F3") {
-		return
-	}
 	t.Parallel()
 	const surgeAt, from, end = 6 * time.Second, 10 * time.Second, 22 * time.Second
 	random := rand.New(rand.NewPCG(1, 1))

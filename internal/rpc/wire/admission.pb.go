@@ -363,10 +363,12 @@ type AdmissionMessage struct {
 	InDebt  bool    `protobuf:"varint,10,opt,name=in_debt,json=inDebt,proto3" json:"in_debt,omitempty"` // ASK, SPILL: it owes, or has leave to
 	Owed    float64 `protobuf:"fixed64,16,opt,name=owed,proto3" json:"owed,omitempty"`                  // ASK, SPILL
 	// ASK: the usual keeper of the pool doesn't answer, so keep one in its place. LOAN: it comes from such a pool.
-	StandIn bool  `protobuf:"varint,17,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`
-	Partial bool  `protobuf:"varint,18,opt,name=partial,proto3" json:"partial,omitempty"`                // LOAN, CALL: some of the budget isn't being minted, or is out of the pool's reach
-	DelayNs int64 `protobuf:"varint,19,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"` // CALL: how much longer than usual the answer may take, which its tokens must outlast
-	Fresh   bool  `protobuf:"varint,30,opt,name=fresh,proto3" json:"fresh,omitempty"`                    // CALL: lend the newest tokens, if there are plenty
+	StandIn     bool  `protobuf:"varint,17,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`
+	Partial     bool  `protobuf:"varint,18,opt,name=partial,proto3" json:"partial,omitempty"`                            // LOAN, CALL: some of the budget isn't being minted, or is out of the pool's reach
+	DelayNs     int64 `protobuf:"varint,19,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"`             // CALL: how much longer than usual the answer may take, which its tokens must outlast
+	Fresh       bool  `protobuf:"varint,30,opt,name=fresh,proto3" json:"fresh,omitempty"`                                // CALL: lend the newest tokens, if there are plenty
+	ExcessNs    int64 `protobuf:"varint,40,opt,name=excess_ns,json=excessNs,proto3" json:"excess_ns,omitempty"`          // LOAN, CALL: for how long the table's demand will be over its budget, if nothing more is asked
+	ExcessLasts bool  `protobuf:"varint,41,opt,name=excess_lasts,json=excessLasts,proto3" json:"excess_lasts,omitempty"` // LOAN, CALL: it has been for longer than a request may wait
 	// LOAN, SPILL: tokens[i] expire life_ns, and i slots, after the stamp.
 	Tokens []float64 `protobuf:"fixed64,11,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
 	LifeNs int64     `protobuf:"varint,12,opt,name=life_ns,json=lifeNs,proto3" json:"life_ns,omitempty"`
@@ -374,6 +376,7 @@ type AdmissionMessage struct {
 	Slice         float64     `protobuf:"fixed64,13,opt,name=slice,proto3" json:"slice,omitempty"`       // tokens minted a second
 	Stock         float64     `protobuf:"fixed64,14,opt,name=stock,proto3" json:"stock,omitempty"`       // tokens held, less those owed or waited for
 	Spare         float64     `protobuf:"fixed64,15,opt,name=spare,proto3" json:"spare,omitempty"`       // tokens that it would have lent
+	Demand        float32     `protobuf:"fixed32,42,opt,name=demand,proto3" json:"demand,omitempty"`     // units asked of it since its last SPILL
 	Baselines     []*Baseline `protobuf:"bytes,31,rep,name=baselines,proto3" json:"baselines,omitempty"` // BASELINES
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -514,6 +517,20 @@ func (x *AdmissionMessage) GetFresh() bool {
 	return false
 }
 
+func (x *AdmissionMessage) GetExcessNs() int64 {
+	if x != nil {
+		return x.ExcessNs
+	}
+	return 0
+}
+
+func (x *AdmissionMessage) GetExcessLasts() bool {
+	if x != nil {
+		return x.ExcessLasts
+	}
+	return false
+}
+
 func (x *AdmissionMessage) GetTokens() []float64 {
 	if x != nil {
 		return x.Tokens
@@ -549,6 +566,13 @@ func (x *AdmissionMessage) GetSpare() float64 {
 	return 0
 }
 
+func (x *AdmissionMessage) GetDemand() float32 {
+	if x != nil {
+		return x.Demand
+	}
+	return 0
+}
+
 func (x *AdmissionMessage) GetBaselines() []*Baseline {
 	if x != nil {
 		return x.Baselines
@@ -574,7 +598,7 @@ const file_admission_proto_rawDesc = "" +
 	"\bBaseline\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x16\n" +
 	"\x06visits\x18\x02 \x01(\x02R\x06visits\x12\x18\n" +
-	"\aseconds\x18\x03 \x01(\x02R\aseconds\"\x82\x05\n" +
+	"\aseconds\x18\x03 \x01(\x02R\aseconds\"\xda\x05\n" +
 	"\x10AdmissionMessage\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".heatsink.v1.AdmissionMessage.KindR\x04kind\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\bR\x05write\x12\x12\n" +
@@ -591,12 +615,15 @@ const file_admission_proto_rawDesc = "" +
 	"\bstand_in\x18\x11 \x01(\bR\astandIn\x12\x18\n" +
 	"\apartial\x18\x12 \x01(\bR\apartial\x12\x19\n" +
 	"\bdelay_ns\x18\x13 \x01(\x03R\adelayNs\x12\x14\n" +
-	"\x05fresh\x18\x1e \x01(\bR\x05fresh\x12\x16\n" +
+	"\x05fresh\x18\x1e \x01(\bR\x05fresh\x12\x1b\n" +
+	"\texcess_ns\x18( \x01(\x03R\bexcessNs\x12!\n" +
+	"\fexcess_lasts\x18) \x01(\bR\vexcessLasts\x12\x16\n" +
 	"\x06tokens\x18\v \x03(\x01R\x06tokens\x12\x17\n" +
 	"\alife_ns\x18\f \x01(\x03R\x06lifeNs\x12\x14\n" +
 	"\x05slice\x18\r \x01(\x01R\x05slice\x12\x14\n" +
 	"\x05stock\x18\x0e \x01(\x01R\x05stock\x12\x14\n" +
-	"\x05spare\x18\x0f \x01(\x01R\x05spare\x123\n" +
+	"\x05spare\x18\x0f \x01(\x01R\x05spare\x12\x16\n" +
+	"\x06demand\x18* \x01(\x02R\x06demand\x123\n" +
 	"\tbaselines\x18\x1f \x03(\v2\x15.heatsink.v1.BaselineR\tbaselines\"J\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03ASK\x10\x00\x12\b\n" +

@@ -83,10 +83,13 @@ func (m *AdmissionMessage) CloneVT() *AdmissionMessage {
 	r.Partial = m.Partial
 	r.DelayNs = m.DelayNs
 	r.Fresh = m.Fresh
+	r.ExcessNs = m.ExcessNs
+	r.ExcessLasts = m.ExcessLasts
 	r.LifeNs = m.LifeNs
 	r.Slice = m.Slice
 	r.Stock = m.Stock
 	r.Spare = m.Spare
+	r.Demand = m.Demand
 	if rhs := m.Tokens; rhs != nil {
 		tmpContainer := make([]float64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -261,6 +264,15 @@ func (this *AdmissionMessage) EqualVT(that *AdmissionMessage) bool {
 			}
 		}
 	}
+	if this.ExcessNs != that.ExcessNs {
+		return false
+	}
+	if this.ExcessLasts != that.ExcessLasts {
+		return false
+	}
+	if this.Demand != that.Demand {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -425,6 +437,33 @@ func (m *AdmissionMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Demand != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Demand))))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd5
+	}
+	if m.ExcessLasts {
+		i--
+		if m.ExcessLasts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.ExcessNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExcessNs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Baselines) > 0 {
 		for iNdEx := len(m.Baselines) - 1; iNdEx >= 0; iNdEx-- {
@@ -718,6 +757,15 @@ func (m *AdmissionMessage) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ExcessNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExcessNs))
+	}
+	if m.ExcessLasts {
+		n += 3
+	}
+	if m.Demand != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1351,6 +1399,56 @@ func (m *AdmissionMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcessNs", wireType)
+			}
+			m.ExcessNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExcessNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcessLasts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExcessLasts = bool(v != 0)
+		case 42:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Demand", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Demand = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
