@@ -453,7 +453,7 @@ func TestASuccessorKnowsASteadyKeyThoughItsLeaderGaveNoNotice(t *testing.T) {
 			for _, hash := range hashes {
 				tk, d := n.offer(write(hash, 1))
 				n.Finish(n.now, tk, 1)
-				refused = refused || hash == 7 && (tk.Hot || d.Verdict == admission.Refused)
+				refused = refused || hash == 7 && (tk.Hot || n.Hot(n.now, 7) || d.Verdict == admission.Refused)
 			}
 			n.pass(10 * time.Millisecond)
 			for tk := range n.resolved {

@@ -83,9 +83,6 @@ func TestAJitteryDelayThatFillsNothingRefusesLittle(t *testing.T) {
 
 // Promises 6 and 9. No key is hot and nothing is near full. Keys begin, at 2 to 12 writes a second, while the network is up to 30 ms late.
 func TestSteadyKeysThatBeginOnALateNetworkAreServed(t *testing.T) {
-	if knownbug.Fails(t, "F6") {
-		return
-	}
 	t.Parallel()
 	const joinAt, end = 4 * time.Second, 30 * time.Second
 	random := rand.New(rand.NewPCG(1, 1))

@@ -373,10 +373,14 @@ type AdmissionMessage struct {
 	Tokens []float64 `protobuf:"fixed64,11,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
 	LifeNs int64     `protobuf:"varint,12,opt,name=life_ns,json=lifeNs,proto3" json:"life_ns,omitempty"`
 	// SPILL: the lender's position when it was called.
-	Slice         float64     `protobuf:"fixed64,13,opt,name=slice,proto3" json:"slice,omitempty"`       // tokens minted a second
-	Stock         float64     `protobuf:"fixed64,14,opt,name=stock,proto3" json:"stock,omitempty"`       // tokens held, less those owed or waited for
-	Spare         float64     `protobuf:"fixed64,15,opt,name=spare,proto3" json:"spare,omitempty"`       // tokens that it would have lent
-	Demand        float32     `protobuf:"fixed32,42,opt,name=demand,proto3" json:"demand,omitempty"`     // units asked of it since its last SPILL
+	Slice  float64 `protobuf:"fixed64,13,opt,name=slice,proto3" json:"slice,omitempty"`   // tokens minted a second
+	Stock  float64 `protobuf:"fixed64,14,opt,name=stock,proto3" json:"stock,omitempty"`   // tokens held, less those owed or waited for
+	Spare  float64 `protobuf:"fixed64,15,opt,name=spare,proto3" json:"spare,omitempty"`   // tokens that it would have lent
+	Demand float32 `protobuf:"fixed32,42,opt,name=demand,proto3" json:"demand,omitempty"` // units asked of it since its last SPILL
+	// SPILL: its hot keys are mild if they have lately asked for fewer units, judging by so many refused ones.
+	// LOAN, CALL: mild is that of the lender which refuses most.
+	Mild          float32     `protobuf:"fixed32,43,opt,name=mild,proto3" json:"mild,omitempty"`
+	RefusedKeys   uint32      `protobuf:"varint,44,opt,name=refused_keys,json=refusedKeys,proto3" json:"refused_keys,omitempty"`
 	Baselines     []*Baseline `protobuf:"bytes,31,rep,name=baselines,proto3" json:"baselines,omitempty"` // BASELINES
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -573,6 +577,20 @@ func (x *AdmissionMessage) GetDemand() float32 {
 	return 0
 }
 
+func (x *AdmissionMessage) GetMild() float32 {
+	if x != nil {
+		return x.Mild
+	}
+	return 0
+}
+
+func (x *AdmissionMessage) GetRefusedKeys() uint32 {
+	if x != nil {
+		return x.RefusedKeys
+	}
+	return 0
+}
+
 func (x *AdmissionMessage) GetBaselines() []*Baseline {
 	if x != nil {
 		return x.Baselines
@@ -598,7 +616,7 @@ const file_admission_proto_rawDesc = "" +
 	"\bBaseline\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x16\n" +
 	"\x06visits\x18\x02 \x01(\x02R\x06visits\x12\x18\n" +
-	"\aseconds\x18\x03 \x01(\x02R\aseconds\"\xda\x05\n" +
+	"\aseconds\x18\x03 \x01(\x02R\aseconds\"\x91\x06\n" +
 	"\x10AdmissionMessage\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".heatsink.v1.AdmissionMessage.KindR\x04kind\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\bR\x05write\x12\x12\n" +
@@ -623,7 +641,9 @@ const file_admission_proto_rawDesc = "" +
 	"\x05slice\x18\r \x01(\x01R\x05slice\x12\x14\n" +
 	"\x05stock\x18\x0e \x01(\x01R\x05stock\x12\x14\n" +
 	"\x05spare\x18\x0f \x01(\x01R\x05spare\x12\x16\n" +
-	"\x06demand\x18* \x01(\x02R\x06demand\x123\n" +
+	"\x06demand\x18* \x01(\x02R\x06demand\x12\x12\n" +
+	"\x04mild\x18+ \x01(\x02R\x04mild\x12!\n" +
+	"\frefused_keys\x18, \x01(\rR\vrefusedKeys\x123\n" +
 	"\tbaselines\x18\x1f \x03(\v2\x15.heatsink.v1.BaselineR\tbaselines\"J\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03ASK\x10\x00\x12\b\n" +

@@ -90,6 +90,8 @@ func (m *AdmissionMessage) CloneVT() *AdmissionMessage {
 	r.Stock = m.Stock
 	r.Spare = m.Spare
 	r.Demand = m.Demand
+	r.Mild = m.Mild
+	r.RefusedKeys = m.RefusedKeys
 	if rhs := m.Tokens; rhs != nil {
 		tmpContainer := make([]float64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -273,6 +275,12 @@ func (this *AdmissionMessage) EqualVT(that *AdmissionMessage) bool {
 	if this.Demand != that.Demand {
 		return false
 	}
+	if this.Mild != that.Mild {
+		return false
+	}
+	if this.RefusedKeys != that.RefusedKeys {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -437,6 +445,21 @@ func (m *AdmissionMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RefusedKeys != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefusedKeys))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.Mild != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Mild))))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xdd
 	}
 	if m.Demand != 0 {
 		i -= 4
@@ -766,6 +789,12 @@ func (m *AdmissionMessage) SizeVT() (n int) {
 	}
 	if m.Demand != 0 {
 		n += 6
+	}
+	if m.Mild != 0 {
+		n += 6
+	}
+	if m.RefusedKeys != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefusedKeys))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1449,6 +1478,36 @@ func (m *AdmissionMessage) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.Demand = float32(math.Float32frombits(v))
+		case 43:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mild", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Mild = float32(math.Float32frombits(v))
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedKeys", wireType)
+			}
+			m.RefusedKeys = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefusedKeys |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,67 @@
+package heat
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+const (
+	// A count is clearly less than another below this part of it.
+	clearlyLess = 0.8
+	// A node with no more than fewHot hot keys may have none of its table's surge, and so nothing to compare them with.
+	fewHot = 16
+)
+
+// Mildness says which hot keys are served whole, ahead of the others. The zero Mildness names none.
+//
+// A key that turns steady during a surge can learn no baseline, and all that sets it apart is that it asks for less.
+// That must be clearly less than three in four of the keys that want more than an equal share. Under Zipf's law
+// it comes to about such a share, so the hottest keys lose little. Whatever the law, they keep half of what a node serves hot keys.
+type Mildness struct {
+	Asked   float64 // a key is mild if it has lately asked for fewer units
+	Refused int     // keys that it was judged by
+}
+
+// wants is what the key would have asked for within memory, had its leader been watching all that time.
+// Or a new leader's hot keys would all seem mild, and the keys that it has long led would not.
+func (k *Key) wants() float64 {
+	return k.asked / -math.Expm1(-float64(max(k.watched, recent))/float64(memory))
+}
+
+func mildnessAmong(hot []*Key) Mildness {
+	slices.SortStableFunc(hot, func(a, b *Key) int { return cmp.Compare(a.wants(), b.wants()) })
+	var m Mildness
+	var shares, served float64
+	for _, k := range hot {
+		served += k.attained()
+		if k.attained() < clearlyLess*k.asked {
+			m.Refused++
+			shares += k.attained()
+		}
+	}
+	first := slices.IndexFunc(hot, func(k *Key) bool { return k.asked*float64(m.Refused) > shares })
+	if first < 0 {
+		return Mildness{}
+	}
+	m.Asked = clearlyLess * hot[first+(len(hot)-first)/4].wants()
+	room := served / 2
+	for _, k := range hot {
+		room -= k.asked
+		if room < 0 {
+			m.Asked = min(m.Asked, k.wants())
+			break
+		}
+	}
+	return m
+}
+
+// Mildness is as of the last Age.
+func (t *Tracker) Mildness() Mildness { return t.mild }
+
+// Compare takes the mildness of the node that refuses most keys of a budget which this one shares. It holds until the next Age.
+func (t *Tracker) Compare(asked float64) {
+	if t.hot <= fewHot {
+		t.mild.Asked = max(t.mild.Asked, asked)
+	}
+}
