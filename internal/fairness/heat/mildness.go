@@ -11,6 +11,8 @@ const (
 	clearlyLess = 0.8
 	// A node with no more than fewHot hot keys may have none of its table's surge, and so nothing to compare them with.
 	fewHot = 16
+	// Mild keys' watermarks lie between these parts of HotWatermark.
+	leastMild, mostMild = 0.4, 0.75
 )
 
 // Mildness says which hot keys are served whole, ahead of the others. The zero Mildness names none.
@@ -21,6 +23,15 @@ const (
 type Mildness struct {
 	Asked   float64 // a key is mild if it has lately asked for fewer units
 	Refused int     // keys that it was judged by
+}
+
+// watermark returns the highest that a key can be given, if it is mild. The less it asks, the lower that is,
+// since some keys of the surge pass for mild by chance. All are above most of the players who come back quickly.
+func (m Mildness) watermark(k *Key) (mark float64, mild bool) {
+	if k == nil || k.Outpaces() || k.wants() >= m.Asked {
+		return 0, false
+	}
+	return HotWatermark * (leastMild + (mostMild-leastMild)*k.wants()/m.Asked), true
 }
 
 // wants is what the key would have asked for within memory, had its leader been watching all that time.

@@ -11,6 +11,7 @@ const (
 	firstOverloadSeed = 3_000_000_000
 	firstColdSeed     = 4_000_000_000
 	firstBacklogSeed  = 5_000_000_000
+	firstShapeSeed    = 12_000_000_000
 )
 
 // scenarioOf draws the seed's scenario, if it is of a family that has them.
@@ -25,6 +26,8 @@ func scenarioOf(seed uint64) (s Scenario, ok bool) {
 		s = draw.coldDisk(seed - firstColdSeed)
 	case among(seed, firstBacklogSeed):
 		s = draw.backlog(seed - firstBacklogSeed)
+	case among(seed, firstShapeSeed):
+		s = draw.shape(seed - firstShapeSeed)
 	default:
 		return s, false
 	}
@@ -58,6 +61,31 @@ func (s Scenario) shrunk() Scenario {
 		if t.Packing > 0 {
 			t.Packing = max(t.Packing, 1/float64(s.Partitions))
 		}
+	}
+	return s
+}
+
+// shape takes in turn the surges that the tournament's smooth, fast hot keys don't show: hundreds of slow keys, keys that come in
+// a game loop's ticks, and players who join late. Each asks for two or three times a budget, or a ceiling that may not split. Nothing fails.
+func (w *world) shape(n uint64) Scenario {
+	const calm, checked = 6 * time.Second, 9 * time.Second
+	s := Scenario{
+		Cluster:    Cluster{Nodes: pick(w, 3, 6), Routers: pick(w, 1, 4), Ceiling: 500},
+		ReadBudget: 1, WriteBudget: 500, Partitions: pick(w, 2, 6), Reshape: true,
+		Traffic: Traffic{Duration: calm + checked, Writes: 1, Cold: 60, SteadyKeys: 3, SurgeAt: calm, Hot: pick(w, 1000.0, 1500)},
+	}
+	if w.oneIn(2) {
+		s.WriteBudget, s.Partitions, s.Reshape = 3000, 1, false
+	}
+	switch t := &s.Traffic; n % 3 {
+	case 0:
+		t.HotKeys, t.Ramp = pick(w, 200, 300, 400), w.between(time.Second, 3*time.Second)
+	case 1:
+		t.Tick = w.between(500*ms, 1500*ms)
+		t.HotKeys = int(t.Hot * t.Tick.Seconds() / pick(w, 10.0, 16))
+	case 2:
+		t.HotKeys, t.Ramp = pick(w, 20, 50, 100), w.between(0, 2*time.Second)
+		t.Joiners, t.JoinAt, t.JoinRate = 10, calm+t.Ramp+w.between(0, 3*time.Second), pick(w, 2.0, 5)
 	}
 	return s
 }

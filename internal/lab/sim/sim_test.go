@@ -145,6 +145,8 @@ func TestOpeningsThatLoseALeaderEarly(t *testing.T) {
 	}
 }
 
+func TestSeedsWithOtherShapesOfSurge(t *testing.T) { runAll(t, firstShapeSeed+*first, (*seeds+16)/17) }
+
 func TestSeedsWithOverload(t *testing.T) { runAll(t, firstOverloadSeed+*first, (*seeds+19)/20) }
 
 func TestSeedsWithABacklog(t *testing.T) { runAll(t, firstBacklogSeed+*first, (*seeds+9)/10) }

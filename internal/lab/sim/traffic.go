@@ -36,6 +36,10 @@ type Traffic struct {
 	SteadyKeys int
 	Beside     bool     // the steady keys lie where the hot ones are packed
 	ColdUnits  []uint32 // a bystander's item costs one of these; by default 1
+	// Joiners are steady keys that begin only at JoinAt, and send JoinRate a second at even intervals.
+	Joiners  int
+	JoinAt   time.Duration
+	JoinRate float64
 
 	SurgeAt, Ramp time.Duration
 	SurgeFor      time.Duration // zero: to the end
@@ -48,6 +52,8 @@ type Traffic struct {
 	WarmShare     float64       // or this share of what each will get
 	Churn         time.Duration // each hot key gives way to a new one this often; zero for never
 	Retries       int           // further attempts at a hot key's request that is refused
+	// If Tick is not zero, each hot key gets an equal part of Hot in one burst this often, with no ramp.
+	Tick time.Duration
 }
 
 // A Request is one arrival.
@@ -84,7 +90,14 @@ func (t Traffic) Arrivals(seed uint64) []Request {
 		}
 		g.poisson([]float64{2, 5, 10}[i%3], 0, t.Duration, func(at time.Duration) { g.add(at, hash, Steady) })
 	}
-	g.surge()
+	if t.Tick > 0 {
+		g.ticks()
+	} else {
+		g.surge()
+	}
+	for range t.Joiners {
+		g.periodic(t.JoinAt, time.Duration(float64(time.Second)/t.JoinRate), t.pack(g.random.Uint64()), 1, Steady)
+	}
 	slices.SortStableFunc(g.requests, func(a, b Request) int { return cmp.Compare(a.At, b.At) })
 	return g.requests
 }
@@ -134,6 +147,21 @@ func (g *generator) surge() {
 			g.add(at, draw(at), Hot)
 		}
 	})
+}
+
+func (g *generator) ticks() {
+	for range g.HotKeys {
+		g.periodic(g.SurgeAt, g.Tick, g.pack(g.random.Uint64()), int(math.Round(g.Hot*g.Tick.Seconds()/float64(g.HotKeys))), Hot)
+	}
+}
+
+// periodic gives a key so many requests, 1 ms apart, in each period from then on.
+func (g *generator) periodic(from, period time.Duration, hash uint64, requests int, class Class) {
+	for at := from + time.Duration(g.random.Int64N(int64(period))); at < g.Duration; at += period {
+		for i := range requests {
+			g.add(at+time.Duration(i)*ms, hash, class)
+		}
+	}
 }
 
 // surging draws whether a request belongs to the surge, as more and more do along its ramp.
