@@ -12,6 +12,8 @@ const (
 	demandMemory = 3 * time.Second
 	// Demand counts as at most so many times its limit, so that the worst overload is forgotten within 10 s at nine tenths of the limit.
 	maxDemand = 2.5
+	// A limit below leastLimit saves up so few tokens that it can be spent in full only on requests that wait. Its excess never counts as lasting.
+	leastLimit = 8
 )
 
 // A demand is the units a second that are asked of a limit by keys that aren't yet known to be the excess.
@@ -53,7 +55,7 @@ func (d *demand) excess(limit float64) Excess {
 	}
 	return Excess{
 		until:   d.at + time.Duration(math.Log(d.rate/limit)*float64(demandMemory)),
-		lasting: d.at-d.within >= demandMemory,
+		lasting: d.at-d.within >= demandMemory && limit >= leastLimit,
 	}
 }
 
