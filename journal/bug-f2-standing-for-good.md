@@ -14,16 +14,32 @@ One threshold for all was tried twice:
 - At 0.85, the bug remains beside hot keys, which keep the level below that.
 - At 0.6, a table that 2,000 busy keys hold steadily over its budget kept queueing again, and 5% of its answers were slow.
 
-**The fix caused a bug.** An overload that came in ticks saved up between them, and so queued anew. With a tick of half a second, over half of its answers took more than 250 ms, where none had.
-Beside keys that were hot in such ticks, steady keys lost 226 of 414 writes, where they had lost 14. So savings now end the standing only if the limit has refused no more than a load within it would lose:
+**The fix caused a bug, whose first mend has been replaced.** An overload that came in ticks saved up between them, and so queued anew. With a tick of half a second, over half of its answers took more than 250 ms, where none had.
+Beside keys that were hot in such ticks, steady keys lost 226 of 414 writes, where they had lost 14. So savings were made to end the standing only if the limit has refused no more than a load within it would lose:
 the part of a burst that it was unable to save since the last. The steady keys then lost 18.
 
 Measuring that gap from the start of a burst lost, since a queue keeps the level low for longer than a second. Measuring it from the end, with no allowance for the refill, left nine tenths of a budget refused beside hot keys.
-As it stands, none of 40 loads within a limit was refused 10 s after an overload: ticks of 0.1 to 1 s, at 60% and 90% of a budget or a ceiling, with and without hot keys.
+With it, none of 40 loads within a limit was refused 10 s after an overload: ticks of 0.1 to 1 s, at 60% and 90% of a budget or a ceiling, with and without hot keys.
 
-**Cost.** Ticks of 0.6 s or more at twice a *ceiling* still queue anew at times, as do those of 0.9 s at a budget beside hot keys. A tenth of their served requests then wait over a second, where they waited 30 ms.
+## Overloads that no queue shows
 
-**What is left**, as before the fix. Ticks that are about a second apart or more are queued, for up to 3 s. So is all of a small table's excess, since a queue of eight never stands: at a budget of 10 and 30 writes a second, every answer is slow.
-`TestAnOverloadThatComesInSlowTicksIsRefusedAtOnce` and `TestASmallTableThatStaysOverItsBudgetIsRefusedAtOnce` are marked as expected to fail.
+**How it showed.** At twice a budget in ticks of 0.75 to 2 s, and at three times a budget of 10, answers waited for up to 3 s instead of being refused at once.
 
-**Tests.** `TestAnOverloadThatComesInTicksIsRefusedAtOnce`, `TestALimitThatHasStoodServesItsUsualLoadAgain` and `TestALimitThatHasStoodServesItsUsualLoadAgainBesideHotKeys`.
+**Cause.** Each node judged by its own queue. A small table's queues are too short to stand. And once some nodes refuse at once, the others get their tokens and drain (reasoned, not traced).
+
+**Fix.** A limit measures its demand, as a mean over 3 s, and a budget's pool adds up that of all nodes. Demand that stays over the limit for 3 s, between bursts too, makes every queue stand.
+It ends when the mean is within the limit, and since the mean counts as at most 2.5 times the limit, that takes under 9 s at nine tenths of it. The reckoning of losses between bursts, above, is gone.
+
+Refusals must not be their own cause. So a suspect's requests aren't counted, nor is a request that closely follows another, unless its key came in a burst the last time too.
+In the simulation, loads at 60% and 90% of a budget or a ceiling, in ticks of 0.1 to 2 s, with and without hot keys, were served whole 10 s after a fivefold overload. At the budget their clients retried.
+
+**What lost.** Applied to a budget of 3, the rule left a fifth of it unspent, since so few tokens can be saved. Limits under 8 keep their queues.
+
+**Cost.** New fields in the pool's messages. A budget of 10 is used to 102% at its peak, where it was 104%. For some seconds after an overload, a request that finds no room is refused where it would have waited.
+Keys that always come in bursts, and retry at once, could keep a limit standing by their retries (reasoned).
+
+**What is left.** Between ticks 3 s apart at twice the limit, or 2 s apart at 1.3 times, the mean falls within it, and they are queued. So is the excess of a budget of about 20 whose keys come back each second, since they are suspects.
+`TestAnOverloadThatComesEveryThreeSecondsIsRefusedAtOnce` is marked as expected to fail. At 90% of a ceiling in ticks of 3 s, the rule for a growing queue now and then refuses a burst, as it did before.
+
+**Tests.** `TestAnOverloadThatComesInTicksIsRefusedAtOnce`, `TestAnOverloadThatComesInSlowTicksIsRefusedAtOnce`, `TestASmallTableThatStaysOverItsBudgetIsRefusedAtOnce`,
+`TestALimitThatHasStoodServesItsUsualLoadAgain` and `TestALimitThatHasStoodServesItsUsualLoadAgainBesideHotKeys`.

@@ -4,19 +4,36 @@
 
 **Cause.** Heat counts visits. A burst is one visit, and one a second leaves no evidence. So these keys were ordinary, the ordinary queue for tokens stood, and it refused whoever found no room.
 
-**Fix.** Each queue keeps the mean of the units that its requests' keys have lately asked for. A key that has asked for under a third of that goes first, and may wait 250 ms even while the queue stands.
-When all keys are alike nobody is so modest, and nothing changes.
+**Fix.** Those who ask most pay first, by two rules. Neither counts what a key's baseline excuses.
 
-**What lost.** Counting a heavy burst as up to three more visits did find the keys hot. But it found players hot too, whose bursts had items of a few units, and refused them in three of the simulated openings.
+- A key that has asked for under a quarter of what is usual among those who find no room is *modest*. It goes first, and its queue stands or not by itself.
+- While [a limit's demand](bug-f2-standing-for-good.md#overloads-that-no-queue-shows) is over it, or its ordinary queue stands, a key's watermark rises with what it asked for in earlier visits.
+  So keys in ticks leave tokens in store, which a large item needs. A modest request's watermark is then zero.
 
-**Cost** (reasoned). Requests no longer leave the queue strictly by age: in a backlog, a key with many waits behind keys with one.
+Simulated on two seeds, for 16 s, beside 31 writes of 16 KiB, about 530 of steady keys, 560 of players who come alone and 240 in bursts of eight. Refused, before the second rule and the baselines' part in the first, and after:
 
-**What is left.** Such keys are still not called hot, so their refusals say `table-budget` or `partition-ceiling`, and routers don't shed them. A bystander who asks for over a third as much as they do is refused with them.
+| surge, at about three times a limit | large | steady | alone | in bursts |
+|---|--:|--:|--:|--:|
+| 300 keys, 10 writes a second | 31, 0 | 210, 0 | 24, 2 | 22, 7 |
+| 100 keys, 16 writes every 2 s | 31, 0 | 145, 0 | 5, 2 | 28, 13 |
+| 6 keys, 16 writes of 8 KiB a second | 20, 3 | 28, 0 | 5, 0 | 0, 0 |
+| 300 keys, 3 writes a second | 31, 6 | 270, 21 | 41, 20 | 120, 36 |
+| 100 keys, 1 write of 8 KiB a second | 31, 3 | 80, 42 | 5, 2 | 20, 33 |
+| 900 keys, 1 write a second | 31, 26 | 370, 48 | 150, 50 | 170, 83 |
 
-**Test.** `TestKeysThatAreHotInTicksRefuseNoBystander`.
+**What lost.**
 
-**Other shapes.** With 100 to 300 keys and 3 to 10 writes a tick, small bystanders lose up to 2% after the first 4 s, where they lost up to 45%. So the fix is not whole even for them.
-Steady keys still lose a quarter, though they have baselines, and writes of 16 KiB are all refused. `TestKeysThatAreHotInTicksRefuseNoSteadyKeyOrLargeItem` is marked as expected to fail.
+- Counting a heavy burst as up to three more visits did find the keys hot. But it found players hot too, whose bursts had items of a few units, and refused them in three of the simulated openings.
+- Modest requests that could wait only 250 ms in a standing queue were refused in the first second. With one queue for all of them, keys that had warmed slowly made it stand, and players were refused.
+- With a third in place of a quarter, keys at 0.75 a second were modest by chance, and waited in an overload that should have been refused at once.
+
+**Cost.** The keys in ticks are served 7 to 25% less, of which about half is what bystanders now get. Requests no longer leave the queue strictly by age.
+
+**What is left.** In its first tick such a key has sent just what a player's burst has, and both are refused. A player who sends a second burst within seconds has asked for as much as a key with three writes a tick.
+A surge that takes a table only a tenth over its budget isn't always noticed, and large items then wait in vain. `TestKeysThatAreHotInSmallTicksRefuseNoPlayer` is marked as expected to fail.
+Such keys are still not called hot, so their refusals say `table-budget` or `partition-ceiling`, and routers neither shed nor rank them.
+
+**Tests.** `TestKeysThatAreHotInTicksRefuseNoBystander`, `TestKeysThatAreHotInTicksRefuseNoSteadyKeyOrLargeItem` and `TestSeedsWithOtherShapesOfSurge`.
 
 Bystanders with large items are also refused in the first 5 s of a smooth surge of large writes, with or without this fix. Their size makes suspects of them, so they wait among the keys of the surge (reasoned), which is F9.
 `TestASurgeOfLargeWritesRefusesNoBystanderWithALargeItem` is marked for it.

@@ -1,30 +1,38 @@
-# F6: players who join during a surge, or on a late network, are taken for hot
+# F6: players who joined during a surge, or on a late network, were taken for hot
 
-**This is mended in part, and still open.**
+**How it showed.** In the simulation:
 
-**How it showed.**
+| | refused at first | after the first two mends | now |
+|---|--:|--:|--:|
+| 50 players at 2 a second join a surge whose keys are each served 3.1 | 385 of 1,476 | 0 | 0 |
+| Keys at 2, 5 and 12 a second begin on a network that is 0 to 30 ms late, with nothing full | 848 of 1,965 | 97 | 0 |
+| Keys at 2, 5 and 10 a second begin with a surge, at a ceiling | 172 of 1,022 | 172 | 0 |
+| The same, at a budget | 402 of 1,022 | 276 | 0 |
+| Ten keys at 5 a second join 200 at 7.5, which are each served 1.9 | | 385 of 700 | 0 |
 
-| | refused before | now |
-|---|--:|--:|
-| 50 players at 2 a second join a surge whose keys are each served 3.1 | 385 of 1,476 | 0 |
-| Keys at 2, 5 and 12 a second begin on a network that is 0 to 30 ms late, with nothing full | 848 of 1,965 | 97 |
-| Keys at 2, 5 and 10 a second begin with a surge, at a ceiling | 172 of 1,022 | 172 |
-| The same, at a budget | 402 of 1,022 | 276 |
+On real processes the last case had 574 attempts refused, and now has none.
 
-**Cause.** Any key that comes more than about once a second is hot unless it has a baseline, and baselines are learned only in calm. Such a key should then get an equal share. It got less: its watermark was only a little below
-those of keys that had been served more, and levels move by more than that. And on a late node, one key at over 10 a second had all the hot keys of its table refused.
+**Cause.** Any key that comes more than about once a second is hot unless it has a baseline, and baselines are learned only in calm. Such a key got an equal share at best, however much more the others asked for.
+And on a late node, one key at over 10 a second had all the hot keys of its table refused.
 
-**What was mended.**
+**Fix.**
 
-- A hot key that asks for less than the refused ones are being served has the lowest watermark of a hot key.
-- A late node refuses keys only once one of them comes over 25 times a second, which is more than any baseline excuses. Slower keys are left to routers' windows, which [now rank them](bug-f1-crowd-fills-the-links.md).
+1. A hot key that asks for less than the refused ones are being served has a low watermark for a hot key.
+2. A late node refuses keys only once one of them comes over 25 times a second, which is more than any baseline excuses. Slower keys are left to routers' windows, which [rank them](bug-f1-crowd-fills-the-links.md).
+3. The same rate now holds for naming a table's hot keys to routers when requests wait there. That was the 97.
+4. A key is *mild* if it asks for under four fifths of the lower quartile of the keys that want more than an equal share. It has a suspect's watermark and may wait, so it is served whole.
+   Under Zipf's law that quartile is four thirds of a share, so the hottest keys lose little. Mild keys get at most half of what a node serves hot keys.
+5. A node with few hot keys takes that figure from the node that refuses most, through the pool. Without it, players far from a surge lost 128 of 433 writes.
 
-**Cost.** With 20 hot keys before full links, the node refuses later and less. Bystanders' median went from 70 to 118 ms in the simulation, and hot keys were served five times as much.
+**Wrong guesses.** Serving whole those that ask for a third of what the others do still left 12 and 25 refused. Comparing plain counts failed after a split: a new leader's keys all have low counts, and keys that have left it fade.
+Counts are now scaled by how long their leader has watched, and keys that have gone quiet are left out. Mild keys with large items took five shares each, and Jain's index fell to 0.73, so a large item is never mild.
 
-**What is left.**
+**Cost.** Hot keys lose what the players now get: 2 to 5% in these cases. The coolest keys of a surge pass for mild now and then, and may wait where they would have been refused. With 300 equal keys on a small table, Jain's index fell from about 0.88 to 0.86.
+With 20 hot keys before full links, the node refuses later and less. Bystanders' median went from 70 to 118 ms in the simulation, and hot keys were served five times as much.
 
-- A key with no baseline that asks for more than an equal share is held to it. Serving whole those that ask for a third of what the others do, up to three shares, took the last two rows to 12 and 25.
-  It was left out: it still failed, and under Zipf's law it would let the cooler keys of a surge starve the hottest (reasoned).
-- On the late network, a key at over 10 a second still gets its table's hot keys named to routers whenever a request has had to wait for a window. That is the likely cause of the 97, which were not traced.
+**What can't be told apart.** A key's count covers about 5 s. At 7.5 a second, at random times, that is 37 requests with a standard deviation of 4 to 6, so the surge's own keys often have counts of 30.
+A key with no past that sends 6 a second has the same count, and nothing else that is counted differs. So beside such a surge a steady key is safe up to about 5 a second, and beside any surge up to 25 at most. Above that it gets an equal share.
+The figure is noisy for a moment after leaders change: with five keys at 2 a second beside 300 at 5, on a table that was splitting, one request of 1,000 was refused over ten seeds.
 
-**Tests.** `TestPlayersWhoJoinDuringASurgeAreNotRefused` passes. `TestKeysThatTurnSteadyInASurgeAreNotThrottled` and `TestSteadyKeysThatBeginOnALateNetworkAreServed` are marked as expected to fail.
+**Tests.** `TestPlayersWhoJoinDuringASurgeAreNotRefused`, `TestKeysThatTurnSteadyInASurgeAreNotThrottled`, `TestKeysThatAskALittleLessThanTheSurgesAreServedWhole`, `TestPlayersWhoJoinFarFromASurgeAreServedWhole`,
+`TestSteadyKeysThatBeginOnALateNetworkAreServed` and `TestSeedsWithOtherShapesOfSurge`.

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"heatsink/internal/lab/knownbug"
 )
 
 // Promise 9. The load is within the limits and is served whole, until an overload of 6 s. It goes on unchanged after that.
@@ -19,6 +21,7 @@ func TestALimitThatHasStoodServesItsUsualLoadAgain(t *testing.T) {
 		units               uint32
 	}{
 		"a third of the budget, in writes that need a loan": {25, 6, 1, 500 * ms, 4},
+		"nine tenths of the budget, in bursts 2 s apart":    {100, 1, 180, 2 * time.Second, 1},
 		"two thirds of the ceiling, in bursts":              {1000, 1, 300, 900 * ms, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -74,13 +77,24 @@ func TestAnOverloadThatComesInTicksIsRefusedAtOnce(t *testing.T) {
 	}
 }
 
-// The same, with ticks further apart. The queue is found to stand late, or is taken to have recovered from each.
+// The same, with ticks further apart. No queue shows that: once some nodes refuse at once, the queues of the others drain.
 func TestAnOverloadThatComesInSlowTicksIsRefusedAtOnce(t *testing.T) {
 	t.Parallel()
 	for _, tick := range []time.Duration{750 * ms, 900 * ms, 2 * time.Second} {
 		if slow, asked := slowAnswersToTicks(tick); slow*100 > asked {
 			t.Errorf("with a tick of %v, %d of %d answers took over 250 ms", tick, slow, asked)
 		}
+	}
+}
+
+// The same, with ticks so far apart that the demand has faded to within the budget by the next.
+func TestAnOverloadThatComesEveryThreeSecondsIsRefusedAtOnce(t *testing.T) {
+	if knownbug.Fails(t, "F2") {
+		return
+	}
+	t.Parallel()
+	if slow, asked := slowAnswersToTicks(3 * time.Second); slow*100 > asked {
+		t.Errorf("%d of %d answers took over 250 ms", slow, asked)
 	}
 }
 

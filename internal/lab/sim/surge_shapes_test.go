@@ -147,7 +147,7 @@ func TestOneTablesWaitForTokensShutsNoWindowOnAQuietOne(t *testing.T) {
 	}
 }
 
-// Promise 6. Keys that are hot in ticks ask for three times the budget. Bystanders who ask for more than a unit or two are refused with them.
+// Promise 6. Keys that are hot in ticks ask for three times the budget. Some bystanders ask for as much, by their baselines or in one item.
 func TestKeysThatAreHotInTicksRefuseNoSteadyKeyOrLargeItem(t *testing.T) {
 	t.Parallel()
 	const surgeAt, from, end = 6 * time.Second, 10 * time.Second, 22 * time.Second
@@ -165,6 +165,22 @@ func TestKeysThatAreHotInTicksRefuseNoSteadyKeyOrLargeItem(t *testing.T) {
 		if asked, refused := scriptedTally(r, class, from, end); refused > 0 {
 			t.Errorf("%d of %d %s were refused", refused, asked, name)
 		}
+	}
+}
+
+// Promise 6. In their first ticks, keys that get three writes in each have asked for no more than players do.
+func TestKeysThatAreHotInSmallTicksRefuseNoPlayer(t *testing.T) {
+	if knownbug.Fails(t, "F3") {
+		return
+	}
+	t.Parallel()
+	s := scriptedTable(300, 4, 14*time.Second)
+	s.Traffic = Traffic{
+		Duration: 14 * time.Second, Writes: 1, Cold: 50, BurstShare: 0.3, BurstSize: 8, SteadyKeys: 6,
+		SurgeAt: 6 * time.Second, Hot: 900, HotKeys: 300, Tick: time.Second,
+	}
+	if b := Play(s).Bystanders(); b.Refused > 0 {
+		t.Errorf("%d of %d bystanders were refused", b.Refused, b.Requests)
 	}
 }
 
