@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 )
 
 const (
 	// A count is clearly less than another below this part of it.
 	clearlyLess = 0.8
-	// A node with no more than fewHot hot keys may have none of its table's surge, and so nothing to compare them with.
+	// A node with no more than fewHot suspect or hot keys may have none of its table's surge, and so nothing to compare them with.
 	fewHot = 16
 	// Mild keys' watermarks lie between these parts of HotWatermark.
 	leastMild, mostMild = 0.4, 0.75
@@ -40,12 +41,18 @@ func (k *Key) wants() float64 {
 	return k.asked / -math.Expm1(-float64(max(k.watched, recent))/float64(memory))
 }
 
-func mildnessAmong(hot []*Key) Mildness {
-	slices.SortStableFunc(hot, func(a, b *Key) int { return cmp.Compare(a.wants(), b.wants()) })
+// mildnessAmong takes the busy keys that are suspects or hot.
+func mildnessAmong(now time.Duration, keys []*Key) Mildness {
+	slices.SortStableFunc(keys, func(a, b *Key) int { return cmp.Compare(a.wants(), b.wants()) })
 	var m Mildness
-	var shares, served float64
-	for _, k := range hot {
-		served += k.attained()
+	var hot []*Key
+	var shares, room float64
+	for _, k := range keys {
+		room += (k.Served(Read) + k.Served(Write)) / 2
+		if !k.Hot(now) {
+			continue
+		}
+		hot = append(hot, k)
 		if k.attained() < clearlyLess*k.asked {
 			m.Refused++
 			shares += k.attained()
@@ -56,9 +63,9 @@ func mildnessAmong(hot []*Key) Mildness {
 		return Mildness{}
 	}
 	m.Asked = clearlyLess * hot[first+(len(hot)-first)/4].wants()
-	room := served / 2
-	for _, k := range hot {
-		room -= k.asked
+	// Room goes by the last moments: as a surge begins, its keys' counts are far behind their rates.
+	for _, k := range keys {
+		room -= k.Demand(Read) + k.Demand(Write)
 		if room < 0 {
 			m.Asked = min(m.Asked, k.wants())
 			break
@@ -72,7 +79,7 @@ func (t *Tracker) Mildness() Mildness { return t.mild }
 
 // Compare takes the mildness of the node that refuses most keys of a budget which this one shares. It holds until the next Age.
 func (t *Tracker) Compare(asked float64) {
-	if t.hot <= fewHot {
+	if t.rivals <= fewHot {
 		t.mild.Asked = max(t.mild.Asked, asked)
 	}
 }
