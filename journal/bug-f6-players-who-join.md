@@ -26,13 +26,14 @@ And on a late node, one key at over 10 a second had all the hot keys of its tabl
 
 **Wrong guesses.** Serving whole those that ask for a third of what the others do still left 12 and 25 refused. Comparing plain counts failed after a split: a new leader's keys all have low counts, and keys that have left it fade.
 Counts are now scaled by how long their leader has watched, and keys that have gone quiet are left out. Mild keys with large items took five shares each, and Jain's index fell to 0.73, so a large item is never mild.
+Mild keys' room was first reckoned from their counts, which trail a young surge: five times as many hot keys' answers then took over 50 ms. It now goes by present rates.
+That dips when leaders change, and 3 of 1,000 requests of steady keys were refused on a table that was splitting. So the figure now falls by at most a tenth at a time.
 
-**Cost.** Hot keys lose what the players now get: 2 to 5% in these cases. The coolest keys of a surge pass for mild now and then, and may wait where they would have been refused. With 300 equal keys on a small table, Jain's index fell from about 0.88 to 0.86.
+**Cost.** Hot keys lose what the players now get: 2 to 5% in these cases. The coolest keys of a surge pass for mild now and then, and may wait where they would have been refused. In the first 3 s of a simulated surge to twice the budget, 170 to 650 of their answers took over 50 ms, where 80 to 270 had.
 With 20 hot keys before full links, the node refuses later and less. Bystanders' median went from 70 to 118 ms in the simulation, and hot keys were served five times as much.
 
 **What can't be told apart.** A key's count covers about 5 s. At 7.5 a second, at random times, that is 37 requests with a standard deviation of 4 to 6, so the surge's own keys often have counts of 30.
 A key with no past that sends 6 a second has the same count, and nothing else that is counted differs. So beside such a surge a steady key is safe up to about 5 a second, and beside any surge up to 25 at most. Above that it gets an equal share.
-The figure is noisy for a moment after leaders change: with five keys at 2 a second beside 300 at 5, on a table that was splitting, one request of 1,000 was refused over ten seeds.
 
 **Tests.** `TestPlayersWhoJoinDuringASurgeAreNotRefused`, `TestKeysThatTurnSteadyInASurgeAreNotThrottled`, `TestKeysThatAskALittleLessThanTheSurgesAreServedWhole`, `TestPlayersWhoJoinFarFromASurgeAreServedWhole`,
 `TestSteadyKeysThatBeginOnALateNetworkAreServed` and `TestSeedsWithOtherShapesOfSurge`.

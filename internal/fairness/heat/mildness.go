@@ -12,6 +12,8 @@ const (
 	clearlyLess = 0.8
 	// A node with no more than fewHot suspect or hot keys may have none of its table's surge, and so nothing to compare them with.
 	fewHot = 16
+	// Mildness.Asked keeps at least this part of itself at each Age. It dips for a moment when leaders change, and steady keys would be refused.
+	lingering = 0.9
 	// Mild keys' watermarks lie between these parts of HotWatermark.
 	leastMild, mostMild = 0.4, 0.75
 )
