@@ -159,7 +159,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [F3](bug-f3-keys-hot-in-ticks.md) | hot keys that came in ticks were never found, and a third of the bystanders were refused | **partly open** |
 | [F4](bug-f4-large-items-pass-the-budget.md) | large items take a table past 110% of its budget, and a partition past its ceiling | **open** |
 | [F5](bug-f5-debts.md) | a hot key's debt takes bystanders' tokens, and a debt that was repaid returns with the next leader | **open** |
-| [F6](bug-f6-players-who-join.md) | players who join during a surge, or on a late network, were taken for hot | fixed |
+| [F6](bug-f6-players-who-join.md) | players who join during a surge, or on a late network, were taken for hot | **partly open** |
 | [F7](bug-f7-waits-shut-the-window.md) | one table's wait for tokens shut a node to other tables, if the network was at all late | **partly open** |
 | [F8](bug-f8-scans-split.md) | scans split a partition again and again, and so put their table over its budget | **partly open** |
 | [F9](bug-f9-bystanders-that-wait.md) | now and then a bystander waits for seconds, or is refused | **open** |

@@ -35,5 +35,8 @@ With 20 hot keys before full links, the node refuses later and less. Bystanders'
 **What can't be told apart.** A key's count covers about 5 s. At 7.5 a second, at random times, that is 37 requests with a standard deviation of 4 to 6, so the surge's own keys often have counts of 30.
 A key with no past that sends 6 a second has the same count, and nothing else that is counted differs. So beside such a surge a steady key is safe up to about 5 a second, and beside any surge up to 25 at most. Above that it gets an equal share.
 
+**What is left.** Five keys at 2 a second that begin together with 300 at 5, on a budget of 250, lost 0 and 12 requests in two runs on real processes, where they had lost 4 to 13. Most were refused 3 to 4 s in, for the budget.
+All those keys are then suspects with counts of about 6 and 11, and their queue stands (reasoned). `TestKeysThatBeginWithACrowdOfSlowHotKeysAreServed` is marked as expected to fail.
+
 **Tests.** `TestPlayersWhoJoinDuringASurgeAreNotRefused`, `TestKeysThatTurnSteadyInASurgeAreNotThrottled`, `TestKeysThatAskALittleLessThanTheSurgesAreServedWhole`, `TestPlayersWhoJoinFarFromASurgeAreServedWhole`,
 `TestSteadyKeysThatBeginOnALateNetworkAreServed` and `TestSeedsWithOtherShapesOfSurge`.
