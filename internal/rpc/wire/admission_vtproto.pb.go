@@ -80,6 +80,8 @@ func (m *AdmissionMessage) CloneVT() *AdmissionMessage {
 	r.Partial = m.Partial
 	r.DelayNs = m.DelayNs
 	r.Fresh = m.Fresh
+	r.ExcessNs = m.ExcessNs
+	r.ExcessLasts = m.ExcessLasts
 	r.Withhold = m.Withhold
 	r.Saving = m.Saving
 	r.Ready = m.Ready
@@ -87,6 +89,9 @@ func (m *AdmissionMessage) CloneVT() *AdmissionMessage {
 	r.Slice = m.Slice
 	r.Stock = m.Stock
 	r.Spare = m.Spare
+	r.Demand = m.Demand
+	r.Mild = m.Mild
+	r.RefusedKeys = m.RefusedKeys
 	if rhs := m.Tokens; rhs != nil {
 		tmpContainer := make([]float64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -261,6 +266,21 @@ func (this *AdmissionMessage) EqualVT(that *AdmissionMessage) bool {
 			}
 		}
 	}
+	if this.ExcessNs != that.ExcessNs {
+		return false
+	}
+	if this.ExcessLasts != that.ExcessLasts {
+		return false
+	}
+	if this.Demand != that.Demand {
+		return false
+	}
+	if this.Mild != that.Mild {
+		return false
+	}
+	if this.RefusedKeys != that.RefusedKeys {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -425,6 +445,48 @@ func (m *AdmissionMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RefusedKeys != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefusedKeys))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.Mild != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Mild))))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xdd
+	}
+	if m.Demand != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Demand))))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd5
+	}
+	if m.ExcessLasts {
+		i--
+		if m.ExcessLasts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.ExcessNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExcessNs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Baselines) > 0 {
 		for iNdEx := len(m.Baselines) - 1; iNdEx >= 0; iNdEx-- {
@@ -722,6 +784,21 @@ func (m *AdmissionMessage) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ExcessNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExcessNs))
+	}
+	if m.ExcessLasts {
+		n += 3
+	}
+	if m.Demand != 0 {
+		n += 6
+	}
+	if m.Mild != 0 {
+		n += 6
+	}
+	if m.RefusedKeys != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefusedKeys))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1355,6 +1432,86 @@ func (m *AdmissionMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcessNs", wireType)
+			}
+			m.ExcessNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExcessNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcessLasts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExcessLasts = bool(v != 0)
+		case 42:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Demand", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Demand = float32(math.Float32frombits(v))
+		case 43:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mild", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Mild = float32(math.Float32frombits(v))
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedKeys", wireType)
+			}
+			m.RefusedKeys = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefusedKeys |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
