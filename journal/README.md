@@ -127,7 +127,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [H11](bug-h11-hung-backup-folder.md) | a backup folder that hung took all of control down | fixed |
 | [H12](bug-h12-elected-and-out-of-reach.md) | an elected control process that only its peers could reach was never replaced | fixed |
 | [H13](bug-h13-proof-does-not-count-for-a-piece.md) | a node with its proof waited for a dead peer, for a piece that came by snapshot | fixed |
-| [H14](bug-h14-no-tokens-for-a-lone-majority.md) | a partition with a majority gets no tokens while the rest of its table has none | fixed |
+| [H14](bug-h14-no-tokens-for-a-lone-majority.md) | a partition with a majority gets no tokens while the rest of its table has none | **partly open** |
 | [H15](bug-h15-moved-table.md) | with control down, a router couldn't find a table that had moved | fixed |
 | [H16](bug-h16-three-of-five.md) | three of five control processes never served | fixed |
 | [H17](bug-h17-no-room-to-recover.md) | a store that was set aside took the room for its refill, and the ballast was too small to delete a table | fixed |

@@ -1,4 +1,6 @@
-# H14: a partition with a majority got no tokens while the rest of its table had none
+# H14: a partition with a majority gets too few tokens while the rest of its table has none
+
+This is fixed in part: see what is left, below.
 
 **How it showed.** On an idle table of 100 units a second, a key had been cut out for heat, and the wide partition beside it lost two of its three nodes. Every request to the narrow one was refused as `busy`.
 Likewise with four nodes of six down: the one partition that kept its majority was served on a budget of 1,000, and not at all on a budget of 10.
@@ -17,6 +19,10 @@ And a request is gathered for, with [F4's advances](bug-f4-large-items-pass-the-
 **Cost.** A descriptor has a new field. Cutting out a key moves about a thirteenth of the parent's slice to it, which its neighbours borrow back.
 
 **What is left.** A lone partition serves only its own slice. If the live slices come to less than a tenth of a request's price, it is still refused as `busy`. No fix can cover that for every partition, since a budget of 1 can't give each of twelve groups that are cut off from each other a unit in 10 s.
+And where narrow pieces have been cut again and again, all the survivors together may mint only 1 to 3 units a second. They serve those, but not every partition within 5 s.
+That failed 2 of 300 new seeds that reshape all the time, which is no clear gain on one in a hundred. Giving each piece at least 10 units a second, up to an equal part, failed 3 of 400, and was not kept.
+Nodes that gather at the same moment don't take turns, since hosts always prefer the same one. That may add to it, and was not traced.
 A narrow partition that release 0.2 cut out keeps its share of the hashes until it is merged.
 
 **Tests.** `TestANarrowPartitionWithAMajorityServesThoughItsWideNeighbourHasNone`, `TestAPartitionWithAMajorityServesWhileTheRestOfItsTableHasNone` and `TestAKeyThatIsCutOutHasASliceAndTheSlicesStillAddUp`.
+`TestAPartitionWithAMajorityServesMoreThanItsOwnSlice` shows what is left, and is marked as expected to fail.

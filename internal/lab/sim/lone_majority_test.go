@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"heatsink/internal/lab/knownbug"
 )
 
 // Four nodes of six stay down. One partition keeps its majority, and is asked for a quarter of its own slice.
@@ -23,5 +25,25 @@ func TestAPartitionWithAMajorityServesWhileTheRestOfItsTableHasNone(t *testing.T
 		t.Fatal("no partition has kept its majority")
 	} else if small == 0 {
 		t.Errorf("on a budget of 1,000, %d writes reached a partition with a majority and were served. On a budget of 10, none was", ample)
+	}
+}
+
+// The same, but a write costs more than the survivors mint in ten seconds. The table is asked for less than a tenth of its budget.
+func TestAPartitionWithAMajorityServesMoreThanItsOwnSlice(t *testing.T) {
+	if knownbug.Fails(t, "H14") {
+		return
+	}
+	t.Parallel()
+	const end = 200 * time.Second
+	s := scriptedTable(10, 6, end)
+	for node := range 4 {
+		s.Faults = append(s.Faults, Fault{Kind: Crash, At: time.Second, For: end, Node: node + 2})
+	}
+	var script []Request
+	for i := range uint64(6) { // one to each partition
+		script = append(script, Request{At: time.Duration(i+1) * 30 * time.Second, Hash: i*(^uint64(0)/6) + 1<<32, Units: 25, Class: Cold, Write: true})
+	}
+	if asked, refused := scriptedTally(playScripted(s, script), Cold, 0, end); asked == refused {
+		t.Error("none was served")
 	}
 }
