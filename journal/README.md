@@ -116,7 +116,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [H1](bug-h1-pieces-refuse-each-other.md) | with one node of three lost, two pieces of a split refused each other's snapshots for ever | fixed |
 | [H2](bug-h2-joint-configuration-has-no-leader.md) | a repair that had just entered its joint configuration never elected a leader | fixed |
 | [H3](bug-h3-merge-never-ends.md) | a merge never ended once a member had made a range tombstone of it | fixed |
-| [H4](bug-h4-piece-waits-for-its-parent.md) | a piece with a majority waited for its parent's | fixed |
+| [H4](bug-h4-piece-waits-for-its-parent.md) | a piece with a majority waited for its parent's | **partly open** |
 | [H5](bug-h5-read-outlives-its-data.md) | a read that was under way when its replica yielded ended the process | fixed |
 | [H6](bug-h6-long-pause.md) | after a pause of five minutes a router never answered some requests, and could lose a node for good | fixed |
 | [H7](bug-h7-two-disks-fill-in-turn.md) | two disks that filled in turn stopped a partition with all three nodes up | fixed |

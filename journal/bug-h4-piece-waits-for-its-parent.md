@@ -22,11 +22,19 @@ The fix for D1 thereby made a new wait, with every node up: the replica refused 
 - **If it never was**, its own partition's descriptor doesn't say so, once 0.2 has split that eight more times, or has merged it away and collected its tombstone. But the other partitions in its range do, since generations only rise.
   One of the pieces' generation that is none of them shows that the split took no effect. A later one with a piece's first hash shows that the piece, if it was made, has a majority without this replica.
   The replica gathers descriptors until each piece is accounted for (`replica/oldsplit.go`, `lineage.Unaccounted`), and then its data may go.
-- **If those partitions are on other nodes**, it asks control for them, in the way that a node asks whether its tombstones can go. Control answers with partitions that are healthy.
+- **If those partitions are on other nodes**, it asks control for them, in the way that a node asks whether its tombstones can go.
 
 It takes a node that went down under 0.2 in the middle of a split, and had not caught up when 0.2 was stopped.
 
-**Cost.** Such a replica may wait for control, and for the other partitions of its range to be healthy. Its own partition serves on two copies meanwhile. No format or message has changed.
+**Cost.** Such a replica may wait for control. Its own partition serves on two copies meanwhile. No format or message has changed.
 
 **Tests.** `TestAReplicaGetsPastASplitOfRelease02ThatWasNeverCommitted`, `TestControlAccountsForThePiecesOfASplitOfRelease02` and `TestOnlyALaterHolderOfItsFirstHashOrARivalAccountsForAPiece`.
 They propose splits as 0.2 did, and play control's part. No folder that a real 0.2 left in this state was tried.
+
+**Attacked afterwards.** Control answered only with partitions that were healthy. So if another node was down, the replica's own partition took no writes until those had been repaired, though two of its three members were up.
+Control now answers at once (`TestANodeHearsWhatBecameOfAPieceThoughThatIsUnhealthy`). We found no descriptor that lets the last copy go. But 3,000 seeded runs with only 0.2's splits freed a replica this way just five times, so that rests mostly on the argument.
+
+## What is open
+
+If control can't be reached either, that partition still takes no writes (`TestAMajorityWithASplitOfRelease02TakesWritesWithoutControl`, expected to fail).
+The replica can't delete what may be a piece's last copy. It could ask its peers in control's place, or give up only the hashes that a snapshot brings. Neither was tried.

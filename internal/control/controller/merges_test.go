@@ -158,3 +158,22 @@ func TestANodeIsShownWhatHasReplacedItsDeadReplicas(t *testing.T) {
 		}
 	}
 }
+
+// The asker may be half of its own partition's majority, so it can't wait until the node that is down has been replaced.
+func TestANodeHearsWhatBecameOfAPieceThoughThatIsUnhealthy(t *testing.T) {
+	w := newWorld(t, 3)
+	table := w.activeTable("scores", 10)
+	piece := w.split(w.group(table.Id, 0)).desc
+	w.run(time.Second)
+	w.hosts[2].down = true
+	w.run(2 * time.Second)
+	h := w.hosts[0]
+	for id, want := range map[uint64][]uint64{0: {piece.Id}, piece.Id + 1: nil} { // a real tombstone's answer does wait
+		h.collected = nil
+		asked := &wire.Descriptor{Table: table.Id, Id: id, First: piece.First, Generation: piece.Generation - 1}
+		w.Report(w.clock, &wire.NodeReport{Node: h.id, Tombstones: []*wire.Descriptor{asked}})
+		if w.round(); !slices.Equal(h.collected, want) {
+			t.Errorf("%v brought %x", asked, h.collected)
+		}
+	}
+}

@@ -98,11 +98,12 @@ func (s *Controller) reconcile(now time.Duration, report *wire.NodeReport) {
 
 // collectTombstones shows a node the partitions that have replaced those which it keeps tombstones of.
 // Each must be healthy: a member that is away will want the tombstones, to hear of the merge without control.
+// One with no ID is no tombstone. It asks what became of a split that 0.2 proposed, and a majority may be waiting for the answer.
 func (s *Controller) collectTombstones(now time.Duration, report *wire.NodeReport) {
 	told := map[*partition]bool{}
 	for _, dead := range report.Tombstones {
 		if t := s.tables.byID[dead.Table]; t != nil {
-			if p, _ := t.partitions.Get(dead.First); p.healthy && p.route.Desc.Replaces(dead) && !told[p] {
+			if p, _ := t.partitions.Get(dead.First); (p.healthy || dead.Id == 0) && p.route.Desc.Replaces(dead) && !told[p] {
 				told[p] = true
 				s.nodes.tell(now, report.Node.Address, collect(p.route.Desc))
 			}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -87,31 +88,37 @@ func (st *stage) answerInquiries(name, informed string) {
 	}
 }
 
+// returnWithASplitOfRelease02 has a come back behind, with a logged split that it can't place.
 // No other partition of the range is a's any more, so no snapshot or message shows it one.
+func returnWithASplitOfRelease02(t *testing.T, committed bool) *stage {
+	st := newStage(t, "a", "b", "c", "d")
+	st.cutLogsEarly()
+	st.do(st.increment(loggedSplitAt))
+	st.run(time.Second)
+	logged := st.holder("a", 1).replica.State().Applied + 1
+	st.drop = func(from, to string, m *wire.PeerMessage) bool {
+		return to == "a" || !committed && m.GetRaft().GetIndex()+1 >= logged
+	}
+	st.splitAsRelease02("a", loggedSplitAt)
+	st.kill("a")
+	st.drop = nil
+	st.outrunRelease02sList()
+	for i := range uint64(9) {
+		if hash := loggedSplitAt - i<<58; st.holder("b", hash).applied().MemberOn(st.actors["a"].self.Store) != nil {
+			st.admin(hash, st.moveOp("a", "d"))
+			st.run(5 * time.Second)
+		}
+	}
+	st.resume("a")
+	if st.run(time.Minute); st.holder("a", loggedSplitAt) == nil {
+		t.Fatal("a gave up its data with no word of the split's second piece")
+	}
+	return st
+}
+
 func TestControlAccountsForThePiecesOfASplitOfRelease02(t *testing.T) {
 	for _, committed := range []bool{false, true} {
-		st := newStage(t, "a", "b", "c", "d")
-		st.cutLogsEarly()
-		st.do(st.increment(loggedSplitAt))
-		st.run(time.Second)
-		logged := st.holder("a", 1).replica.State().Applied + 1
-		st.drop = func(from, to string, m *wire.PeerMessage) bool {
-			return to == "a" || !committed && m.GetRaft().GetIndex()+1 >= logged
-		}
-		st.splitAsRelease02("a", loggedSplitAt)
-		st.kill("a")
-		st.drop = nil
-		st.outrunRelease02sList()
-		for i := range uint64(9) {
-			if hash := loggedSplitAt - i<<58; st.holder("b", hash).applied().MemberOn(st.actors["a"].self.Store) != nil {
-				st.admin(hash, st.moveOp("a", "d"))
-				st.run(5 * time.Second)
-			}
-		}
-		st.resume("a")
-		if st.run(time.Minute); st.holder("a", loggedSplitAt) == nil {
-			t.Fatal("a gave up its data with no word of the split's second piece")
-		}
+		st := returnWithASplitOfRelease02(t, committed)
 		st.answerInquiries("a", "b")
 		st.run(time.Minute)
 		st.wantSettled(1, "a", "b", "c")
@@ -121,4 +128,13 @@ func TestControlAccountsForThePiecesOfASplitOfRelease02(t *testing.T) {
 			t.Errorf("a still asks for %v", report.Tombstones)
 		}
 	}
+}
+
+func TestAMajorityWithASplitOfRelease02TakesWritesWithoutControl(t *testing.T) {
+	if knownbug.Fails(t, "H4") {
+		return
+	}
+	st := returnWithASplitOfRelease02(t, false)
+	st.kill("c")
+	st.do(st.increment(1))
 }
