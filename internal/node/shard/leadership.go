@@ -24,7 +24,7 @@ const (
 )
 
 // A leadership holds the requests that wait on a group for one term as its leader.
-// Admission bounds all its queues but held, and the probes among reads and writes.
+// Admission bounds all its queues but held, and the probes among reads and writes, which have bounds of their own.
 type leadership struct {
 	s     *server
 	g     *group
@@ -41,9 +41,7 @@ type leadership struct {
 	proposed []proposal // in log order
 	reads    []pendingRead
 	pace     share.Pace // of shared reads
-
-	bars      int // that it has taken since barsSince
-	barsSince time.Duration
+	bars     bars
 
 	sweep          sweep
 	maintenanceDue time.Duration

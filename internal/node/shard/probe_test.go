@@ -81,7 +81,7 @@ func TestABarOutlivesItsLeaderAndADeposedOneSetsNone(t *testing.T) {
 	st.do(late, "a")
 }
 
-func TestALeaderLogsOnlySoManyBarsASecond(t *testing.T) {
+func TestALeaderHasOnlySoManyBarsUnderWay(t *testing.T) {
 	st := newStage(t, "a", "b", "c")
 	st.do(st.increment(1))
 	leader := st.leader(1)
@@ -92,5 +92,41 @@ func TestALeaderLogsOnlySoManyBarsASecond(t *testing.T) {
 		t.Errorf("one more got %v", r)
 	}
 	st.runUntil(time.Second, func() bool { return false })
+	st.do(barFor(st.increment(1)))
+}
+
+// A batch whose bar is refused is unknown, which a table that is merely over its budget must not cause.
+func TestALeaderThatKeepsUpRefusesNoBar(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	leader, began := st.leader(1), st.now
+	for batch := range 2 * maxBars / 24 {
+		var bars []*ticket
+		for range 24 {
+			bars = append(bars, st.send(leader, barFor(st.increment(1))))
+		}
+		for _, bar := range bars {
+			if st.runUntil(time.Second, func() bool { return bar.reply != nil }); bar.reply.GetStatus() != wire.Reply_DONE {
+				t.Fatalf("batch %d, after %v, got %v", batch, st.now-began, bar.reply)
+			}
+		}
+	}
+}
+
+func TestALeaderWhoseDisksAreFullLogsOnlySoManyBarsASecond(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	st.tell(Conditions{Disk: wire.Fullness_FULL}, st.names...)
+	st.run(time.Second)
+	leader := st.leader(1)
+	for i := range maxReserveBars {
+		if r := st.ask(leader, barFor(st.increment(1))); r.GetStatus() != wire.Reply_DONE {
+			t.Fatalf("bar %d got %v", i, r)
+		}
+	}
+	if r := st.ask(leader, barFor(st.increment(1))); r.GetRefusal() != wire.Refusal_BUSY {
+		t.Errorf("one more got %v", r)
+	}
+	st.run(time.Second)
 	st.do(barFor(st.increment(1)))
 }

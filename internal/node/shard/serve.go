@@ -39,6 +39,7 @@ type call struct {
 	ticket   admission.Ticket
 	result   *result    // of a read that is waiting to pay its true price
 	bulk     uint32     // the units that it has of the shard's
+	among    *bars      // that count it, if any
 	recalled bool       // its request ID has been looked for in vain
 	watch    *stopwatch // nil unless the request is timed
 }
@@ -141,7 +142,7 @@ func (s *server) route(c *call) {
 	case !g.lead.open() && !g.lead.readsWithoutCommit(c.req):
 		s.holdOrRefuse(g, c)
 	case c.req.Bar != 0:
-		s.bar(g, c)
+		g.lead.bar(c)
 	case c.req.Kind == wire.Request_PROBE:
 		s.probeForID(g, c)
 	case c.admitter == nil:
@@ -189,23 +190,6 @@ func (s *server) write(g *group, c *call) {
 		c.wait(s.now, 0)
 		g.lead.writes.add(c)
 	}
-}
-
-// maxBars is how many bars a leader logs in a second, since no budget pays for them.
-const maxBars = 256
-
-// bar queues a probe among its item's writes. It may use the disks' reserves, so that a batch of deletes gets its answer.
-func (s *server) bar(g *group, c *call) {
-	l := g.lead
-	if s.now >= l.barsSince+time.Second {
-		l.bars, l.barsSince = 0, s.now
-	}
-	if l.bars == maxBars || !g.replica.AsLeader().HasRoom(wire.Fullness_SPENT) {
-		s.refuse(c, wire.Refusal_BUSY, busyRetry)
-		return
-	}
-	l.bars++
-	l.writes.add(c)
 }
 
 // refuseForRoom ends a write that the disks have no room for. If only this one is full, the partition
@@ -298,6 +282,7 @@ func (s *server) reply(c *call, r *wire.Reply, used uint32) {
 		c.admitter.Finish(s.now, &c.ticket, used)
 	}
 	s.bulk.count(c, 0)
+	c.leaveBars()
 	lost := r.Status == wire.Reply_MISADDRESSED || r.Status == wire.Reply_UNKNOWN
 	if r.Status == wire.Reply_MISADDRESSED {
 		s.stats.Misaddressed++

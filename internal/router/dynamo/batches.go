@@ -269,7 +269,7 @@ func barRefused(parts []*part, deadline time.Time) bool {
 			}
 			asking.Add(1)
 			probe := &wire.Request{Kind: wire.Request_PROBE, Hash: e.compiled.Hash, Key: e.compiled.Key, RequestId: e.compiled.RequestId}
-			probe.SignedMs, probe.Bar = e.compiled.SignedMs, cmp.Or(e.reply.Refusal, wire.Refusal_BUSY)
+			probe.SignedMs, probe.Bar = e.compiled.SignedMs, barFor(e.reply.Refusal)
 			p.table.Send(probe, deadline, func(reply *wire.Reply) {
 				if reply.Status != wire.Reply_DONE || len(reply.Body) > 0 {
 					doubt.Store(true)
@@ -280,6 +280,14 @@ func barRefused(parts []*part, deadline time.Time) bool {
 	}
 	asking.Wait()
 	return !doubt.Load()
+}
+
+// barFor returns what a barred attempt is to be told. A router that hears "unreachable" from a leader looks for another until its time is up.
+func barFor(cause wire.Refusal) wire.Refusal {
+	if cause == wire.Refusal_UNREACHABLE {
+		return wire.Refusal_BUSY
+	}
+	return cmp.Or(cause, wire.Refusal_BUSY)
 }
 
 // tally reports whether any entry was processed, and why the first one that wasn't, wasn't.

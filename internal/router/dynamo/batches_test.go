@@ -151,3 +151,24 @@ func TestAnItemWhoseEarlierAttemptIsOnItsWayIsNotCalledUnprocessed(t *testing.T)
 		t.Errorf("the retry got %s\nand yet the table has %s", retry.body, bob.body)
 	}
 }
+
+// A router takes "unreachable" from a leader for a try that went astray, and would keep the item's next attempt for seconds.
+func TestABarNeverSaysThatItsLeaderIsUnreachable(t *testing.T) {
+	d := openDoor(t)
+	var bar wire.Refusal
+	d.with(func() {
+		d.intercept = func(r *wire.Request) *wire.Reply {
+			if r.Hash == hashOf("bob") && r.Kind == wire.Request_WRITE {
+				return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_UNREACHABLE}
+			}
+			bar = max(bar, r.Bar)
+			return nil
+		}
+	})
+	d.call("BatchWriteItem", putBoth, "X-Heatsink-Request-Id", "mine").is(`{'UnprocessedItems':{'players':[` + putBobEntry + `]}}`)
+	d.with(func() {
+		if bar != wire.Refusal_BUSY {
+			t.Errorf("the bar says %v", bar)
+		}
+	})
+}
