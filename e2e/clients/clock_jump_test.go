@@ -3,6 +3,8 @@ package clients
 import (
 	"errors"
 	"fmt"
+	"iter"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -95,6 +97,16 @@ func TestNodesThatRestartWithWrongClocksDeleteOnlyWhatIsDue(t *testing.T) {
 // Every clock is a month ahead, and every process is restarted in turn. So none saw the jump, and each has the date only from the others.
 func TestARollingRestartWithWrongClocksDeletesOnlyWhatIsDue(t *testing.T) {
 	t.Parallel()
+	restartWithClocksAhead(t, func(all []*cluster.Member) iter.Seq[[]*cluster.Member] { return slices.Chunk(all, 1) })
+}
+
+// No process lives through it, but the machines do.
+func TestAStopOfEveryProcessWithWrongClocksDeletesOnlyWhatIsDue(t *testing.T) {
+	t.Parallel()
+	restartWithClocksAhead(t, func(all []*cluster.Member) iter.Seq[[]*cluster.Member] { return slices.Chunk(all, len(all)) })
+}
+
+func restartWithClocksAhead(t *testing.T, groups func(all []*cluster.Member) iter.Seq[[]*cluster.Member]) {
 	const day = 24 * time.Hour
 	rig, traps := startWithClocks(t)
 	ms, ctx := rig.Machines, Patiently(t)
@@ -119,12 +131,12 @@ func TestARollingRestartWithWrongClocksDeletesOnlyWhatIsDue(t *testing.T) {
 	}
 	put("lasting", 7*day)
 	awaitExpiry() // so nodes and routers have agreed
-	for _, role := range []cluster.Role{cluster.Control, cluster.Node, cluster.Router} {
-		for _, m := range ms.Members(role) {
-			ms.Down(m)
+	for group := range groups(slices.Concat(ms.Members(cluster.Control), ms.Members(cluster.Node), ms.Members(cluster.Router))) {
+		ms.Down(group...)
+		for _, m := range group {
 			traps[m].SetClock(30 * day)
-			Check(t, errors.Join(ms.Up(m), ms.AwaitReady(ctx, m)))
 		}
+		Check(t, errors.Join(ms.Up(group...), ms.AwaitReady(ctx, group...)))
 	}
 	time.Sleep(8 * time.Second) // the old routers' votes lapse
 	for _, trap := range traps {

@@ -124,6 +124,7 @@ func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAc
 	now := clock.Now()
 	n.date.Hear(asked, now, ack.GetClusterMs(), ack.GetAgreedMs())
 	n.remembered.Hear(now, ack.GetAgreedMs())
+	n.dateMark.Set(n.remembered.Save(clock.Now(), clock.Uptime()))
 	n.steady.Hear(now, ack.GetRoutersReachedMs())
 	n.passed.Hear(now, n.date.Read(now), ack.GetNodesReachedMs(), ack.GetRoutersReachedMs())
 	return ack, err

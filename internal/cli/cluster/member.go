@@ -112,7 +112,7 @@ func (m *Member) LoseMark() error {
 	if err != nil {
 		return err
 	}
-	return os.RemoveAll(mark.Config{}.Path(id, m.Address))
+	return errors.Join(os.RemoveAll(mark.Config{}.Path(id, m.Address)), os.RemoveAll(mark.Config{}.DatePath(id, m.Address)))
 }
 
 // Pause freezes the member. Its connections stay open.

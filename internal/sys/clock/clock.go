@@ -13,6 +13,8 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // tolerance is how far apart two clocks may be and still agree. It is far more than
@@ -34,6 +36,13 @@ func At(t time.Time) Instant { return Instant{t.Round(0), t.Sub(origin)} }
 
 // Now returns the present instant.
 func Now() Instant { return At(time.Now()) }
+
+// Uptime reads the kernel's monotonic clock. Unlike an Instant's, it means the same to every process until the machine reboots.
+func Uptime() time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &t) // every kernel has that clock
+	return time.Duration(t.Nano())
+}
 
 // jumpedSince reports whether the two clocks have moved by different amounts. Either the wall
 // clock was set, or the machine slept, which stops the other. Only an outsider can say which.

@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"encoding/binary"
 	"log/slog"
 	"maps"
 	"slices"
@@ -13,7 +14,8 @@ import (
 //  1. Each node and router keeps a [Steady] date, which ignores jumps of its wall clock.
 //  2. Control's [Tally] takes the date that most nodes have reached, and most routers too.
 //  3. Once the two have agreed, every process keeps that date in a [Memory], and hands it on to those that restart. The Tally
-//     never runs ahead of it. So it is not enough for all clocks to jump: every process must also stop, all at one time.
+//     never runs ahead of it. A node also leaves it for its own next run. So it is not enough for all clocks to jump:
+//     every node's machine must also reboot, while the routers are down.
 //  4. Each node carries the result forward in a [Passed], on its monotonic clock.
 //
 // Every doubt makes the date earlier. See journal/bug-d8-clocks-jump.md.
@@ -77,6 +79,24 @@ func (m *Memory) Ms(now Instant) int64 { return m.date.msAt(now) }
 func (m *Memory) Hear(now Instant, agreedMs int64) {
 	if agreedMs > m.Ms(now) {
 		m.date = &sample{time.UnixMilli(agreedMs), now}
+	}
+}
+
+// Save returns the date for a later process on this running machine, or nil if there is none. See [Uptime].
+func (m *Memory) Save(now Instant, uptime time.Duration) []byte {
+	if m.date == nil {
+		return nil
+	}
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(m.Ms(now))), uint64(uptime))
+}
+
+// Load takes what Save returned, which must have been since the machine's last boot.
+func (m *Memory) Load(now Instant, uptime time.Duration, saved []byte) {
+	if len(saved) != 16 {
+		return
+	}
+	if since := uptime - time.Duration(binary.BigEndian.Uint64(saved[8:])); since >= 0 {
+		m.Hear(now, int64(binary.BigEndian.Uint64(saved))+since.Milliseconds())
 	}
 }
 
@@ -217,7 +237,7 @@ func (p *Passed) Hear(now Instant, date Reading, byNodes, byRouters int64) {
 	lag, wasLagging := date.Best.Sub(passed), p.lagging
 	if p.lagging = lag > tolerance; p.lagging && !wasLagging {
 		slog.Warn("time to live goes by an earlier date than the nodes' clocks, which have jumped or are ahead of the routers'; "+
-			"if every clock is right, stop every process of the cluster, and then start them again", "earlier_by", lag.Round(time.Second))
+			"if every clock is right, stop every process of the cluster, delete the files heatsink-*-date in each node's --mark-dir (/dev/shm), and start them again", "earlier_by", lag.Round(time.Second))
 	}
 }
 

@@ -282,3 +282,27 @@ func TestARouterWhoseClockIsRightKeepsItWhileTheNodesAreAhead(t *testing.T) {
 		}
 	}
 }
+
+// The machines stay up, so their monotonic clocks show that the outage was an hour and not a month.
+func TestTheDateOutlivesAStopOfEveryProcess(t *testing.T) {
+	for _, by := range []time.Duration{0, 30 * time.Second, month} {
+		for marks := 1; marks <= 3; marks++ {
+			f := newFleet(t, 3)
+			f.run()
+			var saved [][]byte
+			for _, n := range f.nodes[:marks] {
+				saved = append(saved, n.agreed.Save(f.now(n), f.elapsed))
+			}
+			f.elapsed += time.Hour
+			for _, p := range f.all() {
+				*p = process{off: by}
+			}
+			for i, n := range f.nodes[:marks] {
+				n.agreed.Load(f.now(n), f.elapsed, saved[i])
+			}
+			if f.run(); f.lag(f.nodes[0]) != 0 {
+				t.Errorf("with %d marks, and clocks that are off by %v, the date is %v late", marks, by, f.lag(f.nodes[0]))
+			}
+		}
+	}
+}

@@ -35,6 +35,9 @@ func (c Config) Path(cluster, address string) string {
 	return filepath.Join(c.dir(), "heatsink-"+cluster+"-"+strings.ReplaceAll(address, "/", "_"))
 }
 
+// DatePath names the mark in which a node leaves the date. It is a file of its own, so that an operator can delete it and keep the proof.
+func (c Config) DatePath(cluster, address string) string { return c.Path(cluster, address) + "-date" }
+
 // Prepare makes the folder for marks, and refuses one that a copy of the data folder, or a snapshot
 // of its disk, would include. Such a copy would carry its own proof. The data folder must exist.
 func (c Config) Prepare(dataDir string) error {
