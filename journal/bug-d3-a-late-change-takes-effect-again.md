@@ -26,7 +26,9 @@ A client with no signed ID whose clock is behind another's is refused, for that 
 
 **`SplitPartition`** works with control down, so at first a late copy split again what had since been merged (`TestALateCopyOfASplitUndoesNoMerge`). Now the table remembers the call, as it does a write:
 the router asks the leader at that hash whether the ID is on record, splits, and logs [a record](bug-d13-rejected-batch.md) before it answers. That costs a split two more round trips, and one entry in the log.
-A split whose router dies before that entry was never answered, and a copy of it counts as its retry. A router that is paused between its question and its split can still split, but only within the 15 s that a call lasts (reasoned).
+A split whose router dies before that entry was never answered, and a copy of it counts as its retry. 
+A router that was paused between its question and its split could at first still undo a merge, within the 15 s that a call lasts. It now asks again before each try, which costs a third round trip,
+and the try names the generation that the partition had before that question (`TestASplitThatIsHeldUpUndoesNoMerge`, `TestASplitThatIsOvertakenByItsRetryDoesNothing`).
 
 **What it doesn't cover.** A late `RebuildMap` asks the leaders again, and takes what they say *then*, so it has nothing to undo. Without any ID, a retry that is signed anew can't be told from a second call.
 
@@ -34,6 +36,7 @@ A split whose router dies before that entry was never answered, and a copy of it
 and `TestALateCopyOfAMergeUndoesNoSplit`, on real processes. `TestHonestChangesWithOneSignatureAreAllMade` guards against a wrong fix. The rules and the bounds are in [`decisions_test.go`](../internal/control/controller/decisions_test.go).
 
 **Attacked, and held.** Plain boto3 created, deleted, tagged, untagged and switched time to live in quick succession, and every call had its effect. On a private network it needed no retry; elsewhere, five in 31 changes.
+Splits and merges at one hash, repeated with no pause, with a signed ID, an unsigned one or none, each took effect at the first try on a private network.
 
 **A bug that the fix caused.** At first every outcome was remembered as final but two that clients retry. `TestABackupOutlivesFaultsAndItsCluster` then failed once:
 its caller gave up on a slow `MergePartitions`, control remembered "context canceled", and every retry was told that. Now only success and the four kinds of rejection are final

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -276,8 +277,10 @@ func (t *table) Partitions(ctx context.Context) ([]*wire.PartitionStatus, error)
 }
 
 // Split implements dynamo.Table.
-func (t *table) Split(ctx context.Context, hash uint64) error {
-	return asStatus(t.Table.Split(ctx, hash))
+func (t *table) Split(ctx context.Context, hash uint64, wanted func() error) error {
+	var unwanted error
+	err := t.Table.Split(ctx, hash, func() error { unwanted = wanted(); return unwanted })
+	return cmp.Or(unwanted, asStatus(err))
 }
 
 func asStatus(err error) error {

@@ -294,7 +294,7 @@ func (w *world) Admin(ctx context.Context, address string, request *wire.AdminRe
 func (w *world) administer(replica uint64, op *wire.AdminOp) *wire.AdminResult {
 	at, _ := w.truth.Get(op.Hash)
 	if op.GetSplit() != nil {
-		if at.Leader != replica {
+		if at.Leader != replica || op.Generation != 0 && op.Generation != at.Desc.Generation {
 			return &wire.AdminResult{Status: wire.AdminResult_MISADDRESSED}
 		}
 		for i, r := range at.Desc.Range().Cut([]uint64{op.Hash}) {

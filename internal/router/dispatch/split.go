@@ -20,10 +20,18 @@ const (
 var errNoLeader = errors.New("the partition has no leader")
 
 // Split returns once a partition starts at the hash. It keeps trying until ctx ends.
-func (t *Table) Split(ctx context.Context, hash uint64) error {
-	op := &wire.AdminOp{Table: t.id, Hash: hash, Kind: &wire.AdminOp_Split{Split: &wire.Empty{}}}
+//
+// It asks wanted before each try, and gives up with its error. A try has no effect if the partition has changed
+// since that question, so one that is held up can't undo a merge.
+func (t *Table) Split(ctx context.Context, hash uint64, wanted func() error) error {
 	for {
-		err := t.askLeader(ctx, op)
+		leader, generation, err := t.findLeader(ctx, hash)
+		if err == nil {
+			if err := wanted(); err != nil {
+				return err
+			}
+			err = t.askLeader(ctx, leader, &wire.AdminOp{Table: t.id, Hash: hash, Generation: generation, Kind: &wire.AdminOp_Split{Split: &wire.Empty{}}})
+		}
 		if err == nil || errors.Is(err, ErrNoTable) {
 			return err
 		}
@@ -33,19 +41,26 @@ func (t *Table) Split(ctx context.Context, hash uint64) error {
 	}
 }
 
-// askLeader makes one try of an operation. A probe finds the leader, as it would for any request.
-func (t *Table) askLeader(ctx context.Context, op *wire.AdminOp) error {
+// findLeader sends a probe, which finds the leader as any request would. It also returns the partition's generation.
+func (t *Table) findLeader(ctx context.Context, hash uint64) (address string, generation uint64, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 	defer cancel()
 	deadline, _ := ctx.Deadline()
-	t.Do(&wire.Request{Hash: op.Hash, Kind: wire.Request_PROBE}, deadline)
+	t.Do(&wire.Request{Hash: hash, Kind: wire.Request_PROBE}, deadline)
 	if t.Dropped() {
-		return ErrNoTable
+		return "", 0, ErrNoTable
 	}
-	leader := t.leader(op.Hash)
-	if leader == "" {
-		return errNoLeader
+	defer t.leave(t.enter())
+	if address = t.state.Leader(hash); address == "" {
+		return "", 0, errNoLeader
 	}
+	return address, t.state.Generation(hash), nil
+}
+
+// askLeader makes one try of an operation.
+func (t *Table) askLeader(ctx context.Context, leader string, op *wire.AdminOp) error {
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
 	response, err := t.network.Admin(ctx, leader, &wire.AdminRequest{Ops: []*wire.AdminOp{op}})
 	if err != nil {
 		return err

@@ -75,8 +75,3 @@ func (t *Table) knownRoutes() *keyspace.Map[*wire.Route] {
 	defer t.leave(t.enter())
 	return t.state.Routes()
 }
-
-func (t *Table) leader(hash uint64) (address string) {
-	defer t.leave(t.enter())
-	return t.state.Leader(hash)
-}

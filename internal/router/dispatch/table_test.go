@@ -492,11 +492,29 @@ func TestSplitFindsTheLeader(t *testing.T) {
 		w.control = errors.New("down")
 		w.set("a", dead)
 		time.AfterFunc(time.Second, func() { w.elect(0, "b") })
-		if err := w.Split(w.t.Context(), 100); err != nil {
+		if err := w.Split(w.t.Context(), 100, func() error { return nil }); err != nil {
 			t.Fatal(err)
 		}
 		if got, want := w.describe(), `[1 from 0 led by "b" true][101 from 100 led by "b" true]`; got != want {
 			t.Fatalf("got %s", got)
+		}
+	})
+}
+
+// Between the question and the try, another attempt splits the partition, and it is merged again.
+func TestASplitThatIsHeldUpUndoesNoMerge(t *testing.T) {
+	inWorld(t, func(w *world) {
+		overtaken, asked := errors.New("overtaken"), false
+		err := w.Split(w.t.Context(), 100, func() error {
+			if asked {
+				return overtaken
+			}
+			asked = true
+			w.become(route(1, keyspace.All, 5, "a", "b", "c"))
+			return nil
+		})
+		if got, want := w.describe(), `[1 from 0 led by "a" true]`; err != overtaken || got != want {
+			t.Fatalf("got %v, and %s", err, got)
 		}
 	})
 }

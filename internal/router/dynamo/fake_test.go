@@ -53,6 +53,7 @@ type fakeTable struct {
 	meta       *wire.Table
 	earlier    *wire.EarlierWrites
 	partitions keyspace.Map[*wire.PartitionState]
+	splits     int
 }
 
 func newFakeCluster() *fakeCluster {
@@ -207,7 +208,13 @@ func (t *fakeTable) Partitions(context.Context) (list []*wire.PartitionStatus, _
 	return list, nil
 }
 
-func (t *fakeTable) Split(context.Context, uint64) error { return nil }
+func (t *fakeTable) Split(_ context.Context, _ uint64, wanted func() error) error {
+	err := wanted()
+	if err == nil {
+		t.with(func() { t.splits++ })
+	}
+	return err
+}
 
 func (t *fakeTable) Heat(context.Context, *wire.HeatQuestion) ([]*wire.HeatReport, []string) {
 	return nil, nil

@@ -170,13 +170,13 @@ func (o operatorCalls) splitPartition(ctx context.Context, scope Scope, in *boun
 		return nil, err
 	}
 	return Object{}, UseTable(ctx, o, scope.Table, func(table Table) error {
-		return onceAt(ctx, table, hash, scope.Origin, func() error {
+		return onceAt(ctx, table, hash, scope.Origin, func(wanted func() error) error {
 			if scope.Caller.Limits.GetPartitions() > 0 { // for other keys, splits need no control
 				if _, err := o.Control().ReserveSplit(ctx, &wire.PartitionBoundary{Table: scope.Table, Hash: hash, By: scope.Caller.Id}); err != nil {
 					return err
 				}
 			}
-			return table.Split(ctx, hash)
+			return table.Split(ctx, hash, wanted)
 		})
 	})
 }

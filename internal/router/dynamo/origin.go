@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -72,14 +73,16 @@ func originOf(c *call, target string) (*wire.Origin, error) {
 
 // onceAt makes a change that must work with control down, unless it has been made before. So it is the table that remembers it,
 // under a hash and no key. Like a write's, that record goes with its hash through splits and merges, and leaves its date behind.
-func onceAt(ctx context.Context, table Table, hash uint64, origin *wire.Origin, change func() error) error {
+//
+// Another attempt may overtake this one, so the change is given a way to ask again. It must give up with the error of that.
+func onceAt(ctx context.Context, table Table, hash uint64, origin *wire.Origin, change func(wanted func() error) error) error {
 	probe := &wire.Request{Kind: wire.Request_PROBE, Hash: hash, RequestId: origin.Id, SignedMs: origin.SignedMs}
 	bySignature := origin.Contents != nil && !origin.Private // whoever captured it could alter its ID
 	if bySignature {
 		probe.RequestId = binary.AppendVarint(origin.Contents, origin.SignedMs)
 	}
 	if probe.RequestId == nil {
-		return change()
+		return change(func() error { return nil })
 	}
 	if table.EarlierWrites().Bars(probe) {
 		return status.Error(codes.Aborted, "the call may be a late copy of one for an earlier table of this name. This attempt had no effect; sign it anew")
@@ -94,7 +97,15 @@ func onceAt(ctx context.Context, table Table, hash uint64, origin *wire.Origin, 
 	case known.Status == wire.WriteResult_MISMATCH:
 		return nil
 	}
-	if err := change(); err != nil {
+	overtaken := errors.New("another attempt has made the change")
+	wanted := func() error {
+		known, err := insist(ctx, table, probe)
+		if err == nil && known.Status == wire.WriteResult_MISMATCH {
+			return overtaken
+		}
+		return err
+	}
+	if err := change(wanted); err != nil && err != overtaken {
 		return err
 	}
 	probe.Bar = wire.Refusal_BUSY

@@ -70,6 +70,9 @@ func (t *Table) Leader(hash uint64) string {
 	return ""
 }
 
+// Generation returns that of the partition that is taken to hold the hash.
+func (t *Table) Generation(hash uint64) uint64 { return t.routes.at(hash).route.Desc.Generation }
+
 // refresh is the last resort, for when no member of a route knows better. Replies
 // correct everything else, so a split or a failover never reaches control.
 func (r *Router) refresh(t *Table) {
