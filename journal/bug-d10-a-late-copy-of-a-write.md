@@ -47,11 +47,14 @@ Names are without number, so they share 1,024 records, of four ranges of dates e
 **A wrong date of deletion** shut everybody out of a busy table's successor for 41 minutes. Control's date [is harder to mislead now](bug-d8-clocks-jump.md#restarts), and counts for no more than 10 minutes after the table's last write,
 since no retry is signed later (`TestADeletionWhileControlsClockIsFarAheadBarsOnlyTheDatesOfRetries`).
 
-**What is still open** is a refusal, and no wrong answer. After a busy table, a client whose clock is over 2 s slow is refused until it has passed the deletion (`TestABusyTablesSuccessorServesASlowClock`).
+**What is still open.** A backup of 0.2 has no records. If its table was busy, or in another cluster, and it is restored under its name within ten minutes of a write, that write's retry applies again
+(`TestARetryAcrossTheRestoreOfABusyTablesOldBackupDoesNotApplyAgain`). Nothing tells that retry from a new write, so the only fix is to serve no write until the ten minutes are over.
+That would hold up every prompt move from 0.2 by backup, and was not tried.
+
+The other is a refusal, and no wrong answer. After a busy table, a client whose clock is over 2 s slow is refused until it has passed the deletion (`TestABusyTablesSuccessorServesASlowClock`).
 Its write differs from a late copy only by its ID, so serving it takes all the old IDs, which are millions. No list of bounded size can do that. Keeping the old partitions for 41 minutes, and asking them, could. That was not tried.
 
 **What no fix can reach.** What was in a lost partition is lost: a copy of one of its writes gets in if a fast clock dated it, or if the clocks are set back and no other partition had a write of about that date.
-And a backup of 0.2 has no records, so if its table was busy, a retry across its restore applies again.
 
 **Tests.** `TestACopyOfAnAnsweredRetryNeverApplies`; on real processes `TestACapturedWriteDoesNotApplyToATableMadeAgain`, `TestALateCopyOfAWriteSparesTheRestoredTable`, `TestACapturedWriteDoesNotApplyAgainToItsRestoredTable`
 and `TestATableMadeAgainServesEveryClockAtOnce`. `TestARetryThatIsSignedAfterABusyTablesRestoreDoesNotApplyAgain` runs on real processes too, and `TestARestoredTableKnowsTheRequestIDsOfItsBackup` on one partition.
@@ -59,3 +62,5 @@ For clocks that are set back: `TestACopySparesTheNextTableHoweverLateItComes` an
 
 **Attacked, and held.** On real processes, 618 tables were deleted and made again amid 1,867 merges, while nodes and control processes were killed and paused. No call took 3 s, no copy applied, and clocks a minute slow or fast were served at once.
 A table with lost partitions was deleted too, and its successor refused a copy and served a new write.
+A table with 70,000 recent writes was backed up and restored while the control processes were killed in turn. None of 10,000 retries applied again.
+While clocks are right, no signature that a router accepts can put a date on a shared record that bars another table's writes: the bar ends a minute before the oldest date that routers then accept (reasoned).

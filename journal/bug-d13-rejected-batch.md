@@ -24,7 +24,14 @@ A bar can't be narrower than that. An attempt that was held up, and one that is 
 has been set back, looks just like one that is sent again, and that must be served.
 
 **Cost.** For such a call, one more round trip to the leader, and a small entry in the log for each refused item, which no budget pays for. A batch must have had an item admitted to cause any,
-and a leader logs at most 256 a second: beyond that the call is unknown. An unprocessed item that is sent again under the same ID is refused for the rest of that second.
+so there are at most 24 for each write that was. The call is unknown if a leader has 2,048 under way, or logs over 256 a second on full disks. An unprocessed item that is sent again under the same ID is refused for the rest of that second.
 If one of its partitions is unreachable, such a call is now unknown, where it used to list that partition's items as unprocessed.
 
-**Tests.** `TestABatchThatIsRejectedHasWrittenNothing`, `TestAnItemThatAnEarlierAttemptWroteIsNeverCalledUnprocessed`, `TestABarStopsEarlierAttemptsAndNoOthers`, `TestABarOutlivesItsLeaderAndADeposedOneSetsNone` and `TestALeaderLogsOnlySoManyBarsASecond`.
+**What an attack on the fix found.** At first a leader logged only 256 bars a second on any disks. A hundred clients that flooded a table with a budget of 400 then got "unknown" for 30 of the 104 batches that were partly refused, though nothing had failed.
+Now none of 385 did, and another table's median and 95th percentile stayed at 5 and 12 ms (one run each, on four cores). And a bar could say `unreachable`, on which a router looks for another leader until its time is up (reasoned). It now says `busy`.
+
+**Attacked, and held.** On real processes, 48,611 items were called unprocessed amid 108 splits and merges, while nodes were killed and one was wiped. A third of the calls were sent twice at once, and every partly refused one again afterwards.
+None of those items was ever written, and all the others of their batches were.
+
+**Tests.** `TestABatchThatIsRejectedHasWrittenNothing`, `TestAnItemThatAnEarlierAttemptWroteIsNeverCalledUnprocessed`, `TestABarStopsEarlierAttemptsAndNoOthers`, `TestABarOutlivesItsLeaderAndADeposedOneSetsNone`,
+`TestALeaderThatKeepsUpRefusesNoBar`, `TestALeaderHasOnlySoManyBarsUnderWay`, `TestALeaderWhoseDisksAreFullLogsOnlySoManyBarsASecond` and `TestABarNeverSaysThatItsLeaderIsUnreachable`.

@@ -35,7 +35,7 @@ Control's history of refusals drops minutes that seem 25 to 50 hours old, so a j
 ## The cost
 
 - Nothing expires for about 4 s after a cluster starts. Nothing expires in a group whose nodes have mostly restarted while control, every router or half of the nodes are down.
-- If all clocks started behind and are stepped forward, or all machines sleep, that looks just like a bad time server. Items expire late by the step until the whole cluster is stopped and started. Nodes log this, if it is over a minute.
+- If all clocks started behind and are stepped forward, or all machines sleep, that looks just like a bad time server. Items expire late by the step until the whole cluster is stopped and [told to forget its date](../docs/operations.md). That includes a laptop that sleeps under `dev`, where a restart of `dev` is enough. Nodes log this, if it is over a minute.
 - Items are as late as most routers' clocks are slow.
 - Pings, reports and routers' calls to control carry one more date.
 
@@ -55,24 +55,30 @@ The bar on forgotten catalog calls holds (reasoned): a date that is ahead widens
 The first fix left two holes. A process that restarted forgot the time before the jump, so a rolling restart under wrong clocks deleted items early. And a control process that was elected while the nodes were ahead took their date.
 
 Once nodes and routers have agreed on the date, every process now remembers it, carries it forward on its monotonic clock, and tells control. Control takes what most of those that remember say, and hands it to those that have restarted.
-The date that expires items is never later than that, so one process that lives through the trouble is enough. A clock that shows that date is not blamed for differing from the nodes', which mends control's date and [a router's](bug-h24-a-right-clock-was-blamed.md).
+The date that expires items is never later than that, so one node or router that lives through the trouble is enough. A clock that shows that date is not blamed for differing from the nodes', which mends control's date and [a router's](bug-h24-a-right-clock-was-blamed.md).
 
 The votes may move the remembered date on by less than 5 s at a time. It is made of messages that took time to arrive, and would otherwise stay late for good by the slowest start that the cluster ever had.
 
 **The cost.** A rolling restart was how an operator said that a new time is right, and a test required that. Nothing tells it from a rolling restart under a wrong time, and an item may be late but never early.
 So it now takes a stop of all processes at once (`TestClocksThatAllStartedBehindAreBelievedOnceAllHaveStoppedTogether`). Reports and routers' calls carry one more date.
 
+**A stop of every process**, with the clocks ahead, still deleted items early, though the machines had stayed up and their monotonic clocks knew better. It had been left so that operators had a way to say that a time is right.
+But a restart for another reason, or a crash of everything on one machine, says no such thing. Each node now leaves the date, with the kernel's monotonic time, in a mark that is believed only until the next reboot.
+It only ever caps the date, so a wrong one can't make an item expire earlier than it would without. The operator's way is now to delete those files during the stop, and the nodes' warning says so.
+That costs one write to memory for each report, and a step more in the remedy.
+
+Time asleep is not counted (reasoned). The kernel may take it from the machine's battery clock, which can be wrong, and an item may be late but never early.
+
 ## What no fix can reach
 
 Take two clusters whose machines are all switched off at noon. One is switched on a minute later with its clocks a month ahead, and the other a month later with its clocks right. Their disks, clocks and messages are the same,
-so they do the same. Either the first deletes early, or the second is a month late, and so is every cluster by the sum of all its outages. We believe the clocks after a stop of everything.
+so they do the same. Either the first deletes early, or the second is a month late, and so is every cluster by the sum of all its outages. We believe the clocks after a reboot of everything.
 
-If only the processes stop and the machines stay up, the kernel's monotonic clock could tell the two apart. We don't ask it (reasoned): an operator would then have to reboot every machine at once to say that a corrected time is right.
-A step of under 5 s, followed by restarts, is also believed, since it looks like a delayed message.
+A step of under 5 s, followed by restarts, is believed too, since it looks like a delayed message.
 
 ## The tests
 
 `TestAJumpOfTheNodesClocksDeletesNoItem`, `TestAnItemStillExpiresAfterTheNodesClocksHaveJumped` and `TestNodesThatRestartWithWrongClocksDeleteOnlyWhatIsDue` run on real processes.
 `TestNoJumpMakesTheDateEarlyOrLeavesItLate` tries eleven orders of jumps and restarts, each with four sizes, on a fake clock.
 For restarts: `TestNothingExpiresEarlyIfAllRestartWhileTheirClocksAreAhead`, `TestOneSurvivorKeepsTheDateFromBeingEarly`, `TestControlThatIsElectedWhileTheNodesAreAheadKeepsItsDate`,
-and on real processes `TestARollingRestartWithWrongClocksDeletesOnlyWhatIsDue`.
+`TestTheDateOutlivesAStopOfEveryProcess`, and on real processes `TestARollingRestartWithWrongClocksDeletesOnlyWhatIsDue` and `TestAStopOfEveryProcessWithWrongClocksDeletesOnlyWhatIsDue`.

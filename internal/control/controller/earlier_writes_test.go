@@ -225,6 +225,23 @@ func TestARestoredTableTakesNoNewWriteForAListedOne(t *testing.T) {
 	}
 }
 
+// A backup of release 0.2 has no records, so only the routers could tell the retry from a new write, or the table could wait.
+func TestARetryAcrossTheRestoreOfABusyTablesOldBackupDoesNotApplyAgain(t *testing.T) {
+	if knownbug.Fails(t, "D10") {
+		return
+	}
+	w := writtenWorld(t, maxListedWrites)
+	old := w.must(w.DeleteTable(w.clock, w.call(), "players"))
+	w.run(5 * time.Second)
+	restored := w.must(w.RestoreTable(w.clock, w.call(), 0, &wire.RestoreRequest{Table: "players"}, &wire.Backup{Id: "b", Table: old}))
+	w.moveDate(barredDatesWait)
+	w.Backups.Finish(&wire.BackupJob{Id: restored.Id, Stage: wire.BackupJob_RESTORING})
+	w.run(time.Second)
+	if w.Routes("players").GetTable().GetStatus() == wire.Table_ACTIVE {
+		w.wantBarred(true, writeAt("lower", time.Minute))
+	}
+}
+
 // A router takes the copy's signature if its clock, and the cluster's time, have been set back to match.
 func TestACopySparesTheNextTableHoweverLateItComes(t *testing.T) {
 	w := writtenWorld(t, 0)
