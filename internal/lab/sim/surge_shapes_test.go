@@ -66,9 +66,6 @@ func TestPlayersWhoJoinDuringASurgeAreNotRefused(t *testing.T) {
 
 // Promise 9. All that nodes send takes up to 200 ms longer. No link, core, ceiling or budget is near full.
 func TestAJitteryDelayThatFillsNothingRefusesLittle(t *testing.T) {
-	if knownbug.Fails(t, "F11") {
-		return
-	}
 	t.Parallel()
 	const from, end = 2 * time.Second, 25 * time.Second
 	s := Scenario{
@@ -81,11 +78,25 @@ func TestAJitteryDelayThatFillsNothingRefusesLittle(t *testing.T) {
 	}
 }
 
-// Promises 6 and 9. No key is hot and nothing is near full. Keys begin, at 2 to 12 writes a second, while the network is up to 30 ms late.
-func TestSteadyKeysThatBeginOnALateNetworkAreServed(t *testing.T) {
-	if knownbug.Fails(t, "F6") {
+// Promise 9. The same, but the load begins after the delay has, so routers don't know what the nodes carry in calm.
+func TestAJitteryDelayThatWasThereBeforeTheLoadRefusesLittle(t *testing.T) {
+	if knownbug.Fails(t, "F11") {
 		return
 	}
+	t.Parallel()
+	const from, end = 2 * time.Second, 20 * time.Second
+	s := Scenario{
+		Seed: 1, Cluster: Cluster{Nodes: 3, Routers: 2, Ceiling: 5000}, ReadBudget: 1, WriteBudget: 4000, Partitions: 6,
+		Traffic: Traffic{Duration: end}, Faults: []Fault{{Kind: Lag, For: end, Delay: 200 * ms}},
+	}
+	r := playScripted(s, scriptedWrites(rand.New(rand.NewPCG(1, 1)), from, end, 1000, 0, 1, Cold))
+	if asked, refused := scriptedTally(r, Cold, from+10*time.Second, end); refused*20 > asked {
+		t.Errorf("%d of %d were refused, from 10 s after the load began", refused, asked)
+	}
+}
+
+// Promises 6 and 9. No key is hot and nothing is near full. Keys begin, at 2 to 12 writes a second, while the network is up to 30 ms late.
+func TestSteadyKeysThatBeginOnALateNetworkAreServed(t *testing.T) {
 	t.Parallel()
 	const joinAt, end = 4 * time.Second, 30 * time.Second
 	random := rand.New(rand.NewPCG(1, 1))
@@ -136,9 +147,6 @@ func TestHotKeysThatFillTheNetworkRefuseNoOtherKey(t *testing.T) {
 
 // Promises 6 and 9. As in TestOneTablesWaitForTokensShutsNoWindowOnAnother, but the other table sends too little to overtake those that wait.
 func TestOneTablesWaitForTokensShutsNoWindowOnAQuietOne(t *testing.T) {
-	if knownbug.Fails(t, "F7") {
-		return
-	}
 	t.Parallel()
 	const from, end = 10 * time.Second, 30 * time.Second
 	s := scriptedTable(2, 1, end)
@@ -150,11 +158,8 @@ func TestOneTablesWaitForTokensShutsNoWindowOnAQuietOne(t *testing.T) {
 	}
 }
 
-// Promise 6. Keys that are hot in ticks ask for three times the budget. Bystanders who ask for more than a unit or two are refused with them.
+// Promise 6. Keys that are hot in ticks ask for three times the budget. Some bystanders ask for as much, by their baselines or in one item.
 func TestKeysThatAreHotInTicksRefuseNoSteadyKeyOrLargeItem(t *testing.T) {
-	if knownbug.Fails(t, "F3") {
-		return
-	}
 	t.Parallel()
 	const surgeAt, from, end = 6 * time.Second, 10 * time.Second, 22 * time.Second
 	random := rand.New(rand.NewPCG(1, 1))
@@ -171,6 +176,22 @@ func TestKeysThatAreHotInTicksRefuseNoSteadyKeyOrLargeItem(t *testing.T) {
 		if asked, refused := scriptedTally(r, class, from, end); refused > 0 {
 			t.Errorf("%d of %d %s were refused", refused, asked, name)
 		}
+	}
+}
+
+// Promise 6. In their first ticks, keys that get three writes in each have asked for no more than players do.
+func TestKeysThatAreHotInSmallTicksRefuseNoPlayer(t *testing.T) {
+	if knownbug.Fails(t, "F3") {
+		return
+	}
+	t.Parallel()
+	s := scriptedTable(300, 4, 14*time.Second)
+	s.Traffic = Traffic{
+		Duration: 14 * time.Second, Writes: 1, Cold: 50, BurstShare: 0.3, BurstSize: 8, SteadyKeys: 6,
+		SurgeAt: 6 * time.Second, Hot: 900, HotKeys: 300, Tick: time.Second,
+	}
+	if b := Play(s).Bystanders(); b.Refused > 0 {
+		t.Errorf("%d of %d bystanders were refused", b.Refused, b.Requests)
 	}
 }
 
