@@ -4,11 +4,13 @@
 
 **Cause.** A scan's demand belongs to no key, so the plan of a split took it to be spread evenly over the range. But every scan starts at hash 0, so the first piece had all of it again. A scan also pays a unit for each empty piece.
 
-**Fix.** Scans are no part of the demand by which a partition splits. They still count as its load, so partitions that are busy with scans don't merge.
+**A first fix went too far.** It left all scans out of the demand by which a partition splits. The segments of a parallel `Scan` that lay in one partition then shared its ceiling for good.
 
-**Cost** (reasoned). The segments of a parallel `Scan` that lie in one partition share its ceiling, and no longer get it split. `SplitPartition` does that by hand.
+**Fix.** A leader remembers where the last 32 pages of a partition's scans began ([`scans.go`](../internal/fairness/split/scans.go)). Scans count as demand only while those keep going back to lower hashes,
+which shows that several run side by side. Their demand is put where they began, and a boundary may come at such a place, but never just after it. Scans that all start at one hash, or one that moves along the range, cause no split.
+All scans count as load, so partitions that are busy with them don't merge.
 
-**Test.** `TestScansThatAllStartAtOneHashDoNotSplitWithoutEnd`.
+**Cost** (reasoned). One `Scan` that isn't parallel is held to one ceiling at a time. Whole scans that follow each other closely count as parallel, and may cause splits that they then move past. The table's credit bounds those, and they merge again.
 
-`TestAPartitionThatIsHotWithQueriesSplits` guards the other side. `TestAPartitionThatIsHotWithTheSegmentsOfAScanSplits` shows the cost: it passed before the fix, and is marked as expected to fail.
-Counting the scans that start inside a partition would bring the bug back for any one segment that is repeated (reasoned).
+**Tests.** `TestScansThatAllStartAtOneHashDoNotSplitWithoutEnd` shows the bug, and `TestAPartitionThatIsHotWithTheSegmentsOfAScanSplits` that of the first fix.
+`TestScansSplitAPartitionOnlyAsFarAsThatDividesThem` and `TestAPartitionThatIsHotWithQueriesSplits` guard both sides.

@@ -68,7 +68,8 @@ func (w *Watch) Growth() float64 { return w.growth }
 // and shed requests, as far as the table's budget could have paid for them.
 type Demand struct {
 	Total float64
-	Keys  []Key // the busy ones, in any order; the rest of Total is taken to be spread evenly
+	Keys  []Key // the busy ones, in any order
+	Scans []Key // where their pages begin; the rest of Total is taken to be spread evenly
 	// Growth is that of the busy keys, from a Watch. Less than 1 counts as none.
 	Growth float64
 	// BudgetSpent says that the table's budget has nothing left for more.
@@ -115,19 +116,33 @@ func ForHeat(d *wire.Descriptor, s *wire.Settings, demand Demand) Plan {
 // A profile is demand along a range.
 type profile struct {
 	keyspace.Range
-	keys    []Key   // in hash order
+	keys    []point // in hash order
 	density float64 // of the demand that no key accounts for, for each hash
+}
+
+// A point is demand at one hash. A scan's goes on from there, so no boundary may come right after it.
+type point struct {
+	Key
+	scan bool
 }
 
 func newProfile(r keyspace.Range, demand Demand) profile {
 	p, rest := profile{Range: r}, demand.Total
 	for _, k := range demand.Keys {
 		if r.Contains(k.Hash) {
-			p.keys = append(p.keys, Key{k.Hash, k.Rate * max(1, demand.Growth)})
+			p.keys = append(p.keys, point{Key: Key{k.Hash, k.Rate * max(1, demand.Growth)}})
 			rest -= k.Rate
 		}
 	}
-	slices.SortFunc(p.keys, func(a, b Key) int { return cmp.Compare(a.Hash, b.Hash) })
+	for _, k := range demand.Scans {
+		if i := slices.IndexFunc(p.keys, func(known point) bool { return known.Hash == k.Hash }); i >= 0 {
+			p.keys[i].Rate += k.Rate
+		} else {
+			p.keys = append(p.keys, point{k, true})
+		}
+		rest -= k.Rate
+	}
+	slices.SortFunc(p.keys, func(a, b point) int { return cmp.Compare(a.Hash, b.Hash) })
 	p.density = max(0, rest) / (float64(r.Last-r.First) + 1)
 	return p
 }
@@ -140,7 +155,7 @@ func (p profile) boundaries(ceiling float64) (starts []uint64, alone int) {
 		starts = append(starts, part.balance(pieceShare*ceiling)...)
 	}
 	for i, k := range p.keys {
-		if k.Rate < aloneShare*ceiling {
+		if k.scan || k.Rate < aloneShare*ceiling {
 			continue
 		}
 		alone++
@@ -184,7 +199,7 @@ func (p profile) quantile(demand float64) uint64 {
 		}
 		demand -= gap
 		switch {
-		case demand < k.Rate/2 || k.Hash == p.Last:
+		case demand < k.Rate/2 || k.Hash == p.Last || k.scan && demand <= k.Rate:
 			return k.Hash
 		case demand <= k.Rate:
 			return k.Hash + 1
