@@ -131,7 +131,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [H15](bug-h15-moved-table.md) | with control down, a router couldn't find a table that had moved | **partly open** |
 | [H16](bug-h16-three-of-five.md) | three of five control processes never served | fixed |
 | [H17](bug-h17-no-room-to-recover.md) | a store that was set aside took the room for its refill, and the ballast was too small to delete a table | fixed |
-| [H18](bug-h18-useless-leaders.md) | a leader that couldn't do its job was kept, or was given the job again | **partly open** |
+| [H18](bug-h18-useless-leaders.md) | a leader that couldn't do its job was kept, or was given the job again | fixed |
 | [H19](bug-h19-wait-for-a-key.md) | a large request to a starting router was answered after 5.5 s | fixed |
 | [H20](bug-h20-failure-passes-for-success.md) | a failing backup goes unseen, the systemd units can't write a backup folder, and `trust-disks` exits 0 though it may have missed nodes | **open** |
 | [H21](bug-h21-work-in-a-long-outage.md) | routers and nodes don't come to rest during a long outage | **open** |
@@ -161,8 +161,8 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [F6](bug-f6-players-who-join.md) | players who join during a surge, or on a late network, are taken for hot | **partly open** |
 | [F7](bug-f7-waits-shut-the-window.md) | one table's wait for tokens shut a node to other tables, if the network was at all late | **partly open** |
 | [F8](bug-f8-scans-split.md) | scans split a partition again and again, and so put their table over its budget | fixed |
-| [F9](bug-f9-bystanders-that-wait.md) | now and then a bystander waits for seconds, or is refused | **open** |
-| [F10](bug-f10-hot-keys-wait.md) | hot keys hold their clients' connections for seconds before they are refused | **open** |
+| [F9](bug-f9-bystanders-that-wait.md) | now and then a bystander waits for seconds, or is refused | **partly open** |
+| [F10](bug-f10-hot-keys-wait.md) | hot keys hold their clients' connections for seconds before they are refused | fixed |
 | [F11](bug-f11-a-delay-that-fills-nothing.md) | a delay that fills nothing gets half to three quarters of all requests refused | **open** |
 | [F12](bug-f12-slow-recovery.md) | after an overload, service can take over 15 s to return for good | **open** |
 | [F13](bug-f13-slowed-neighbours.md) | a surge slows bystanders up to twice, and another table's batches 13 times | **open** |

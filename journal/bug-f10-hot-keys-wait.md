@@ -1,18 +1,28 @@
-# F10: hot keys hold their clients' connections for seconds before they are refused
+# F10: hot keys held their clients' connections for seconds before they were refused
 
-This bug is open. A hot key's request should be refused within 30 ms, since it holds a connection that its client's other keys need.
+A hot key's request should be refused within 30 ms, since it holds a connection that its client's other keys need.
 
-**How it shows**, on real processes at `8412c88`, in 17 of 62 runs:
+**How it showed**, on real processes at `8412c88`, in 17 of 62 runs:
 
 - After three nodes were paused, one key held all 256 of its client's connections for 0.95 s.
 - Hot keys with items of 100 to 390 KB waited the full 3 s for tokens, with no fault.
 - After a failover or a restart, keys that were asked for 45 times a second waited up to 3.9 s.
 
-**Cause.** A router recalls a hot key's request only if the node is silent. A leader whose followers have stopped still answers pings, and keeps what it has admitted.
-The last case was not traced. Most likely the new leaders, or the keys' baselines, didn't count them as hot.
+And with the fixes of F3 and F6, hot keys' longest wait in the tournament's `twice` and `retries` rose from 34–38 ms to 56–92 ms ([the figures](what-the-fixes-cost.md)).
 
-**What was tried.** Nothing yet. The router could also recall a request by its age. More of the hot keys' writes would then end as unknown.
+| cause | fix | test |
+|---|---|---|
+| A router recalls a hot key's request only if the node is silent. A leader whose followers have stopped still answers pings, and kept what it had admitted. | If a flooding key's call has waited 30 ms and no majority has been heard, the leader sends heartbeats. If those are 30 ms overdue too, it answers such calls, and refuses new ones before it logs them ([`impatience.go`](../internal/node/shard/impatience.go)). | `TestAKnownHotKeyIsNeverKeptWaitingForARefusal` |
+| Three requests a second for 390 KB are over a ceiling, but barely enough visits to prove a key hot. It kept falling back to a suspect, which waits. And the size of a `PutItem` was never held against its key, only a price that was found out later. | Both prices are evidence. A key with large items that comes back quickly, and has lately asked for 40% of a ceiling, is hot for 5 s. | The same |
+| The longer waits were those of a surge's slowest keys, while they were still suspects. F6's fix had given hot keys that ask for less than an equal share the lowest hot watermark, 0.6. As a surge begins most keys are such, and they drained the budget to 0.6, which is also the highest watermark of suspects. | They get a watermark 0.1 below that of an equal share, and 0.6 only if shares are that small. | `TestTheSlowKeysOfASurgePastTheBudgetAreAnsweredPromptly` |
 
-**Test.** `TestAKnownHotKeyIsNeverKeptWaitingForARefusal` has the first two cases, and is marked as expected to fail.
+We traced the last by logging each wait of over 33 ms, on real processes and in the simulation, before and after those fixes. `fixed,packed` was not traced apart.
 
-**Worse since the other fixes.** In the tournament's `twice`, `retries` and `fixed,packed`, hot keys' longest wait rose from 34–38 ms to 56–92 ms ([the figures](what-the-fixes-cost.md)). Which fix did that was not traced.
+**Wrong guesses.** Recalling a request by its age alone would leave every hot write in doubt on slow disks (reasoned; `TestAHotKeyWaitsForFollowersThatAreOnlySlow` guards that).
+Keeping a large key hot once its visits had proved it so missed the keys that they never did. A watermark halfway to that of an equal share failed `TestPlayersWhoJoinDuringASurgeAreNotRefused`.
+
+**Cost.** When both followers stall for 60 ms, a flooding key's writes that are in the log end as unknown, where they were only late. While the node's network is late, none of this applies, and a call that was admitted waits.
+A player who writes about four items of 300 KB in a few seconds is hot, and is refused if a limit is near.
+
+**What isn't changed.** A key that is asked for 45 times a second makes about 12 visits, which a baseline can excuse, and routers are told of a key under 50 a second only while its table is refusing.
+Such a key waits for a leader as an ordinary one does, until 50 of its requests are held. That is the likely reason for the third case above (reasoned).

@@ -1,6 +1,6 @@
 # F9: now and then a bystander waits for seconds, or is refused
 
-This bug is open.
+This bug is partly open.
 
 **How it shows.** At `8412c88`, 12 of 7,800 new seeds of the simulation failed, none by a wrong answer. About half had a useless leader, which is [H18](bug-h18-useless-leaders.md). The rest are this bug.
 On real processes, a bystander waited 2.4 s in `heatsink bench tournament --preset crammed --seed 73`, and 1 to 3 requests of 25,000 were refused just after an outage.
@@ -15,7 +15,15 @@ On real processes, a bystander waited 2.4 s in `heatsink bench tournament --pres
 | After an outage | The backlog uses the budget, and a client's retries make its key a suspect for 2.4 s. A move of the leader then starts its wait again. |
 | As an outage ends | A request that joins an old hold at a router is taken for stale by the hold's age, and not by its own. |
 
-**What was tried.** Nothing was aimed at these causes. Six trial fixes of other bugs of fairness left 9 of the 7,800 seeds failing, which is within chance. [Backlogs](backlogs.md) has the earlier work.
+**What was mended.**
+
+- A suspect's request is ordinary once it has waited 0.7 s without its key coming again, however many keys are busy. Its evidence took up to 5 s to drain, which is longer than its patience (`TestASuspectThatGoesQuietIsSoonServed`).
+  In 48 simulated openings of 300 hot keys in one partition, the longest wait of any bystander fell from 1.49 to 1.15 s, and three openings had a wait of over a second before, one after. It applies to a key that its retries have made a suspect too.
+- A request that a router has held for under 250 ms is no part of an outage's backlog (`TestARequestThatComesAsAnOutageEndsIsNoPartOfItsBacklog`). Going only by its own age would let in 2 s of the backlog's retries as well (reasoned).
+
+**Cost** (reasoned). A surge's slowest keys get a few more requests served in its first seconds, among the bystanders'.
+
+**What was tried.** Draining a waiting suspect's evidence three times as fast did better in that opening, at 0.99 s. But under `small-table` 5% of bystanders then had to wait, where 4% may. Six trial fixes of other bugs of fairness left 9 of the 7,800 seeds failing, which is within chance. [Backlogs](backlogs.md) has the earlier work.
 
 **Tests.** `TestASurgeOfLargeWritesRefusesNoBystanderWithALargeItem` is marked as expected to fail. The other cases show in seeds of the simulation. Any change to the store reshuffles what a seed does, so the seeds that show this don't stay the same. They are marked in [`knownSeeds`](../internal/lab/sim/known_seeds_test.go), and `TestSeedsThatShowOpenBugs` runs them.
 A mark excuses one promise of prompt service. The seed's checks of data and answers still count.

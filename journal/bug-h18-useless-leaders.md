@@ -14,6 +14,7 @@ Leaders were judged almost only by their answers to their peers' pings.
 | Routers' complaints moved a node's leaders away. Control saw a node that led too little, and gave it more. | A router pings a node that it has complained of until that is well, and names it in its reports. Control moves no leader there from a node that all routers reach, except to drain or merge ([`complaint.go`](../internal/router/routing/complaint.go)). | `TestANodeThatRoutersCannotReachIsGivenNoLeaders` |
 | A follower asked for the leader's place once in 2 s, and any leader ignored that in its first 2 s. | It asks every 100 ms while a router complains. Only a leader that itself asked for the place keeps it for 2 s. A complaint names its leader, so that a late one can't depose the next. | `TestARequestToLeadIsRepeatedUntilItIsHeard`, `TestANewLeaderThatARouterCannotReachHandsOverAtOnce`, `TestAComplaintOfAFormerLeaderMovesNothing` |
 | A router complained only of silence. Behind a slow link its window fell to 2, and it refused the rest. | It also complains of a link that has been 150 ms late for 300 ms, if neither end is late at all on its others, or has been paced in the last 5 s. | `TestALeaderThatIsOnlySlowIsReplacedAndNotGivenTheJobAgain` |
+| A node that was up to 150 ms late to its peers, and far later to one router, was kept: neither it nor the link was to blame alone. | A link is also bad once it has been 150 ms late for 5 s on end, and later than that by twice its node's lateness, if the router's other links are on time. | `TestALeaderThatIsALittleLateToAllAndVeryLateToARouterIsReplaced` |
 | Another thread answers pings, so a starved shard went unseen. | The node times how long work waits for its shards, and tells its peers. In its second long wait in a row, if the average is 150 ms and five times theirs, it hands over in its next turn ([`starvation.go`](../internal/node/peers/starvation.go)). | The same, `TestANodeWhoseShardIsStarvedHandsOver` and `TestASlowNodeNeedsOnlyOneTurnToHandOver` |
 | Three silent peers of four passed for a late network, and were waited for 5 s longer. | Silence is lateness only if four links are silent, or one that answers is late. | `TestAFewSilentPeersAreNoLateNetwork` |
 | As a cut ends, TCP delivers old pings while some links are still silent. That passed for the onset of an overload, and the extra patience took seconds to fade. | Patience that rests only on silence or single round trips ends when the links are on time again. | `TestTheEndOfACutPutsNoElectionOff` |
@@ -40,7 +41,6 @@ The three were gaps in writes at a fault that came within a second of a cut's en
 With an earlier form of the fixes, 2 failed. Both were bystanders that waited 3.1 and 3.2 s, against a limit of 3: one under three faults at once, and one behind a shard whose turns were up to 3 s apart. Such seeds can still fail.
 
 **What is left.** A starved leader must get a turn to hand over, since its followers have promised not to desert a node that answers pings. If it gets none for 2.5 s in the middle of a turn, the node falls silent as for a stalled disk.
-A node that is up to 150 ms late to its peers, and far later to one router, is still kept: neither rule covers it (`TestALeaderThatIsALittleLateToAllAndVeryLateToARouterIsReplaced`).
 
 One router with a bad network was also simulated: with late links to three, four or five nodes of six, cut off from four or five, and with links that lose packets, are thin, or are late by turns. Leaders didn't circle.
 

@@ -11,7 +11,7 @@ with the store after them (`b1f29c4`, "new"). It measures them all together, so 
   But [earlier runs](../docs/performance.md#a-hot-key-costs-only-itself), also before the fixes, had one of 311 ms, so this may be chance.
 - **The peak's median is 4% lower, which is within the old runs' range.** A request costs the router about 4% more CPU, and there the ranges don't overlap.
 
-The causes of the longer waits have not been traced.
+Hot keys' longer wait has since been [traced and mended](bug-f10-hot-keys-wait.md). That of bystanders has not been traced.
 
 ## How it was measured
 

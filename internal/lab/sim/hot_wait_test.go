@@ -3,18 +3,14 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
-
-	"heatsink/internal/lab/knownbug"
 )
 
 // "A hot key's request that can't be served is refused at once", since it holds a connection that other keys need.
 // These keys have been hot for five seconds. docs/fairness.md says 30 ms, and this allows 100.
 func TestAKnownHotKeyIsNeverKeptWaitingForARefusal(t *testing.T) {
-	if knownbug.Fails(t, "F10") {
-		return
-	}
 	t.Parallel()
 	const known, limit = 5 * time.Second, 100 * ms
 	for name, c := range map[string]struct {
@@ -45,5 +41,48 @@ func TestAKnownHotKeyIsNeverKeptWaitingForARefusal(t *testing.T) {
 				t.Errorf("%d requests waited over %v and were not served. The longest waited %v", late, limit, longest.Round(ms))
 			}
 		})
+	}
+}
+
+// Hot keys that ask for less than an equal share are served first, but must not drain the budget to where the surge's
+// slower keys, which are still suspects, have to wait.
+func TestTheSlowKeysOfASurgePastTheBudgetAreAnsweredPromptly(t *testing.T) {
+	t.Parallel()
+	s := Presets()[slices.IndexFunc(Presets(), func(o Opening) bool { return o.Name == "twice" })].Scenario
+	s.Seed, s.Traffic.Duration = 1, 13*time.Second
+	late := 0
+	for _, o := range Play(s).Outcomes {
+		if o.Class == Hot && o.Decided-o.At > 50*ms {
+			late++
+		}
+	}
+	if late > 0 {
+		t.Errorf("%d of hot keys' requests took over 50 ms", late)
+	}
+}
+
+// Followers whose disks are slow are not silent, and no write is left in doubt for their sake.
+func TestAHotKeyWaitsForFollowersThatAreOnlySlow(t *testing.T) {
+	t.Parallel()
+	s := Scenario{
+		Seed: 1, Cluster: Cluster{Nodes: 3, Routers: 2, Ceiling: 2000}, ReadBudget: 1000, WriteBudget: 1000, Partitions: 1,
+		Traffic: Traffic{Duration: 10 * time.Second, Writes: 1, Hot: 100, HotKeys: 1},
+	}
+	p := &performance{world: newWorld(s.Seed, nil), Record: &Record{Scenario: s}}
+	p.workLimit = 1 << 40
+	p.after(time.Second, func() {
+		for _, m := range p.machines {
+			m.syncTime = 100 * ms
+		}
+	})
+	p.judge(p.play)
+	unknown := 0
+	for _, o := range p.Outcomes {
+		if o.Unknown {
+			unknown++
+		}
+	}
+	if served := p.Served(5 * time.Second); unknown > 0 || served < 90 {
+		t.Errorf("%d writes ended unknown, and %.0f of 100 a second were served", unknown, served)
 	}
 }

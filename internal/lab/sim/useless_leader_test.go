@@ -3,8 +3,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"heatsink/internal/lab/knownbug"
 )
 
 // One node of six can't be reached by routers for a minute, while nodes and control reach it as usual.
@@ -161,9 +159,7 @@ func TestALeaderWhoseBadLinkFallsSilentIsReplacedAtOnce(t *testing.T) {
 
 // The node is too late for one link to be blamed, and not late enough to blame itself.
 func TestALeaderThatIsALittleLateToAllAndVeryLateToARouterIsReplaced(t *testing.T) {
-	if knownbug.Fails(t, "H18") {
-		return
-	}
+	t.Parallel()
 	p := playLastingFault(func(p *performance, victim *machine) {
 		for _, m := range p.machines {
 			p.network.path(victim.host, m.host).delay = 120 * ms

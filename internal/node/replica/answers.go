@@ -19,6 +19,7 @@ const (
 // It times one heartbeat at a time, as TCP does segments. It decides only whom to ask, so no answer's truth depends on it.
 type AnswerTimer struct {
 	latest, before time.Duration // the last two that were timed
+	heard          time.Duration // the node's latest answer of any kind
 
 	sent    time.Duration // the one that is being timed, or else the last
 	awaited *follower     // nil once that has answered

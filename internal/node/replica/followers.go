@@ -85,7 +85,8 @@ func (fs *followers) find(id uint64) *follower {
 func (fs *followers) member(f *follower) *wire.Member { return fs.state.Desc.Member(f.id) }
 
 // hear takes an answer of this term, and reports whether the follower has logged more.
-func (fs *followers) hear(f *follower, m *wire.RaftMessage) (logged bool) {
+func (fs *followers) hear(now time.Duration, f *follower, m *wire.RaftMessage) (logged bool) {
+	fs.timer(f).heard = now
 	if !f.confirmed && m.Round >= f.round {
 		f.confirmed, f.epoch = true, fs.host.Peer(fs.member(f).Address).Epoch
 	}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"heatsink/internal/rpc/wire"
 )
 
 // reads tracks the rounds in which a leader checks with a majority that it still leads.
@@ -18,8 +20,9 @@ import (
 type reads struct {
 	started, confirmed uint64
 	wanted             bool
-	unapplied          []readRound // confirmed, and waiting for the log to be applied
-	inspected          uint64      // the latest round started before the last inspection
+	unapplied          []readRound   // confirmed, and waiting for the log to be applied
+	inspected          uint64        // the latest round started before the last inspection
+	owedSince          time.Duration // since when a round has been under way and none confirmed, or zero
 
 	lastAsked *follower // for the latest round, if that has no second ask yet
 	secondAsk secondAsk
@@ -64,7 +67,7 @@ func (q *reads) start(term uint64) []byte {
 func (q *reads) confirm(term, applied uint64, states []raft.ReadState) (round uint64) {
 	for _, s := range states {
 		if binary.BigEndian.Uint64(s.RequestCtx) == term {
-			q.confirmed = binary.BigEndian.Uint64(s.RequestCtx[8:])
+			q.confirmed, q.owedSince = binary.BigEndian.Uint64(s.RequestCtx[8:]), 0
 			q.unapplied = append(q.unapplied, readRound{q.confirmed, s.Index})
 		}
 	}
@@ -78,6 +81,32 @@ func (q *reads) confirm(term, applied uint64, states []raft.ReadState) (round ui
 
 // ReadRound returns the round that a strong read arriving now must wait for. The leader must be Serving.
 func (l *Leader) ReadRound() uint64 { return l.reads.join() }
+
+// Silence is for how long the answer to a round has been overdue, by the time that the quickest follower usually takes.
+// Followers answer without their disks, so slow syncs cause none.
+func (l *Leader) Silence(now time.Duration) time.Duration {
+	if l.reads.owedSince == 0 {
+		return 0
+	}
+	quickest := l.followers.quickest(now, nil)
+	if quickest == nil {
+		return 0
+	}
+	return max(0, now-max(l.reads.owedSince+2*l.followers.timer(quickest).usual(), l.MajorityHeard(now)))
+}
+
+// MajorityHeard returns since when a majority's nodes have all answered one of the shard's leaders. On a link that is only full, they go on doing so.
+func (l *Leader) MajorityHeard(now time.Duration) time.Duration {
+	return Majority(l.state.Desc, func(m *wire.Member) time.Duration {
+		if f := l.followers.find(m.Replica); f != nil {
+			return l.followers.timer(f).heard
+		}
+		return now
+	})
+}
+
+// Asking reports whether a round is under way.
+func (l *Leader) Asking() bool { return l.reads.waiting() }
 
 func (l *Leader) startReadRound(now time.Duration) {
 	context := l.reads.start(l.term)
@@ -93,6 +122,9 @@ func (l *Leader) startReadRound(now time.Duration) {
 // awaitReads ends a Flush. It sees to the second ask, and once that is done with, sets one for the latest round.
 func (l *Leader) awaitReads(now time.Duration) {
 	q := &l.reads
+	if q.waiting() && q.owedSince == 0 {
+		q.owedSince = now
+	}
 	if q.confirmed >= q.secondAsk.round {
 		q.secondAsk = secondAsk{}
 	} else if q.secondAsk.due <= now { // only now, when the answers of this turn have been counted

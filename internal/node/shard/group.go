@@ -94,7 +94,7 @@ func (g *group) flush() {
 	if g.lead != nil {
 		g.lead.review()
 		g.lead.readLog()
-		due = earliest(due, g.lead.maintenanceDue)
+		due = earliest(earliest(due, g.lead.maintenanceDue), g.lead.impatience.due)
 	}
 	g.s.runQueue.schedule(g, earliest(due, g.merger.review()))
 	g.s.reports.note(g.s.now, g)

@@ -34,11 +34,12 @@ type leadership struct {
 	stranded      bool
 	awaitsCatchUp bool // it is in the server's catchUps
 
-	held     queue.Queue[*call]
-	writes   writeQueues
-	proposed []proposal // in log order
-	reads    []pendingRead
-	pace     share.Pace // of shared reads
+	held       queue.Queue[*call]
+	writes     writeQueues
+	proposed   []proposal // in log order
+	reads      []pendingRead
+	pace       share.Pace // of shared reads
+	impatience impatience
 
 	sweep          sweep
 	maintenanceDue time.Duration
@@ -60,7 +61,7 @@ type pendingRead struct {
 
 func newLeadership(g *group, term uint64) *leadership {
 	l := &leadership{g: g, s: g.s.server, term: term, since: g.s.now}
-	l.writes.l, l.sweep.l = l, l
+	l.writes.l, l.sweep.l, l.impatience.l = l, l, l
 	return l
 }
 
@@ -75,7 +76,10 @@ func (l *leadership) hold(c *call) {
 }
 
 func (l *leadership) confirm(c *call) {
-	c.replicating = l.s.now
+	if l.impatience.refuses(c) {
+		return
+	}
+	l.impatience.begin(c)
 	c.watch.enter(l.s.now, phaseLog)
 	l.reads = append(l.reads, pendingRead{l.g.replica.AsLeader().ReadRound(), c})
 	l.s.runQueue.add(l.g)
@@ -188,7 +192,7 @@ func (l *leadership) review() {
 	was := l.stranded
 	if l.stranded = r.Stranded() || l.g.ended != nil; l.stranded {
 		l.abandon()
-		l.maintenanceDue = 0
+		l.maintenanceDue, l.impatience.due = 0, 0
 		return
 	} else if was {
 		// A table with traffic has forfeited this time already. An idle one hasn't looked.
@@ -208,6 +212,7 @@ func (l *leadership) review() {
 	if l.maintenanceDue != 0 && l.maintenanceDue <= l.s.now {
 		l.maintain()
 	}
+	l.impatience.review()
 	if l.held.Len() > 0 && l.open() {
 		l.reroute(l.held.Drain())
 	}
@@ -225,10 +230,9 @@ func (l *leadership) abandon() {
 	for _, p := range l.proposed {
 		if p.call == nil {
 			p.done(false)
-			continue
+		} else {
+			l.s.leaveInDoubt(p.call, wire.Refusal_NOT_REFUSED)
 		}
-		l.s.stats.Unknown++
-		l.s.reply(p.call, &wire.Reply{Status: wire.Reply_UNKNOWN}, p.call.ticket.Units)
 	}
 	calls := append(l.held.Drain(), l.writes.takeWaiting()...)
 	for _, r := range l.reads {

@@ -172,7 +172,7 @@ func (s *server) write(g *group, c *call) {
 		s.refuseForRoom(g, c)
 	} else if c.ticket.Hot && g.replica.AsLeader().SlowsHotKeys(s.now) {
 		s.refuse(c, wire.Refusal_HOT_KEY, busyRetry)
-	} else if s.admitBulk(c, g.replica.State()) {
+	} else if !g.lead.impatience.refuses(c) && s.admitBulk(c, g.replica.State()) {
 		c.wait(s.now, 0)
 		g.lead.writes.add(c)
 	}
@@ -258,6 +258,12 @@ func (s *server) turnAway(calls ...*call) {
 func (s *server) refuse(c *call, cause wire.Refusal, retryAfter time.Duration) {
 	s.stats.Refused[cause]++
 	s.reply(c, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: cause, RetryAfterMs: uint32(retryAfter.Milliseconds())}, 0)
+}
+
+// leaveInDoubt ends a write that is in the log, and may yet apply. A cause tells its router not to look for another leader.
+func (s *server) leaveInDoubt(c *call, cause wire.Refusal) {
+	s.stats.Unknown++
+	s.reply(c, &wire.Reply{Status: wire.Reply_UNKNOWN, Refusal: cause}, c.ticket.Units)
 }
 
 // reply ends a call, which has cost the budget this many units.

@@ -239,7 +239,7 @@ func (j *writeJob) logged(commands []*wire.Command) []*wire.Command {
 			l.s.written(c, true, result{l.g.name.Partition, e.Outcome})
 			continue
 		}
-		c.replicating = l.s.now
+		l.impatience.begin(c)
 		c.watch.enterWrite(l.s)
 		q.unapplied = append(q.unapplied, e.Command)
 		l.sweep.wrote(e.Command)

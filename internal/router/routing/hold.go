@@ -25,6 +25,9 @@ const (
 	lostAfter = 2 * time.Second
 	// longestFailover is the longest that the loss of one replica holds a request up.
 	longestFailover = 2 * time.Second
+	// A router finds a leader within findsLeader of an outage's end. A request that it has held for less may have come after that,
+	// and is no part of the backlog. More can't be excused: most of a long outage's backlog is retries, which are young too.
+	findsLeader = 250 * time.Millisecond
 )
 
 // A hold keeps the requests of a partition whose leader is unknown or silent, and looks for one that isn't.
@@ -127,8 +130,10 @@ func (r *Router) endHold(h *hold) {
 		h.former.nextReview = 0
 		r.stir(h.former)
 	}
+	outage := r.now-h.began > longestFailover
 	for _, c := range h.held.Drain() {
-		c.held, c.req.Stale = r.now-c.began, c.req.Stale || r.now-h.began > longestFailover
+		c.held = r.now - c.began
+		c.req.Stale = c.req.Stale || outage && c.held > findsLeader
 		r.route(c)
 	}
 }

@@ -71,6 +71,8 @@ func astray(reply *wire.Reply) bool {
 		return false
 	case wire.Reply_REFUSED:
 		return reply.Refusal == wire.Refusal_UNREACHABLE
+	case wire.Reply_UNKNOWN: // the leader may only have given up on a hot key's write
+		return reply.Refusal != wire.Refusal_HOT_KEY
 	default:
 		return true
 	}

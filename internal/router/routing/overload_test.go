@@ -499,11 +499,27 @@ func TestAllThatWasHeldThroughALongOutageSaysSo(t *testing.T) {
 		b.send(table, 0, all)
 		b.run(outage, func() {})
 		b.send(table, 0, all)
+		b.run(findsLeader, func() {})
 		b.leaderless = false
 		b.run(100*ms, func() {})
 		if all.served != 2 || b.stale != long {
 			t.Errorf("%d were served after an outage of %v, and of the last to come, stale was %v", all.served, outage, b.stale)
 		}
+	}
+}
+
+// It joins the hold only because the router has yet to find the leader.
+func TestARequestThatComesAsAnOutageEndsIsNoPartOfItsBacklog(t *testing.T) {
+	b := newBench(10_000)
+	table, all := b.table(1), &tally{}
+	b.leaderless = true
+	b.send(table, 0, all)
+	b.run(3*time.Second, func() {})
+	b.leaderless = false
+	b.send(table, 0, all)
+	b.run(100*ms, func() {})
+	if all.served != 2 || b.stale {
+		t.Errorf("%d were served, and of the last to come, stale was %v", all.served, b.stale)
 	}
 }
 

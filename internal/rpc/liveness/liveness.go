@@ -267,10 +267,17 @@ func (l *Link) Time(now, roundTrip time.Duration) {
 // Bad reports whether this link alone is very late: neither end is late on its others, or has lately been. While a
 // node's network is full its lateness comes and goes, and any one of its connections may be the unlucky one.
 // One that is short of CPU is far later on a busy connection than to its peers, so any lateness at all counts.
+// Only once the link has been very late for seconds on end, and far later than the other end's lateness explains, is it bad all the same.
 // Only round trips that began after the first slow one count, so that one stall of either end is no evidence.
 func (l *Link) Bad(now time.Duration) bool {
-	calm := l.Lateness() == 0 && (l.pacedAt == 0 || now-l.pacedAt > recentMemory)
-	return calm && l.inUse(now) && l.slowSince != 0 && l.reportedAt >= l.slowSince+badAfter
+	if !l.inUse(now) || l.slowSince == 0 {
+		return false
+	}
+	slowFor := l.reportedAt - l.slowSince
+	if calm := l.Lateness() == 0 && (l.pacedAt == 0 || now-l.pacedAt > recentMemory); calm {
+		return slowFor >= badAfter
+	}
+	return slowFor >= recentMemory && l.account.lateness == 0 && l.standing() >= slowAt+2*l.reported
 }
 
 // Path is how long a round trip to the other process and one from there to its peers take, without their queues.

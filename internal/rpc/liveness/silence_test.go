@@ -57,8 +57,11 @@ func TestALinkIsBadOnlyIfItAloneStaysLate(t *testing.T) {
 			p.run(PingInterval, first(1, 200*ms))
 			p.run(time.Second, first(1, 40*ms))
 		}, false},
-		"a node that is short of CPU": {func(p *process) { p.reported = 5 * ms; p.run(time.Second, first(1, 400*ms)) }, false},
-		"a long path":                 {func(p *process) { p.peers[0] = p.Add(); p.run(time.Second, first(1, 400*ms)) }, false},
+		"a node that is short of CPU":       {func(p *process) { p.reported = 5 * ms; p.run(time.Second, first(1, 400*ms)) }, false},
+		"far later than its node, for long": {func(p *process) { p.reported = 60 * ms; p.run(7*time.Second, first(1, 400*ms)) }, true},
+		"a crowded node, for long":          {func(p *process) { p.reported = 200 * ms; p.run(7*time.Second, first(1, 400*ms)) }, false},
+		"all are late, for long":            {func(p *process) { p.run(7*time.Second, all(400*ms)) }, false},
+		"a long path":                       {func(p *process) { p.peers[0] = p.Add(); p.run(time.Second, first(1, 400*ms)) }, false},
 	} {
 		p := newProcess()
 		if c.story(p); p.peers[0].Bad(p.now) != c.bad {

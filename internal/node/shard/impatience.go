@@ -1,0 +1,108 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"heatsink/internal/fairness/heat"
+	"heatsink/internal/fairness/queue"
+	"heatsink/internal/rpc/wire"
+)
+
+// silenceLimit is how long a call waits before the followers are asked, and how long they then have to answer.
+const silenceLimit = queue.HotPatience
+
+// impatience keeps a flooding key's calls from waiting for followers that have fallen silent, as routers do for a silent leader.
+// They would tie up all their clients' connections in the second that it takes to give the followers up.
+//
+// A late write may only be waiting for disks, and to end it would leave it in doubt for nothing.
+// So the leader first asks for a round of heartbeats, and goes by whether a majority answers that.
+type impatience struct {
+	l   *leadership
+	due time.Duration // of the next review, or zero while no impatient call waits for them
+}
+
+// onTime reports whether the node's network is. If not, silence shows nothing, and admission refuses flooding keys anyway.
+func (i *impatience) onTime() bool { return i.l.s.host.cfg.Env.Lateness() == 0 }
+
+func (i *impatience) silence() time.Duration { return i.l.g.replica.AsLeader().Silence(i.l.s.now) }
+
+// refuses ends an impatient call that is about to wait for silent followers, and reports whether it did.
+func (i *impatience) refuses(c *call) bool {
+	if !c.ticket.Impatient || i.silence() < silenceLimit || !i.onTime() {
+		return false
+	}
+	i.l.s.refuse(c, wire.Refusal_HOT_KEY, heat.RetryAfter)
+	return true
+}
+
+// begin takes a call that starts to wait for followers.
+func (i *impatience) begin(c *call) {
+	c.replicating = i.l.s.now
+	if c.ticket.Impatient && i.due == 0 && i.onTime() {
+		i.due = c.replicating + silenceLimit
+	}
+}
+
+func (i *impatience) review() {
+	now := i.l.s.now
+	if len(i.l.proposed)+len(i.l.reads) == 0 { // so that nothing wakes a shard whose followers keep up
+		i.due = 0
+	}
+	if i.due == 0 || now < i.due {
+		return
+	}
+	leader := i.l.g.replica.AsLeader()
+	since, waits := i.oldest()
+	since = max(since, leader.MajorityHeard(now))
+	switch silence := i.silence(); {
+	case !waits || !i.onTime():
+		i.due = 0
+	case silence >= silenceLimit:
+		i.due = 0
+		i.dismiss()
+	case leader.Asking():
+		i.due = now + silenceLimit - silence
+	case now-since < silenceLimit:
+		i.due = since + silenceLimit
+	default:
+		i.due = now + silenceLimit
+		if i.l.open() {
+			leader.ReadRound()
+			i.l.s.runQueue.add(i.l.g)
+		}
+	}
+}
+
+func (p proposal) impatient() bool    { return p.call != nil && p.call.ticket.Impatient }
+func (r pendingRead) impatient() bool { return r.call.ticket.Impatient }
+
+// oldest returns since when an impatient call has waited for followers, if any does.
+func (i *impatience) oldest() (since time.Duration, waits bool) {
+	since = i.l.s.now
+	if at := slices.IndexFunc(i.l.proposed, proposal.impatient); at >= 0 {
+		since, waits = i.l.proposed[at].call.replicating, true
+	}
+	if at := slices.IndexFunc(i.l.reads, pendingRead.impatient); at >= 0 {
+		since, waits = min(since, i.l.reads[at].call.replicating), true
+	}
+	return since, waits
+}
+
+// dismiss answers the impatient calls that wait for followers.
+func (i *impatience) dismiss() {
+	l := i.l
+	proposed, reads := l.proposed, l.reads
+	l.proposed = slices.DeleteFunc(slices.Clone(proposed), proposal.impatient)
+	l.reads = slices.DeleteFunc(slices.Clone(reads), pendingRead.impatient)
+	for _, p := range proposed {
+		if p.impatient() {
+			l.s.leaveInDoubt(p.call, wire.Refusal_HOT_KEY)
+		}
+	}
+	for _, r := range reads {
+		if r.impatient() {
+			l.s.refuse(r.call, wire.Refusal_HOT_KEY, heat.RetryAfter)
+		}
+	}
+}
