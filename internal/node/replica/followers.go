@@ -85,8 +85,7 @@ func (fs *followers) find(id uint64) *follower {
 func (fs *followers) member(f *follower) *wire.Member { return fs.state.Desc.Member(f.id) }
 
 // hear takes an answer of this term, and reports whether the follower has logged more.
-func (fs *followers) hear(now time.Duration, f *follower, m *wire.RaftMessage) (logged bool) {
-	fs.timer(f).heard = now
+func (fs *followers) hear(f *follower, m *wire.RaftMessage) (logged bool) {
 	if !f.confirmed && m.Round >= f.round {
 		f.confirmed, f.epoch = true, fs.host.Peer(fs.member(f).Address).Epoch
 	}
@@ -175,6 +174,16 @@ func (fs *followers) quorum(test func(*follower) bool) bool {
 
 func (fs *followers) timer(f *follower) *AnswerTimer {
 	return fs.host.AnswerTimer(fs.member(f).GetAddress())
+}
+
+// heard returns the latest time since which a majority's nodes have all answered.
+func (fs *followers) heard(now time.Duration) time.Duration {
+	return Majority(fs.state.Desc, func(m *wire.Member) time.Duration {
+		if f := fs.find(m.Replica); f != nil {
+			return fs.timer(f).heard
+		}
+		return now
+	})
 }
 
 // quickest returns the follower that would answer first, of those that make a majority with the leader alone. It may be nil.

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-
-	"heatsink/internal/rpc/wire"
 )
 
 // reads tracks the rounds in which a leader checks with a majority that it still leads.
@@ -82,31 +80,27 @@ func (q *reads) confirm(term, applied uint64, states []raft.ReadState) (round ui
 // ReadRound returns the round that a strong read arriving now must wait for. The leader must be Serving.
 func (l *Leader) ReadRound() uint64 { return l.reads.join() }
 
-// Silence is for how long the answer to a round has been overdue, by the time that the quickest follower usually takes.
-// Followers answer without their disks, so slow syncs cause none.
-func (l *Leader) Silence(now time.Duration) time.Duration {
+// A Silence is what a leader has lately heard from a majority.
+type Silence struct {
+	// Since then their nodes have not all answered one of the shard's leaders. On a link that is only full, they go on doing so.
+	Since time.Duration
+	// Asking says that a round is under way. Followers answer it without their disks.
+	Asking bool
+	// Overdue is for how much of the silence its answer has been, by the time that the quickest follower usually takes.
+	Overdue time.Duration
+}
+
+// Silence returns that of the leader's followers.
+func (l *Leader) Silence(now time.Duration) Silence {
+	s := Silence{Since: l.followers.heard(now), Asking: l.reads.waiting()}
 	if l.reads.owedSince == 0 {
-		return 0
+		return s
 	}
-	quickest := l.followers.quickest(now, nil)
-	if quickest == nil {
-		return 0
+	if quickest := l.followers.quickest(now, nil); quickest != nil {
+		s.Overdue = max(0, now-max(l.reads.owedSince+2*l.followers.timer(quickest).usual(), s.Since))
 	}
-	return max(0, now-max(l.reads.owedSince+2*l.followers.timer(quickest).usual(), l.MajorityHeard(now)))
+	return s
 }
-
-// MajorityHeard returns since when a majority's nodes have all answered one of the shard's leaders. On a link that is only full, they go on doing so.
-func (l *Leader) MajorityHeard(now time.Duration) time.Duration {
-	return Majority(l.state.Desc, func(m *wire.Member) time.Duration {
-		if f := l.followers.find(m.Replica); f != nil {
-			return l.followers.timer(f).heard
-		}
-		return now
-	})
-}
-
-// Asking reports whether a round is under way.
-func (l *Leader) Asking() bool { return l.reads.waiting() }
 
 func (l *Leader) startReadRound(now time.Duration) {
 	context := l.reads.start(l.term)

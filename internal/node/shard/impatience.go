@@ -25,11 +25,9 @@ type impatience struct {
 // onTime reports whether the node's network is. If not, silence shows nothing, and admission refuses flooding keys anyway.
 func (i *impatience) onTime() bool { return i.l.s.host.cfg.Env.Lateness() == 0 }
 
-func (i *impatience) silence() time.Duration { return i.l.g.replica.AsLeader().Silence(i.l.s.now) }
-
 // refuses ends an impatient call that is about to wait for silent followers, and reports whether it did.
 func (i *impatience) refuses(c *call) bool {
-	if !c.ticket.Impatient || i.silence() < silenceLimit || !i.onTime() {
+	if !c.ticket.Impatient || !i.onTime() || i.l.g.replica.AsLeader().Silence(i.l.s.now).Overdue < silenceLimit {
 		return false
 	}
 	i.l.s.refuse(c, wire.Refusal_HOT_KEY, heat.RetryAfter)
@@ -53,16 +51,17 @@ func (i *impatience) review() {
 		return
 	}
 	leader := i.l.g.replica.AsLeader()
+	silence := leader.Silence(now)
 	since, waits := i.oldest()
-	since = max(since, leader.MajorityHeard(now))
-	switch silence := i.silence(); {
+	since = max(since, silence.Since)
+	switch {
 	case !waits || !i.onTime():
 		i.due = 0
-	case silence >= silenceLimit:
+	case silence.Overdue >= silenceLimit:
 		i.due = 0
 		i.dismiss()
-	case leader.Asking():
-		i.due = now + silenceLimit - silence
+	case silence.Asking:
+		i.due = now + silenceLimit - silence.Overdue
 	case now-since < silenceLimit:
 		i.due = since + silenceLimit
 	default:
