@@ -135,6 +135,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [H19](bug-h19-wait-for-a-key.md) | a large request to a starting router was answered after 5.5 s | fixed |
 | [H20](bug-h20-failure-passes-for-success.md) | a failing backup goes unseen, the systemd units can't write a backup folder, and `trust-disks` exits 0 though it may have missed nodes | **open** |
 | [H21](bug-h21-work-in-a-long-outage.md) | routers and nodes don't come to rest during a long outage | **open** |
+| [H23](bug-h23-campaign-ended-by-an-answer.md) | an election that was about to be won was given up, and took half a second longer | fixed |
 
 **Security**
 

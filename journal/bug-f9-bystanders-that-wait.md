@@ -28,4 +28,5 @@ On real processes, a bystander waited 2.4 s in `heatsink bench tournament --pres
 **Tests.** `TestASurgeOfLargeWritesRefusesNoBystanderWithALargeItem` is marked as expected to fail. The other cases show in seeds of the simulation. Any change to the store reshuffles what a seed does, so the seeds that show this don't stay the same. They are marked in [`knownSeeds`](../internal/lab/sim/known_seeds_test.go), and `TestSeedsThatShowOpenBugs` runs them.
 A mark excuses one promise of prompt service. The seed's checks of data and answers still count.
 
-Seeds 700354 and 704292 are marked for this bug by their symptoms, a gap in writes after a pause and a bystander that is refused. They were not traced, and may be what is left of H18.
+Of the gaps in writes after a failover that were traced, one was a late election ([H23](bug-h23-campaign-ended-by-an-answer.md)). In two (704294 and 705002, before these fixes) the key that measures the gap, at 10 writes a second,
+had no baseline in a partition that is always at its ceiling. It was therefore hot, and lost four draws in a row against the other hot keys at a new leader with no savings. To put it first would cost bystanders, so that was left.

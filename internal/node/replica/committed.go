@@ -53,8 +53,8 @@ func (c *core) awaitsCommit(p position) bool {
 	return err == nil && term == p.term
 }
 
-// commitProven passes on to Raft what HearCommitted has found.
-func (c *core) commitProven() {
+// commitProven passes on to Raft what HearCommitted has found, and reports whether that ended a campaign.
+func (c *core) commitProven() (endedCampaign bool) {
 	switch {
 	case c.proven.index == 0 || c.raft.HasReady(): // Raft's log may differ from the one on the disk
 	case !c.awaitsCommit(c.proven):
@@ -62,9 +62,11 @@ func (c *core) commitProven() {
 	case c.raft.BasicStatus().RaftState == raft.StateLeader: // Raft takes a commit index only as a follower
 		c.adoptTerm(c.term + 1)
 	default:
+		endedCampaign = c.raft.BasicStatus().RaftState != raft.StateFollower
 		c.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), To: &c.name.Replica, Term: new(c.term), Commit: new(c.proven.index)})
 		c.proven = position{}
 	}
+	return endedCampaign
 }
 
 // mustSplitFirst takes a descriptor that is newer than the replica's data and has some of its hashes. It reports

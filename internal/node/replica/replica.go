@@ -111,7 +111,9 @@ func (r *Replica) Flush(now time.Duration) (more bool) {
 	// The first pass takes in what arrived; the others, what was proposed on applying it.
 	const passes = 3
 	for range passes {
-		r.commitProven()
+		if r.commitProven() { // it may have been about to win, and the others are leaving it its turn
+			r.election.search.restart(now)
+		}
 		if r.removal != nil || !r.raft.HasReady() {
 			break
 		}

@@ -743,3 +743,25 @@ func TestALeaderWhoseDiskAloneIsFullLeavesAWriteToItsSuccessor(t *testing.T) {
 	st.do(st.increment(1))
 	st.wantCount(1, 2)
 }
+
+// One follower gives the leader up long before the other, which knows more of what is committed. By then the first is asking around
+// with each poll, and the answer ends its campaign.
+func TestALeaderIsElectedAsSoonAsTheSecondFollowerGivesUp(t *testing.T) {
+	for early, late := range map[string]string{"b": "c", "c": "b"} {
+		for gap := 300 * time.Millisecond; gap <= time.Second; gap += 100 * time.Millisecond {
+			st := newStage(t, "a", "b", "c")
+			st.wantSettled(1, "a", "b", "c")
+			st.do(st.increment(1))
+			st.drop = func(from, to string, _ *wire.PeerMessage) bool { return from == "a" && to == early }
+			st.run(time.Second)
+			st.cut[pair("a", "b")], st.cut[pair("a", "c")] = true, true
+			st.actors[early].learn("a")
+			st.run(gap)
+			st.actors[late].learn("a")
+			elected := func() bool { return st.holder("b", 1).leads() || st.holder("c", 1).leads() }
+			if !st.runUntil(150*time.Millisecond, elected) {
+				t.Errorf("%s gave up %v after %s, and nobody was elected", late, gap, early)
+			}
+		}
+	}
+}
