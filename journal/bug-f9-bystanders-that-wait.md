@@ -10,7 +10,7 @@ On real processes, a bystander waited 2.4 s in `heatsink bench tournament --pres
 | when | what happens |
 |---|---|
 | With no fault, in a partition that is far over its ceiling and may not split | A bystander that comes back quickly is a suspect, and waits behind all who have less against them until its evidence has drained: 1.6 to 2.2 s. If the line stands meanwhile, it is refused. |
-| In the first 5 s of a surge of large writes | Bystanders with large items are refused. Their size makes suspects of them, so they wait among the keys of the surge (reasoned). |
+| In the first 5 s of a surge of large writes | Bystanders with large items were refused. A key is followed only from its second request on, so the first of each hot key never learned that its key had proved hot. It waited out the evidence of its size, and took the budget for 3.5 s. |
 | After a failover | It takes 1.0 s to give the leader up. A request then waits 0.5 to 0.9 s behind other keys' retries, at a new leader that has saved nothing. |
 | After an outage | The backlog uses the budget, and a client's retries make its key a suspect for 2.4 s. A move of the leader then starts its wait again. |
 | As an outage ends | A request that joins an old hold at a router is taken for stale by the hold's age, and not by its own. |
@@ -19,14 +19,17 @@ On real processes, a bystander waited 2.4 s in `heatsink bench tournament --pres
 
 - A suspect's request is ordinary once it has waited 0.7 s without its key coming again, however many keys are busy. Its evidence took up to 5 s to drain, which is longer than its patience (`TestASuspectThatGoesQuietIsSoonServed`).
   In 48 simulated openings of 300 hot keys in one partition, the longest wait of any bystander fell from 1.49 to 1.15 s, and three openings had a wait of over a second before, one after. It applies to a key that its retries have made a suspect too.
+- A large first request finds its key while it waits. In six such surges 10 to 29 bystanders were refused before, and none after (`TestASurgeOfLargeWritesRefusesNoBystanderWithALargeItem`).
 - A request that a router has held for under 250 ms is no part of an outage's backlog (`TestARequestThatComesAsAnOutageEndsIsNoPartOfItsBacklog`). Going only by its own age would let in 2 s of the backlog's retries as well (reasoned).
 
 **Cost** (reasoned). A surge's slowest keys get a few more requests served in its first seconds, among the bystanders'.
 
 **What was tried.** Draining a waiting suspect's evidence three times as fast did better in that opening, at 0.99 s. But under `small-table` 5% of bystanders then had to wait, where 4% may. Six trial fixes of other bugs of fairness left 9 of the 7,800 seeds failing, which is within chance. [Backlogs](backlogs.md) has the earlier work.
 
-**Tests.** `TestASurgeOfLargeWritesRefusesNoBystanderWithALargeItem` is marked as expected to fail. The other cases show in seeds of the simulation. Any change to the store reshuffles what a seed does, so the seeds that show this don't stay the same. They are marked in [`knownSeeds`](../internal/lab/sim/known_seeds_test.go), and `TestSeedsThatShowOpenBugs` runs them.
+**Tests.** `TestASurgeOfLargeWritesKeepsNoBystanderWaitingForASecond` is marked as expected to fail. Those bystanders still wait for 2 to 2.6 s: until a hot key comes again, its write of 16 KiB is less suspect than theirs of 24.
+Nothing was done about the wait at a new leader that has saved nothing, or about moving a leader that holds a backlog. Such cases show in seeds of the simulation. Any change to the store reshuffles what a seed does, so the seeds that show this don't stay the same. Any that CI runs are marked in [`knownSeeds`](../internal/lab/sim/known_seeds_test.go), and `TestSeedsThatShowOpenBugs` runs them.
 A mark excuses one promise of prompt service. The seed's checks of data and answers still count.
 
 Of the gaps in writes after a failover that were traced, one was a late election ([H23](bug-h23-campaign-ended-by-an-answer.md)). In two (704294 and 705002, before these fixes) the key that measures the gap, at 10 writes a second,
 had no baseline in a partition that is always at its ceiling. It was therefore hot, and lost four draws in a row against the other hot keys at a new leader with no savings. To put it first would cost bystanders, so that was left.
+In 704292 a bystander was refused for a full disk, a third of a second after one had filled. It was not traced further, and now passes only by chance.

@@ -21,7 +21,6 @@ type knownFailure struct {
 // knownSeeds are those that fail for a bug in the README's known issues. Nearly any change to the store
 // reshuffles what a seed does, and a mark that no longer holds fails the run.
 var knownSeeds = map[uint64]knownFailure{
-	704292:     {"F9", history.NotRefused},
 	9000700047: {"H14", MajorityHasTokens},
 }
 

@@ -174,18 +174,30 @@ func TestKeysThatAreHotInTicksRefuseNoSteadyKeyOrLargeItem(t *testing.T) {
 	}
 }
 
-// Promise 6. A surge of large writes lands on 150 keys. Some bystanders' items are large too, and all together they ask for two thirds of the budget.
-func TestASurgeOfLargeWritesRefusesNoBystanderWithALargeItem(t *testing.T) {
-	if knownbug.Fails(t, "F9") {
-		return
-	}
-	t.Parallel()
+// A surge of large writes lands on 150 keys. Some bystanders' items are large too, and all together they ask for two thirds of the budget.
+func surgeOfLargeWrites() Scenario {
 	s := scriptedTable(400, 4, 14*time.Second)
 	s.Traffic = Traffic{
 		Duration: 14 * time.Second, Writes: 1, Cold: 35, ColdUnits: []uint32{1, 1, 4, 24},
 		SurgeAt: 6 * time.Second, Ramp: time.Second, Hot: 1200, HotKeys: 150, HotUnits: 16,
 	}
-	if b := Play(s).Bystanders(); b.Refused > 0 {
+	return s
+}
+
+// Promise 6.
+func TestASurgeOfLargeWritesRefusesNoBystanderWithALargeItem(t *testing.T) {
+	t.Parallel()
+	if b := Play(surgeOfLargeWrites()).Bystanders(); b.Refused > 0 {
 		t.Errorf("%d of %d bystanders were refused", b.Refused, b.Requests)
+	}
+}
+
+func TestASurgeOfLargeWritesKeepsNoBystanderWaitingForASecond(t *testing.T) {
+	if knownbug.Fails(t, "F9") {
+		return
+	}
+	t.Parallel()
+	if b := Play(surgeOfLargeWrites()).Bystanders(); b.Longest > time.Second {
+		t.Errorf("one waited for %v", b.Longest)
 	}
 }
