@@ -163,7 +163,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [F7](bug-f7-waits-shut-the-window.md) | one table's wait for tokens shut a node to other tables, if the network was at all late | **partly open** |
 | [F8](bug-f8-scans-split.md) | scans split a partition again and again, and so put their table over its budget | fixed |
 | [F9](bug-f9-bystanders-that-wait.md) | now and then a bystander waits for seconds, or is refused | **partly open** |
-| [F10](bug-f10-hot-keys-wait.md) | hot keys hold their clients' connections for seconds before they are refused | fixed |
+| [F10](bug-f10-hot-keys-wait.md) | hot keys hold their clients' connections for seconds before they are refused | **partly open** |
 | [F11](bug-f11-a-delay-that-fills-nothing.md) | a delay that fills nothing gets half to three quarters of all requests refused | **open** |
 | [F12](bug-f12-slow-recovery.md) | after an overload, service can take over 15 s to return for good | **open** |
 | [F13](bug-f13-slowed-neighbours.md) | a surge slows bystanders up to twice, and another table's batches 13 times | **open** |

@@ -1,6 +1,6 @@
 # F10: hot keys held their clients' connections for seconds before they were refused
 
-A hot key's request should be refused within 30 ms, since it holds a connection that its client's other keys need.
+This bug is partly open. A hot key's request should be refused within 30 ms, since it holds a connection that its client's other keys need.
 
 **How it showed**, on real processes at `8412c88`, in 17 of 62 runs:
 
@@ -23,6 +23,10 @@ Keeping a large key hot once its visits had proved it so missed the keys that th
 
 **Cost.** When both followers stall for 60 ms, a flooding key's writes that are in the log end as unknown, where they were only late. While the node's network is late, none of this applies, and a call that was admitted waits.
 A player who writes about four items of 300 KB in a few seconds is hot, and is refused if a limit is near.
+
+**What is left.** On real processes, with 300 keys at 5 a second on a small table, 36 of 10,677 refusals came after 0.5 to 1.1 s, though their keys had been asked for during over 3 s. Before these fixes it was 27 of 12,429.
+The four keys that we looked at had come only about twice a second until then, by chance, and were still suspects. To refuse those at once would also refuse a player who comes as often.
+`TestTheSlowKeysOfACrowdAreNotKeptWaitingForARefusal` shows it, and is marked as expected to fail.
 
 **What isn't changed.** A key that is asked for 45 times a second makes about 12 visits, which a baseline can excuse, and routers are told of a key under 50 a second only while its table is refusing.
 Such a key waits for a leader as an ordinary one does, until 50 of its requests are held. That is the likely reason for the third case above (reasoned).

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"heatsink/internal/lab/knownbug"
 )
 
 // "A hot key's request that can't be served is refused at once", since it holds a connection that other keys need.
@@ -84,5 +86,27 @@ func TestAHotKeyWaitsForFollowersThatAreOnlySlow(t *testing.T) {
 	}
 	if served := p.Served(5 * time.Second); unknown > 0 || served < 90 {
 		t.Errorf("%d writes ended unknown, and %.0f of 100 a second were served", unknown, served)
+	}
+}
+
+// Of 300 keys that are each asked for about three times a second, some begin so slowly by chance that they are suspects for seconds.
+func TestTheSlowKeysOfACrowdAreNotKeptWaitingForARefusal(t *testing.T) {
+	if knownbug.Fails(t, "F10") {
+		return
+	}
+	t.Parallel()
+	const known, limit = 3 * time.Second, 500 * ms
+	s := Scenario{
+		Seed: 1, Cluster: Cluster{Nodes: 3, Routers: 3, Ceiling: 500}, ReadBudget: 250, WriteBudget: 250, Partitions: 2,
+		Traffic: Traffic{Duration: 12 * time.Second, Writes: 0.5, Cold: 100, SurgeAt: 4 * time.Second, Hot: 1000, HotKeys: 300},
+	}
+	late := 0
+	for _, o := range Play(s).Outcomes {
+		if o.Class == Hot && o.At > s.Traffic.SurgeAt+known && !o.Admitted && o.Decided-o.At > limit {
+			late++
+		}
+	}
+	if late > 0 {
+		t.Errorf("%d requests waited over %v and were not served", late, limit)
 	}
 }
