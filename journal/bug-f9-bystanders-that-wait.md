@@ -22,6 +22,8 @@ On real processes, a bystander waited 2.4 s in `heatsink bench tournament --pres
 - A large first request finds its key while it waits. In six such surges 10 to 29 bystanders were refused before, and none after (`TestASurgeOfLargeWritesRefusesNoBystanderWithALargeItem`).
 - A request that a router has held for under 250 ms is no part of an outage's backlog (`TestARequestThatComesAsAnOutageEndsIsNoPartOfItsBacklog`). Going only by its own age would let in 2 s of the backlog's retries as well (reasoned).
 
+With these and H23, none failed of about 950 new seeds, from 800001. That is too few to show a lower rate.
+
 **Cost** (reasoned). A surge's slowest keys get a few more requests served in its first seconds, among the bystanders'.
 
 **What was tried.** Draining a waiting suspect's evidence three times as fast did better in that opening, at 0.99 s. But under `small-table` 5% of bystanders then had to wait, where 4% may. Six trial fixes of other bugs of fairness left 9 of the 7,800 seeds failing, which is within chance. [Backlogs](backlogs.md) has the earlier work.

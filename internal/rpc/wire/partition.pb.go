@@ -1374,6 +1374,7 @@ type WriteCommand struct {
 	Result        []byte `protobuf:"bytes,13,opt,name=result,proto3" json:"result,omitempty"`                                       // a WriteResult
 	SignedMs      int64  `protobuf:"varint,14,opt,name=signed_ms,json=signedMs,proto3" json:"signed_ms,omitempty"`                  // as in Request
 	SignedAheadMs uint32 `protobuf:"varint,15,opt,name=signed_ahead_ms,json=signedAheadMs,proto3" json:"signed_ahead_ms,omitempty"` // how far that was ahead of the group's clocks; the record is kept so much longer
+	Bar           bool   `protobuf:"varint,16,opt,name=bar,proto3" json:"bar,omitempty"`                                            // the record is a bar, and has no digest: see package partition
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1483,6 +1484,13 @@ func (x *WriteCommand) GetSignedAheadMs() uint32 {
 		return x.SignedAheadMs
 	}
 	return 0
+}
+
+func (x *WriteCommand) GetBar() bool {
+	if x != nil {
+		return x.Bar
+	}
+	return false
 }
 
 // A Change replaces an item. A size of zero is no item, and a date of zero is never.
@@ -1677,9 +1685,11 @@ func (x *MergeCommand) GetLineage() []*Reshaping {
 // A LoadCommand brings in items from a backup.
 type LoadCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	First         uint64                 `protobuf:"fixed64,1,opt,name=first,proto3" json:"first,omitempty"` // the hashes of its first and last items
+	First         uint64                 `protobuf:"fixed64,1,opt,name=first,proto3" json:"first,omitempty"` // the lowest and the highest of its hashes
 	Last          uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`
-	Items         []byte                 `protobuf:"bytes,3,opt,name=items,proto3" json:"items,omitempty"` // an item.Packed
+	Items         []byte                 `protobuf:"bytes,3,opt,name=items,proto3" json:"items,omitempty"`     // an item.Packed
+	Records       []byte                 `protobuf:"bytes,4,opt,name=records,proto3" json:"records,omitempty"` // of request IDs, packed likewise: a name for each key, and a record for each item
+	Dedup         *Dedup                 `protobuf:"bytes,5,opt,name=dedup,proto3" json:"dedup,omitempty"`     // of the partition that was backed up. It comes with any records
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1731,6 +1741,20 @@ func (x *LoadCommand) GetLast() uint64 {
 func (x *LoadCommand) GetItems() []byte {
 	if x != nil {
 		return x.Items
+	}
+	return nil
+}
+
+func (x *LoadCommand) GetRecords() []byte {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *LoadCommand) GetDedup() *Dedup {
+	if x != nil {
+		return x.Dedup
 	}
 	return nil
 }
@@ -2308,7 +2332,7 @@ const file_partition_proto_rawDesc = "" +
 	"\x06settle\x18\x1c \x01(\x04H\x00R\x06settle\x121\n" +
 	"\x05merge\x182 \x01(\v2\x19.heatsink.v1.MergeCommandH\x00R\x05merge\x12.\n" +
 	"\x04load\x18F \x01(\v2\x18.heatsink.v1.LoadCommandH\x00R\x04loadB\x06\n" +
-	"\x04kind\"\xcd\x02\n" +
+	"\x04kind\"\xdf\x02\n" +
 	"\fWriteCommand\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -2322,7 +2346,8 @@ const file_partition_proto_rawDesc = "" +
 	"\x05units\x18\f \x01(\rR\x05units\x12\x16\n" +
 	"\x06result\x18\r \x01(\fR\x06result\x12\x1b\n" +
 	"\tsigned_ms\x18\x0e \x01(\x03R\bsignedMs\x12&\n" +
-	"\x0fsigned_ahead_ms\x18\x0f \x01(\rR\rsignedAheadMsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\a\x10\bJ\x04\b\b\x10\t\"l\n" +
+	"\x0fsigned_ahead_ms\x18\x0f \x01(\rR\rsignedAheadMs\x12\x10\n" +
+	"\x03bar\x18\x10 \x01(\bR\x03barJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\a\x10\bJ\x04\b\b\x10\t\"l\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x19\n" +
 	"\bold_size\x18\x02 \x01(\rR\aoldSize\x12\x1d\n" +
@@ -2345,11 +2370,13 @@ const file_partition_proto_rawDesc = "" +
 	"\x06FREEZE\x10\x01\x12\n" +
 	"\n" +
 	"\x06COMMIT\x10\x02\x12\t\n" +
-	"\x05ABORT\x10\x03\"M\n" +
+	"\x05ABORT\x10\x03\"\x91\x01\n" +
 	"\vLoadCommand\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x14\n" +
-	"\x05items\x18\x03 \x01(\fR\x05items\"R\n" +
+	"\x05items\x18\x03 \x01(\fR\x05items\x12\x18\n" +
+	"\arecords\x18\x04 \x01(\fR\arecords\x12(\n" +
+	"\x05dedup\x18\x05 \x01(\v2\x12.heatsink.v1.DedupR\x05dedup\"R\n" +
 	"\rCreditCommand\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2446,16 +2473,17 @@ var file_partition_proto_depIdxs = []int32{
 	1,  // 21: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
 	3,  // 22: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
 	4,  // 23: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
-	23, // 24: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
-	24, // 25: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
-	22, // 26: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
-	22, // 27: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
-	11, // 28: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	10, // 24: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
+	23, // 25: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
+	24, // 26: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
+	22, // 27: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
+	22, // 28: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
+	11, // 29: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }

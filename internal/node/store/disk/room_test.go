@@ -4,13 +4,13 @@ import (
 	"crypto/rand"
 	"math/bits"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/store"
 )
 
@@ -208,6 +208,64 @@ func TestTheStoreNoticesAtOnceThatItHasFilledTheDisk(t *testing.T) {
 	}
 }
 
+// A takenFS is nearly full. Once the rest is taken, a file can grow only into room that it has set aside.
+type takenFS struct {
+	*smallFS
+	taken *atomic.Bool
+}
+
+func (s takenFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := s.smallFS.Create(name, category)
+	return &takenFile{File: file, taken: s.taken}, err
+}
+
+func (s takenFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := s.smallFS.ReuseForWrite(old, name, category)
+	return &takenFile{File: file, taken: s.taken}, err
+}
+
+type takenFile struct {
+	vfs.File
+	taken         *atomic.Bool
+	written, held int64
+}
+
+func (f *takenFile) Preallocate(offset, length int64) error {
+	if f.taken.Load() {
+		return syscall.ENOSPC
+	}
+	f.held = max(f.held, offset+length)
+	return nil
+}
+
+func (f *takenFile) Write(p []byte) (int, error) {
+	if f.taken.Load() && f.written+int64(len(p)) > f.held {
+		return 0, syscall.ENOSPC
+	}
+	f.written += int64(len(p))
+	return f.File.Write(p)
+}
+
+func TestALogThatWasBegunOnAFullDiskTakesVotesOnceTheLastByteIsGone(t *testing.T) {
+	fs := takenFS{&smallFS{FS: vfs.NewMem(), size: 200 << 20}, new(atomic.Bool)}
+	o := options(fs)
+	o.Reserve = 256 << 20
+	e := open(t, o)
+	defer e.Close()
+	if !isFull(e) {
+		t.Fatal("not full")
+	}
+	e.check(e.db.Flush()) // it begins another log
+	put(e, 0)
+	fs.taken.Store(true)
+	defer fs.taken.Store(false)
+	finish(t, fs.smallFS, "voting", func() {
+		for i := range 200 {
+			e.put(scattered(i), make([]byte, 100))
+		}
+	})
+}
+
 // A heldFS holds up compactions until the channel is closed.
 type heldFS struct {
 	vfs.FS
@@ -223,9 +281,6 @@ func (h heldFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, e
 
 // A stall stops every partition alike. Saying that it is full is the only way that the store has to get writes refused before that.
 func TestWritesAreRefusedBeforeCompactionsDebtStallsThem(t *testing.T) {
-	if knownbug.Fails(t, "H9") {
-		return
-	}
 	released := make(chan struct{})
 	e := open(t, options(heldFS{&smallFS{FS: vfs.NewMem(), size: 1 << 30}, released}))
 	defer e.Close()
@@ -237,4 +292,19 @@ func TestWritesAreRefusedBeforeCompactionsDebtStallsThem(t *testing.T) {
 		fill(e, store.Items, 2, nil)
 		e.check(e.db.Flush())
 	}
+}
+
+func TestTheStoreTakesWritesAgainOnceCompactionsHaveCaughtUp(t *testing.T) {
+	released, fs := make(chan struct{}), &smallFS{FS: vfs.NewMem(), size: 1 << 30}
+	e := open(t, options(heldFS{fs, released}))
+	defer e.Close()
+	for range layersSpent {
+		fill(e, store.Items, 2, nil)
+		e.check(e.db.Flush())
+	}
+	fill(e, store.Items, 2, nil) // the first flush may have gone straight to the lowest level
+	e.check(e.db.Flush())
+	finish(t, fs, "noticing", func() { until(func() bool { _, spent := e.Fullness(); return spent }) })
+	close(released)
+	finish(t, fs, "catching up", func() { until(func() bool { return !isFull(e) }) })
 }
