@@ -158,9 +158,10 @@ func (l *Leader) askAgain(now time.Duration) {
 	}
 }
 
-func (l *Leader) confirmReads(states []raft.ReadState) {
-	if round := l.reads.confirm(l.term, l.state.Applied, states); round != 0 {
-		l.owner.Confirmed(round)
+// confirmByRaft tells the owner of the rounds that Raft has confirmed.
+func (q *reads) confirmByRaft(c *core, states []raft.ReadState) {
+	if round := q.confirm(c.term, c.state.Applied, states); round != 0 {
+		c.owner.Confirmed(round)
 	}
 }
 

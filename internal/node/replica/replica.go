@@ -257,7 +257,7 @@ func (r *Replica) handleReady(now time.Duration, rd raft.Ready) {
 		}
 	}
 	if r.lead != nil {
-		r.lead.confirmReads(rd.ReadStates)
+		r.lead.reads.confirmByRaft(r.core, rd.ReadStates)
 	}
 }
 
