@@ -13,7 +13,7 @@ And with the fixes of F3 and F6, hot keys' longest wait in the tournament's `twi
 | cause | fix | test |
 |---|---|---|
 | A router recalls a hot key's request only if the node is silent. A leader whose followers have stopped still answers pings, and kept what it had admitted. | If a flooding key's call has waited 30 ms and no majority has been heard, the leader sends heartbeats. If those are 30 ms overdue too, it answers such calls, and refuses new ones before it logs them ([`impatience.go`](../internal/node/shard/impatience.go)). | `TestAKnownHotKeyIsNeverKeptWaitingForARefusal` |
-| Three requests a second for 390 KB are over a ceiling, but barely enough visits to prove a key hot. It kept falling back to a suspect, which waits. And the size of a `PutItem` was never held against its key, only a price that was found out later. | Both prices are evidence. A key with large items that comes back quickly, and has lately asked for 40% of a ceiling, is hot for 5 s. | The same |
+| Three requests a second for 390 KB are over a ceiling, but barely enough visits to prove a key hot. It kept falling back to a suspect, which waits. And the size of a `PutItem` was never held against its key, only a price that was found out later. | Both prices are evidence. A key with large items that comes back quickly, and has lately asked for 40% of a ceiling, is hot for 5 s. That leaves out items that cost over a second of the budget, which were then served too seldom. | The same |
 | The longer waits were those of a surge's slowest keys, while they were still suspects. F6's fix had given hot keys that ask for less than an equal share the lowest hot watermark, 0.6. As a surge begins most keys are such, and they drained the budget to 0.6, which is also the highest watermark of suspects. | They get a watermark 0.1 below that of an equal share, and 0.6 only if shares are that small. | `TestTheSlowKeysOfASurgePastTheBudgetAreAnsweredPromptly` |
 
 We traced the last by logging each wait of over 33 ms, on real processes and in the simulation, before and after those fixes. `fixed,packed` was not traced apart.

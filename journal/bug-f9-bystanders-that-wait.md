@@ -17,7 +17,7 @@ On real processes, a bystander waited 2.4 s in `heatsink bench tournament --pres
 
 **What was mended.**
 
-- A suspect's request is ordinary once it has waited 0.7 s without its key coming again, however many keys are busy. Its evidence took up to 5 s to drain, which is longer than its patience (`TestASuspectThatGoesQuietIsSoonServed`).
+- A suspect's request for up to 8 KiB is ordinary once it has waited 0.7 s without its key coming again, however many keys are busy. Its evidence took up to 5 s to drain, which is longer than its patience (`TestASuspectThatGoesQuietIsSoonServed`).
   In 48 simulated openings of 300 hot keys in one partition, the longest wait of any bystander fell from 1.49 to 1.15 s, and three openings had a wait of over a second before, one after. It applies to a key that its retries have made a suspect too.
 - A large first request finds its key while it waits. In six such surges 10 to 29 bystanders were refused before, and none after (`TestASurgeOfLargeWritesRefusesNoBystanderWithALargeItem`).
 - A request that a router has held for under 250 ms is no part of an outage's backlog (`TestARequestThatComesAsAnOutageEndsIsNoPartOfItsBacklog`). Going only by its own age would let in 2 s of the backlog's retries as well (reasoned).
@@ -28,7 +28,7 @@ With these and H23, none failed of about 950 new seeds, from 800001. That is too
 
 **What was tried.** Draining a waiting suspect's evidence three times as fast did better in that opening, at 0.99 s. But under `small-table` 5% of bystanders then had to wait, where 4% may. Six trial fixes of other bugs of fairness left 9 of the 7,800 seeds failing, which is within chance. [Backlogs](backlogs.md) has the earlier work.
 
-**Tests.** `TestASurgeOfLargeWritesKeepsNoBystanderWaitingForASecond` is marked as expected to fail. Those bystanders still wait for 2 to 2.6 s: until a hot key comes again, its write of 16 KiB is less suspect than theirs of 24.
+**Tests.** `TestASurgeOfLargeWritesKeepsNoBystanderWaitingForASecond` is marked as expected to fail. Those bystanders still wait for up to 2.7 s: until a hot key comes again, its write of 16 KiB is less suspect than theirs of 24.
 Nothing was done about the wait at a new leader that has saved nothing, or about moving a leader that holds a backlog. Such cases show in seeds of the simulation. Any change to the store reshuffles what a seed does, so the seeds that show this don't stay the same. Any that CI runs are marked in [`knownSeeds`](../internal/lab/sim/known_seeds_test.go), and `TestSeedsThatShowOpenBugs` runs them.
 A mark excuses one promise of prompt service. The seed's checks of data and answers still count.
 
