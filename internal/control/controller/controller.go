@@ -53,6 +53,7 @@ type Controller struct {
 	placement     *placement.Cluster
 	nodes         *nodeSet
 	tables        *tableSet
+	leftovers     *leftovers
 	partitions    *partitionMap
 	directories   *directories
 	lifecycle     *lifecycle
@@ -71,7 +72,10 @@ func newController(cfg Config) *Controller {
 	s := &Controller{cfg: cfg, out: new(outbox), changes: newChangelog(), placement: placement.New(cfg.Rand)}
 	s.Keys = &Keyring{out: s.out, changes: s.changes}
 	s.decisions = newDecisions(s.out, &s.uptime, s.date)
-	s.earlier = &earlierWrites{byName: map[string]*wire.EarlierWrites{}, uptime: &s.uptime, date: s.date, out: s.out}
+	s.earlier = &earlierWrites{
+		byName: map[string]*wire.EarlierWrites{}, forgotten: map[string]*wire.ForgottenDates{},
+		uptime: &s.uptime, date: s.date, out: s.out,
+	}
 	s.allowances = &allowances{fullAt: map[string]time.Duration{}, out: s.out}
 	s.history = newHistory(s.out)
 	s.processes = &processSet{byAddress: map[string]*process{}, history: s.history, out: s.out}
@@ -80,17 +84,18 @@ func newController(cfg Config) *Controller {
 	}
 	s.nodes = &nodeSet{history: s.history, byAddress: map[string]*node{}, grace: cfg.Grace, placement: s.placement, out: s.out, log: cfg.Log}
 	s.tables = newTableSet(s.out, s.changes)
-	s.Limits = &Limits{keys: s.Keys, tables: s.tables}
+	s.leftovers = &leftovers{nodes: s.nodes, out: s.out}
+	s.Limits = &Limits{keys: s.Keys, tables: s.tables, leftovers: s.leftovers}
 	s.partitions = &partitionMap{history: s.history, window: cfg.MergeAfter, placement: s.placement, out: s.out}
 	s.directories = &directories{stale: map[*table]struct{}{}, tables: s.tables, nodes: s.nodes, placement: s.placement}
 	s.lifecycle = &lifecycle{
 		unsettled: map[*table]struct{}{}, due: map[*table]struct{}{},
-		policy: cfg.Policy, tables: s.tables, partitions: s.partitions, nodes: s.nodes, earlier: s.earlier, out: s.out,
+		policy: cfg.Policy, tables: s.tables, partitions: s.partitions, nodes: s.nodes, earlier: s.earlier, leftovers: s.leftovers, out: s.out,
 	}
 	s.credit = &splitCredit{wanting: map[*table]struct{}{}, tables: s.tables, ask: s.lifecycle.ask}
 	s.merger = &merger{surplus: map[*table]struct{}{}, after: cfg.MergeAfter, tables: s.tables, placement: s.placement, out: s.out, take: s.takeStep}
 	s.confirmations = &confirmations{held: map[*table]map[claim]*wire.PartitionStatus{}, out: s.out, log: cfg.Log, accept: s.observeReported}
-	s.Backups = &Backups{jobs: map[uint64]*wire.BackupJob{}, tables: s.tables, lifecycle: s.lifecycle, out: s.out}
+	s.Backups = &Backups{jobs: map[uint64]*wire.BackupJob{}, progress: map[uint64][]*wire.BackupManifest{}, tables: s.tables, lifecycle: s.lifecycle, out: s.out}
 	return s
 }
 
@@ -111,6 +116,7 @@ func (s *Controller) review(now time.Duration) {
 	s.allowances.review(now)
 	s.processes.review(now)
 	s.nodes.review(now)
+	s.leftovers.review(now)
 	s.recordOutages(now)
 	s.credit.review(now)
 	s.earlier.review(now)

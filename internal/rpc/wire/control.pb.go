@@ -1146,6 +1146,8 @@ type EarlierWrites struct {
 	ListedUntilMs int64                  `protobuf:"varint,2,opt,name=listed_until_ms,json=listedUntilMs,proto3" json:"listed_until_ms,omitempty"` // and so may a listed one that was signed by then
 	Fingerprints  []uint64               `protobuf:"fixed64,3,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`                  // the list, in order
 	StampMs       int64                  `protobuf:"varint,4,opt,name=stamp_ms,json=stampMs,proto3" json:"stamp_ms,omitempty"`                     // when the last of the tables went, in time elapsed under elected control processes
+	Signed        []*DateRange           `protobuf:"bytes,5,rep,name=signed,proto3" json:"signed,omitempty"`                                       // when their last writes were signed. These dates are barred once the rest has been forgotten
+	Forgotten     []*DateRange           `protobuf:"bytes,6,rep,name=forgotten,proto3" json:"forgotten,omitempty"`                                 // the dates that are barred already: see BarsDate. Some may be of other names
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1208,6 +1210,20 @@ func (x *EarlierWrites) GetStampMs() int64 {
 	return 0
 }
 
+func (x *EarlierWrites) GetSigned() []*DateRange {
+	if x != nil {
+		return x.Signed
+	}
+	return nil
+}
+
+func (x *EarlierWrites) GetForgotten() []*DateRange {
+	if x != nil {
+		return x.Forgotten
+	}
+	return nil
+}
+
 type PartitionList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Partitions    []*PartitionStatus     `protobuf:"bytes,1,rep,name=partitions,proto3" json:"partitions,omitempty"` // in hash order, without gaps or overlaps
@@ -1254,11 +1270,12 @@ func (x *PartitionList) GetPartitions() []*PartitionStatus {
 
 type WatchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cursor        uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`                                // from the last Changes; zero at first
-	WantsTime     bool                   `protobuf:"varint,2,opt,name=wants_time,json=wantsTime,proto3" json:"wants_time,omitempty"`         // the caller has yet to hear a cluster_ms, so don't keep it long
-	Voter         uint64                 `protobuf:"fixed64,40,opt,name=voter,proto3" json:"voter,omitempty"`                                // random, for each run of a router
-	SteadyMs      int64                  `protobuf:"varint,41,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`           // its date, ignoring jumps: see clock.Steady
-	NodesDigest   uint64                 `protobuf:"fixed64,42,opt,name=nodes_digest,json=nodesDigest,proto3" json:"nodes_digest,omitempty"` // from the last Changes
+	Cursor        uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`                                  // from the last Changes; zero at first
+	WantsTime     bool                   `protobuf:"varint,2,opt,name=wants_time,json=wantsTime,proto3" json:"wants_time,omitempty"`           // the caller has yet to hear a cluster_ms, so don't keep it long
+	Voter         uint64                 `protobuf:"fixed64,40,opt,name=voter,proto3" json:"voter,omitempty"`                                  // random, for each run of a router
+	SteadyMs      int64                  `protobuf:"varint,41,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`             // its date, ignoring jumps: see clock.Steady
+	RememberedMs  int64                  `protobuf:"varint,43,opt,name=remembered_ms,json=rememberedMs,proto3" json:"remembered_ms,omitempty"` // see clock.Memory
+	NodesDigest   uint64                 `protobuf:"fixed64,42,opt,name=nodes_digest,json=nodesDigest,proto3" json:"nodes_digest,omitempty"`   // from the last Changes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1321,6 +1338,13 @@ func (x *WatchRequest) GetSteadyMs() int64 {
 	return 0
 }
 
+func (x *WatchRequest) GetRememberedMs() int64 {
+	if x != nil {
+		return x.RememberedMs
+	}
+	return 0
+}
+
 func (x *WatchRequest) GetNodesDigest() uint64 {
 	if x != nil {
 		return x.NodesDigest
@@ -1341,6 +1365,7 @@ type Changes struct {
 	Nodes          []string       `protobuf:"bytes,41,rep,name=nodes,proto3" json:"nodes,omitempty"`                          // every node's address, unless the caller's digest shows that it has them
 	NodesDigest    uint64         `protobuf:"fixed64,42,opt,name=nodes_digest,json=nodesDigest,proto3" json:"nodes_digest,omitempty"`
 	NodesReachedMs int64          `protobuf:"varint,40,opt,name=nodes_reached_ms,json=nodesReachedMs,proto3" json:"nodes_reached_ms,omitempty"` // the steady date that most nodes have reached, or zero
+	AgreedMs       int64          `protobuf:"varint,45,opt,name=agreed_ms,json=agreedMs,proto3" json:"agreed_ms,omitempty"`                     // see clock.Tally.Agreed
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1427,6 +1452,13 @@ func (x *Changes) GetNodesDigest() uint64 {
 func (x *Changes) GetNodesReachedMs() int64 {
 	if x != nil {
 		return x.NodesReachedMs
+	}
+	return 0
+}
+
+func (x *Changes) GetAgreedMs() int64 {
+	if x != nil {
+		return x.AgreedMs
 	}
 	return 0
 }
@@ -2321,6 +2353,7 @@ type ClusterStatus struct {
 	RefusedTables        uint32                 `protobuf:"varint,93,opt,name=refused_tables,json=refusedTables,proto3" json:"refused_tables,omitempty"`                       // that are available, but have had requests refused
 	Zones                uint32                 `protobuf:"varint,94,opt,name=zones,proto3" json:"zones,omitempty"`                                                            // that nodes name
 	PartitionsInOneZone  uint32                 `protobuf:"varint,95,opt,name=partitions_in_one_zone,json=partitionsInOneZone,proto3" json:"partitions_in_one_zone,omitempty"` // with a majority there, though there are zones enough
+	BackupsHeldUp        []string               `protobuf:"bytes,96,rep,name=backups_held_up,json=backupsHeldUp,proto3" json:"backups_held_up,omitempty"`                      // for each job on a backup that is failing: which it is, and why
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -2472,6 +2505,13 @@ func (x *ClusterStatus) GetPartitionsInOneZone() uint32 {
 		return x.PartitionsInOneZone
 	}
 	return 0
+}
+
+func (x *ClusterStatus) GetBackupsHeldUp() []string {
+	if x != nil {
+		return x.BackupsHeldUp
+	}
+	return nil
 }
 
 type NodeStatus struct {
@@ -2794,11 +2834,107 @@ func (x *PartitionBoundary) GetBy() string {
 	return ""
 }
 
+type RelayedCall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Method        string                 `protobuf:"bytes,1,opt,name=method,proto3" json:"method,omitempty"` // without the service's name
+	Request       []byte                 `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayedCall) Reset() {
+	*x = RelayedCall{}
+	mi := &file_control_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayedCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayedCall) ProtoMessage() {}
+
+func (x *RelayedCall) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayedCall.ProtoReflect.Descriptor instead.
+func (*RelayedCall) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *RelayedCall) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *RelayedCall) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+type RelayedAnswer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Response      []byte                 `protobuf:"bytes,1,opt,name=response,proto3" json:"response,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayedAnswer) Reset() {
+	*x = RelayedAnswer{}
+	mi := &file_control_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayedAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayedAnswer) ProtoMessage() {}
+
+func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayedAnswer.ProtoReflect.Descriptor instead.
+func (*RelayedAnswer) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *RelayedAnswer) GetResponse() []byte {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
 var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\vheatsink.v1\x1a\fbackup.proto\x1a\n" +
+	"\rcontrol.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\fbackup.proto\x1a\n" +
 	"node.proto\x1a\rrequest.proto\x1a\rtraffic.proto\"\x8f\x01\n" +
 	"\x06Origin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
@@ -2897,24 +3033,27 @@ const file_control_proto_rawDesc = "" +
 	"\vTableRoutes\x12(\n" +
 	"\x05table\x18\x01 \x01(\v2\x12.heatsink.v1.TableR\x05table\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.heatsink.v1.RouteR\x06routes\x124\n" +
-	"\aearlier\x18\x03 \x01(\v2\x1a.heatsink.v1.EarlierWritesR\aearlier\"\x98\x01\n" +
+	"\aearlier\x18\x03 \x01(\v2\x1a.heatsink.v1.EarlierWritesR\aearlier\"\xfe\x01\n" +
 	"\rEarlierWrites\x12 \n" +
 	"\fall_until_ms\x18\x01 \x01(\x03R\n" +
 	"allUntilMs\x12&\n" +
 	"\x0flisted_until_ms\x18\x02 \x01(\x03R\rlistedUntilMs\x12\"\n" +
 	"\ffingerprints\x18\x03 \x03(\x06R\ffingerprints\x12\x19\n" +
-	"\bstamp_ms\x18\x04 \x01(\x03R\astampMs\"M\n" +
+	"\bstamp_ms\x18\x04 \x01(\x03R\astampMs\x12.\n" +
+	"\x06signed\x18\x05 \x03(\v2\x16.heatsink.v1.DateRangeR\x06signed\x124\n" +
+	"\tforgotten\x18\x06 \x03(\v2\x16.heatsink.v1.DateRangeR\tforgotten\"M\n" +
 	"\rPartitionList\x12<\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1c.heatsink.v1.PartitionStatusR\n" +
-	"partitions\"\x9b\x01\n" +
+	"partitions\"\xc0\x01\n" +
 	"\fWatchRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x1d\n" +
 	"\n" +
 	"wants_time\x18\x02 \x01(\bR\twantsTime\x12\x14\n" +
 	"\x05voter\x18( \x01(\x06R\x05voter\x12\x1b\n" +
-	"\tsteady_ms\x18) \x01(\x03R\bsteadyMs\x12!\n" +
-	"\fnodes_digest\x18* \x01(\x06R\vnodesDigest\"\xa4\x02\n" +
+	"\tsteady_ms\x18) \x01(\x03R\bsteadyMs\x12#\n" +
+	"\rremembered_ms\x18+ \x01(\x03R\frememberedMs\x12!\n" +
+	"\fnodes_digest\x18* \x01(\x06R\vnodesDigest\"\xc1\x02\n" +
 	"\aChanges\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x1d\n" +
 	"\n" +
@@ -2925,7 +3064,8 @@ const file_control_proto_rawDesc = "" +
 	"cluster_ms\x18\x05 \x01(\x03R\tclusterMs\x12\x14\n" +
 	"\x05nodes\x18) \x03(\tR\x05nodes\x12!\n" +
 	"\fnodes_digest\x18* \x01(\x06R\vnodesDigest\x12(\n" +
-	"\x10nodes_reached_ms\x18( \x01(\x03R\x0enodesReachedMs\"l\n" +
+	"\x10nodes_reached_ms\x18( \x01(\x03R\x0enodesReachedMs\x12\x1b\n" +
+	"\tagreed_ms\x18- \x01(\x03R\bagreedMs\"l\n" +
 	"\vTableChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +
@@ -3004,7 +3144,7 @@ const file_control_proto_rawDesc = "" +
 	"\vAccessKeyId\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\";\n" +
 	"\rAccessKeyList\x12*\n" +
-	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\"\x8f\x05\n" +
+	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\"\xb7\x05\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\aelected\x18\x01 \x01(\tR\aelected\x12\x1a\n" +
 	"\bcontrols\x18\x02 \x03(\tR\bcontrols\x12-\n" +
@@ -3025,7 +3165,8 @@ const file_control_proto_rawDesc = "" +
 	"\x12unavailable_tables\x18\\ \x01(\rR\x11unavailableTables\x12%\n" +
 	"\x0erefused_tables\x18] \x01(\rR\rrefusedTables\x12\x14\n" +
 	"\x05zones\x18^ \x01(\rR\x05zones\x123\n" +
-	"\x16partitions_in_one_zone\x18_ \x01(\rR\x13partitionsInOneZone\"\xd5\x02\n" +
+	"\x16partitions_in_one_zone\x18_ \x01(\rR\x13partitionsInOneZone\x12&\n" +
+	"\x0fbackups_held_up\x18` \x03(\tR\rbackupsHeldUp\"\xd5\x02\n" +
 	"\n" +
 	"NodeStatus\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +
@@ -3060,7 +3201,12 @@ const file_control_proto_rawDesc = "" +
 	"\x11PartitionBoundary\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x0e\n" +
-	"\x02by\x18P \x01(\tR\x02by2\xdb\f\n" +
+	"\x02by\x18P \x01(\tR\x02by\"?\n" +
+	"\vRelayedCall\x12\x16\n" +
+	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\"+\n" +
+	"\rRelayedAnswer\x12\x1a\n" +
+	"\bresponse\x18\x01 \x01(\fR\bresponse2\xdb\f\n" +
 	"\aControl\x12=\n" +
 	"\x06Report\x12\x17.heatsink.v1.NodeReport\x1a\x1a.heatsink.v1.NodeReportAck\x12=\n" +
 	"\fReportMember\x12\x19.heatsink.v1.MemberReport\x1a\x12.heatsink.v1.Empty\x125\n" +
@@ -3089,7 +3235,9 @@ const file_control_proto_rawDesc = "" +
 	"\x0fMergePartitions\x12\x1e.heatsink.v1.PartitionBoundary\x1a\x12.heatsink.v1.Empty\x128\n" +
 	"\n" +
 	"RebuildMap\x12\x16.heatsink.v1.TableName\x1a\x12.heatsink.v1.Table\x12B\n" +
-	"\fReserveSplit\x12\x1e.heatsink.v1.PartitionBoundary\x1a\x12.heatsink.v1.EmptyB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
+	"\fReserveSplit\x12\x1e.heatsink.v1.PartitionBoundary\x1a\x12.heatsink.v1.Empty2F\n" +
+	"\x05Relay\x12=\n" +
+	"\x05Relay\x12\x18.heatsink.v1.RelayedCall\x1a\x1a.heatsink.v1.RelayedAnswerB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
 var (
 	file_control_proto_rawDescOnce sync.Once
@@ -3104,7 +3252,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_control_proto_goTypes = []any{
 	(Table_Status)(0),          // 0: heatsink.v1.Table.Status
 	(Backup_Status)(0),         // 1: heatsink.v1.Backup.Status
@@ -3144,111 +3292,118 @@ var file_control_proto_goTypes = []any{
 	(*NodeChange)(nil),         // 35: heatsink.v1.NodeChange
 	(*PartitionMove)(nil),      // 36: heatsink.v1.PartitionMove
 	(*PartitionBoundary)(nil),  // 37: heatsink.v1.PartitionBoundary
-	nil,                        // 38: heatsink.v1.Table.TagsEntry
-	nil,                        // 39: heatsink.v1.TableUpdate.SetTagsEntry
-	(*TableTraffic)(nil),       // 40: heatsink.v1.TableTraffic
-	(*Route)(nil),              // 41: heatsink.v1.Route
-	(*PartitionStatus)(nil),    // 42: heatsink.v1.PartitionStatus
-	(*BackupFile)(nil),         // 43: heatsink.v1.BackupFile
-	(*Process)(nil),            // 44: heatsink.v1.Process
-	(*Traffic)(nil),            // 45: heatsink.v1.Traffic
-	(*Identity)(nil),           // 46: heatsink.v1.Identity
-	(*NodeReport)(nil),         // 47: heatsink.v1.NodeReport
-	(*MemberReport)(nil),       // 48: heatsink.v1.MemberReport
-	(*Empty)(nil),              // 49: heatsink.v1.Empty
-	(*HistoryRequest)(nil),     // 50: heatsink.v1.HistoryRequest
-	(*NodeReportAck)(nil),      // 51: heatsink.v1.NodeReportAck
-	(*History)(nil),            // 52: heatsink.v1.History
+	(*RelayedCall)(nil),        // 38: heatsink.v1.RelayedCall
+	(*RelayedAnswer)(nil),      // 39: heatsink.v1.RelayedAnswer
+	nil,                        // 40: heatsink.v1.Table.TagsEntry
+	nil,                        // 41: heatsink.v1.TableUpdate.SetTagsEntry
+	(*TableTraffic)(nil),       // 42: heatsink.v1.TableTraffic
+	(*Route)(nil),              // 43: heatsink.v1.Route
+	(*DateRange)(nil),          // 44: heatsink.v1.DateRange
+	(*PartitionStatus)(nil),    // 45: heatsink.v1.PartitionStatus
+	(*BackupFile)(nil),         // 46: heatsink.v1.BackupFile
+	(*Process)(nil),            // 47: heatsink.v1.Process
+	(*Traffic)(nil),            // 48: heatsink.v1.Traffic
+	(*Identity)(nil),           // 49: heatsink.v1.Identity
+	(*NodeReport)(nil),         // 50: heatsink.v1.NodeReport
+	(*MemberReport)(nil),       // 51: heatsink.v1.MemberReport
+	(*Empty)(nil),              // 52: heatsink.v1.Empty
+	(*HistoryRequest)(nil),     // 53: heatsink.v1.HistoryRequest
+	(*NodeReportAck)(nil),      // 54: heatsink.v1.NodeReportAck
+	(*History)(nil),            // 55: heatsink.v1.History
 }
 var file_control_proto_depIdxs = []int32{
 	7,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
 	7,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
 	8,  // 2: heatsink.v1.Table.billing:type_name -> heatsink.v1.Billing
-	38, // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
+	40, // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
 	0,  // 4: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
 	28, // 5: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
-	40, // 6: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
+	42, // 6: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
 	8,  // 7: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
-	39, // 8: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
+	41, // 8: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
 	5,  // 9: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
 	6,  // 10: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
 	15, // 11: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
 	6,  // 12: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	41, // 13: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	43, // 13: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
 	16, // 14: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
-	42, // 15: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
-	20, // 16: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
-	32, // 17: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
-	1,  // 18: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
-	6,  // 19: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
-	43, // 20: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
-	24, // 21: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
-	22, // 22: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
-	8,  // 23: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
-	2,  // 24: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
-	22, // 25: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
-	30, // 26: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
-	29, // 27: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	34, // 28: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	44, // 29: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	45, // 30: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
-	46, // 31: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	3,  // 32: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	47, // 33: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	48, // 34: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	6,  // 35: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	10, // 36: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	9,  // 37: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	9,  // 38: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	11, // 39: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	13, // 40: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	9,  // 41: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	18, // 42: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	29, // 43: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	49, // 44: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	31, // 45: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	21, // 46: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	22, // 47: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	25, // 48: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	23, // 49: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	27, // 50: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	49, // 51: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	50, // 52: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	35, // 53: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	36, // 54: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	37, // 55: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	9,  // 56: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	37, // 57: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	51, // 58: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	49, // 59: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.Empty
-	6,  // 60: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	6,  // 61: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	6,  // 62: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	6,  // 63: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	12, // 64: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	14, // 65: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	17, // 66: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	19, // 67: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	29, // 68: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	32, // 69: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	49, // 70: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	24, // 71: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	24, // 72: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	26, // 73: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	24, // 74: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	6,  // 75: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	33, // 76: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	52, // 77: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	34, // 78: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	49, // 79: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	49, // 80: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	6,  // 81: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	49, // 82: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	58, // [58:83] is the sub-list for method output_type
-	33, // [33:58] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	44, // 15: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
+	44, // 16: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
+	45, // 17: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	20, // 18: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
+	32, // 19: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
+	1,  // 20: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
+	6,  // 21: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
+	46, // 22: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
+	24, // 23: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
+	22, // 24: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
+	8,  // 25: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
+	2,  // 26: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
+	22, // 27: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
+	30, // 28: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
+	29, // 29: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	34, // 30: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	47, // 31: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	48, // 32: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	49, // 33: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	3,  // 34: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	50, // 35: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	51, // 36: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	6,  // 37: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	10, // 38: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	9,  // 39: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	9,  // 40: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	11, // 41: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	13, // 42: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	9,  // 43: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	18, // 44: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	29, // 45: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	52, // 46: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	31, // 47: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	21, // 48: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	22, // 49: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	25, // 50: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	23, // 51: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	27, // 52: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	52, // 53: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	53, // 54: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	35, // 55: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	36, // 56: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	37, // 57: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	9,  // 58: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	37, // 59: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	38, // 60: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	54, // 61: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	52, // 62: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.Empty
+	6,  // 63: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	6,  // 64: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	6,  // 65: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	6,  // 66: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	12, // 67: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	14, // 68: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	17, // 69: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	19, // 70: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	29, // 71: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	32, // 72: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	52, // 73: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	24, // 74: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	24, // 75: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	26, // 76: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	24, // 77: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	6,  // 78: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	33, // 79: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	55, // 80: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	34, // 81: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	52, // 82: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	52, // 83: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	6,  // 84: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	52, // 85: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	39, // 86: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	61, // [61:87] is the sub-list for method output_type
+	35, // [35:61] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -3256,6 +3411,7 @@ func file_control_proto_init() {
 	if File_control_proto != nil {
 		return
 	}
+	file_partition_proto_init()
 	file_backup_proto_init()
 	file_node_proto_init()
 	file_request_proto_init()
@@ -3267,9 +3423,9 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_control_proto_goTypes,
 		DependencyIndexes: file_control_proto_depIdxs,
