@@ -1,3 +1,7 @@
+//go:build linux
+
+// Links can be cut only on Linux.
+
 package e2e
 
 import (
@@ -11,7 +15,6 @@ import (
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	. "heatsink/internal/lab/e2etest"
-	"heatsink/internal/lab/relay"
 	"heatsink/internal/lab/workload"
 )
 
@@ -19,9 +22,6 @@ import (
 // Here two of three control processes can be reached by everybody. The third, which is elected, only by those two.
 func TestControlServesThoughOnlyItsPeersReachTheElectedProcess(t *testing.T) {
 	t.Parallel()
-	if !relay.Supported {
-		t.Skip("links can't be cut here")
-	}
 	rig := Start(t, cluster.Config{Controls: 3, Ceiling: RoomyCeiling}, Roomy)
 	ms := rig.Machines
 	var described struct{ Elected string }
@@ -43,9 +43,6 @@ func TestControlServesThoughOnlyItsPeersReachTheElectedProcess(t *testing.T) {
 // One control process of three is cut off from routers and nodes, and not from the other two. It is the elected one.
 func TestControlServesThoughItsElectedProcessIsOutOfReach(t *testing.T) {
 	t.Parallel()
-	if !relay.Supported {
-		t.Skip("links can't be cut here")
-	}
 	rig := Start(t, cluster.Config{Controls: 3, Ceiling: RoomyCeiling}, Roomy)
 	ms, ctx := rig.Machines, Patiently(t)
 	var elected []*cluster.Member
@@ -71,9 +68,6 @@ func TestControlServesThoughItsElectedProcessIsOutOfReach(t *testing.T) {
 // The cut follows the job, so a process that has handed over is the only one in reach less than a minute later.
 func TestAProcessThatHandedOverTakesTheJobBackIfNoOtherIsInReach(t *testing.T) {
 	t.Parallel()
-	if !relay.Supported {
-		t.Skip("links can't be cut here")
-	}
 	rig := Start(t, cluster.Config{Controls: 3, Ceiling: RoomyCeiling}, Roomy)
 	ms := rig.Machines
 	defer ms.Heal()
@@ -93,9 +87,6 @@ func TestAProcessThatHandedOverTakesTheJobBackIfNoOtherIsInReach(t *testing.T) {
 
 // Too few miss the elected process for it to hand over, so the other two, which this router reaches, must relay its calls.
 func TestOneRouterIsServedThoughItAloneCannotReachTheElectedProcess(t *testing.T) {
-	if !relay.Supported {
-		t.Skip("links can't be cut here")
-	}
 	rig := Start(t, cluster.Config{Controls: 3, Routers: 3, Ceiling: RoomyCeiling}, Roomy)
 	ms := rig.Machines
 	var described struct{ Elected string }
