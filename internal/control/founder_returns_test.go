@@ -11,6 +11,7 @@ import (
 
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/clustertest"
+	"heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/trap"
 	"heatsink/internal/rpc/wire"
 )
@@ -188,9 +189,7 @@ func TestAFoundingThatNobodyRemembersNeverOutranksLaterChanges(t *testing.T) {
 // The same, but the last founder's clock is a day behind. The disks are then just as if the forgotten founding had come last, and one
 // of them were an old copy, so no rule can prefer the later changes. They are set aside, though, and an operator can go back to them.
 func TestChangesThatLoseToAForgottenFoundingAreKept(t *testing.T) {
-	if err := trap.Supported(); err != nil {
-		t.Skip(err)
-	}
+	e2etest.NeedTraps(t)
 	t.Parallel()
 	binary, clocks := filepath.Join(t.TempDir(), "heatsink"), new(trap.Trap)
 	if err := trap.WithoutVDSO(clustertest.Binary(t), binary); err != nil {
