@@ -22,9 +22,9 @@ import (
 // That holds only while the log's end leaves the partition's range, voters and settings as they are. And it says nothing of
 // what will be committed, so no request ID may be called unknown: another node may still have that write in its log.
 type Undecided struct {
-	hashes   []uint64 // of the items that those entries change, in order
-	anything bool     // one of them may do more than that
-	debt     uint32   // the most that any of them records
+	hashes   []uint64     // of the items that those entries change, in order
+	anything bool         // one of them may do more than that
+	pledge   *wire.Pledge // the most that any of them records
 }
 
 // surveyLog reads the entries that the leader has yet to apply.
@@ -47,8 +47,9 @@ func (u *Undecided) add(e *raftpb.Entry) {
 	must(cmd.UnmarshalVTUnsafe(e.Data))
 	switch kind := cmd.Kind.(type) {
 	case nil, *wire.Command_Settle, *wire.Command_Credit: // nil is a leader's first entry
+	case *wire.Command_Pledge:
+		u.pledge = wire.JoinPledges(u.pledge, kind.Pledge.Pledge)
 	case *wire.Command_Write:
-		u.debt = max(u.debt, kind.Write.Debt)
 		if kind.Write.Change != nil {
 			u.hashes = append(u.hashes, kind.Write.Hash)
 		}
@@ -79,10 +80,10 @@ func (u *Undecided) LeavesAlone(r keyspace.Range) bool {
 	return i == len(u.hashes) || u.hashes[i] > r.Last
 }
 
-// Debt returns the most units that the entries say were left unpaid. It accepts nil.
-func (u *Undecided) Debt() uint32 {
+// Pledge returns the most that the entries pledge. It accepts nil.
+func (u *Undecided) Pledge() *wire.Pledge {
 	if u == nil {
-		return 0
+		return nil
 	}
-	return u.debt
+	return u.pledge
 }

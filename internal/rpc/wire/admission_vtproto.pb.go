@@ -76,17 +76,22 @@ func (m *AdmissionMessage) CloneVT() *AdmissionMessage {
 	r.Need = m.Need
 	r.Least = m.Least
 	r.Level = m.Level
-	r.Credit = m.Credit
-	r.InDebt = m.InDebt
-	r.Owed = m.Owed
 	r.StandIn = m.StandIn
 	r.Partial = m.Partial
 	r.DelayNs = m.DelayNs
 	r.Fresh = m.Fresh
+	r.ExcessNs = m.ExcessNs
+	r.ExcessLasts = m.ExcessLasts
+	r.Withhold = m.Withhold
+	r.Saving = m.Saving
+	r.Ready = m.Ready
 	r.LifeNs = m.LifeNs
 	r.Slice = m.Slice
 	r.Stock = m.Stock
 	r.Spare = m.Spare
+	r.Demand = m.Demand
+	r.Mild = m.Mild
+	r.RefusedKeys = m.RefusedKeys
 	if rhs := m.Tokens; rhs != nil {
 		tmpContainer := make([]float64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -202,12 +207,6 @@ func (this *AdmissionMessage) EqualVT(that *AdmissionMessage) bool {
 	if this.Level != that.Level {
 		return false
 	}
-	if this.Credit != that.Credit {
-		return false
-	}
-	if this.InDebt != that.InDebt {
-		return false
-	}
 	if len(this.Tokens) != len(that.Tokens) {
 		return false
 	}
@@ -229,9 +228,6 @@ func (this *AdmissionMessage) EqualVT(that *AdmissionMessage) bool {
 	if this.Spare != that.Spare {
 		return false
 	}
-	if this.Owed != that.Owed {
-		return false
-	}
 	if this.StandIn != that.StandIn {
 		return false
 	}
@@ -239,6 +235,15 @@ func (this *AdmissionMessage) EqualVT(that *AdmissionMessage) bool {
 		return false
 	}
 	if this.DelayNs != that.DelayNs {
+		return false
+	}
+	if this.Withhold != that.Withhold {
+		return false
+	}
+	if this.Saving != that.Saving {
+		return false
+	}
+	if this.Ready != that.Ready {
 		return false
 	}
 	if this.Fresh != that.Fresh {
@@ -260,6 +265,21 @@ func (this *AdmissionMessage) EqualVT(that *AdmissionMessage) bool {
 				return false
 			}
 		}
+	}
+	if this.ExcessNs != that.ExcessNs {
+		return false
+	}
+	if this.ExcessLasts != that.ExcessLasts {
+		return false
+	}
+	if this.Demand != that.Demand {
+		return false
+	}
+	if this.Mild != that.Mild {
+		return false
+	}
+	if this.RefusedKeys != that.RefusedKeys {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -426,6 +446,48 @@ func (m *AdmissionMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RefusedKeys != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefusedKeys))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.Mild != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Mild))))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xdd
+	}
+	if m.Demand != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Demand))))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd5
+	}
+	if m.ExcessLasts {
+		i--
+		if m.ExcessLasts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.ExcessNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExcessNs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.Baselines) > 0 {
 		for iNdEx := len(m.Baselines) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Baselines[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -451,6 +513,38 @@ func (m *AdmissionMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.Ready {
+		i--
+		if m.Ready {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.Saving {
+		i--
+		if m.Saving {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.Withhold != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.Withhold))))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.DelayNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DelayNs))
@@ -482,14 +576,6 @@ func (m *AdmissionMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0x88
-	}
-	if m.Owed != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.Owed))))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x81
 	}
 	if m.Spare != 0 {
 		i -= 8
@@ -523,26 +609,6 @@ func (m *AdmissionMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tokens)*8))
 		i--
 		dAtA[i] = 0x5a
-	}
-	if m.InDebt {
-		i--
-		if m.InDebt {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x50
-	}
-	if m.Credit {
-		i--
-		if m.Credit {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x48
 	}
 	if m.Level != 0 {
 		i -= 4
@@ -677,12 +743,6 @@ func (m *AdmissionMessage) SizeVT() (n int) {
 	if m.Level != 0 {
 		n += 5
 	}
-	if m.Credit {
-		n += 2
-	}
-	if m.InDebt {
-		n += 2
-	}
 	if len(m.Tokens) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Tokens)*8)) + len(m.Tokens)*8
 	}
@@ -698,9 +758,6 @@ func (m *AdmissionMessage) SizeVT() (n int) {
 	if m.Spare != 0 {
 		n += 9
 	}
-	if m.Owed != 0 {
-		n += 10
-	}
 	if m.StandIn {
 		n += 3
 	}
@@ -710,6 +767,15 @@ func (m *AdmissionMessage) SizeVT() (n int) {
 	if m.DelayNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DelayNs))
 	}
+	if m.Withhold != 0 {
+		n += 10
+	}
+	if m.Saving {
+		n += 3
+	}
+	if m.Ready {
+		n += 3
+	}
 	if m.Fresh {
 		n += 3
 	}
@@ -718,6 +784,21 @@ func (m *AdmissionMessage) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ExcessNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExcessNs))
+	}
+	if m.ExcessLasts {
+		n += 3
+	}
+	if m.Demand != 0 {
+		n += 6
+	}
+	if m.Mild != 0 {
+		n += 6
+	}
+	if m.RefusedKeys != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefusedKeys))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1081,46 +1162,6 @@ func (m *AdmissionMessage) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.Level = float32(math.Float32frombits(v))
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Credit", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Credit = bool(v != 0)
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InDebt", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.InDebt = bool(v != 0)
 		case 11:
 			if wireType == 1 {
 				var v uint64
@@ -1227,17 +1268,6 @@ func (m *AdmissionMessage) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Spare = float64(math.Float64frombits(v))
-		case 16:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Owed", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.Owed = float64(math.Float64frombits(v))
 		case 17:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StandIn", wireType)
@@ -1297,6 +1327,57 @@ func (m *AdmissionMessage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Withhold", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Withhold = float64(math.Float64frombits(v))
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Saving", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Saving = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ready", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Ready = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Fresh", wireType)
@@ -1351,6 +1432,86 @@ func (m *AdmissionMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcessNs", wireType)
+			}
+			m.ExcessNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExcessNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcessLasts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExcessLasts = bool(v != 0)
+		case 42:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Demand", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Demand = float32(math.Float32frombits(v))
+		case 43:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mild", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Mild = float32(math.Float32frombits(v))
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedKeys", wireType)
+			}
+			m.RefusedKeys = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefusedKeys |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
