@@ -21,9 +21,10 @@ import (
 type reads struct {
 	started, confirmed uint64
 	wanted             bool
-	unapplied          []readRound // confirmed, and waiting for the log to be applied
-	inspected          uint64      // the latest round started before the last inspection
-	unestablished      []ownRound  // unconfirmed, and begun while the leader was read-only
+	unapplied          []readRound   // confirmed, and waiting for the log to be applied
+	inspected          uint64        // the latest round started before the last inspection
+	unestablished      []ownRound    // unconfirmed, and begun while the leader was read-only
+	owedSince          time.Duration // since when a round has been under way and none confirmed, or zero
 
 	lastAsked *follower // for the latest round, if that has no second ask yet
 	secondAsk secondAsk
@@ -71,7 +72,7 @@ func (q *reads) start(term uint64) []byte {
 func (q *reads) confirm(term, applied uint64, states []raft.ReadState) (round uint64) {
 	for _, s := range states {
 		if binary.BigEndian.Uint64(s.RequestCtx) == term {
-			q.confirmed = binary.BigEndian.Uint64(s.RequestCtx[8:])
+			q.confirmed, q.owedSince = binary.BigEndian.Uint64(s.RequestCtx[8:]), 0
 			q.unapplied = append(q.unapplied, readRound{q.confirmed, s.Index})
 		}
 	}
@@ -85,6 +86,28 @@ func (q *reads) confirm(term, applied uint64, states []raft.ReadState) (round ui
 
 // ReadRound returns the round that a strong read arriving now must wait for. The leader must be Serving or ReadOnly.
 func (l *Leader) ReadRound() uint64 { return l.reads.join() }
+
+// A Silence is what a leader has lately heard from a majority.
+type Silence struct {
+	// Since then their nodes have not all answered one of the shard's leaders. On a link that is only full, they go on doing so.
+	Since time.Duration
+	// Asking says that a round is under way. Followers answer it without their disks.
+	Asking bool
+	// Overdue is for how much of the silence its answer has been, by the time that the quickest follower usually takes.
+	Overdue time.Duration
+}
+
+// Silence returns that of the leader's followers.
+func (l *Leader) Silence(now time.Duration) Silence {
+	s := Silence{Since: l.followers.heard(now), Asking: l.reads.waiting()}
+	if l.reads.owedSince == 0 {
+		return s
+	}
+	if quickest := l.followers.quickest(now, nil); quickest != nil {
+		s.Overdue = max(0, now-max(l.reads.owedSince+2*l.followers.timer(quickest).usual(), s.Since))
+	}
+	return s
+}
 
 func (l *Leader) startReadRound(now time.Duration) {
 	context := l.reads.start(l.term)
@@ -106,6 +129,9 @@ func (l *Leader) startReadRound(now time.Duration) {
 // awaitReads ends a Flush. It sees to the second ask, and once that is done with, sets one for the latest round.
 func (l *Leader) awaitReads(now time.Duration) {
 	q := &l.reads
+	if q.waiting() && q.owedSince == 0 {
+		q.owedSince = now
+	}
 	if q.confirmed >= q.secondAsk.round {
 		q.secondAsk = secondAsk{}
 	} else if q.secondAsk.due <= now { // only now, when the answers of this turn have been counted
@@ -132,9 +158,10 @@ func (l *Leader) askAgain(now time.Duration) {
 	}
 }
 
-func (l *Leader) confirmReads(states []raft.ReadState) {
-	if round := l.reads.confirm(l.term, l.state.Applied, states); round != 0 {
-		l.owner.Confirmed(round)
+// confirmByRaft tells the owner of the rounds that Raft has confirmed.
+func (q *reads) confirmByRaft(c *core, states []raft.ReadState) {
+	if round := q.confirm(c.term, c.state.Applied, states); round != 0 {
+		c.owner.Confirmed(round)
 	}
 }
 
@@ -142,7 +169,7 @@ func (l *Leader) confirmReads(states []raft.ReadState) {
 func (q *reads) confirmOwn(fs *followers, owner Owner) {
 	for len(q.unestablished) > 0 && q.unestablished[0].followersRound <= fs.answeredRound() {
 		round := q.unestablished[0].round
-		q.unestablished, q.confirmed = q.unestablished[1:], max(q.confirmed, round)
+		q.unestablished, q.confirmed, q.owedSince = q.unestablished[1:], max(q.confirmed, round), 0
 		owner.Confirmed(round)
 	}
 }
