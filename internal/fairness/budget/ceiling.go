@@ -41,6 +41,7 @@ type Ceiling struct {
 	born, at           time.Duration
 	overflow           [overflowParts]float64 // that of part n of time is at n % overflowParts
 	saving             saving
+	demand             demand
 }
 
 // A saving is a time in which hot keys let the bucket overflow, for a large item that has been turned down.
@@ -106,11 +107,6 @@ func (c *Ceiling) grown() float64 { return c.depth() * (1 - Unsaved(c.at-c.born)
 func (c *Ceiling) Level(now time.Duration) float64 {
 	c.fill(now)
 	return max(0, min(1, 1+(c.tokens-c.Backlog.ordinary-c.grown())/c.depth()))
-}
-
-// Saved is how much of its rate the ceiling has in store.
-func (c *Ceiling) Saved(now time.Duration) time.Duration {
-	return time.Duration(c.Level(now) * float64(ceilingDepth))
 }
 
 func (c *Ceiling) large(claim Claim) bool { return claim.Units > c.depth()/2 }

@@ -97,9 +97,6 @@ func TestAJitteryDelayThatWasThereBeforeTheLoadRefusesLittle(t *testing.T) {
 
 // Promises 6 and 9. No key is hot and nothing is near full. Keys begin, at 2 to 12 writes a second, while the network is up to 30 ms late.
 func TestSteadyKeysThatBeginOnALateNetworkAreServed(t *testing.T) {
-	if knownbug.Fails(t, "F6") {
-		return
-	}
 	t.Parallel()
 	const joinAt, end = 4 * time.Second, 30 * time.Second
 	random := rand.New(rand.NewPCG(1, 1))
@@ -161,11 +158,8 @@ func TestOneTablesWaitForTokensShutsNoWindowOnAQuietOne(t *testing.T) {
 	}
 }
 
-// Promise 6. Keys that are hot in ticks ask for three times the budget. Bystanders who ask for more than a unit or two are refused with them.
+// Promise 6. Keys that are hot in ticks ask for three times the budget. Some bystanders ask for as much, by their baselines or in one item.
 func TestKeysThatAreHotInTicksRefuseNoSteadyKeyOrLargeItem(t *testing.T) {
-	if knownbug.Fails(t, "F3") {
-		return
-	}
 	t.Parallel()
 	const surgeAt, from, end = 6 * time.Second, 10 * time.Second, 22 * time.Second
 	random := rand.New(rand.NewPCG(1, 1))
@@ -185,18 +179,46 @@ func TestKeysThatAreHotInTicksRefuseNoSteadyKeyOrLargeItem(t *testing.T) {
 	}
 }
 
-// Promise 6. A surge of large writes lands on 150 keys. Some bystanders' items are large too, and all together they ask for two thirds of the budget.
-func TestASurgeOfLargeWritesRefusesNoBystanderWithALargeItem(t *testing.T) {
-	if knownbug.Fails(t, "F9") {
+// Promise 6. In their first ticks, keys that get three writes in each have asked for no more than players do.
+func TestKeysThatAreHotInSmallTicksRefuseNoPlayer(t *testing.T) {
+	if knownbug.Fails(t, "F3") {
 		return
 	}
 	t.Parallel()
+	s := scriptedTable(300, 4, 14*time.Second)
+	s.Traffic = Traffic{
+		Duration: 14 * time.Second, Writes: 1, Cold: 50, BurstShare: 0.3, BurstSize: 8, SteadyKeys: 6,
+		SurgeAt: 6 * time.Second, Hot: 900, HotKeys: 300, Tick: time.Second,
+	}
+	if b := Play(s).Bystanders(); b.Refused > 0 {
+		t.Errorf("%d of %d bystanders were refused", b.Refused, b.Requests)
+	}
+}
+
+// A surge of large writes lands on 150 keys. Some bystanders' items are large too, and all together they ask for two thirds of the budget.
+func surgeOfLargeWrites() Scenario {
 	s := scriptedTable(400, 4, 14*time.Second)
 	s.Traffic = Traffic{
 		Duration: 14 * time.Second, Writes: 1, Cold: 35, ColdUnits: []uint32{1, 1, 4, 24},
 		SurgeAt: 6 * time.Second, Ramp: time.Second, Hot: 1200, HotKeys: 150, HotUnits: 16,
 	}
-	if b := Play(s).Bystanders(); b.Refused > 0 {
+	return s
+}
+
+// Promise 6.
+func TestASurgeOfLargeWritesRefusesNoBystanderWithALargeItem(t *testing.T) {
+	t.Parallel()
+	if b := Play(surgeOfLargeWrites()).Bystanders(); b.Refused > 0 {
 		t.Errorf("%d of %d bystanders were refused", b.Refused, b.Requests)
+	}
+}
+
+func TestASurgeOfLargeWritesKeepsNoBystanderWaitingForASecond(t *testing.T) {
+	if knownbug.Fails(t, "F9") {
+		return
+	}
+	t.Parallel()
+	if b := Play(surgeOfLargeWrites()).Bystanders(); b.Longest > time.Second {
+		t.Errorf("one waited for %v", b.Longest)
 	}
 }

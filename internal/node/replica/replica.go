@@ -111,7 +111,9 @@ func (r *Replica) Flush(now time.Duration) (more bool) {
 	// The first pass takes in what arrived; the others, what was proposed on applying it.
 	const passes = 3
 	for range passes {
-		r.commitProven()
+		if r.commitProven() { // it may have been about to win, and the others are leaving it its turn
+			r.election.search.restart(now)
+		}
 		if r.removal != nil || !r.raft.HasReady() {
 			break
 		}
@@ -173,6 +175,7 @@ func (r *Replica) followUp(now time.Duration) {
 	} else {
 		r.election.review(now, r.recovery)
 	}
+	r.log.release(r.memoryWanted()) // a replay may have ended, and an idle replica has nothing more to apply
 	if r.election.leader != 0 {
 		r.endRecovery()
 	}
@@ -255,7 +258,7 @@ func (r *Replica) handleReady(now time.Duration, rd raft.Ready) {
 		}
 	}
 	if r.lead != nil {
-		r.lead.confirmReads(rd.ReadStates)
+		r.lead.reads.confirmByRaft(r.core, rd.ReadStates)
 	}
 }
 

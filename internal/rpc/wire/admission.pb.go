@@ -369,20 +369,27 @@ type AdmissionMessage struct {
 	Least   float64 `protobuf:"fixed64,7,opt,name=least,proto3" json:"least,omitempty"` // ASK: a smaller loan would be of no use
 	Level   float32 `protobuf:"fixed32,8,opt,name=level,proto3" json:"level,omitempty"` // LOAN, CALL: how full the table's budget is, from 0 to 1. SURVEY, DRAW: the item's watermark
 	// ASK: the usual keeper of the pool doesn't answer, so keep one in its place. LOAN: it comes from such a pool.
-	StandIn  bool    `protobuf:"varint,17,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`
-	Partial  bool    `protobuf:"varint,18,opt,name=partial,proto3" json:"partial,omitempty"`                // LOAN, CALL: some of the budget isn't being minted, or is out of the pool's reach
-	DelayNs  int64   `protobuf:"varint,19,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"` // CALL, SURVEY, DRAW: how much longer than usual the answer may take, which its tokens must outlast
-	Fresh    bool    `protobuf:"varint,30,opt,name=fresh,proto3" json:"fresh,omitempty"`                    // CALL: lend the newest tokens, if there are plenty
-	Withhold float64 `protobuf:"fixed64,20,opt,name=withhold,proto3" json:"withhold,omitempty"`             // SURVEY, DRAW: the largest share of a slice that may be withheld for an advance
-	Saving   bool    `protobuf:"varint,21,opt,name=saving,proto3" json:"saving,omitempty"`                  // SURVEY: hot keys are to yield, since an ordinary key's item is short of tokens
-	Ready    bool    `protobuf:"varint,22,opt,name=ready,proto3" json:"ready,omitempty"`                    // OFFER: a DRAW of as much would need no pledge to be logged first
+	StandIn     bool    `protobuf:"varint,17,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`
+	Partial     bool    `protobuf:"varint,18,opt,name=partial,proto3" json:"partial,omitempty"`                            // LOAN, CALL: some of the budget isn't being minted, or is out of the pool's reach
+	DelayNs     int64   `protobuf:"varint,19,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"`             // CALL, SURVEY, DRAW: how much longer than usual the answer may take, which its tokens must outlast
+	Fresh       bool    `protobuf:"varint,30,opt,name=fresh,proto3" json:"fresh,omitempty"`                                // CALL: lend the newest tokens, if there are plenty
+	ExcessNs    int64   `protobuf:"varint,40,opt,name=excess_ns,json=excessNs,proto3" json:"excess_ns,omitempty"`          // LOAN, CALL: for how long the table's demand will be over its budget, if nothing more is asked
+	ExcessLasts bool    `protobuf:"varint,41,opt,name=excess_lasts,json=excessLasts,proto3" json:"excess_lasts,omitempty"` // LOAN, CALL: it has been for longer than a request may wait
+	Withhold    float64 `protobuf:"fixed64,20,opt,name=withhold,proto3" json:"withhold,omitempty"`                         // SURVEY, DRAW: the largest share of a slice that may be withheld for an advance
+	Saving      bool    `protobuf:"varint,21,opt,name=saving,proto3" json:"saving,omitempty"`                              // SURVEY: hot keys are to yield, since an ordinary key's item is short of tokens
+	Ready       bool    `protobuf:"varint,22,opt,name=ready,proto3" json:"ready,omitempty"`                                // OFFER: a DRAW of as much would need no pledge to be logged first
 	// LOAN, SPILL, OFFER: tokens[i] expire life_ns, and i slots, after the stamp.
 	Tokens []float64 `protobuf:"fixed64,11,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
 	LifeNs int64     `protobuf:"varint,12,opt,name=life_ns,json=lifeNs,proto3" json:"life_ns,omitempty"`
 	// SPILL, OFFER: the lender's position when it was called.
-	Slice         float64     `protobuf:"fixed64,13,opt,name=slice,proto3" json:"slice,omitempty"`       // tokens minted a second. LOAN: by all that the pool can reach
-	Stock         float64     `protobuf:"fixed64,14,opt,name=stock,proto3" json:"stock,omitempty"`       // tokens held, less those owed or waited for
-	Spare         float64     `protobuf:"fixed64,15,opt,name=spare,proto3" json:"spare,omitempty"`       // tokens that it would have lent
+	Slice  float64 `protobuf:"fixed64,13,opt,name=slice,proto3" json:"slice,omitempty"`   // tokens minted a second. LOAN: by all that the pool can reach
+	Stock  float64 `protobuf:"fixed64,14,opt,name=stock,proto3" json:"stock,omitempty"`   // tokens held, less those owed or waited for
+	Spare  float64 `protobuf:"fixed64,15,opt,name=spare,proto3" json:"spare,omitempty"`   // tokens that it would have lent
+	Demand float32 `protobuf:"fixed32,42,opt,name=demand,proto3" json:"demand,omitempty"` // units asked of it since its last SPILL
+	// SPILL: its hot keys are mild if they have lately asked for fewer units, judging by so many refused ones.
+	// LOAN, CALL: mild is that of the lender which refuses most.
+	Mild          float32     `protobuf:"fixed32,43,opt,name=mild,proto3" json:"mild,omitempty"`
+	RefusedKeys   uint32      `protobuf:"varint,44,opt,name=refused_keys,json=refusedKeys,proto3" json:"refused_keys,omitempty"`
 	Baselines     []*Baseline `protobuf:"bytes,31,rep,name=baselines,proto3" json:"baselines,omitempty"` // BASELINES
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -502,6 +509,20 @@ func (x *AdmissionMessage) GetFresh() bool {
 	return false
 }
 
+func (x *AdmissionMessage) GetExcessNs() int64 {
+	if x != nil {
+		return x.ExcessNs
+	}
+	return 0
+}
+
+func (x *AdmissionMessage) GetExcessLasts() bool {
+	if x != nil {
+		return x.ExcessLasts
+	}
+	return false
+}
+
 func (x *AdmissionMessage) GetWithhold() float64 {
 	if x != nil {
 		return x.Withhold
@@ -558,6 +579,27 @@ func (x *AdmissionMessage) GetSpare() float64 {
 	return 0
 }
 
+func (x *AdmissionMessage) GetDemand() float32 {
+	if x != nil {
+		return x.Demand
+	}
+	return 0
+}
+
+func (x *AdmissionMessage) GetMild() float32 {
+	if x != nil {
+		return x.Mild
+	}
+	return 0
+}
+
+func (x *AdmissionMessage) GetRefusedKeys() uint32 {
+	if x != nil {
+		return x.RefusedKeys
+	}
+	return 0
+}
+
 func (x *AdmissionMessage) GetBaselines() []*Baseline {
 	if x != nil {
 		return x.Baselines
@@ -583,7 +625,7 @@ const file_admission_proto_rawDesc = "" +
 	"\bBaseline\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x16\n" +
 	"\x06visits\x18\x02 \x01(\x02R\x06visits\x12\x18\n" +
-	"\aseconds\x18\x03 \x01(\x02R\aseconds\"\xba\x05\n" +
+	"\aseconds\x18\x03 \x01(\x02R\aseconds\"\xc9\x06\n" +
 	"\x10AdmissionMessage\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".heatsink.v1.AdmissionMessage.KindR\x04kind\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\bR\x05write\x12\x12\n" +
@@ -596,7 +638,9 @@ const file_admission_proto_rawDesc = "" +
 	"\bstand_in\x18\x11 \x01(\bR\astandIn\x12\x18\n" +
 	"\apartial\x18\x12 \x01(\bR\apartial\x12\x19\n" +
 	"\bdelay_ns\x18\x13 \x01(\x03R\adelayNs\x12\x14\n" +
-	"\x05fresh\x18\x1e \x01(\bR\x05fresh\x12\x1a\n" +
+	"\x05fresh\x18\x1e \x01(\bR\x05fresh\x12\x1b\n" +
+	"\texcess_ns\x18( \x01(\x03R\bexcessNs\x12!\n" +
+	"\fexcess_lasts\x18) \x01(\bR\vexcessLasts\x12\x1a\n" +
 	"\bwithhold\x18\x14 \x01(\x01R\bwithhold\x12\x16\n" +
 	"\x06saving\x18\x15 \x01(\bR\x06saving\x12\x14\n" +
 	"\x05ready\x18\x16 \x01(\bR\x05ready\x12\x16\n" +
@@ -604,7 +648,10 @@ const file_admission_proto_rawDesc = "" +
 	"\alife_ns\x18\f \x01(\x03R\x06lifeNs\x12\x14\n" +
 	"\x05slice\x18\r \x01(\x01R\x05slice\x12\x14\n" +
 	"\x05stock\x18\x0e \x01(\x01R\x05stock\x12\x14\n" +
-	"\x05spare\x18\x0f \x01(\x01R\x05spare\x123\n" +
+	"\x05spare\x18\x0f \x01(\x01R\x05spare\x12\x16\n" +
+	"\x06demand\x18* \x01(\x02R\x06demand\x12\x12\n" +
+	"\x04mild\x18+ \x01(\x02R\x04mild\x12!\n" +
+	"\frefused_keys\x18, \x01(\rR\vrefusedKeys\x123\n" +
 	"\tbaselines\x18\x1f \x03(\v2\x15.heatsink.v1.BaselineR\tbaselines\"k\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03ASK\x10\x00\x12\b\n" +

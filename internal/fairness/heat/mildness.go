@@ -1,0 +1,87 @@
+package heat
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// A count is clearly less than another below this part of it.
+	clearlyLess = 0.8
+	// A node with no more than fewHot suspect or hot keys may have none of its table's surge, and so nothing to compare them with.
+	fewHot = 16
+	// Mildness.Asked keeps at least this part of itself at each Age. It dips for a moment when leaders change, and steady keys would be refused.
+	lingering = 0.9
+	// Mild keys' watermarks lie between these parts of HotWatermark.
+	leastMild, mostMild = 0.4, 0.75
+)
+
+// Mildness says which hot keys are served whole, ahead of the others. The zero Mildness names none.
+//
+// A key that turns steady during a surge can learn no baseline, and all that sets it apart is that it asks for less.
+// That must be clearly less than three in four of the keys that want more than an equal share. Under Zipf's law
+// it comes to about such a share, so the hottest keys lose little. Whatever the law, they keep half of what a node serves hot keys.
+type Mildness struct {
+	Asked   float64 // a key is mild if it has lately asked for fewer units
+	Refused int     // keys that it was judged by
+}
+
+// watermark returns the highest that a key can be given, if it is mild. The less it asks, the lower that is,
+// since some keys of the surge pass for mild by chance. All are above most of the players who come back quickly.
+func (m Mildness) watermark(k *Key) (mark float64, mild bool) {
+	if k == nil || k.Outpaces() || k.wants() >= m.Asked {
+		return 0, false
+	}
+	return HotWatermark * (leastMild + (mostMild-leastMild)*k.wants()/m.Asked), true
+}
+
+// wants is what the key would have asked for within memory, had its leader been watching all that time.
+// Or a new leader's hot keys would all seem mild, and the keys that it has long led would not.
+func (k *Key) wants() float64 {
+	return k.asked / -math.Expm1(-float64(max(k.watched, recent))/float64(memory))
+}
+
+// mildnessAmong takes the busy keys that are suspects or hot.
+func mildnessAmong(now time.Duration, keys []*Key) Mildness {
+	slices.SortStableFunc(keys, func(a, b *Key) int { return cmp.Compare(a.wants(), b.wants()) })
+	var m Mildness
+	var hot []*Key
+	var shares, room float64
+	for _, k := range keys {
+		room += (k.Served(Read) + k.Served(Write)) / 2
+		if !k.Hot(now) {
+			continue
+		}
+		hot = append(hot, k)
+		if k.attained() < clearlyLess*k.asked {
+			m.Refused++
+			shares += k.attained()
+		}
+	}
+	first := slices.IndexFunc(hot, func(k *Key) bool { return k.asked*float64(m.Refused) > shares })
+	if first < 0 {
+		return Mildness{}
+	}
+	m.Asked = clearlyLess * hot[first+(len(hot)-first)/4].wants()
+	// Room goes by the last moments: as a surge begins, its keys' counts are far behind their rates.
+	for _, k := range keys {
+		room -= k.Demand(Read) + k.Demand(Write)
+		if room < 0 {
+			m.Asked = min(m.Asked, k.wants())
+			break
+		}
+	}
+	return m
+}
+
+// Mildness is as of the last Age.
+func (t *Tracker) Mildness() Mildness { return t.mild }
+
+// Compare takes the mildness of the node that refuses most keys of a budget which this one shares. It holds until the next Age.
+func (t *Tracker) Compare(asked float64) {
+	if t.rivals <= fewHot {
+		t.mild.Asked = max(t.mild.Asked, asked)
+	}
+}
