@@ -77,6 +77,8 @@ wrong answers don't suffer from that. Latencies do.
 - [a-quiet-past](a-quiet-past.md): why a key that became steady stayed hot, and why its baseline now starts again
 - [admissions-parts](admissions-parts.md): each part switched off in turn, over many seeds with faults, and the one that was deleted
 - [failing-seeds](failing-seeds.md): the seeds that still failed, each traced, and how often new ones do
+- [tests-judged](tests-judged.md): guards that no test missed, verdicts that were thrown away, and checks that had been loosened after a failure
+- [tests-that-fail-by-chance](tests-that-fail-by-chance.md): how narrowly the tests on real time pass
 - [backlogs](backlogs.md): why bystanders were refused in the seconds after an outage, and the checks that changed
 - [simulating-what-ships](simulating-what-ships.md): the real routers and controller in the simulation, bystanders checked there, and what that found
 - [excuses](excuses.md): two seeds, a skipped test and a lenient torture, traced and mended
@@ -166,10 +168,11 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [F9](bug-f9-bystanders-that-wait.md) | now and then a bystander waits for seconds, or is refused | **partly open** |
 | [F10](bug-f10-hot-keys-wait.md) | hot keys hold their clients' connections for seconds before they are refused | **partly open** |
 | [F11](bug-f11-a-delay-that-fills-nothing.md) | a delay that fills nothing gets half to three quarters of all requests refused | **partly open** |
-| [F12](bug-f12-slow-recovery.md) | after an overload, service could take over 15 s to return for good | fixed in the simulation |
+| [F12](bug-f12-slow-recovery.md) | after an overload, service could take over 15 s to return for good | **partly open** |
 | [F13](bug-f13-slowed-neighbours.md) | a surge slows bystanders up to twice, and another table's batches 13 times | **open** |
 | [F14](bug-f14-full-size.md) | the store collapsed at production's size, and the cure has been run only on 72 nodes | **open** |
 | [F15](bug-f15-onset-of-a-plateau.md) | the onset of an overload of the network can cause elections, and leave writes in doubt | **partly open** |
+| [F20](bug-f20-messages-of-a-slow-key.md) | borrowing for one slow key costs more messages than its tests allow | **open** |
 
 **Tools**
 

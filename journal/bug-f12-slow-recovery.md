@@ -30,6 +30,8 @@ Going by load alone moved a leader just as traffic began, in `TestTheOnsetOfAPla
 
 **Cost** (reasoned). Catching up takes up to four times as much of a full link: 64 KiB a second for a shard at the slowest pace. A node that leads little is given leaders during an overload of all, at a handover each.
 
+**Still open.** Once that scenario was held to the simulation's verdict, two of its six seeds showed a brief relapse, 11 s after the link was back: 14 and 99 requests were refused. That is within the 1% that the test allows. It has not been traced.
+
 **Not checked.** `heatsink bench overload` was not run again, so we don't know how many of its 13 cases remain. The simulation can't show those in which CPU is the limit, and their cause was never traced.
 
 **Tests.** `TestServiceReturnsForGoodAfterOneSlowLink` and `TestANodeThatLeadsNextToNothingRelievesOthersThoughItSharesTheirLateness`.

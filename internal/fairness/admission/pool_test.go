@@ -11,6 +11,7 @@ import (
 	"heatsink/internal/fairness/budget"
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/fairness/split"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/lab/sim"
 	"heatsink/internal/rpc/wire"
 )
@@ -43,8 +44,8 @@ type lender struct {
 }
 
 // newLenders deals the ranges out to the nodes in turn; a later one takes its hashes from an earlier. The table has been idle for a minute.
-func newLenders(rate uint64, nodes int, ranges []keyspace.Range, delay time.Duration) *lenders {
-	c := &lenders{now: time.Minute, delay: max(delay, 250*time.Microsecond), random: rand.New(rand.NewPCG(0, 2)), byName: map[string]*lender{}}
+func newLenders(seed, rate uint64, nodes int, ranges []keyspace.Range, delay time.Duration) *lenders {
+	c := &lenders{now: time.Minute, delay: max(delay, 250*time.Microsecond), random: rand.New(rand.NewPCG(0, seed)), byName: map[string]*lender{}}
 	directory := &wire.Directory{Table: 1, Version: 1}
 	for i := range nodes {
 		directory.Hosts = append(directory.Hosts, fmt.Sprint("node", i))
@@ -125,25 +126,38 @@ func (n *lender) Resolve(tk *admission.Ticket, d admission.Decision) {
 }
 
 func TestWorkFollowsTraffic(t *testing.T) {
-	calm := newLenders(10000, 50, keyspace.All.Divide(100), 0)
+	calm := newLenders(2, 10000, 50, keyspace.All.Divide(100), 0)
 	if ended := calm.play(sim.Traffic{Duration: 5 * time.Second, Writes: 1, Cold: 3000}.Arrivals(0)); calm.messages > 0 || calm.lastTick > ended+15*time.Second {
 		t.Errorf("a calm table sent %d messages, and last ticked %v after its traffic", calm.messages, calm.lastTick-ended)
 	}
+	coolOneKey(t, 2)
+}
 
-	// One node leads only the range of one key, which was hot and now sends a request a second.
+// The test above passes by its seed: about one in six sends too many.
+func TestACooledKeyCostsFewMessagesWithAnySeed(t *testing.T) {
+	if knownbug.Fails(t, "F20") {
+		return
+	}
+	for seed := range uint64(40) {
+		coolOneKey(t, seed)
+	}
+}
+
+// In coolOneKey one node leads only the range of one key, which was hot and now sends a request a second.
+func coolOneKey(t *testing.T, seed uint64) {
 	arrivals := sim.Traffic{Duration: 20 * time.Second, Writes: 1, Hot: 1, HotKeys: 1}.Arrivals(0)
 	key := arrivals[0].Hash
-	cooled := newLenders(10000, 201, append(keyspace.All.Divide(200), keyspace.Range{First: key, Last: key}), 0)
+	cooled := newLenders(seed, 10000, 201, append(keyspace.All.Divide(200), keyspace.Range{First: key, Last: key}), 0)
 	cooled.play(arrivals)
 	if perSecond := cooled.messages / 20; perSecond == 0 || perSecond > 100 || cooled.served < cooled.requests {
-		t.Errorf("%d messages a second served %d of one cooled key's %d requests", perSecond, cooled.served, cooled.requests)
+		t.Errorf("seed %d: %d messages a second served %d of one cooled key's %d requests", seed, perSecond, cooled.served, cooled.requests)
 	}
 }
 
 // Each of 600 nodes has a twentieth of a token to lend, so no loan can take fewer than 40 messages.
 func TestASmallLoanTroublesFewNodesHoweverSlowlyTheyAnswer(t *testing.T) {
 	for delay, most := range map[time.Duration]int{0: 100, 12 * time.Millisecond: 300} {
-		thin := newLenders(50, 600, keyspace.All.Divide(3000), delay)
+		thin := newLenders(2, 50, 600, keyspace.All.Divide(3000), delay)
 		thin.play(sim.Traffic{Duration: 30 * time.Second, Writes: 1, Hot: 1, HotKeys: 1}.Arrivals(0))
 		if each := thin.messages / thin.requests; each > most || thin.served < thin.requests {
 			t.Errorf("with a delay of %v, %d messages for each request served %d of %d", delay, each, thin.served, thin.requests)

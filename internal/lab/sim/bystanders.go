@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"heatsink/internal/fairness/budget"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/rpc/liveness"
 	"heatsink/internal/rpc/wire"
@@ -22,8 +21,7 @@ const (
 )
 
 const (
-	// A bystander may wait this long while no machine is in trouble, and a failover longer while one is,
-	// or while the leaders that it left are new: they have no savings, and no evidence against any key.
+	// A bystander may wait this long while no machine is in trouble, and a failover longer while one is.
 	calmLimit = 1500 * ms
 	// Once the network has its capacity back, it has this long to serve everyone again.
 	overloadLimit = 6 * time.Second
@@ -81,16 +79,22 @@ func (t *troubles) since(then time.Duration) map[string]bool {
 	return addresses
 }
 
-// hadTwoOf reports whether two of the members were in trouble at that very moment.
-func (t *troubles) hadTwoOf(desc *wire.Descriptor, at time.Duration) bool {
-	out := map[string]bool{}
+// at returns those of the machines that were in trouble at that very moment.
+func (t *troubles) at(moment time.Duration) map[string]bool {
+	addresses := map[string]bool{}
 	for _, s := range t.spans {
-		member := func(m *wire.Member) bool { return m.Votes() && m.Address == s.machine.address }
-		if s.from <= at && (s.to == 0 || s.to >= at) && slices.ContainsFunc(desc.GetMembers(), member) {
-			out[s.machine.address] = true
+		if s.from <= moment && (s.to == 0 || s.to >= moment) {
+			addresses[s.machine.address] = true
 		}
 	}
-	return len(out) > 1
+	return addresses
+}
+
+// hadTwoOf reports whether two of the voters were in trouble at that very moment.
+func (t *troubles) hadTwoOf(desc *wire.Descriptor, moment time.Duration) bool {
+	troubled := t.at(moment)
+	well := func(m *wire.Member) bool { return !m.Votes() || !troubled[m.Address] }
+	return len(slices.DeleteFunc(slices.Clone(desc.GetMembers()), well)) > 1
 }
 
 // bystanders send requests to keys that never come again.
@@ -129,7 +133,7 @@ func (w *world) checkBystander(t *table, hash uint64, sentTo *wire.Descriptor, a
 		return
 	}
 	troubled, limit := w.troubles.since(a.Sent), calmLimit
-	if len(w.troubles.since(a.Sent-budget.Youth)) > 0 {
+	if len(troubled) > 0 {
 		limit += failoverLimit
 	}
 	promise := history.NotRefused
@@ -142,27 +146,26 @@ func (w *world) checkBystander(t *table, hash uint64, sentTo *wire.Descriptor, a
 		w.counts["bystanders failed during overload"]++
 	case overloaded:
 		w.breach(OutlastsOverload, "%v %s", a, describeReply(reply))
-	case w.mayLackMajority(t, hash, troubled) || w.troubles.hadTwoOf(sentTo, a.Sent):
+	case w.mayHaveLackedMajority(t, hash, a.Sent) || w.troubles.hadTwoOf(sentTo, a.Sent):
 		w.counts["bystanders failed for want of a majority"]++
 	default:
 		w.breach(promise, "%v %s, with %v in trouble", a, describeReply(reply), slices.Sorted(maps.Keys(troubled)))
 	}
 }
 
-// mayLackMajority reports whether two members of the hash's partition, in anybody's belief, are among those in trouble.
-func (w *world) mayLackMajority(t *table, hash uint64, troubled map[string]bool) bool {
-	if len(troubled) < 2 {
-		return false
-	}
+// mayHaveLackedMajority reports whether two members of the hash's partition, in anybody's belief, have been in trouble together since then.
+func (w *world) mayHaveLackedMajority(t *table, hash uint64, since time.Duration) bool {
 	members := map[string]bool{}
 	for _, desc := range w.descriptors(t, hash) {
 		for _, m := range desc.Members {
-			if troubled[m.Address] {
-				members[m.Address] = true
-			}
+			members[m.Address] = true
 		}
 	}
-	return len(members) > 1
+	return slices.ContainsFunc(w.troubles.spans, func(s trouble) bool {
+		troubled := w.troubles.at(max(s.from, since))
+		maps.DeleteFunc(troubled, func(address string, _ bool) bool { return !members[address] })
+		return len(troubled) > 1
+	})
 }
 
 // describeReply says who refused a request, and where its last try spent its time.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/knownbug"
 )
 
@@ -46,7 +47,11 @@ func TestACrowdOfHotKeysThatFillsTheLinksIsRefusedFirst(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := Play(s)
+			excuse := OpenBug("F1", NotKeptWaiting)
+			if s.Traffic.Crowd > 0 { // which fills the links before the surge
+				excuse = NoBystanders
+			}
+			r := Play(t, s, excuse)
 			if asked, refused := crowdTally(r, Cold); refused*100 > asked {
 				t.Errorf("%d of %d bystanders were refused", refused, asked)
 			}
@@ -63,7 +68,7 @@ func TestACrowdOfHotKeysThatFillsTheLinksIsRefusedFirst(t *testing.T) {
 // Promise 9. One table asks for nearly three times what the links carry, and none of its keys is hot. Two others ask for a thirtieth of it.
 func TestQuietTablesKeepTheirTurnsBeforeFullLinks(t *testing.T) {
 	t.Parallel()
-	r := Play(crowdScenario(100e3, Traffic{Writes: 0.3, Cold: 10, SurgeAt: 4 * time.Second, Hot: 3000, HotKeys: 200_000}))
+	r := Play(t, crowdScenario(100e3, Traffic{Writes: 0.3, Cold: 10, SurgeAt: 4 * time.Second, Hot: 3000, HotKeys: 200_000}), NoBystanders)
 	if asked, refused := crowdTally(r, Neighbour); refused*100 > asked {
 		t.Errorf("%d of the quiet tables' %d requests were refused", refused, asked)
 	}
@@ -74,7 +79,7 @@ func TestACrowdOfHotKeysIsServedOnANetworkThatIsOnlyLate(t *testing.T) {
 	t.Parallel()
 	s := crowdScenario(1e9, Traffic{Writes: 0.3, Cold: 100, SurgeAt: 4 * time.Second, Hot: 750, HotKeys: 250})
 	s.Faults = []Fault{{Kind: Lag, At: 2 * time.Second, For: 22 * time.Second, Delay: 100 * ms}}
-	if asked, refused := crowdTally(Play(s), Hot); refused*100 > 15*asked {
+	if asked, refused := crowdTally(Play(t, s), Hot); refused*100 > 15*asked {
 		t.Errorf("%d of their %d requests were refused", refused, asked)
 	}
 }
@@ -82,14 +87,14 @@ func TestACrowdOfHotKeysIsServedOnANetworkThatIsOnlyLate(t *testing.T) {
 // The bystanders are a thousand players, so that some come back quickly by chance, and look like the surge's keys for a moment.
 func TestPlayersWhoReturnAreServedBesideACrowdOfHotKeysThatFillsTheLinks(t *testing.T) {
 	t.Parallel()
-	r := Play(Scenario{
+	r := Play(t, Scenario{
 		Cluster:    Cluster{Nodes: 3, Routers: 3, Ceiling: 500, NodeLink: Link{Packets: 1e6, Bytes: 90_000}},
 		ReadBudget: 2000, WriteBudget: 2000, Partitions: 16, Reshape: true,
 		Traffic: Traffic{
 			Duration: 20 * time.Second, Writes: 0.4, Cold: 300, Players: 1000, BurstShare: 0.2, BurstSize: 5,
 			SurgeAt: 6 * time.Second, Ramp: 2 * time.Second, Hot: 1400, HotKeys: 300,
 		},
-	})
+	}, OpenBug("F1", NotKeptWaiting, history.NotRefused))
 	for _, class := range []Class{Cold, Burst} {
 		if asked, refused := crowdTally(r, class); refused*200 > asked {
 			t.Errorf("%d of %d were refused", refused, asked)
@@ -112,7 +117,7 @@ func TestAQuietTablesBusyKeysKeepItsTurnBesideAnotherTablesOverload(t *testing.T
 	for i := range 9 {
 		script = append(script, scriptedWrites(random, joinAt+time.Duration(i)*37*ms, end, 3, random.Uint64(), 1, Steady)...)
 	}
-	if asked, refused := scriptedTally(playScripted(s, script), Steady, from, end); refused*100 > asked {
+	if asked, refused := scriptedTally(playScripted(t, s, script, NoBystanders), Steady, from, end); refused*100 > asked {
 		t.Errorf("%d of their %d writes were refused", refused, asked)
 	}
 }
@@ -123,7 +128,7 @@ func TestNoBystanderSuffersAsACrowdOfHotKeysBeginsToFillTheLinks(t *testing.T) {
 		return
 	}
 	t.Parallel()
-	r := Play(Scenario{
+	r := Play(t, Scenario{
 		Cluster:    Cluster{Nodes: 3, Routers: 3, Ceiling: 500, NodeLink: Link{Packets: 1e6, Bytes: 90_000}},
 		ReadBudget: 2000, WriteBudget: 2000, Partitions: 16, Reshape: true,
 		Traffic: Traffic{

@@ -28,7 +28,7 @@ func TestAKnownHotKeyIsNeverKeptWaitingForARefusal(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c.traffic.Duration, c.traffic.Writes, c.traffic.Cold = 15*time.Second, 0.5, 50
-			r := Play(Scenario{
+			r := Play(t, Scenario{
 				Seed: 1, Cluster: Cluster{Nodes: 3, Routers: 2, Ceiling: 500},
 				ReadBudget: 1000, WriteBudget: 1000, Partitions: 1, Traffic: c.traffic, Faults: c.faults,
 			})
@@ -53,7 +53,7 @@ func TestTheSlowKeysOfASurgePastTheBudgetAreAnsweredPromptly(t *testing.T) {
 	s := Presets()[slices.IndexFunc(Presets(), func(o Opening) bool { return o.Name == "twice" })].Scenario
 	s.Seed, s.Traffic.Duration = 1, 13*time.Second
 	late := 0
-	for _, o := range Play(s).Outcomes {
+	for _, o := range Play(t, s).Outcomes {
 		if o.Class == Hot && o.Decided-o.At > 50*ms {
 			late++
 		}
@@ -77,7 +77,7 @@ func TestAHotKeyWaitsForFollowersThatAreOnlySlow(t *testing.T) {
 			m.syncTime = 100 * ms
 		}
 	})
-	p.judge(p.play)
+	p.judge(p.play).check(t)
 	unknown := 0
 	for _, o := range p.Outcomes {
 		if o.Unknown {
@@ -101,7 +101,7 @@ func TestTheSlowKeysOfACrowdAreNotKeptWaitingForARefusal(t *testing.T) {
 		Traffic: Traffic{Duration: 12 * time.Second, Writes: 0.5, Cold: 100, SurgeAt: 4 * time.Second, Hot: 1000, HotKeys: 300},
 	}
 	late := 0
-	for _, o := range Play(s).Outcomes {
+	for _, o := range Play(t, s).Outcomes {
 		if o.Class == Hot && o.At > s.Traffic.SurgeAt+known && !o.Admitted && o.Decided-o.At > limit {
 			late++
 		}

@@ -14,7 +14,7 @@ func TestLargeItemsStayWithin110PercentOfTheBudget(t *testing.T) {
 		budget float64
 		units  uint32
 	}{{25, 98}, {50, 200}, {100, 390}, {500, 390}} {
-		r := Play(Scenario{
+		r := Play(t, Scenario{
 			Seed: 1, Cluster: Cluster{Nodes: 3, Routers: 2, Ceiling: 500},
 			ReadBudget: c.budget, WriteBudget: c.budget, Partitions: 1,
 			Traffic: Traffic{Duration: 40 * time.Second, Writes: 1, Cold: c.budget / 5, SurgeAt: 5 * time.Second, Hot: 5, HotKeys: 50, HotUnits: c.units},
@@ -29,7 +29,7 @@ func TestLargeItemsStayWithin110PercentOfTheBudget(t *testing.T) {
 func TestLargeItemsStayUnderTheCeiling(t *testing.T) {
 	t.Parallel()
 	const ceiling = 500
-	r := Play(Scenario{
+	r := Play(t, Scenario{
 		Seed: 1, Cluster: Cluster{Nodes: 3, Routers: 2, Ceiling: ceiling},
 		ReadBudget: 5000, WriteBudget: 5000, Partitions: 1,
 		Traffic: Traffic{Duration: 30 * time.Second, Writes: 1, Cold: 20, SurgeAt: 5 * time.Second, Hot: 5, HotKeys: 50, HotUnits: 390},

@@ -24,7 +24,7 @@ func TestAHotKeysDebtRefusesNoBystander(t *testing.T) {
 			script = append(script, scriptedWrites(random, surgeAt, end, 20, random.Uint64(), 400, Hot)...)
 			s := scriptedTable(c.budget, c.partitions, end)
 			s.Reshape = true
-			r := playScripted(s, script)
+			r := playScripted(t, s, script)
 			if asked, refused := scriptedTally(r, Cold, 0, surgeAt); refused > 0 {
 				t.Fatalf("%d of %d were refused before the surge", refused, asked)
 			}
@@ -46,7 +46,7 @@ func TestALargeItemKeepsATableWithinItsBudget(t *testing.T) {
 		random := rand.New(rand.NewPCG(1, 1))
 		script := scriptedWrites(random, time.Second, 2*time.Second, 1, 0, c.units, Hot)
 		script = append(script, scriptedWrites(random, time.Second+10*ms, end, c.budget, 0, 1, Hot)...)
-		if peak := playScripted(scriptedTable(c.budget, 1, end), script).PeakShare(); peak > 1.1 {
+		if peak := playScripted(t, scriptedTable(c.budget, 1, end), script).PeakShare(); peak > 1.1 {
 			t.Errorf("with one item of %d units, a budget of %.0f was admitted %.0f%% in 10 s", c.units, c.budget, 100*peak)
 		}
 	}
@@ -61,7 +61,7 @@ func TestADebtThatWasRepaidDoesNotReturnWithTheNextLeader(t *testing.T) {
 	s.Nodes, s.Faults = 3, []Fault{{Kind: Handover, At: handover}}
 	script := scriptedWrites(random, 0, time.Second, 1, 0, 400, Hot)
 	script = append(script, scriptedWrites(random, handover+5*time.Second, end, 0.2, 0, 12, Cold)...)
-	if asked, refused := scriptedTally(playScripted(s, script), Cold, 0, end); refused > 0 {
+	if asked, refused := scriptedTally(playScripted(t, s, script), Cold, 0, end); refused > 0 {
 		t.Errorf("%d of %d writes were refused, which together ask for a quarter of the budget", refused, asked)
 	}
 }
@@ -80,7 +80,7 @@ func TestReadsOfALargeItemKeepToTheBudgetThroughRestarts(t *testing.T) {
 	for i := range script {
 		script[i].Write = false
 	}
-	r := playScripted(s, append(script, scriptedWrites(random, 0, time.Second, 1, hash, 400, Hot)...))
+	r := playScripted(t, s, append(script, scriptedWrites(random, 0, time.Second, 1, hash, 400, Hot)...))
 	if peak := r.Peak(false) / s.ReadBudget / 10; peak > 1.1 {
 		t.Errorf("%.0f%% of the budget was admitted in 10 s", 100*peak)
 	}
@@ -89,7 +89,7 @@ func TestReadsOfALargeItemKeepToTheBudgetThroughRestarts(t *testing.T) {
 // The table may be admitted 550 units in 10 s, and its largest item costs 200. Nothing fails.
 func TestLargeItemsKeepToTheBudget(t *testing.T) {
 	t.Parallel()
-	r := Play(Scenario{
+	r := Play(t, Scenario{
 		ReadBudget: 50, WriteBudget: 50, Partitions: 1, Cluster: Cluster{Nodes: 3, Routers: 2, Ceiling: 500},
 		Traffic: Traffic{Duration: 60 * time.Second, Writes: 1, Cold: 10, Hot: 20, HotKeys: 6, HotUnits: 200},
 	})
@@ -118,7 +118,7 @@ func TestALargeItemIsServedAndMadeUpForWhoeverLeads(t *testing.T) {
 					s.Faults = append(s.Faults, Fault{Kind: fault, At: itemAt + 500*ms + time.Duration(i)*2500*ms, For: time.Second, Node: i})
 				}
 				script := scriptedWrites(random, itemAt, itemAt+time.Second, 1, 0, c.units, Cold)
-				r := playScripted(s, append(script, scriptedWrites(random, itemAt+400*ms, end, 2*c.budget, 0, 1, Hot)...))
+				r := playScripted(t, s, append(script, scriptedWrites(random, itemAt+400*ms, end, 2*c.budget, 0, 1, Hot)...))
 				if _, refused := scriptedTally(r, Cold, 0, end); refused > 0 || r.PeakShare() > 1.1 {
 					t.Errorf("the item was refused %d times, and %.0f%% of the budget was admitted in 10 s", refused, 100*r.PeakShare())
 				}
@@ -144,7 +144,7 @@ func TestReadsOfALargeItemAreServedThroughRestarts(t *testing.T) {
 	for i := range script {
 		script[i].Write = false
 	}
-	r := playScripted(s, append(script, scriptedWrites(random, 0, time.Second, 1, hash, 400, Cold)...))
+	r := playScripted(t, s, append(script, scriptedWrites(random, 0, time.Second, 1, hash, 400, Cold)...))
 	if asked, refused := scriptedTally(r, Hot, 0, end); asked-refused < 5 || r.PeakShare() > 1.1 {
 		t.Errorf("%d of %d reads were served, and %.0f%% of the budget was admitted in 10 s", asked-refused, asked, 100*r.PeakShare())
 	}
@@ -162,7 +162,7 @@ func TestAHotKeyDoesNotKeepALargeItemFromBeingServed(t *testing.T) {
 		script := scriptedWrites(random, 0, end, 20, 0, 1, Cold)
 		script = append(script, scriptedWrites(random, 0, end, min(2*c.budget, 700), random.Uint64(), 1, Hot)...)
 		script = append(script, scriptedWrites(random, from, end, 1.0/3, random.Uint64(), 390, Steady)...)
-		r := playScripted(scriptedTable(c.budget, c.partitions, end), script)
+		r := playScripted(t, scriptedTable(c.budget, c.partitions, end), script, NoBystanders)
 		asked, refused := scriptedTally(r, Steady, 0, end)
 		if b := r.Bystanders(Cold); refused == asked || b.Refused > 0 || r.PeakShare() > 1.1 {
 			t.Errorf("%+v: %d of %d tries were refused, the peak was %.0f%%, and bystanders: %+v", c, refused, asked, 100*r.PeakShare(), b)
@@ -182,7 +182,7 @@ func TestAHotKeysLargeItemsAreServedAndRefuseNoBystander(t *testing.T) {
 		random := rand.New(rand.NewPCG(2, 1))
 		script := scriptedWrites(random, 0, end, c.budget/5/float64(c.units), 0, c.units, Cold)
 		script = append(script, scriptedWrites(random, surgeAt, end, 20, random.Uint64(), c.hotUnits, Hot)...)
-		r := playScripted(scriptedTable(c.budget, c.partitions, end), script)
+		r := playScripted(t, scriptedTable(c.budget, c.partitions, end), script)
 		asked, refused := scriptedTally(r, Hot, 0, end)
 		if b := r.Bystanders(); asked-refused < 2 || b.Refused > 0 || r.PeakShare() > 1.1 {
 			t.Errorf("%+v: %d large items were served, the peak was %.0f%%, and bystanders: %+v", c, asked-refused, 100*r.PeakShare(), b)
@@ -201,7 +201,7 @@ func TestAnAdvanceThatWasMadeUpForIsNotWithheldByTheNextLeader(t *testing.T) {
 		s.Faults = append(s.Faults, Fault{Kind: Handover, At: handover + time.Duration(node)*100*ms, Node: node})
 	}
 	script := scriptedWrites(random, itemAt, itemAt+time.Second, 1, 0, 400, Cold)
-	r := playScripted(s, append(script, scriptedWrites(random, handover+time.Second, end, 45, 0, 1, Cold)...))
+	r := playScripted(t, s, append(script, scriptedWrites(random, handover+time.Second, end, 45, 0, 1, Cold)...))
 	if b := r.Bystanders(); b.Refused > 0 || b.Longest > 500*ms {
 		t.Errorf("%+v", b)
 	}
@@ -212,7 +212,7 @@ func TestALargeItemIsServedOnTheLeastBudgetThoughItsKeyIsHot(t *testing.T) {
 	t.Parallel()
 	for _, partitions := range []int{1, 4} {
 		script := scriptedWrites(rand.New(rand.NewPCG(1, 1)), 0, 40*time.Second, 20, 77, 400, Hot)
-		asked, refused := scriptedTally(playScripted(scriptedTable(40, partitions, 40*time.Second), script), Hot, 0, time.Minute)
+		asked, refused := scriptedTally(playScripted(t, scriptedTable(40, partitions, 40*time.Second), script), Hot, 0, time.Minute)
 		if asked-refused < 3 {
 			t.Errorf("%d partitions: %d were served in 40 s", partitions, asked-refused)
 		}
@@ -222,7 +222,7 @@ func TestALargeItemIsServedOnTheLeastBudgetThoughItsKeyIsHot(t *testing.T) {
 func TestAnItemThatNoTenSecondsCouldHoldIsRefusedAtOnce(t *testing.T) {
 	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 1))
-	r := playScripted(scriptedTable(39, 1, 20*time.Second), scriptedWrites(random, 12*time.Second, 20*time.Second, 1, 0, 400, Cold))
+	r := playScripted(t, scriptedTable(39, 1, 20*time.Second), scriptedWrites(random, 12*time.Second, 20*time.Second, 1, 0, 400, Cold), NoBystanders)
 	if i := slices.IndexFunc(r.Outcomes, func(o Outcome) bool { return o.Admitted || o.Decided-o.At > 50*ms }); i >= 0 {
 		t.Errorf("%+v", r.Outcomes[i])
 	}
@@ -254,7 +254,7 @@ func TestNoOrderOfLargeItemsAndFaultsPassesTheBudget(t *testing.T) {
 				}
 				at = to
 			}
-			r := playScripted(s, script)
+			r := playScripted(t, s, script)
 			if t.Logf("%.1f%% of the budget", 100*r.PeakShare()); r.PeakShare() > 1.1 {
 				t.Fail()
 			}

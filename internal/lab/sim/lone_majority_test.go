@@ -18,7 +18,7 @@ func TestAPartitionWithAMajorityServesWhileTheRestOfItsTableHasNone(t *testing.T
 			s.Faults = append(s.Faults, Fault{Kind: Crash, At: time.Second, For: end, Node: node + 2})
 		}
 		script := scriptedWrites(rand.New(rand.NewPCG(1, 1)), from, end-5*time.Second, 1, 0, 2, Hot)
-		asked, refused := scriptedTally(playScripted(s, script), Hot, 0, end)
+		asked, refused := scriptedTally(playScripted(t, s, script), Hot, 0, end)
 		return asked - refused
 	}
 	if ample, small := served(1000), served(10); ample == 0 {
@@ -43,7 +43,7 @@ func TestAPartitionWithAMajorityServesMoreThanItsOwnSlice(t *testing.T) {
 	for i := range uint64(6) { // one to each partition
 		script = append(script, Request{At: time.Duration(i+1) * 30 * time.Second, Hash: i*(^uint64(0)/6) + 1<<32, Units: 25, Class: Cold, Write: true})
 	}
-	if asked, refused := scriptedTally(playScripted(s, script), Cold, 0, end); asked == refused {
+	if asked, refused := scriptedTally(playScripted(t, s, script), Cold, 0, end); asked == refused {
 		t.Error("none was served")
 	}
 }

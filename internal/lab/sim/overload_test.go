@@ -27,7 +27,7 @@ func playOnsets(t *testing.T, seeds uint64) {
 	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			r := Play(Scenario{
+			r := Play(t, Scenario{
 				Seed:       seed,
 				Cluster:    Cluster{Nodes: 3, Routers: 4, Ceiling: 10_000, NodeLink: Link{Packets: 1e5, Bytes: float64(60_000 + seed%4*30_000)}},
 				ReadBudget: 9000, WriteBudget: 9000, Partitions: partitions,
@@ -49,7 +49,7 @@ func playOnsets(t *testing.T, seeds uint64) {
 
 func TestAPacedLinkThatIsNotFullCarriesNearlyAllThatIsAsked(t *testing.T) {
 	t.Parallel()
-	r := Play(Scenario{
+	r := Play(t, Scenario{
 		Cluster:    Cluster{Nodes: 3, Routers: 3, Ceiling: 5000},
 		ReadBudget: 4000, WriteBudget: 4000, Partitions: 6,
 		Traffic: Traffic{Duration: 14 * time.Second, Writes: 0.5, Cold: 1000},

@@ -13,12 +13,12 @@ func TestServiceReturnsForGoodAfterOneSlowLink(t *testing.T) {
 	t.Parallel()
 	const from, to, end = 5 * time.Second, 10 * time.Second, 27 * time.Second
 	for seed := range uint64(6) {
-		r := Play(Scenario{
+		r := Play(t, Scenario{
 			Seed: seed, Cluster: Cluster{Nodes: 3, Routers: 4, Ceiling: 500, NodeLink: Link{Packets: 1e5, Bytes: 150e3}},
 			ReadBudget: 4000, WriteBudget: 4000, Partitions: 24,
 			Traffic: Traffic{Duration: end, Writes: 0.3, Cold: 1200},
 			Faults:  []Fault{{Kind: SlowLink, At: from, For: to - from, Share: 0.1}},
-		})
+		}, OpenBug("F12", OutlastsOverload))
 		if before := shareUnserved(r, 0, from-time.Second); before > 0 {
 			t.Logf("seed %d shows nothing, since %.1f%% went unserved before the fault", seed, 100*before)
 		} else if after := shareUnserved(r, to+10*time.Second, end); after > 0.01 {

@@ -75,9 +75,6 @@ const (
 	Outage   = "outage"    // every node is cut off from every other
 )
 
-// Play runs a scenario to its end. The record's times count from the start of the traffic.
-func Play(s Scenario) *Record { return play(s, nil) }
-
 // A performance is one run of a scenario.
 type performance struct {
 	*world

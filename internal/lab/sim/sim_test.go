@@ -160,14 +160,11 @@ func TestProductionsShape(t *testing.T) {
 	t.Parallel()
 	size := cmp.Or(*shape, 0.01)
 	count := func(n float64) int { return int(n * size) }
-	r := Play(Scenario{
+	r := Play(t, Scenario{
 		Cluster:    Cluster{Nodes: count(600), Routers: count(200), Ceiling: 500},
 		ReadBudget: 1, WriteBudget: 1, Partitions: 1, Traffic: Traffic{Duration: 3 * time.Second},
 		Neighbours: Neighbours{Tables: count(30_000), Partitions: count(100_000), Rate: 1_500_000 * size},
 	})
-	if err := r.Err(); err != nil {
-		t.Error(err)
-	}
 	logPackets(t, r)
 }
 

@@ -35,7 +35,7 @@ func TestALimitThatHasStoodServesItsUsualLoadAgain(t *testing.T) {
 			for i := range script {
 				script[i].Hash >>= 3 // all are in the first partition, and no key comes twice
 			}
-			r := playScripted(scriptedTable(c.budget, c.partitions, end), script)
+			r := playScripted(t, scriptedTable(c.budget, c.partitions, end), script, NoBystanders)
 			if asked, refused := scriptedTally(r, Cold, 0, from-time.Second); refused > 0 {
 				t.Fatalf("%d of %d were refused before the overload", refused, asked)
 			}
@@ -60,7 +60,7 @@ func TestALimitThatHasStoodServesItsUsualLoadAgainBesideHotKeys(t *testing.T) {
 		for i := range 30 {
 			script = append(script, scriptedWrites(random, time.Second+time.Duration(i)*3*ms, end, 10, 1<<63|random.Uint64(), 1, Hot)...)
 		}
-		r := playScripted(scriptedTable(budget, 6, end), script)
+		r := playScripted(t, scriptedTable(budget, 6, end), script, NoBystanders)
 		if asked, refused := scriptedTally(r, Cold, to+10*time.Second, end); refused > 0 {
 			t.Errorf("%d of %d writes of %d units were refused from 10 s to %v after the overload", refused, asked, units, end-to)
 		}
@@ -71,7 +71,7 @@ func TestALimitThatHasStoodServesItsUsualLoadAgainBesideHotKeys(t *testing.T) {
 func TestAnOverloadThatComesInTicksIsRefusedAtOnce(t *testing.T) {
 	t.Parallel()
 	for _, tick := range []time.Duration{500 * ms, 600 * ms} {
-		if slow, asked := slowAnswersToTicks(tick); slow*100 > asked {
+		if slow, asked := slowAnswersToTicks(t, tick); slow*100 > asked {
 			t.Errorf("with a tick of %v, %d of %d answers took over 250 ms", tick, slow, asked)
 		}
 	}
@@ -81,7 +81,7 @@ func TestAnOverloadThatComesInTicksIsRefusedAtOnce(t *testing.T) {
 func TestAnOverloadThatComesInSlowTicksIsRefusedAtOnce(t *testing.T) {
 	t.Parallel()
 	for _, tick := range []time.Duration{750 * ms, 900 * ms, 2 * time.Second} {
-		if slow, asked := slowAnswersToTicks(tick); slow*100 > asked {
+		if slow, asked := slowAnswersToTicks(t, tick); slow*100 > asked {
 			t.Errorf("with a tick of %v, %d of %d answers took over 250 ms", tick, slow, asked)
 		}
 	}
@@ -93,20 +93,20 @@ func TestAnOverloadThatComesEveryThreeSecondsIsRefusedAtOnce(t *testing.T) {
 		return
 	}
 	t.Parallel()
-	if slow, asked := slowAnswersToTicks(3 * time.Second); slow*100 > asked {
+	if slow, asked := slowAnswersToTicks(t, 3*time.Second); slow*100 > asked {
 		t.Errorf("%d of %d answers took over 250 ms", slow, asked)
 	}
 }
 
 // slowAnswersToTicks sends a table twice its budget, and counts the answers from 10 s on.
-func slowAnswersToTicks(tick time.Duration) (slow, asked int) {
+func slowAnswersToTicks(t *testing.T, tick time.Duration) (slow, asked int) {
 	const budget, from, end = 100, 10 * time.Second, 25 * time.Second
 	random := rand.New(rand.NewPCG(1, 1))
 	var script []Request
 	for range int(2 * budget * tick.Seconds()) {
 		script = append(script, scriptedWrites(random, time.Duration(random.Int64N(int64(50*ms))), end, 1/tick.Seconds(), 0, 1, Cold)...)
 	}
-	return slowAnswers(playScripted(scriptedTable(budget, 4, end), script), from)
+	return slowAnswers(playScripted(t, scriptedTable(budget, 4, end), script, NoBystanders), from)
 }
 
 func slowAnswers(r *Record, from time.Duration) (slow, asked int) {
@@ -124,7 +124,7 @@ func slowAnswers(r *Record, from time.Duration) (slow, asked int) {
 func TestASmallTableThatStaysOverItsBudgetIsRefusedAtOnce(t *testing.T) {
 	t.Parallel()
 	const from, end = 10 * time.Second, 30 * time.Second
-	r := playScripted(scriptedTable(10, 4, end), scriptedWrites(rand.New(rand.NewPCG(1, 1)), 0, end, 30, 0, 1, Cold))
+	r := playScripted(t, scriptedTable(10, 4, end), scriptedWrites(rand.New(rand.NewPCG(1, 1)), 0, end, 30, 0, 1, Cold), NoBystanders)
 	if slow, asked := slowAnswers(r, from); slow*100 > asked {
 		t.Errorf("%d of %d answers took over 250 ms", slow, asked)
 	}

@@ -35,7 +35,7 @@ func TestKeysThatAreHotInTicksRefuseNoBystander(t *testing.T) {
 			}
 			s := scriptedTable(c.budget, 4, end)
 			s.Reshape = true
-			if asked, refused := scriptedTally(playScripted(s, script), Cold, 0, end); refused > 0 {
+			if asked, refused := scriptedTally(playScripted(t, s, script), Cold, 0, end); refused > 0 {
 				t.Errorf("%d of %d bystanders were refused", refused, asked)
 			}
 		})
@@ -57,7 +57,7 @@ func TestPlayersWhoJoinDuringASurgeAreNotRefused(t *testing.T) {
 	}
 	s := scriptedTable(1000, 4, end)
 	s.Reshape = true
-	r := playScripted(s, script)
+	r := playScripted(t, s, script)
 	if asked, refused := scriptedTally(r, Steady, 0, end); refused > 0 {
 		hotAsked, hotRefused := scriptedTally(r, Hot, end-10*time.Second, end)
 		t.Errorf("%d of the players' %d writes were refused, while each hot key was served %.1f a second", refused, asked, float64(hotAsked-hotRefused)/300/10)
@@ -72,7 +72,7 @@ func TestAJitteryDelayThatFillsNothingRefusesLittle(t *testing.T) {
 		Seed: 1, Cluster: Cluster{Nodes: 3, Routers: 2, Ceiling: 5000}, ReadBudget: 1, WriteBudget: 4000, Partitions: 6,
 		Traffic: Traffic{Duration: end}, Faults: []Fault{{Kind: Lag, At: from, For: end - from, Delay: 200 * ms}},
 	}
-	r := playScripted(s, scriptedWrites(rand.New(rand.NewPCG(1, 1)), 0, end, 1000, 0, 1, Cold))
+	r := playScripted(t, s, scriptedWrites(rand.New(rand.NewPCG(1, 1)), 0, end, 1000, 0, 1, Cold))
 	if asked, refused := scriptedTally(r, Cold, from+10*time.Second, end); refused*20 > asked {
 		t.Errorf("%d of %d were refused, from 10 s after the delay began", refused, asked)
 	}
@@ -89,7 +89,7 @@ func TestAJitteryDelayThatWasThereBeforeTheLoadRefusesLittle(t *testing.T) {
 		Seed: 1, Cluster: Cluster{Nodes: 3, Routers: 2, Ceiling: 5000}, ReadBudget: 1, WriteBudget: 4000, Partitions: 6,
 		Traffic: Traffic{Duration: end}, Faults: []Fault{{Kind: Lag, For: end, Delay: 200 * ms}},
 	}
-	r := playScripted(s, scriptedWrites(rand.New(rand.NewPCG(1, 1)), from, end, 1000, 0, 1, Cold))
+	r := playScripted(t, s, scriptedWrites(rand.New(rand.NewPCG(1, 1)), from, end, 1000, 0, 1, Cold))
 	if asked, refused := scriptedTally(r, Cold, from+10*time.Second, end); refused*20 > asked {
 		t.Errorf("%d of %d were refused, from 10 s after the load began", refused, asked)
 	}
@@ -106,7 +106,7 @@ func TestSteadyKeysThatBeginOnALateNetworkAreServed(t *testing.T) {
 	}
 	s := scriptedTable(1500, 6, end)
 	s.Faults = []Fault{{Kind: Lag, At: time.Second, For: end, Delay: 30 * ms}}
-	if asked, refused := scriptedTally(playScripted(s, script), Steady, 0, end); refused > 0 {
+	if asked, refused := scriptedTally(playScripted(t, s, script), Steady, 0, end); refused > 0 {
 		t.Errorf("%d of their %d writes were refused", refused, asked)
 	}
 }
@@ -120,7 +120,7 @@ func TestOneTablesWaitForTokensShutsNoWindowOnAnother(t *testing.T) {
 	s.Nodes, s.Routers, s.Neighbours = 3, 1, Neighbours{Tables: 1, Partitions: 3, Rate: 300}
 	s.Faults = []Fault{{Kind: Lag, At: time.Second, For: end, Delay: 30 * ms}}
 	script := append(s.Neighbours.arrivals(1, end), scriptedWrites(rand.New(rand.NewPCG(1, 1)), from, end, 4, 0, 1, Hot)...)
-	r := playScripted(s, script)
+	r := playScripted(t, s, script)
 	if asked, refused := scriptedTally(r, Neighbour, 0, from); refused > 0 {
 		t.Fatalf("%d of %d were refused for the delay alone", refused, asked)
 	}
@@ -132,14 +132,14 @@ func TestOneTablesWaitForTokensShutsNoWindowOnAnother(t *testing.T) {
 // Promises 6 and 9. The links carry the calm load whole. Then 300 hot keys ask for several times what they can carry.
 func TestHotKeysThatFillTheNetworkRefuseNoOtherKey(t *testing.T) {
 	t.Parallel()
-	r := Play(Scenario{
+	r := Play(t, Scenario{
 		Cluster:    Cluster{Nodes: 3, Routers: 4, Ceiling: 500, NodeLink: Link{Packets: 1e5, Bytes: 120e3}},
 		ReadBudget: 1500, WriteBudget: 800, Partitions: 12, Neighbours: Neighbours{Tables: 10, Partitions: 30, Rate: 400},
 		Traffic: Traffic{
 			Duration: 14 * time.Second, Writes: 0.3, Cold: 300,
 			SurgeAt: 4 * time.Second, Ramp: 2 * time.Second, Hot: 3400, HotKeys: 300, Skew: 1, Packing: 0.2,
 		},
-	})
+	}, OpenBug("F1", NotKeptWaiting))
 	if own, others := r.Bystanders(Cold), r.Bystanders(Neighbour); own.Refused+others.Refused > 0 {
 		t.Errorf("%d of %d bystanders were refused, and %d of %d requests of other tables", own.Refused, own.Requests, others.Refused, others.Requests)
 	}
@@ -153,7 +153,7 @@ func TestOneTablesWaitForTokensShutsNoWindowOnAQuietOne(t *testing.T) {
 	s.Nodes, s.Routers, s.Neighbours = 3, 1, Neighbours{Tables: 1, Partitions: 3, Rate: 20}
 	s.Faults = []Fault{{Kind: Lag, At: time.Second, For: end, Delay: 30 * ms}}
 	script := append(s.Neighbours.arrivals(1, end), scriptedWrites(rand.New(rand.NewPCG(1, 1)), from, end, 4, 0, 1, Hot)...)
-	if asked, refused := scriptedTally(playScripted(s, script), Neighbour, from, end); refused > 0 {
+	if asked, refused := scriptedTally(playScripted(t, s, script), Neighbour, from, end); refused > 0 {
 		t.Errorf("%d of the other table's %d requests were refused", refused, asked)
 	}
 }
@@ -171,7 +171,7 @@ func TestKeysThatAreHotInTicksRefuseNoSteadyKeyOrLargeItem(t *testing.T) {
 			script = append(script, scriptedWrites(random, surgeAt+phase+time.Duration(i)*ms, end, 1, hash, 1, Hot)...)
 		}
 	}
-	r := playScripted(scriptedTable(300, 4, end), script)
+	r := playScripted(t, scriptedTable(300, 4, end), script)
 	for class, name := range map[Class]string{Cold: "writes of 16 KiB", Steady: "writes of steady keys"} {
 		if asked, refused := scriptedTally(r, class, from, end); refused > 0 {
 			t.Errorf("%d of %d %s were refused", refused, asked, name)
@@ -190,7 +190,7 @@ func TestKeysThatAreHotInSmallTicksRefuseNoPlayer(t *testing.T) {
 		Duration: 14 * time.Second, Writes: 1, Cold: 50, BurstShare: 0.3, BurstSize: 8, SteadyKeys: 6,
 		SurgeAt: 6 * time.Second, Hot: 900, HotKeys: 300, Tick: time.Second,
 	}
-	if b := Play(s).Bystanders(); b.Refused > 0 {
+	if b := Play(t, s).Bystanders(); b.Refused > 0 {
 		t.Errorf("%d of %d bystanders were refused", b.Refused, b.Requests)
 	}
 }
@@ -208,7 +208,7 @@ func surgeOfLargeWrites() Scenario {
 // Promise 6.
 func TestASurgeOfLargeWritesRefusesNoBystanderWithALargeItem(t *testing.T) {
 	t.Parallel()
-	if b := Play(surgeOfLargeWrites()).Bystanders(); b.Refused > 0 {
+	if b := Play(t, surgeOfLargeWrites(), OpenBug("F9", NotKeptWaiting)).Bystanders(); b.Refused > 0 {
 		t.Errorf("%d of %d bystanders were refused", b.Refused, b.Requests)
 	}
 }
@@ -218,7 +218,7 @@ func TestASurgeOfLargeWritesKeepsNoBystanderWaitingForASecond(t *testing.T) {
 		return
 	}
 	t.Parallel()
-	if b := Play(surgeOfLargeWrites()).Bystanders(); b.Longest > time.Second {
+	if b := Play(t, surgeOfLargeWrites()).Bystanders(); b.Longest > time.Second {
 		t.Errorf("one waited for %v", b.Longest)
 	}
 }

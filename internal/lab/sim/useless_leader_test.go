@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"heatsink/internal/lab/history"
 )
 
 // One node of six can't be reached by routers for a minute, while nodes and control reach it as usual.
@@ -31,7 +33,7 @@ func TestANodeThatRoutersCannotReachIsGivenNoLeaders(t *testing.T) {
 				}
 				return false
 			})
-			p.judge(p.play)
+			p.judge(p.play).check(t)
 
 			var failed, slow int
 			var longest, last time.Duration
@@ -52,7 +54,8 @@ func TestANodeThatRoutersCannotReachIsGivenNoLeaders(t *testing.T) {
 }
 
 // playLastingFault has something befall a cluster of six for good, two seconds into half a minute of ordinary traffic.
-func playLastingFault(begin func(p *performance, victim *machine)) *performance {
+func playLastingFault(t *testing.T, begin func(p *performance, victim *machine), excuses ...Excuse) *performance {
+	t.Helper()
 	s := Scenario{
 		Seed: 1, Cluster: Cluster{Nodes: 6, Routers: 3, Ceiling: 500},
 		ReadBudget: 1000, WriteBudget: 1000, Partitions: 24,
@@ -69,6 +72,7 @@ func playLastingFault(begin func(p *performance, victim *machine)) *performance 
 		return waiting
 	})
 	p.Result = p.judge(p.play)
+	p.check(t, excuses...)
 	return p
 }
 
@@ -84,7 +88,7 @@ func TestALeaderThatIsOnlySlowIsReplacedAndNotGivenTheJobAgain(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			p := playLastingFault(begin)
+			p := playLastingFault(t, begin)
 			slow, last := 0, time.Duration(0)
 			for _, o := range p.Outcomes {
 				if o.At > settled && (!o.Admitted || o.Decided-o.At > prompt) {
@@ -109,12 +113,12 @@ func TestLeadersThatAreAllEquallySlowStay(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var before int
-			p := playLastingFault(func(p *performance, _ *machine) {
+			p := playLastingFault(t, func(p *performance, _ *machine) {
 				before, p.control.restrained = p.votes, true
 				for _, m := range p.machines {
 					begin(p, m)
 				}
-			})
+			}, NoBystanders)
 			if votes := p.votes - before; votes > 0 {
 				t.Errorf("%d votes were asked for", votes)
 			}
@@ -125,7 +129,7 @@ func TestLeadersThatAreAllEquallySlowStay(t *testing.T) {
 // Each node's link to one of the routers is bad, so wherever a leader goes, some router complains of it.
 func TestLeadersStayIfEveryNodeHasABadLink(t *testing.T) {
 	var before int
-	p := playLastingFault(func(p *performance, _ *machine) {
+	p := playLastingFault(t, func(p *performance, _ *machine) {
 		before = p.votes
 		for i, m := range p.machines {
 			p.network.path(m.host, p.routers[i%len(p.routers)].host).delay = 300 * ms
@@ -141,7 +145,7 @@ func TestLeadersStayIfEveryNodeHasABadLink(t *testing.T) {
 func TestALeaderWhoseBadLinkFallsSilentIsReplacedAtOnce(t *testing.T) {
 	t.Parallel()
 	const cutAt, failover = 20 * time.Second, 2 * time.Second
-	p := playLastingFault(func(p *performance, victim *machine) {
+	p := playLastingFault(t, func(p *performance, victim *machine) {
 		for i, m := range p.machines {
 			router := p.routers[i%len(p.routers)]
 			p.network.path(m.host, router.host).delay = 300 * ms
@@ -160,12 +164,12 @@ func TestALeaderWhoseBadLinkFallsSilentIsReplacedAtOnce(t *testing.T) {
 // The node is too late for one link to be blamed, and not late enough to blame itself.
 func TestALeaderThatIsALittleLateToAllAndVeryLateToARouterIsReplaced(t *testing.T) {
 	t.Parallel()
-	p := playLastingFault(func(p *performance, victim *machine) {
+	p := playLastingFault(t, func(p *performance, victim *machine) {
 		for _, m := range p.machines {
 			p.network.path(victim.host, m.host).delay = 120 * ms
 		}
 		p.network.path(victim.host, p.routers[0].host).delay = 700 * ms
-	})
+	}, OpenBug("F9", NotKeptWaiting, history.NotRefused))
 	for _, o := range p.Outcomes {
 		if o.At > 20*time.Second && (!o.Admitted || o.Decided-o.At > 700*ms) {
 			t.Fatalf("a request at %v failed, or took %v", o.At.Round(ms), (o.Decided - o.At).Round(ms))

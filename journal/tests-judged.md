@@ -1,0 +1,50 @@
+# Tests that could not fail, and checks that had been loosened
+
+A review found guards that no test missed, scenarios that ignored the simulation's verdict, and checks that were changed after a failure. Someone who had made none of those changes judged each.
+
+## Guards
+
+We took each out, and ran its packages' tests.
+
+| the guard | what fails without it |
+|---|---|
+| A snapshot, a removal or a yield waits for a logged split (three guards) | `TestNothingDeletesAReplicasDataAheadOfACommittedSplit` |
+| Only the run that conceived a piece founds it | `TestAnOldDiskDoesNotFoundAPieceAgain` |
+| A store with a later replica gives no empty answer | `TestAStoreWithALaterReplicaDoesNotSayThatItKnowsNothing` |
+| A heartbeat that overrates the log starts a new term | `TestAReplicaYieldsThoughItHasLoggedASplitThatIsLongSettled`, by a panic in Raft |
+| A replica that may be on an old copy takes no snapshot | Nothing did. Now `TestAReplicaTakesNoSnapshotBeforeItHasRuledOutAnOldDisk` |
+| A write in doubt doesn't queue for a full window | Nothing did: in the older test the router had to look for the leader again, which takes another path. Now `TestAWriteInDoubtDoesNotQueueForAFullWindow` |
+
+## Verdicts
+
+`sim.Play` returned a verdict that one scenario looked at. It now takes the test, and fails it. No scenario had lost a write or given a wrong answer.
+Those that passed 110% of a budget were [F4](bug-f4-large-items-pass-the-budget.md). The rest broke only promises to bystanders, and only those can be excused:
+
+- `NoBystanders`, where ordinary keys alone ask for more than there is. The test then says what they are owed.
+- `OpenBug`, for waits and refusals while a surge fills the links ([F1](bug-f1-crowd-fills-the-links.md)), for a few long waits for tokens and the seconds before a late leader is replaced ([F9](bug-f9-bystanders-that-wait.md)), and for a brief relapse ([F12](bug-f12-slow-recovery.md)).
+  Such a mark fails the run once its bug has left the README. It doesn't notice if its own scenario comes right sooner.
+
+## Changes after a failure
+
+The counts are over 337 default seeds of five families.
+
+| what was changed | judgement | now |
+|---|---|---|
+| A bystander could wait 3 s for 3 s after any trouble | Weaker, and no seed needed it | Put back: 1.5 s |
+| Two members that were in trouble at different moments excused a refusal | Weaker, and no seed needed it | They must have been so together |
+| The calm limit went from 1 s to 1.5 s | Weaker, for one bystander. But nothing promises 1 s, and admission's tests already had 1.5 | Kept |
+| Trouble lasts a second beyond its end | Right: until TCP tries again, no router can know that a cut has healed | Kept |
+| A bystander's partition is also judged as it was when the request was sent | Right: two of its voters must be in trouble at that very moment | Kept |
+| A client's strong read may stand for a probe | As strict: only in a partition of one hash, and it proves the same | Kept |
+| The bound on work grows with the run | Weaker only after 14 minutes of simulated time. What it hid is [H21](bug-h21-work-in-a-long-outage.md) | Kept |
+| Control's moves fail while silence is checked | Right for idle groups. But this check can't see a control that never stops moving partitions | Kept |
+| The ceiling allowed one large item's debt | Weaker | Put back, with the fix of [F4](bug-f4-large-items-pass-the-budget.md) |
+| The test that a catch-up pauses for all of a large item was turned round | Weaker: large items are [charged too little](plateau.md), and no test shows what that costs | Not mended |
+| The pool's tests left the whole cluster, and changed their seed | Weaker: 5 seeds of 30 fail | Marked, as [F20](bug-f20-messages-of-a-slow-key.md) |
+| Under the race detector the large rebuild writes a quarter as fast | As strict: as many bytes come during the snapshot, and the other runs have the full rate | Kept |
+| The strangers' siege has no relays | As strict: it cuts no link, and they were starved in the test's own process | Kept |
+| `TestANewLeaderKnowsAHotKeyFromItsFirstRequest` waits for its answer | As strict: the key still gets only one request | Kept |
+| Outside the torture, a fault excuses any refusal until 5 s after it | Weak. Those tests have other subjects, and the torture and the simulation judge bystanders | Not mended |
+| The simulation excuses everyone during an overload, and for 6 s after | Right where no key is hot. Scenarios such as `TestACrowdOfHotKeysThatFillsTheLinksIsRefusedFirst` now show who pays first | Kept |
+| The light `TestOverloadCausesNoElectionAndEndsWithTheStorm` doesn't ask for a refusal | It offers five times what it has measured, and at full size it does ask | Kept |
+| The siege passed if the router's memory couldn't be read | Weaker | It fails |

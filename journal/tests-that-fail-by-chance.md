@@ -1,0 +1,18 @@
+# Tests that fail by chance
+
+One failure in CI blocks a change, so we looked for tests that pass only narrowly. We read those on real time that this release added, and ran each several times on four cores
+of a machine whose load was 100 to 200: plain, under the race detector, and at full size where that differs. A few runs can't show a rare failure, so we went by the margins.
+
+| test | what we found | what we did |
+|---|---|---|
+| `TestTorture`, under the race detector | It failed once in nine runs: 11 answers took up to 5.3 s as a majority came back. Even refusals took 2 s then. Its processes use 3.2 to 3.6 of four cores between faults, so a backlog leaves none. | CI runs it alone, on all the cores of its step. The test is unchanged. On a machine of four cores it can still fail. |
+| `TestClientsThatTakeTooLongAreCutOff`, and two more in `httpd` with limits of 1 to 3 s | A connection that was only being set up was cut off. Beside the package's other tests, which copy gigabytes, a handshake took over a second. | They run alone. Their limits are unchanged. |
+| The tests that pause a founder of the catalog "before anybody has joined it" | They race with the joiners. Two of them still passed when we made the pause 200 ms late. | Nothing. |
+| Those with a limit of 2 GiB on memory | Control held 200 MiB under a guest's calls, and 460 under the race detector. A router held 1,100 to 1,150 under a guest's scans, 930 under a siege, and up to 700 under replays. | They now log these figures. With `GOMAXPROCS=32`, where a router would choose 8, the scans reached 1,565. |
+| Those that use `rapid` | Each passed 10,000 checks, and the quick ones 300,000. | Nothing. |
+| `TestNoScheduleOverspends` | It passed 808 schedules, and 95% came near the budget, where it wants 80%. But it plays 300 new simulations in each run. | It draws the same schedules each time, as the simulation's own seeds do. `-rapid.seed` draws others. |
+
+The other tests under `e2e` still draw a new seed in each run. So the torture can meet an [open bug](../README.md#known-issues) that refuses a bystander.
+
+**Skips.** A test now skips only if the system lacks or forbids what it needs, such as seccomp or user namespaces. Any other error fails it.
+One still skips by chance: `TestAStoreThatIsSetAsideLeavesRoomForItsRefill`, if nothing needed the file that it removed.
