@@ -20,6 +20,7 @@ import (
 
 // The fixture is what kill -9 left of release 0.2's "heatsink dev": its secrets, one control process, three nodes and its backups.
 // Its table took 40 items, was backed up, took 20 more, had one of its eight partitions split, and took another 20.
+// Its clocks were set back to January 2024, so that on no machine is it from the future.
 func TestAClusterAndABackupOfRelease02AreOpened(t *testing.T) {
 	t.Parallel()
 	const backedUp, written, partitions = 40, 80, 9
