@@ -49,10 +49,15 @@ But evicting it gains nothing while hundreds wait for a first turn, since whoeve
 **The lobby could be kept waiting for good.** An address that opened a connection before each that it closed never had anybody waiting. So it always got one of the further places, and no ordinary place came free.
 Now only a few more may pass the lobby than have left it. This was shown on the lobby alone, not on a real router.
 
-**What is left.** By reasoning: strangers who have many addresses, or know many keys' IDs, can slow the first turns, and so put off the eviction of silent ones until their 30 s are over. Strangers who share an address with honest clients, as behind a load balancer, can delay those clients' new connections, since nothing tells them apart until a signature has been checked.
+**Putting off eviction then let one address hold up another.** One address sent 6,000 first messages of a handshake, and then nothing. A second took the further places with 256 silent connections.
+No place came free until the turns had caught up, and a third address's new connection waited 4.7 s (one run). Turns are fair by address, so that newcomer would not "only have waited for a turn".
+Now eviction is put off only while everybody in the lobby is from an address that already has somebody waiting for a first turn. The same attack then cost 0.5 s in three runs, which is the time that every stranger is spared.
+The rush of 8,000 from one address still lost none, in six runs. By reasoning, a rush from many addresses can lose its slowest clients, as it did before.
+
+**What is left.** Strangers who share an address with honest clients, as behind a load balancer, can delay those clients' new connections, since nothing tells them apart until a signature has been checked.
 Nor can a forgery under a key's ID be told from that key's own large first request. Connections that are trusted don't wait for them. Accepting a connection takes no turn, but one goroutine does it.
 
 **Cost.** That of S3. And a rush of more connections than a router may have sees some closed with no answer, where the kernel would have had them try again.
 
 **Tests.** `TestStrangersHandshakesTakeTurnsAndHoldUpNoTrustedClient`, `TestNewcomersWhoWaitForATurnAreNotEvictedForOthers`, `TestAConnectionThatHasBegunGoesBeforeThoseThatHaveNot`,
-`TestNobodyIsEvictedForNewcomersWhoWouldOnlyWaitForATurn`, `TestThoseWhoPassTheLobbyCannotKeepItWaitingForGood` and `TestForgedBodiesDoNotKeepATrustedClientFromItsTurn`.
+`TestNobodyIsEvictedForNewcomersWhoWouldOnlyWaitForATurn`, `TestHandshakesFromOneAddressDoNotKeepAnotherInTheLobby`, `TestThoseWhoPassTheLobbyCannotKeepItWaitingForGood` and `TestForgedBodiesDoNotKeepATrustedClientFromItsTurn`.

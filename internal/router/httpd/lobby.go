@@ -4,6 +4,7 @@ import (
 	"context"
 	"hash/maphash"
 	"net"
+	"net/netip"
 	"sync"
 
 	"heatsink/internal/fairness/queue"
@@ -31,6 +32,10 @@ func newLobby(r *roster, admit func(newcomer)) *lobby {
 	return &lobby{roster: r, admit: admit, arrived: make(chan struct{}, 1)}
 }
 
+func flowOf(client netip.Addr) queue.Flow {
+	return queue.Flow{ID: maphash.Comparable(strangerSeed, network(client))}
+}
+
 // receive admits a newcomer, or has it wait.
 func (l *lobby) receive(n newcomer) {
 	if !l.detain(n) {
@@ -41,7 +46,7 @@ func (l *lobby) receive(n newcomer) {
 func (l *lobby) detain(n newcomer) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	flow := queue.Flow{ID: maphash.Comparable(strangerSeed, network(clientOf(n.socket)))}
+	flow := flowOf(clientOf(n.socket))
 	places, few := l.roster.placesForStrangers(), l.roster.few()
 	switch {
 	case l.waiting.Len() == 0:
@@ -72,10 +77,36 @@ func (l *lobby) usher(ctx context.Context) {
 			return
 		case <-l.arrived:
 		}
-		for l.occupied() && l.roster.makeRoom(ctx, l.roster.placesForStrangers) {
+		for l.occupied() && l.roster.makeRoom(ctx, l.roster.placesForStrangers, l.evictIfUseful) {
 			l.admit(l.next())
 		}
 	}
+}
+
+// evictIfUseful spares the silent, who may be honest and slow, if whoever got their places would only wait for a turn.
+func (l *lobby) evictIfUseful() {
+	if l.roster.freeSlots() == 0 || !l.heldUpByTurns() {
+		l.roster.evictSilent()
+	}
+}
+
+// heldUpByTurns reports whether many wait for a first turn, and among them some from the address of everybody in the lobby.
+// Turns are fair by address, so one address's backlog is no reason to keep another waiting here.
+func (l *lobby) heldUpByTurns() bool {
+	unbegun, behind := 0, map[queue.Flow]bool{}
+	for c := range l.roster.all {
+		if c.awaitsFirstTurn() {
+			unbegun++
+			behind[flowOf(c.client)] = true
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	others := l.waiting.Len()
+	for flow := range behind {
+		others -= l.waiting.Queued(flow)
+	}
+	return unbegun >= l.roster.few() && others == 0
 }
 
 func (l *lobby) occupied() bool {

@@ -46,31 +46,69 @@ func TestThoseWhoPassTheLobbyCannotKeepItWaitingForGood(t *testing.T) {
 	}
 }
 
+// A crowd has both places for strangers taken: by a silent one whose time is over, and by one that waits for a first turn.
+type crowd struct {
+	*lobby
+	slow *conn
+}
+
+// newCrowd is for a bubble. It holds the only turn, and has somebody in the lobby from the address of the one that waits for it.
+func newCrowd() crowd {
+	const host = 1
+	s := &Server{Limits: roomy}
+	s.Limits.Strangers, s.Limits.FirstRequest, s.Limits.Turns = 2, time.Second, 1
+	s.roster = newRoster(s.Limits, 1<<20)
+	stranger := func() *conn {
+		near, _ := net.Pipe()
+		c := &conn{server: s, slot: <-s.roster.free, socket: near, client: clientOf(socketFrom{host: host})}
+		c.enter(idle)
+		s.roster.add(c)
+		return c
+	}
+	slow, waiting := stranger(), stranger()
+	slow.sparedUntil.Store(math.MinInt64)
+	s.roster.turns.Enter(queue.Request{Cost: 1}, time.Time{})
+	go waiting.takeTurn(1)
+	synctest.Wait()
+	c := crowd{newLobby(s.roster, func(newcomer) { s.roster.strangers.Add(1) }), slow}
+	c.arrive(host)
+	return c
+}
+
+func (c crowd) arrive(host byte) { c.receive(newcomer{socketFrom{host: host}, <-c.roster.free}) }
+
+func (c crowd) evictsTheSlowOne() bool {
+	c.evictIfUseful()
+	return c.slow.evicted.Load() != nil
+}
+
 // In a rush of handshakes some honest clients are slow to begin. Their places would only let others wait for a turn, and not in the lobby.
 func TestNobodyIsEvictedForNewcomersWhoWouldOnlyWaitForATurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &Server{Limits: roomy}
-		s.Limits.Strangers, s.Limits.FirstRequest, s.Limits.Turns = 2, time.Second, 1
-		s.roster = newRoster(s.Limits, 1<<20)
-		stranger := func() *conn {
-			near, _ := net.Pipe()
-			c := &conn{server: s, slot: <-s.roster.free, socket: near}
-			c.enter(idle)
-			s.roster.add(c)
-			return c
-		}
-		slow, waiting := stranger(), stranger()
-		slow.sparedUntil.Store(math.MinInt64) // its time is over
-		s.roster.turns.Enter(queue.Request{Cost: 1}, time.Time{})
-		go waiting.takeTurn(1)
-		synctest.Wait()
-		if s.roster.evictSilent(); slow.evicted.Load() != nil {
+		c := newCrowd()
+		if c.evictsTheSlowOne() {
 			t.Error("it was evicted while the turns were behind")
 		}
-		s.roster.turns.Leave()
+		c.roster.turns.Leave()
 		synctest.Wait()
-		if s.roster.evictSilent(); slow.evicted.Load() == nil {
+		if !c.evictsTheSlowOne() {
 			t.Error("it wasn't evicted once they had caught up")
+		}
+	})
+}
+
+// Turns are fair by address, so this newcomer would have one at once.
+func TestHandshakesFromOneAddressDoNotKeepAnotherInTheLobby(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const passer, honest = 2, 3
+		c := newCrowd()
+		defer c.roster.turns.Leave()
+		c.arrive(passer) // it takes the one further place
+		if c.evictsTheSlowOne() {
+			t.Error("it was evicted for somebody who has a place")
+		}
+		if c.arrive(honest); !c.evictsTheSlowOne() {
+			t.Error("no room was made")
 		}
 	})
 }

@@ -31,7 +31,6 @@ type roster struct {
 	slots             []atomic.Pointer[conn]
 	free              chan int32   // slots
 	strangers         atomic.Int64 // connections that aren't trusted
-	unbegun           atomic.Int64 // those of them that wait for a first turn
 	bodies, responses budget
 	turns             *lane.Lane
 
@@ -106,9 +105,9 @@ func (r *roster) worstFirst(fault func(*conn) float64) []*conn {
 }
 
 // makeRoom returns true once there is some room, or false when the context ends.
-func (r *roster) makeRoom(ctx context.Context, room func() int) bool {
+func (r *roster) makeRoom(ctx context.Context, room func() int, evict func()) bool {
 	for room() <= 0 && ctx.Err() == nil {
-		r.evictSilent()
+		evict()
 		// If they are all being served, none goes at once.
 		for began := time.Now(); room() <= 0 && time.Since(began) < lastWordsTimeout; {
 			time.Sleep(time.Millisecond)
@@ -128,9 +127,6 @@ func (r *roster) few() int { return max(1, min(len(r.slots), r.limits.Strangers)
 // But every connection begins as a stranger, so a few are always left to prove themselves, and each has the time to.
 func (r *roster) evictSilent() {
 	few, now := r.few(), sinceStart()
-	if len(r.free) > 0 && r.unbegun.Load() >= int64(few) {
-		return // whoever got the place would only wait for a turn, and a slow client may be honest
-	}
 	trustedToo := len(r.free) == 0 && r.strangers.Load() < int64(2*few)
 	victims := r.worstFirst(func(c *conn) float64 {
 		if c.trusted.Load() && !trustedToo || !c.trusted.Load() && now < c.sparedUntil.Load() {

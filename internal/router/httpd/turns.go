@@ -83,11 +83,11 @@ func (c *conn) takeFirstTurn(flow queue.Flow) {
 		turn.Cost = handshakeCost
 	}
 	began, spared := sinceStart(), c.sparedUntil.Swap(math.MaxInt64)
-	c.server.roster.unbegun.Add(1)
 	c.hasTurn, c.hadTurn = c.server.roster.turns.Enter(turn, time.Time{}), true
-	c.server.roster.unbegun.Add(-1)
 	c.sparedUntil.Store(spared + sinceStart() - began)
 }
+
+func (c *conn) awaitsFirstTurn() bool { return c.sparedUntil.Load() == math.MaxInt64 }
 
 func (c *conn) leaveTurn() {
 	if c.hasTurn {
