@@ -44,8 +44,9 @@ func (r *Router) silentTooLong(h *hold, leader, follower *node) bool {
 	switch {
 	case h == nil || r.now-h.began < strangersFor+r.account.Grace():
 		return false
-	case leader.link.Pace() > 0 || leader.link.Strained(r.now) && follower.link.Strained(r.now):
+	case leader.link.Pace() > 0 || leader.link.Strained(r.now) && follower.link.StrainedSince(r.now-leader.link.Silence(r.now)):
 		// On a full network, TCP's backoff alone can keep a connection silent until it is replaced. The new one gets its chance.
+		// A hiccup that was over before the silence began is no sign of such a network.
 		return leader.silentFor(r.now) >= liveness.RedialAfter+liveness.ComplainAfter
 	}
 	return leader.silentFor(r.now) >= liveness.ComplainAfter

@@ -290,6 +290,11 @@ func (l *Link) Bad(now time.Duration) bool {
 // Lateness alone would miss that: between bursts that overflow it, a link can be empty.
 func (l *Link) Strained(now time.Duration) bool { return l.Pace() > 0 || now < l.strainedUntil }
 
+// StrainedSince is the same, but forgets what came before the time given.
+func (l *Link) StrainedSince(at time.Duration) bool {
+	return l.Pace() > 0 || l.strainedUntil > max(at, 0)+recentMemory
+}
+
 // Overflows reports whether the link is strained, and a round trip on any has lately taken as long as one does that loses a packet.
 // A full link loses packets, and one that is only late does not. Which connection loses one is chance, so all are taken as witnesses.
 func (l *Link) Overflows(now time.Duration) bool {
