@@ -123,15 +123,37 @@ func TestNoBystanderSuffersAsACrowdOfHotKeysBeginsToFillTheLinks(t *testing.T) {
 		return
 	}
 	t.Parallel()
+	if refused, slow := playCrowdsOnset(0, 600); refused+slow > 0 {
+		t.Errorf("%d bystanders were refused, and %d waited for over a second", refused, slow)
+	}
+}
+
+// Players who come back quickly are taken for suspects as such a surge begins. They must not be left to wait until their time is up.
+func TestFewPlayersAreRefusedAsACrowdOfHotKeysBeginsToFillTheLinks(t *testing.T) {
+	t.Parallel()
+	const seeds = 24
+	var runsWithRefusals int
+	for seed := range uint64(seeds) {
+		if refused, _ := playCrowdsOnset(seed, 300); refused > 0 {
+			runsWithRefusals++
+		}
+	}
+	if t.Logf("bystanders were refused in %d runs of %d", runsWithRefusals, seeds); 2*runsWithRefusals >= seeds {
+		t.Fail()
+	}
+}
+
+// playCrowdsOnset counts the bystanders that are refused, and those that wait for over a second.
+func playCrowdsOnset(seed uint64, keys int) (refused, slow int) {
 	r := Play(Scenario{
+		Seed:       seed,
 		Cluster:    Cluster{Nodes: 3, Routers: 3, Ceiling: 500, NodeLink: Link{Packets: 1e6, Bytes: 90_000}},
 		ReadBudget: 2000, WriteBudget: 2000, Partitions: 16, Reshape: true,
 		Traffic: Traffic{
 			Duration: 14 * time.Second, Writes: 0.4, Cold: 300, Players: 1000, BurstShare: 0.2, BurstSize: 5,
-			SurgeAt: 6 * time.Second, Ramp: 2 * time.Second, Hot: 1400, HotKeys: 600,
+			SurgeAt: 6 * time.Second, Ramp: 2 * time.Second, Hot: 1400, HotKeys: keys,
 		},
 	})
-	var refused, slow int
 	for _, o := range r.Outcomes {
 		switch {
 		case o.Class == Hot:
@@ -141,7 +163,5 @@ func TestNoBystanderSuffersAsACrowdOfHotKeysBeginsToFillTheLinks(t *testing.T) {
 			slow++
 		}
 	}
-	if refused+slow > 0 {
-		t.Errorf("%d bystanders were refused, and %d waited for over a second", refused, slow)
-	}
+	return refused, slow
 }

@@ -67,7 +67,7 @@ type window struct {
 
 	// Calls that find it full wait in the line that their keys' leaders name. Each line is judged alone, so that busy keys can't cost the others their wait.
 	lines  [wire.Line_MILDLY_HOT + 1]line
-	passed int // calls that have left since one did from the last line to have any
+	passed int // calls that have left since one did out of turn; see pop
 }
 
 // A line is calls that wait for a window.
@@ -215,11 +215,17 @@ func (w *window) cuts(l wire.Line) bool {
 
 // grantTurn makes a call that yields an ordinary one, if the ordinary line is being cut for other tables' sake and its own table has few calls there.
 // Busy keys yield to their own table's ordinary ones, but behind another table's overload they would get next to nothing.
+//
+// A suspect's call also joins a short ordinary line once it has waited for standsAfter. A hot key would most likely have been found by then,
+// and ordinary calls that just fill the window can leave a player no room until its time is up.
 func (w *window) grantTurn(now time.Duration, c *call) {
 	l := &w.lines[wire.Line_ORDINARY]
 	if c.yields() && l.stands && now-l.refused < recovery {
 		own := l.calls.Queued(queue.Flow{ID: c.req.Table})
 		c.inTurn = c.inTurn || own < keptPlaces && 2*own < l.calls.Len()
+	}
+	if c.rank.Line == wire.Line_SUSPECTS && now-c.began-c.held > standsAfter && !l.stands && l.calls.Len() < keptPlaces {
+		c.inTurn = true
 	}
 	if c.inTurn {
 		c.rank = heat.Rank{}
@@ -242,17 +248,18 @@ func (w *window) mostNotices(c *call, size int) int {
 	}
 }
 
-// pop removes the call whose turn it is. That is in the first line to have any, but the last has a small part whatever happens, as in every queue.
+// pop removes the call whose turn it is. That is in the first line to have any, but the next has a small part whatever happens, as in every queue.
+// Were that part the last line's, keys that are known to be hot would be served while suspects, among them players, got nothing.
 func (w *window) pop() *call {
-	var first, last *line
+	var first, next *line
 	for i := range w.lines {
-		if l := &w.lines[i]; l.calls.Len() > 0 {
-			first, last = cmp.Or(first, l), l
+		if l := &w.lines[i]; l.calls.Len() > 0 && first == next {
+			first, next = cmp.Or(first, l), l
 		}
 	}
 	w.passed++
-	if first == last || w.passed >= queue.HotWeight {
-		first, w.passed = last, 0
+	if first == next || w.passed >= queue.HotWeight {
+		first, w.passed = next, 0
 	}
 	c, _ := first.calls.Pop()
 	return c
