@@ -42,10 +42,23 @@ Packets are dropped a third less often, and as much is served as before: 1,020 a
 ## The cost
 
 - On links that hot keys fill, those are served about 10% less.
-- A leader that is silent to a router alone is replaced after 2.8 s, not 2, on a paced link. It is 2.8 s too, not 0.83, for 5 s after that router's links to it and to its followers were both late.
+- A leader that is silent to a router alone is replaced after 2.8 s, not 2, on a paced link. It is 2.8 s too, not 0.83, if that router's link to it was late in the last 5 s, and its links to the followers have been since it fell silent.
 - After a failover on a paced network, a router with few requests under way finds its new leaders more slowly, 8 in a round (reasoned).
 - A node that falls silent for a stalled read gives no warning. If its shards go on sending and a link is strained, it is given up as much as 3 s later (reasoned).
 - Some writes that would have been served after waiting 2.5 s are refused.
+
+## The fix caused two bugs
+
+A moment's lateness left links strained for 5 s, and a failover in that time could take far longer than the 1.5 s that are promised.
+`TestAFailoverIsPromptAfterAHiccupOfTheNetwork` shows both cases, in a simulated cluster of six.
+
+| the leader | before the fix | with it | now | how |
+|---|--:|--:|--:|---|
+| hears nobody | 0.96 s | 2.6 s | 1.15 s | It kept its peers for a while, as if the network had stalled, and what it sent earned it a reprieve. A node that has had nothing from a peer for 1 s now gives it no lease, which ends the reprieve. |
+| can't be reached by routers | 0.96 s | 2.0 s | 0.96 s | The follower's link now counts only if it has been late since the leader fell silent. |
+
+Crashes, pauses, isolation and cuts of one link held after such a hiccup, on 3 and 6 nodes with ten seeds each: the longest wait was 1.06 s.
+A write that is refused for having waited too long has had no effect, since one that is in doubt is never refused (reasoned).
 
 ## What is left
 
