@@ -77,6 +77,8 @@ wrong answers don't suffer from that. Latencies do.
 - [a-quiet-past](a-quiet-past.md): why a key that became steady stayed hot, and why its baseline now starts again
 - [admissions-parts](admissions-parts.md): each part switched off in turn, over many seeds with faults, and the one that was deleted
 - [failing-seeds](failing-seeds.md): the seeds that still failed, each traced, and how often new ones do
+- [tests-judged](tests-judged.md): guards that no test missed, verdicts that were thrown away, and checks that had been loosened after a failure
+- [tests-that-fail-by-chance](tests-that-fail-by-chance.md): how narrowly the tests on real time pass
 - [backlogs](backlogs.md): why bystanders were refused in the seconds after an outage, and the checks that changed
 - [simulating-what-ships](simulating-what-ships.md): the real routers and controller in the simulation, bystanders checked there, and what that found
 - [excuses](excuses.md): two seeds, a skipped test and a lenient torture, traced and mended
@@ -116,7 +118,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [H1](bug-h1-pieces-refuse-each-other.md) | with one node of three lost, two pieces of a split refused each other's snapshots for ever | fixed |
 | [H2](bug-h2-joint-configuration-has-no-leader.md) | a repair that had just entered its joint configuration never elected a leader | fixed |
 | [H3](bug-h3-merge-never-ends.md) | a merge never ended once a member had made a range tombstone of it | fixed |
-| [H4](bug-h4-piece-waits-for-its-parent.md) | a piece with a majority waited for its parent's | fixed |
+| [H4](bug-h4-piece-waits-for-its-parent.md) | a piece with a majority waited for its parent's | **partly open** |
 | [H5](bug-h5-read-outlives-its-data.md) | a read that was under way when its replica yielded ended the process | fixed |
 | [H6](bug-h6-long-pause.md) | after a pause of five minutes a router never answered some requests, and could lose a node for good | fixed |
 | [H7](bug-h7-two-disks-fill-in-turn.md) | two disks that filled in turn stopped a partition with all three nodes up | fixed |
@@ -150,6 +152,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [S6](bug-s6-responses-and-replays.md) | responses were made outside the router's budget of memory, and replays of a large result were nearly free | fixed |
 | [S7](bug-s7-partitions-of-deleted-tables.md) | a key that was limited to 500 partitions could put 39,000 replicas on a node | fixed |
 | [S8](bug-s8-handshakes-and-forged-bodies.md) | nothing bounded the CPU of strangers' TLS handshakes, or of bodies sent under a known key's ID | fixed |
+| [S9](bug-s9-summing-a-keys-tables.md) | each change by a limited key summed all its tables, while every other key's calls waited | fixed |
 
 **Bystanders, budgets and overload**
 
@@ -166,10 +169,11 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [F9](bug-f9-bystanders-that-wait.md) | now and then a bystander waits for seconds, or is refused | **partly open** |
 | [F10](bug-f10-hot-keys-wait.md) | hot keys hold their clients' connections for seconds before they are refused | **partly open** |
 | [F11](bug-f11-a-delay-that-fills-nothing.md) | a delay that fills nothing gets half to three quarters of all requests refused | **partly open** |
-| [F12](bug-f12-slow-recovery.md) | after an overload, service could take over 15 s to return for good | fixed in the simulation |
+| [F12](bug-f12-slow-recovery.md) | after an overload, service could take over 15 s to return for good | **partly open** |
 | [F13](bug-f13-slowed-neighbours.md) | a surge slows bystanders up to twice, and another table's batches 13 times | **open** |
 | [F14](bug-f14-full-size.md) | the store collapsed at production's size, and the cure has been run only on 72 nodes | **open** |
 | [F15](bug-f15-onset-of-a-plateau.md) | the onset of an overload of the network can cause elections, and leave writes in doubt | **partly open** |
+| [F20](bug-f20-messages-of-a-slow-key.md) | borrowing for one slow key costs more messages than its tests allow | **open** |
 
 **Tools**
 

@@ -24,6 +24,9 @@ Those are two seeds each in the simulation. It was not measured on real processe
 
 **Cost** (reasoned). Behind a link that has really been squeezed, answers take up to 60% longer for 1.5 to 3 s, at first every few seconds and in the end every 24 s or so.
 
+Trials brought no collapse back on simulated links that were squeezed for 40 s, with three seeds each. With 16 routers, more was served than before the fixes of F11 and F15, and fewer writes ended unknown.
+With 3 routers and links that could just carry the load, 1 to 3% were refused throughout, where before under 1% were, and only at first. Which of the two fixes costs that was not traced.
+
 **Tests.** `TestAJitteryDelayThatFillsNothingRefusesLittle` and `TestATrialLastsOnlyWhileMoreIsCarriedInTheSameTime`.
 
 **Still open.** Requests are refused for the first 6 s or so. And only the rate of the last calm is won back: a router that began during the delay makes no trial.
