@@ -128,8 +128,7 @@ func TestNoBystanderSuffersAsACrowdOfHotKeysBeginsToFillTheLinks(t *testing.T) {
 		return
 	}
 	t.Parallel()
-<<<<<<< HEAD
-	if refused, slow := playCrowdsOnset(0, 600); refused+slow > 0 {
+	if refused, slow := playCrowdsOnset(t, 0, 600); refused+slow > 0 {
 		t.Errorf("%d bystanders were refused, and %d waited for over a second", refused, slow)
 	}
 }
@@ -140,7 +139,7 @@ func TestFewPlayersAreRefusedAsACrowdOfHotKeysBeginsToFillTheLinks(t *testing.T)
 	const seeds = 24
 	var runsWithRefusals int
 	for seed := range uint64(seeds) {
-		if refused, _ := playCrowdsOnset(seed, 300); refused > 0 {
+		if refused, _ := playCrowdsOnset(t, seed, 300); refused > 0 {
 			runsWithRefusals++
 		}
 	}
@@ -150,12 +149,9 @@ func TestFewPlayersAreRefusedAsACrowdOfHotKeysBeginsToFillTheLinks(t *testing.T)
 }
 
 // playCrowdsOnset counts the bystanders that are refused, and those that wait for over a second.
-func playCrowdsOnset(seed uint64, keys int) (refused, slow int) {
-	r := Play(Scenario{
-		Seed:       seed,
-=======
+func playCrowdsOnset(t *testing.T, seed uint64, keys int) (refused, slow int) {
 	r := Play(t, Scenario{
->>>>>>> main
+		Seed:       seed,
 		Cluster:    Cluster{Nodes: 3, Routers: 3, Ceiling: 500, NodeLink: Link{Packets: 1e6, Bytes: 90_000}},
 		ReadBudget: 2000, WriteBudget: 2000, Partitions: 16, Reshape: true,
 		Traffic: Traffic{
