@@ -75,6 +75,20 @@ func (a *advances) mint(now, from, to time.Duration, pace float64) (withheld [he
 	return withheld
 }
 
+// rebase follows a change of settings. What was advanced is a smaller part of a raised budget.
+// A lowered one needs nothing, since the larger budget is the bound of any window that holds the change.
+func (a *advances) rebase(old, next *wire.Settings) {
+	for kind, was := range budgetsOf(old) {
+		if is := budgetsOf(next)[kind]; is > was && was > 0 {
+			a.ledgers[kind].Scale(float64(was) / float64(is))
+		}
+	}
+}
+
+func budgetsOf(s *wire.Settings) [heat.Kinds]uint64 {
+	return [...]uint64{heat.Read: s.GetReadBudget(), heat.Write: s.GetWriteBudget()}
+}
+
 // creditExpired divides the tokens that have just expired among the partitions that mint, which have this share in all.
 func (l *live) creditExpired(now time.Duration, kind heat.Kind, led []*partition, minting float64) {
 	tokens, minted := l.accounts[kind].Expired(now), l.minted-budget.Life // at the earliest, since they were there at the last minting
@@ -208,8 +222,7 @@ func (g *Gate) Settle(now time.Duration, table, partition uint64) *wire.Pledge {
 
 // outsized refuses a price that the table's budget, or the ceiling, could never hold. Otherwise it returns the zero Decision.
 func outsized(s *wire.Settings, kind heat.Kind, units uint32) Decision {
-	budgets := [heat.Kinds]uint64{s.ReadBudget, s.WriteBudget}
-	if least := budget.LeastBudget(units); uint64(least) > budgets[kind] {
+	if least := budget.LeastBudget(units); uint64(least) > budgetsOf(s)[kind] {
 		return Decision{Verdict: Refused, Cause: wire.Refusal_TABLE_BUDGET, RetryAfter: outsizedRetry, Least: least}
 	}
 	if least := budget.LeastCeiling(units); uint64(least) > s.Ceiling {

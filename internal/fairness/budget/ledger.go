@@ -106,6 +106,13 @@ func (l *Ledger) Advance(now time.Duration, seconds float64) {
 	l.clear = now + span + page
 }
 
+// Scale is for a budget that has been raised: a second of the old slice is this part of a second of the new one.
+func (l *Ledger) Scale(part float64) {
+	for p := range l.net {
+		l.net[p] *= part
+	}
+}
+
 // Inherit returns the ledger of a leader that knows only that its predecessor had to withhold no more than this share.
 func Inherit(now time.Duration, share float64) (l Ledger) {
 	if share > 0 {
