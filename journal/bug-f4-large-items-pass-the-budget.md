@@ -27,12 +27,22 @@ Reads of a 400 KB item on a budget of 10 reached 200%, and 400% in a rolling res
 - At first any two nodes could draw at once, and both fell short: hot keys got 33% of the room, where they now get about 66%.
 - At first every successor made up for the whole of a ceiling's pledge. With hot items of 300 KB, 107 of 19,256 bystanders waited, up to 0.4 s after each handover. A leader now settles before it hands over.
 
+**What attacking it found.** Two cases in which the fix got bystanders refused whom the code before it had served. Both were seen on real processes, and both are mended.
+
+- What was withheld was a share of the budget, so it grew when the budget was raised. After one item of 399 KB on a budget of 50, raised to 120, a load of 70 had 222 of 516 requests refused over 10 s.
+  A raise now scales the ledger (`TestARaisedBudgetWithholdsOnlyWhatALargeItemCost`).
+- Large items that queued were advanced until 60% of the budget was withheld. After a table of 100 had been loaded with items of 64 KB, a load of 70 had 38 of 229 requests refused over 5 s.
+  A queue now gets what one of its items would (`TestAQueueOfLargeItemsLeavesTheBudgetToThoseWhoComeAfter`). So a burst of them waits longer: on that table at half its budget, up to 2.9 s in one run, where it had been 0.5 s.
+
+These held: every kind of call on items of 4 to 399 KB and budgets of 5 to 1,000, on new tables, after a split and through a crash, with no small bystander refused and no scan stuck. Before the fix, scans on a budget of 5 were refused ten times in a row.
+
 **Cost.**
 
 - Small tables can't hold every item: one of 400 KB needs a write budget of 40, and a read budget of 10. A request of between 10 and 11 s of the budget would fit the promise in theory, and is refused too. `heatsink import` stops at such an item, and says why.
 - A new table, or one with new leaders, has no savings. An item of 400 KB on a budget of 100 then takes about 4 s, and so a retry.
 - Items of 4 s of the budget fill only about two thirds of what bystanders leave, in the simulation. Those of 0.4 s fill all of it.
 - A hot key whose items cost over a quarter of the ceiling is served up to a fifth less at that ceiling, and fifty keys with items of 390 KB 28% less: the bucket must overflow before each, and no second can hold two of those. Letting large items dig deeper into the bucket was tried, and gained nothing.
+  For those no rule could do much better: two items of 390 units must be 1.06 s apart at a ceiling of 500, which is 74% of it.
   With five such keys in one partition that may not split, real processes served about 280 units a second of a ceiling of 500.
 - After a crash, a partition that served an item of over a quarter of its ceiling in the last 2 s waits up to 0.55 s longer at a ceiling of 500. One that had advanced withholds that share for another 11 s.
 - Logs and states have a new entry, nodes three new messages, and a leader 2 KB more for each partition. What 0.2 logged as a debt is forgotten.

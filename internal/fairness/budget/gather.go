@@ -16,12 +16,13 @@ const (
 	// A claim is dear if it is for more than poolableSeconds of what is being minted: about what a pool can bring to one place.
 	poolableSeconds = 0.3
 
-	// Advances make a leader withhold at most this share of its slice, unless one item needs more. Hot keys stop
-	// sooner, and leave hotReserve seconds of the savings, so that there are always some for an ordinary key's large item.
+	// For an item, leaders may withhold its part of MostSeconds and shareMargin besides. A queue of items
+	// gets no more than one does, or those who come after it would find most of the budget withheld.
+	shareMargin = 1.0 / 8
+	// An ordinary key's item may add its part to what others have had withheld, up to usualShare. Hot keys, which can't wait,
+	// may always go to hotShare. They leave hotReserve seconds of the savings, so that there are some for an ordinary key's item.
 	usualShare, hotShare = 0.6, 0.35
 	hotReserve           = 0.75
-	// For an item that needs more, they may withhold its part of MostSeconds and shareMargin besides.
-	shareMargin = 1.0 / 8
 
 	// A survey that falls short is repeated when the rest could have been minted, within these bounds, and later for each host.
 	leastSurveyGap, mostSurveyGap = 10 * time.Millisecond, 150 * time.Millisecond
@@ -148,11 +149,10 @@ func (a *Account) survey(now time.Duration, kind wire.AdmissionMessage_Kind, sha
 			asked = append(asked, offer{host: host})
 		}
 	}
-	withhold := usualShare
+	withhold := g.claim.Units/(MostSeconds*a.minted(now)) + shareMargin
 	if g.claim.isHot() {
-		withhold = hotShare
+		withhold = max(withhold, hotShare)
 	}
-	withhold = max(withhold, g.claim.Units/(MostSeconds*a.minted(now))+shareMargin)
 	g.round, g.began, g.awaited, g.named, g.offers = kind, now, len(asked), share > 0, nil
 	g.next = now + askTimeout + a.surveyDelay()
 	for _, o := range asked {
@@ -221,7 +221,11 @@ func (a *Account) Offer(now time.Duration, to string, m *wire.AdmissionMessage, 
 	answer.Slice, answer.Ready = a.Slice, true
 	rooms, room := make([]float64, len(minters)), 0.0
 	for i, minter := range minters {
-		if rooms[i] = minter.Ledger.Room(now, min(m.Withhold, a.unusedShare())); claim.isHot() {
+		share := m.Withhold
+		if others := minter.Ledger.allowed(now); others > share && !claim.isHot() {
+			share = max(share, min(usualShare, others+share-shareMargin))
+		}
+		if rooms[i] = minter.Ledger.Room(now, min(share, a.unusedShare())); claim.isHot() {
 			rooms[i] = max(0, rooms[i]-min(hotReserve, 2*max(0, 1-m.Withhold))) // less for an item that needs nearly all
 		}
 		room += rooms[i] * minter.Slice
@@ -233,6 +237,10 @@ func (a *Account) Offer(now time.Duration, to string, m *wire.AdmissionMessage, 
 		return
 	}
 	taken, draw := min(1, (m.Want-spare)/max(room, epsilon)), m.Kind == wire.AdmissionMessage_DRAW
+	allowed := m.Withhold
+	if claim.isHot() { // whatever its size, an ordinary key's item goes beyond
+		allowed = max(allowed, usualShare)
+	}
 	var given bucket
 	given.expire(now)
 	for i, minter := range minters {
@@ -242,6 +250,7 @@ func (a *Account) Offer(now time.Duration, to string, m *wire.AdmissionMessage, 
 			answer.Ready = false
 		case draw:
 			minter.Ledger.Advance(now, seconds)
+			minter.Ledger.allow(now, allowed)
 			given.add(now+Life, seconds*minter.Slice)
 		}
 	}

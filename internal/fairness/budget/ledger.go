@@ -25,6 +25,10 @@ type Ledger struct {
 	net   [pages]float64
 	last  int64         // the latest page that is held
 	clear time.Duration // from then on, no span holds an advance
+
+	// deepest is the largest share that an advance of the last span was allowed to have withheld.
+	deepest      float64
+	deepestUntil time.Duration
 }
 
 func (l *Ledger) turn(now time.Duration) {
@@ -106,6 +110,20 @@ func (l *Ledger) Advance(now time.Duration, seconds float64) {
 	l.clear = now + span + page
 }
 
+// allow notes that an advance was allowed to have this share withheld.
+func (l *Ledger) allow(now time.Duration, share float64) {
+	if share >= l.allowed(now) {
+		l.deepest, l.deepestUntil = share, now+span
+	}
+}
+
+func (l *Ledger) allowed(now time.Duration) float64 {
+	if now < l.deepestUntil {
+		return l.deepest
+	}
+	return 0
+}
+
 // Scale is for a budget that has been raised: a second of the old slice is this part of a second of the new one.
 func (l *Ledger) Scale(part float64) {
 	for p := range l.net {
@@ -119,6 +137,7 @@ func Inherit(now time.Duration, share float64) (l Ledger) {
 		next := now - now%page + page
 		l.Save(now, next-span-page, next, share)
 		l.Advance(now, share*(next-page+span-now).Seconds())
+		l.allow(now, share)
 	}
 	return l
 }

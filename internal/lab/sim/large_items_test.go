@@ -261,3 +261,23 @@ func TestNoOrderOfLargeItemsAndFaultsPassesTheBudget(t *testing.T) {
 		})
 	}
 }
+
+// A table is loaded with large items, as fast as its budget allows. Players then come at once, and ask for 70% of it.
+func TestAQueueOfLargeItemsLeavesTheBudgetToThoseWhoComeAfter(t *testing.T) {
+	t.Parallel()
+	const from, to, end = 12 * time.Second, 24 * time.Second, 38 * time.Second
+	for _, c := range []struct {
+		budget     float64
+		partitions int
+		units      uint32
+	}{{100, 1, 64}, {100, 4, 64}, {25, 1, 16}, {100, 4, 100}} {
+		random := rand.New(rand.NewPCG(1, 1))
+		script := scriptedWrites(random, from, to, 2*c.budget/float64(c.units), 0, c.units, Hot)
+		script = append(script, scriptedWrites(random, to+3*time.Second, end, 0.7*c.budget, 0, 1, Cold)...)
+		r := playScripted(scriptedTable(c.budget, c.partitions, end), script)
+		asked, refused := scriptedTally(r, Hot, 0, end)
+		if b := r.Bystanders(); b.Refused > 0 || b.Longest > time.Second || float64(asked-refused)*float64(c.units) < 12*c.budget {
+			t.Errorf("%+v: %d large items were served, and bystanders: %+v", c, asked-refused, b)
+		}
+	}
+}
