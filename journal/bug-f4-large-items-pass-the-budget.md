@@ -32,7 +32,7 @@ Reads of a 400 KB item on a budget of 10 reached 200%, and 400% in a rolling res
 - What was withheld was a share of the budget, so it grew when the budget was raised. After one item of 399 KB on a budget of 50, raised to 120, a load of 70 had 222 of 516 requests refused over 10 s.
   A raise now scales the ledger (`TestARaisedBudgetWithholdsOnlyWhatALargeItemCost`).
 - Large items that queued were advanced until 60% of the budget was withheld. After a table of 100 had been loaded with items of 64 KB, a load of 70 had 38 of 229 requests refused over 5 s.
-  A queue now gets what one of its items would (`TestAQueueOfLargeItemsLeavesTheBudgetToThoseWhoComeAfter`). So a burst of them waits longer: on that table at half its budget, up to 2.9 s in one run, where it had been 0.5 s.
+  A queue now gets what one of its items needs, or two if that is more (`TestAQueueOfLargeItemsLeavesTheBudgetToThoseWhoComeAfter`). So a burst of them waits longer: on that table at half its budget, up to 2.9 s in one run, where it had been 0.5 s.
 
 These held: every kind of call on items of 4 to 399 KB and budgets of 5 to 1,000, on new tables, after a split and through a crash, with no small bystander refused and no scan stuck. Before the fix, scans on a budget of 5 were refused ten times in a row.
 

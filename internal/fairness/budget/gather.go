@@ -16,8 +16,8 @@ const (
 	// A claim is dear if it is for more than poolableSeconds of what is being minted: about what a pool can bring to one place.
 	poolableSeconds = 0.3
 
-	// For an item, leaders may withhold its part of MostSeconds and shareMargin besides. A queue of items
-	// gets no more than one does, or those who come after it would find most of the budget withheld.
+	// For an item, leaders may withhold its part of MostSeconds and shareMargin besides. A queue of items gets
+	// no more than that, or twice the part, since those who come after it would find most of the budget withheld.
 	shareMargin = 1.0 / 8
 	// An ordinary key's item may add its part to what others have had withheld, up to usualShare. Hot keys, which can't wait,
 	// may always go to hotShare. They leave hotReserve seconds of the savings, so that there are some for an ordinary key's item.
@@ -149,10 +149,12 @@ func (a *Account) survey(now time.Duration, kind wire.AdmissionMessage_Kind, sha
 			asked = append(asked, offer{host: host})
 		}
 	}
-	withhold := g.claim.Units/(MostSeconds*a.minted(now)) + shareMargin
+	part := g.claim.Units / (MostSeconds * a.minted(now))
+	withhold := min(2*part, usualShare)
 	if g.claim.isHot() {
-		withhold = max(withhold, hotShare)
+		withhold = hotShare
 	}
+	withhold = max(withhold, part+shareMargin)
 	g.round, g.began, g.awaited, g.named, g.offers = kind, now, len(asked), share > 0, nil
 	g.next = now + askTimeout + a.surveyDelay()
 	for _, o := range asked {
