@@ -24,6 +24,14 @@ Keeping a large key hot once its visits had proved it so missed the keys that th
 **Cost.** When both followers stall for 60 ms, a flooding key's writes that are in the log end as unknown, where they were only late. While the node's network is late, none of this applies, and a call that was admitted waits.
 A player who writes about four items of 300 KB in a few seconds is hot, and is refused if a limit is near.
 
+We measured that with eight closed-loop clients on one counter, far below any limit, beside a cluster of `6ce8ce6` on the same four cores. With no other load, or eight busy loops, every request was done in both.
+With 32 busy loops, 70 of about 24,400 writes were unknown, and 118 of 40,000 requests refused as `hot-key`. Before, 26 of 21,000 were unknown and none was so refused. The counter was exact.
+So a machine that stalls its processes for 60 ms now fails more of a flooding key's requests. We kept the fix, since routers already do the same for a leader that stalls for 30.
+
+**A hole in the first fix.** A second copy of a logged write waits in its item's queue, and later writes wait behind it. Only a new write turned those away, and new ones were now refused before they got there.
+So they waited for the followers after all. The leader now empties that queue of them too (`TestAFloodingKeysWritesDoNotWaitBehindARepeatForSilentFollowers`).
+Results still go to the right calls, and a write that was left in doubt applies once, also if it is sent again (`TestAWriteThatWasLeftInDoubtForSilentFollowersAppliesOnce`).
+
 **What is left.** On real processes, with 300 keys at 5 a second on a small table, 36 of 10,677 refusals came after 0.5 to 1.1 s, though their keys had been asked for during over 3 s. Before these fixes it was 27 of 12,429.
 The four keys that we looked at had come only about twice a second until then, by chance, and were still suspects. To refuse those at once would also refuse a player who comes as often.
 `TestTheSlowKeysOfACrowdAreNotKeptWaitingForARefusal` shows it, and is marked as expected to fail.

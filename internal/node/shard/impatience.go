@@ -104,4 +104,8 @@ func (i *impatience) dismiss() {
 			l.s.refuse(r.call, wire.Refusal_HOT_KEY, heat.RetryAfter)
 		}
 	}
+	// Some wait for a logged write of the same ID, or behind one that does. No later write will come to turn them away.
+	for _, q := range l.writes.sorted() {
+		q.turnAway(func(c *call) bool { return c.ticket.Impatient })
+	}
 }

@@ -57,25 +57,24 @@ func (w *writeQueues) add(c *call) {
 	c.watch.enter(w.l.s.now, phaseExecute)
 	q.waiting = append(q.waiting, c)
 	q.advance()
-	if c.patience != 0 {
-		q.turnAwayExpired()
+	if c.patience != 0 { // a hot key's writes are spared the rest of a slow job, and of those that are ahead of them
+		q.turnAway(func(c *call) bool { return c.expired(w.l.s.now) })
 	}
 }
 
-// turnAwayExpired spares a hot key's writes the rest of a slow job, and of those that are ahead of them.
-func (q *itemQueue) turnAwayExpired() {
-	s := q.w.l.s
-	var expired []*call
+// turnAway refuses the waiting calls that are to leave.
+func (q *itemQueue) turnAway(leaves func(*call) bool) {
+	var leaving []*call
 	q.waiting = slices.DeleteFunc(q.waiting, func(c *call) bool {
-		over := c.expired(s.now)
-		if over {
-			expired = append(expired, c)
+		if !leaves(c) {
+			return false
 		}
-		return over
+		leaving = append(leaving, c)
+		return true
 	})
-	if len(expired) > 0 {
+	if len(leaving) > 0 {
 		q.advance()
-		s.turnAway(expired...)
+		q.w.l.s.turnAway(leaving...)
 	}
 }
 

@@ -1,0 +1,76 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+)
+
+// floodUntilSilence has hash 1 flood its leader, a, and then makes both followers fall silent. It returns the count so far.
+func (st *stage) floodUntilSilence() (count int64) {
+	for range 400 {
+		st.do(st.increment(1))
+		st.run(5 * time.Millisecond)
+		count++
+	}
+	st.drop = func(from, _ string, _ *wire.PeerMessage) bool { return from == "a" }
+	return count
+}
+
+// The writes that are answered early stay in the log, between those of a key that waits.
+func TestAWriteThatWasLeftInDoubtForSilentFollowersAppliesOnce(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	count := st.floodUntilSilence()
+	var hot []*wire.Request
+	var hotTickets, ordinary []*ticket
+	for i := range uint64(20) {
+		hot = append(hot, st.increment(1))
+		hotTickets = append(hotTickets, st.send("a", hot[i]))
+		ordinary = append(ordinary, st.send("a", st.increment(100+i)))
+		st.run(5 * time.Millisecond)
+	}
+	var inDoubt []*wire.Request
+	for i, k := range hotTickets {
+		if k.reply == nil || k.reply.Refusal != wire.Refusal_HOT_KEY {
+			t.Fatalf("the hot key's write %d got %v", i, k.reply)
+		} else if k.reply.Status == wire.Reply_UNKNOWN {
+			inDoubt = append(inDoubt, hot[i])
+		}
+	}
+	if len(inDoubt) == 0 || len(inDoubt) == len(hot) {
+		t.Fatalf("%d of %d were left in doubt: want the first ones, and the rest refused", len(inDoubt), len(hot))
+	}
+	st.drop = nil
+	st.run(time.Second)
+	for i, k := range ordinary {
+		if k.reply.GetStatus() != wire.Reply_DONE {
+			t.Fatalf("the ordinary write %d got %v", i, k.reply)
+		}
+		st.wantCount(100+uint64(i), 1)
+	}
+	st.wantCount(1, count+int64(len(inDoubt)))
+	for _, req := range hot {
+		st.do(req)
+	}
+	st.wantCount(1, count+int64(len(hot)))
+}
+
+// A second copy of a write waits for the first to be applied, and its item's later writes wait behind it.
+func TestAFloodingKeysWritesDoNotWaitBehindARepeatForSilentFollowers(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.floodUntilSilence()
+	first := st.increment(1)
+	tickets := []*ticket{st.send("a", first)}
+	st.run(40 * time.Millisecond)
+	tickets = append(tickets, st.send("a", first))
+	for range 20 {
+		tickets = append(tickets, st.send("a", st.increment(1)))
+		st.run(5 * time.Millisecond)
+	}
+	for i, k := range tickets {
+		if k.reply == nil {
+			t.Errorf("write %d still waits", i)
+		}
+	}
+}
