@@ -131,7 +131,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [H15](bug-h15-moved-table.md) | with control down, a router couldn't find a table that had moved | fixed |
 | [H16](bug-h16-three-of-five.md) | three of five control processes never served | fixed |
 | [H17](bug-h17-no-room-to-recover.md) | a store that was set aside took the room for its refill, and the ballast was too small to delete a table | fixed |
-| [H18](bug-h18-useless-leaders.md) | a leader that couldn't do its job was kept, or was given the job again | fixed |
+| [H18](bug-h18-useless-leaders.md) | a leader that couldn't do its job was kept, or was given the job again | **partly open** |
 | [H19](bug-h19-wait-for-a-key.md) | a large request to a starting router was answered after 5.5 s | fixed |
 | [H20](bug-h20-failure-passes-for-success.md) | a failing backup went unseen, the systemd units couldn't write a backup folder, and `trust-disks` exited 0 though it may have missed nodes | fixed |
 | [H21](bug-h21-work-in-a-long-outage.md) | routers and nodes don't come to rest during a long outage | fixed |
@@ -162,7 +162,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [F5](bug-f5-debts.md) | a hot key's debt takes bystanders' tokens, and a debt that was repaid returns with the next leader | fixed |
 | [F6](bug-f6-players-who-join.md) | players who join during a surge, or on a late network, were taken for hot | **partly open** |
 | [F7](bug-f7-waits-shut-the-window.md) | one table's wait for tokens shut a node to other tables, if the network was at all late | fixed |
-| [F8](bug-f8-scans-split.md) | scans split a partition again and again, and so put their table over its budget | fixed |
+| [F8](bug-f8-scans-split.md) | scans split a partition again and again, and so put their table over its budget | **partly open** |
 | [F9](bug-f9-bystanders-that-wait.md) | now and then a bystander waits for seconds, or is refused | **partly open** |
 | [F10](bug-f10-hot-keys-wait.md) | hot keys hold their clients' connections for seconds before they are refused | **partly open** |
 | [F11](bug-f11-a-delay-that-fills-nothing.md) | a delay that fills nothing gets half to three quarters of all requests refused | **partly open** |

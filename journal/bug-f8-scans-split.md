@@ -10,7 +10,11 @@
 which shows that several run side by side. Their demand is put where they began, and a boundary may come at such a place, but never just after it. Scans that all start at one hash, or one that moves along the range, cause no split.
 All scans count as load, so partitions that are busy with them don't merge.
 
-**Cost** (reasoned). One `Scan` that isn't parallel is held to one ceiling at a time. Whole scans that follow each other closely count as parallel, and may cause splits that they then move past. The table's credit bounds those, and they merge again.
+**Cost** (reasoned). One `Scan` that isn't parallel is held to one ceiling at a time.
+
+**What is open.** Whole scans that follow each other closely count as parallel, and cause splits that they then move past. Two or four such, at 1.2 ceilings in all, cut one partition into 14 in a minute, and into 24 in three rounds. Four that were far apart made 3.
+The table's credit bounds those splits, and they merge again. `TestScansThatFollowEachOtherCloselyDoNotSplitAgainAndAgain` is marked as expected to fail.
+Comparing how far the pages go back with how far they advance would take a parallel `Scan` of more than 32 segments for one that moves (reasoned). Scans that nearly all begin at hash 0, and short ones that are repeated, made at most 3 pieces.
 
 **Tests.** `TestScansThatAllStartAtOneHashDoNotSplitWithoutEnd` shows the bug, and `TestAPartitionThatIsHotWithTheSegmentsOfAScanSplits` that of the first fix.
 `TestScansSplitAPartitionOnlyAsFarAsThatDividesThem` and `TestAPartitionThatIsHotWithQueriesSplits` guard both sides.

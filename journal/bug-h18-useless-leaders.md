@@ -41,6 +41,7 @@ The three were gaps in writes at a fault that came within a second of a cut's en
 With an earlier form of the fixes, 2 failed. Both were bystanders that waited 3.1 and 3.2 s, against a limit of 3: one under three faults at once, and one behind a shard whose turns were up to 3 s apart. Such seeds can still fail.
 
 **What is left.** A starved leader must get a turn to hand over, since its followers have promised not to desert a node that answers pings. If it gets none for 2.5 s in the middle of a turn, the node falls silent as for a stalled disk.
+With turns that are up to 15 s apart, 660 of 5,878 requests failed in half a minute. `TestALeaderThatSeldomGetsATurnIsReplacedBeforeRequestsFail` shows that, and is marked as expected to fail.
 
 One router with a bad network was also simulated: with late links to three, four or five nodes of six, cut off from four or five, and with links that lose packets, are thin, or are late by turns. Leaders didn't circle.
 

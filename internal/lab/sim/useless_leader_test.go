@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"heatsink/internal/lab/knownbug"
 )
 
 // One node of six can't be reached by routers for a minute, while nodes and control reach it as usual.
@@ -170,5 +172,17 @@ func TestALeaderThatIsALittleLateToAllAndVeryLateToARouterIsReplaced(t *testing.
 		if o.At > 20*time.Second && (!o.Admitted || o.Decided-o.At > 700*ms) {
 			t.Fatalf("a request at %v failed, or took %v", o.At.Round(ms), (o.Decided - o.At).Round(ms))
 		}
+	}
+}
+
+// The node answers pings, so its followers don't desert it, and its shard's turns are seconds apart.
+func TestALeaderThatSeldomGetsATurnIsReplacedBeforeRequestsFail(t *testing.T) {
+	if knownbug.Fails(t, "H18") {
+		return
+	}
+	t.Parallel()
+	p := playLastingFault(func(_ *performance, m *machine) { m.stall = 15 * time.Second })
+	if b := p.Bystanders(); b.Refused > 0 {
+		t.Errorf("%d of %d requests failed", b.Refused, b.Requests)
 	}
 }

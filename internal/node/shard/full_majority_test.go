@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -131,5 +132,33 @@ func TestADeadReplicaIsReplacedThoughAnotherIsFullAndBehind(t *testing.T) {
 	st.run(10 * time.Second)
 	if desc := st.holder("a", 1).applied(); len(desc.Members) != 3 || !desc.MemberOn(st.actors["d"].self.Store).Votes() {
 		t.Fatalf("the members are %v", desc.Members)
+	}
+}
+
+// a and b are up and have room, and b is a quarter of a second from having caught up. Only c's disk is full.
+func TestAWriteWaitsForAFollowerWithRoomThatIsAboutToCatchUp(t *testing.T) {
+	if knownbug.Fails(t, "F9") {
+		return
+	}
+	st := newStage(t, "a", "b", "c")
+	st.leaveBehindWithAFullDisk("b")
+	st.actors["a"].slow = true
+	st.tell(Conditions{}, "b")
+	st.tell(Conditions{Disk: wire.Fullness_FULL}, "c")
+	st.run(2 * time.Second)
+	tickets := []*ticket{st.send("a", st.increment(1))} // it tells the leader of c's disk
+	st.run(50 * time.Millisecond)
+	tickets = append(tickets, st.send("a", st.increment(2)))
+	st.run(250 * time.Millisecond)
+	st.actors["a"].slow = false
+	st.actors["a"].finishSnapshots()
+	st.run(time.Second)
+	for i, k := range tickets {
+		if k.reply.GetStatus() != wire.Reply_DONE {
+			t.Errorf("write %d got %v", i, k.reply)
+		}
+	}
+	if r := st.ask("a", st.increment(3)); r.GetStatus() != wire.Reply_DONE {
+		t.Errorf("once b had caught up, a write got %v", r)
 	}
 }

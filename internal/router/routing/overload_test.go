@@ -499,7 +499,7 @@ func TestAllThatWasHeldThroughALongOutageSaysSo(t *testing.T) {
 		b.send(table, 0, all)
 		b.run(outage, func() {})
 		b.send(table, 0, all)
-		b.run(findsLeader, func() {})
+		b.run(250*ms, func() {}) // any later, and a router can't tell it from one that came after the outage
 		b.leaderless = false
 		b.run(100*ms, func() {})
 		if all.served != 2 || b.stale != long {

@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"heatsink/internal/lab/knownbug"
+)
+
+// bystandersOfOnePartition plays the traffic and the faults with several seeds, so that no result rests on one order of events.
+// It sums up those who came from the given time on.
+func bystandersOfOnePartition(from time.Duration, traffic Traffic, faults ...Fault) (sum Bystanders) {
+	for seed := range uint64(4) {
+		r := Play(Scenario{
+			Seed: 1 + seed, Cluster: Cluster{Nodes: 3, Routers: 3, Ceiling: 60}, ReadBudget: 1000, WriteBudget: 1000, Partitions: 1,
+			Traffic: traffic, Faults: faults,
+		})
+		for _, o := range r.Outcomes {
+			switch {
+			case o.Class == Hot || o.At < from:
+			case o.Admitted:
+				sum.Longest = max(sum.Longest, o.Waited)
+			default:
+				sum.Refused++
+			}
+		}
+	}
+	return sum
+}
+
+// Bystanders ask for half of the ceiling, and hot keys for twice all of it. The old leader kept enough for the bystanders.
+func TestBystandersDoNotWaitAgainOnceTheyHaveANewLeader(t *testing.T) {
+	if knownbug.Fails(t, "F9") {
+		return
+	}
+	t.Parallel()
+	traffic := Traffic{
+		Duration: 14 * time.Second, Writes: 1, Cold: 15, ColdUnits: []uint32{1, 1, 4},
+		SurgeAt: time.Second, Hot: 120, HotKeys: 30, Retries: 2,
+	}
+	const at = 10 * time.Second
+	calm := bystandersOfOnePartition(at, traffic)
+	if b := bystandersOfOnePartition(at, traffic, Fault{At: at, For: at, Kind: Cut}); b.Longest > calm.Longest+100*ms {
+		t.Errorf("one waited %v for the new leader's ceiling, and none over %v if the old one stayed", b.Longest, calm.Longest)
+	}
+}
+
+// The next leader starts with an empty ceiling, and the backlog has no time to spare.
+func TestMovingALeaderThatHoldsABacklogRefusesNoMoreOfIt(t *testing.T) {
+	if knownbug.Fails(t, "F9") {
+		return
+	}
+	t.Parallel()
+	const at, length = 3 * time.Second, 3500 * ms
+	traffic := Traffic{Duration: 12 * time.Second, Writes: 1, Cold: 42}
+	faults := []Fault{{At: at, For: length, Kind: Pause, Node: 1}, {At: at, For: length, Kind: Pause, Node: 2}}
+	stayed := bystandersOfOnePartition(at, traffic, faults...)
+	for node := range 3 { // whichever leads by then
+		faults = append(faults, Fault{At: at + length + 600*ms, Kind: Handover, Node: node})
+	}
+	const chance = 12
+	if moved := bystandersOfOnePartition(at, traffic, faults...); moved.Refused > stayed.Refused+chance {
+		t.Errorf("%d were refused, and %d if the leader stayed", moved.Refused, stayed.Refused)
+	}
+}
