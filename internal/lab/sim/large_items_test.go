@@ -274,7 +274,7 @@ func TestAQueueOfLargeItemsLeavesTheBudgetToThoseWhoComeAfter(t *testing.T) {
 		random := rand.New(rand.NewPCG(1, 1))
 		script := scriptedWrites(random, from, to, 2*c.budget/float64(c.units), 0, c.units, Hot)
 		script = append(script, scriptedWrites(random, to+3*time.Second, end, 0.7*c.budget, 0, 1, Cold)...)
-		r := playScripted(scriptedTable(c.budget, c.partitions, end), script)
+		r := playScripted(t, scriptedTable(c.budget, c.partitions, end), script)
 		asked, refused := scriptedTally(r, Hot, 0, end)
 		if b := r.Bystanders(); b.Refused > 0 || b.Longest > time.Second || float64(asked-refused)*float64(c.units) < 12*c.budget {
 			t.Errorf("%+v: %d large items were served, and bystanders: %+v", c, asked-refused, b)
