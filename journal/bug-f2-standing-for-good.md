@@ -36,10 +36,17 @@ In the simulation, loads at 60% and 90% of a budget or a ceiling, in ticks of 0.
 **What lost.** Applied to a budget of 3, the rule left a fifth of it unspent, since so few tokens can be saved. Limits under 8 keep their queues.
 
 **Cost.** New fields in the pool's messages. A budget of 10 is used to 102% at its peak, where it was 104%. For some seconds after an overload, a request that finds no room is refused where it would have waited.
-Keys that always come in bursts, and retry at once, could keep a limit standing by their retries (reasoned).
+
+**That fix caused two bugs, both mended.** They were found by running the same loads on the code before it.
+
+- *One batch passed for a lasting overload.* It keeps the mean over the limit for seconds, while a short queue serves everybody. A table at 90% of a budget of 100 was sent 100 writes, and 3 s later refused 13 that it used to serve.
+  Beside 32 clients that each sent a write on the answer to the last, a budget of 20 refused 51 of 115 bystanders, where it had refused 3.
+  Now what is asked after the excess's first second must outrun the limit too, by half a second of its rate. Both are as they were. A load only a little over its limit therefore queues for longer: about 6 s at 110% (reasoned).
+- *Retries kept the excess up for good.* Players who came in bursts and retried at once, at 80% of a budget of 20, were still refused 18 s after an overload: whoever needed a loan was refused, and the retries were the excess.
+  Now an excess makes a queue stand only while the level is at 0.6 or less, which is the first fix's rule. They are served whole after 4 s.
 
 **What is left.** Between ticks 3 s apart at twice the limit, or 2 s apart at 1.3 times, the mean falls within it, and they are queued. So is the excess of a budget of about 20 whose keys come back each second, since they are suspects.
 `TestAnOverloadThatComesEveryThreeSecondsIsRefusedAtOnce` is marked as expected to fail. At 90% of a ceiling in ticks of 3 s, the rule for a growing queue now and then refuses a burst, as it did before.
 
 **Tests.** `TestAnOverloadThatComesInTicksIsRefusedAtOnce`, `TestAnOverloadThatComesInSlowTicksIsRefusedAtOnce`, `TestASmallTableThatStaysOverItsBudgetIsRefusedAtOnce`,
-`TestALimitThatHasStoodServesItsUsualLoadAgain` and `TestALimitThatHasStoodServesItsUsualLoadAgainBesideHotKeys`.
+`TestOneBatchIsNoLastingOverload`, `TestALimitThatHasStoodServesClientsThatRetryAgain`, `TestALimitThatHasStoodServesItsUsualLoadAgain` and `TestALimitThatHasStoodServesItsUsualLoadAgainBesideHotKeys`.

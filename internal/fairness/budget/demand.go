@@ -12,6 +12,9 @@ const (
 	demandMemory = 3 * time.Second
 	// Demand counts as at most so many times its limit, so that the worst overload is forgotten within 10 s at nine tenths of the limit.
 	maxDemand = 2.5
+	// One burst can keep the mean over its limit for seconds, while a queue serves it and all that follows. So an excess is lasting only
+	// if what was asked after its onset has outrun the limit too, by more than chance would: by so much of its rate.
+	onset, outrun = time.Second, 500 * time.Millisecond
 	// A limit below leastLimit saves up so few tokens that it can be spent in full only on requests that wait. Its excess never counts as lasting.
 	leastLimit = 8
 )
@@ -24,6 +27,7 @@ type demand struct {
 	rate   float64
 	at     time.Duration
 	within time.Duration // when it was last within the limit
+	since  float64       // units asked from onset after that
 }
 
 func (d *demand) fade(now time.Duration) {
@@ -36,7 +40,9 @@ func (d *demand) fade(now time.Duration) {
 func (d *demand) add(now time.Duration, units, limit float64) {
 	d.fade(now)
 	if d.rate <= limit {
-		d.within = now
+		d.within, d.since = now, 0
+	} else if now-d.within > onset {
+		d.since += units
 	}
 	d.rate = min(d.rate+units/demandMemory.Seconds(), maxDemand*limit)
 }
@@ -53,9 +59,10 @@ func (d *demand) excess(limit float64) Excess {
 	if d.rate <= limit {
 		return Excess{}
 	}
+	over := d.at - d.within
 	return Excess{
 		until:   d.at + time.Duration(math.Log(d.rate/limit)*float64(demandMemory)),
-		lasting: d.at-d.within >= demandMemory && limit >= leastLimit,
+		lasting: over >= demandMemory && d.since > limit*(over-onset+outrun).Seconds() && limit >= leastLimit,
 	}
 }
 

@@ -67,6 +67,38 @@ func TestALimitThatHasStoodServesItsUsualLoadAgainBesideHotKeys(t *testing.T) {
 	}
 }
 
+// The same, for players who come in bursts and retry at once. For as long as they are refused, their retries are more than the budget.
+func TestALimitThatHasStoodServesClientsThatRetryAgain(t *testing.T) {
+	t.Parallel()
+	const budget, from, to, end = 20, 6 * time.Second, 12 * time.Second, 30 * time.Second
+	random := rand.New(rand.NewPCG(1, 1))
+	script := scriptedWrites(random, from, to, 3*budget, 0, 1, Steady)
+	for range 8 {
+		hash, at := random.Uint64(), time.Duration(random.Int64N(int64(2*time.Second)))
+		for i := range 4 {
+			script = append(script, scriptedWrites(random, at+time.Duration(i)*ms, end, 0.5, hash, 1, Hot)...)
+		}
+	}
+	s := scriptedTable(budget, 4, end)
+	s.Traffic.Retries = 5
+	if asked, refused := scriptedTally(playScripted(s, script), Hot, to+10*time.Second, end); refused > 0 {
+		t.Errorf("%d of %d were refused from 10 s after the overload", refused, asked)
+	}
+}
+
+// A table that is near its budget is sent one batch. That keeps the mean of its demand over the budget for seconds, but a short queue serves everybody.
+func TestOneBatchIsNoLastingOverload(t *testing.T) {
+	t.Parallel()
+	const at, end = 12 * time.Second, 22 * time.Second
+	for _, c := range []struct{ budget, usual, batch float64 }{{20, 16, 40}, {100, 90, 100}} {
+		random := rand.New(rand.NewPCG(1, 1))
+		script := append(scriptedWrites(random, 0, end, c.usual, 0, 1, Cold), scriptedWrites(random, at, at+100*ms, 10*c.batch, 0, 1, Cold)...)
+		if asked, refused := scriptedTally(playScripted(scriptedTable(c.budget, 4, end), script), Cold, 0, end); refused > 0 {
+			t.Errorf("on a budget of %v, %d of %d were refused", c.budget, refused, asked)
+		}
+	}
+}
+
 // Promise 9. A table is sent twice its budget in ticks, and no key comes twice. It saves up between ticks, but stays over its budget.
 func TestAnOverloadThatComesInTicksIsRefusedAtOnce(t *testing.T) {
 	t.Parallel()
