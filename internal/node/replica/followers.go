@@ -188,6 +188,16 @@ func (fs *followers) timer(f *follower) *AnswerTimer {
 	return fs.host.AnswerTimer(fs.member(f).GetAddress())
 }
 
+// heard returns the latest time since which a majority's nodes have all answered.
+func (fs *followers) heard(now time.Duration) time.Duration {
+	return Majority(fs.state.Desc, func(m *wire.Member) time.Duration {
+		if f := fs.find(m.Replica); f != nil {
+			return fs.timer(f).heard
+		}
+		return now
+	})
+}
+
 // quickest returns the follower that would answer first, of those that make a majority with the leader alone. It may be nil.
 func (fs *followers) quickest(now time.Duration, except *follower) (best *follower) {
 	for _, f := range fs.list {
