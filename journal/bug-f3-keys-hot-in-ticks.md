@@ -8,7 +8,7 @@
 
 - A key that has asked for under a quarter of what is usual among those who find no room is *modest*. It goes first, and its queue stands or not by itself.
 - While [a limit's demand](bug-f2-standing-for-good.md#overloads-that-no-queue-shows) is over it, or its ordinary queue stands, a key's watermark rises with what it asked for in earlier visits.
-  So keys in ticks leave tokens in store, which a large item needs. A modest request's watermark is then zero.
+  So keys in ticks leave tokens in store, which a large item needs. Evidence isn't then held against a modest request.
 
 Simulated on two seeds, for 16 s, beside 31 writes of 16 KiB, about 530 of steady keys, 560 of players who come alone and 240 in bursts of eight. Refused, before the second rule and the baselines' part in the first, and after:
 
@@ -27,13 +27,18 @@ Simulated on two seeds, for 16 s, beside 31 writes of 16 KiB, about 530 of stead
 - Modest requests that could wait only 250 ms in a standing queue were refused in the first second. With one queue for all of them, keys that had warmed slowly made it stand, and players were refused.
 - With a third in place of a quarter, keys at 0.75 a second were modest by chance, and waited in an overload that should have been refused at once.
 
+**The fix caused a bug, which is mended.** A modest request had a watermark of zero. But 166 keys with four writes a tick are modest beside ten with 96 units, and overload a ceiling by themselves.
+They drained it, and made the modest requests' queue stand: 437 of 2,116 bystanders were refused, where 46 had been before the fix. What a key asked for in earlier visits now counts whether or not it is modest,
+and 13 are refused, all in the first two seconds.
+
 **Cost.** The keys in ticks are served 7 to 25% less, of which about half is what bystanders now get. Requests no longer leave the queue strictly by age.
+If all their ticks fall at the same moment they get 17% less at a budget and 31% less at a ceiling, since the part of the bucket that they must leave overflows between ticks (reasoned). Refused bystanders fell from 42 to 0 and from 75 to 18 there.
 
 **What is left.** In its first tick such a key has sent just what a player's burst has, and both are refused. A player who sends a second burst within seconds has asked for as much as a key with three writes a tick.
 A surge that takes a table only a tenth over its budget isn't always noticed, and large items then wait in vain. `TestKeysThatAreHotInSmallTicksRefuseNoPlayer` is marked as expected to fail.
 Such keys are still not called hot, so their refusals say `table-budget` or `partition-ceiling`, and routers neither shed nor rank them.
 
-**Tests.** `TestKeysThatAreHotInTicksRefuseNoBystander`, `TestKeysThatAreHotInTicksRefuseNoSteadyKeyOrLargeItem` and `TestSeedsWithOtherShapesOfSurge`.
+**Tests.** `TestKeysThatAreHotInTicksRefuseNoBystander`, `TestKeysThatAreHotInTicksRefuseNoSteadyKeyOrLargeItem`, `TestSmallTicksBesideLargeOnesRefuseNoBystander` and `TestSeedsWithOtherShapesOfSurge`.
 
 Bystanders with large items are also refused in the first 5 s of a smooth surge of large writes, with or without this fix. Their size makes suspects of them, so they wait among the keys of the surge (reasoned), which is F9.
 `TestASurgeOfLargeWritesRefusesNoBystanderWithALargeItem` is marked for it.

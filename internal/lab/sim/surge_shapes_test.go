@@ -179,6 +179,28 @@ func TestKeysThatAreHotInTicksRefuseNoSteadyKeyOrLargeItem(t *testing.T) {
 	}
 }
 
+// Promise 6. Keys in small ticks are modest beside a few in large ones, but are more than the ceiling by themselves.
+func TestSmallTicksBesideLargeOnesRefuseNoBystander(t *testing.T) {
+	t.Parallel()
+	const surgeAt, from, end = 6 * time.Second, 10 * time.Second, 18 * time.Second
+	random := rand.New(rand.NewPCG(2, 1)) // not the traffic's own sequence, or ticks would fall on bystanders' keys
+	script := Traffic{Duration: end, Writes: 1, Cold: 75, BurstShare: 0.3, BurstSize: 6, SteadyKeys: 3}.Arrivals(1)
+	for _, c := range []struct{ keys, writes, units int }{{10, 16, 6}, {166, 4, 1}} {
+		for range c.keys {
+			hash, at := random.Uint64(), surgeAt+time.Duration(random.Int64N(int64(time.Second)))
+			for i := range c.writes {
+				script = append(script, scriptedWrites(random, at+time.Duration(i)*ms, end, 1, hash, uint32(c.units), Hot)...)
+			}
+		}
+	}
+	r := playScripted(scriptedTable(2000, 1, end), script)
+	for _, class := range []Class{Cold, Steady} {
+		if asked, refused := scriptedTally(r, class, from, end); refused > 0 {
+			t.Errorf("%d of %d bystanders of class %d were refused", refused, asked, class)
+		}
+	}
+}
+
 // Promise 6. In their first ticks, keys that get three writes in each have asked for no more than players do.
 func TestKeysThatAreHotInSmallTicksRefuseNoPlayer(t *testing.T) {
 	if knownbug.Fails(t, "F3") {
