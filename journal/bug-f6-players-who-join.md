@@ -29,6 +29,10 @@ Counts are now scaled by how long their leader has watched, and keys that have g
 Mild keys' room was first reckoned from their counts, which trail a young surge: five times as many hot keys' answers then took over 50 ms. It now goes by present rates.
 That dips when leaders change, and 3 of 1,000 requests of steady keys were refused on a table that was splitting. So the figure now falls by at most a tenth at a time.
 
+**That caused a bug, which is mended.** When 50 keys at 8 a second joined 20 at 30, all passed for mild for the 4 s in which the figure fell, and waited up to 3 s to be refused. 1,016 answers took over 250 ms, where 132 had.
+Now it lingers only while the keys below it ask for no more than all are served, and 204 do. Hot keys that give way to new ones every 2 s still have 1.6 times as many such answers as before.
+No mix of fast and slow hot keys that was tried got more bystanders refused for passing as mild.
+
 **Cost.** Hot keys lose what the players now get: 2 to 5% in these cases. The coolest keys of a surge pass for mild now and then, and may wait where they would have been refused. In the first 3 s of a simulated surge to twice the budget, 170 to 650 of their answers took over 50 ms, where 80 to 270 had.
 With 20 hot keys before full links, the node refuses later and less. Bystanders' median went from 70 to 118 ms in the simulation, and hot keys were served five times as much.
 
@@ -38,5 +42,8 @@ A key with no past that sends 6 a second has the same count, and nothing else th
 **What is left.** Five keys at 2 a second that begin together with 300 at 5, on a budget of 250, lost 0 to 12 requests in four runs on real processes, where they had lost 4 to 13. Most were refused 3 to 4 s in, for the budget.
 All those keys are then suspects with counts of about 6 and 11, and their queue stands (reasoned). `TestKeysThatBeginWithACrowdOfSlowHotKeysAreServed` is marked as expected to fail.
 
-**Tests.** `TestPlayersWhoJoinDuringASurgeAreNotRefused`, `TestKeysThatTurnSteadyInASurgeAreNotThrottled`, `TestKeysThatAskALittleLessThanTheSurgesAreServedWhole`, `TestPlayersWhoJoinFarFromASurgeAreServedWhole`,
+A key that begins with its table can also be refused by a new leader, for some tenths of a second. In one traced seed it sent 10 a second, was hot after 1 s for want of a baseline, and routers told its next leader so.
+That leader's ceiling went to a backlog, and the turns that are kept for busy keys went to others. It had no figure for mild keys yet, and no excess was present, so none of the rules above took part. That is not mended.
+
+**Tests.** `TestACrowdThatPassesForMildIsNotKeptWaitingForRefusals`, `TestPlayersWhoJoinDuringASurgeAreNotRefused`, `TestKeysThatTurnSteadyInASurgeAreNotThrottled`, `TestKeysThatAskALittleLessThanTheSurgesAreServedWhole`, `TestPlayersWhoJoinFarFromASurgeAreServedWhole`,
 `TestSteadyKeysThatBeginOnALateNetworkAreServed` and `TestSeedsWithOtherShapesOfSurge`.

@@ -43,14 +43,13 @@ func (k *Key) wants() float64 {
 	return k.asked / -math.Expm1(-float64(max(k.watched, recent))/float64(memory))
 }
 
-// mildnessAmong takes the busy keys that are suspects or hot.
+// mildnessAmong takes the busy keys that are suspects or hot, and leaves them in order of wants.
 func mildnessAmong(now time.Duration, keys []*Key) Mildness {
 	slices.SortStableFunc(keys, func(a, b *Key) int { return cmp.Compare(a.wants(), b.wants()) })
 	var m Mildness
 	var hot []*Key
-	var shares, room float64
+	var shares float64
 	for _, k := range keys {
-		room += (k.Served(Read) + k.Served(Write)) / 2
 		if !k.Hot(now) {
 			continue
 		}
@@ -65,15 +64,23 @@ func mildnessAmong(now time.Duration, keys []*Key) Mildness {
 		return Mildness{}
 	}
 	m.Asked = clearlyLess * hot[first+(len(hot)-first)/4].wants()
-	// Room goes by the last moments: as a surge begins, its keys' counts are far behind their rates.
+	m.Asked = min(m.Asked, fitting(keys, 0.5))
+	return m
+}
+
+// fitting returns the bar below which keys ask for no more than this part of what all of them are served. They are in order of wants.
+// It goes by the last moments: as a surge begins, its keys' counts are far behind their rates.
+func fitting(keys []*Key, part float64) float64 {
+	var room float64
 	for _, k := range keys {
-		room -= k.Demand(Read) + k.Demand(Write)
-		if room < 0 {
-			m.Asked = min(m.Asked, k.wants())
-			break
+		room += part * (k.Served(Read) + k.Served(Write))
+	}
+	for _, k := range keys {
+		if room -= k.Demand(Read) + k.Demand(Write); room < 0 {
+			return k.wants()
 		}
 	}
-	return m
+	return math.Inf(1)
 }
 
 // Mildness is as of the last Age.
