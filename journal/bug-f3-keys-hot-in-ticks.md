@@ -36,6 +36,7 @@ If all their ticks fall at the same moment they get 17% less at a budget and 31%
 
 **What is left.** In its first tick such a key has sent just what a player's burst has, and both are refused. A player who sends a second burst within seconds has asked for as much as a key with three writes a tick.
 A surge that takes a table only a tenth over its budget isn't always noticed, and large items then wait in vain. `TestKeysThatAreHotInSmallTicksRefuseNoPlayer` is marked as expected to fail.
+One of 450 new seeds of `TestSeedsWithOtherShapesOfSurge` failed, with three bystanders refused 0.6 s into the first tick.
 Such keys are still not called hot, so their refusals say `table-budget` or `partition-ceiling`, and routers neither shed nor rank them.
 
 **Tests.** `TestKeysThatAreHotInTicksRefuseNoBystander`, `TestKeysThatAreHotInTicksRefuseNoSteadyKeyOrLargeItem`, `TestSmallTicksBesideLargeOnesRefuseNoBystander` and `TestSeedsWithOtherShapesOfSurge`.
