@@ -151,7 +151,7 @@ func TestFewPlayersAreRefusedAsACrowdOfHotKeysBeginsToFillTheLinks(t *testing.T)
 
 // playCrowdsOnset counts the bystanders that are refused, and those that wait for over a second.
 func playCrowdsOnset(seed uint64, keys int) (refused, slow int) {
-	r := Play(Scenario{
+	r := Play(t, Scenario{
 		Seed:       seed,
 =======
 	r := Play(t, Scenario{

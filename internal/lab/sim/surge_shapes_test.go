@@ -193,7 +193,7 @@ func TestSmallTicksBesideLargeOnesRefuseNoBystander(t *testing.T) {
 			}
 		}
 	}
-	r := playScripted(scriptedTable(2000, 1, end), script)
+	r := playScripted(t, scriptedTable(2000, 1, end), script)
 	for _, class := range []Class{Cold, Steady} {
 		if asked, refused := scriptedTally(r, class, from, end); refused > 0 {
 			t.Errorf("%d of %d bystanders of class %d were refused", refused, asked, class)
