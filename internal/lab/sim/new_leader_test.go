@@ -9,9 +9,9 @@ import (
 
 // bystandersOfOnePartition plays the traffic and the faults with several seeds, so that no result rests on one order of events.
 // It sums up those who came from the given time on.
-func bystandersOfOnePartition(from time.Duration, traffic Traffic, faults ...Fault) (sum Bystanders) {
+func bystandersOfOnePartition(t *testing.T, from time.Duration, traffic Traffic, faults ...Fault) (sum Bystanders) {
 	for seed := range uint64(4) {
-		r := Play(Scenario{
+		r := Play(t, Scenario{
 			Seed: 1 + seed, Cluster: Cluster{Nodes: 3, Routers: 3, Ceiling: 60}, ReadBudget: 1000, WriteBudget: 1000, Partitions: 1,
 			Traffic: traffic, Faults: faults,
 		})
@@ -39,8 +39,8 @@ func TestBystandersDoNotWaitAgainOnceTheyHaveANewLeader(t *testing.T) {
 		SurgeAt: time.Second, Hot: 120, HotKeys: 30, Retries: 2,
 	}
 	const at = 10 * time.Second
-	calm := bystandersOfOnePartition(at, traffic)
-	if b := bystandersOfOnePartition(at, traffic, Fault{At: at, For: at, Kind: Cut}); b.Longest > calm.Longest+100*ms {
+	calm := bystandersOfOnePartition(t, at, traffic)
+	if b := bystandersOfOnePartition(t, at, traffic, Fault{At: at, For: at, Kind: Cut}); b.Longest > calm.Longest+100*ms {
 		t.Errorf("one waited %v for the new leader's ceiling, and none over %v if the old one stayed", b.Longest, calm.Longest)
 	}
 }
@@ -54,12 +54,12 @@ func TestMovingALeaderThatHoldsABacklogRefusesNoMoreOfIt(t *testing.T) {
 	const at, length = 3 * time.Second, 3500 * ms
 	traffic := Traffic{Duration: 12 * time.Second, Writes: 1, Cold: 42}
 	faults := []Fault{{At: at, For: length, Kind: Pause, Node: 1}, {At: at, For: length, Kind: Pause, Node: 2}}
-	stayed := bystandersOfOnePartition(at, traffic, faults...)
+	stayed := bystandersOfOnePartition(t, at, traffic, faults...)
 	for node := range 3 { // whichever leads by then
 		faults = append(faults, Fault{At: at + length + 600*ms, Kind: Handover, Node: node})
 	}
 	const chance = 12
-	if moved := bystandersOfOnePartition(at, traffic, faults...); moved.Refused > stayed.Refused+chance {
+	if moved := bystandersOfOnePartition(t, at, traffic, faults...); moved.Refused > stayed.Refused+chance {
 		t.Errorf("%d were refused, and %d if the leader stayed", moved.Refused, stayed.Refused)
 	}
 }
