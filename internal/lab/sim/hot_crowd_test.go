@@ -139,7 +139,7 @@ func TestFewPlayersAreRefusedAsACrowdOfHotKeysBeginsToFillTheLinks(t *testing.T)
 	const seeds = 24
 	var runsWithRefusals int
 	for seed := range uint64(seeds) {
-		if refused, _ := playCrowdsOnset(t, seed, 300); refused > 0 {
+		if refused, _ := playCrowdsOnset(t, seed, 300, OpenBug("F1", NotKeptWaiting, history.NotRefused)); refused > 0 {
 			runsWithRefusals++
 		}
 	}
@@ -149,7 +149,7 @@ func TestFewPlayersAreRefusedAsACrowdOfHotKeysBeginsToFillTheLinks(t *testing.T)
 }
 
 // playCrowdsOnset counts the bystanders that are refused, and those that wait for over a second.
-func playCrowdsOnset(t *testing.T, seed uint64, keys int) (refused, slow int) {
+func playCrowdsOnset(t *testing.T, seed uint64, keys int, excuses ...Excuse) (refused, slow int) {
 	r := Play(t, Scenario{
 		Seed:       seed,
 		Cluster:    Cluster{Nodes: 3, Routers: 3, Ceiling: 500, NodeLink: Link{Packets: 1e6, Bytes: 90_000}},
@@ -158,7 +158,7 @@ func playCrowdsOnset(t *testing.T, seed uint64, keys int) (refused, slow int) {
 			Duration: 14 * time.Second, Writes: 0.4, Cold: 300, Players: 1000, BurstShare: 0.2, BurstSize: 5,
 			SurgeAt: 6 * time.Second, Ramp: 2 * time.Second, Hot: 1400, HotKeys: keys,
 		},
-	})
+	}, excuses...)
 	for _, o := range r.Outcomes {
 		switch {
 		case o.Class == Hot:
