@@ -81,7 +81,7 @@ func TestALimitThatHasStoodServesClientsThatRetryAgain(t *testing.T) {
 	}
 	s := scriptedTable(budget, 4, end)
 	s.Traffic.Retries = 5
-	if asked, refused := scriptedTally(playScripted(t, s, script), Hot, to+10*time.Second, end); refused > 0 {
+	if asked, refused := scriptedTally(playScripted(t, s, script, NoBystanders), Hot, to+10*time.Second, end); refused > 0 {
 		t.Errorf("%d of %d were refused from 10 s after the overload", refused, asked)
 	}
 }
@@ -93,7 +93,7 @@ func TestOneBatchIsNoLastingOverload(t *testing.T) {
 	for _, c := range []struct{ budget, usual, batch float64 }{{20, 16, 40}, {100, 90, 100}} {
 		random := rand.New(rand.NewPCG(1, 1))
 		script := append(scriptedWrites(random, 0, end, c.usual, 0, 1, Cold), scriptedWrites(random, at, at+100*ms, 10*c.batch, 0, 1, Cold)...)
-		if asked, refused := scriptedTally(playScripted(t, scriptedTable(c.budget, 4, end), script), Cold, 0, end); refused > 0 {
+		if asked, refused := scriptedTally(playScripted(t, scriptedTable(c.budget, 4, end), script, Excuse{NotKeptWaiting}), Cold, 0, end); refused > 0 {
 			t.Errorf("on a budget of %v, %d of %d were refused", c.budget, refused, asked)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/knownbug"
 )
 
@@ -193,7 +194,7 @@ func TestSmallTicksBesideLargeOnesRefuseNoBystander(t *testing.T) {
 			}
 		}
 	}
-	r := playScripted(t, scriptedTable(2000, 1, end), script)
+	r := playScripted(t, scriptedTable(2000, 1, end), script, OpenBug("F3", history.NotRefused)) // in the first tick
 	for _, class := range []Class{Cold, Steady} {
 		if asked, refused := scriptedTally(r, class, from, end); refused > 0 {
 			t.Errorf("%d of %d bystanders of class %d were refused", refused, asked, class)
