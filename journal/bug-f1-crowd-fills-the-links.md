@@ -75,4 +75,18 @@ These were tried, on four seeds with 600 keys, and only traded refusals for wait
 | a suspect that has sent nothing more for a second joins a short ordinary line | 22–52 | 383–483 |
 | or any ordinary line | 21–62 | 446–963 |
 
-**Still open.** As a surge on 600 keys begins, 50 to 90 requests of returning players are refused, and over 200 wait for more than a second. With 300 keys it is up to 8, and 40 to 90. `TestNoBystanderSuffersAsACrowdOfHotKeysBeginsToFillTheLinks` is marked as expected to fail.
+**The smaller window caused a bug.** With 300 keys, more bystanders were refused than before. Traces showed that nearly all were suspects that had waited until their time was up, in a line of only 10 to 30.
+Ordinary requests just filled the window, and the sixteenth that is served out of turn went to the last line, of keys that are known to be hot. It now goes to the second line that has any.
+And a suspect that has waited for 2 s, by when a hot key would mostly have been found, joins the ordinary line if that is short.
+
+| | 300 keys: runs of 96 with any refusal | refused in all 96 | 600 keys: refused in a run | waited over a second |
+|---|--:|--:|--:|--:|
+| before the smaller window | 39 | 257 | | |
+| with it | 60 | 319 | 71 | 163 |
+| now | 19 | 101 | 46 | 219 |
+
+The last two columns are means of 24 seeds. So with 600 keys, about 30 more bystanders are slow, besides the 25 that used to be refused. With 300, as many are as before, and hot keys are served as much.
+Forgetting a suspect's rank after 1.5 or 2.5 s helped with 300 keys, but with 600 made two to four times as many slow.
+`TestFewPlayersAreRefusedAsACrowdOfHotKeysBeginsToFillTheLinks` shows the fix.
+
+**Still open.** As a surge on 600 keys begins, about 45 requests of returning players are refused, and about 220 wait for more than a second. With 300 keys some are refused in one run of five, and about 50 wait that long. `TestNoBystanderSuffersAsACrowdOfHotKeysBeginsToFillTheLinks` is marked as expected to fail.

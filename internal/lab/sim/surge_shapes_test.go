@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/knownbug"
 )
 
@@ -175,6 +176,28 @@ func TestKeysThatAreHotInTicksRefuseNoSteadyKeyOrLargeItem(t *testing.T) {
 	for class, name := range map[Class]string{Cold: "writes of 16 KiB", Steady: "writes of steady keys"} {
 		if asked, refused := scriptedTally(r, class, from, end); refused > 0 {
 			t.Errorf("%d of %d %s were refused", refused, asked, name)
+		}
+	}
+}
+
+// Promise 6. Keys in small ticks are modest beside a few in large ones, but are more than the ceiling by themselves.
+func TestSmallTicksBesideLargeOnesRefuseNoBystander(t *testing.T) {
+	t.Parallel()
+	const surgeAt, from, end = 6 * time.Second, 10 * time.Second, 18 * time.Second
+	random := rand.New(rand.NewPCG(2, 1)) // not the traffic's own sequence, or ticks would fall on bystanders' keys
+	script := Traffic{Duration: end, Writes: 1, Cold: 75, BurstShare: 0.3, BurstSize: 6, SteadyKeys: 3}.Arrivals(1)
+	for _, c := range []struct{ keys, writes, units int }{{10, 16, 6}, {166, 4, 1}} {
+		for range c.keys {
+			hash, at := random.Uint64(), surgeAt+time.Duration(random.Int64N(int64(time.Second)))
+			for i := range c.writes {
+				script = append(script, scriptedWrites(random, at+time.Duration(i)*ms, end, 1, hash, uint32(c.units), Hot)...)
+			}
+		}
+	}
+	r := playScripted(t, scriptedTable(2000, 1, end), script, OpenBug("F3", history.NotRefused)) // in the first tick
+	for _, class := range []Class{Cold, Steady} {
+		if asked, refused := scriptedTally(r, class, from, end); refused > 0 {
+			t.Errorf("%d of %d bystanders of class %d were refused", refused, asked, class)
 		}
 	}
 }
