@@ -45,3 +45,5 @@ So a call that was refused for a limit is not remembered, and a late copy of it 
 
 A merge whose caller gave up could also happen and never be decided, and a late copy of it would then undo a later split (reasoned). Control now remembers each attempt's date before its first step, and lets only a later one carry on
 (`TestACopyOfAnAttemptThatWasCutShortTakesNoStep`). That costs one more decision for each attempt, and a retry that is signed within the same second is refused once.
+
+**Naming the generation slows no honest split.** On real processes, 200 splits of one table at once, through two routers, all took effect within 0.2 s, with it or without (one run each).

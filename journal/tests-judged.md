@@ -48,3 +48,15 @@ The counts are over 337 default seeds of five families.
 | The simulation excuses everyone during an overload, and for 6 s after | Right where no key is hot. Scenarios such as `TestACrowdOfHotKeysThatFillsTheLinksIsRefusedFirst` now show who pays first | Kept |
 | The light `TestOverloadCausesNoElectionAndEndsWithTheStorm` doesn't ask for a refusal | It offers five times what it has measured, and at full size it does ask | Kept |
 | The siege passed if the router's memory couldn't be read | Weaker | It fails |
+
+## A second reading
+
+Someone else then read this release's changes to tests, and listed what each excuse hides. All but these are as strict as before, or stricter.
+
+| what was changed | judgement | now |
+|---|---|---|
+| `TestNoScheduleOverspends` has a fixed seed | Each run is as strict, and no failure led to it. But repeated runs no longer find anything new. 700 schedules from seven other seeds passed | Kept |
+| The raced torture, and three tests in `httpd`, run alone | The same checks, with less competition for the cores. That avoids their failures and mends nothing: a cluster whose cores are full can still answer after 5 s | Kept |
+| `TestLeadersThatAreAllEquallySlowStay` claimed to have no bystanders | Its load is light, and 115 requests were refused because one router's links were 700 ms late | Marked, as [F11](bug-f11-a-delay-that-fills-nothing.md) |
+| `TestNoItemPassesTheCeiling` judges large items only over a second or more | Stricter there, which is what is promised. Within a fifth of a second it allows up to 100 units more than the older test did | Kept |
+| The torture's `last-copy-*` uses `--trust-disk`, and not `trust-disks` | Stricter about who may wait. The torture now runs the command only after a power cut | Kept |

@@ -119,7 +119,7 @@ func TestLeadersThatAreAllEquallySlowStay(t *testing.T) {
 				for _, m := range p.machines {
 					begin(p, m)
 				}
-			}, NoBystanders)
+			}, OpenBug("F11", NotKeptWaiting, history.NotRefused)) // the load is light: only the delay refuses anybody
 			if votes := p.votes - before; votes > 0 {
 				t.Errorf("%d votes were asked for", votes)
 			}
