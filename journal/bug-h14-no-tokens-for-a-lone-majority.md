@@ -14,6 +14,10 @@ About one in a hundred of the simulation's seeds that reshape all the time met i
 **The fix.** A descriptor now carries its slice. A split divides it by hashes, but counts each piece for at least a quarter of an equal part ([`slice.go`](../internal/fairness/budget/slice.go)), and a merge adds two up. So slices still come to the budget, and nobody mints another's.
 And a request is gathered for, with [F4's advances](bug-f4-large-items-pass-the-budget.md), if it costs over 0.3 s of what is *being minted*. So the survivors can serve up to about 10 s of their slices at once.
 
+A seed then showed a third way, with nearly all of the table led. Ordinary requests overloaded it at a node that had 47.5 of its 50 units a second, and took each token as it was minted.
+That node never had more than its reserve, so it lent nothing. Another, whose slice of 0.64 a second could never add up to a token, served nothing for 5 s.
+A lender now keeps no reserve while its own ordinary requests wait, and the pool shares what it collects in order of asking. The same 300 new seeds that reshape all the time went from 3 failures to 1, which may be chance.
+
 **Wrong turns**, all only reasoned. The survivors can't mint the whole budget, since the other leaders may be alive behind a cut. A small credit at the pool's stand-in doesn't fit either: there can be many stand-ins, and the 10% is all spoken for.
 
 **Cost.** A descriptor has a new field. Cutting out a key moves about a thirteenth of the parent's slice to it, which its neighbours borrow back.
@@ -25,4 +29,5 @@ Nodes that gather at the same moment don't take turns, since hosts always prefer
 A narrow partition that release 0.2 cut out keeps its share of the hashes until it is merged.
 
 **Tests.** `TestANarrowPartitionWithAMajorityServesThoughItsWideNeighbourHasNone`, `TestAPartitionWithAMajorityServesWhileTheRestOfItsTableHasNone` and `TestAKeyThatIsCutOutHasASliceAndTheSlicesStillAddUp`.
+`TestALenderWhoseOwnRequestsWaitStillLendsForOthersThatDo` has the third way.
 `TestAPartitionWithAMajorityServesMoreThanItsOwnSlice` shows what is left, and is marked as expected to fail.

@@ -74,3 +74,27 @@ func TestALenderKeepsAReserveForItsOwnOrdinaryKeys(t *testing.T) {
 		t.Errorf("it kept %d of 200 tokens", left)
 	}
 }
+
+// Its own requests would take each token as it was minted, so it would never have more than its reserve.
+func TestALenderWhoseOwnRequestsWaitStillLendsForOthersThatDo(t *testing.T) {
+	now, lent := time.Minute, 0.0
+	a := borrowing()
+	a.Slice = 1000
+	a.Terms.Send = func(_ string, m *wire.AdmissionMessage) {
+		for _, tokens := range m.Tokens {
+			lent += tokens
+		}
+	}
+	for range 100 {
+		a.Mint(now+1500*time.Microsecond, now, now+1500*time.Microsecond, 1)
+		now += 1500 * time.Microsecond
+		a.Backlog = Backlog{}
+		for _, paid := a.Pay(now, Claim{Units: 1}); paid; _, paid = a.Pay(now, Claim{Units: 1}) {
+		}
+		a.Await(Claim{Units: 1})
+		a.Receive(now, "b", &wire.AdmissionMessage{Kind: wire.AdmissionMessage_CALL, Want: 4, Need: 4})
+	}
+	if lent < 10 {
+		t.Errorf("it lent %v of 150 tokens", lent)
+	}
+}
