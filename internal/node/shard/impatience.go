@@ -15,6 +15,9 @@ const silenceLimit = queue.HotPatience
 // impatience keeps a flooding key's calls from waiting for followers that have fallen silent, as routers do for a silent leader.
 // They would tie up all their clients' connections in the second that it takes to give the followers up.
 //
+// That is only for keys that come faster than any steady one. A slower key may be a bystander that is taken for hot,
+// and a hitch of both followers would leave its write in doubt.
+//
 // A late write may only be waiting for disks, and to end it would leave it in doubt for nothing.
 // So the leader first asks for a round of heartbeats, and goes by whether a majority answers that.
 type impatience struct {
@@ -27,7 +30,7 @@ func (i *impatience) onTime() bool { return i.l.s.host.cfg.Env.Lateness() == 0 }
 
 // refuses ends an impatient call that is about to wait for silent followers, and reports whether it did.
 func (i *impatience) refuses(c *call) bool {
-	if !c.ticket.Impatient || !i.onTime() || i.l.g.replica.AsLeader().Silence(i.l.s.now).Overdue < silenceLimit {
+	if !c.ticket.Torrential || !i.onTime() || i.l.g.replica.AsLeader().Silence(i.l.s.now).Overdue < silenceLimit {
 		return false
 	}
 	i.l.s.refuse(c, wire.Refusal_HOT_KEY, heat.RetryAfter)
@@ -37,7 +40,7 @@ func (i *impatience) refuses(c *call) bool {
 // begin takes a call that starts to wait for followers.
 func (i *impatience) begin(c *call) {
 	c.replicating = i.l.s.now
-	if c.ticket.Impatient && i.due == 0 && i.onTime() {
+	if c.ticket.Torrential && i.due == 0 && i.onTime() {
 		i.due = c.replicating + silenceLimit
 	}
 }
@@ -73,8 +76,8 @@ func (i *impatience) review() {
 	}
 }
 
-func (p proposal) impatient() bool    { return p.call != nil && p.call.ticket.Impatient }
-func (r pendingRead) impatient() bool { return r.call.ticket.Impatient }
+func (p proposal) impatient() bool    { return p.call != nil && p.call.ticket.Torrential }
+func (r pendingRead) impatient() bool { return r.call.ticket.Torrential }
 
 // oldest returns since when an impatient call has waited for followers, if any does.
 func (i *impatience) oldest() (since time.Duration, waits bool) {
@@ -106,6 +109,6 @@ func (i *impatience) dismiss() {
 	}
 	// Some wait for a logged write of the same ID, or behind one that does. No later write will come to turn them away.
 	for _, q := range l.writes.sorted() {
-		q.turnAway(func(c *call) bool { return c.ticket.Impatient })
+		q.turnAway(func(c *call) bool { return c.ticket.Torrential })
 	}
 }

@@ -74,3 +74,25 @@ func TestAFloodingKeysWritesDoNotWaitBehindARepeatForSilentFollowers(t *testing.
 		}
 	}
 }
+
+// A key that turns steady during a surge has no past to excuse it, and routers are told that it is hot.
+func TestASteadyKeyThatIsTakenForHotWaitsOutAHitchOfTheFollowers(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	announced := func() *wire.Request {
+		req := st.increment(1)
+		req.Heat = 25
+		return req
+	}
+	for range 10 {
+		st.do(announced())
+		st.run(200 * time.Millisecond)
+	}
+	st.drop = func(from, _ string, _ *wire.PeerMessage) bool { return from == "a" }
+	k := st.send("a", announced())
+	st.run(150 * time.Millisecond)
+	st.drop = nil
+	st.run(time.Second)
+	if k.reply.GetStatus() != wire.Reply_DONE {
+		t.Errorf("its write got %v", k.reply)
+	}
+}
