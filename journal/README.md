@@ -138,6 +138,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [H20](bug-h20-failure-passes-for-success.md) | a failing backup went unseen, the systemd units couldn't write a backup folder, and `trust-disks` exited 0 though it may have missed nodes | fixed |
 | [H21](bug-h21-work-in-a-long-outage.md) | routers and nodes don't come to rest during a long outage | fixed |
 | [H24](bug-h24-a-right-clock-was-blamed.md) | a router whose clock was right rejected every signature while the nodes' clocks were ahead | fixed |
+| [H25](bug-h25-all-restart-with-clocks-ahead.md) | routers reject every sound signature after a restart of everything with the clocks ahead | **open** |
 | [H23](bug-h23-campaign-ended-by-an-answer.md) | an election that was about to be won was given up, and took half a second longer | fixed |
 
 **Security**
@@ -161,7 +162,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [F1](bug-f1-crowd-fills-the-links.md) | when a surge on hundreds of keys filled the links, half of the bystanders were refused for as long as it lasted | **partly open** |
 | [F2](bug-f2-standing-for-good.md) | after a short overload, a table at a third of its budget was refused for good | **partly open** |
 | [F3](bug-f3-keys-hot-in-ticks.md) | hot keys that came in ticks were never found, and a third of the bystanders were refused | **partly open** |
-| [F4](bug-f4-large-items-pass-the-budget.md) | large items take a table past 110% of its budget, and a partition past its ceiling | fixed |
+| [F4](bug-f4-large-items-pass-the-budget.md) | large items take a table past 110% of its budget, and a partition past its ceiling | **partly open** |
 | [F5](bug-f5-debts.md) | a hot key's debt takes bystanders' tokens, and a debt that was repaid returns with the next leader | fixed |
 | [F6](bug-f6-players-who-join.md) | players who join during a surge, or on a late network, were taken for hot | **partly open** |
 | [F7](bug-f7-waits-shut-the-window.md) | one table's wait for tokens shut a node to other tables, if the network was at all late | fixed |

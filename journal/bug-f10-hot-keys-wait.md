@@ -38,3 +38,7 @@ The four keys that we looked at had come only about twice a second until then, b
 
 **What isn't changed.** A key that is asked for 45 times a second makes about 12 visits, which a baseline can excuse, and routers are told of a key under 50 a second only while its table is refusing.
 Such a key waits for a leader as an ordinary one does, until 50 of its requests are held. That is the likely reason for the third case above (reasoned).
+It showed again on real processes, in 176 refusals after 0.8 to 4 s in two runs. `TestAHotKeyThatDoesNotFloodIsNotKeptWaitingForAMajority` is marked as expected to fail.
+
+**Keys in ticks.** 40 keys sent 20 writes every 0.95 s, at 1.7 times a budget. In one of two runs on real processes, 154 requests waited up to 3 s for `table-budget`, 4 to 6 s after the start. In the simulation such waits end after 6 s.
+[Such keys are never called hot](bug-f3-keys-hot-in-ticks.md), so they wait as ordinary ones until the limit is seen to stand (reasoned). `TestKeysThatAreHotInTicksAreNotKeptWaitingForARefusal` is marked too. No fix was tried.

@@ -32,3 +32,8 @@ With 3 routers and links that could just carry the load, 1 to 3% were refused th
 **Still open.** Requests are refused for the first 6 s or so. And only the rate of the last calm is won back: a router that began during the delay makes no trial.
 Trying whenever ordinary requests are refused would cover that, but would overfill the links in every plateau, which is [F15](bug-f15-onset-of-a-plateau.md) (reasoned).
 `TestAJitteryDelayThatWasThereBeforeTheLoadRefusesLittle` is marked as expected to fail.
+
+## Links that barely suffice
+
+The cost above has a test, which is marked as expected to fail: `TestLinksThatBarelySufficeRefuseNothing`. Links are narrowed to 70%, and carry the whole load for 4 s or more.
+Each of six seeds then has 1 to 3% refused or late over the next 13 s, in spells.

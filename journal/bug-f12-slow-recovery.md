@@ -35,3 +35,8 @@ Going by load alone moved a leader just as traffic began, in `TestTheOnsetOfAPla
 **Not checked.** `heatsink bench overload` was not run again, so we don't know how many of its 13 cases remain. The simulation can't show those in which CPU is the limit, and their cause was never traced.
 
 **Tests.** `TestServiceReturnsForGoodAfterOneSlowLink` and `TestANodeThatLeadsNextToNothingRelievesOthersThoughItSharesTheirLateness`.
+
+## A link that stays slow
+
+This is open. Three nodes take 600 requests a second, which any two can carry. If one link is cut to 3%, all are served again within 2 s. If it is cut to 15%, two seeds of six still have 29% refused or late from 10 to 15 s later.
+That is about what the slow node leads, so it seems to keep its leaders. Why was not traced. `TestLeadersLeaveANodeWhoseLinkStaysSlow` is marked as expected to fail.

@@ -46,3 +46,6 @@ Bystanders with large items are also refused in the first 5 s of a smooth surge 
 
 `bench tournament --preset large-items` refused one bystander of 23,154 in a traced run. Of the leaders' refusals only one fits: a read of 1 unit, whose key had asked for 4. That made it a suspect, with a watermark of 0.24,
 while hot keys that were not yet found held the budget's level at 0.20. It had waited 355 ms, short of a suspect's probation, when the ordinary queue stood and it was refused. That is F9 too.
+
+**Ticks that fall together.** 100 keys that each get 10 writes at one moment, every 0.95 s, are served 27% of the room that a ceiling leaves them (`TestKeysThatTickTogetherGetTheRoomThatOthersLeave`).
+On a budget of 300 they get 66%, and a bystander waits up to 2.7 s (`TestKeysThatTickTogetherKeepNoBystanderWaitingForASecond`). Both are marked as expected to fail, and no fix was tried.

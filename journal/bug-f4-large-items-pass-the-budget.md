@@ -50,3 +50,12 @@ These held: every kind of call on items of 4 to 399 KB and budgets of 5 to 1,000
 **Tests.** `TestALargeItemKeepsATableWithinItsBudget`, `TestReadsOfALargeItemKeepToTheBudgetThroughRestarts`, `TestLargeItemsKeepToTheBudget`, `TestLargeItemsStayWithin110PercentOfTheBudget` and `TestLargeItemsStayUnderTheCeiling` showed it.
 Some of their items are now refused, so `TestALargeItemIsServedAndMadeUpForWhoeverLeads`, `TestReadsOfALargeItemAreServedThroughRestarts` and `TestAHotKeyDoesNotKeepALargeItemFromBeingServed` have ones that are admitted.
 `TestNoSpanIsGivenMoreThanItsLength` and `TestNoItemPassesTheCeiling` try the two rules alone. The history's checker no longer allows for a debt.
+
+## What is open
+
+No limit is passed, but the fix refuses too much while leaders change more often than every 11 s. The causes were read from the code, and no fix was tried. Both tests are marked as expected to fail.
+
+- **A new leader knows of no savings**, so its ledger has room for little. On real processes, a table with a budget of 45 that was split or merged about once a second, amid failovers, served none of 105 attempts to write 390 KB in 65 s.
+  With the debts that the fix replaced it served 5, but passed the budget. In the simulation a handover every 5 s is enough: none in a minute, against 5 if leaders stay (`TestALargeItemIsServedInTheEndThoughLeadersKeepChanging`).
+- **A successor withholds the pledged share for a whole span again**, since a pledge doesn't say how much time is left. Under a load that saves nothing, each change renews it.
+  After one item of 400 KB on a budget of 100, a load of 80 still had a fifth refused 20 to 33 s later, with a handover every 5 s. With no item, or with no handovers, none was refused by then (`TestAnAdvanceIsMadeUpForThoughLeadersKeepChanging`).

@@ -43,3 +43,11 @@ A mark excuses one promise of prompt service. The seed's checks of data and answ
 Of the gaps in writes after a failover that were traced, one was a late election ([H23](bug-h23-campaign-ended-by-an-answer.md)). In two (704294 and 705002, before these fixes) the key that measures the gap, at 10 writes a second,
 had no baseline in a partition that is always at its ceiling. It was therefore hot, and lost four draws in a row against the other hot keys at a new leader with no savings. To put it first would cost bystanders, so that was left.
 In 704292 a bystander was refused for a full disk, a third of a second after one had filled. The other follower couldn't log a merge, and the snapshot that it needed instead had failed once. That is the last row of the table above. The seed now passes only by chance.
+
+`TestASteadyKeyWithoutABaselineIsSoonServedByANewLeader` shows the gap in a steady key's writes: over 1.5 s in 7 seeds of 40, and 6 s or more in one. It is marked as expected to fail.
+
+**New requests after a long outage.** On real processes, all six nodes woke from a pause of 11 s, and one router of three refused 97 new requests as `busy` in the next 2.2 s. Its cores were about 85% busy. Earlier runs had 4, and 66 on full cores.
+The refusals began all at once, half a second in. A router's window starts small after a long silence, and a line that holds an outage's backlog counts as having stood already. So two slow rounds of answers have it cut, old requests and new alike (reasoned).
+
+We suspected the fixes of [F15](bug-f15-onset-of-a-plateau.md), or the rule above for requests that were held under 250 ms. But the simulation, on links that carry about five times the load, refuses as many without them.
+Four seeds had 249 to 331 of about 2,400 refused, against 244 to 399 at `b1f29c4`. `TestThoseWhoComeAfterALongOutageAreNotRefusedForItsBacklog` is marked as expected to fail. No fix was tried.

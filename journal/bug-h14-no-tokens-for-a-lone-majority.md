@@ -31,3 +31,20 @@ A narrow partition that release 0.2 cut out keeps its share of the hashes until 
 **Tests.** `TestANarrowPartitionWithAMajorityServesThoughItsWideNeighbourHasNone`, `TestAPartitionWithAMajorityServesWhileTheRestOfItsTableHasNone` and `TestAKeyThatIsCutOutHasASliceAndTheSlicesStillAddUp`.
 `TestALenderWhoseOwnRequestsWaitStillLendsForOthersThatDo` has the third way.
 `TestAPartitionWithAMajorityServesMoreThanItsOwnSlice` shows what is left, and is marked as expected to fail.
+
+## What lending the reserve costs
+
+Scripted loads on six nodes were simulated with and without the rule that a lender whose own requests wait keeps no reserve: budgets of 10 to 100, 70 to 300% of them, skew, hot keys and a crash.
+The share of the budget that was served was the same within 1%, about as many requests were refused, and the most in 10 s was 107%. Nor did a whole network that is up to 600 ms late make a difference.
+
+But if the messages about tokens alone are late, so that nodes don't know it, all that wait lend each other what they were about to spend, and it expires on the way (reasoned). At 80% of the budget, over three seeds:
+
+| those messages take up to | refused, without the rule | with it | waited over 250 ms, without | with it |
+|---|--:|--:|--:|--:|
+| 200 ms | 0 | 0 | 1% | 15% |
+| 400 ms | 0 | 12% | 0.4% | 42% |
+| 600 ms | 0 | 26% | 1% | 38% |
+
+`TestNodesWhoseLoansAreSlowDoNotLendEachOtherWhatTheyWaitFor` is marked as expected to fail. Keeping the rule only for a lender that mints over half of the budget removed this in a trial: there can be only one such.
+
+The rule doesn't help if the lender's own requests are paid as they come and it still never passes its reserve, which is reckoned from the whole budget. In one seed, a lender that minted 2.8 of 150 units a second lent nothing for that reason.

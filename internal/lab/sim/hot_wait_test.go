@@ -110,3 +110,26 @@ func TestTheSlowKeysOfACrowdAreNotKeptWaitingForARefusal(t *testing.T) {
 		t.Errorf("%d requests waited over %v and were not served", late, limit)
 	}
 }
+
+// These keys have each been asked for 30 times a second, and none refused, when their partition loses its majority.
+func TestAHotKeyThatDoesNotFloodIsNotKeptWaitingForAMajority(t *testing.T) {
+	if knownbug.Fails(t, "F10") {
+		return
+	}
+	t.Parallel()
+	const at, end, limit = 6 * time.Second, 14 * time.Second, 500 * ms
+	s := Scenario{
+		Seed: 1, Cluster: Cluster{Nodes: 3, Routers: 3, Ceiling: 500}, ReadBudget: 1000, WriteBudget: 1000, Partitions: 1,
+		Traffic: Traffic{Duration: end, Writes: 0.5, Hot: 300, HotKeys: 10},
+		Faults:  []Fault{{Kind: Crash, At: at, For: end}, {Kind: Crash, At: at, For: end, Node: 1}},
+	}
+	late := 0
+	for _, o := range Play(t, s).Outcomes {
+		if !o.Admitted && o.At > at && o.Decided-o.At > limit {
+			late++
+		}
+	}
+	if late > 0 {
+		t.Errorf("%d requests waited over %v and were not served", late, limit)
+	}
+}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"heatsink/internal/lab/knownbug"
 )
 
 // One key floods with items of 400 KB, on a small budget. The bystanders come once each, and ask for a fifth of it.
@@ -279,5 +281,49 @@ func TestAQueueOfLargeItemsLeavesTheBudgetToThoseWhoComeAfter(t *testing.T) {
 		if b := r.Bystanders(); b.Refused > 0 || b.Longest > time.Second || float64(asked-refused)*float64(c.units) < 12*c.budget {
 			t.Errorf("%+v: %d large items were served, and bystanders: %+v", c, asked-refused, b)
 		}
+	}
+}
+
+// The table is sent nothing but an item of nearly nine seconds of its budget, again and again. One node or another hands over every 5 s.
+func TestALargeItemIsServedInTheEndThoughLeadersKeepChanging(t *testing.T) {
+	if knownbug.Fails(t, "F4") {
+		return
+	}
+	t.Parallel()
+	const end = 60 * time.Second
+	served := func(faults []Fault) int {
+		s := scriptedTable(45, 4, end)
+		s.Nodes, s.Faults = 3, faults
+		asked, refused := scriptedTally(playScripted(t, s, scriptedWrites(rand.New(rand.NewPCG(1, 1)), 0, end, 0.25, 0, 390, Cold), NoBystanders), Cold, 0, end)
+		return asked - refused
+	}
+	var faults []Fault
+	for at := time.Second; at < end; at += 5 * time.Second {
+		faults = append(faults, Fault{Kind: Handover, At: at, Node: len(faults) % 3})
+	}
+	if served(faults) == 0 {
+		t.Errorf("none was served, and %d if the leaders stayed", served(nil))
+	}
+}
+
+// One item is advanced, and players then ask for 80% of the budget. The leader changes every 5 s, which by itself refuses nobody.
+func TestAnAdvanceIsMadeUpForThoughLeadersKeepChanging(t *testing.T) {
+	if knownbug.Fails(t, "F4") {
+		return
+	}
+	t.Parallel()
+	const itemAt, from, end = 12 * time.Second, 32 * time.Second, 45 * time.Second
+	s := scriptedTable(100, 1, end)
+	s.Nodes = 3
+	for at := itemAt + 2*time.Second; at < end; at += 5 * time.Second {
+		for node := range s.Nodes { // whichever leads by then
+			s.Faults = append(s.Faults, Fault{Kind: Handover, At: at, Node: node})
+		}
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	script := scriptedWrites(random, itemAt, itemAt+time.Second, 1, 0, 400, Steady)
+	script = append(script, scriptedWrites(random, itemAt+time.Second, end, 80, 0, 1, Cold)...)
+	if asked, refused := scriptedTally(playScripted(t, s, script, NoBystanders), Cold, from, end); refused > 0 {
+		t.Errorf("%d of %d were refused, from %v after the item", refused, asked, from-itemAt)
 	}
 }

@@ -47,3 +47,20 @@ func TestAPartitionWithAMajorityServesMoreThanItsOwnSlice(t *testing.T) {
 		t.Error("none was served")
 	}
 }
+
+// The messages about tokens take up to 400 ms, and pings don't. The load is 80% of the budget, and even, so each node nearly lives off its own slice.
+func TestNodesWhoseLoansAreSlowDoNotLendEachOtherWhatTheyWaitFor(t *testing.T) {
+	if knownbug.Fails(t, "H14") {
+		return
+	}
+	t.Parallel()
+	const end = 20 * time.Second
+	for seed := range uint64(3) {
+		s := scriptedTable(100, 6, end)
+		s.Seed, s.Jitter, s.PoolOnly = 1+seed, 400*ms, true
+		script := scriptedWrites(rand.New(rand.NewPCG(seed, 1)), 0, end, 80, 0, 1, Cold)
+		if asked, refused := scriptedTally(playScripted(t, s, script, NoBystanders), Cold, 0, end); refused > 0 {
+			t.Fatalf("seed %d: %d of %d were refused", s.Seed, refused, asked)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -61,5 +62,30 @@ func TestMovingALeaderThatHoldsABacklogRefusesNoMoreOfIt(t *testing.T) {
 	const chance = 12
 	if moved := bystandersOfOnePartition(t, at, traffic, faults...); moved.Refused > stayed.Refused+chance {
 		t.Errorf("%d were refused, and %d if the leader stayed", moved.Refused, stayed.Refused)
+	}
+}
+
+// One fault should stop no key for 1.5 s. This one is written evenly, ten times a second. Its partition has always been at its ceiling, so it has no baseline.
+func TestASteadyKeyWithoutABaselineIsSoonServedByANewLeader(t *testing.T) {
+	if knownbug.Fails(t, "F9") {
+		return
+	}
+	t.Parallel()
+	const at, end, limit = 8 * time.Second, 14 * time.Second, 1500 * ms
+	for seed := range uint64(40) {
+		s := Scenario{
+			Seed: 1 + seed, Cluster: Cluster{Nodes: 3, Routers: 3, Ceiling: 60}, ReadBudget: 1000, WriteBudget: 1000, Partitions: 1,
+			Traffic: Traffic{Duration: end, Writes: 1, Cold: 48, Hot: 150, HotKeys: 10}, Faults: []Fault{{At: at, For: at, Kind: Cut}},
+		}
+		script := append(s.Traffic.Arrivals(s.Seed), scriptedWrites(rand.New(rand.NewPCG(1, 1)), 0, end, 10, 77, 1, Steady)...)
+		served := end
+		for _, o := range playScripted(t, s, script, NoBystanders).Outcomes {
+			if o.Class == Steady && o.Admitted && o.At >= at {
+				served = min(served, o.Decided)
+			}
+		}
+		if served-at > limit {
+			t.Fatalf("seed %d: it was next served %v after its leader was cut off", s.Seed, served-at)
+		}
 	}
 }

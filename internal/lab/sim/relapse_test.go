@@ -5,6 +5,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"heatsink/internal/lab/knownbug"
 )
 
 // Promise 9. The links carry the load whole until one of them is cut to a tenth for 5 s. From 10 s after that,
@@ -24,6 +26,61 @@ func TestServiceReturnsForGoodAfterOneSlowLink(t *testing.T) {
 		} else if after := shareUnserved(r, to+10*time.Second, end); after > 0.01 {
 			t.Errorf("seed %d: %.0f%% were refused or took over a second, from 10 s after the link was back", seed, 100*after)
 		}
+	}
+}
+
+// onNarrowLinks plays ordinary traffic, far below any limit, on three nodes whose links carry at least 1,600 requests a second for each 150 KB.
+func onNarrowLinks(t *testing.T, seed uint64, bytes, rate float64, end time.Duration, faults ...Fault) *Record {
+	return Play(t, Scenario{
+		Seed: seed, Cluster: Cluster{Nodes: 3, Routers: 3, Ceiling: 500, NodeLink: Link{Packets: 1e5, Bytes: bytes}},
+		ReadBudget: 4000, WriteBudget: 4000, Partitions: 24,
+		Traffic: Traffic{Duration: end, Writes: 0.3, Cold: rate}, Faults: faults,
+	}, NoBystanders) // the callers say which must be served
+}
+
+// Promise 9. One link stays slow. The other two nodes could serve it all, and soon do if that link is five times slower still.
+func TestLeadersLeaveANodeWhoseLinkStaysSlow(t *testing.T) {
+	if knownbug.Fails(t, "F12") {
+		return
+	}
+	t.Parallel()
+	const from, end = 3 * time.Second, 18 * time.Second
+	for seed := range uint64(24) { // about one in three shows it
+		r := onNarrowLinks(t, 1+seed, 150e3, 600, end, Fault{Kind: SlowLink, At: from, For: end, Share: 0.15})
+		if share := shareUnserved(r, from+10*time.Second, end); share > 0.01 {
+			t.Fatalf("seed %d: %.0f%% were refused or took over a second, from 10 s after the link turned slow", 1+seed, 100*share)
+		}
+	}
+}
+
+// Promise 9. All links are narrowed, and show for 4 s that they still carry the load. So there is no excess.
+func TestLinksThatBarelySufficeRefuseNothing(t *testing.T) {
+	if knownbug.Fails(t, "F11") {
+		return
+	}
+	t.Parallel()
+	const from, shown, end = 3 * time.Second, 7 * time.Second, 20 * time.Second
+	for seed := range uint64(6) {
+		r := onNarrowLinks(t, 1+seed, 150e3, 1200, end, Fault{Kind: Squeeze, At: from, For: end, Share: 0.7})
+		if share := shareUnserved(r, shown, end); share > 0.005 && shareUnserved(r, 0, shown) == 0 {
+			t.Fatalf("seed %d: %.1f%% were refused or took over a second", 1+seed, 100*share)
+		}
+	}
+}
+
+// Promises 8 and 9. Every node is paused for 11 s. The load is a fifth of what the links carry, and only the backlog is an excess.
+func TestThoseWhoComeAfterALongOutageAreNotRefusedForItsBacklog(t *testing.T) {
+	if knownbug.Fails(t, "F9") {
+		return
+	}
+	t.Parallel()
+	const from, to, end = 3 * time.Second, 14 * time.Second, 18 * time.Second
+	var faults []Fault
+	for node := range 3 {
+		faults = append(faults, Fault{Kind: Pause, At: from, For: to - from, Node: node})
+	}
+	if asked, refused := scriptedTally(onNarrowLinks(t, 1, 300e3, 600, end, faults...), Cold, to, end); refused > 0 {
+		t.Errorf("%d of the %d that came after it were refused", refused, asked)
 	}
 }
 

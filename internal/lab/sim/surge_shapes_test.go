@@ -245,3 +245,59 @@ func TestASurgeOfLargeWritesKeepsNoBystanderWaitingForASecond(t *testing.T) {
 		t.Errorf("one waited for %v", b.Longest)
 	}
 }
+
+// surgeInTicks sends each key some writes together every 0.95 s, from ticksAt on. Their ticks begin within spread of each other. The bystanders come once each.
+func surgeInTicks(t *testing.T, budget float64, partitions, keys, writes int, spread time.Duration, excuses ...Excuse) *Record {
+	const tick, end = 950 * ms, 15 * time.Second
+	random := rand.New(rand.NewPCG(1, 1))
+	script := scriptedWrites(random, 0, end, 50, 0, 1, Cold)
+	for range keys {
+		hash, at := random.Uint64(), ticksAt+time.Duration(random.Int64N(int64(spread)))
+		for i := range writes {
+			script = append(script, scriptedWrites(random, at+time.Duration(i)*ms/10, end, 1/tick.Seconds(), hash, 1, Hot)...)
+		}
+	}
+	return playScripted(t, scriptedTable(budget, partitions, end), script, excuses...)
+}
+
+const ticksAt = 3 * time.Second
+
+// The keys ask for 1.7 times the budget. By their fourth tick they should be known.
+func TestKeysThatAreHotInTicksAreNotKeptWaitingForARefusal(t *testing.T) {
+	if knownbug.Fails(t, "F10") {
+		return
+	}
+	t.Parallel()
+	const known, limit = 3 * time.Second, 500 * ms
+	late := 0
+	for _, o := range surgeInTicks(t, 250, 4, 20, 20, 950*ms).Outcomes {
+		if o.Class == Hot && o.At > ticksAt+known && !o.Admitted && o.Decided-o.At > limit {
+			late++
+		}
+	}
+	if late > 0 {
+		t.Errorf("%d requests waited over %v and were not served", late, limit)
+	}
+}
+
+// All ticks fall at one moment, and ask for twice the ceiling.
+func TestKeysThatTickTogetherGetTheRoomThatOthersLeave(t *testing.T) {
+	if knownbug.Fails(t, "F3") {
+		return
+	}
+	t.Parallel()
+	if share := surgeInTicks(t, 2000, 1, 100, 10, 10*ms, NoBystanders).HotShare(ticksAt + 3800*ms); share < 0.9 {
+		t.Errorf("they got %.0f%% of it", 100*share)
+	}
+}
+
+// Promise 6. The same, at over three times a budget.
+func TestKeysThatTickTogetherKeepNoBystanderWaitingForASecond(t *testing.T) {
+	if knownbug.Fails(t, "F3") {
+		return
+	}
+	t.Parallel()
+	if b := surgeInTicks(t, 300, 4, 100, 10, 10*ms, NoBystanders).Bystanders(); b.Longest > time.Second {
+		t.Errorf("one waited for %v", b.Longest)
+	}
+}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"heatsink/internal/lab/knownbug"
 )
 
 const month = 30 * 24 * time.Hour
@@ -304,5 +306,26 @@ func TestTheDateOutlivesAStopOfEveryProcess(t *testing.T) {
 				t.Errorf("with %d marks, and clocks that are off by %v, the date is %v late", marks, by, f.lag(f.nodes[0]))
 			}
 		}
+	}
+}
+
+// As above. A signature is accepted if it fits either of a router's two dates, and the clients' clocks are right.
+func TestARouterKnowsTheDateAfterAllHaveRestartedWithTheirClocksAhead(t *testing.T) {
+	if knownbug.Fails(t, "H25") {
+		return
+	}
+	f := newFleet(t, 3)
+	f.run()
+	for _, p := range f.all() {
+		saved := p.agreed.Save(f.now(p), f.elapsed)
+		if *p = (process{off: month}); slices.Contains(f.nodes, p) {
+			p.agreed.Load(f.now(p), f.elapsed, saved)
+		}
+	}
+	f.run()
+	r := f.routers[0]
+	if date := r.date.Read(f.now(r)); !agree(date.Best, f.truth()) && !agree(date.Other, f.truth()) {
+		remembered := time.UnixMilli(r.agreed.Ms(f.now(r)))
+		t.Errorf("its dates are off by %v and %v, and the one that it was handed by %v", date.Best.Sub(f.truth()), date.Other.Sub(f.truth()), remembered.Sub(f.truth()))
 	}
 }
