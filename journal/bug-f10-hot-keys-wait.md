@@ -42,3 +42,6 @@ It showed again on real processes, in 176 refusals after 0.8 to 4 s in two runs.
 
 **Keys in ticks.** 40 keys sent 20 writes every 0.95 s, at 1.7 times a budget. In one of two runs on real processes, 154 requests waited up to 3 s for `table-budget`, 4 to 6 s after the start. In the simulation such waits end after 6 s.
 [Such keys are never called hot](bug-f3-keys-hot-in-ticks.md), so they wait as ordinary ones until the limit is seen to stand (reasoned). `TestKeysThatAreHotInTicksAreNotKeptWaitingForARefusal` is marked too. No fix was tried.
+
+**Steady keys can pay the cost too.** On real processes with no fault, two writes ended unknown at one moment, after 43 and 70 ms. Their keys had begun during a surge, at 5 requests a second, so they were likely [taken for hot](bug-f6-players-who-join.md) as the followers stalled.
+It has no test: in ten simulated surges with such keys and stalls of 100 ms, only the surge's own writes ended unknown.
