@@ -21,7 +21,7 @@ We traced the last by logging each wait of over 33 ms, on real processes and in 
 **Wrong guesses.** Recalling a request by its age alone would leave every hot write in doubt on slow disks (reasoned; `TestAHotKeyWaitsForFollowersThatAreOnlySlow` guards that).
 Keeping a large key hot once its visits had proved it so missed the keys that they never did. A watermark halfway to that of an equal share failed `TestPlayersWhoJoinDuringASurgeAreNotRefused`.
 
-**Cost.** When both followers stall for 60 ms, a flooding key's writes that are in the log end as unknown, where they were only late. While the node's network is late, none of this applies, and a call that was admitted waits.
+**Cost.** When both followers stall for 60 ms, the writes in the log of a hot key that comes over 25 times a second end as unknown, where they were only late. While the node's network is late, none of this applies, and a call that was admitted waits.
 A player who writes about four items of 300 KB in a few seconds is hot, and is refused if a limit is near.
 
 We measured that with eight closed-loop clients on one counter, far below any limit, beside a cluster of `6ce8ce6` on the same four cores. With no other load, or eight busy loops, every request was done in both.
@@ -43,5 +43,6 @@ It showed again on real processes, in 176 refusals after 0.8 to 4 s in two runs.
 **Keys in ticks.** 40 keys sent 20 writes every 0.95 s, at 1.7 times a budget. In one of two runs on real processes, 154 requests waited up to 3 s for `table-budget`, 4 to 6 s after the start. In the simulation such waits end after 6 s.
 [Such keys are never called hot](bug-f3-keys-hot-in-ticks.md), so they wait as ordinary ones until the limit is seen to stand (reasoned). `TestKeysThatAreHotInTicksAreNotKeptWaitingForARefusal` is marked too. No fix was tried.
 
-**Steady keys can pay the cost too.** On real processes with no fault, two writes ended unknown at one moment, after 43 and 70 ms. Their keys had begun during a surge, at 5 requests a second, so they were likely [taken for hot](bug-f6-players-who-join.md) as the followers stalled.
-It has no test: in ten simulated surges with such keys and stalls of 100 ms, only the surge's own writes ended unknown.
+**Steady keys paid the cost too, at first.** On real processes with no fault, two writes ended unknown at one moment, after 43 and 70 ms. Their keys had begun during a surge, at 5 requests a second, so they were likely [taken for hot](bug-f6-players-who-join.md) as the followers stalled.
+Ten simulated surges didn't show it, but one leader does, once routers have been told that the key is hot (`TestASteadyKeyThatIsTakenForHotWaitsOutAHitchOfTheFollowers`).
+A leader now gives up only on keys that come over 25 times a second, which no baseline could excuse. Slower hot keys wait for silent followers, as they did before.

@@ -16,7 +16,7 @@ And a request is gathered for, with [F4's advances](bug-f4-large-items-pass-the-
 
 A seed then showed a third way, with nearly all of the table led. Ordinary requests overloaded it at a node that had 47.5 of its 50 units a second, and took each token as it was minted.
 That node never had more than its reserve, so it lent nothing. Another, whose slice of 0.64 a second could never add up to a token, served nothing for 5 s.
-A lender now keeps no reserve while its own ordinary requests wait, and the pool shares what it collects in order of asking. The same 300 new seeds that reshape all the time went from 3 failures to 1, which may be chance.
+Such a lender now keeps no reserve while its own ordinary requests wait, and the pool shares what it collects in order of asking. With the first form of that rule, the same 300 new seeds that reshape all the time went from 3 failures to 1, which may be chance.
 
 **Wrong turns**, all only reasoned. The survivors can't mint the whole budget, since the other leaders may be alive behind a cut. A small credit at the pool's stand-in doesn't fit either: there can be many stand-ins, and the 10% is all spoken for.
 
@@ -45,6 +45,6 @@ But if the messages about tokens alone are late, so that nodes don't know it, al
 | 400 ms | 0 | 12% | 0.4% | 42% |
 | 600 ms | 0 | 26% | 1% | 38% |
 
-`TestNodesWhoseLoansAreSlowDoNotLendEachOtherWhatTheyWaitFor` is marked as expected to fail. Keeping the rule only for a lender that mints over half of the budget removed this in a trial: there can be only one such.
+`TestNodesWhoseLoansAreSlowDoNotLendEachOtherWhatTheyWaitFor` showed that. So the rule now holds only for a lender that mints over half of the budget: there can be only one such. Two that each mint less can still starve a third (reasoned).
 
 The rule doesn't help if the lender's own requests are paid as they come and it still never passes its reserve, which is reckoned from the whole budget. In one seed, a lender that minted 2.8 of 150 units a second lent nothing for that reason.

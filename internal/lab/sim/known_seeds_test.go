@@ -20,9 +20,7 @@ type knownFailure struct {
 
 // knownSeeds are those that fail for a bug in the README's known issues. Nearly any change to the store
 // reshuffles what a seed does, and a mark that no longer holds fails the run.
-var knownSeeds = map[uint64]knownFailure{
-	8000000020: {"F9", history.NotRefused}, // one replica's disk is full, and another needs a snapshot
-}
+var knownSeeds = map[uint64]knownFailure{}
 
 // markable are the promises of prompt service. No mark covers lost data or a wrong answer.
 var markable = []history.Promise{StaysUp, MajorityHasTokens, NotKeptWaiting, history.NotRefused}

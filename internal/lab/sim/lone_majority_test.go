@@ -50,9 +50,6 @@ func TestAPartitionWithAMajorityServesMoreThanItsOwnSlice(t *testing.T) {
 
 // The messages about tokens take up to 400 ms, and pings don't. The load is 80% of the budget, and even, so each node nearly lives off its own slice.
 func TestNodesWhoseLoansAreSlowDoNotLendEachOtherWhatTheyWaitFor(t *testing.T) {
-	if knownbug.Fails(t, "H14") {
-		return
-	}
 	t.Parallel()
 	const end = 20 * time.Second
 	for seed := range uint64(3) {
