@@ -83,7 +83,7 @@ func TestASteadyKeyThatIsTakenForHotWaitsOutAHitchOfTheFollowers(t *testing.T) {
 		req.Heat = 25
 		return req
 	}
-	for range 10 {
+	for range 3 { // this table is calm, so with more the key would earn a baseline
 		st.do(announced())
 		st.run(200 * time.Millisecond)
 	}
