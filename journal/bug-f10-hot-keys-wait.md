@@ -9,6 +9,7 @@ This bug is partly open. A hot key's request should be refused within 30 ms, sin
 - After a failover or a restart, keys that were asked for 45 times a second waited up to 3.9 s.
 
 And with the fixes of F3 and F6, hot keys' longest wait in the tournament's `twice` and `retries` rose from 34–38 ms to 56–92 ms ([the figures](what-the-fixes-cost.md)).
+The third fix below was meant to mend that. Measured again after it, the medians were 167 and 210 ms, and 511 under `sudden`. Those waits have not been traced.
 
 | cause | fix | test |
 |---|---|---|

@@ -1,25 +1,27 @@
 # What the fixes cost
 
 The [bugs found after 0.2](README.md#bugs) were fixed without regard to speed. This page compares the store before those fixes (`8412c88`, "old")
-with the store after them (`b1f29c4`, "new"). It measures them all together, so it can't say which fix costs what.
+with the store after nearly all of them (`0baf4e7`, "new"). It measures them all together, so it can't say which fix costs what.
+The fixes of F10 and H14 were narrowed afterwards, and that has not been measured. [An earlier measurement](#the-earlier-measurement) is at the end.
 
-- **No bystander was refused**, nor any other key that wasn't hot, in 36 openings of each commit. No answer in them was wrong.
-- **Hot keys are served as much as before**: 98 to 102% of the old figure, for every preset and seed.
-- **Hot keys' longest wait has grown, and now misses its target of 50 ms under `twice` and `retries`**, in every run. The old commit met it there in every run.
-  It rose from 34 to 56 ms under `twice`, and from 38 to 89 under `retries`. Under `fixed,packed` two of three new runs miss it, and no old one.
-- **Bystanders' longest wait under `shifting` rose from 9 to 96 ms**, which misses the same target in two runs of three.
-  But [earlier runs](../docs/performance.md#a-hot-key-costs-only-itself), also before the fixes, had one of 311 ms, so this may be chance.
-- **The peak's median is 4% lower, which is within the old runs' range.** A request costs the router about 4% more CPU, and there the ranges don't overlap.
+- **No bystander was refused**, nor any other key that wasn't hot, in 36 openings of each commit. No answer was wrong.
+- **Hot keys are served about as much as before**: 94 to 107% of the old figure, for every preset and seed.
+- **Hot keys' longest wait has grown, and misses its target of 50 ms.** Under `packed`, `warm,packed`, `twice` and `retries`, 11 of 12 new openings miss it, and 1 of 12 old ones.
+  The median rose from 35 to 167 ms under `twice`, from 43 to 210 under `retries`, and from 51 to 511 under `sudden`.
+  That is worse than in the earlier measurement, although [the cause that was found then](bug-f10-hot-keys-wait.md) has been mended.
+- **Bystanders' longest wait under `shifting` rose from 13 to 117 ms**, and misses the same target in two runs of three. It did so in the earlier measurement too, so chance is an unlikely reason.
+- **Under `huge-items` it fell from 1,813 to 21 ms**, and now meets the target in every run.
+- **The peak's median is 7% lower, which is within the old runs' range.** A request costs no more CPU.
 
-Hot keys' longer wait has since been [traced and mended](bug-f10-hot-keys-wait.md). That of bystanders has not been traced.
+Neither of the longer waits has been traced.
 
 ## How it was measured
 
-On a 32-core AMD EPYC virtual machine that ran nothing else, the two commits took turns, with seeds 91, 92 and 93. Each was measured by its own build, and the benchmark's code is the same in both.
+On a 32-core AMD EPYC virtual machine that ran nothing else, the two commits took turns, with seeds 94, 95 and 96. Each was measured by its own build, and the benchmark's code is the same in both.
 
 ```sh
 go build -o heatsink ./cmd/heatsink
-seed=91   # then 92 and 93
+seed=94   # then 95 and 96
 ./heatsink bench peak --runs 1 --seed $seed --json peak.json
 for preset in packed twice retries warm,packed fixed,packed small-table \
     large-items,packed huge-items sudden shifting crammed costly; do
@@ -27,28 +29,29 @@ for preset in packed twice retries warm,packed fixed,packed small-table \
 done
 ```
 
-Each cell is the median of three runs, and their range. Three runs show only large differences: one opening's ratio is uncertain by a third or more, and a longest wait is a single request's.
-The machine's CPUs waited for its host's for 69, 51 and 27 s in the old runs, and for 137, 10 and 22 s in the new, each of about 335 s on 32 cores. So the new commit's run with seed 91 was the most disturbed.
-The generators reported sending late in every run of `retries`, and with seed 91 also in `huge-items` (both commits), `twice` (old), and `sudden` and `costly` (new).
+Each cell is the median of three runs, and their range. Three runs show only large differences: one opening's ratio is uncertain by a third or more, and a longest wait is a single request's. How many requests waited long was not recorded.
+
+The machine's CPUs waited for its host's for 73, 15 and 29 s in the old runs, and for 114, 15 and 95 s in the new, each of about 335 s on 32 cores. So the new commit was disturbed more, except with seed 95.
+That doesn't explain the longer waits: with seed 95, hot keys' longest rose from 34 to 167 ms under `twice`, and from 51 to 1,041 under `sudden`.
+The generators sent late in every run of `retries`, with seed 94 also in `huge-items` (old), `twice` and `sudden` (new), and with seed 96 in `sudden` and `shifting` (new).
 
 The preset `no-surge`, which shows the ratio's noise, was left out for lack of time. Failover, overload, restarts and noisy neighbours were not measured here.
 
 ## Speed
 
-The cluster had all the cores that the generators left, so these figures can't be set beside [those on nine cores](../docs/performance.md#speed).
+The cluster had all the cores that the generators left, so these figures can't be set beside [those on nine cores](../docs/performance.md#speed). No run refused a request at the peak or at the fixed rate.
 
 | | old | new | change of the median |
 |---|--:|--:|--:|
-| Served a second at the peak | 119,328 (110,337 to 121,985) | 114,368 (108,698 to 121,397) | -4% |
-| CPU for each, µs | 120.5 (116.0 to 121.7) | 121.5 (121.1 to 125.0) | +1% |
-| of which the router's | 49.8 (48.9 to 50.4) | 51.6 (51.0 to 52.4) | +4% |
-| and the nodes' | 68.6 (65.5 to 70.3) | 68.7 (68.3 to 71.1) | +0% |
-| p50 at 5,000 a second, ms | 1.40 (1.39 to 1.52) | 1.45 (1.33 to 1.54) | +4% |
-| p99 at that rate, ms | 3.00 (2.90 to 3.12) | 3.18 (2.70 to 3.31) | +6% |
-| CPU for each at that rate, µs | 832 (832 to 853) | 853 (822 to 869) | +2% |
-| A refusal's CPU at the router, µs | 25.4 (24.7 to 27.4) | 26.3 (25.6 to 29.1) | +3% |
-
-One old run refused 27 of its 1.2 million requests, as a hot key's. No other run refused any.
+| Served a second at the peak | 113,816 (98,904 to 116,719) | 105,499 (104,187 to 112,040) | -7% |
+| p99 there, ms | 29.4 (28.5 to 33.9) | 31.0 (29.8 to 31.3) | +5% |
+| CPU for each, µs | 121.8 (121.2 to 124.9) | 120.2 (119.8 to 122.4) | -1% |
+| of which the router's | 51.3 (50.7 to 51.3) | 51.5 (51.5 to 51.6) | 0% |
+| and the nodes' | 69.0 (69.0 to 71.7) | 66.9 (66.6 to 69.1) | -3% |
+| p50 at 5,000 a second, ms | 1.53 (1.37 to 1.67) | 1.41 (1.38 to 1.46) | -8% |
+| p99 at that rate, ms | 3.18 (2.82 to 3.52) | 2.93 (2.79 to 2.99) | -8% |
+| CPU for each at that rate, µs | 877 (828 to 899) | 839 (838 to 857) | -4% |
+| A refusal's CPU at the router, µs | 26.9 (25.0 to 28.9) | 26.9 (26.1 to 27.2) | 0% |
 
 ## Bystanders
 
@@ -56,36 +59,46 @@ The ratio is their p99 in the surge to that in the calm. The targets are 1.1, an
 
 | opening | ratio, old | new | longest wait in ms, old | new |
 |---|--:|--:|--:|--:|
-| `packed` | 1.16 (1.02 to 1.75) | 1.08 (1.01 to 1.11) | 7 (5 to 9) | 7 (5 to 7) |
-| `twice` | 1.23 (1.18 to 1.32) | 1.39 (1.23 to 1.47) | 17 (8 to 24) | 11 (8 to 17) |
-| `retries` | 1.78 (1.60 to 2.56) | 1.71 (1.69 to 1.77) | 16 (12 to 20) | 12 (11 to 13) |
-| `warm,packed` | 1.05 (1.00 to 1.09) | 0.99 (0.97 to 1.04) | 8 (7 to 8) | 8 (5 to 8) |
-| `fixed,packed` | 0.99 (0.97 to 1.09) | 1.08 (0.99 to 1.08) | 7 (6 to 25) | 10 (6 to 59) |
-| `small-table` | 1.08 (1.02 to 1.24) | 1.09 (1.04 to 1.29) | 27 (11 to 61) | 27 (23 to 42) |
-| `large-items,packed` | 1.08 (1.04 to 1.31) | 1.05 (1.03 to 1.12) | 7 (6 to 7) | 8 (4 to 9) |
-| `huge-items` | 1.70 (1.45 to 2.12) | 1.79 (1.47 to 1.90) | 788 (538 to 1,041) | 639 (409 to 1,829) |
-| `sudden` | 1.27 (1.23 to 1.60) | 1.24 (1.22 to 1.65) | 12 (9 to 17) | 9 (9 to 84) |
-| `shifting` | 1.25 (1.24 to 1.38) | 1.27 (1.22 to 1.40) | 9 (8 to 11) | 96 (21 to 96) |
-| `crammed` | 1.11 (0.98 to 1.27) | 0.93 (0.92 to 1.03) | 328 (211 to 567) | 196 (4 to 967) |
-| `costly` | 1.15 (1.11 to 1.19) | 1.08 (0.95 to 1.22) | 6 (5 to 7) | 9 (8 to 12) |
+| `packed` | 1.06 (1.05 to 1.16) | 1.09 (1.06 to 1.40) | 7 (6 to 8) | 10 (6 to 11) |
+| `twice` | 1.29 (1.24 to 1.31) | 1.47 (1.23 to 2.08) | 10 (9 to 13) | 11 (10 to 20) |
+| `retries` | 1.88 (1.70 to 1.91) | 1.64 (1.54 to 1.86) | 11 (11 to 15) | 13 (10 to 18) |
+| `warm,packed` | 0.99 (0.95 to 1.17) | 1.07 (1.05 to 1.53) | 7 (5 to 7) | 10 (5 to 13) |
+| `fixed,packed` | 1.01 (0.98 to 1.05) | 0.99 (0.98 to 1.04) | 33 (13 to 55) | 26 (17 to 71) |
+| `small-table` | 24 (7.73 to 26) | 28 (10.01 to 30) | 255 (204 to 443) | 401 (174 to 403) |
+| `large-items,packed` | 0.79 (0.69 to 1.01) | 1.14 (1.11 to 1.22) | 8 (6 to 9) | 7 (6 to 8) |
+| `huge-items` | 1.60 (1.51 to 1.91) | 1.47 (1.28 to 1.61) | 1,813 (404 to 2,465) | 21 (14 to 22) |
+| `sudden` | 1.39 (1.37 to 1.64) | 1.43 (1.18 to 1.74) | 16 (16 to 22) | 14 (12 to 43) |
+| `shifting` | 1.24 (1.24 to 1.38) | 1.36 (1.25 to 2.30) | 13 (9 to 19) | 117 (21 to 117) |
+| `crammed` | 1.01 (0.96 to 1.18) | 0.83 (0.74 to 1.04) | 306 (107 to 605) | 342 (7 to 572) |
+| `costly` | 1.05 (1.01 to 1.07) | 1.01 (0.98 to 1.29) | 7 (6 to 8) | 11 (6 to 11) |
 
-The new commit's longest waits under `fixed,packed`, `huge-items`, `sudden` and `crammed` are all from its disturbed run. Those under `shifting` are from the other two.
+Under `small-table` both commits are far from both targets. In the earlier measurement, on other seeds, the same old commit had a ratio of 1.08 and a longest wait of 27 ms. We don't know why they differ.
+Under `large-items,packed` the ratio's ranges don't overlap, but two of the old ones are well below 1, so the calm was noisy there.
 
 ## Hot keys
 
-What they were served is in units a second, once the surge has settled.
+What they were served is in units a second, once the surge has settled. In that time none of their requests ended as unknown or went unanswered. Such outcomes weren't counted for the surge's onset.
 
 | opening | served, old | new | longest wait in ms, old | new |
 |---|--:|--:|--:|--:|
-| `packed` | 4,259 (4,253 to 4,278) | 4,262 (4,239 to 4,276) | 36 (35 to 38) | 36 (36 to 37) |
-| `twice` | 3,069 (2,984 to 3,203) | 3,080 (3,012 to 3,207) | 34 (34 to 36) | 56 (52 to 73) |
-| `retries` | 3,025 (2,968 to 3,199) | 3,070 (3,014 to 3,155) | 38 (35 to 39) | 89 (85 to 93) |
-| `warm,packed` | 4,260 (4,254 to 4,285) | 4,261 (4,256 to 4,270) | 37 (36 to 38) | 36 (36 to 36) |
-| `fixed,packed` | 1,653 (1,639 to 1,665) | 1,669 (1,633 to 1,674) | 35 (7 to 36) | 92 (34 to 111) |
-| `small-table` | 245 (240 to 293) | 249 (239 to 291) | 2,608 (2,105 to 2,760) | 2,735 (2,625 to 2,760) |
-| `large-items,packed` | 7,597 (7,594 to 7,598) | 7,646 (7,603 to 7,686) | 1,680 (1,511 to 1,836) | 1,789 (1,594 to 1,871) |
-| `huge-items` | 7,313 (7,270 to 7,431) | 7,269 (7,196 to 7,285) | 3,091 (3,007 to 3,641) | 3,559 (3,013 to 3,612) |
-| `sudden` | 3,084 (2,995 to 3,219) | 3,116 (2,972 to 3,175) | 62 (42 to 125) | 97 (71 to 109) |
-| `shifting` | 3,169 (3,072 to 3,253) | 3,137 (3,028 to 3,239) | 611 (532 to 627) | 631 (620 to 658) |
-| `crammed` | 321 (317 to 323) | 322 (316 to 326) | 2,593 (2,383 to 2,611) | 2,593 (2,382 to 2,593) |
-| `costly` | 2,950 (2,934 to 2,954) | 2,941 (2,902 to 2,954) | 365 (348 to 422) | 349 (324 to 442) |
+| `packed` | 4,242 (4,204 to 4,275) | 4,239 (4,204 to 4,272) | 36 (36 to 42) | 99 (57 to 125) |
+| `twice` | 3,035 (2,933 to 3,059) | 3,035 (2,956 to 3,114) | 35 (34 to 37) | 167 (35 to 309) |
+| `retries` | 3,062 (3,003 to 3,079) | 3,025 (2,945 to 3,068) | 43 (38 to 58) | 210 (61 to 651) |
+| `warm,packed` | 4,260 (4,211 to 4,278) | 4,249 (4,206 to 4,262) | 37 (36 to 38) | 79 (61 to 129) |
+| `fixed,packed` | 1,656 (1,620 to 1,667) | 1,634 (1,630 to 1,643) | 55 (36 to 464) | 129 (37 to 909) |
+| `small-table` | 350 (163 to 380) | 350 (153 to 379) | 2,907 (2,848 to 3,001) | 2,577 (2,301 to 2,832) |
+| `large-items,packed` | 7,630 (7,512 to 7,651) | 7,467 (7,458 to 7,627) | 1,538 (1,362 to 1,797) | 1,677 (1,643 to 1,887) |
+| `huge-items` | 7,416 (7,240 to 7,445) | 7,181 (7,034 to 7,284) | 3,655 (3,007 to 3,733) | 3,004 (3,003 to 3,006) |
+| `sudden` | 3,068 (2,976 to 3,097) | 3,039 (2,955 to 3,074) | 51 (45 to 74) | 511 (363 to 1,041) |
+| `shifting` | 3,125 (2,999 to 3,182) | 3,214 (3,201 to 3,216) | 668 (613 to 711) | 1,012 (944 to 1,070) |
+| `crammed` | 324 (323 to 344) | 334 (329 to 343) | 2,501 (2,494 to 2,612) | 2,221 (2,149 to 2,236) |
+| `costly` | 2,915 (2,893 to 2,938) | 2,957 (2,918 to 2,970) | 360 (306 to 385) | 390 (297 to 410) |
+
+## The earlier measurement
+
+`b1f29c4`, which had the first of the fixes, was compared with `8412c88` in the same way, with seeds 91, 92 and 93. These are medians.
+
+- No key that wasn't hot was refused in an opening, and no answer was wrong. Hot keys were served 98 to 102% of the old figure.
+- Hot keys' longest wait rose from 34 to 56 ms under `twice`, from 38 to 89 under `retries`, from 35 to 92 under `fixed,packed`, and from 62 to 97 under `sudden`. Under `packed` and `warm,packed` it stayed at 36.
+- Bystanders' longest wait under `shifting` rose from 9 to 96 ms. [Other runs](../docs/performance.md#a-hot-key-costs-only-itself), before the fixes, had one of 311 ms.
+- The peak fell from 119,328 to 114,368 a second, which was within the old runs' range. A request cost the router 4% more CPU.
