@@ -47,3 +47,7 @@ It showed again on real processes, in 176 refusals after 0.8 to 4 s in two runs.
 **Steady keys paid the cost too, at first.** On real processes with no fault, two writes ended unknown at one moment, after 43 and 70 ms. Their keys had begun during a surge, at 5 requests a second, so they were likely [taken for hot](bug-f6-players-who-join.md) as the followers stalled.
 Ten simulated surges didn't show it, but one leader does, once routers have been told that the key is hot (`TestASteadyKeyThatIsTakenForHotWaitsOutAHitchOfTheFollowers`).
 A leader now gives up only on keys that come over 25 times a second, which no baseline could excuse. Slower hot keys wait for silent followers, as they did before.
+
+**The longest wait grew again**, to [as much as a second in the tournament](what-the-fixes-cost.md). In the simulation of `sudden`, one seed of two has a wait of 130 ms, and neither has one over 100 ms once [mild keys](bug-f6-players-who-join.md) are given no class of their own.
+So keys of the surge that pass for mild are the likely cause on real processes too, though that wasn't traced there. We kept the rule, since without it hundreds of steady bystanders' requests are refused.
+`TestHotKeysAreAnsweredPromptlyInASuddenOpening` is marked as expected to fail.

@@ -133,3 +133,24 @@ func TestAHotKeyThatDoesNotFloodIsNotKeptWaitingForAMajority(t *testing.T) {
 		t.Errorf("%d requests waited over %v and were not served", late, limit)
 	}
 }
+
+// Some keys of a surge pass for mild at first, and then wait for tokens as a bystander would.
+func TestHotKeysAreAnsweredPromptlyInASuddenOpening(t *testing.T) {
+	if knownbug.Fails(t, "F10") {
+		return
+	}
+	t.Parallel()
+	s := Presets()[slices.IndexFunc(Presets(), func(o Opening) bool { return o.Name == "sudden" })].Scenario
+	s.Traffic.Duration = s.Traffic.SurgeAt + 4*time.Second
+	for s.Seed = 1; s.Seed <= 2; s.Seed++ {
+		var longest time.Duration
+		for _, o := range Play(t, s).Outcomes {
+			if o.Class == Hot {
+				longest = max(longest, o.Decided-o.At)
+			}
+		}
+		if longest > 100*ms {
+			t.Errorf("seed %d: a hot key's request took %v", s.Seed, longest.Round(ms))
+		}
+	}
+}
