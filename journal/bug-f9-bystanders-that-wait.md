@@ -51,3 +51,6 @@ The refusals began all at once, half a second in. A router's window starts small
 
 We suspected the fixes of [F15](bug-f15-onset-of-a-plateau.md), or the rule above for requests that were held under 250 ms. But the simulation, on links that carry about five times the load, refuses as many without them.
 Four seeds had 249 to 331 of about 2,400 refused, against 244 to 399 at `b1f29c4`. `TestThoseWhoComeAfterALongOutageAreNotRefusedForItsBacklog` is marked as expected to fail. No fix was tried.
+
+**Once in the torture**, at full size with seed 2339239264, one attempt of a bystander was refused as `hot-key`, among 715,974 operations. A read of that key had just waited 3.7 s in an outage, and then its retry and three writes came within 0.4 s.
+So the key probably looked hot by those visits (reasoned from the history). No fix has been tried, and the torture is unchanged, so this can fail a run by chance.

@@ -16,3 +16,9 @@ The other tests under `e2e` still draw a new seed in each run. So the torture ca
 
 **Skips.** A test now skips only if the system lacks or forbids what it needs, such as seccomp or user namespaces. Any other error fails it.
 One still skips by chance: `TestAStoreThatIsSetAsideLeavesRoomForItsRefill`, if nothing needed the file that it removed.
+
+## A pause that had not yet taken effect
+
+`TestOneCommandEndsTheWaitOfThreeOfFive` failed once under the race detector: control answered a call that was made just after one of a bare majority had been sent `SIGSTOP`.
+The signal takes effect only once one of the process's threads gets a core. On busy cores some thread was still running right after it in 18 of 30 runs, for up to about 30 ms.
+The test now waits until all have stopped, and then passed 28 runs of 28 under that load. The failure itself was not reproduced, so this cause is inferred, and nobody else has checked the change.
