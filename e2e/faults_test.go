@@ -124,6 +124,9 @@ func TestARollingRestartRefusesNothing(t *testing.T) {
 // HEATSINK_EARLIER names the program of an earlier release. Its nodes are upgraded one by one, and then put back.
 func TestAnUpgradeRefusesNothing(t *testing.T) {
 	t.Parallel()
+	// This shows whether two builds can serve side by side, a gain that was not measured. It is off by default because it needs the
+	// other build. Turn it on before a release that is to be rolled out node by node. journal/bug-d18-going-back-to-0-2.md says why
+	// 0.2 can't be put back.
 	earlier := os.Getenv("HEATSINK_EARLIER")
 	if earlier == "" {
 		t.Skip("HEATSINK_EARLIER is not set")

@@ -20,6 +20,10 @@ const (
 	ownTagPrefix  = "heatsink:"
 	partitionsTag = ownTagPrefix + "partitions"
 	reshapeTag    = ownTagPrefix + "reshape"
+	// shareReadsTag lets one read answer many clients. Of 50,000 strong reads a second of one key, at a ceiling of 500, it served 99%
+	// where 1.2% were served without it. It is off by default because the ceiling then no longer bounds a node's replies, a hot key
+	// can use up the read budget, and 200 routers have not been measured on machines of their own. Turn it on for a table in which
+	// crowds read the same few items, and budget for every reader. See journal/shared-reads.md.
 	shareReadsTag = ownTagPrefix + "share-reads"
 )
 
@@ -118,9 +122,15 @@ func initialPartitions(t *wire.Table, settings *wire.Settings, bytes int64) int 
 
 func apply(update *wire.TableUpdate, meta *wire.Table) {
 	meta.Billing = cmp.Or(update.Billing, meta.Billing)
+	// Time to live deletes expired items at no cost in units; what that saves was not measured. It is off by default, as in DynamoDB,
+	// since only a table's owner knows which attribute is a date to delete by. Turn it on for items that go stale, such as a player's
+	// login. See journal/time-to-live.md.
 	if update.TtlAttribute != nil {
 		meta.TtlAttribute = *update.TtlAttribute
 	}
+	// Deletion protection makes DeleteTable fail, which guards against a slip: a gain that was not measured. It is off by default, as
+	// in DynamoDB, whose tools expect to delete what they create. Turn it on for any table whose loss would hurt. It has no journal
+	// entry.
 	if update.DeletionProtection != nil {
 		meta.DeletionProtection = *update.DeletionProtection
 	}

@@ -34,8 +34,14 @@ func limits(profiles bool) listen.Limits {
 
 // Config holds the flags that every role shares. Embed it with the tag `embed:""`.
 type Config struct {
+	// Metrics gives monitoring and rolling restarts something to ask, a gain that was not measured. It is off by default because the
+	// port has no authentication, so the operator must choose who can reach it. Set it on every process in production, to a private
+	// address. journal/client-limits.md has what bounds that port.
 	Metrics string `help:"Serve /metrics, /healthz, /readyz and /replicatedz here, without authentication." placeholder:"HOST:PORT"`
-	Pprof   bool   `help:"Also serve Go's profiles under /debug/pprof/ on --metrics. Anyone who reaches that port can then read them."`
+	// Pprof shows where a process spends its CPU and memory, and makes nothing faster by itself; its cost was not measured. It is off
+	// by default because anyone who reaches the port could read profiles, and hold a connection for ten minutes. Turn it on while you
+	// look into a slow or large process. journal/router-cpu.md shows what profiles found.
+	Pprof bool `help:"Also serve Go's profiles under /debug/pprof/ on --metrics. Anyone who reaches that port can then read them."`
 }
 
 // A Server reports on one process. Until SetReady is called it is healthy but not ready.
