@@ -111,12 +111,17 @@ func (c *Client) send(r Request, answer *Answer, timeout time.Duration) {
 // It retries through other routers for a while, under one request ID.
 // A failure that came from a router, or from reaching one, is an *Error.
 func (c *Client) Call(ctx context.Context, target string, in, out any) error {
+	return c.CallAs(ctx, cryptorand.Text(), target, in, out)
+}
+
+// CallAs is Call under the given request ID, for a caller that may repeat the call.
+func (c *Client) CallAs(ctx context.Context, id, target string, in, out any) error {
 	body, err := json.Marshal(in)
 	if err != nil {
 		return err
 	}
 	var answer Answer
-	first, id := rand.IntN(len(c.routers)), []byte(cryptorand.Text())
+	first := rand.IntN(len(c.routers))
 	for attempt := 1; ; attempt++ {
 		if err := ctx.Err(); err != nil {
 			return err
@@ -125,7 +130,7 @@ func (c *Client) Call(ctx context.Context, target string, in, out any) error {
 		if deadline, ok := ctx.Deadline(); ok {
 			timeout = min(timeout, time.Until(deadline))
 		}
-		c.send(Request{Router: first + attempt, Target: target, ID: id, Body: body}, &answer, timeout)
+		c.send(Request{Router: first + attempt, Target: target, ID: []byte(id), Body: body}, &answer, timeout)
 		if !answer.Outcome.Retryable() || attempt == callAttempts {
 			break
 		}

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"compress/gzip"
 	"context"
+	cryptorand "crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"heatsink/internal/cli/client"
+	"heatsink/internal/sys/secrets"
 	"heatsink/internal/sys/wait"
 )
 
@@ -37,7 +39,7 @@ const (
 
 // A Caller makes calls as a client.Client does.
 type Caller interface {
-	Call(ctx context.Context, target string, in, out any) error
+	CallAs(ctx context.Context, id, target string, in, out any) error
 }
 
 // An Import is one export on its way into one table.
@@ -55,6 +57,7 @@ type Import struct {
 
 type checkpoint struct {
 	TableID string           // a table that is made again has another, and is empty
+	Prefix  string           // of the request IDs: every run gives a batch the same one
 	Written map[string]int64 // by a file's checksum, how many of its first items are in the table
 }
 
@@ -74,7 +77,7 @@ func (im *Import) Run(ctx context.Context) error {
 
 func (im *Import) resume(ctx context.Context) (*checkpoint, error) {
 	var found struct{ Table struct{ TableId string } }
-	if err := im.Client.Call(ctx, client.Dynamo+"DescribeTable", map[string]string{"TableName": im.Table}, &found); err != nil {
+	if err := im.Client.CallAs(ctx, "", client.Dynamo+"DescribeTable", map[string]string{"TableName": im.Table}, &found); err != nil {
 		return nil, err
 	}
 	var done checkpoint
@@ -86,18 +89,16 @@ func (im *Import) resume(ctx context.Context) (*checkpoint, error) {
 		return nil, fmt.Errorf("%s: %w; delete it to start again", im.Checkpoint, err)
 	}
 	if done.TableID != found.Table.TableId || done.Written == nil {
-		done = checkpoint{found.Table.TableId, map[string]int64{}}
+		done = checkpoint{TableID: found.Table.TableId, Written: map[string]int64{}}
 	}
-	return &done, nil
+	done.Prefix = cmp.Or(done.Prefix, cryptorand.Text())
+	return &done, im.save(&done)
 }
 
-// save needs no sync: an older checkpoint only has some items written twice.
+// save syncs, since a run that had lost the prefix would send under new IDs what an earlier one may still have on its way.
 func (im *Import) save(done *checkpoint) error {
 	data, _ := json.Marshal(done)
-	if err := os.WriteFile(im.Checkpoint+".new", data, 0o600); err != nil {
-		return err
-	}
-	return os.Rename(im.Checkpoint+".new", im.Checkpoint)
+	return secrets.WriteFile(im.Checkpoint, data)
 }
 
 type countingReader struct {
@@ -135,7 +136,7 @@ func (im *Import) load(ctx context.Context, f file, done *checkpoint) error {
 		} else if len(items) == 0 {
 			return nil
 		}
-		if err := im.write(ctx, items, first); err != nil {
+		if err := im.write(ctx, items, done.Prefix+"/"+f.md5, first); err != nil {
 			return err
 		}
 		done.Written[f.md5] += int64(len(items))
@@ -163,7 +164,8 @@ func readWindow(lines *bufio.Scanner) (items []writeRequest, _ error) {
 	return items, lines.Err()
 }
 
-func (im *Import) write(ctx context.Context, items []writeRequest, line int64) error {
+// write cuts a window into the same batches in every run, and names each by its file and its first line.
+func (im *Import) write(ctx context.Context, items []writeRequest, fileID string, line int64) error {
 	batches, ctx := errgroup.WithContext(ctx)
 	batches.SetLimit(batchesAtOnce)
 	for len(items) > 0 {
@@ -173,7 +175,7 @@ func (im *Import) write(ctx context.Context, items []writeRequest, line int64) e
 		}
 		batch, first := items[:n], line
 		batches.Go(func() error {
-			if err := im.writeBatch(ctx, batch); err != nil {
+			if err := im.writeBatch(ctx, fmt.Sprint(fileID, "/", first), batch); err != nil {
 				return fmt.Errorf("lines %d to %d: %w", first, first+int64(n)-1, err)
 			}
 			return nil
@@ -183,12 +185,13 @@ func (im *Import) write(ctx context.Context, items []writeRequest, line int64) e
 	return batches.Wait()
 }
 
-// writeBatch repeats whatever wasn't surely written. Putting an item twice is putting it once.
-func (im *Import) writeBatch(ctx context.Context, batch []writeRequest) error {
+// writeBatch repeats whatever wasn't surely written, always under one ID. A paused router may serve
+// an attempt after the import has ended, and under another ID that would undo the application's writes.
+func (im *Import) writeBatch(ctx context.Context, id string, batch []writeRequest) error {
 	type byTable = map[string][]writeRequest
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		var out struct{ UnprocessedItems byTable }
-		err := im.Client.Call(ctx, client.Dynamo+"BatchWriteItem", struct{ RequestItems byTable }{byTable{im.Table: batch}}, &out)
+		err := im.Client.CallAs(ctx, id, client.Dynamo+"BatchWriteItem", struct{ RequestItems byTable }{byTable{im.Table: batch}}, &out)
 		if failure, ok := errors.AsType[*client.Error](err); err != nil && !(ok && failure.Retryable()) {
 			return err
 		}

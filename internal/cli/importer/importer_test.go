@@ -59,7 +59,7 @@ type flakyTable struct {
 	calls, room int
 }
 
-func (f *flakyTable) Call(_ context.Context, target string, in, out any) error {
+func (f *flakyTable) CallAs(_ context.Context, _, target string, in, out any) error {
 	if strings.HasSuffix(target, "DescribeTable") {
 		return json.Unmarshal(fmt.Appendf(nil, `{"Table":{"TableId":%q}}`, f.id), out)
 	}
@@ -87,9 +87,9 @@ func (f *flakyTable) Call(_ context.Context, target string, in, out any) error {
 // A smallTable can never hold the items.
 type smallTable struct{ flakyTable }
 
-func (s *smallTable) Call(ctx context.Context, target string, in, out any) error {
+func (s *smallTable) CallAs(ctx context.Context, id, target string, in, out any) error {
 	if strings.HasSuffix(target, "DescribeTable") {
-		return s.flakyTable.Call(ctx, target, in, out)
+		return s.flakyTable.CallAs(ctx, id, target, in, out)
 	}
 	return &client.Error{Outcome: client.TableBudget, Message: "This item is too large for the table's budget ever to serve."}
 }
@@ -154,4 +154,56 @@ func TestAnImportStopsAtAnItemThatTheBudgetCouldNeverHold(t *testing.T) {
 	if err := im.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "too large") {
 		t.Errorf("it ended with %v", err)
 	}
+}
+
+// A watchedTable notes each ID under which an item has been sent.
+type watchedTable struct {
+	flakyTable
+	ids map[string]map[string]bool // by item
+}
+
+func (w *watchedTable) CallAs(ctx context.Context, id, target string, in, out any) error {
+	var request struct{ RequestItems map[string][]writeRequest }
+	body, _ := json.Marshal(in)
+	json.Unmarshal(body, &request)
+	w.mu.Lock()
+	for _, r := range request.RequestItems["players"] {
+		item := string(r.PutRequest.Item)
+		if w.ids[item] == nil {
+			w.ids[item] = map[string]bool{}
+		}
+		w.ids[item][id] = true
+	}
+	w.mu.Unlock()
+	return w.flakyTable.CallAs(ctx, id, target, in, out)
+}
+
+// Any attempt may still be in a paused router when the import ends. Under another ID, it would then undo the application's writes.
+func TestEveryAttemptAtAnItemHasOneIDUntilTheCheckpointIsDeleted(t *testing.T) {
+	dir, _ := writeExport(t, windowItems+1000, 500)
+	export, err := Open(dir)
+	check(t, err)
+	table := &watchedTable{flakyTable{id: "a", items: map[string]bool{}}, map[string]map[string]bool{}}
+	checkpoint := filepath.Join(t.TempDir(), "checkpoint")
+	run := func(room int) error {
+		table.room = room
+		return (&Import{Export: export, Client: table, Table: "players", Checkpoint: checkpoint}).Run(t.Context())
+	}
+	wantIDs := func(n int) {
+		t.Helper()
+		for item, ids := range table.ids {
+			if len(ids) != n {
+				t.Fatalf("%s was sent under %d IDs, want %d", item, len(ids), n)
+			}
+		}
+	}
+	if run(500) == nil || run(windowItems+200) == nil {
+		t.Fatal("a rejected batch was passed over")
+	}
+	check(t, run(2*windowItems))
+	wantIDs(1)
+
+	check(t, os.Remove(checkpoint)) // this asks for the items to be written anew
+	check(t, run(2*windowItems))
+	wantIDs(2)
 }
