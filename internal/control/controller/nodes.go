@@ -277,6 +277,12 @@ func (ns *nodeSet) emptied(m *wire.Member) bool {
 	return m.Votes() && id != nil && id.Store != m.Store
 }
 
+// led reports whether the partition's last known leader is up. Another store at its address is not that leader, and won't say so.
+func (ns *nodeSet) led(now time.Duration, p *partition) bool {
+	leader := p.route.Desc.Member(p.route.Leader)
+	return ns.byAddress[leader.GetAddress()].up(now) && !ns.emptied(leader)
+}
+
 // beyondRepair reports whether a majority of the partition's disks are gone for good.
 // It can then take no write, and must not keep its table from being deleted.
 func (ns *nodeSet) beyondRepair(desc *wire.Descriptor) bool {

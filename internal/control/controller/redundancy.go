@@ -102,5 +102,5 @@ func (s *Controller) RefillsToBegin(now time.Duration, address string) bool {
 
 // healthy reports whether the partition has three replicas that are up and caught up.
 func (ns *nodeSet) healthy(now time.Duration, p *partition) bool {
-	return ns.byAddress[p.leader()].up(now) && p.healthy && !slices.ContainsFunc(p.route.Desc.Members, ns.emptied)
+	return ns.led(now, p) && p.healthy && !slices.ContainsFunc(p.route.Desc.Members, ns.emptied)
 }

@@ -64,3 +64,22 @@ func TestAnEarlierStoreIsNeededWhileAPartitionMayHaveMovedToIt(t *testing.T) {
 		t.Error("it is unneeded, though it may hold a partition that the map doesn't show there")
 	}
 }
+
+// Operators delete what was set aside once every partition shows a leader.
+func TestALeaderThatHasComeBackAsAnotherStoreLeadsNothing(t *testing.T) {
+	w := newWorld(t, 3)
+	w.activeTable("players", 2000)
+	w.deliver = func(c Command) bool { return c.Op.GetDescribe() != nil }
+	w.run(silence + time.Second)
+	for i, h := range w.hosts {
+		h.id, h.full = &wire.Identity{Address: h.id.Address, Store: uint64(7 + i), Boot: uint64(7 + i)}, true
+		for _, g := range w.groups {
+			g.created[h.id.Address] = false
+		}
+	}
+	w.run(saveEvery + time.Second)
+	status := new(wire.ClusterStatus)
+	if w.addTrouble(w.clock, status); status.Partitions == 0 || status.LeaderlessPartitions != status.Partitions || status.UnavailableTables != 1 {
+		t.Errorf("%d of %d partitions are leaderless, and %d tables unavailable", status.LeaderlessPartitions, status.Partitions, status.UnavailableTables)
+	}
+}

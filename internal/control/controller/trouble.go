@@ -67,7 +67,7 @@ type health struct {
 func (s *Controller) health(now time.Duration, t *table) (h health) {
 	for p := range t.all() {
 		h.all++
-		if !s.nodes.byAddress[p.leader()].up(now) {
+		if !s.nodes.led(now, p) {
 			h.leaderless++
 		}
 		if !s.nodes.healthy(now, p) {
