@@ -58,7 +58,12 @@ func (m *Manager) write(ctx context.Context, job *wire.BackupJob) (*wire.Backup,
 		return nil, err
 	}
 	segments, err := m.cover(ctx, job, table, func(ctx context.Context, agent wire.BackupAgentClient, hashes keyspace.Range) (*wire.BackupSegment, error) {
-		return agent.Export(ctx, &wire.ExportRequest{Url: m.store.url, Backup: id, Table: table, First: hashes.First, Last: hashes.Last})
+		segment, err := agent.Export(ctx, &wire.ExportRequest{Url: m.store.url, Backup: id, Table: table, First: hashes.First, Last: hashes.Last})
+		if err != nil && ctx.Err() == nil {
+			// The node may not see what was begun, since control's folder wasn't mounted then. If this fails, so will the next step.
+			_ = m.store.Begin(ctx, id)
+		}
+		return segment, err
 	})
 	if err != nil {
 		return nil, err

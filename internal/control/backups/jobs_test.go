@@ -45,12 +45,14 @@ type cluster struct {
 	*testing.T
 	store   *Store
 	agent   slowAgent
+	agents  wire.BackupAgentClient // what control reaches: agent, unless a test wraps it
 	catalog map[string][]byte
 	calls   uint64
 }
 
 func newCluster(t *testing.T) *cluster {
 	c := &cluster{T: t, catalog: map[string][]byte{}}
+	c.agents = &c.agent
 	var err error
 	c.store, err = OpenStore(t.Context(), "file://"+t.TempDir())
 	c.check(err)
@@ -96,7 +98,7 @@ func (c *cluster) term(f func(*Manager)) {
 		c.commit(s)
 		defer c.commit(s)
 		return f(s, time.Minute)
-	}, func(string) (wire.BackupAgentClient, error) { return &c.agent, nil })
+	}, func(string) (wire.BackupAgentClient, error) { return c.agents, nil })
 	var running sync.WaitGroup
 	running.Go(func() { m.Run(ctx) })
 	defer running.Wait()
