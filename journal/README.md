@@ -111,6 +111,10 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D16](bug-d16-a-deleted-backup.md) | a deleted backup could be listed again, and a restore could start from one | fixed |
 | [D17](bug-d17-false-witnesses.md) | a mark that was left behind, or an empty node at a dead one's address, let an old disk answer | fixed |
 | [D18](bug-d18-going-back-to-0-2.md) | 0.2 opened this release's folders, and would have ignored what it couldn't read | fixed |
+| [D19](bug-d19-a-batch-that-is-delivered-twice.md) | a batch that was delivered twice called a written item unprocessed | fixed |
+| [D20](bug-d20-a-late-batch-of-an-import.md) | an import that had ended overwrote the application's writes | fixed |
+| [D21](bug-d21-ids-of-the-sdk-for-java.md) | one in 64 writes of the SDK for Java was rejected | fixed |
+| [D22](bug-d22-a-leader-that-is-another-store.md) | `status` showed a leader for a partition that had lost its majority | fixed |
 
 **Hangs, crashes, and majorities that don't serve**
 
@@ -141,6 +145,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [H24](bug-h24-a-right-clock-was-blamed.md) | a router whose clock was right rejected every signature while the nodes' clocks were ahead | fixed |
 | [H25](bug-h25-all-restart-with-clocks-ahead.md) | routers reject every sound signature after a restart of everything with the clocks ahead | **open** |
 | [H23](bug-h23-campaign-ended-by-an-answer.md) | an election that was about to be won was given up, and took half a second longer | fixed |
+| [H26](bug-h26-a-folder-that-was-mounted-late.md) | a backup never ended if control's folder was mounted only after it had begun | fixed |
 
 **Security**
 

@@ -44,7 +44,7 @@ func (b Basis) evaluateBar(disk store.Reader, req *wire.Request) Evaluation {
 	if found {
 		return Evaluation{Outcome: first, Effort: lookupEffort}
 	}
-	if err := cmp.Or(q.checkDate(b), b.checkSigned(req.SignedMs)); err != nil {
+	if err := cmp.Or(b.checkDate(req), b.checkSigned(req.SignedMs)); err != nil {
 		return Evaluation{Outcome: Outcome{Body: marshal(invalid(err))}, Effort: lookupEffort}
 	}
 	cmd := b.command(q, req, 0, old.later(bar{req.Bar, req.SignedMs}).encode())

@@ -62,14 +62,13 @@ func (b Basis) Recall(r store.Reader, req *wire.Request) (Outcome, bool) {
 
 // A request is a write as its record knows it.
 type request struct {
-	id     []byte
 	hash   uint64
 	name   [nameBytes]byte
 	digest uint64 // of the body; a collision would only replay a result in place of a mismatch
 }
 
 func identify(hash uint64, key, id []byte, digest uint64) request {
-	return request{id: id, hash: hash, name: wire.WriteName(key, id), digest: digest}
+	return request{hash: hash, name: wire.WriteName(key, id), digest: digest}
 }
 
 func (q request) keyIn(table uint64, volume uint32) []byte {
@@ -156,7 +155,7 @@ func record(w store.Writer, st *wire.PartitionState, cmd *wire.WriteCommand) {
 		volume.SignedAheadMs = max(volume.SignedAheadMs, cmd.SignedAheadMs)
 	}
 	volume.KeepUntilMs = max(volume.KeepUntilMs, keepUntil)
-	if date, ok := q.date(); ok {
+	if date, ok := uuidDate(cmd.RequestId, cmd.RandomId); ok {
 		volume.NewestUuidMs = max(volume.NewestUuidMs, date)
 	}
 }
@@ -188,13 +187,13 @@ func forgetOldRecords(w store.Writer, st *wire.PartitionState) {
 	}
 }
 
-// date returns the Unix milliseconds of an ID that is a UUIDv7. It is never zero, which stands for none.
-func (q request) date() (ms uint64, ok bool) {
+// uuidDate returns the Unix milliseconds of an ID that is a UUIDv7. It is never zero, which stands for none.
+func uuidDate(text []byte, random bool) (ms uint64, ok bool) {
 	const hyphenated = 36 // in bare hex, one random ID in 64 would pass for a UUIDv7
-	if len(q.id) != hyphenated {
+	if random || len(text) != hyphenated {
 		return 0, false
 	}
-	id, err := uuid.ParseBytes(q.id)
+	id, err := uuid.ParseBytes(text)
 	if err != nil || id.Version() != 7 || id.Variant() != uuid.RFC4122 {
 		return 0, false
 	}
@@ -204,8 +203,8 @@ func (q request) date() (ms uint64, ok bool) {
 // checkDate bars a UUIDv7 without a record if it might once have had one. That
 // compares only dates that clients wrote, so no clock of ours can let one apply twice.
 // The wall clock merely keeps a date far ahead from barring everybody's IDs later on.
-func (q request) checkDate(b Basis) error {
-	switch date, ok := q.date(); {
+func (b Basis) checkDate(req *wire.Request) error {
+	switch date, ok := uuidDate(req.RequestId, req.RandomId); {
 	case !ok:
 		return nil
 	case date <= b.forgottenUUIDMs:

@@ -36,6 +36,8 @@ type write struct {
 	id  string
 	at  int64 // when it was signed
 	*wire.Write
+
+	randomID bool
 }
 
 func put(key item.Key, attributes ...item.Attribute) write {
@@ -127,7 +129,7 @@ func (p *part) apply(cmd *wire.Command) (took bool) {
 }
 
 func (w write) request() *wire.Request {
-	return &wire.Request{Hash: hashOf(w.key), Key: w.key, RequestId: []byte(w.id), SignedMs: w.at, Body: marshal(w.Write)}
+	return &wire.Request{Hash: hashOf(w.key), Key: w.key, RequestId: []byte(w.id), RandomId: w.randomID, SignedMs: w.at, Body: marshal(w.Write)}
 }
 
 const unlimited = math.MaxInt32

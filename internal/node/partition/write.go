@@ -72,7 +72,7 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 		}
 		return replay
 	}
-	if err := cmp.Or(q.checkDate(b), b.checkSigned(req.SignedMs)); err != nil {
+	if err := cmp.Or(b.checkDate(req), b.checkSigned(req.SignedMs)); err != nil {
 		return Evaluation{Outcome: Outcome{Body: marshal(invalid(err))}, Effort: lookupEffort}
 	}
 	// A write costs the largest of its request, its item before and its item after, whatever its result.
@@ -108,7 +108,7 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 // command returns one that records a result, and changes no item.
 func (b Basis) command(q request, req *wire.Request, units uint32, result []byte) *wire.WriteCommand {
 	return &wire.WriteCommand{
-		Hash: req.Hash, Key: req.Key, Fence: b.Fence, RequestId: req.RequestId, Digest: q.digest, Units: units, Result: result,
+		Hash: req.Hash, Key: req.Key, Fence: b.Fence, RequestId: req.RequestId, RandomId: req.RandomId, Digest: q.digest, Units: units, Result: result,
 		SignedMs: req.SignedMs, SignedAheadMs: uint32(min(max(req.SignedMs-b.wallMs, 0), maxSkewMs)),
 	}
 }

@@ -233,6 +233,16 @@ func TestOtherIDsHaveNoDate(t *testing.T) {
 	}
 }
 
+// Once it was forgotten, such a date would bar every true UUIDv7 for thousands of years.
+func TestARandomIDThatLooksLikeAUUIDv7LeavesNoDateBehind(t *testing.T) {
+	tb := newTable()
+	random := increment(key).as(uuid7(epoch.AddDate(5000, 0, 0)))
+	random.randomID = true
+	expect(t, tb.do(random), counted(1))
+	tb.wait(time.Hour)
+	expect(t, tb.do(increment(key).as(uuid7(tb.now()))), counted(2))
+}
+
 func FuzzAnyBodyApplies(f *testing.F) {
 	f.Add(marshal(increment(key).when(expr.Exists, "n").Write))
 	f.Add(marshal(put(key, padding(10)).Write))

@@ -56,7 +56,7 @@ func (c *call) prepare(batch request.Batch, right Right, id []byte) ([]*part, er
 		for i, compiled := range requests {
 			compiled.Hash, compiled.RequestId = t.hash(compiled.Key), id
 			if right == Write {
-				compiled.SignedMs = c.signedMs
+				compiled.SignedMs, compiled.RandomId = c.signedMs, isRandomID(c, id)
 			}
 			if right == Write && t.EarlierWrites().Bars(compiled) {
 				return nil, errEarlierTable
@@ -241,35 +241,37 @@ const (
 	anyAttempt                  // it doesn't tell
 )
 
-// attemptOf reads a header such as "amz-sdk-request: attempt=2; max=3". An SDK counts only the attempts that it has made itself.
+// attemptOf reads a header such as "amz-sdk-request: attempt=2; max=3". An SDK counts only the attempts that
+// it has made itself, and a load balancer may repeat any of them. So only a call with no ID is surely the first.
 func attemptOf(header *httpd.Header) attempt {
-	counted := false
 	for field := range bytes.SplitSeq(header.Get("amz-sdk-request"), []byte(";")) {
 		number, ok := bytes.CutPrefix(bytes.TrimSpace(field), []byte("attempt="))
 		if ok && string(number) != "1" {
 			return laterAttempt
 		}
-		counted = counted || ok
 	}
-	if len(header.Get("x-heatsink-request-id")) > 0 || len(header.Get("amz-sdk-invocation-id")) > 0 && !counted {
+	if len(header.Get(ownIDHeader)) > 0 || len(header.Get(sdkIDHeader)) > 0 {
 		return anyAttempt
 	}
 	return firstAttempt
 }
 
-// barRefused reports whether no attempt so far has written, or ever will write, any item that was refused.
+// barRefused reports whether no attempt so far has written, or ever will write, any item that wasn't processed.
 // One may still be on its way, so each leader must both find no result and log a bar up to this attempt's date.
 func barRefused(parts []*part, deadline time.Time) bool {
 	var asking sync.WaitGroup
 	var doubt atomic.Bool
 	for _, p := range parts {
 		for _, e := range p.entries {
-			if e.reply.Status != wire.Reply_REFUSED {
+			if e.err == nil {
+				continue
+			} else if e.reply.Status != wire.Reply_REFUSED {
+				doubt.Store(true) // its table is gone, and one that has taken the name may have the item
 				continue
 			}
 			asking.Add(1)
 			probe := &wire.Request{Kind: wire.Request_PROBE, Hash: e.compiled.Hash, Key: e.compiled.Key, RequestId: e.compiled.RequestId}
-			probe.SignedMs, probe.Bar = e.compiled.SignedMs, barFor(e.reply.Refusal)
+			probe.SignedMs, probe.RandomId, probe.Bar = e.compiled.SignedMs, e.compiled.RandomId, barFor(e.reply.Refusal)
 			p.table.Send(probe, deadline, func(reply *wire.Reply) {
 				if reply.Status != wire.Reply_DONE || len(reply.Body) > 0 {
 					doubt.Store(true)

@@ -172,3 +172,32 @@ func TestABarNeverSaysThatItsLeaderIsUnreachable(t *testing.T) {
 		}
 	})
 }
+
+// An SDK counts only its own attempts. A load balancer that has lost the answer sends the first one again, as it is.
+func TestACopyOfAnSDKsFirstAttemptCallsNoWrittenItemUnprocessed(t *testing.T) {
+	d := openDoor(t)
+	first := []string{"amz-sdk-invocation-id", "one", "amz-sdk-request", "attempt=1; max=4"}
+	d.with(func() { d.hot[hashOf("bob")] = true })
+	d.call("BatchWriteItem", putBoth, first...).is(`{'UnprocessedItems':{'players':[` + putBobEntry + `]}}`)
+
+	d.skew += time.Second // his date is barred
+	d.with(func() { clear(d.hot); d.hot[hashOf("ann")] = true })
+	d.call("BatchWriteItem", putBoth, first...).fails(500, "InternalServerError", "")
+}
+
+// A router that still knows a table's predecessor asks that one, which can't tell what its successor has written.
+func TestAnItemWhoseTableSeemsGoneIsNotCalledUnprocessed(t *testing.T) {
+	d := openDoor(t)
+	const id, value = "X-Heatsink-Request-Id", "mine"
+	const both = `{'RequestItems':{'players':[` + putAnnEntry + `],'bags':[{'PutRequest':{'Item':{'pk':{'S':'bob'},'sk':{'N':'1'}}}}]}}`
+	d.call("BatchWriteItem", both, id, value).is(`{'UnprocessedItems':{}}`)
+	d.with(func() {
+		d.intercept = func(r *wire.Request) *wire.Reply {
+			if r.Hash != hashOf("bob") {
+				return nil
+			}
+			return &wire.Reply{Status: wire.Reply_NO_TABLE}
+		}
+	})
+	d.call("BatchWriteItem", both, id, value).fails(500, "InternalServerError", "")
+}

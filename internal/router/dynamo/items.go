@@ -247,7 +247,7 @@ func (c *call) writeItem(kind wire.Write_Kind) error {
 	if compiled.RequestId, err = c.requestID(); err != nil {
 		return err
 	}
-	compiled.SignedMs, c.capacity = c.signedMs, write.Capacity
+	compiled.SignedMs, compiled.RandomId, c.capacity = c.signedMs, isRandomID(c, compiled.RequestId), write.Capacity
 	if c.table.EarlierWrites().Bars(compiled) {
 		return errEarlierTable
 	}

@@ -354,3 +354,21 @@ func TestAWriteCostsAtLeastItsOwnRequest(t *testing.T) {
 		'ExpressionAttributeValues':{':v':{'S':'`+strings.Repeat("x", 10<<10)+`'}}}`).
 		is(`{'ConsumedCapacity':{'TableName':'players','CapacityUnits':11}}`)
 }
+
+// The SDK for Java fills all 128 bits of its IDs at random, so one in 64 looks like a UUIDv7, most often of the far future.
+func TestAnIDOfTheSDKForJavaHasNoDate(t *testing.T) {
+	const own, sdks, id = "X-Heatsink-Request-Id", "amz-sdk-invocation-id", "dd2742e0-106b-7444-bc1a-3e888e5923c1"
+	const agent, java = "User-Agent", "game/1.0, aws-sdk-java/2.25.0 Linux"
+	d := openDoor(t)
+	d.call("UpdateItem", payAnn, sdks, id).fails(400, "ValidationException", "UUIDv7")
+	d.call("UpdateItem", payAnn, own, id, agent, java).fails(400, "ValidationException", "UUIDv7")
+
+	d.call("UpdateItem", payAnn, sdks, id, agent, java).is(`{'Attributes':{'gold':{'N':'1'}}}`)
+	// That header isn't signed, so it must not make this another write.
+	d.call("UpdateItem", payAnn, sdks, id).is(`{'Attributes':{'gold':{'N':'1'}}}`)
+
+	d.with(func() { d.hot[hashOf("cy")] = true })
+	putCy := strings.ReplaceAll(putAnnEntry, "ann", "cy")
+	d.call("BatchWriteItem", `{'RequestItems':{'players':[`+putBobEntry+`,`+putCy+`]}}`, sdks, id, agent, java).
+		is(`{'UnprocessedItems':{'players':[` + putCy + `]}}`)
+}

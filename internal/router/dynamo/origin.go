@@ -1,6 +1,7 @@
 package dynamo
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -16,6 +17,8 @@ import (
 )
 
 const (
+	// The headers that can hold a request ID.
+	ownIDHeader, sdkIDHeader = "x-heatsink-request-id", "amz-sdk-invocation-id"
 	// maxRequestID bounds an ID, which is stored with the write. A UUID takes 36 bytes.
 	maxRequestID = 128
 	// dateStep is how exactly a signature is dated. A retry that is signed this much later has a later date.
@@ -41,8 +44,7 @@ var errEarlierTable = &refusal{
 //
 // An unsigned header never overrides a signed one, or whoever saw a request could apply it again under a new ID.
 func clientsID(c *call) (id []byte, signed bool, _ error) {
-	const own, sdks = "x-heatsink-request-id", "amz-sdk-invocation-id"
-	for _, header := range [...]string{own, sdks} {
+	for _, header := range [...]string{ownIDHeader, sdkIDHeader} {
 		value := c.http.Header.Get(header)
 		if len(value) == 0 || signed {
 			continue
@@ -55,6 +57,12 @@ func clientsID(c *call) (id []byte, signed bool, _ error) {
 		return nil, false, item.Invalidf("A request ID may have at most %d bytes", maxRequestID)
 	}
 	return id, signed, nil
+}
+
+// isRandomID reports whether the ID is one that the AWS SDK for Java has made. That sets no version in its UUIDs, so one in 64 looks
+// like a UUIDv7. Anybody can alter the header that tells so, but the ID stays the same, and the signature's date still bars late copies.
+func isRandomID(c *call, id []byte) bool {
+	return bytes.Equal(id, c.http.Header.Get(sdkIDHeader)) && bytes.Contains(c.http.Header.Get("user-agent"), []byte("aws-sdk-java"))
 }
 
 // originOf returns what control knows a change by. The same ID with other contents is another change.

@@ -1512,6 +1512,7 @@ type WriteCommand struct {
 	SignedMs      int64  `protobuf:"varint,14,opt,name=signed_ms,json=signedMs,proto3" json:"signed_ms,omitempty"`                  // as in Request
 	SignedAheadMs uint32 `protobuf:"varint,15,opt,name=signed_ahead_ms,json=signedAheadMs,proto3" json:"signed_ahead_ms,omitempty"` // how far that was ahead of the group's clocks; the record is kept so much longer
 	Bar           bool   `protobuf:"varint,16,opt,name=bar,proto3" json:"bar,omitempty"`                                            // the record is a bar, and has no digest: see package partition
+	RandomId      bool   `protobuf:"varint,17,opt,name=random_id,json=randomId,proto3" json:"random_id,omitempty"`                  // as in Request
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1619,6 +1620,13 @@ func (x *WriteCommand) GetSignedAheadMs() uint32 {
 func (x *WriteCommand) GetBar() bool {
 	if x != nil {
 		return x.Bar
+	}
+	return false
+}
+
+func (x *WriteCommand) GetRandomId() bool {
+	if x != nil {
+		return x.RandomId
 	}
 	return false
 }
@@ -2474,7 +2482,7 @@ const file_partition_proto_rawDesc = "" +
 	"\x06pledge\x18\x1e \x01(\v2\x1a.heatsink.v1.PledgeCommandH\x00R\x06pledge\x121\n" +
 	"\x05merge\x182 \x01(\v2\x19.heatsink.v1.MergeCommandH\x00R\x05merge\x12.\n" +
 	"\x04load\x18F \x01(\v2\x18.heatsink.v1.LoadCommandH\x00R\x04loadB\x06\n" +
-	"\x04kind\"\xb9\x02\n" +
+	"\x04kind\"\xd6\x02\n" +
 	"\fWriteCommand\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -2488,7 +2496,8 @@ const file_partition_proto_rawDesc = "" +
 	"\x06result\x18\r \x01(\fR\x06result\x12\x1b\n" +
 	"\tsigned_ms\x18\x0e \x01(\x03R\bsignedMs\x12&\n" +
 	"\x0fsigned_ahead_ms\x18\x0f \x01(\rR\rsignedAheadMs\x12\x10\n" +
-	"\x03bar\x18\x10 \x01(\bR\x03barJ\x04\b\x04\x10\t\"l\n" +
+	"\x03bar\x18\x10 \x01(\bR\x03bar\x12\x1b\n" +
+	"\trandom_id\x18\x11 \x01(\bR\brandomIdJ\x04\b\x04\x10\t\"l\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x19\n" +
 	"\bold_size\x18\x02 \x01(\rR\aoldSize\x12\x1d\n" +

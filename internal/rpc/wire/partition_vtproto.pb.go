@@ -535,6 +535,7 @@ func (m *WriteCommand) CloneVT() *WriteCommand {
 	r.SignedMs = m.SignedMs
 	r.SignedAheadMs = m.SignedAheadMs
 	r.Bar = m.Bar
+	r.RandomId = m.RandomId
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1687,6 +1688,9 @@ func (this *WriteCommand) EqualVT(that *WriteCommand) bool {
 		return false
 	}
 	if this.Bar != that.Bar {
+		return false
+	}
+	if this.RandomId != that.RandomId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3369,6 +3373,18 @@ func (m *WriteCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RandomId {
+		i--
+		if m.RandomId {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.Bar {
 		i--
 		if m.Bar {
@@ -4592,6 +4608,9 @@ func (m *WriteCommand) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SignedAheadMs))
 	}
 	if m.Bar {
+		n += 3
+	}
+	if m.RandomId {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -8188,6 +8207,26 @@ func (m *WriteCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Bar = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RandomId", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RandomId = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12884,6 +12923,26 @@ func (m *WriteCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Bar = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RandomId", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RandomId = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

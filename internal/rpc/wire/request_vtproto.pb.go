@@ -120,6 +120,7 @@ func (m *Request) CloneVT() *Request {
 	r.Hash = m.Hash
 	r.Kind = m.Kind
 	r.SignedMs = m.SignedMs
+	r.RandomId = m.RandomId
 	r.Bar = m.Bar
 	r.Strong = m.Strong
 	r.Units = m.Units
@@ -468,6 +469,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.Bar != that.Bar {
+		return false
+	}
+	if this.RandomId != that.RandomId {
 		return false
 	}
 	if this.UnreachableReplica != that.UnreachableReplica {
@@ -889,6 +893,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.RandomId {
+		i--
+		if m.RandomId {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.Bar != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Bar))
@@ -1473,6 +1489,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.Bar != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Bar))
+	}
+	if m.RandomId {
+		n += 3
 	}
 	if m.UnreachableReplica != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreachableReplica))
@@ -2573,6 +2592,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 47:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RandomId", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RandomId = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableReplica", wireType)
