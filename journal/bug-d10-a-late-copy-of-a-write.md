@@ -47,12 +47,28 @@ Names are without number, so they share 1,024 records, of four ranges of dates e
 **A wrong date of deletion** shut everybody out of a busy table's successor for 41 minutes. Control's date [is harder to mislead now](bug-d8-clocks-jump.md#restarts), and counts for no more than 10 minutes after the table's last write,
 since no retry is signed later (`TestADeletionWhileControlsClockIsFarAheadBarsOnlyTheDatesOfRetries`).
 
-**What is still open.** A backup of 0.2 has no records. If its table was busy, or in another cluster, and it is restored under its name within ten minutes of a write, that write's retry applies again
-(`TestARetryAcrossTheRestoreOfABusyTablesOldBackupDoesNotApplyAgain`). Nothing tells that retry from a new write, so the only fix is to serve no write until the ten minutes are over.
-That would hold up every prompt move from 0.2 by backup, and was not tried.
+**A retry across the restore of a backup that 0.2 made** still applied again, if the table was busy or in another cluster, since such a backup has no records. An attack on the last fix found that.
+Mending it showed two more cases, by reading the code. A table that 0.2 had deleted passed for one that had listed its writes, because it has a tombstone. And a UUIDv7, which is safe for ever, counted as new in the restored table.
+
+Where no list has the IDs, nothing tells one retry from another. So routers refuse every write that may be a retry, until ten minutes after the backup's end (`barRetries`, and `checkEarlier` in [`origin.go`](../internal/router/dynamo/origin.go)).
+They go by the signature's date or their own, whichever is earlier. Reads are served, and so are writes without an ID and an SDK's first attempts, which it numbers in a header.
+A backup doesn't say when it ended, so that is the store's date for its summary. If that is before the backup began, the time of the restore is taken.
+Tombstones now say whether the writes were listed. The partitions count as forgotten every UUIDv7 that the backup may hold. And a later backup of the restored table says which IDs that lacked.
+
+That costs nothing under another name, for a backup of this release, for one that is over ten minutes old, or if this release deleted the table and could list its writes.
+Otherwise, for what is left of the ten minutes, every write with `X-Heatsink-Request-Id` gets a 503, and so does an SDK's second attempt, even at a new write. The refusal, control's log and `heatsink backups TABLE` say why, and until when.
+A copy of the archive that doesn't keep the files' dates looks like a new backup. A UUIDv7 is rejected if it is dated up to 5 minutes after the backup's end; if the writes were listed, only up to the restore, or to what their fastest clock showed.
+
+Only reasoned: keeping the table `CREATING` would also have stopped its reads. Refusing only writes to the backup's items would miss the retry of a write whose item has since been deleted.
+The tests are `TestARetryAcrossTheRestoreOfABusyTablesOldBackupDoesNotApplyAgain`, `TestARestoredTableRefusesRetriesOnlyWhileTheirIDsAreUnknown` and `TestATableThatWasRestoredWithoutRequestIDsRefusesOnlyWhatMayBeARetry`.
+On real processes, with a backup that 0.2 made: `TestARecentBackupOfRelease02ServesAllButRetries` and `TestAnOlderBackupOfRelease02RejectsOnlyTheUUIDv7sThatItMayHold`.
+
+**What is still open.** If such a table listed nothing here, nobody knows how fast its writers' clocks were. A captured first attempt that is dated after the restore then applies again, and so does a captured retry that is dated after the ten minutes
+(`TestAFastClocksCopySparesAnOldBackupOfAnotherCluster`). The only fix is to refuse every write with an ID for 15 minutes after the backup's end, and retries for 25.
 
 The other is a refusal, and no wrong answer. After a busy table, a client whose clock is over 2 s slow is refused until it has passed the deletion (`TestABusyTablesSuccessorServesASlowClock`).
 Its write differs from a late copy only by its ID, so serving it takes all the old IDs, which are millions. No list of bounded size can do that. Keeping the old partitions for 41 minutes, and asking them, could. That was not tried.
+A Bloom filter of the IDs would be smaller, and could only refuse too much. But it still takes over a byte for each of millions of writes, in the catalog and in every router, and so would only raise the limit (reasoned).
 
 **What no fix can reach.** What was in a lost partition is lost: a copy of one of its writes gets in if a fast clock dated it, or if the clocks are set back and no other partition had a write of about that date.
 

@@ -248,7 +248,7 @@ func (s *service) DescribeTable(ctx context.Context, table *wire.TableName) (*wi
 	return decide(ctx, l, func(st *controller.Controller, _ time.Duration) (*wire.Table, error) {
 		found, err := st.DescribeTable(table.Name)
 		if found.Restoring() {
-			found.Restore.Problem = l.backups.Problem(found.Id)
+			found.Restore.Problem = cmp.Or(l.backups.Problem(found.Id), found.Restore.Problem)
 		}
 		return found, err
 	})

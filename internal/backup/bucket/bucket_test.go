@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"heatsink/internal/backup/bucket/buckettest"
 )
@@ -33,6 +34,9 @@ func TestAFolderAndS3BehaveAlike(t *testing.T) {
 		found, listErr := b.List(ctx, "a")
 		if err := errors.Join(err, getErr, listErr); err != nil || string(data) != "newer" || !maps.Equal(found, map[string]int64{"a/b/c": 5, "a/empty": 0}) {
 			t.Errorf("%s gave %q, and lists %v: %v", location, data, found, err)
+		}
+		if at, err := b.Modified(ctx, "a/b/c"); err != nil || time.Since(at).Abs() > 10*time.Minute {
+			t.Errorf("%s: a new object is dated %v: %v", location, at, err)
 		}
 		if _, err := b.Get(ctx, "a/gone"); !errors.Is(err, fs.ErrNotExist) {
 			t.Errorf("%s: a missing object gave %v", location, err)

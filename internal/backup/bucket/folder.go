@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 )
 
 // A folder is a Bucket on a file system, once it is [limited]. Since control names the files that nodes open, no name may lead out of it.
@@ -72,6 +73,18 @@ func (f folder) Get(_ context.Context, name string) ([]byte, error) {
 		return nil, err
 	}
 	return os.ReadFile(path)
+}
+
+func (f folder) Modified(_ context.Context, name string) (time.Time, error) {
+	path, err := f.path(name)
+	if err != nil {
+		return time.Time{}, err
+	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return info.ModTime(), nil
 }
 
 // List includes the partial files that crashes have left, so that they are deleted with the rest.

@@ -42,6 +42,10 @@ func (l *limited) Get(ctx context.Context, name string) ([]byte, error) {
 	return call(ctx, l, name, func(ctx context.Context) ([]byte, error) { return l.inner.Get(ctx, name) })
 }
 
+func (l *limited) Modified(ctx context.Context, name string) (time.Time, error) {
+	return call(ctx, l, name, func(ctx context.Context) (time.Time, error) { return l.inner.Modified(ctx, name) })
+}
+
 func (l *limited) List(ctx context.Context, folder string) (map[string]int64, error) {
 	return call(ctx, l, folder, func(ctx context.Context) (map[string]int64, error) { return l.inner.List(ctx, folder) })
 }

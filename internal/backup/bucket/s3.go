@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
@@ -64,6 +65,14 @@ func (b *s3Bucket) Get(ctx context.Context, name string) ([]byte, error) {
 	}
 	defer out.Body.Close()
 	return io.ReadAll(out.Body)
+}
+
+func (b *s3Bucket) Modified(ctx context.Context, name string) (time.Time, error) {
+	out, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: b.name, Key: new(b.prefix + name)})
+	if err != nil {
+		return time.Time{}, err
+	}
+	return aws.ToTime(out.LastModified), nil
 }
 
 func (b *s3Bucket) List(ctx context.Context, folder string) (map[string]int64, error) {

@@ -50,6 +50,8 @@ func (c *Backups) Run(ctx context.Context) error {
 		}
 		if restore != nil && restore.RestoreInProgress {
 			p.line("\nThe table is being restored from %s. %s", restore.SourceBackupArn, harmless(restore.Problem))
+		} else if restore != nil && restore.Problem != "" {
+			p.line("\n%s", harmless(restore.Problem))
 		}
 	})
 }

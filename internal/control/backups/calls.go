@@ -231,6 +231,8 @@ func (m *Manager) restorable(ctx context.Context, name *wire.BackupName) (*wire.
 	case backup.Status == wire.Backup_DAMAGED:
 		return nil, status.Error(codes.InvalidArgument, backup.Problem)
 	}
-	_, err = m.store.Manifest(ctx, backup)
+	if _, err = m.store.Manifest(ctx, backup); err == nil && !backup.HasRequestIds {
+		backup.EndedMs, err = m.store.Ended(ctx, backup)
+	}
 	return backup, storeFailure(err)
 }

@@ -81,6 +81,9 @@ func (m *Manager) load(ctx context.Context, job *wire.BackupJob) error {
 		if job.KeepsName {
 			part.Dedup = whole.Dedup
 		}
+		if part.Dedup == nil && job.ForgottenUuidMs != 0 {
+			part.Dedup = &wire.Dedup{ForgottenUuidMs: job.ForgottenUuidMs}
+		}
 		result, err := agent.Load(ctx, &wire.LoadRequest{Url: m.store.url, Backup: job.Backup.Id, Table: job.Id, Segment: part})
 		return &wire.BackupSegment{First: part.First, Last: part.Last, Items: result.GetItems()}, err
 	})

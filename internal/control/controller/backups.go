@@ -133,6 +133,7 @@ func (b *Backups) Create(call uint64, by, table string, backup *wire.Backup) (*w
 	if backup.Table = t.describe(); backup.Table.Status == wire.Table_CREATING || backup.Table.Status == wire.Table_DELETING {
 		return nil, status.Errorf(codes.FailedPrecondition, "table %s is %s", table, backup.Table.Status)
 	}
+	backup.HasRequestIds = true
 	b.save(&wire.BackupJob{Id: call, Backup: backup, By: by})
 	return backup, nil
 }
@@ -170,14 +171,26 @@ func (b *Backups) mayRestore(by string, backup *wire.Backup) error {
 
 // restoredTable keeps what DynamoDB would: the keys and the billing, but neither time to live
 // nor deletion protection. Of the tags it keeps Heatsink's own, which say how the table is to be served.
-func restoredTable(request *wire.RestoreRequest, backup *wire.Backup) *wire.Table {
+func restoredTable(request *wire.RestoreRequest, backup *wire.Backup, dateMs int64) *wire.Table {
 	old := backup.Table
+	restore := &wire.Restore{Backup: backup.FullName(), BackupMs: backup.CreatedMs}
+	if request.Table == old.Name {
+		restore.UnrecordedMs = lastUnrecordedWrite(backup, dateMs)
+	}
 	tags := maps.Clone(old.Tags)
 	maps.DeleteFunc(tags, func(key, _ string) bool { return !strings.HasPrefix(key, ownTagPrefix) })
 	return &wire.Table{
 		Name: request.Table, PartitionKey: old.PartitionKey, SortKey: old.SortKey, Billing: cmp.Or(request.Billing, old.Billing),
-		CreatedBy: request.By, Tags: tags, Seed: old.Seed, Bytes: old.Bytes, Restore: &wire.Restore{Backup: backup.FullName(), BackupMs: backup.CreatedMs},
+		CreatedBy: request.By, Tags: tags, Seed: old.Seed, Bytes: old.Bytes, Restore: restore,
 	}
+}
+
+// lastUnrecordedWrite returns the latest date of a write whose effect the backup may hold without its request ID, or zero if there is none.
+func lastUnrecordedWrite(backup *wire.Backup, dateMs int64) int64 {
+	if backup.HasRequestIds { // but none that its table was restored without
+		return min(backup.Table.Restore.GetUnrecordedMs(), dateMs)
+	}
+	return min(cmp.Or(backup.EndedMs, dateMs), dateMs)
 }
 
 // Finish ends a job whose work is done, unless it has been given other work since. A restored table then opens.

@@ -78,10 +78,11 @@ func (e *earlierWrites) add(now time.Duration, name string, writes *wire.RecentW
 		date = min(date, writes.LatestSignedMs+wire.RetrySpanMs)
 	}
 	next := &wire.EarlierWrites{
-		StampMs:       e.uptime.stamp(now),
-		Signed:        wire.JoinDates(before.GetSigned(), writes.Signed),
-		AllUntilMs:    before.GetAllUntilMs(),
-		ListedUntilMs: max(before.GetListedUntilMs(), writes.LatestSignedMs, date+int64(writes.AheadMs)), // a retry is signed anew
+		StampMs:        e.uptime.stamp(now),
+		Signed:         wire.JoinDates(before.GetSigned(), writes.Signed),
+		AllUntilMs:     before.GetAllUntilMs(),
+		RetriesUntilMs: before.GetRetriesUntilMs(),
+		ListedUntilMs:  max(before.GetListedUntilMs(), writes.LatestSignedMs, date+int64(writes.AheadMs)), // a retry is signed anew
 	}
 	e.drop(name)
 	if all, fits := e.joined(before, writes.Fingerprints); fits && !writes.TooMany {
@@ -94,6 +95,38 @@ func (e *earlierWrites) add(now time.Duration, name string, writes *wire.RecentW
 	}
 	e.load(name, next)
 	e.out.put(earlierWritesPrefix+name, next)
+}
+
+// barRetries is for a table that is restored with the effects of writes up to a date, and without their request IDs.
+// Unless those are all listed, nothing tells their retries from other writes' until the IDs have run out.
+func (e *earlierWrites) barRetries(name string, unrecordedMs int64) {
+	writes := e.byName[name]
+	if writes.GetAllUntilMs() == 0 {
+		return
+	}
+	writes = writes.CloneVT()
+	writes.RetriesUntilMs = max(writes.RetriesUntilMs, unrecordedMs+wire.RetrySpanMs+wire.FastMs)
+	e.byName[name] = writes
+	e.out.put(earlierWritesPrefix+name, writes)
+}
+
+// latestUUID returns the latest date of a UUIDv7 that a write to the name can have had, if it took effect by then.
+// Such an ID is safe for ever, so the restored table must count it as forgotten.
+func (e *earlierWrites) latestUUID(name string, tookEffectMs int64) uint64 {
+	latest := tookEffectMs + wire.MaxUUIDLeadMs
+	if writes := e.byName[name]; writes.GetRetriesUntilMs() == 0 { // the table will serve such IDs at once, and the writers' clocks are known
+		latest = min(latest, max(e.date(), writes.GetListedUntilMs()))
+	}
+	return uint64(latest)
+}
+
+// notice tells an operator which writes a restored table refuses for now, if any.
+func (e *earlierWrites) notice(meta *wire.Table) string {
+	writes := e.byName[meta.Name]
+	if meta.Restore.GetUnrecordedMs() == 0 || !writes.BarsRetriesAt(e.date()) {
+		return ""
+	}
+	return writes.WhyRetriesAreBarred()
 }
 
 // joined returns a name's list with more writes in it, and whether there is room for that.
@@ -139,6 +172,9 @@ func (e *earlierWrites) barredIn(meta *wire.Table) *wire.EarlierWrites {
 	}
 	if writes != nil && meta.Restore != nil {
 		barred.ListedUntilMs += wire.RetrySpanMs
+	}
+	if meta.Restore.GetUnrecordedMs() != 0 {
+		barred.RetriesUntilMs = writes.GetRetriesUntilMs()
 	}
 	return barred
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"heatsink/internal/data/keyspace"
 	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
@@ -227,9 +228,6 @@ func TestARestoredTableTakesNoNewWriteForAListedOne(t *testing.T) {
 
 // A backup of release 0.2 has no records, so only the routers could tell the retry from a new write, or the table could wait.
 func TestARetryAcrossTheRestoreOfABusyTablesOldBackupDoesNotApplyAgain(t *testing.T) {
-	if knownbug.Fails(t, "D10") {
-		return
-	}
 	w := writtenWorld(t, maxListedWrites)
 	old := w.must(w.DeleteTable(w.clock, w.call(), "players"))
 	w.run(5 * time.Second)
@@ -240,6 +238,104 @@ func TestARetryAcrossTheRestoreOfABusyTablesOldBackupDoesNotApplyAgain(t *testin
 	if w.Routes("players").GetTable().GetStatus() == wire.Table_ACTIVE {
 		w.wantBarred(true, writeAt("lower", time.Minute))
 	}
+}
+
+// restoreBackup restores it as "players", and returns once that is open, after an election of control.
+func (w *world) restoreBackup(backup *wire.Backup) *wire.Table {
+	restored := w.must(w.RestoreTable(w.clock, w.call(), 0, &wire.RestoreRequest{Table: "players"}, backup))
+	w.moveDate(time.Duration(w.date()-someDateMs)*time.Millisecond + barredDatesWait)
+	w.failOver()
+	w.run(5 * time.Second)
+	w.Backups.Finish(&wire.BackupJob{Id: restored.Id, Stage: wire.BackupJob_RESTORING})
+	w.run(time.Second)
+	return w.wantStatus("players", wire.Table_ACTIVE)
+}
+
+func (w *world) deleted(name string) *wire.Table {
+	old := w.must(w.DeleteTable(w.clock, w.call(), name))
+	w.run(5 * time.Second)
+	return old
+}
+
+// deletedBy02 leaves the catalog as release 0.2 would have: with a tombstone, and nothing about the table's writes.
+func (w *world) deletedBy02(name string) *wire.Table {
+	old := w.deleted(name)
+	delete(w.catalog, earlierWritesPrefix+name)
+	w.catalog[tombstonePrefix+keyspace.Format(old.Id)], _ = (&wire.TableTombstone{Id: old.Id, Name: name}).MarshalVT()
+	w.failOver()
+	w.run(5 * time.Second)
+	return old
+}
+
+func TestARestoredTableRefusesRetriesOnlyWhileTheirIDsAreUnknown(t *testing.T) {
+	const minuteAgo = someDateMs - 60_000
+	elsewhere := func(w *world) *wire.Table {
+		w.deleted("players")
+		return spec("players", 1)
+	}
+	here := func(w *world) *wire.Table { return w.deleted("players") }
+	for name, c := range map[string]struct {
+		others  int
+		table   func(*world) *wire.Table
+		backup  *wire.Backup
+		refuses bool
+	}{
+		"a busy table":             {maxListedWrites, here, &wire.Backup{EndedMs: minuteAgo}, true},
+		"another cluster's table":  {0, elsewhere, &wire.Backup{EndedMs: minuteAgo}, true},
+		"a table that 0.2 deleted": {0, func(w *world) *wire.Table { return w.deletedBy02("players") }, &wire.Backup{EndedMs: minuteAgo}, true},
+		"a backup of a table that has just been restored without IDs": {0, func(w *world) *wire.Table {
+			table := elsewhere(w)
+			table.Restore = &wire.Restore{Stage: wire.Restore_DONE, UnrecordedMs: minuteAgo}
+			return table
+		}, &wire.Backup{HasRequestIds: true}, true},
+		"a table that listed its writes": {0, here, &wire.Backup{EndedMs: minuteAgo}, false},
+		"an older backup":                {0, elsewhere, &wire.Backup{EndedMs: someDateMs - 11*60_000}, false},
+		"a backup with IDs":              {maxListedWrites, here, &wire.Backup{HasRequestIds: true}, false},
+		"another name": {0, func(w *world) *wire.Table {
+			w.deleted("players")
+			return spec("saves", 1)
+		}, &wire.Backup{EndedMs: minuteAgo}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := writtenWorld(t, c.others)
+			c.backup.Id, c.backup.Table = "b", c.table(w)
+			notice := w.restoreBackup(c.backup).Restore.Problem
+			w.wantBarred(c.refuses, writeAt("any", 5*time.Second), writeAt("any", 9*time.Minute))
+			if (notice != "") != c.refuses {
+				t.Errorf("the operator is told %q", notice)
+			}
+			w.moveDate(26 * time.Minute)
+			w.wantBarred(false, writeAt("any", 26*time.Minute))
+			if notice := w.wantStatus("players", wire.Table_ACTIVE).Restore.Problem; notice != "" {
+				t.Errorf("in the end the operator is told %q", notice)
+			}
+		})
+	}
+}
+
+func TestABusyTablesOldBackupCostsOnlyRetriesAndOnlyTenMinutes(t *testing.T) {
+	w := writtenWorld(t, maxListedWrites)
+	w.restoreBackup(&wire.Backup{Id: "b", Table: w.deleted("players"), EndedMs: someDateMs - 60_000})
+	if w.Routes("players").Earlier.BarsCopy(writeAt("a first attempt", barredDatesWait)) {
+		t.Error("a first attempt is refused")
+	}
+	w.wantBarred(false, writeAt("any", 9*time.Minute+3*time.Second))
+	w.remake("players") // an empty table holds nobody's effects
+	w.wantBarred(false, writeAt("any", time.Minute))
+}
+
+// The write took effect just before the backup ended. Its client's clock was 5 minutes fast, which no record here says.
+func TestAFastClocksCopySparesAnOldBackupOfAnotherCluster(t *testing.T) {
+	if knownbug.Fails(t, "D10") {
+		return
+	}
+	w := writtenWorld(t, 0)
+	w.deleted("players")
+	w.restoreBackup(&wire.Backup{Id: "b", Table: spec("players", 1), EndedMs: someDateMs})
+	if !w.Routes("players").Earlier.BarsCopy(writeAt("an SDK's first attempt", 5*time.Minute)) {
+		t.Error("a copy of the write would apply again")
+	}
+	w.wantBarred(true, writeAt("its retry, 9 minutes later", 14*time.Minute))
 }
 
 // A router takes the copy's signature if its clock, and the cluster's time, have been set back to match.
@@ -274,7 +370,7 @@ func TestATableRestoredFromAnotherClusterBarsEarlierDates(t *testing.T) {
 	w.cfg.Date = func() int64 { return someDateMs }
 	w.failOver()
 	w.run(5 * time.Second)
-	w.must(w.RestoreTable(w.clock, w.call(), 0, &wire.RestoreRequest{Table: "players"}, &wire.Backup{Id: "b", Table: spec("players", 1)}))
+	w.must(w.RestoreTable(w.clock, w.call(), 0, &wire.RestoreRequest{Table: "players"}, &wire.Backup{Id: "b", Table: spec("players", 1), HasRequestIds: true}))
 	if earlier := w.earlier.byName["players"]; !earlier.Bars(writeAt("any", -time.Minute)) || earlier.Bars(writeAt("any", time.Second)) {
 		t.Errorf("it bars %v", earlier)
 	}

@@ -55,16 +55,23 @@ func (s *Controller) RestoreTable(now time.Duration, call uint64, wallMs int64, 
 	if err := s.Backups.mayRestore(request.By, backup); err != nil {
 		return nil, err
 	}
-	table, err := s.CreateTable(now, call, wallMs, restoredTable(request, backup))
+	table, err := s.CreateTable(now, call, wallMs, restoredTable(request, backup, s.date()))
 	if err != nil {
 		return nil, err
 	}
-	keepsName := backup.Table.Name == table.Name
-	s.Backups.save(&wire.BackupJob{Id: call, Stage: wire.BackupJob_RESTORING, Backup: backup, By: request.By, KeepsName: keepsName})
-	// A table of another cluster, or of a catalog that was lost, has listed no writes here.
-	if keepsName && !s.tables.deleted(backup.Table.Id) {
+	job := &wire.BackupJob{Id: call, Stage: wire.BackupJob_RESTORING, Backup: backup, By: request.By, KeepsName: backup.Table.Name == table.Name}
+	// A table of another cluster, or of a catalog that was lost, has listed no writes here. Nor has one that release 0.2 deleted.
+	if job.KeepsName && !s.tables.tombstones[backup.Table.Id].GetWritesListed() {
 		s.earlier.add(now, table.Name, &wire.RecentWrites{TooMany: true})
 	}
+	if unrecorded := table.Restore.UnrecordedMs; unrecorded != 0 {
+		s.earlier.barRetries(table.Name, unrecorded)
+		job.ForgottenUuidMs = s.earlier.latestUUID(table.Name, unrecorded)
+	}
+	if notice := s.earlier.notice(table); notice != "" {
+		s.cfg.Log.Warn("a table that is being restored will refuse some writes", "table", table.Name, "why", notice)
+	}
+	s.Backups.save(job)
 	return table, nil
 }
 
@@ -146,7 +153,11 @@ func (s *Controller) DescribeTable(name string) (*wire.Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	return t.describe(), nil
+	found := t.describe()
+	if found.Restore != nil {
+		found.Restore.Problem = s.earlier.notice(found)
+	}
+	return found, nil
 }
 
 // DescribeDecided returns the table that a change was made to. By now it may be gone, and the name another's.

@@ -84,7 +84,7 @@ type tableSet struct {
 	byID       map[uint64]*table
 	byName     map[string]*table
 	names      []string // sorted
-	tombstones map[uint64]struct{}
+	tombstones map[uint64]*wire.TableTombstone
 	buried     []*wire.TableTombstone // the same, oldest first
 	touched    map[*table]struct{}    // whose usage may have changed since the tallies last looked
 
@@ -94,7 +94,7 @@ type tableSet struct {
 
 func newTableSet(out *outbox, changes *changelog) *tableSet {
 	return &tableSet{
-		byID: map[uint64]*table{}, byName: map[string]*table{}, tombstones: map[uint64]struct{}{}, touched: map[*table]struct{}{},
+		byID: map[uint64]*table{}, byName: map[string]*table{}, tombstones: map[uint64]*wire.TableTombstone{}, touched: map[*table]struct{}{},
 		out: out, changes: changes,
 	}
 }
@@ -149,7 +149,7 @@ func (ts *tableSet) remove(t *table) {
 	delete(ts.byName, name)
 	ts.touch(t)
 
-	tombstone := &wire.TableTombstone{Id: id, Name: name, Changed: ts.changes.next(), DeletedBy: t.DeletedBy}
+	tombstone := &wire.TableTombstone{Id: id, Name: name, Changed: ts.changes.next(), DeletedBy: t.DeletedBy, WritesListed: true}
 	ts.out.delete(tableKey(id))
 	ts.out.put(tombstonePrefix+keyspace.Format(id), tombstone)
 	ts.addTombstone(tombstone)
@@ -163,7 +163,7 @@ func (ts *tableSet) remove(t *table) {
 }
 
 func (ts *tableSet) addTombstone(t *wire.TableTombstone) {
-	ts.tombstones[t.Id] = struct{}{}
+	ts.tombstones[t.Id] = t
 	ts.buried = append(ts.buried, t)
 	ts.changes.add(change{t.Changed, &wire.TableChange{Name: t.Name, Id: t.Id, Deleted: true}, t.DeletedBy})
 }

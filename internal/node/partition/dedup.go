@@ -35,7 +35,7 @@ const (
 
 	// maxUUIDLeadMs is how far ahead a UUIDv7 may be dated. It is less than keepMs,
 	// so by the time one is forgotten, and earlier dates are barred, they are in the past.
-	maxUUIDLeadMs = 5 * 60_000
+	maxUUIDLeadMs = wire.MaxUUIDLeadMs
 )
 
 // IDLife is how long a signed write's record is kept if no later one shares its volume. A test of outages must outlast it.

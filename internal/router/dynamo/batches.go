@@ -57,9 +57,9 @@ func (c *call) prepare(batch request.Batch, right Right, id []byte) ([]*part, er
 			compiled.Hash, compiled.RequestId = t.hash(compiled.Key), id
 			if right == Write {
 				compiled.SignedMs = c.signedMs
-			}
-			if right == Write && t.EarlierWrites().Bars(compiled) {
-				return nil, errEarlierTable
+				if err := checkEarlier(c, t.EarlierWrites(), compiled); err != nil {
+					return nil, err
+				}
 			}
 			p.entries = append(p.entries, &entry{text: asked.Entries[i], compiled: compiled})
 		}

@@ -248,8 +248,8 @@ func (c *call) writeItem(kind wire.Write_Kind) error {
 		return err
 	}
 	compiled.SignedMs, c.capacity = c.signedMs, write.Capacity
-	if c.table.EarlierWrites().Bars(compiled) {
-		return errEarlierTable
+	if err := checkEarlier(c, c.table.EarlierWrites(), compiled); err != nil {
+		return err
 	}
 	return c.send(compiled, (*call).wroteItem)
 }

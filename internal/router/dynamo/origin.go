@@ -12,6 +12,7 @@ import (
 
 	"heatsink/internal/data/item"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/clock"
 	"heatsink/internal/sys/wait"
 )
 
@@ -35,6 +36,28 @@ var errEarlierTable = &refusal{
 	reason: wire.Refusal_UNREACHABLE, retryAfterMs: uint32(dateStep.Milliseconds()),
 	detail: "The write may be a late copy of one to an earlier table of this name, or a retry of one that this table was restored with. " +
 		"If it is a new write, sign it anew under a new request ID, and check the client's clock",
+}
+
+// checkEarlier refuses a write that an earlier table of the same name may have taken.
+func checkEarlier(c *call, earlier *wire.EarlierWrites, write *wire.Request) error {
+	if earlier.BarsCopy(write) {
+		return errEarlierTable
+	}
+	if earlier.GetRetriesUntilMs() == 0 {
+		return nil
+	}
+	// The signature's date gives away a retry that was held up, and the present date one from a fast clock.
+	now := c.server.backend.Clock().Read(clock.At(c.start))
+	if earlier.BarsRetriesAt(min(write.SignedMs, now.Best.UnixMilli())) && mayBeRetry(c) {
+		return &refusal{reason: wire.Refusal_UNREACHABLE, retryAfterMs: uint32(dateStep.Milliseconds()), detail: earlier.WhyRetriesAreBarred()}
+	}
+	return nil
+}
+
+// mayBeRetry believes an SDK that counts this as its first attempt, unless the count is easier to forge than the ID.
+func mayBeRetry(c *call) bool {
+	_, signed, _ := clientsID(c)
+	return attemptOf(&c.http.Header) != firstAttempt || signed && !c.auth.Covers("amz-sdk-request")
 }
 
 // clientsID returns the ID that the client gave its request, if it gave one. It points into the request.
@@ -84,7 +107,7 @@ func onceAt(ctx context.Context, table Table, hash uint64, origin *wire.Origin, 
 	if probe.RequestId == nil {
 		return change(func() error { return nil })
 	}
-	if table.EarlierWrites().Bars(probe) {
+	if table.EarlierWrites().BarsCopy(probe) { // a backup holds no effect of such a call
 		return status.Error(codes.Aborted, "the call may be a late copy of one for an earlier table of this name. This attempt had no effect; sign it anew")
 	}
 	switch known, err := insist(ctx, table, probe); {

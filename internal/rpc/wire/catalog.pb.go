@@ -566,6 +566,7 @@ type TableTombstone struct {
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Changed       uint64                 `protobuf:"varint,3,opt,name=changed,proto3" json:"changed,omitempty"`
 	DeletedBy     uint64                 `protobuf:"fixed64,4,opt,name=deleted_by,json=deletedBy,proto3" json:"deleted_by,omitempty"`
+	WritesListed  bool                   `protobuf:"varint,5,opt,name=writes_listed,json=writesListed,proto3" json:"writes_listed,omitempty"` // its partitions were asked for their last writes, which release 0.2 didn't do
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -628,17 +629,25 @@ func (x *TableTombstone) GetDeletedBy() uint64 {
 	return 0
 }
 
+func (x *TableTombstone) GetWritesListed() bool {
+	if x != nil {
+		return x.WritesListed
+	}
+	return false
+}
+
 // A BackupJob is work on a backup that any elected control process must carry on.
 type BackupJob struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"` // the call that started it
-	Stage         BackupJob_Stage        `protobuf:"varint,2,opt,name=stage,proto3,enum=heatsink.v1.BackupJob_Stage" json:"stage,omitempty"`
-	Backup        *Backup                `protobuf:"bytes,3,opt,name=backup,proto3" json:"backup,omitempty"`
-	DeletedBy     uint64                 `protobuf:"fixed64,4,opt,name=deleted_by,json=deletedBy,proto3" json:"deleted_by,omitempty"` // the call
-	By            string                 `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"`                                  // the access key that started it
-	KeepsName     bool                   `protobuf:"varint,45,opt,name=keeps_name,json=keepsName,proto3" json:"keeps_name,omitempty"` // a restore under the name that was backed up, which retries of the old table's writes can reach
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Id              uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"` // the call that started it
+	Stage           BackupJob_Stage        `protobuf:"varint,2,opt,name=stage,proto3,enum=heatsink.v1.BackupJob_Stage" json:"stage,omitempty"`
+	Backup          *Backup                `protobuf:"bytes,3,opt,name=backup,proto3" json:"backup,omitempty"`
+	DeletedBy       uint64                 `protobuf:"fixed64,4,opt,name=deleted_by,json=deletedBy,proto3" json:"deleted_by,omitempty"`                     // the call
+	By              string                 `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"`                                                      // the access key that started it
+	KeepsName       bool                   `protobuf:"varint,45,opt,name=keeps_name,json=keepsName,proto3" json:"keeps_name,omitempty"`                     // a restore under the name that was backed up, which retries of the old table's writes can reach
+	ForgottenUuidMs uint64                 `protobuf:"varint,46,opt,name=forgotten_uuid_ms,json=forgottenUuidMs,proto3" json:"forgotten_uuid_ms,omitempty"` // for a restore without request IDs: the latest date of a UUIDv7 whose write the backup may hold
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BackupJob) Reset() {
@@ -711,6 +720,13 @@ func (x *BackupJob) GetKeepsName() bool {
 		return x.KeepsName
 	}
 	return false
+}
+
+func (x *BackupJob) GetForgottenUuidMs() uint64 {
+	if x != nil {
+		return x.ForgottenUuidMs
+	}
+	return 0
 }
 
 type NodeRecord struct {
@@ -1179,13 +1195,14 @@ const file_catalog_proto_rawDesc = "" +
 	"deleted_by\x18\x05 \x01(\x06R\tdeletedBy\x12\x18\n" +
 	"\alowered\x18\x06 \x01(\bR\alowered\x12&\n" +
 	"\x04held\x18P \x01(\v2\x12.heatsink.v1.UsageR\x04held\x12'\n" +
-	"\x0freserved_splits\x18Q \x03(\x06R\x0ereservedSplits\"m\n" +
+	"\x0freserved_splits\x18Q \x03(\x06R\x0ereservedSplits\"\x92\x01\n" +
 	"\x0eTableTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\achanged\x18\x03 \x01(\x04R\achanged\x12\x1d\n" +
 	"\n" +
-	"deleted_by\x18\x04 \x01(\x06R\tdeletedBy\"\x8d\x02\n" +
+	"deleted_by\x18\x04 \x01(\x06R\tdeletedBy\x12#\n" +
+	"\rwrites_listed\x18\x05 \x01(\bR\fwritesListed\"\xb9\x02\n" +
 	"\tBackupJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x122\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x1c.heatsink.v1.BackupJob.StageR\x05stage\x12+\n" +
@@ -1194,7 +1211,8 @@ const file_catalog_proto_rawDesc = "" +
 	"deleted_by\x18\x04 \x01(\x06R\tdeletedBy\x12\x0e\n" +
 	"\x02by\x18\x05 \x01(\tR\x02by\x12\x1d\n" +
 	"\n" +
-	"keeps_name\x18- \x01(\bR\tkeepsName\"A\n" +
+	"keeps_name\x18- \x01(\bR\tkeepsName\x12*\n" +
+	"\x11forgotten_uuid_ms\x18. \x01(\x04R\x0fforgottenUuidMs\"A\n" +
 	"\x05Stage\x12\v\n" +
 	"\aWRITING\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -176,6 +176,7 @@ func (m *TableTombstone) CloneVT() *TableTombstone {
 	r.Name = m.Name
 	r.Changed = m.Changed
 	r.DeletedBy = m.DeletedBy
+	r.WritesListed = m.WritesListed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -198,6 +199,7 @@ func (m *BackupJob) CloneVT() *BackupJob {
 	r.DeletedBy = m.DeletedBy
 	r.By = m.By
 	r.KeepsName = m.KeepsName
+	r.ForgottenUuidMs = m.ForgottenUuidMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -618,6 +620,9 @@ func (this *TableTombstone) EqualVT(that *TableTombstone) bool {
 	if this.DeletedBy != that.DeletedBy {
 		return false
 	}
+	if this.WritesListed != that.WritesListed {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -650,6 +655,9 @@ func (this *BackupJob) EqualVT(that *BackupJob) bool {
 		return false
 	}
 	if this.KeepsName != that.KeepsName {
+		return false
+	}
+	if this.ForgottenUuidMs != that.ForgottenUuidMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1378,6 +1386,16 @@ func (m *TableTombstone) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WritesListed {
+		i--
+		if m.WritesListed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.DeletedBy != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DeletedBy))
@@ -1434,6 +1452,13 @@ func (m *BackupJob) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ForgottenUuidMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenUuidMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.KeepsName {
 		i--
@@ -2066,6 +2091,9 @@ func (m *TableTombstone) SizeVT() (n int) {
 	if m.DeletedBy != 0 {
 		n += 9
 	}
+	if m.WritesListed {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2095,6 +2123,9 @@ func (m *BackupJob) SizeVT() (n int) {
 	}
 	if m.KeepsName {
 		n += 3
+	}
+	if m.ForgottenUuidMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgottenUuidMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3435,6 +3466,26 @@ func (m *TableTombstone) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DeletedBy = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WritesListed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WritesListed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3613,6 +3664,25 @@ func (m *BackupJob) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepsName = bool(v != 0)
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgottenUuidMs", wireType)
+			}
+			m.ForgottenUuidMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForgottenUuidMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

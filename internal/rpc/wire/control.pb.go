@@ -1141,15 +1141,16 @@ func (x *TableRoutes) GetEarlier() *EarlierWrites {
 
 // EarlierWrites tells late copies of writes to the deleted tables of one name. Its dates are those of signatures.
 type EarlierWrites struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AllUntilMs    int64                  `protobuf:"varint,1,opt,name=all_until_ms,json=allUntilMs,proto3" json:"all_until_ms,omitempty"`          // any write that was signed by then may be one
-	ListedUntilMs int64                  `protobuf:"varint,2,opt,name=listed_until_ms,json=listedUntilMs,proto3" json:"listed_until_ms,omitempty"` // and so may a listed one that was signed by then
-	Fingerprints  []uint64               `protobuf:"fixed64,3,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`                  // the list, in order
-	StampMs       int64                  `protobuf:"varint,4,opt,name=stamp_ms,json=stampMs,proto3" json:"stamp_ms,omitempty"`                     // when the last of the tables went, in time elapsed under elected control processes
-	Signed        []*DateRange           `protobuf:"bytes,5,rep,name=signed,proto3" json:"signed,omitempty"`                                       // when their last writes were signed. These dates are barred once the rest has been forgotten
-	Forgotten     []*DateRange           `protobuf:"bytes,6,rep,name=forgotten,proto3" json:"forgotten,omitempty"`                                 // the dates that are barred already: see BarsDate. Some may be of other names
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	AllUntilMs     int64                  `protobuf:"varint,1,opt,name=all_until_ms,json=allUntilMs,proto3" json:"all_until_ms,omitempty"`             // any write that was signed by then may be one
+	ListedUntilMs  int64                  `protobuf:"varint,2,opt,name=listed_until_ms,json=listedUntilMs,proto3" json:"listed_until_ms,omitempty"`    // and so may a listed one that was signed by then
+	Fingerprints   []uint64               `protobuf:"fixed64,3,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`                     // the list, in order
+	StampMs        int64                  `protobuf:"varint,4,opt,name=stamp_ms,json=stampMs,proto3" json:"stamp_ms,omitempty"`                        // when the last of the tables went, in time elapsed under elected control processes
+	Signed         []*DateRange           `protobuf:"bytes,5,rep,name=signed,proto3" json:"signed,omitempty"`                                          // when their last writes were signed. These dates are barred once the rest has been forgotten
+	Forgotten      []*DateRange           `protobuf:"bytes,6,rep,name=forgotten,proto3" json:"forgotten,omitempty"`                                    // the dates that are barred already: see BarsDate. Some may be of other names
+	RetriesUntilMs int64                  `protobuf:"varint,7,opt,name=retries_until_ms,json=retriesUntilMs,proto3" json:"retries_until_ms,omitempty"` // until then any retry may be of a write whose effect was restored without its request ID
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *EarlierWrites) Reset() {
@@ -1222,6 +1223,13 @@ func (x *EarlierWrites) GetForgotten() []*DateRange {
 		return x.Forgotten
 	}
 	return nil
+}
+
+func (x *EarlierWrites) GetRetriesUntilMs() int64 {
+	if x != nil {
+		return x.RetriesUntilMs
+	}
+	return 0
 }
 
 type PartitionList struct {
@@ -1714,7 +1722,9 @@ type Backup struct {
 	Table         *Table                 `protobuf:"bytes,5,opt,name=table,proto3" json:"table,omitempty"` // as it was at the call; once AVAILABLE, its bytes and items are the backup's
 	Manifest      *BackupFile            `protobuf:"bytes,6,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	Format        uint32                 `protobuf:"varint,7,opt,name=format,proto3" json:"format,omitempty"`
-	Problem       string                 `protobuf:"bytes,8,opt,name=problem,proto3" json:"problem,omitempty"` // what holds it up, or is wrong with it
+	Problem       string                 `protobuf:"bytes,8,opt,name=problem,proto3" json:"problem,omitempty"`                                     // what holds it up, or is wrong with it
+	HasRequestIds bool                   `protobuf:"varint,9,opt,name=has_request_ids,json=hasRequestIds,proto3" json:"has_request_ids,omitempty"` // false for a backup that release 0.2 began
+	EndedMs       int64                  `protobuf:"varint,10,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`                    // when the store took its summary. It is looked up to restore a backup without request IDs; zero is unknown
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1803,6 +1813,20 @@ func (x *Backup) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *Backup) GetHasRequestIds() bool {
+	if x != nil {
+		return x.HasRequestIds
+	}
+	return false
+}
+
+func (x *Backup) GetEndedMs() int64 {
+	if x != nil {
+		return x.EndedMs
+	}
+	return 0
 }
 
 type ListBackupsRequest struct {
@@ -2014,7 +2038,8 @@ type Restore struct {
 	Stage         Restore_Stage          `protobuf:"varint,1,opt,name=stage,proto3,enum=heatsink.v1.Restore_Stage" json:"stage,omitempty"` // until DONE the table is shown as CREATING, and routers can't find it
 	Backup        *BackupName            `protobuf:"bytes,2,opt,name=backup,proto3" json:"backup,omitempty"`
 	BackupMs      int64                  `protobuf:"varint,3,opt,name=backup_ms,json=backupMs,proto3" json:"backup_ms,omitempty"`
-	Problem       string                 `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"` // what holds it up
+	Problem       string                 `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`                                // what holds it up, or which writes the restored table has to refuse for now
+	UnrecordedMs  int64                  `protobuf:"varint,5,opt,name=unrecorded_ms,json=unrecordedMs,proto3" json:"unrecorded_ms,omitempty"` // writes to its name that took effect by then may have been restored without their request IDs; zero if none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2075,6 +2100,13 @@ func (x *Restore) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *Restore) GetUnrecordedMs() int64 {
+	if x != nil {
+		return x.UnrecordedMs
+	}
+	return 0
 }
 
 type AccessKey struct {
@@ -3033,7 +3065,7 @@ const file_control_proto_rawDesc = "" +
 	"\vTableRoutes\x12(\n" +
 	"\x05table\x18\x01 \x01(\v2\x12.heatsink.v1.TableR\x05table\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.heatsink.v1.RouteR\x06routes\x124\n" +
-	"\aearlier\x18\x03 \x01(\v2\x1a.heatsink.v1.EarlierWritesR\aearlier\"\xfe\x01\n" +
+	"\aearlier\x18\x03 \x01(\v2\x1a.heatsink.v1.EarlierWritesR\aearlier\"\xa8\x02\n" +
 	"\rEarlierWrites\x12 \n" +
 	"\fall_until_ms\x18\x01 \x01(\x03R\n" +
 	"allUntilMs\x12&\n" +
@@ -3041,7 +3073,8 @@ const file_control_proto_rawDesc = "" +
 	"\ffingerprints\x18\x03 \x03(\x06R\ffingerprints\x12\x19\n" +
 	"\bstamp_ms\x18\x04 \x01(\x03R\astampMs\x12.\n" +
 	"\x06signed\x18\x05 \x03(\v2\x16.heatsink.v1.DateRangeR\x06signed\x124\n" +
-	"\tforgotten\x18\x06 \x03(\v2\x16.heatsink.v1.DateRangeR\tforgotten\"M\n" +
+	"\tforgotten\x18\x06 \x03(\v2\x16.heatsink.v1.DateRangeR\tforgotten\x12(\n" +
+	"\x10retries_until_ms\x18\a \x01(\x03R\x0eretriesUntilMs\"M\n" +
 	"\rPartitionList\x12<\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1c.heatsink.v1.PartitionStatusR\n" +
@@ -3083,7 +3116,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0eBackupDeletion\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
-	"\x02by\x18\x03 \x01(\tR\x02by\"\xd1\x02\n" +
+	"\x02by\x18\x03 \x01(\tR\x02by\"\x94\x03\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
@@ -3093,7 +3126,10 @@ const file_control_proto_rawDesc = "" +
 	"\x05table\x18\x05 \x01(\v2\x12.heatsink.v1.TableR\x05table\x123\n" +
 	"\bmanifest\x18\x06 \x01(\v2\x17.heatsink.v1.BackupFileR\bmanifest\x12\x16\n" +
 	"\x06format\x18\a \x01(\rR\x06format\x12\x18\n" +
-	"\aproblem\x18\b \x01(\tR\aproblem\"?\n" +
+	"\aproblem\x18\b \x01(\tR\aproblem\x12&\n" +
+	"\x0fhas_request_ids\x18\t \x01(\bR\rhasRequestIds\x12\x19\n" +
+	"\bended_ms\x18\n" +
+	" \x01(\x03R\aendedMs\"?\n" +
 	"\x06Status\x12\f\n" +
 	"\bCREATING\x10\x00\x12\r\n" +
 	"\tAVAILABLE\x10\x01\x12\v\n" +
@@ -3114,12 +3150,13 @@ const file_control_proto_rawDesc = "" +
 	"\x06backup\x18\x01 \x01(\v2\x17.heatsink.v1.BackupNameR\x06backup\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12.\n" +
 	"\abilling\x18\x03 \x01(\v2\x14.heatsink.v1.BillingR\abilling\x12\x0e\n" +
-	"\x02by\x18P \x01(\tR\x02by\"\xd0\x01\n" +
+	"\x02by\x18P \x01(\tR\x02by\"\xf5\x01\n" +
 	"\aRestore\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.heatsink.v1.Restore.StageR\x05stage\x12/\n" +
 	"\x06backup\x18\x02 \x01(\v2\x17.heatsink.v1.BackupNameR\x06backup\x12\x1b\n" +
 	"\tbackup_ms\x18\x03 \x01(\x03R\bbackupMs\x12\x18\n" +
-	"\aproblem\x18\x04 \x01(\tR\aproblem\"+\n" +
+	"\aproblem\x18\x04 \x01(\tR\aproblem\x12#\n" +
+	"\runrecorded_ms\x18\x05 \x01(\x03R\funrecordedMs\"+\n" +
 	"\x05Stage\x12\v\n" +
 	"\aLOADING\x10\x00\x12\v\n" +
 	"\aOPENING\x10\x01\x12\b\n" +

@@ -338,6 +338,7 @@ func (m *EarlierWrites) CloneVT() *EarlierWrites {
 	r.AllUntilMs = m.AllUntilMs
 	r.ListedUntilMs = m.ListedUntilMs
 	r.StampMs = m.StampMs
+	r.RetriesUntilMs = m.RetriesUntilMs
 	if rhs := m.Fingerprints; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -537,6 +538,8 @@ func (m *Backup) CloneVT() *Backup {
 	r.Manifest = m.Manifest.CloneVT()
 	r.Format = m.Format
 	r.Problem = m.Problem
+	r.HasRequestIds = m.HasRequestIds
+	r.EndedMs = m.EndedMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -627,6 +630,7 @@ func (m *Restore) CloneVT() *Restore {
 	r.Backup = m.Backup.CloneVT()
 	r.BackupMs = m.BackupMs
 	r.Problem = m.Problem
+	r.UnrecordedMs = m.UnrecordedMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1412,6 +1416,9 @@ func (this *EarlierWrites) EqualVT(that *EarlierWrites) bool {
 			}
 		}
 	}
+	if this.RetriesUntilMs != that.RetriesUntilMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1682,6 +1689,12 @@ func (this *Backup) EqualVT(that *Backup) bool {
 	if this.Problem != that.Problem {
 		return false
 	}
+	if this.HasRequestIds != that.HasRequestIds {
+		return false
+	}
+	if this.EndedMs != that.EndedMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1812,6 +1825,9 @@ func (this *Restore) EqualVT(that *Restore) bool {
 		return false
 	}
 	if this.Problem != that.Problem {
+		return false
+	}
+	if this.UnrecordedMs != that.UnrecordedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3142,6 +3158,11 @@ func (m *EarlierWrites) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetriesUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetriesUntilMs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Forgotten) > 0 {
 		for iNdEx := len(m.Forgotten) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Forgotten[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3670,6 +3691,21 @@ func (m *Backup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EndedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndedMs))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.HasRequestIds {
+		i--
+		if m.HasRequestIds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if len(m.Problem) > 0 {
 		i -= len(m.Problem)
 		copy(dAtA[i:], m.Problem)
@@ -3953,6 +3989,11 @@ func (m *Restore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnrecordedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnrecordedMs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Problem) > 0 {
 		i -= len(m.Problem)
@@ -5153,6 +5194,9 @@ func (m *EarlierWrites) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.RetriesUntilMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetriesUntilMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5365,6 +5409,12 @@ func (m *Backup) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HasRequestIds {
+		n += 2
+	}
+	if m.EndedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndedMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5466,6 +5516,9 @@ func (m *Restore) SizeVT() (n int) {
 	l = len(m.Problem)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnrecordedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnrecordedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8343,6 +8396,25 @@ func (m *EarlierWrites) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetriesUntilMs", wireType)
+			}
+			m.RetriesUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetriesUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9652,6 +9724,45 @@ func (m *Backup) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Problem = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRequestIds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRequestIds = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedMs", wireType)
+			}
+			m.EndedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10305,6 +10416,25 @@ func (m *Restore) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Problem = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnrecordedMs", wireType)
+			}
+			m.UnrecordedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnrecordedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
