@@ -34,7 +34,12 @@ They propose splits as 0.2 did, and play control's part. No folder that a real 0
 **Attacked afterwards.** Control answered only with partitions that were healthy. So if another node was down, the replica's own partition took no writes until those had been repaired, though two of its three members were up.
 Control now answers at once (`TestANodeHearsWhatBecameOfAPieceThoughThatIsUnhealthy`). We found no descriptor that lets the last copy go. But 3,000 seeded runs with only 0.2's splits freed a replica this way just five times, so that rests mostly on the argument.
 
+**Without control.** The same attack showed that the partition still took no writes if control was down too. Control only repeats what the nodes hold, so a replica now asks them as well.
+Whenever it refuses a snapshot, it asks every node in that snapshot's directory which partition holds each piece's first hash (`askForHolders` in `shard/lineage.go`). The answers count as any other descriptor does.
+That costs two new messages, which pass between nodes that don't ping each other, as loans do. While a replica waits it sends one to each of the table's nodes for each piece, about five times a second.
+The tests are `TestAMajorityWithASplitOfRelease02TakesWritesWithoutControl` and `TestNodesThatShareNoGroupCanAskWhoHoldsAHash`. It was not tried on real processes.
+
 ## What is open
 
-If control can't be reached either, that partition still takes no writes (`TestAMajorityWithASplitOfRelease02TakesWritesWithoutControl`, expected to fail).
-The replica can't delete what may be a piece's last copy. It could ask its peers in control's place, or give up only the hashes that a snapshot brings. Neither was tried.
+If neither control nor any replica that now holds a piece's hashes can be reached, that partition still takes no writes (`TestAMajorityWithASplitOfRelease02TakesWritesWithNoWordOfItsPieces`, expected to fail).
+The replica can't delete what may be a piece's last copy. It could give up only the hashes that a snapshot brings. That was not tried: data outside any replica's range would need an owner of its own.

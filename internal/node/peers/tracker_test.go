@@ -544,3 +544,12 @@ func TestADeafPeerThatHasGivenUsUpEarnsNoReprieve(t *testing.T) {
 		t.Error("it is still taken for alive")
 	}
 }
+
+func TestNodesThatShareNoGroupCanAskWhoHoldsAHash(t *testing.T) {
+	v, stranger := NewView(&wire.Identity{Address: "a", Boot: 1}), &wire.Identity{Address: "b", Boot: 2}
+	for _, m := range []*wire.PeerMessage{{Kind: &wire.PeerMessage_WhoHolds{}}, {Kind: &wire.PeerMessage_Holder{}}} {
+		if !v.Sends(stranger.Address, m) || !v.Delivers(stranger, m) {
+			t.Errorf("a %T is dropped", m.Kind)
+		}
+	}
+}

@@ -70,14 +70,23 @@ func (v *View) Current(id *wire.Identity) bool {
 }
 
 // Delivers reports whether a message that has arrived may be given to the shard.
-// Nodes lend each other tokens without pinging each other.
 func (v *View) Delivers(from *wire.Identity, m *wire.PeerMessage) bool {
-	return m.GetAdmission() != nil || from.Boot == v.self.Boot || v.Current(from)
+	return needsNoPings(m) || from.Boot == v.self.Boot || v.Current(from)
 }
 
 // Sends reports whether a message is worth sending.
 func (v *View) Sends(address string, m *wire.PeerMessage) bool {
-	return m.GetAdmission() != nil || address == v.self.Address || v.known[address].Alive
+	return needsNoPings(m) || address == v.self.Address || v.known[address].Alive
+}
+
+// needsNoPings reports whether a message may pass between any of a table's nodes, though they share no group.
+// They lend each other tokens, and say which partition holds a hash.
+func needsNoPings(m *wire.PeerMessage) bool {
+	switch m.Kind.(type) {
+	case *wire.PeerMessage_Admission, *wire.PeerMessage_WhoHolds, *wire.PeerMessage_Holder:
+		return true
+	}
+	return false
 }
 
 // FlowOf returns a message's flow in its outbox. Loans go first, since ordinary requests wait on them. A group's messages must all keep to one flow.

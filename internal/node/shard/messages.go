@@ -31,8 +31,15 @@ func (s *Shard) Deliver(now time.Duration, from *wire.Identity, m *wire.PeerMess
 		s.server.gate.Receive(now, from.Address, m.Table, am)
 		return
 	}
-	if m.GetCommitted() != nil {
+	switch kind := m.Kind.(type) {
+	case *wire.PeerMessage_Committed:
 		s.hearCommitted(m)
+		return
+	case *wire.PeerMessage_WhoHolds:
+		s.tellHolder(from, m.Table, kind.WhoHolds)
+		return
+	case *wire.PeerMessage_Holder:
+		s.hearOf(kind.Holder)
 		return
 	}
 	s.hearOf(m.GetRecoveryResponse().GetDesc())

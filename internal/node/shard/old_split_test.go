@@ -89,7 +89,7 @@ func (st *stage) answerInquiries(name, informed string) {
 }
 
 // returnWithASplitOfRelease02 has a come back behind, with a logged split that it can't place.
-// No other partition of the range is a's any more, so no snapshot or message shows it one.
+// No other partition of the range is a's any more, so no snapshot shows it one, and the answers to its questions are lost.
 func returnWithASplitOfRelease02(t *testing.T, committed bool) *stage {
 	st := newStage(t, "a", "b", "c", "d")
 	st.cutLogsEarly()
@@ -109,6 +109,7 @@ func returnWithASplitOfRelease02(t *testing.T, committed bool) *stage {
 			st.run(5 * time.Second)
 		}
 	}
+	st.drop = func(_, _ string, m *wire.PeerMessage) bool { return m.GetHolder() != nil }
 	st.resume("a")
 	if st.run(time.Minute); st.holder("a", loggedSplitAt) == nil {
 		t.Fatal("a gave up its data with no word of the split's second piece")
@@ -131,6 +132,17 @@ func TestControlAccountsForThePiecesOfASplitOfRelease02(t *testing.T) {
 }
 
 func TestAMajorityWithASplitOfRelease02TakesWritesWithoutControl(t *testing.T) {
+	for _, committed := range []bool{false, true} {
+		st := returnWithASplitOfRelease02(t, committed)
+		st.drop = nil
+		st.kill("c")
+		st.do(st.increment(1))
+		st.wantCount(loggedSplitAt, 1)
+	}
+}
+
+// As if control and every replica of the second piece's hashes were down.
+func TestAMajorityWithASplitOfRelease02TakesWritesWithNoWordOfItsPieces(t *testing.T) {
 	if knownbug.Fails(t, "H4") {
 		return
 	}

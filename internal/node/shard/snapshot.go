@@ -72,6 +72,7 @@ func (s *Shard) OfferSnapshot(now time.Duration, h *wire.SnapshotHeader) ([]stor
 		_, err = s.receiver(h, nil)
 	}
 	if err != nil {
+		s.askForHolders(h)
 		return nil, err
 	}
 	return partition.Spans(h.State), nil

@@ -451,6 +451,8 @@ type PeerMessage struct {
 	//	*PeerMessage_Admission
 	//	*PeerMessage_Committed
 	//	*PeerMessage_CannotLog
+	//	*PeerMessage_WhoHolds
+	//	*PeerMessage_Holder
 	Kind          isPeerMessage_Kind `protobuf_oneof:"kind"`
 	ToStore       uint64             `protobuf:"fixed64,9,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"` // a new store at the same address must not take its predecessor's messages
 	unknownFields protoimpl.UnknownFields
@@ -576,6 +578,24 @@ func (x *PeerMessage) GetCannotLog() uint64 {
 	return 0
 }
 
+func (x *PeerMessage) GetWhoHolds() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_WhoHolds); ok {
+			return x.WhoHolds
+		}
+	}
+	return 0
+}
+
+func (x *PeerMessage) GetHolder() *Descriptor {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_Holder); ok {
+			return x.Holder
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetToStore() uint64 {
 	if x != nil {
 		return x.ToStore
@@ -611,6 +631,14 @@ type PeerMessage_CannotLog struct {
 	CannotLog uint64 `protobuf:"varint,50,opt,name=cannot_log,json=cannotLog,proto3,oneof"` // to a leader: the entry at this index commits a merge whose right side the sender lacks
 }
 
+type PeerMessage_WhoHolds struct {
+	WhoHolds uint64 `protobuf:"fixed64,61,opt,name=who_holds,json=whoHolds,proto3,oneof"` // to a store: which of the table's partitions has this hash there? The other addresses are zero
+}
+
+type PeerMessage_Holder struct {
+	Holder *Descriptor `protobuf:"bytes,62,opt,name=holder,proto3,oneof"` // the answer, if one has
+}
+
 func (*PeerMessage_Raft) isPeerMessage_Kind() {}
 
 func (*PeerMessage_RecoveryRequest) isPeerMessage_Kind() {}
@@ -622,6 +650,10 @@ func (*PeerMessage_Admission) isPeerMessage_Kind() {}
 func (*PeerMessage_Committed) isPeerMessage_Kind() {}
 
 func (*PeerMessage_CannotLog) isPeerMessage_Kind() {}
+
+func (*PeerMessage_WhoHolds) isPeerMessage_Kind() {}
+
+func (*PeerMessage_Holder) isPeerMessage_Kind() {}
 
 // A RecoveryRequest asks another replica what it knows of the group.
 type RecoveryRequest struct {
@@ -2368,7 +2400,7 @@ const file_node_proto_rawDesc = "" +
 	"\x04ping\x18\x04 \x01(\v2\x11.heatsink.v1.PingR\x04ping\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.heatsink.v1.PeerMessageR\bmessages\x12\x15\n" +
 	"\x06gap_ns\x18\x05 \x01(\x03R\x05gapNs\x12\x12\n" +
-	"\x04last\x18\x06 \x01(\bR\x04last\"\xeb\x03\n" +
+	"\x04last\x18\x06 \x01(\bR\x04last\"\xbd\x04\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x12\n" +
@@ -2380,7 +2412,9 @@ const file_node_proto_rawDesc = "" +
 	"\tadmission\x18\b \x01(\v2\x1d.heatsink.v1.AdmissionMessageH\x00R\tadmission\x128\n" +
 	"\tcommitted\x18\x1c \x01(\v2\x18.heatsink.v1.LogPositionH\x00R\tcommitted\x12\x1f\n" +
 	"\n" +
-	"cannot_log\x182 \x01(\x04H\x00R\tcannotLog\x12\x19\n" +
+	"cannot_log\x182 \x01(\x04H\x00R\tcannotLog\x12\x1d\n" +
+	"\twho_holds\x18= \x01(\x06H\x00R\bwhoHolds\x121\n" +
+	"\x06holder\x18> \x01(\v2\x17.heatsink.v1.DescriptorH\x00R\x06holder\x12\x19\n" +
 	"\bto_store\x18\t \x01(\x06R\atoStoreB\x06\n" +
 	"\x04kind\"\xa7\x01\n" +
 	"\x0fRecoveryRequest\x12\x14\n" +
@@ -2622,52 +2656,53 @@ var file_node_proto_depIdxs = []int32{
 	7,  // 6: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
 	26, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
 	27, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
-	27, // 9: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	28, // 10: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	28, // 11: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	27, // 12: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
-	1,  // 13: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	29, // 14: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	30, // 15: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
-	8,  // 16: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
-	13, // 17: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	18, // 18: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
-	15, // 19: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	31, // 20: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
-	14, // 21: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	17, // 22: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
-	14, // 23: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
-	14, // 24: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	30, // 25: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
-	14, // 26: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	28, // 27: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	32, // 28: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	16, // 29: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	28, // 30: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	31, // 31: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	30, // 32: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 33: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 34: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	20, // 35: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	33, // 36: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	19, // 37: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	34, // 38: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	34, // 39: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	35, // 40: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	1,  // 41: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	20, // 42: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	20, // 43: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	24, // 44: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	28, // 45: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	13, // 46: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	23, // 47: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	11, // 48: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	12, // 49: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	49, // [49:50] is the sub-list for method output_type
-	48, // [48:49] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	28, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
+	27, // 10: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	28, // 11: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	28, // 12: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	27, // 13: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	1,  // 14: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
+	29, // 15: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	30, // 16: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	8,  // 17: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
+	13, // 18: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
+	18, // 19: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	15, // 20: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
+	31, // 21: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	14, // 22: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
+	17, // 23: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	14, // 24: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
+	14, // 25: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
+	30, // 26: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	14, // 27: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
+	28, // 28: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	32, // 29: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	16, // 30: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	28, // 31: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	31, // 32: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	30, // 33: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 34: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 35: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	20, // 36: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	33, // 37: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	19, // 38: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	34, // 39: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	34, // 40: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	35, // 41: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	1,  // 42: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	20, // 43: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	20, // 44: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	24, // 45: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	28, // 46: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	13, // 47: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	23, // 48: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	11, // 49: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	12, // 50: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	50, // [50:51] is the sub-list for method output_type
+	49, // [49:50] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -2687,6 +2722,8 @@ func file_node_proto_init() {
 		(*PeerMessage_Admission)(nil),
 		(*PeerMessage_Committed)(nil),
 		(*PeerMessage_CannotLog)(nil),
+		(*PeerMessage_WhoHolds)(nil),
+		(*PeerMessage_Holder)(nil),
 	}
 	file_node_proto_msgTypes[12].OneofWrappers = []any{
 		(*AdminOp_Create)(nil),

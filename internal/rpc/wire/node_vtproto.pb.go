@@ -200,6 +200,24 @@ func (m *PeerMessage_CannotLog) CloneVT() isPeerMessage_Kind {
 	return r
 }
 
+func (m *PeerMessage_WhoHolds) CloneVT() isPeerMessage_Kind {
+	if m == nil {
+		return (*PeerMessage_WhoHolds)(nil)
+	}
+	r := new(PeerMessage_WhoHolds)
+	r.WhoHolds = m.WhoHolds
+	return r
+}
+
+func (m *PeerMessage_Holder) CloneVT() isPeerMessage_Kind {
+	if m == nil {
+		return (*PeerMessage_Holder)(nil)
+	}
+	r := new(PeerMessage_Holder)
+	r.Holder = m.Holder.CloneVT()
+	return r
+}
+
 func (m *RecoveryRequest) CloneVT() *RecoveryRequest {
 	if m == nil {
 		return (*RecoveryRequest)(nil)
@@ -1150,6 +1168,48 @@ func (this *PeerMessage_CannotLog) EqualVT(thatIface isPeerMessage_Kind) bool {
 	}
 	if this.CannotLog != that.CannotLog {
 		return false
+	}
+	return true
+}
+
+func (this *PeerMessage_WhoHolds) EqualVT(thatIface isPeerMessage_Kind) bool {
+	that, ok := thatIface.(*PeerMessage_WhoHolds)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.WhoHolds != that.WhoHolds {
+		return false
+	}
+	return true
+}
+
+func (this *PeerMessage_Holder) EqualVT(thatIface isPeerMessage_Kind) bool {
+	that, ok := thatIface.(*PeerMessage_Holder)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Holder, that.Holder; p != q {
+		if p == nil {
+			p = &Descriptor{}
+		}
+		if q == nil {
+			q = &Descriptor{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
 	}
 	return true
 }
@@ -2762,6 +2822,42 @@ func (m *PeerMessage_CannotLog) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	dAtA[i] = 0x3
 	i--
 	dAtA[i] = 0x90
+	return len(dAtA) - i, nil
+}
+func (m *PeerMessage_WhoHolds) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *PeerMessage_WhoHolds) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 8
+	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WhoHolds))
+	i--
+	dAtA[i] = 0x3
+	i--
+	dAtA[i] = 0xe9
+	return len(dAtA) - i, nil
+}
+func (m *PeerMessage_Holder) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *PeerMessage_Holder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Holder != nil {
+		size, err := m.Holder.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf2
+	}
 	return len(dAtA) - i, nil
 }
 func (m *RecoveryRequest) MarshalVT() (dAtA []byte, err error) {
@@ -4717,6 +4813,27 @@ func (m *PeerMessage_CannotLog) SizeVT() (n int) {
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.CannotLog))
 	return n
 }
+func (m *PeerMessage_WhoHolds) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 10
+	return n
+}
+func (m *PeerMessage_Holder) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Holder != nil {
+		l = m.Holder.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *RecoveryRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6537,6 +6654,58 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Kind = &PeerMessage_CannotLog{CannotLog: v}
+		case 61:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WhoHolds", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Kind = &PeerMessage_WhoHolds{WhoHolds: v}
+		case 62:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Holder", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*PeerMessage_Holder); ok {
+				if err := oneof.Holder.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Descriptor{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &PeerMessage_Holder{Holder: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
