@@ -309,20 +309,38 @@ func TestTheDateOutlivesAStopOfEveryProcess(t *testing.T) {
 	}
 }
 
-// As above. A signature is accepted if it fits either of a router's two dates, and the clients' clocks are right.
+// restartAll stops every process, and starts it again with its wall clock so far off. The nodes' marks survive.
+func (f *fleet) restartAll(off time.Duration) {
+	for _, p := range f.all() {
+		saved := p.agreed.Save(f.now(p), f.elapsed)
+		if *p = (process{off: off}); slices.Contains(f.nodes, p) {
+			p.agreed.Load(f.now(p), f.elapsed, saved)
+		}
+	}
+	f.run()
+}
+
+// The machines were frozen for a month, which their monotonic clocks didn't count, so here it is the wall clocks that are right.
+// No process can tell this from the next test. A router that accepted the remembered date would serve requests that were captured a month ago.
+func TestARouterAcceptsNoOldDateAfterAllMachinesWereFrozen(t *testing.T) {
+	f := newFleet(t, 3)
+	f.run()
+	f.restartAll(month)
+	r := f.routers[0]
+	now := f.now(r)
+	if date := r.date.Read(now); !agree(date.Best, now.Wall) || !agree(date.Other, now.Wall) {
+		t.Errorf("it accepts signatures that are %v and %v old", now.Wall.Sub(date.Best), now.Wall.Sub(date.Other))
+	}
+}
+
+// The outage was short, and the clocks are wrong. A signature is accepted if it fits either of a router's two dates, and the clients' clocks are right.
 func TestARouterKnowsTheDateAfterAllHaveRestartedWithTheirClocksAhead(t *testing.T) {
 	if knownbug.Fails(t, "H25") {
 		return
 	}
 	f := newFleet(t, 3)
 	f.run()
-	for _, p := range f.all() {
-		saved := p.agreed.Save(f.now(p), f.elapsed)
-		if *p = (process{off: month}); slices.Contains(f.nodes, p) {
-			p.agreed.Load(f.now(p), f.elapsed, saved)
-		}
-	}
-	f.run()
+	f.restartAll(month)
 	r := f.routers[0]
 	if date := r.date.Read(f.now(r)); !agree(date.Best, f.truth()) && !agree(date.Other, f.truth()) {
 		remembered := time.UnixMilli(r.agreed.Ms(f.now(r)))
