@@ -1,6 +1,6 @@
 # H8: one disk below its reserve and one crash left no reads and no repair
 
-**This is mended in part.** Where the full disk has no room for what it missed, the items that were written last still can't be read.
+**This is mended in part.** Where the full disk has no room for what it missed, large items still can't be read, nor in rarer cases those that were written last.
 
 **How it showed.** One node's disk was full, and later another node died. Its partitions refused every read, and couldn't be repaired, until it returned. With five roomy nodes beside the full one, control moved nothing off it.
 
@@ -54,10 +54,24 @@ With both, twelve runs of twelve kept every promise that they check, and five of
 
 **Cost.** That much of the reserve. A program that takes freed room faster than the node can, or a file system that can't set room aside, still leaves the node stalled.
 
+## The items written last
+
+**How it showed.** The read-only leader couldn't read what the dead one had committed last, typically one write or one batch, nor could a `Scan` get past that. The author of that fix found it.
+
+**Cause.** A leader sends entries while it syncs them. So its follower can't tell an entry that was on two disks from one that the leader never logged.
+
+**Fix.** While a leader spares a full follower, it syncs first, and its appends say how far ([`syncfirst.go`](../internal/node/replica/syncfirst.go)). An entry of its term that the other follower has acknowledged is then
+committed by Raft's own rule, though the leader may never hear so. The follower uses that only if it comes to lead and finds itself read-only. It steps down, applies those entries, and is elected again.
+Using it sooner would be wrong: the old leader could still confirm reads with the full follower, in ignorance of a split that had been applied (reasoned).
+
+**Cost.** While one of a partition's followers is full, a write waits for two syncs in turn, where they used to overlap (not measured). Appends have one more field. The case takes one more election.
+
+**Tests.** `TestTheLastItemWrittenIsReadThoughNoFollowerHasRoom`, and for what must not be read, `TestAReadOnlyLeaderShowsNoWriteThatItsPredecessorHadNotSynced`.
+
 ## What is open
 
-The entries that the dead leader committed last, typically one write or one batch, are in doubt until the full disk has room or that node is back. So those items can't be read, nor can a `Scan` get past them
-(`TestTheLastItemWrittenIsReadThoughNoFollowerHasRoom`, expected to fail). If the entries in doubt hold a split, a move or a change of settings, or a merge is under way, nothing of the partition is read.
+The last entries are still in doubt if they were sent before the leader knew of the full disk, or during a change of members, or if the follower has restarted since: it keeps what it was told only in memory.
+Their items then can't be read until the full disk has room or the dead node is back (`TestTheLastItemWrittenIsReadThoughItsFollowerHasRestartedToo`, expected to fail). If the entries in doubt hold a split, a move or a change of settings, or a merge is under way, nothing of the partition is read.
 
 The two survivors can't tell whether the dead node logged such an entry. If it did, the write may have been acknowledged. If it didn't, it could be elected later and overwrite it.
 So either answer can be wrong, unless the entry is first committed with one known copy. We prefer the wait.
@@ -65,6 +79,7 @@ So either answer can be wrong, unless the entry is first committed with one know
 A read that costs about a second's worth of the table's read budget, or of the ceiling, is refused too, as if that limit were reached: 380 KB under a budget of 100, or any item under a budget of 1
 (`TestALargeItemIsReadThoughNoFollowerHasRoom`, expected to fail). Such a read is served ahead of the limit only once the log has a pledge to make up for it, and this leader can commit none.
 Without the pledge a successor could spend the same tokens. A larger budget avoids it, but only if it was set before.
+A successor could assume the largest pledge whenever a term has left no entry. But so does every split vote, and bystanders would then be refused after ordinary failovers (reasoned).
 
 ## Attacked afterwards
 

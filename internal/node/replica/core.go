@@ -31,6 +31,7 @@ type core struct {
 	term, commit uint64   // as of the last Flush
 	proven       position // an entry that others know to be committed, until Raft has been told (committed.go)
 	oldSplits    oldSplits
+	shared       sharedLog
 }
 
 // silent drops the library's commentary, and still panics when it does.

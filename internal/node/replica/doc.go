@@ -19,6 +19,7 @@
 //	  raftLog           the entries
 //	  stateMachine      what they have made of the partition
 //	  syncQueue         messages that wait for the disk
+//	  sharedLog         what it knows to be on its leader's disk too (syncfirst.go)
 //	contacts          whom it can write to
 //	recovery          what it may have forgotten
 //	election          whom it follows or votes for

@@ -236,11 +236,16 @@ func (fs *followers) takesEntries(f *follower) bool {
 // spares reports whether a follower's disk is better off without an append.
 // A full disk's reserve is for what can't be committed without it.
 func (fs *followers) spares(f *follower, m *raftpb.Message) bool {
-	if f.full() && fs.haveRoom(min(f.fullness, wire.Fullness_SPENT)) {
+	if fs.needless(f) {
 		return true
 	}
 	takesBacklog := f.fullness < wire.Fullness_SPENT || f.fullness == wire.Fullness_SPENT && fs.short
 	return !takesBacklog && committedBytes(m) > maxSpentBacklog
+}
+
+// needless reports whether a follower's disk is full, and those with more room are a majority without it.
+func (fs *followers) needless(f *follower) bool {
+	return f.full() && fs.haveRoom(min(f.fullness, wire.Fullness_SPENT))
 }
 
 // reviewShortage notes whether the group has been short for longer than the patience.

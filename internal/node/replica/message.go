@@ -88,6 +88,7 @@ func (r *Replica) receiveRaft(now time.Duration, from uint64, m *wire.RaftMessag
 	if fromLeader(raftpb.MessageType(m.Type)) {
 		r.election.renewGrant(now, from, m)
 		r.leaderTruncated = m.Truncated
+		r.shared.hear(m)
 	}
 	in := messageFromWire(from, r.name.Replica, m)
 	if m.Fullness < r.host.Fullness() {
@@ -139,6 +140,10 @@ func (r *Replica) sendRaft(now time.Duration, m *raftpb.Message) {
 		return
 	}
 	out := messageToWire(m)
+	r.shared.answer(m)
+	if syncsBefore(r.lead, m) {
+		out.LeaderSynced = syncedIndex(r.lead)
+	}
 	if r.lead.repeatsProbe(m) {
 		out.Entries = nil
 	}

@@ -244,6 +244,7 @@ func (r *Replica) handleReady(now time.Duration, rd raft.Ready) {
 	if r.lead == nil && r.election.leader == r.name.Replica {
 		r.becomeLeader(now)
 	}
+	var held []*raftpb.Message // until the entries of this Ready, which come last, have been synced
 	for _, m := range rd.Messages {
 		switch m.GetType() {
 		case raftpb.MsgStorageAppend:
@@ -254,8 +255,15 @@ func (r *Replica) handleReady(now time.Duration, rd raft.Ready) {
 		case raftpb.MsgSnap:
 			r.lead.requestSnapshot(now, m)
 		default:
-			r.sendRaft(now, m)
+			if syncsBefore(r.lead, m) {
+				held = append(held, m)
+			} else {
+				r.sendRaft(now, m)
+			}
 		}
+	}
+	if !r.unsynced.join(held) {
+		r.deliver(now, held)
 	}
 	if r.lead != nil {
 		r.lead.reads.confirmByRaft(r.core, rd.ReadStates)
@@ -307,9 +315,12 @@ func (r *Replica) Unsynced() uint64 { return r.unsynced.latest() }
 
 func (r *Replica) deliver(now time.Duration, messages []*raftpb.Message) {
 	for _, m := range messages {
-		if m.GetTo() == r.name.Replica {
+		switch {
+		case m.GetTo() == r.name.Replica:
 			r.step(m)
-		} else {
+		case m.GetType() == raftpb.MsgApp && (r.lead == nil || m.GetTerm() != r.term):
+			// It was held for a sync. The follower has since been told that this replica doesn't lead, and must not believe otherwise.
+		default:
 			r.sendRaft(now, m)
 		}
 	}

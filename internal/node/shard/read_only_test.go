@@ -18,10 +18,19 @@ func (st *stage) fallBehindForGood() {
 }
 
 // loseLeaderAfter has a commit something, and die before c has heard that it did. c is then elected, and can commit nothing.
+// Nor does it know what a had synced, as if it had restarted.
 func (st *stage) loseLeaderAfter(commit func()) {
+	st.t.Helper()
+	st.loseLeader(commit, func(m *wire.RaftMessage) { m.LeaderSynced = 0 })
+}
+
+func (st *stage) loseLeader(commit func(), alter func(*wire.RaftMessage)) {
 	st.t.Helper()
 	logged := st.holder("c", 1).replica.State().Applied + 1
 	st.drop = func(_, _ string, m *wire.PeerMessage) bool {
+		if m.GetRaft() != nil {
+			alter(m.GetRaft())
+		}
 		return m.GetAdmission() == nil && m.Partition != firstPartition || m.GetRaft().GetCommit() >= logged
 	}
 	commit()
@@ -129,8 +138,45 @@ func TestAReadOnlyLeaderThatHasBeenReplacedServesNoStrongRead(t *testing.T) {
 	st.wantUnserved("c", get(1), "a stale read")
 }
 
-// a has acknowledged the write, and c can't tell that from one that a never logged, and that a later leader may overwrite.
 func TestTheLastItemWrittenIsReadThoughNoFollowerHasRoom(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.fallBehindForGood()
+	st.loseLeader(func() { st.do(st.increment(2)) }, func(*wire.RaftMessage) {})
+	st.wantCount(2, 1)
+	st.do(scanFrom(1))
+}
+
+// a loses power before its disk has the write, and then makes a majority with b. So c must not have shown it to anybody.
+func TestAReadOnlyLeaderShowsNoWriteThatItsPredecessorHadNotSynced(t *testing.T) {
+	for _, knewOfFullDisk := range []bool{true, false} {
+		st := newStage(t, "a", "b", "c")
+		st.do(st.increment(2))
+		if knewOfFullDisk {
+			st.fallBehindForGood()
+		} else {
+			st.drop = func(_, to string, m *wire.PeerMessage) bool { return to == "b" && m.GetRaft() != nil }
+			st.write(400)
+		}
+		st.actors["a"].stuck = true
+		st.send("a", st.increment(2))
+		st.run(10 * time.Millisecond)
+		st.tell(Conditions{Disk: wire.Fullness_EXHAUSTED}, "b")
+		st.drop = nil
+		st.run(200 * time.Millisecond)
+		st.kill("a")
+		if st.run(2 * time.Second); st.holder("c", 1).replica.AsLeader().ReadOnly() == nil {
+			t.Fatal("c should lead, and be read-only")
+		}
+		if knewOfFullDisk {
+			st.wantCount(2, 1)
+		} else {
+			st.wantUnserved("c", get(2), "a write that only it has logged")
+		}
+	}
+}
+
+// a has acknowledged the write, and c can't tell that from one that a never logged, and that a later leader may overwrite.
+func TestTheLastItemWrittenIsReadThoughItsFollowerHasRestartedToo(t *testing.T) {
 	if knownbug.Fails(t, "H8") {
 		return
 	}

@@ -87,12 +87,13 @@ type RaftMessage struct {
 	Reject        bool                   `protobuf:"varint,6,opt,name=reject,proto3" json:"reject,omitempty"`
 	RejectHint    uint64                 `protobuf:"varint,7,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
 	Context       []byte                 `protobuf:"bytes,8,opt,name=context,proto3" json:"context,omitempty"`
-	Entries       []*LogEntry            `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`                                // from index + 1
-	Fullness      Fullness               `protobuf:"varint,10,opt,name=fullness,proto3,enum=heatsink.v1.Fullness" json:"fullness,omitempty"`  // of the follower's disk: in an answer as it is, and otherwise as the leader believes
-	Round         uint64                 `protobuf:"varint,11,opt,name=round,proto3" json:"round,omitempty"`                                  // the leader's round of doubt; answers, and a transferee's call for votes, repeat the last one heard
-	Truncated     uint64                 `protobuf:"varint,12,opt,name=truncated,proto3" json:"truncated,omitempty"`                          // a leader's log is cut up to here; its followers cut theirs no further
-	LeaseLeft     int64                  `protobuf:"varint,13,opt,name=lease_left,json=leaseLeft,proto3" json:"lease_left,omitempty"`         // in a vote: how far ahead, in nanoseconds, the voter's last leader may have minted or yet mint
-	OnlyBadLink   bool                   `protobuf:"varint,14,opt,name=only_bad_link,json=onlyBadLink,proto3" json:"only_bad_link,omitempty"` // in a request to hand over: the router that complains is answered, but over a bad link
+	Entries       []*LogEntry            `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`                                 // from index + 1
+	Fullness      Fullness               `protobuf:"varint,10,opt,name=fullness,proto3,enum=heatsink.v1.Fullness" json:"fullness,omitempty"`   // of the follower's disk: in an answer as it is, and otherwise as the leader believes
+	Round         uint64                 `protobuf:"varint,11,opt,name=round,proto3" json:"round,omitempty"`                                   // the leader's round of doubt; answers, and a transferee's call for votes, repeat the last one heard
+	Truncated     uint64                 `protobuf:"varint,12,opt,name=truncated,proto3" json:"truncated,omitempty"`                           // a leader's log is cut up to here; its followers cut theirs no further
+	LeaseLeft     int64                  `protobuf:"varint,13,opt,name=lease_left,json=leaseLeft,proto3" json:"lease_left,omitempty"`          // in a vote: how far ahead, in nanoseconds, the voter's last leader may have minted or yet mint
+	OnlyBadLink   bool                   `protobuf:"varint,14,opt,name=only_bad_link,json=onlyBadLink,proto3" json:"only_bad_link,omitempty"`  // in a request to hand over: the router that complains is answered, but over a bad link
+	LeaderSynced  uint64                 `protobuf:"varint,61,opt,name=leader_synced,json=leaderSynced,proto3" json:"leader_synced,omitempty"` // in an append: the leader's disk has its log up to here, and the two of them are a majority. Zero says nothing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +224,13 @@ func (x *RaftMessage) GetOnlyBadLink() bool {
 		return x.OnlyBadLink
 	}
 	return false
+}
+
+func (x *RaftMessage) GetLeaderSynced() uint64 {
+	if x != nil {
+		return x.LeaderSynced
+	}
+	return 0
 }
 
 type LogEntry struct {
@@ -549,7 +557,7 @@ var File_replica_proto protoreflect.FileDescriptor
 
 const file_replica_proto_rawDesc = "" +
 	"\n" +
-	"\rreplica.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\"\xac\x03\n" +
+	"\rreplica.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\"\xd1\x03\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -567,7 +575,8 @@ const file_replica_proto_rawDesc = "" +
 	"\ttruncated\x18\f \x01(\x04R\ttruncated\x12\x1d\n" +
 	"\n" +
 	"lease_left\x18\r \x01(\x03R\tleaseLeft\x12\"\n" +
-	"\ronly_bad_link\x18\x0e \x01(\bR\vonlyBadLink\"R\n" +
+	"\ronly_bad_link\x18\x0e \x01(\bR\vonlyBadLink\x12#\n" +
+	"\rleader_synced\x18= \x01(\x04R\fleaderSynced\"R\n" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1e\n" +
 	"\n" +

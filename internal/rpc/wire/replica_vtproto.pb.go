@@ -37,6 +37,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.Truncated = m.Truncated
 	r.LeaseLeft = m.LeaseLeft
 	r.OnlyBadLink = m.OnlyBadLink
+	r.LeaderSynced = m.LeaderSynced
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -233,6 +234,9 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 		return false
 	}
 	if this.OnlyBadLink != that.OnlyBadLink {
+		return false
+	}
+	if this.LeaderSynced != that.LeaderSynced {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -433,6 +437,13 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeaderSynced != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderSynced))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.OnlyBadLink {
 		i--
@@ -869,6 +880,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	}
 	if m.OnlyBadLink {
 		n += 2
+	}
+	if m.LeaderSynced != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaderSynced))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1312,6 +1326,25 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OnlyBadLink = bool(v != 0)
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderSynced", wireType)
+			}
+			m.LeaderSynced = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderSynced |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
