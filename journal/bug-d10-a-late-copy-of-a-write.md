@@ -63,10 +63,12 @@ Only reasoned: keeping the table `CREATING` would also have stopped its reads. R
 The tests are `TestARetryAcrossTheRestoreOfABusyTablesOldBackupDoesNotApplyAgain`, `TestARestoredTableRefusesRetriesOnlyWhileTheirIDsAreUnknown` and `TestATableThatWasRestoredWithoutRequestIDsRefusesOnlyWhatMayBeARetry`.
 On real processes, with a backup that 0.2 made: `TestARecentBackupOfRelease02ServesAllButRetries` and `TestAnOlderBackupOfRelease02RejectsOnlyTheUUIDv7sThatItMayHold`.
 
-**What is still open.** If such a table listed nothing here, nobody knows how fast its writers' clocks were. A captured first attempt that is dated after the restore then applies again, and so does a captured retry that is dated after the ten minutes
-(`TestAFastClocksCopySparesAnOldBackupOfAnotherCluster`). The only fix is to refuse every write with an ID for 15 minutes after the backup's end, and retries for 25.
+**A fast clock's writes** were still unsafe if such a table had listed nothing here: it was another cluster's, or 0.2 had deleted it. The author of the last fix found that by reasoning.
+A captured first attempt that was dated after the restore applied again, and so did a captured retry that was dated after the ten minutes. Nothing says how fast the writers' clocks were, and routers allow 15 minutes.
+So the table now refuses every write for 15 minutes after the backup's end, and retries for 25 (`TestAFastClocksCopySparesAnOldBackupOfAnotherCluster`, and on real processes `TestAFreshBackupOfRelease02ServesOnlyReadsInAnotherCluster`).
+That is the cost of a prompt move from 0.2 to a new cluster under the same names. Its splits, merges and moves by an operator are refused for those 15 minutes too. An upgrade in place pays nothing.
 
-The other is a refusal, and no wrong answer. After a busy table, a client whose clock is over 2 s slow is refused until it has passed the deletion (`TestABusyTablesSuccessorServesASlowClock`).
+**What is still open** is a refusal, and no wrong answer. After a busy table, a client whose clock is over 2 s slow is refused until it has passed the deletion (`TestABusyTablesSuccessorServesASlowClock`).
 Its write differs from a late copy only by its ID, so serving it takes all the old IDs, which are millions. No list of bounded size can do that. Keeping the old partitions for 41 minutes, and asking them, could. That was not tried.
 A Bloom filter of the IDs would be smaller, and could only refuse too much. But it still takes over a byte for each of millions of writes, in the catalog and in every router, and so would only raise the limit (reasoned).
 

@@ -109,7 +109,7 @@ func (s site) awaitPutUnder(id string) {
 // Such a backup has no request IDs, so any ID may be that of a write which it holds.
 func TestARecentBackupOfRelease02ServesAllButRetries(t *testing.T) {
 	t.Parallel()
-	s := restoreBackupOf02(t, 0)
+	s := restoreBackupOf02(t, 16*time.Minute)
 	if n := len(s.scan("saves")); n != 40 {
 		t.Errorf("it has %d items", n)
 	}
@@ -117,6 +117,19 @@ func TestARecentBackupOfRelease02ServesAllButRetries(t *testing.T) {
 	s.awaitPutUnder("")
 	if said := s.command("backups", "saves"); !strings.Contains(said, "may be a retry") {
 		t.Errorf("the operator is told only:\n%s", said)
+	}
+}
+
+// Even a first attempt may be a copy of one that the old cluster took from a fast clock.
+func TestAFreshBackupOfRelease02ServesOnlyReadsInAnotherCluster(t *testing.T) {
+	t.Parallel()
+	s := restoreBackupOf02(t, 0)
+	if n := len(s.scan("saves")); n != 40 {
+		t.Errorf("it has %d items", n)
+	}
+	_, err := s.putUnder("")
+	if s.fails("ServiceUnavailable")(nil, err); !strings.Contains(fmt.Sprint(err), "release 0.2") {
+		t.Errorf("the client is told only: %v", err)
 	}
 }
 

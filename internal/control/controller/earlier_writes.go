@@ -82,6 +82,7 @@ func (e *earlierWrites) add(now time.Duration, name string, writes *wire.RecentW
 		Signed:         wire.JoinDates(before.GetSigned(), writes.Signed),
 		AllUntilMs:     before.GetAllUntilMs(),
 		RetriesUntilMs: before.GetRetriesUntilMs(),
+		CopiesUntilMs:  before.GetCopiesUntilMs(),
 		ListedUntilMs:  max(before.GetListedUntilMs(), writes.LatestSignedMs, date+int64(writes.AheadMs)), // a retry is signed anew
 	}
 	e.drop(name)
@@ -99,13 +100,19 @@ func (e *earlierWrites) add(now time.Duration, name string, writes *wire.RecentW
 
 // barRetries is for a table that is restored with the effects of writes up to a date, and without their request IDs.
 // Unless those are all listed, nothing tells their retries from other writes' until the IDs have run out.
-func (e *earlierWrites) barRetries(name string, unrecordedMs int64) {
+// If not even the writes of fast clocks are, any may have been dated as far ahead as routers allow.
+func (e *earlierWrites) barRetries(name string, unrecordedMs int64, fastOnesListed bool) {
 	writes := e.byName[name]
 	if writes.GetAllUntilMs() == 0 {
 		return
 	}
 	writes = writes.CloneVT()
-	writes.RetriesUntilMs = max(writes.RetriesUntilMs, unrecordedMs+wire.RetrySpanMs+wire.FastMs)
+	lastSignedMs := unrecordedMs + wire.FastMs
+	if !fastOnesListed {
+		lastSignedMs = unrecordedMs + wire.MaxSkewMs
+		writes.CopiesUntilMs = max(writes.CopiesUntilMs, lastSignedMs)
+	}
+	writes.RetriesUntilMs = max(writes.RetriesUntilMs, lastSignedMs+wire.RetrySpanMs)
 	e.byName[name] = writes
 	e.out.put(earlierWritesPrefix+name, writes)
 }
@@ -174,7 +181,7 @@ func (e *earlierWrites) barredIn(meta *wire.Table) *wire.EarlierWrites {
 		barred.ListedUntilMs += wire.RetrySpanMs
 	}
 	if meta.Restore.GetUnrecordedMs() != 0 {
-		barred.RetriesUntilMs = writes.GetRetriesUntilMs()
+		barred.RetriesUntilMs, barred.CopiesUntilMs = writes.GetRetriesUntilMs(), writes.GetCopiesUntilMs()
 	}
 	return barred
 }

@@ -289,7 +289,7 @@ func TestARestoredTableRefusesRetriesOnlyWhileTheirIDsAreUnknown(t *testing.T) {
 			return table
 		}, &wire.Backup{HasRequestIds: true}, true},
 		"a table that listed its writes": {0, here, &wire.Backup{EndedMs: minuteAgo}, false},
-		"an older backup":                {0, elsewhere, &wire.Backup{EndedMs: someDateMs - 11*60_000}, false},
+		"an older backup":                {0, elsewhere, &wire.Backup{EndedMs: someDateMs - 26*60_000}, false},
 		"a backup with IDs":              {maxListedWrites, here, &wire.Backup{HasRequestIds: true}, false},
 		"another name": {0, func(w *world) *wire.Table {
 			w.deleted("players")
@@ -326,9 +326,6 @@ func TestABusyTablesOldBackupCostsOnlyRetriesAndOnlyTenMinutes(t *testing.T) {
 
 // The write took effect just before the backup ended. Its client's clock was 5 minutes fast, which no record here says.
 func TestAFastClocksCopySparesAnOldBackupOfAnotherCluster(t *testing.T) {
-	if knownbug.Fails(t, "D10") {
-		return
-	}
 	w := writtenWorld(t, 0)
 	w.deleted("players")
 	w.restoreBackup(&wire.Backup{Id: "b", Table: spec("players", 1), EndedMs: someDateMs})

@@ -61,11 +61,12 @@ func (s *Controller) RestoreTable(now time.Duration, call uint64, wallMs int64, 
 	}
 	job := &wire.BackupJob{Id: call, Stage: wire.BackupJob_RESTORING, Backup: backup, By: request.By, KeepsName: backup.Table.Name == table.Name}
 	// A table of another cluster, or of a catalog that was lost, has listed no writes here. Nor has one that release 0.2 deleted.
-	if job.KeepsName && !s.tables.tombstones[backup.Table.Id].GetWritesListed() {
+	listed := s.tables.tombstones[backup.Table.Id].GetWritesListed()
+	if job.KeepsName && !listed {
 		s.earlier.add(now, table.Name, &wire.RecentWrites{TooMany: true})
 	}
 	if unrecorded := table.Restore.UnrecordedMs; unrecorded != 0 {
-		s.earlier.barRetries(table.Name, unrecorded)
+		s.earlier.barRetries(table.Name, unrecorded, listed)
 		job.ForgottenUuidMs = s.earlier.latestUUID(table.Name, unrecorded)
 	}
 	if notice := s.earlier.notice(table); notice != "" {

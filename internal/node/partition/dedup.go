@@ -31,7 +31,7 @@ const (
 
 	// maxSkewMs is how far from the true time a router lets a signature be dated (sigv4.MaxSkew). A signed write's record
 	// is kept this much longer, so that the dates that are barred when it goes are ones that routers reject anyway.
-	maxSkewMs = 15 * 60_000
+	maxSkewMs = wire.MaxSkewMs
 
 	// maxUUIDLeadMs is how far ahead a UUIDv7 may be dated. It is less than keepMs,
 	// so by the time one is forgotten, and earlier dates are barred, they are in the past.

@@ -40,16 +40,15 @@ var errEarlierTable = &refusal{
 
 // checkEarlier refuses a write that an earlier table of the same name may have taken.
 func checkEarlier(c *call, earlier *wire.EarlierWrites, write *wire.Request) error {
+	if earlier.GetRetriesUntilMs() != 0 {
+		// The signature's date gives away a retry that was held up, and the present date one from a fast clock.
+		now := c.server.backend.Clock().Read(clock.At(c.start))
+		if earlier.BarsRetriesAt(min(write.SignedMs, now.Best.UnixMilli())) && (mayBeRetry(c) || write.SignedMs <= earlier.CopiesUntilMs) {
+			return &refusal{reason: wire.Refusal_UNREACHABLE, retryAfterMs: uint32(dateStep.Milliseconds()), detail: earlier.WhyRetriesAreBarred()}
+		}
+	}
 	if earlier.BarsCopy(write) {
 		return errEarlierTable
-	}
-	if earlier.GetRetriesUntilMs() == 0 {
-		return nil
-	}
-	// The signature's date gives away a retry that was held up, and the present date one from a fast clock.
-	now := c.server.backend.Clock().Read(clock.At(c.start))
-	if earlier.BarsRetriesAt(min(write.SignedMs, now.Best.UnixMilli())) && mayBeRetry(c) {
-		return &refusal{reason: wire.Refusal_UNREACHABLE, retryAfterMs: uint32(dateStep.Milliseconds()), detail: earlier.WhyRetriesAreBarred()}
 	}
 	return nil
 }

@@ -1149,6 +1149,7 @@ type EarlierWrites struct {
 	Signed         []*DateRange           `protobuf:"bytes,5,rep,name=signed,proto3" json:"signed,omitempty"`                                          // when their last writes were signed. These dates are barred once the rest has been forgotten
 	Forgotten      []*DateRange           `protobuf:"bytes,6,rep,name=forgotten,proto3" json:"forgotten,omitempty"`                                    // the dates that are barred already: see BarsDate. Some may be of other names
 	RetriesUntilMs int64                  `protobuf:"varint,7,opt,name=retries_until_ms,json=retriesUntilMs,proto3" json:"retries_until_ms,omitempty"` // until then any retry may be of a write whose effect was restored without its request ID
+	CopiesUntilMs  int64                  `protobuf:"varint,8,opt,name=copies_until_ms,json=copiesUntilMs,proto3" json:"copies_until_ms,omitempty"`    // and a first attempt that is signed by then may be a copy of one, from a fast clock
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1228,6 +1229,13 @@ func (x *EarlierWrites) GetForgotten() []*DateRange {
 func (x *EarlierWrites) GetRetriesUntilMs() int64 {
 	if x != nil {
 		return x.RetriesUntilMs
+	}
+	return 0
+}
+
+func (x *EarlierWrites) GetCopiesUntilMs() int64 {
+	if x != nil {
+		return x.CopiesUntilMs
 	}
 	return 0
 }
@@ -3065,7 +3073,7 @@ const file_control_proto_rawDesc = "" +
 	"\vTableRoutes\x12(\n" +
 	"\x05table\x18\x01 \x01(\v2\x12.heatsink.v1.TableR\x05table\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.heatsink.v1.RouteR\x06routes\x124\n" +
-	"\aearlier\x18\x03 \x01(\v2\x1a.heatsink.v1.EarlierWritesR\aearlier\"\xa8\x02\n" +
+	"\aearlier\x18\x03 \x01(\v2\x1a.heatsink.v1.EarlierWritesR\aearlier\"\xd0\x02\n" +
 	"\rEarlierWrites\x12 \n" +
 	"\fall_until_ms\x18\x01 \x01(\x03R\n" +
 	"allUntilMs\x12&\n" +
@@ -3074,7 +3082,8 @@ const file_control_proto_rawDesc = "" +
 	"\bstamp_ms\x18\x04 \x01(\x03R\astampMs\x12.\n" +
 	"\x06signed\x18\x05 \x03(\v2\x16.heatsink.v1.DateRangeR\x06signed\x124\n" +
 	"\tforgotten\x18\x06 \x03(\v2\x16.heatsink.v1.DateRangeR\tforgotten\x12(\n" +
-	"\x10retries_until_ms\x18\a \x01(\x03R\x0eretriesUntilMs\"M\n" +
+	"\x10retries_until_ms\x18\a \x01(\x03R\x0eretriesUntilMs\x12&\n" +
+	"\x0fcopies_until_ms\x18\b \x01(\x03R\rcopiesUntilMs\"M\n" +
 	"\rPartitionList\x12<\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1c.heatsink.v1.PartitionStatusR\n" +

@@ -339,6 +339,7 @@ func (m *EarlierWrites) CloneVT() *EarlierWrites {
 	r.ListedUntilMs = m.ListedUntilMs
 	r.StampMs = m.StampMs
 	r.RetriesUntilMs = m.RetriesUntilMs
+	r.CopiesUntilMs = m.CopiesUntilMs
 	if rhs := m.Fingerprints; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1417,6 +1418,9 @@ func (this *EarlierWrites) EqualVT(that *EarlierWrites) bool {
 		}
 	}
 	if this.RetriesUntilMs != that.RetriesUntilMs {
+		return false
+	}
+	if this.CopiesUntilMs != that.CopiesUntilMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3157,6 +3161,11 @@ func (m *EarlierWrites) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CopiesUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopiesUntilMs))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.RetriesUntilMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetriesUntilMs))
@@ -5196,6 +5205,9 @@ func (m *EarlierWrites) SizeVT() (n int) {
 	}
 	if m.RetriesUntilMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetriesUntilMs))
+	}
+	if m.CopiesUntilMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CopiesUntilMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8411,6 +8423,25 @@ func (m *EarlierWrites) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetriesUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiesUntilMs", wireType)
+			}
+			m.CopiesUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopiesUntilMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -11,6 +11,9 @@ import (
 // tells copies of such writes by a list, since to bar their dates would shut out the clocks that are right.
 const FastMs = 2000
 
+// MaxSkewMs is how far from the true time a router lets a signature be dated (sigv4.MaxSkew).
+const MaxSkewMs = 15 * 60_000
+
 // MaxUUIDLeadMs is how far ahead a request ID that is a UUIDv7 may be dated.
 const MaxUUIDLeadMs = 5 * 60_000
 
@@ -36,8 +39,12 @@ func (w *EarlierWrites) BarsRetriesAt(dateMs int64) bool {
 
 // WhyRetriesAreBarred is for the operator, and for the clients that are refused.
 func (w *EarlierWrites) WhyRetriesAreBarred() string {
-	return "The table holds writes from a backup of release 0.2, which lacks their request IDs, so a retry could apply twice. Until " +
-		time.UnixMilli(w.RetriesUntilMs).UTC().Format(time.RFC3339) + " it refuses every write that may be a retry: an SDK's second or later attempt, " +
+	date := func(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }
+	why := "The table holds writes from a backup of release 0.2, which lacks their request IDs, so one could apply twice. "
+	if w.CopiesUntilMs != 0 {
+		why += "Until " + date(w.CopiesUntilMs) + " it refuses every write. "
+	}
+	return why + "Until " + date(w.RetriesUntilMs) + " it refuses every write that may be a retry: an SDK's second or later attempt, " +
 		"and any with X-Heatsink-Request-Id. A table that is restored under another name refuses none"
 }
 
@@ -46,7 +53,7 @@ func (w *EarlierWrites) BarsCopy(write *Request) bool {
 	if w == nil {
 		return false
 	}
-	if BarsDate(w.Forgotten, write.SignedMs, 0) {
+	if BarsDate(w.Forgotten, write.SignedMs, 0) || w.CopiesUntilMs != 0 && write.SignedMs <= w.CopiesUntilMs {
 		return true
 	}
 	if write.SignedMs > max(w.AllUntilMs, w.ListedUntilMs) {
