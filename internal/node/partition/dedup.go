@@ -31,11 +31,11 @@ const (
 
 	// maxSkewMs is how far from the true time a router lets a signature be dated (sigv4.MaxSkew). A signed write's record
 	// is kept this much longer, so that the dates that are barred when it goes are ones that routers reject anyway.
-	maxSkewMs = 15 * 60_000
+	maxSkewMs = wire.MaxSkewMs
 
 	// maxUUIDLeadMs is how far ahead a UUIDv7 may be dated. It is less than keepMs,
 	// so by the time one is forgotten, and earlier dates are barred, they are in the past.
-	maxUUIDLeadMs = 5 * 60_000
+	maxUUIDLeadMs = wire.MaxUUIDLeadMs
 )
 
 // IDLife is how long a signed write's record is kept if no later one shares its volume. A test of outages must outlast it.

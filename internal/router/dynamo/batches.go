@@ -57,9 +57,9 @@ func (c *call) prepare(batch request.Batch, right Right, id []byte) ([]*part, er
 			compiled.Hash, compiled.RequestId = t.hash(compiled.Key), id
 			if right == Write {
 				compiled.SignedMs, compiled.RandomId = c.signedMs, isRandomID(c, id)
-			}
-			if right == Write && t.EarlierWrites().Bars(compiled) {
-				return nil, errEarlierTable
+				if err := checkEarlier(c, t.EarlierWrites(), compiled); err != nil {
+					return nil, err
+				}
 			}
 			p.entries = append(p.entries, &entry{text: asked.Entries[i], compiled: compiled})
 		}
@@ -223,7 +223,7 @@ func (c *call) batchWrite() error {
 		return cmp.Or(rejected, firstError)
 	case rejected != nil: // a rejection would promise that nothing was written
 		return errUnknown("Some items of the batch were written, and at least one was rejected. For that item: " + rejected.Error())
-	case firstError != nil && (attempt == laterAttempt || attempt == anyAttempt && !barRefused(parts, c.deadline())):
+	case firstError != nil && (attempt == laterAttempt || attempt != onlyAttempt && !barRefused(parts, c.deadline())):
 		return errWriteUnknown
 	}
 	c.put("{")
@@ -236,24 +236,31 @@ func (c *call) batchWrite() error {
 type attempt int
 
 const (
-	firstAttempt attempt = iota // there was none
+	onlyAttempt  attempt = iota // it has no ID
+	firstAttempt                // its SDK has made none, but a load balancer may have sent this one before
 	laterAttempt                // there was one
 	anyAttempt                  // it doesn't tell
 )
 
-// attemptOf reads a header such as "amz-sdk-request: attempt=2; max=3". An SDK counts only the attempts that
-// it has made itself, and a load balancer may repeat any of them. So only a call with no ID is surely the first.
+// attemptOf reads a header such as "amz-sdk-request: attempt=2; max=3". An SDK counts only the attempts that it has made itself.
 func attemptOf(header *httpd.Header) attempt {
+	counted := false
 	for field := range bytes.SplitSeq(header.Get("amz-sdk-request"), []byte(";")) {
 		number, ok := bytes.CutPrefix(bytes.TrimSpace(field), []byte("attempt="))
 		if ok && string(number) != "1" {
 			return laterAttempt
 		}
+		counted = counted || ok
 	}
-	if len(header.Get(ownIDHeader)) > 0 || len(header.Get(sdkIDHeader)) > 0 {
+	switch {
+	case len(header.Get(ownIDHeader)) > 0:
 		return anyAttempt
+	case len(header.Get(sdkIDHeader)) == 0:
+		return onlyAttempt
+	case counted:
+		return firstAttempt
 	}
-	return firstAttempt
+	return anyAttempt
 }
 
 // barRefused reports whether no attempt so far has written, or ever will write, any item that wasn't processed.

@@ -248,8 +248,8 @@ func (c *call) writeItem(kind wire.Write_Kind) error {
 		return err
 	}
 	compiled.SignedMs, compiled.RandomId, c.capacity = c.signedMs, isRandomID(c, compiled.RequestId), write.Capacity
-	if c.table.EarlierWrites().Bars(compiled) {
-		return errEarlierTable
+	if err := checkEarlier(c, c.table.EarlierWrites(), compiled); err != nil {
+		return err
 	}
 	return c.send(compiled, (*call).wroteItem)
 }
