@@ -52,7 +52,7 @@ func New(endpoints []string, accessKey, secretKey string) *Client {
 	for _, endpoint := range endpoints {
 		address, secure := strings.CutPrefix(strings.TrimSuffix(endpoint, "/"), "https://")
 		c.routers = append(c.routers, &fasthttp.HostClient{
-			Addr:                      strings.TrimPrefix(address, "http://"),
+			Addr:                      fasthttp.AddMissingPort(strings.TrimPrefix(address, "http://"), secure),
 			IsTLS:                     secure,
 			Dial:                      func(address string) (net.Conn, error) { return net.DialTimeout("tcp", address, itemTimeout) },
 			MaxConns:                  math.MaxInt32, // one for each caller; callers bound themselves
@@ -131,6 +131,9 @@ func (c *Client) CallAs(ctx context.Context, id, target string, in, out any) err
 			timeout = min(timeout, time.Until(deadline))
 		}
 		c.send(Request{Router: first + attempt, Target: target, ID: []byte(id), Body: body}, &answer, timeout)
+		if answer.fromBalancer() {
+			answer.Outcome = NoAnswer
+		}
 		if !answer.Outcome.Retryable() || attempt == callAttempts {
 			break
 		}

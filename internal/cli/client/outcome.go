@@ -103,6 +103,12 @@ type Answer struct {
 	failure error
 }
 
+// fromBalancer reports whether the answer is that of a proxy which has had none from a router.
+func (a *Answer) fromBalancer() bool {
+	status := a.resp.StatusCode()
+	return a.Outcome == Wrong && fasthttp.StatusBadGateway <= status && status <= fasthttp.StatusGatewayTimeout && len(a.Header("x-amz-crc32")) == 0
+}
+
 // Body returns the answer's JSON, which is valid until the Answer is used again.
 func (a *Answer) Body() []byte { return a.resp.Body() }
 

@@ -72,12 +72,27 @@ func (im *Import) Run(ctx context.Context) error {
 			return fmt.Errorf("%s: %w", f.path, err)
 		}
 	}
+	id, err := im.tableID(ctx)
+	for retryable(err) && wait.For(ctx, longestPause) {
+		id, err = im.tableID(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("every item has been written, but whether the table is still the same can't be checked: %w", err)
+	} else if id != done.TableID {
+		return errors.New("the table was deleted and made again during the import, so it lacks items: run the command again")
+	}
 	return nil
 }
 
-func (im *Import) resume(ctx context.Context) (*checkpoint, error) {
+func (im *Import) tableID(ctx context.Context) (string, error) {
 	var found struct{ Table struct{ TableId string } }
-	if err := im.Client.CallAs(ctx, "", client.Dynamo+"DescribeTable", map[string]string{"TableName": im.Table}, &found); err != nil {
+	err := im.Client.CallAs(ctx, "", client.Dynamo+"DescribeTable", map[string]string{"TableName": im.Table}, &found)
+	return found.Table.TableId, err
+}
+
+func (im *Import) resume(ctx context.Context) (*checkpoint, error) {
+	id, err := im.tableID(ctx)
+	if err != nil {
 		return nil, err
 	}
 	var done checkpoint
@@ -88,8 +103,8 @@ func (im *Import) resume(ctx context.Context) (*checkpoint, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s: %w; delete it to start again", im.Checkpoint, err)
 	}
-	if done.TableID != found.Table.TableId || done.Written == nil {
-		done = checkpoint{TableID: found.Table.TableId, Written: map[string]int64{}}
+	if done.TableID != id || done.Written == nil {
+		done = checkpoint{TableID: id, Written: map[string]int64{}}
 	}
 	done.Prefix = cmp.Or(done.Prefix, cryptorand.Text())
 	return &done, im.save(&done)
@@ -192,7 +207,7 @@ func (im *Import) writeBatch(ctx context.Context, id string, batch []writeReques
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		var out struct{ UnprocessedItems byTable }
 		err := im.Client.CallAs(ctx, id, client.Dynamo+"BatchWriteItem", struct{ RequestItems byTable }{byTable{im.Table: batch}}, &out)
-		if failure, ok := errors.AsType[*client.Error](err); err != nil && !(ok && failure.Retryable()) {
+		if err != nil && !retryable(err) {
 			return err
 		}
 		if err == nil {
@@ -207,4 +222,9 @@ func (im *Import) writeBatch(ctx context.Context, id string, batch []writeReques
 			return ctx.Err()
 		}
 	}
+}
+
+func retryable(err error) bool {
+	failure, ok := errors.AsType[*client.Error](err)
+	return ok && failure.Retryable()
 }

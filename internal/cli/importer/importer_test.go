@@ -207,3 +207,25 @@ func TestEveryAttemptAtAnItemHasOneIDUntilTheCheckpointIsDeleted(t *testing.T) {
 	check(t, run(2*windowItems))
 	wantIDs(2)
 }
+
+// A remadeTable is deleted and made again after its first batch.
+type remadeTable struct{ flakyTable }
+
+func (r *remadeTable) CallAs(ctx context.Context, id, target string, in, out any) error {
+	err := r.flakyTable.CallAs(ctx, id, target, in, out)
+	if len(r.items) > 0 && r.id == "a" {
+		r.id, r.items = "b", map[string]bool{}
+	}
+	return err
+}
+
+func TestAnImportFailsIfItsTableWasMadeAgainMeanwhile(t *testing.T) {
+	dir, _ := writeExport(t, 10, 10)
+	export, err := Open(dir)
+	check(t, err)
+	table := &remadeTable{flakyTable{id: "a", items: map[string]bool{}, room: 100}}
+	im := &Import{Export: export, Client: table, Table: "players", Checkpoint: filepath.Join(t.TempDir(), "checkpoint")}
+	if im.Run(t.Context()) == nil {
+		t.Errorf("it succeeded, with %d items of 20", len(table.items))
+	}
+}

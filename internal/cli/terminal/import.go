@@ -47,6 +47,9 @@ func (c *Import) Run(ctx context.Context) error {
 		return err
 	}
 	written, skipped := im.Written.Load(), im.Skipped.Load()
+	if written == 0 && skipped > 0 {
+		fmt.Fprintf(os.Stderr, "Nothing was written: earlier runs have finished this import. To write the items again, delete %s.\n", im.Checkpoint)
+	}
 	return c.say(object{"Items": written + skipped, "WrittenEarlier": skipped},
 		"Imported %d items in %v, after %d from earlier runs.", written, time.Since(began).Round(100*time.Millisecond), skipped)
 }
