@@ -115,6 +115,8 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D20](bug-d20-a-late-batch-of-an-import.md) | an import that had ended overwrote the application's writes | fixed |
 | [D21](bug-d21-ids-of-the-sdk-for-java.md) | one in 64 writes of the SDK for Java was rejected | fixed |
 | [D22](bug-d22-a-leader-that-is-another-store.md) | `status` showed a leader for a partition that had lost its majority | fixed |
+| [D23](bug-d23-settings-that-the-catalog-lost.md) | settings that the catalog had lost stayed in force, and time to live deleted items while it was `DISABLED` | fixed |
+| [D24](bug-d24-two-tables-under-one-name.md) | after the catalog had lost a table, two routers served two tables under its name | fixed |
 
 **Hangs, crashes, and majorities that don't serve**
 
@@ -146,6 +148,8 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [H25](bug-h25-all-restart-with-clocks-ahead.md) | routers reject every sound signature after a restart of everything with the clocks ahead | **open** |
 | [H23](bug-h23-campaign-ended-by-an-answer.md) | an election that was about to be won was given up, and took half a second longer | fixed |
 | [H26](bug-h26-a-folder-that-was-mounted-late.md) | a backup never ended if control's folder was mounted only after it had begun | fixed |
+| [H29](bug-h29-a-lost-move-could-not-be-deleted.md) | a table that lost two disks in the middle of a move could never be deleted | fixed |
+| [H30](bug-h30-the-tools-behind-a-load-balancer.md) | the tools failed behind a load balancer, and an import could succeed in vain | fixed |
 
 **Security**
 

@@ -49,6 +49,28 @@ func TestEveryMemberInTurnComesBackEmptyOrOld(t *testing.T) {
 	r.wantAllTables()
 }
 
+// Creating a table moves no cursor, so only the founding tells a router that tables may have been lost.
+func TestARouterIsToldWhenTheCatalogHasGoneBackToAnOldCopy(t *testing.T) {
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 1})
+	m := r.controls[0]
+	old := r.copyDisk(m)
+	r.create()
+	before, err := r.control.Watch(r.ctx, new(wire.WatchRequest))
+	r.must(err)
+	r.cutPower(m)
+	r.must(errors.Join(m.Wipe(), m.RestoreDisk(old), m.Start()))
+	r.awaitReady(m)
+	var after *wire.Changes
+	r.await("an answer", func() bool {
+		after, err = r.control.Watch(r.ctx, &wire.WatchRequest{Cursor: before.Cursor, Founding: before.Founding})
+		return err == nil
+	})
+	if before.Founding == 0 || after.Founding == before.Founding || !after.LostTrack || after.Keys == nil {
+		t.Errorf("the founding was %x and is %x; lost track: %v", before.Founding, after.Founding, after.LostTrack)
+	}
+}
+
 // A table is on two of the three disks. One of those is rolled back, and the other is away.
 // etcd alone would elect one of the two that remain, and the table would be gone.
 func TestAMajorityThatMayHaveForgottenWaits(t *testing.T) {

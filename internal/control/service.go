@@ -303,6 +303,9 @@ func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.
 		return nil, err
 	}
 	s.time.hearRouter(request)
+	if request.Founding != 0 && request.Founding != l.term.Founding() {
+		request.Cursor = 0
+	}
 	if request.Cursor != 0 {
 		l.await(ctx, nil, watchGap)
 	}
@@ -319,6 +322,7 @@ func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.
 	}
 	return decide(ctx, l, func(st *controller.Controller, _ time.Duration) (*wire.Changes, error) {
 		changes := st.Changes(request.Cursor)
+		changes.Founding = l.term.Founding()
 		changes.Nodes, changes.NodesDigest = st.NodeAddresses(request.NodesDigest)
 		s.time.tellRouter(changes)
 		return changes, nil

@@ -38,6 +38,7 @@ func newBackend(ctx context.Context, control wire.ControlClient, dispatcher *dis
 	b := &backend{keys: newKeys(), tables: newTables(ctx, control, dispatcher), control: control}
 	go b.watch(ctx)
 	go b.recheck(ctx)
+	go b.forgetOrphans(ctx)
 	go b.fetcher.run(ctx)
 	return b
 }
@@ -50,7 +51,7 @@ func (b *backend) Clock() *clock.Clock { return &b.date }
 
 // watch is all that an idle router does: one long poll, whatever the number of tables.
 func (b *backend) watch(ctx context.Context) {
-	var cursor, nodesDigest uint64
+	var cursor, nodesDigest, founding uint64
 	var steady clock.Steady
 	var remembered clock.Memory
 	voter := rand.Uint64()
@@ -58,7 +59,7 @@ func (b *backend) watch(ctx context.Context) {
 		pollCtx, cancel := context.WithTimeout(ctx, watchTimeout)
 		asked := clock.Now()
 		request := &wire.WatchRequest{
-			Cursor: cursor, NodesDigest: nodesDigest,
+			Cursor: cursor, NodesDigest: nodesDigest, Founding: founding,
 			WantsTime: !b.date.Read(asked).Checked, Voter: voter, SteadyMs: steady.Vote(asked), RememberedMs: remembered.Ms(asked),
 		}
 		changes, err := b.control.Watch(pollCtx, request)
@@ -73,7 +74,10 @@ func (b *backend) watch(ctx context.Context) {
 		if b.outOfTouch.Swap(false) {
 			slog.Info("in touch with control")
 		}
-		cursor, nodesDigest = changes.Cursor, changes.NodesDigest
+		if founding != 0 && founding != changes.Founding {
+			wait.Wake(b.refounded)
+		}
+		cursor, nodesDigest, founding = changes.Cursor, changes.NodesDigest, changes.Founding
 		b.date.Hear(asked, clock.Now(), changes.ClusterMs, changes.AgreedMs) // before the keys, which let requests in
 		steady.Hear(clock.Now(), changes.NodesReachedMs)
 		remembered.Hear(clock.Now(), changes.AgreedMs)

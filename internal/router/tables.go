@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -42,6 +43,7 @@ type tables struct {
 	dispatcher *dispatch.Dispatcher
 	fetcher    *fetcher
 	rechecks   chan *table
+	refounded  chan struct{} // wakes forgetOrphans
 	meter      traffic.Meter
 
 	mu    sync.RWMutex
@@ -71,7 +73,7 @@ type load struct {
 func newTables(ctx context.Context, control wire.ControlClient, dispatcher *dispatch.Dispatcher) *tables {
 	return &tables{
 		ctx: ctx, control: control, dispatcher: dispatcher,
-		fetcher: newFetcher(control), rechecks: make(chan *table, maxRechecks),
+		fetcher: newFetcher(control), rechecks: make(chan *table, maxRechecks), refounded: make(chan struct{}, 1),
 		known: map[string]*table{}, loads: map[string]*load{},
 	}
 }
@@ -243,6 +245,41 @@ func (ts *tables) recheck(ctx context.Context) {
 				ts.heardOfMap(is.Name, is.MapVersion)
 			}
 			wait.For(ctx, rand.N(2*recheckGap))
+		}
+	}
+}
+
+// forgetOrphans checks every known table whenever the catalog has been founded anew. If that was on an old copy it has lost tables, and their
+// names are free. Their nodes serve them still, so a check at the next use would come after writes that no other router can ever read.
+func (ts *tables) forgetOrphans(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ts.refounded:
+		}
+		ts.mu.RLock()
+		unlisted := maps.Clone(ts.known)
+		ts.mu.RUnlock()
+		for after, more := "", len(unlisted) > 0; more; {
+			callCtx, cancel := context.WithTimeout(ctx, loadTimeout)
+			page, err := ts.control.ListTables(callCtx, &wire.ListTablesRequest{After: after})
+			cancel()
+			if err != nil {
+				if !wait.For(ctx, watchPause) {
+					return
+				}
+				continue
+			}
+			for _, is := range page.Tables {
+				if after = is.Name; unlisted[is.Name] != nil && !gone(unlisted[is.Name].meta, is, nil) {
+					delete(unlisted, is.Name)
+				}
+			}
+			more = page.More
+		}
+		for name, t := range unlisted {
+			ts.deleted(name, t.meta.Id)
 		}
 	}
 }

@@ -36,6 +36,9 @@ type Term struct {
 	history   int64 // bytes written since the last compaction
 }
 
+// Founding tells apart the clusters that have been founded on the catalog's logs. Within one, nothing that was committed is ever lost.
+func (t *Term) Founding() uint64 { return uint64(t.etcd.Server.Cluster().ID()) }
+
 // Lead calls serve for each term that this member leads, until the context ends. The
 // context that serve gets ends soon after its term does. The elected process is simply
 // etcd's leader: that needs no lease, and its reads and writes take no extra hop.

@@ -24,6 +24,7 @@ const listingPatience = 10 * time.Second
 type progress struct {
 	created, creating uint8 // a bit for each of the first members
 	asking            bool
+	dropped           bool          // by one of its nodes, after a deletion that the catalog has lost
 	listed            bool          // its writes, for a table that is being deleted
 	listingSince      time.Duration // when it was first asked for them
 	tries             int
@@ -76,22 +77,39 @@ func (l *lifecycle) flush(now time.Duration) {
 // revise replaces the table's description, and sends its partitions any new settings.
 func (l *lifecycle) revise(t *table, meta *wire.Table) {
 	if !l.policy.inForce(t, meta) {
-		settings := l.policy.settings(meta)
-		settings.Version = t.Settings.Version + 1
-		for p := range t.all() {
-			settings.Version = max(settings.Version, p.settings+1) // in case the catalog was ever rolled back
-			p.tries, p.notBefore = 0, 0
-		}
-		t.Lowered = t.Lowered || settings.ReadBudget < t.Settings.ReadBudget || settings.WriteBudget < t.Settings.WriteBudget
-		t.loggedAt = 0
-		if t.Settings = settings; meta.Status == wire.Table_ACTIVE {
-			meta.Status = wire.Table_UPDATING
-		}
-		l.unsettled[t] = struct{}{}
-		l.wake(t)
+		l.renewSettings(t, meta)
 	}
 	t.Table = meta
 	l.tables.announce(t)
+}
+
+func (l *lifecycle) renewSettings(t *table, meta *wire.Table) {
+	settings := l.policy.settings(meta)
+	settings.Version = t.Settings.Version + 1
+	for p := range t.all() {
+		settings.Version = max(settings.Version, p.settings+1) // in case the catalog was ever rolled back
+		p.tries, p.notBefore = 0, 0
+	}
+	t.Lowered = t.Lowered || settings.ReadBudget < t.Settings.ReadBudget || settings.WriteBudget < t.Settings.WriteBudget
+	t.loggedAt = 0
+	if t.Settings = settings; meta.Status == wire.Table_ACTIVE {
+		meta.Status = wire.Table_UPDATING
+	}
+	l.unsettled[t] = struct{}{}
+	l.wake(t)
+}
+
+// overrule is for a table whose partitions have logged settings that the catalog has lost, and reports whether it had time to live.
+// What was lost may have turned that off, so it must not come back by itself. It may have raised the budgets too.
+func (l *lifecycle) overrule(t *table, logged uint64) (hadTTL bool) {
+	const versionsApart = 1000 // another partition may have logged later ones, and must not pass for up to date
+	meta := t.Table.CloneVT()
+	hadTTL, meta.TtlAttribute, t.Lowered = meta.TtlAttribute != "", "", true
+	t.Settings = t.Settings.CloneVT()
+	t.Settings.Version = logged + versionsApart
+	l.renewSettings(t, meta)
+	l.revise(t, meta)
+	return hadTTL
 }
 
 func (l *lifecycle) advance(now time.Duration, t *table) {
@@ -212,7 +230,7 @@ func (l *lifecycle) delete(now time.Duration, p *partition) bool {
 	t := p.table
 	switch {
 	case p.listed:
-	case l.nodes.beyondRepair(p.route.Desc):
+	case p.dropped || l.nodes.beyondRepair(p.route.Desc):
 		t.take(&wire.RecentWrites{TooMany: true, LatestSignedMs: l.earlier.date()})
 		p.listed = true
 	case l.configure(now, p) && now >= p.notBefore:
@@ -253,7 +271,7 @@ func (l *lifecycle) askFor(now time.Duration, p *partition, op *wire.AdminOp, th
 	op.Table, op.Hash, p.asking = p.table.Table.Id, p.span.First, true
 	l.out.send(to.Address, op, func(now time.Duration, result *wire.AdminResult) {
 		then(result)
-		p.asking = false
+		p.asking, p.dropped = false, p.dropped || result.GetTableDropped()
 		p.tried(now)
 		l.wake(p.table)
 	})

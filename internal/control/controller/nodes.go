@@ -283,17 +283,20 @@ func (ns *nodeSet) led(now time.Duration, p *partition) bool {
 	return ns.byAddress[leader.GetAddress()].up(now) && !ns.emptied(leader)
 }
 
-// beyondRepair reports whether a majority of the partition's disks are gone for good.
+// beyondRepair reports whether a majority of the partition's disks are gone for good, or of either half's in a joint configuration.
 // It can then take no write, and must not keep its table from being deleted.
 func (ns *nodeSet) beyondRepair(desc *wire.Descriptor) bool {
-	voters, gone := 0, 0
-	for _, m := range desc.Members {
-		if m.Votes() {
-			voters++
-			if slices.Contains(ns.lost, m.Store) || ns.byAddress[m.Address].identity().GetStore() != m.Store {
-				gone++
+	lostWithout := func(absent wire.Member_Role) bool {
+		voters, gone := 0, 0
+		for _, m := range desc.Members {
+			if m.Votes() && m.Role != absent {
+				voters++
+				if slices.Contains(ns.lost, m.Store) || ns.byAddress[m.Address].identity().GetStore() != m.Store {
+					gone++
+				}
 			}
 		}
+		return gone > voters/2
 	}
-	return gone > voters/2
+	return lostWithout(wire.Member_INCOMING) || lostWithout(wire.Member_OUTGOING)
 }

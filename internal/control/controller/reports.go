@@ -64,6 +64,10 @@ func (s *Controller) observeReported(now time.Duration, t *table, status *wire.P
 
 func (s *Controller) observe(now time.Duration, t *table, status *wire.PartitionStatus, reported bool) {
 	seen := s.partitions.observe(now, t, status, reported)
+	if lost := status.SettingsVersion - t.Settings.Version; seen.current && status.SettingsVersion > t.Settings.Version && lost < maxRollback {
+		hadTTL := s.lifecycle.overrule(t, status.SettingsVersion)
+		s.cfg.Log.Warn("the catalog has lost changes to a table; its earlier settings are put back, but for time to live", "table", t.Table.Name, "ttl_turned_off", hadTTL)
+	}
 	if seen.current && t.Table.Status != wire.Table_ACTIVE {
 		s.lifecycle.wake(t)
 	}

@@ -96,7 +96,7 @@ func describeTable(tables *tableSet, id uint64) (led []*wire.PartitionStatus) {
 func (c adminCall) onLeader(now time.Duration) {
 	g := c.tables.holder(c.op.Table, c.op.Hash)
 	if !g.leads() || c.op.Generation != 0 && c.op.Generation != g.replica.State().Desc.Generation {
-		c.done(&wire.AdminResult{Status: wire.AdminResult_MISADDRESSED, Partitions: c.describe()})
+		c.done(&wire.AdminResult{Status: wire.AdminResult_MISADDRESSED, Partitions: c.describe(), TableDropped: c.tables.dropped(c.op.Table)})
 		return
 	}
 	g.s.runQueue.add(g)

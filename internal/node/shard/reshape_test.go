@@ -316,3 +316,23 @@ func TestGroupOutlivesALeaderThatToldOnlyTheLeaverOfTheEndOfAMove(t *testing.T) 
 	st.kill("a")
 	st.do(st.increment(1))
 }
+
+// Control may have gone back to a catalog in which the table still exists.
+func TestANodeSaysThatItHasDroppedATable(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	b := st.actors["b"]
+	saysDropped := func() (dropped bool) {
+		op := &wire.AdminOp{Table: testTable, Kind: &wire.AdminOp_Configure{Configure: new(wire.Settings)}}
+		b.do(func() { b.shard.Admin(st.now, op, func(r *wire.AdminResult) { dropped = r.TableDropped }) })
+		st.run(time.Second)
+		return dropped
+	}
+	before := saysDropped()
+	b.do(func() {
+		b.shard.Admin(st.now, &wire.AdminOp{Table: testTable, Kind: &wire.AdminOp_DropTable{DropTable: &wire.Empty{}}}, func(*wire.AdminResult) {})
+	})
+	if after := saysDropped(); before || !after {
+		t.Errorf("it said %v before, and %v after", before, after)
+	}
+}

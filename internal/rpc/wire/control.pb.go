@@ -1292,6 +1292,7 @@ type WatchRequest struct {
 	SteadyMs      int64                  `protobuf:"varint,41,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`             // its date, ignoring jumps: see clock.Steady
 	RememberedMs  int64                  `protobuf:"varint,43,opt,name=remembered_ms,json=rememberedMs,proto3" json:"remembered_ms,omitempty"` // see clock.Memory
 	NodesDigest   uint64                 `protobuf:"fixed64,42,opt,name=nodes_digest,json=nodesDigest,proto3" json:"nodes_digest,omitempty"`   // from the last Changes
+	Founding      uint64                 `protobuf:"fixed64,44,opt,name=founding,proto3" json:"founding,omitempty"`                            // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1368,6 +1369,13 @@ func (x *WatchRequest) GetNodesDigest() uint64 {
 	return 0
 }
 
+func (x *WatchRequest) GetFounding() uint64 {
+	if x != nil {
+		return x.Founding
+	}
+	return 0
+}
+
 type Changes struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Cursor uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
@@ -1382,8 +1390,10 @@ type Changes struct {
 	NodesDigest    uint64         `protobuf:"fixed64,42,opt,name=nodes_digest,json=nodesDigest,proto3" json:"nodes_digest,omitempty"`
 	NodesReachedMs int64          `protobuf:"varint,40,opt,name=nodes_reached_ms,json=nodesReachedMs,proto3" json:"nodes_reached_ms,omitempty"` // the steady date that most nodes have reached, or zero
 	AgreedMs       int64          `protobuf:"varint,45,opt,name=agreed_ms,json=agreedMs,proto3" json:"agreed_ms,omitempty"`                     // see clock.Tally.Agreed
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Drawn at each founding of the catalog, which may have been on an old copy. Cursors, keys and tables of another count for nothing.
+	Founding      uint64 `protobuf:"fixed64,46,opt,name=founding,proto3" json:"founding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Changes) Reset() {
@@ -1475,6 +1485,13 @@ func (x *Changes) GetNodesReachedMs() int64 {
 func (x *Changes) GetAgreedMs() int64 {
 	if x != nil {
 		return x.AgreedMs
+	}
+	return 0
+}
+
+func (x *Changes) GetFounding() uint64 {
+	if x != nil {
+		return x.Founding
 	}
 	return 0
 }
@@ -3087,7 +3104,7 @@ const file_control_proto_rawDesc = "" +
 	"\rPartitionList\x12<\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1c.heatsink.v1.PartitionStatusR\n" +
-	"partitions\"\xc0\x01\n" +
+	"partitions\"\xdc\x01\n" +
 	"\fWatchRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x1d\n" +
 	"\n" +
@@ -3095,7 +3112,8 @@ const file_control_proto_rawDesc = "" +
 	"\x05voter\x18( \x01(\x06R\x05voter\x12\x1b\n" +
 	"\tsteady_ms\x18) \x01(\x03R\bsteadyMs\x12#\n" +
 	"\rremembered_ms\x18+ \x01(\x03R\frememberedMs\x12!\n" +
-	"\fnodes_digest\x18* \x01(\x06R\vnodesDigest\"\xc1\x02\n" +
+	"\fnodes_digest\x18* \x01(\x06R\vnodesDigest\x12\x1a\n" +
+	"\bfounding\x18, \x01(\x06R\bfounding\"\xdd\x02\n" +
 	"\aChanges\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x1d\n" +
 	"\n" +
@@ -3107,7 +3125,8 @@ const file_control_proto_rawDesc = "" +
 	"\x05nodes\x18) \x03(\tR\x05nodes\x12!\n" +
 	"\fnodes_digest\x18* \x01(\x06R\vnodesDigest\x12(\n" +
 	"\x10nodes_reached_ms\x18( \x01(\x03R\x0enodesReachedMs\x12\x1b\n" +
-	"\tagreed_ms\x18- \x01(\x03R\bagreedMs\"l\n" +
+	"\tagreed_ms\x18- \x01(\x03R\bagreedMs\x12\x1a\n" +
+	"\bfounding\x18. \x01(\x06R\bfounding\"l\n" +
 	"\vTableChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +

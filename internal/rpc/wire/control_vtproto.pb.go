@@ -404,6 +404,7 @@ func (m *WatchRequest) CloneVT() *WatchRequest {
 	r.SteadyMs = m.SteadyMs
 	r.RememberedMs = m.RememberedMs
 	r.NodesDigest = m.NodesDigest
+	r.Founding = m.Founding
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -427,6 +428,7 @@ func (m *Changes) CloneVT() *Changes {
 	r.NodesDigest = m.NodesDigest
 	r.NodesReachedMs = m.NodesReachedMs
 	r.AgreedMs = m.AgreedMs
+	r.Founding = m.Founding
 	if rhs := m.Tables; rhs != nil {
 		tmpContainer := make([]*TableChange, len(rhs))
 		for k, v := range rhs {
@@ -1490,6 +1492,9 @@ func (this *WatchRequest) EqualVT(that *WatchRequest) bool {
 	if this.RememberedMs != that.RememberedMs {
 		return false
 	}
+	if this.Founding != that.Founding {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1551,6 +1556,9 @@ func (this *Changes) EqualVT(that *Changes) bool {
 		return false
 	}
 	if this.AgreedMs != that.AgreedMs {
+		return false
+	}
+	if this.Founding != that.Founding {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3298,6 +3306,14 @@ func (m *WatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Founding != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Founding))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe1
+	}
 	if m.RememberedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RememberedMs))
 		i--
@@ -3375,6 +3391,14 @@ func (m *Changes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Founding != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Founding))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf1
 	}
 	if m.AgreedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgreedMs))
@@ -5253,6 +5277,9 @@ func (m *WatchRequest) SizeVT() (n int) {
 	if m.RememberedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RememberedMs))
 	}
+	if m.Founding != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5296,6 +5323,9 @@ func (m *Changes) SizeVT() (n int) {
 	}
 	if m.AgreedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AgreedMs))
+	}
+	if m.Founding != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8679,6 +8709,16 @@ func (m *WatchRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 44:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Founding", wireType)
+			}
+			m.Founding = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Founding = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8938,6 +8978,16 @@ func (m *Changes) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 46:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Founding", wireType)
+			}
+			m.Founding = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Founding = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

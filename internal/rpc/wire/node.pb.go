@@ -1665,8 +1665,9 @@ type AdminResult struct {
 	Status        AdminResult_Status     `protobuf:"varint,1,opt,name=status,proto3,enum=heatsink.v1.AdminResult_Status" json:"status,omitempty"`
 	Error         string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	Partitions    []*PartitionStatus     `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
-	Heat          *HeatReport            `protobuf:"bytes,30,opt,name=heat,proto3" json:"heat,omitempty"`    // for describe_heat, if the node holds the table
-	Writes        *RecentWrites          `protobuf:"bytes,4,opt,name=writes,proto3" json:"writes,omitempty"` // for list_writes
+	Heat          *HeatReport            `protobuf:"bytes,30,opt,name=heat,proto3" json:"heat,omitempty"`                                     // for describe_heat, if the node holds the table
+	Writes        *RecentWrites          `protobuf:"bytes,4,opt,name=writes,proto3" json:"writes,omitempty"`                                  // for list_writes
+	TableDropped  bool                   `protobuf:"varint,5,opt,name=table_dropped,json=tableDropped,proto3" json:"table_dropped,omitempty"` // with MISADDRESSED: the node has dropped the table, so its deletion has been finished
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1734,6 +1735,13 @@ func (x *AdminResult) GetWrites() *RecentWrites {
 		return x.Writes
 	}
 	return nil
+}
+
+func (x *AdminResult) GetTableDropped() bool {
+	if x != nil {
+		return x.TableDropped
+	}
+	return false
 }
 
 // RecentWrites are those whose IDs a deleted partition remembers.
@@ -2498,7 +2506,7 @@ const file_node_proto_rawDesc = "" +
 	"\vMoveReplica\x12\x1d\n" +
 	"\n" +
 	"from_store\x18\x01 \x01(\x06R\tfromStore\x12%\n" +
-	"\x02to\x18\x02 \x01(\v2\x15.heatsink.v1.IdentityR\x02to\"\xaa\x02\n" +
+	"\x02to\x18\x02 \x01(\v2\x15.heatsink.v1.IdentityR\x02to\"\xcf\x02\n" +
 	"\vAdminResult\x127\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1f.heatsink.v1.AdminResult.StatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12<\n" +
@@ -2506,7 +2514,8 @@ const file_node_proto_rawDesc = "" +
 	"partitions\x18\x03 \x03(\v2\x1c.heatsink.v1.PartitionStatusR\n" +
 	"partitions\x12+\n" +
 	"\x04heat\x18\x1e \x01(\v2\x17.heatsink.v1.HeatReportR\x04heat\x121\n" +
-	"\x06writes\x18\x04 \x01(\v2\x19.heatsink.v1.RecentWritesR\x06writes\".\n" +
+	"\x06writes\x18\x04 \x01(\v2\x19.heatsink.v1.RecentWritesR\x06writes\x12#\n" +
+	"\rtable_dropped\x18\x05 \x01(\bR\ftableDropped\".\n" +
 	"\x06Status\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x00\x12\x06\n" +

@@ -613,6 +613,7 @@ func (m *AdminResult) CloneVT() *AdminResult {
 	r.Error = m.Error
 	r.Heat = m.Heat.CloneVT()
 	r.Writes = m.Writes.CloneVT()
+	r.TableDropped = m.TableDropped
 	if rhs := m.Partitions; rhs != nil {
 		tmpContainer := make([]*PartitionStatus, len(rhs))
 		for k, v := range rhs {
@@ -1935,6 +1936,9 @@ func (this *AdminResult) EqualVT(that *AdminResult) bool {
 		}
 	}
 	if !this.Writes.EqualVT(that.Writes) {
+		return false
+	}
+	if this.TableDropped != that.TableDropped {
 		return false
 	}
 	if !this.Heat.EqualVT(that.Heat) {
@@ -3897,6 +3901,16 @@ func (m *AdminResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.TableDropped {
+		i--
+		if m.TableDropped {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Writes != nil {
 		size, err := m.Writes.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5286,6 +5300,9 @@ func (m *AdminResult) SizeVT() (n int) {
 	if m.Writes != nil {
 		l = m.Writes.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TableDropped {
+		n += 2
 	}
 	if m.Heat != nil {
 		l = m.Heat.SizeVT()
@@ -8987,6 +9004,26 @@ func (m *AdminResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TableDropped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TableDropped = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Heat", wireType)

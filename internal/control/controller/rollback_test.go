@@ -1,0 +1,81 @@
+package controller
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+)
+
+// losing makes changes, and then goes back to the catalog as it was before them.
+func (w *world) losing(changes func()) {
+	old := maps.Clone(w.catalog)
+	changes()
+	w.catalog = old
+	w.failOver()
+	w.run(silence + 5*time.Second)
+}
+
+func (w *world) update(update *wire.TableUpdate) {
+	w.t.Helper()
+	update.Name = "players"
+	w.must(w.UpdateTable(w.clock, update))
+	w.run(5 * time.Second)
+}
+
+func TestSettingsThatTheCatalogHasLostDoNotStayInForce(t *testing.T) {
+	w := newWorld(t, 3)
+	w.activeTable("players", 500)
+	w.losing(func() {
+		w.update(&wire.TableUpdate{TtlAttribute: new("expires")})
+		trailing := w.groups[0].settings
+		w.update(&wire.TableUpdate{Billing: &wire.Billing{ReadUnits: 900, WriteUnits: 900}})
+		w.groups[0].settings = trailing
+	})
+	w.wantStatus("players", wire.Table_ACTIVE)
+	for _, g := range w.groups {
+		if g.settings.TtlAttribute != "" || g.settings.WriteBudget != 500 {
+			t.Fatalf("a partition goes by %v", g.settings)
+		}
+	}
+}
+
+func TestTimeToLiveThatWasTurnedOffDoesNotComeBackWithAnOldCatalog(t *testing.T) {
+	w := newWorld(t, 3)
+	w.activeTable("players", 500)
+	w.update(&wire.TableUpdate{TtlAttribute: new("expires")})
+	w.losing(func() { w.update(&wire.TableUpdate{TtlAttribute: new("")}) })
+	if shown, logged := w.wantStatus("players", wire.Table_ACTIVE).TtlAttribute, w.groups[0].settings.TtlAttribute; shown != "" || logged != "" {
+		t.Errorf("the table shows %q, and its partitions go by %q", shown, logged)
+	}
+}
+
+func TestATableWhoseDeletionTheCatalogHasLostCanBeDeletedAgain(t *testing.T) {
+	w := newWorld(t, 3)
+	w.activeTable("players", 500)
+	w.groups = nil // its nodes have dropped it
+	w.must(w.DeleteTable(w.clock, w.call(), "players"))
+	for range 10 {
+		for _, c := range w.commit() {
+			w.Answer(w.clock, c, &wire.AdminResult{Status: wire.AdminResult_MISADDRESSED, TableDropped: true})
+		}
+	}
+	if table, err := w.DescribeTable("players"); err == nil {
+		t.Errorf("it is %v", table.Status)
+	}
+}
+
+func TestAPartitionInTheMiddleOfAMoveIsBeyondRepairIfEitherHalfIs(t *testing.T) {
+	w := newWorld(t, 4)
+	desc := new(wire.Descriptor)
+	for i, role := range []wire.Member_Role{wire.Member_VOTER, wire.Member_VOTER, wire.Member_OUTGOING, wire.Member_INCOMING} {
+		desc.Members = append(desc.Members, &wire.Member{Store: w.hosts[i].id.Store, Address: w.hosts[i].id.Address, Role: role})
+	}
+	for lost, want := range map[[2]int]bool{{0, 1}: true, {0, 2}: true, {1, 3}: true, {2, 3}: false, {0, 0}: false} {
+		w.nodes.lost = []uint64{desc.Members[lost[0]].Store, desc.Members[lost[1]].Store}
+		if w.nodes.beyondRepair(desc) != want {
+			t.Errorf("without members %v, beyond repair is %v", lost, !want)
+		}
+	}
+}

@@ -1,0 +1,18 @@
+# D24: two routers served two tables under one name
+
+Found by a tester.
+
+**How it showed.** The catalog lost a `CreateTable`, through `trust-disks` with an old disk or by going back to one that was set aside. The table was made again. A router that had used the first one went on serving that,
+acknowledged nine writes which no other router could read, and lost them when it was restarted.
+
+**Cause.** A router doubts what it knows only if its cursor is ahead of control's, and creating a table moves no cursor. Even then it checks a table only after the next request, since the nodes of a deleted table would refuse that. Those of a lost one don't.
+
+**Fix.** A catalog can go back only when it is founded anew, so control tells routers which founding it is. On a change, a router takes the access keys afresh, lists all tables, and forgets those that are missing.
+
+We first took the founding from the header of etcd's answer, where it is always zero inside the process. The test of the router passed, and the tester's case did not, so a test on real processes now holds that part.
+
+**Cost.** After each founding, as after a power cut of control's machines, every router that knows a table lists them all: 30 calls for 30,000 tables (not timed). The watch has a new field.
+
+**What remains**, by reasoning. A router that can't reach control serves what it knows, as it is promised to, and so serves a lost table until it can. So the documents say to wait until `status` shows every router before such a name is used again.
+
+**Tests.** `TestATableThatARefoundedCatalogHasLostIsNotServed` and `TestARouterIsToldWhenTheCatalogHasGoneBackToAnOldCopy`.
