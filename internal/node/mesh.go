@@ -126,7 +126,7 @@ func (m *mesh) latenessTo(address string) time.Duration {
 func (m *mesh) wallClock(address string) int64 {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.tracker.WallClock(address)
+	return m.tracker.WallClock(m.node.now(), address)
 }
 
 func (m *mesh) passedDate(address string) int64 {

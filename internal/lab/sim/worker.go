@@ -140,7 +140,7 @@ func (k *worker) WallClock(address string) int64 {
 	if address == k.self.Address {
 		return k.machine.wallMs()
 	}
-	return k.tracker.WallClock(address)
+	return k.tracker.WallClock(k.now(), address)
 }
 
 // PassedDate is the true time: how nodes come to know it is not simulated.

@@ -31,6 +31,7 @@ type end struct {
 	sees    replica.Peer
 	deaths  int
 	sent    int
+	wallMs  int64 // what its pings say
 
 	paused   bool
 	stalling bool
@@ -89,7 +90,7 @@ func (e *end) restart() {
 func (e *end) need(hold time.Duration) { e.tracker.Need(e.clock(), e.other().id.Address, hold) }
 
 func (e *end) Ping(_ string, ping *wire.Ping) {
-	ping.Stalling = e.stalling
+	ping.Stalling, ping.WallMs = e.stalling, e.wallMs
 	if e.sent++; !e.cut {
 		e.other().inbox = append(e.other().inbox, letter{e.pair.now + e.delay(), e.id, ping})
 	}
@@ -551,5 +552,16 @@ func TestNodesThatShareNoGroupCanAskWhoHoldsAHash(t *testing.T) {
 		if !v.Sends(stranger.Address, m) || !v.Delivers(stranger, m) {
 			t.Errorf("a %T is dropped", m.Kind)
 		}
+	}
+}
+
+func TestAPeersClockGoesOnWhileThisProcessIsPaused(t *testing.T) {
+	p := newPair()
+	p.b.wallMs = 1_800_000_000_000
+	p.run(time.Second)
+	const pause = 320 * time.Second
+	shown := time.Duration(p.a.tracker.WallClock(p.a.clock()+pause, "b")-p.b.wallMs) * ms
+	if shown < pause || shown > pause+time.Second {
+		t.Errorf("it has gone on by %v", shown)
 	}
 }

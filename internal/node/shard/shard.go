@@ -31,7 +31,7 @@ type Env interface {
 	Lateness() time.Duration
 	// LatenessTo is the same, or a watched node's own if that is more, apart from a delay that sending less would not cure.
 	LatenessTo(address string) time.Duration
-	// WallClock returns the Unix milliseconds that a node last reported, or zero.
+	// WallClock returns the Unix milliseconds that a node's clock shows, going by its last report, or zero.
 	// For this node's own address it returns the present time.
 	WallClock(address string) int64
 	// PassedDate is the same for a date that has surely passed, whatever the clocks have done (package clock). It is zero if none is known.
