@@ -38,5 +38,33 @@ Going by load alone moved a leader just as traffic began, in `TestTheOnsetOfAPla
 
 ## A link that stays slow
 
-This is open. Three nodes take 600 requests a second, which any two can carry. If one link is cut to 3%, all are served again within 2 s. If it is cut to 15%, two seeds of six still have 29% refused or late from 10 to 15 s later.
-That is about what the slow node leads, so it seems to keep its leaders. Why was not traced. `TestLeadersLeaveANodeWhoseLinkStaysSlow` is marked as expected to fail.
+This is partly open. The author of the fix above found it. Three nodes take 600 requests a second, which any two can carry. If one link is cut to 3%, all are served again within 2 s.
+If it is cut to 15 or 20%, most seeds still had about a quarter refused or late from 10 to 15 s later.
+
+**Cause.** Traces showed the slow node 50 to 120 ms late, short of the 150 at which it gives up leading by itself. So it was up to control, which gave leaders only to a node that was on time, or led far less.
+The other two were 10 to 40 ms late, probably from sending the slow one again what it had missed. And they led far more by load, since routers refused most of what was meant for the slow one.
+
+**Fix.** A node *lags* behind another if it is three times as late, though it serves under a third as much. It then gives that one its leaders, up to eight for each report. Nodes that are all equally late still move nothing.
+
+| the link is cut to | seeds of 24 that lose over 1% from 10 s on, before | after | mean loss, before | after |
+|---|--:|--:|--:|--:|
+| 20% | 22 | 6 | 19% | 1.5% |
+| 15% | 13 | 2 | 13% | 1.9% |
+| 10% | 5 | 5 | 2.2% | 2.0% |
+
+Those seeds had no part in choosing the rule. It was not measured on real processes.
+
+**Cost** (reasoned). In an overload of all, a node that serves little and is by chance far later than the rest hands its leaders over. They stay for 20 s at least.
+
+**What lost.** Keeping to a third of the node's load for each report took 7 s or more, and never moved the last partition. Asking for less than three times the lateness gained nothing.
+Nor, over 72 seeds, did moving partitions whose followers were behind.
+
+**Tests.** `TestControlRelievesANodeWhoseLinkStaysSlow` and `TestANodeThatIsFarLaterThoughItServesFarLessGivesUpItsLeaders`.
+
+**What is left.** Traces of the seeds that still fail show three more causes:
+
+- The slow node's reports are lost on its link, for 4 s at a time, so control goes on taking it for busy.
+- A peer gives it up now and then. Its partitions then don't count as healthy, and control leaves them alone.
+- With every leader gone from it, routers still refuse requests in spells. We guess that catching it up overflows the others' links.
+
+`TestLeadersLeaveANodeWhoseLinkStaysSlow` is marked as expected to fail.

@@ -474,3 +474,34 @@ func TestANodeThatLeadsNextToNothingRelievesOthersThoughItSharesTheirLateness(t 
 		t.Errorf("it leads %d", led)
 	}
 }
+
+// The others are a little late in each case, as they are while a follower keeps falling behind.
+func TestANodeThatIsFarLaterThoughItServesFarLessGivesUpItsLeaders(t *testing.T) {
+	for when, c := range map[string]struct {
+		load float64
+		pace time.Duration
+		kept int
+	}{
+		"it lags":                   {10, 70 * time.Millisecond, 0},
+		"it serves as much":         {50, 70 * time.Millisecond, 8},
+		"it is only a little later": {10, 30 * time.Millisecond, 8},
+	} {
+		w := newWorld(t, 3, 3)
+		for i, id := range w.addTable(24) {
+			w.edit(id, func(p *Partition) {
+				if p.Leader, p.Load = name(i%3), 50; i%3 == 0 {
+					p.Load = c.load
+				}
+			})
+		}
+		for range 4 {
+			w.SetCongestion(name(0), 0, c.pace, false)
+			w.SetCongestion(name(1), 0, 15*time.Millisecond, false)
+			w.SetCongestion(name(2), 0, 15*time.Millisecond, false)
+			w.second()
+		}
+		if led := w.Usage(name(0)).Leaders; led != c.kept {
+			t.Errorf("%s: it leads %d, want %d", when, led, c.kept)
+		}
+	}
+}

@@ -38,6 +38,20 @@ func onNarrowLinks(t *testing.T, seed uint64, bytes, rate float64, end time.Dura
 	}, NoBystanders) // the callers say which must be served
 }
 
+// Promise 9. One link stays too slow for its node's share, but not so late that the node gives up leading by itself. A quarter of the load is at stake.
+func TestControlRelievesANodeWhoseLinkStaysSlow(t *testing.T) {
+	t.Parallel()
+	const from, end, seeds = 3 * time.Second, 18 * time.Second, 8
+	var share float64
+	for seed := range uint64(seeds) {
+		r := onNarrowLinks(t, seed, 150e3, 600, end, Fault{Kind: SlowLink, At: from, For: end, Share: 0.2})
+		share += shareUnserved(r, from+10*time.Second, end) / seeds
+	}
+	if share > 0.1 {
+		t.Errorf("%.0f%% were refused or took over a second, from 10 s after the link turned slow", 100*share)
+	}
+}
+
 // Promise 9. One link stays slow. The other two nodes could serve it all, and soon do if that link is five times slower still.
 func TestLeadersLeaveANodeWhoseLinkStaysSlow(t *testing.T) {
 	if knownbug.Fails(t, "F12") {
@@ -45,7 +59,7 @@ func TestLeadersLeaveANodeWhoseLinkStaysSlow(t *testing.T) {
 	}
 	t.Parallel()
 	const from, end = 3 * time.Second, 18 * time.Second
-	for seed := range uint64(24) { // about one in three shows it
+	for seed := range uint64(24) { // about one in six shows it
 		r := onNarrowLinks(t, 1+seed, 150e3, 600, end, Fault{Kind: SlowLink, At: from, For: end, Share: 0.15})
 		if share := shareUnserved(r, from+10*time.Second, end); share > 0.01 {
 			t.Fatalf("seed %d: %.0f%% were refused or took over a second, from 10 s after the link turned slow", 1+seed, 100*share)
