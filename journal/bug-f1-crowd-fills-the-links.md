@@ -89,4 +89,35 @@ The last two columns are means of 24 seeds. So with 600 keys, about 30 more byst
 Forgetting a suspect's rank after 1.5 or 2.5 s helped with 300 keys, but with 600 made two to four times as many slow.
 `TestFewPlayersAreRefusedAsACrowdOfHotKeysBeginsToFillTheLinks` shows the fix.
 
-**Still open.** As a surge on 600 keys begins, about 45 requests of returning players are refused, and about 220 wait for more than a second. With 300 keys some are refused in one run of five, and about 50 wait that long. `TestNoBystanderSuffersAsACrowdOfHotKeysBeginsToFillTheLinks` is marked as expected to fail.
+## Lines that were cut too soon
+
+The earlier attempts changed who is served. This time we logged why each bystander was refused, and found that lines were cut while the surge's keys were still being found. The simulation showed both cases.
+
+- **With 600 keys, two thirds of the refusals were of a suspects' line that had stood for 2 s.** A key at 2.3 a second can take three times that to be found. That line is now given 6 s, unless it passes 1,024 calls or the ordinary line is cut.
+- **Under Zipf's law the ordinary line was cut in 9 runs of 24, and 28 to 104 bystanders were refused each time.** `TestHotKeysThatFillTheNetworkRefuseNoOtherKey` had passed by the luck of its seed.
+  A line could grow longer in a surge, but knew of one only by ranked keys that waited behind it. Keys that are found to be hot wait in no line. Their refusals now count too, for 6 s. One bystander is refused in all 24 runs.
+
+| means of 24 new seeds, or 12 after the first row | refused, before | after | waited over a second, before | after | hot keys refused after over 500 ms, before | after |
+|---|--:|--:|--:|--:|--:|--:|
+| 600 keys | 45 | 24 | 209 | 236 | 1,580 | 1,670 |
+| 300 keys | 0.7 | 0.7 | 49 | 49 | 480 | 480 |
+| 1,400 keys at 1 a second | 429 | 400 | 541 | 652 | 1,160 | 3,650 |
+| 600 keys, and 12 routers in place of 3 | 311 | 264 | 928 | 1,068 | 2,540 | 3,410 |
+
+The last four columns are the cost: an excess that won't be found to be hot waits 4 s longer before it is refused at once. Nothing was measured on real processes.
+`TestBystandersOutwaitTheCoolestKeysOfASurgeThatFillsTheLinks` and `TestALineIsCutLaterWhileASurgesKeysAreBeingFound` show the fixes.
+
+These were tried on top of a suspects' line that is never cut, where 600 keys got about 22 refused:
+
+| | refused | why it was left out |
+|---|--:|---|
+| The leader withdraws a suspect's rank once its key has been quiet for a second | 8 | Half as many again were refused with 1,400 keys. With 12 routers the whole gain was lost |
+| The same, but its calls join only a short ordinary line, and keys are suspected sooner | 6, with 150 slow | A third more were refused with 12 routers |
+| Keys are suspected sooner, and nothing else | 13 to 17 | A small gain. It also changed a seed of `TestSeeds` into one that failed, which was not traced |
+| Suspects go first as their time runs out | 19 to 32 | Up to twice as many were slow |
+| Suspects are served in order of their latest evidence | 20 to 33 | No gain |
+
+The first two are the most promising. What probably defeats them is that every router hears every rank, at about 27 bytes: with 12 routers, ranks can take two thirds of these narrow links (reckoned, not measured).
+Most of those who are still refused are players who came three or four times in a few seconds, and waited until their time was up.
+
+**Still open.** As a surge on 600 keys begins, about 25 requests of returning players are refused, and about 240 wait for more than a second. With 300 keys some are refused in one run of five, and about 50 wait that long. `TestNoBystanderSuffersAsACrowdOfHotKeysBeginsToFillTheLinks` is marked as expected to fail.

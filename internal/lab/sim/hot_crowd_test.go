@@ -148,6 +148,27 @@ func TestFewPlayersAreRefusedAsACrowdOfHotKeysBeginsToFillTheLinks(t *testing.T)
 	}
 }
 
+// Promise 6. Under Zipf's law the hottest keys are found at once, and refused without waiting in any line. The coolest pass for ordinary for some seconds more.
+// If the ordinary line is cut meanwhile, as it was in one run of three, it costs 30 bystanders or more each time.
+func TestBystandersOutwaitTheCoolestKeysOfASurgeThatFillsTheLinks(t *testing.T) {
+	t.Parallel()
+	var refused int
+	for seed := range uint64(12) {
+		refused += Play(t, Scenario{
+			Seed:       seed,
+			Cluster:    Cluster{Nodes: 3, Routers: 4, Ceiling: 500, NodeLink: Link{Packets: 1e5, Bytes: 120e3}},
+			ReadBudget: 1500, WriteBudget: 800, Partitions: 12, Neighbours: Neighbours{Tables: 10, Partitions: 30, Rate: 400},
+			Traffic: Traffic{
+				Duration: 14 * time.Second, Writes: 0.3, Cold: 300,
+				SurgeAt: 4 * time.Second, Ramp: 2 * time.Second, Hot: 3400, HotKeys: 300, Skew: 1, Packing: 0.2,
+			},
+		}, OpenBug("F1", NotKeptWaiting, history.NotRefused)).Bystanders().Refused
+	}
+	if t.Logf("%d bystanders were refused", refused); refused >= 60 {
+		t.Fail()
+	}
+}
+
 // playCrowdsOnset counts the bystanders that are refused, and those that wait for over a second.
 func playCrowdsOnset(t *testing.T, seed uint64, keys int, excuses ...Excuse) (refused, slow int) {
 	r := Play(t, Scenario{

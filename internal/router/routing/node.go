@@ -236,6 +236,7 @@ func (r *Router) turnAway(n *node, c *call) {
 	refusal := busy
 	if c.hot() {
 		r.shedder.Refused(r.now, c.req.Table, c.req.Hash)
+		n.window.surgeUntil = r.now + recovery
 	}
 	if c.hot() || c.rank.Line == wire.Line_MILDLY_HOT && !n.window.lines[wire.Line_ORDINARY].stands {
 		refusal = hotKey

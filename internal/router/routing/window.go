@@ -41,8 +41,10 @@ const (
 	standsAfter, standingRoom = 2 * time.Second, 8
 	// That is only before a node that is overloaded or a link that is congested, or if it is longer than this.
 	longQueue = 1024
-	// While busier keys wait behind it a surge is under way, and more of its keys will be found. It may then hold so many times that room, or about 3 s.
+	// While busier keys wait behind it, or hot ones are refused, a surge is under way, and more of its keys will be found. It may then hold so many times that room, or about 3 s.
 	surgeRooms = 20
+	// A surge's slowest keys, which come about twice a second, take this long to find.
+	surgeFoundIn = 6 * time.Second
 	// Only the last keptPlaces calls of a table, or of a suspect, then wait in it for longer than standingWait and the pace.
 	// Clients that are kept waiting send copies, which would be the overload.
 	standingWait, keptPlaces = 100 * time.Millisecond, standingRoom / 2
@@ -64,6 +66,7 @@ type window struct {
 	slowSince     time.Duration // see judge
 	overloaded    bool
 	stalled       time.Duration // see shareToYielding; zero for never
+	surgeUntil    time.Duration // a little after it last refused a hot key, which waits in no line
 
 	// Calls that find it full wait in the line that their keys' leaders name. Each line is judged alone, so that busy keys can't cost the others their wait.
 	lines  [wire.Line_MILDLY_HOT + 1]line
@@ -182,11 +185,7 @@ func (w *window) wait(now time.Duration, c *call, size int, congested bool) (ref
 	l.longest = max(l.longest, length)
 	l.since = min(l.since, c.began) // what an outage has piled up has stood already
 	room := min(size, places)/2 + standingRoom
-	tolerated := 2 * room
-	if w.waitingTo(c.rank.Line) < w.waiting() {
-		tolerated = min(surgeRooms*room, longQueue)
-	}
-	excessive := length > tolerated && (w.overloaded || congested || length > longQueue)
+	excessive := length > w.tolerated(now, c.rank.Line, room) && (w.overloaded || congested || length > longQueue)
 	l.stands = l.stands || now-l.since >= standsAfter && excessive
 	l.calls.MaxLen = 0
 	if w.cuts(c.rank.Line) {
@@ -198,6 +197,20 @@ func (w *window) wait(now time.Duration, c *call, size int, congested bool) (ref
 		l.refused = now
 	}
 	return refused
+}
+
+// tolerated is how long a line may stay, though it doesn't drain, without being cut to this room.
+// A cut refuses bystanders along with the keys of a surge that have yet to be found, so it is put off while there may be such keys.
+func (w *window) tolerated(now time.Duration, l wire.Line, room int) int {
+	onset := now-w.lines[l].since < surgeFoundIn
+	switch {
+	case onset && l == wire.Line_SUSPECTS:
+		return longQueue
+	case onset && now < w.surgeUntil || w.waitingTo(l) < w.waiting():
+		return min(surgeRooms*room, longQueue)
+	default:
+		return 2 * room
+	}
 }
 
 // relent ends the standing of lines that have had room for everyone.
