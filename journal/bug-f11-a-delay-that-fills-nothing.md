@@ -37,3 +37,5 @@ Trying whenever ordinary requests are refused would cover that, but would overfi
 
 The cost above has a test, which is marked as expected to fail: `TestLinksThatBarelySufficeRefuseNothing`. Links are narrowed to 70%, and carry the whole load for 4 s or more.
 Each of six seeds then has 1 to 3% refused or late over the next 13 s, in spells.
+
+In two traced seeds, ordinary lines of 57 to 83 calls stood for 2 s on a congested link, and were cut. Tolerating lines three times as long still left 0.5 to 2.5%, so it was not kept.
