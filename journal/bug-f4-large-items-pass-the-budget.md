@@ -44,18 +44,28 @@ These held: every kind of call on items of 4 to 399 KB and budgets of 5 to 1,000
 - A hot key whose items cost over a quarter of the ceiling is served up to a fifth less at that ceiling, and fifty keys with items of 390 KB 28% less: the bucket must overflow before each, and no second can hold two of those. Letting large items dig deeper into the bucket was tried, and gained nothing.
   For those no rule could do much better: two items of 390 units must be 1.06 s apart at a ceiling of 500, which is 74% of it.
   With five such keys in one partition that may not split, real processes served about 280 units a second of a ceiling of 500.
-- After a crash, a partition that served an item of over a quarter of its ceiling in the last 2 s waits up to 0.55 s longer at a ceiling of 500. One that had advanced withholds that share for another 11 s.
+- After a crash, a partition that served an item of over a quarter of its ceiling in the last 2 s waits up to 0.55 s longer at a ceiling of 500. One that had advanced withholds that share for the rest of the 11 s, and up to 3 s more.
 - Logs and states have a new entry, nodes three new messages, and a leader 2 KB more for each partition. What 0.2 logged as a debt is forgotten.
 
 **Tests.** `TestALargeItemKeepsATableWithinItsBudget`, `TestReadsOfALargeItemKeepToTheBudgetThroughRestarts`, `TestLargeItemsKeepToTheBudget`, `TestLargeItemsStayWithin110PercentOfTheBudget` and `TestLargeItemsStayUnderTheCeiling` showed it.
 Some of their items are now refused, so `TestALargeItemIsServedAndMadeUpForWhoeverLeads`, `TestReadsOfALargeItemAreServedThroughRestarts` and `TestAHotKeyDoesNotKeepALargeItemFromBeingServed` have ones that are admitted.
 `TestNoSpanIsGivenMoreThanItsLength` and `TestNoItemPassesTheCeiling` try the two rules alone. The history's checker no longer allows for a debt.
 
+## While leaders keep changing
+
+The fix above passed no limit, but refused too much while leaders changed more often than every 11 s.
+
+**A successor withheld the pledged share for a whole span again**, since a pledge didn't say how much time was left. Under a load that saves nothing, each change renewed it.
+After one item of 400 KB on a budget of 100, a load of 80 still had a fifth refused 20 to 33 s later, with a handover every 5 s (`TestAnAdvanceIsMadeUpForThoughLeadersKeepChanging`).
+A pledge now also says how much of the 11 s has passed. The leader counts that down in the log, in sixteenths, so it holds after a crash too, and compares no two clocks. An advance needs a pledge of the whole time.
+That costs up to 13 more small log entries after each advance, and two fields.
+
+Writing that showed another fault, which was only reasoned. A ledger had no pages for the time before its process started, so a successor under 11 s old withheld more than was pledged, up to all of its slice.
+`TestASuccessorWithholdsThePledgedShareForTheTimeThatRemains` covers both.
+
 ## What is open
 
-No limit is passed, but the fix refuses too much while leaders change more often than every 11 s. The causes were read from the code, and no fix was tried. Both tests are marked as expected to fail.
+Its test is marked as expected to fail.
 
 - **A new leader knows of no savings**, so its ledger has room for little. On real processes, a table with a budget of 45 that was split or merged about once a second, amid failovers, served none of 105 attempts to write 390 KB in 65 s.
   With the debts that the fix replaced it served 5, but passed the budget. In the simulation a handover every 5 s is enough: none in a minute, against 5 if leaders stay (`TestALargeItemIsServedInTheEndThoughLeadersKeepChanging`).
-- **A successor withholds the pledged share for a whole span again**, since a pledge doesn't say how much time is left. Under a load that saves nothing, each change renews it.
-  After one item of 400 KB on a budget of 100, a load of 80 still had a fifth refused 20 to 33 s later, with a handover every 5 s. With no item, or with no handovers, none was refused by then (`TestAnAdvanceIsMadeUpForThoughLeadersKeepChanging`).

@@ -19,21 +19,39 @@ const (
 	outsizedRetry = time.Second
 )
 
-// figures are those of a wire.Pledge: one for each budget, by its kind, and one for the ceiling.
-type figures [heat.Kinds + 1]float64
+// figures are those of a wire.Pledge: each budget's share by its kind, the ceiling's debt, and
+// the time that remains for each share (budget.Ledger.Remaining). A higher figure binds a successor more.
+type figures [2*heat.Kinds + 1]float64
 
-const ofCeiling = int(heat.Kinds)
+const (
+	ofCeiling   = int(heat.Kinds)
+	ofRemaining = ofCeiling + 1 // plus the kind
+)
 
-func figuresOf(p *wire.Pledge) figures { return figures{p.GetReads(), p.GetWrites(), p.GetCeiling()} }
+func figuresOf(p *wire.Pledge) figures {
+	f := figures{p.GetReads(), p.GetWrites(), p.GetCeiling()}
+	for kind, past := range [...]float64{heat.Read: p.GetReadsPast(), heat.Write: p.GetWritesPast()} {
+		if f[kind] > 0 {
+			f[ofRemaining+kind] = 1 - past
+		}
+	}
+	return f
+}
 
 func (f figures) pledge() *wire.Pledge {
-	return &wire.Pledge{Reads: f[heat.Read], Writes: f[heat.Write], Ceiling: f[ofCeiling]}
+	past := func(kind heat.Kind) float64 {
+		if f[kind] == 0 {
+			return 0
+		}
+		return 1 - f[ofRemaining+int(kind)]
+	}
+	return &wire.Pledge{Reads: f[heat.Read], Writes: f[heat.Write], Ceiling: f[ofCeiling], ReadsPast: past(heat.Read), WritesPast: past(heat.Write)}
 }
 
 // advances are what a leader has admitted large items ahead of its limits, and how far it may.
 //
 // A successor knows only the partition's log. So the leader first logs a pledge, which says how much is to be made up
-// for at most, and stays within it. It takes the pledge back as it makes up for that itself.
+// for at most and for how long, and stays within it. It takes the pledge back as it makes up for that itself.
 type advances struct {
 	ledgers   [heat.Kinds]budget.Ledger
 	minting   bool          // it had its lease when it last tried to mint
@@ -52,9 +70,19 @@ func inherit(now, mintFrom time.Duration, pledge *wire.Pledge) advances {
 	a.pending = a.proposed != figures{} // it may come from entries that are not committed, so it is logged again before it is used
 	a.neededAt[ofCeiling] = now
 	for kind := range a.ledgers {
-		a.ledgers[kind] = budget.Inherit(now, a.proposed[kind])
+		a.ledgers[kind] = budget.Inherit(now, a.proposed[kind], a.proposed[ofRemaining+kind])
 	}
 	return a
+}
+
+// outstanding returns the least figures that cover what the ledgers have yet to make up for.
+func (a *advances) outstanding(now time.Duration) (f figures) {
+	for kind := range a.ledgers {
+		if f[kind] = a.ledgers[kind].Costs(now, 0); f[kind] > 0 {
+			f[ofRemaining+kind] = a.ledgers[kind].Remaining(now)
+		}
+	}
+	return f
 }
 
 // mint notes that the leader mints between two times, and returns the share of each slice that it must withhold.
@@ -113,7 +141,10 @@ func (g *Gate) offer(now time.Duration, t *Table, to string, kind heat.Kind, m *
 		if g.host.MintUntil(t.id, p.desc.Id) >= now {
 			minters = append(minters, budget.Minter{
 				Slice: p.share * t.live.terms[kind].Budget, Ledger: &p.advances.ledgers[kind],
-				Pledge: func(share float64) bool { return g.pledged(now, t, p, int(kind), share) },
+				Pledge: func(share float64) bool {
+					enough, longEnough := g.pledged(now, t, p, int(kind), share), g.pledged(now, t, p, ofRemaining+int(kind), 1)
+					return enough && longEnough
+				},
 			})
 		}
 	}
@@ -147,13 +178,9 @@ func (g *Gate) reviewPledge(now time.Duration, t *Table, p *partition) {
 	}
 	a := &p.advances
 	lowered := a.proposed
-	for figure := range lowered {
-		switch {
-		case now-a.neededAt[figure] < pledgeHold:
-		case figure == ofCeiling:
-			lowered[figure] = 0
-		default:
-			lowered[figure] = min(lowered[figure], roundUp(a.ledgers[figure].Costs(now, 0)))
+	for figure, outstanding := range a.outstanding(now) {
+		if now-a.neededAt[figure] >= pledgeHold {
+			lowered[figure] = min(lowered[figure], roundUp(outstanding))
 		}
 	}
 	g.pledge(now, t, p, lowered)
@@ -208,10 +235,10 @@ func (g *Gate) Settle(now time.Duration, table, partition uint64) *wire.Pledge {
 	}
 	t.wake(now)
 	a := &p.advances
-	left := a.proposed
-	left[ofCeiling] = min(left[ofCeiling], p.ceiling.Settle(now))
-	for kind := range a.ledgers {
-		left[kind] = min(left[kind], a.ledgers[kind].Costs(now, 0))
+	left := a.outstanding(now)
+	left[ofCeiling] = p.ceiling.Settle(now)
+	for figure, proposed := range a.proposed {
+		left[figure] = min(left[figure], proposed)
 	}
 	if left == a.proposed {
 		return nil

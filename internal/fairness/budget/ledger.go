@@ -8,6 +8,8 @@ const (
 	// A Ledger keeps time in pages. It needs those of one span, the present one, and the next.
 	page  = 100 * time.Millisecond
 	pages = int64(span/page) + 2
+	// heldFor is for how long after an advance a ledger has a span that holds it.
+	heldFor = span + page
 )
 
 // A Ledger lets a leader mint some of its slice in advance, for an item that costs more tokens than exist at one time.
@@ -31,22 +33,27 @@ type Ledger struct {
 	deepestUntil time.Duration
 }
 
+// pageOf rounds down before zero too: a process that has just started inherits spans that began before its clock did.
+func pageOf(t time.Duration) int64 { return int64((t - (t%page+page)%page) / page) }
+
+func (l *Ledger) at(p int64) *float64 { return &l.net[(p%pages+pages)%pages] }
+
 func (l *Ledger) turn(now time.Duration) {
-	last := int64(now/page) + 1
+	last := pageOf(now) + 1
 	for p := max(l.last+1, last-pages+1); p <= last; p++ {
-		l.net[p%pages] = 0
+		*l.at(p) = 0
 	}
 	l.last = max(l.last, last)
 }
 
-func (l *Ledger) first() int64 { return max(0, l.last-pages+1) }
+func (l *Ledger) first() int64 { return l.last - pages + 1 }
 
 // Save notes that this share of the slice was never minted between two times.
 func (l *Ledger) Save(now, from, to time.Duration, share float64) {
 	l.turn(now)
 	for from = max(from, time.Duration(l.first())*page); from < to; {
-		end := min(to, from-from%page+page)
-		l.net[int64(from/page)%pages] += share * (end - from).Seconds()
+		end := min(to, time.Duration(pageOf(from)+1)*page)
+		*l.at(pageOf(from)) += share * (end - from).Seconds()
 		from = end
 	}
 }
@@ -54,7 +61,7 @@ func (l *Ledger) Save(now, from, to time.Duration, share float64) {
 // Expired notes tokens that nobody spent, none of which was minted before the given time.
 func (l *Ledger) Expired(now, minted time.Duration, seconds float64) {
 	if l.turn(now); minted >= time.Duration(l.first())*page {
-		l.net[int64(minted/page)%pages] += seconds
+		*l.at(pageOf(minted)) += seconds
 	}
 }
 
@@ -63,11 +70,14 @@ func (l *Ledger) spans(now time.Duration, yield func(over, left float64)) {
 	l.turn(now)
 	over := 0.0
 	for p := l.last; p > l.last-pages+1; p-- {
-		if p >= 0 {
-			over -= l.net[p%pages]
-		}
-		yield(over, (time.Duration(p-1)*page + span - now).Seconds())
+		over -= *l.at(p)
+		yield(over, leftOf(now, p))
 	}
+}
+
+// leftOf is how many seconds are sure to be left of a span that begins in the page before p.
+func leftOf(now time.Duration, p int64) float64 {
+	return (time.Duration(p-1)*page + span - now).Seconds()
 }
 
 // Withheld is the share of its slice that the leader must leave unminted from now on.
@@ -106,8 +116,13 @@ func usable(left float64) float64 { return max(0, left-page.Seconds()) }
 // Advance notes one for which there is room.
 func (l *Ledger) Advance(now time.Duration, seconds float64) {
 	l.turn(now)
-	l.net[l.last%pages] -= seconds
-	l.clear = now + span + page
+	*l.at(l.last) -= seconds
+	l.clear = now + heldFor
+}
+
+// Remaining is for how much longer anything may have to be withheld: 1 just after an advance, and 0 once no span holds one.
+func (l *Ledger) Remaining(now time.Duration) float64 {
+	return float64(max(0, l.clear-now)) / float64(heldFor)
 }
 
 // allow notes that an advance was allowed to have this share withheld.
@@ -131,13 +146,15 @@ func (l *Ledger) Scale(part float64) {
 	}
 }
 
-// Inherit returns the ledger of a leader that knows only that its predecessor had to withhold no more than this share.
-func Inherit(now time.Duration, share float64) (l Ledger) {
-	if share > 0 {
-		next := now - now%page + page
-		l.Save(now, next-span-page, next, share)
-		l.Advance(now, share*(next-page+span-now).Seconds())
-		l.allow(now, share)
+// Inherit returns the ledger of a leader that knows only that its predecessor
+// had to withhold no more than this share, and that no more than this was Remaining.
+func Inherit(now time.Duration, share, remaining float64) (l Ledger) {
+	if share > 0 && remaining > 0 {
+		l.clear = now + time.Duration(remaining*float64(heldFor))
+		next := pageOf(l.clear-heldFor) + 1 // after the latest advance that there can have been
+		l.Save(now, now-span-page, time.Duration(next)*page, share)
+		*l.at(next) -= share * max(0, leftOf(now, next))
+		l.deepest, l.deepestUntil = share, l.clear-page
 	}
 	return l
 }

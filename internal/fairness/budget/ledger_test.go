@@ -12,10 +12,11 @@ func TestNoSpanIsGivenMoreThanItsLength(t *testing.T) {
 	const step = 20 * time.Millisecond
 	rapid.Check(t, func(t *rapid.T) {
 		var (
-			ledger Ledger
-			pledge float64
-			given  []float64 // seconds of the slice that were spent, by the step in which they were minted
-			now    = time.Minute + duration(t, "phase", page)
+			ledger    Ledger
+			pledge    float64
+			remaining float64   // by the pledge
+			given     []float64 // seconds of the slice that were spent, by the step in which they were minted
+			now       = duration(t, "age of the process", 2*span)
 		)
 		for range 30 {
 			spent := rapid.SampledFrom([]float64{0, 0, 0.3, 1, 1}).Draw(t, "share spent")
@@ -28,12 +29,12 @@ func TestNoSpanIsGivenMoreThanItsLength(t *testing.T) {
 			}
 			switch rapid.IntRange(0, 3).Draw(t, "event") {
 			case 0:
-				ledger = Inherit(now, pledge)
+				ledger = Inherit(now, pledge, remaining)
 			case 1:
-				pledge = min(pledge, ledger.Costs(now, 0))
+				pledge, remaining = min(pledge, ledger.Costs(now, 0)), min(remaining, ledger.Remaining(now))
 			default:
 				seconds := ledger.Room(now, rapid.Float64Range(0.1, 1).Draw(t, "share to withhold"))
-				pledge = max(pledge, ledger.Costs(now, seconds))
+				pledge, remaining = max(pledge, ledger.Costs(now, seconds)), 1
 				ledger.Advance(now, seconds)
 				given[len(given)-1] += seconds
 			}
@@ -48,4 +49,20 @@ func TestNoSpanIsGivenMoreThanItsLength(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestASuccessorWithholdsThePledgedShareForTheTimeThatRemains(t *testing.T) {
+	const share, step = 0.4, 20 * time.Millisecond
+	for _, start := range []time.Duration{time.Second, time.Minute} { // the age of its process
+		for _, remaining := range []float64{1, 0.5, 0.1} {
+			ledger, end := Inherit(start, share, remaining), start+time.Duration(remaining*float64(heldFor))
+			for now := start; now < start+heldFor; now += step {
+				withheld := ledger.Withheld(now)
+				if withheld > 1.02*share || now >= end && withheld > 0 || now < end-3*page && withheld < 0.9*share {
+					t.Fatalf("from %v with %v remaining, it withheld %.2f after %v", start, remaining, withheld, now-start)
+				}
+				ledger.Save(now+step, now, now+step, withheld)
+			}
+		}
+	}
 }

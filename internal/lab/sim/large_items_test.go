@@ -308,9 +308,6 @@ func TestALargeItemIsServedInTheEndThoughLeadersKeepChanging(t *testing.T) {
 
 // One item is advanced, and players then ask for 80% of the budget. The leader changes every 5 s, which by itself refuses nobody.
 func TestAnAdvanceIsMadeUpForThoughLeadersKeepChanging(t *testing.T) {
-	if knownbug.Fails(t, "F4") {
-		return
-	}
 	t.Parallel()
 	const itemAt, from, end = 12 * time.Second, 32 * time.Second, 45 * time.Second
 	s := scriptedTable(100, 1, end)

@@ -892,7 +892,9 @@ type Pledge struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reads         float64                `protobuf:"fixed64,1,opt,name=reads,proto3" json:"reads,omitempty"` // the share of its slice that is to be withheld for 11 s
 	Writes        float64                `protobuf:"fixed64,2,opt,name=writes,proto3" json:"writes,omitempty"`
-	Ceiling       float64                `protobuf:"fixed64,3,opt,name=ceiling,proto3" json:"ceiling,omitempty"` // seconds of the ceiling
+	Ceiling       float64                `protobuf:"fixed64,3,opt,name=ceiling,proto3" json:"ceiling,omitempty"`                      // seconds of the ceiling
+	ReadsPast     float64                `protobuf:"fixed64,4,opt,name=reads_past,json=readsPast,proto3" json:"reads_past,omitempty"` // the part of those 11 s that has passed already, at least
+	WritesPast    float64                `protobuf:"fixed64,5,opt,name=writes_past,json=writesPast,proto3" json:"writes_past,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -944,6 +946,20 @@ func (x *Pledge) GetWrites() float64 {
 func (x *Pledge) GetCeiling() float64 {
 	if x != nil {
 		return x.Ceiling
+	}
+	return 0
+}
+
+func (x *Pledge) GetReadsPast() float64 {
+	if x != nil {
+		return x.ReadsPast
+	}
+	return 0
+}
+
+func (x *Pledge) GetWritesPast() float64 {
+	if x != nil {
+		return x.WritesPast
 	}
 	return 0
 }
@@ -2425,11 +2441,15 @@ const file_partition_proto_rawDesc = "" +
 	"\x06census\x18\x16 \x01(\v2\x13.heatsink.v1.CensusR\x06census\x12+\n" +
 	"\x06expiry\x18\x17 \x01(\v2\x13.heatsink.v1.ExpiryR\x06expiry\x12\x14\n" +
 	"\x05fence\x18\x18 \x01(\x04R\x05fence\x12!\n" +
-	"\funsettled_at\x18\x1c \x01(\x04R\vunsettledAtJ\x04\b\b\x10\tJ\x04\b\x14\x10\x15J\x04\b\x19\x10\x1a\"P\n" +
+	"\funsettled_at\x18\x1c \x01(\x04R\vunsettledAtJ\x04\b\b\x10\tJ\x04\b\x14\x10\x15J\x04\b\x19\x10\x1a\"\x90\x01\n" +
 	"\x06Pledge\x12\x14\n" +
 	"\x05reads\x18\x01 \x01(\x01R\x05reads\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\x01R\x06writes\x12\x18\n" +
-	"\aceiling\x18\x03 \x01(\x01R\aceiling\"\\\n" +
+	"\aceiling\x18\x03 \x01(\x01R\aceiling\x12\x1d\n" +
+	"\n" +
+	"reads_past\x18\x04 \x01(\x01R\treadsPast\x12\x1f\n" +
+	"\vwrites_past\x18\x05 \x01(\x01R\n" +
+	"writesPast\"\\\n" +
 	"\rPledgeCommand\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

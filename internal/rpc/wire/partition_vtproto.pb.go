@@ -263,6 +263,8 @@ func (m *Pledge) CloneVT() *Pledge {
 	r.Reads = m.Reads
 	r.Writes = m.Writes
 	r.Ceiling = m.Ceiling
+	r.ReadsPast = m.ReadsPast
+	r.WritesPast = m.WritesPast
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1179,6 +1181,12 @@ func (this *Pledge) EqualVT(that *Pledge) bool {
 		return false
 	}
 	if this.Ceiling != that.Ceiling {
+		return false
+	}
+	if this.ReadsPast != that.ReadsPast {
+		return false
+	}
+	if this.WritesPast != that.WritesPast {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2744,6 +2752,18 @@ func (m *Pledge) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WritesPast != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.WritesPast))))
+		i--
+		dAtA[i] = 0x29
+	}
+	if m.ReadsPast != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.ReadsPast))))
+		i--
+		dAtA[i] = 0x21
+	}
 	if m.Ceiling != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.Ceiling))))
@@ -4276,6 +4296,12 @@ func (m *Pledge) SizeVT() (n int) {
 		n += 9
 	}
 	if m.Ceiling != 0 {
+		n += 9
+	}
+	if m.ReadsPast != 0 {
+		n += 9
+	}
+	if m.WritesPast != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -6579,6 +6605,28 @@ func (m *Pledge) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Ceiling = float64(math.Float64frombits(v))
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadsPast", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ReadsPast = float64(math.Float64frombits(v))
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WritesPast", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.WritesPast = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11286,6 +11334,28 @@ func (m *Pledge) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Ceiling = float64(math.Float64frombits(v))
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadsPast", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ReadsPast = float64(math.Float64frombits(v))
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WritesPast", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.WritesPast = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -90,5 +90,18 @@ func JoinPledges(a, b *Pledge) *Pledge {
 	if b == nil {
 		return a
 	}
-	return &Pledge{Reads: max(a.GetReads(), b.Reads), Writes: max(a.GetWrites(), b.Writes), Ceiling: max(a.GetCeiling(), b.Ceiling)}
+	joined := &Pledge{Ceiling: max(a.GetCeiling(), b.Ceiling)}
+	joined.Reads, joined.ReadsPast = joinShares(a.GetReads(), a.GetReadsPast(), b.Reads, b.ReadsPast)
+	joined.Writes, joined.WritesPast = joinShares(a.GetWrites(), a.GetWritesPast(), b.Writes, b.WritesPast)
+	return joined
+}
+
+func joinShares(a, aPast, b, bPast float64) (share, past float64) {
+	switch {
+	case a == 0:
+		return b, bPast
+	case b == 0:
+		return a, aPast
+	}
+	return max(a, b), min(aPast, bPast)
 }
