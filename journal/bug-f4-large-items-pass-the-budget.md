@@ -63,9 +63,22 @@ That costs up to 13 more small log entries after each advance, and two fields.
 Writing that showed another fault, which was only reasoned. A ledger had no pages for the time before its process started, so a successor under 11 s old withheld more than was pledged, up to all of its slice.
 `TestASuccessorWithholdsThePledgedShareForTheTimeThatRemains` covers both.
 
+**A new leader knew of no savings**, so its ledger had room for little. On real processes, a table with a budget of 45 that was split or merged about once a second, amid failovers, served none of 105 attempts to write 390 KB in 65 s.
+With the debts that the fix replaced it served 5, but passed the budget. In the simulation a handover every 5 s was enough: none in a minute, against 5 if leaders stay (`TestALargeItemIsServedInTheEndThoughLeadersKeepChanging`).
+
+- A leader that resigns now [sends its savings](../internal/fairness/admission/savings.go) to the partition's other members. Only the leader of the next term may use them, since nobody can have minted in between.
+  It [takes them to end](../internal/fairness/budget/savings.go) when it began. That moves them later by a gap of unknown length, which is safe because the gap was itself saved.
+- A merge keeps the left side's ledger, and takes the right's savings in the same way.
+- Tokens count as saved only once they expire, so the last 0.8 s would be lost at each change. A leader that resigns destroys those that nobody here needs.
+
+With a handover of every partition every 2 s, 4 such items are now served in a minute, and with a split or a merge twice a second 5. It was none (`TestALargeItemIsServedAmidHandoversSplitsAndMerges`).
+`TestSavingsThatLeadersPassOnAreSpentOnlyOnce` attacks the 110%: 150 seeds reached 105%, and a ledger that was made to overstate its savings reached 214%. `TestOnlyTheNextLeaderHasItsPredecessorsSavings` tries who may use them.
+
+It costs a new message of up to 900 bytes to each member at a change of leader, only in tables that have had a large item. Each change loses 0.2 s of savings, and all of them if no leader has yet been asked for an advance.
+
 ## What is open
 
-Its test is marked as expected to fail.
+**A leader that crashes takes its savings with it.** So an item that needs nearly all of them is not served while that happens more often than every 11 s. `TestALargeItemIsServedThoughLeadersKeepCrashing` is marked as expected to fail.
 
-- **A new leader knows of no savings**, so its ledger has room for little. On real processes, a table with a budget of 45 that was split or merged about once a second, amid failovers, served none of 105 attempts to write 390 KB in 65 s.
-  With the debts that the fix replaced it served 5, but passed the budget. In the simulation a handover every 5 s is enough: none in a minute, against 5 if leaders stay (`TestALargeItemIsServedInTheEndThoughLeadersKeepChanging`).
+Two ways were only reasoned. Followers could be told the savings all along, but they can't know how old the last report is, and all since then counts as spent.
+A leader could log a promise to withhold its slice, which would hold for its successors. But ordinary requests would then wait for the log to release it, and for tokens after that.

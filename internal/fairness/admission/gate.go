@@ -107,6 +107,8 @@ func (g *Gate) Receive(now time.Duration, from string, table uint64, m *wire.Adm
 	case m.Kind == wire.AdmissionMessage_NO_POOL:
 	case known && m.Kind == wire.AdmissionMessage_BASELINES:
 		t.adopt(now, m.Baselines)
+	case known && m.Kind == wire.AdmissionMessage_SAVINGS:
+		g.hearSavings(now, t, m.Savings)
 	case known && (len(t.led) > 0 || m.StandIn || m.Kind == wire.AdmissionMessage_SPILL):
 		t.wake(now)
 		t.receive(now, from, m)

@@ -50,12 +50,14 @@ func (f figures) pledge() *wire.Pledge {
 
 // advances are what a leader has admitted large items ahead of its limits, and how far it may.
 //
-// A successor knows only the partition's log. So the leader first logs a pledge, which says how much is to be made up
+// A successor may know only the partition's log. So the leader first logs a pledge, which says how much is to be made up
 // for at most and for how long, and stays within it. It takes the pledge back as it makes up for that itself.
 type advances struct {
 	ledgers   [heat.Kinds]budget.Ledger
-	minting   bool          // it had its lease when it last tried to mint
-	accounted time.Duration // up to when the ledgers know what was minted
+	minting   bool             // it had its lease when it last tried to mint
+	accounted time.Duration    // up to when the ledgers know what was minted
+	wanted    [heat.Kinds]bool // a large item has asked for an advance, of this leader or of one whose savings it has
+	inherited inheritance
 
 	sure       figures // no successor will find less in the log
 	proposed   figures
@@ -69,8 +71,11 @@ func inherit(now, mintFrom time.Duration, pledge *wire.Pledge) advances {
 	a := advances{accounted: max(now, mintFrom), proposed: figuresOf(pledge)}
 	a.pending = a.proposed != figures{} // it may come from entries that are not committed, so it is logged again before it is used
 	a.neededAt[ofCeiling] = now
+	if mintFrom <= now { // or its predecessor's savings may not end before it begins
+		a.inherited = inheritance{at: now, pledge: a.proposed, part: 1}
+	}
 	for kind := range a.ledgers {
-		a.ledgers[kind] = budget.Inherit(now, a.proposed[kind], a.proposed[ofRemaining+kind])
+		a.ledgers[kind] = a.proposed.ledger(now, kind)
 	}
 	return a
 }
@@ -138,6 +143,7 @@ func (g *Gate) offer(now time.Duration, t *Table, to string, kind heat.Kind, m *
 	t.mint(now) // what is withheld from now on must not count for the time before
 	var minters []budget.Minter
 	for _, p := range t.led {
+		p.advances.wanted[kind] = true
 		if g.host.MintUntil(t.id, p.desc.Id) >= now {
 			minters = append(minters, budget.Minter{
 				Slice: p.share * t.live.terms[kind].Budget, Ledger: &p.advances.ledgers[kind],

@@ -49,3 +49,33 @@ func TestARaisedBudgetWithholdsOnlyWhatALargeItemCost(t *testing.T) {
 		t.Errorf("%d were served in 10 s, after an item of 400 on a budget of 1,000", served)
 	}
 }
+
+// A leader has saved for a minute, and resigns. Any leader between it and this one may have spent as much as it could.
+func TestOnlyTheNextLeaderHasItsPredecessorsSavings(t *testing.T) {
+	ended := admission.Tenure{Partition: whole.Id, Generation: 3, Term: 7}
+	for name, c := range map[string]struct {
+		expects admission.Tenure
+		ahead   time.Duration
+		raised  bool
+		served  bool
+	}{
+		"the next":                       {expects: ended, served: true},
+		"the one after":                  {expects: admission.Tenure{Partition: whole.Id, Generation: 3, Term: 8}},
+		"of a partition that changed":    {expects: admission.Tenure{Partition: whole.Id, Generation: 4, Term: 7}},
+		"within its predecessor's lease": {expects: ended, ahead: 100 * time.Millisecond},
+		"with another budget":            {expects: ended, raised: true},
+	} {
+		n := pledging(50)
+		want(t, "the first item was served", n.serves(100), true)
+		n.servedIn(time.Millisecond)
+		n.pass(time.Minute)
+		n.servedIn(time.Millisecond)
+		n.gate.PassOnSavings(n.now, 1, ended)
+		if c.raised {
+			n.Configure(n.now, &wire.Settings{Version: 2, ReadBudget: 51, WriteBudget: 51, Ceiling: 10000})
+		}
+		n.Lead(n.now, whole, n.now+c.ahead, nil)
+		n.gate.ExpectSavings(n.now, 1, whole.Id, c.expects)
+		want(t, name, n.serves(400), c.served)
+	}
+}

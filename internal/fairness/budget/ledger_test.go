@@ -7,7 +7,7 @@ import (
 	"pgregory.net/rapid"
 )
 
-// A leader mints, lets tokens expire, advances all that it may, and is replaced by one that knows only its pledge.
+// A leader mints, lets tokens expire, advances all that it may, and is replaced by one that knows its pledge, and perhaps its savings.
 func TestNoSpanIsGivenMoreThanItsLength(t *testing.T) {
 	const step = 20 * time.Millisecond
 	rapid.Check(t, func(t *rapid.T) {
@@ -27,9 +27,15 @@ func TestNoSpanIsGivenMoreThanItsLength(t *testing.T) {
 				ledger.Expired(now+step, now, (1-spent)*minted)
 				given, now = append(given, spent*minted), now+step
 			}
-			switch rapid.IntRange(0, 3).Draw(t, "event") {
+			switch rapid.IntRange(0, 4).Draw(t, "event") {
 			case 0:
 				ledger = Inherit(now, pledge, remaining)
+			case 4: // after a gap, and on another clock
+				saved := ledger.Savings(now)
+				given = append(given, make([]float64, rapid.SampledFrom([]int{0, 1, 7, 100}).Draw(t, "gap"))...)
+				now = duration(t, "the successor's clock", 2*span)
+				ledger = Inherit(now, pledge, remaining)
+				ledger.Adopt(now, now, ledger, saved, 1)
 			case 1:
 				pledge, remaining = min(pledge, ledger.Costs(now, 0)), min(remaining, ledger.Remaining(now))
 			default:

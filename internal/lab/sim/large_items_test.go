@@ -286,9 +286,6 @@ func TestAQueueOfLargeItemsLeavesTheBudgetToThoseWhoComeAfter(t *testing.T) {
 
 // The table is sent nothing but an item of nearly nine seconds of its budget, again and again. One node or another hands over every 5 s.
 func TestALargeItemIsServedInTheEndThoughLeadersKeepChanging(t *testing.T) {
-	if knownbug.Fails(t, "F4") {
-		return
-	}
 	t.Parallel()
 	const end = 60 * time.Second
 	served := func(faults []Fault) int {
@@ -303,6 +300,81 @@ func TestALargeItemIsServedInTheEndThoughLeadersKeepChanging(t *testing.T) {
 	}
 	if served(faults) == 0 {
 		t.Errorf("none was served, and %d if the leaders stayed", served(nil))
+	}
+}
+
+// The same item, while every partition changes its leader every 2 s, or one is split or merged twice a second.
+func TestALargeItemIsServedAmidHandoversSplitsAndMerges(t *testing.T) {
+	t.Parallel()
+	const end = 60 * time.Second
+	for kind, gap := range map[string]time.Duration{Handover: 2 * time.Second, SplitOrMerge: 1500 * ms} {
+		for _, partitions := range []int{1, 4} {
+			s := scriptedTable(45, partitions, end)
+			s.Nodes = 3
+			for at := time.Second; at < end; at += gap {
+				for node := range s.Nodes {
+					f := Fault{Kind: kind, At: at, Node: node}
+					if kind == SplitOrMerge {
+						f.At += time.Duration(node) * 500 * ms
+					}
+					s.Faults = append(s.Faults, f)
+				}
+			}
+			r := playScripted(t, s, scriptedWrites(rand.New(rand.NewPCG(1, 1)), 0, end, 0.25, 0, 390, Cold), NoBystanders)
+			asked, refused := scriptedTally(r, Cold, 0, end)
+			if asked-refused < 2 || r.PeakShare() > 1.1 {
+				t.Errorf("%s, %d partitions: %d were served, and %.0f%% of the budget was admitted in 10 s", kind, partitions, asked-refused, 100*r.PeakShare())
+			}
+		}
+	}
+}
+
+// The same item, while one node after another is killed. A leader that dies can't pass on its savings.
+func TestALargeItemIsServedThoughLeadersKeepCrashing(t *testing.T) {
+	if knownbug.Fails(t, "F4") {
+		return
+	}
+	t.Parallel()
+	const end = 60 * time.Second
+	s := scriptedTable(45, 1, end)
+	s.Nodes = 3
+	for at := time.Second; at < end; at += 2 * time.Second {
+		s.Faults = append(s.Faults, Fault{Kind: Crash, At: at, For: 500 * ms, Node: len(s.Faults) % 3})
+	}
+	r := playScripted(t, s, scriptedWrites(rand.New(rand.NewPCG(1, 1)), 0, end, 0.25, 0, 390, Cold), NoBystanders)
+	if asked, refused := scriptedTally(r, Cold, 0, end); asked == refused {
+		t.Error("none was served")
+	}
+}
+
+// Large items are always waiting, so they take whatever a successor believes was saved. Crowds come and go, and spend what was not.
+func TestSavingsThatLeadersPassOnAreSpentOnlyOnce(t *testing.T) {
+	t.Parallel()
+	const end = 45 * time.Second
+	for seed := *first; seed < *first+*seeds/20; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := &world{rng: rand.New(rand.NewPCG(seed, 5))}
+			budget := pick(w, 10.0, 40)
+			s := scriptedTable(budget, 1+w.rng.IntN(4), end)
+			s.Seed, s.Nodes = seed, 3
+			script := scriptedWrites(w.rng, 0, end, 1, 0, uint32(budget)*pick(w, uint32(2), 5, 8), Hot)
+			for at := w.between(0, 11*time.Second); at < end; at += w.between(3*time.Second, 15*time.Second) {
+				script = append(script, scriptedWrites(w.rng, at, min(end, at+w.between(time.Second, 5*time.Second)), 2*budget, 0, 1, Hot)...)
+			}
+			kinds := []string{Handover, Handover, SplitOrMerge, SplitOrMerge, pick(w, Handover, Pause, Cut, Crash)}
+			for at, gap := time.Second, pick(w, 300*ms, 2*time.Second); at < end; at += w.between(0, gap) {
+				f := Fault{At: at, Node: w.rng.IntN(s.Nodes), Kind: pick(w, kinds...)}
+				if f.Kind != Handover && f.Kind != SplitOrMerge {
+					f.For = w.between(100*ms, 3*time.Second)
+				}
+				s.Faults, at = append(s.Faults, f), at+f.For
+			}
+			r := playScripted(t, s, script)
+			if t.Logf("%.1f%% of the budget", 100*r.PeakShare()); r.PeakShare() > 1.1 {
+				t.Fail()
+			}
+		})
 	}
 }
 

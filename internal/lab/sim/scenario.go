@@ -61,11 +61,12 @@ type Fault struct {
 
 // Some kinds of fault. Any in allFaults can be named too.
 const (
-	Crash    = "kill"
-	Pause    = "pause"
-	Cut      = "isolation"
-	Handover = "handover" // the node gives its partitions away
-	Retries  = "retries"  // it is sent at once as many writes in doubt as its inbox holds
+	Crash        = "kill"
+	Pause        = "pause"
+	Cut          = "isolation"
+	Handover     = "handover"       // the node gives its partitions away
+	SplitOrMerge = "split or merge" // of any partition: a merge if the table has more than it began with
+	Retries      = "retries"        // it is sent at once as many writes in doubt as its inbox holds
 
 	// These leave too little capacity for the traffic.
 	Squeeze  = "squeeze"   // of every node's link
@@ -198,6 +199,8 @@ func (p *performance) inject(f Fault) {
 		p.retryAll(victim)
 	} else if f.Kind == Handover {
 		p.handOver(victim)
+	} else if f.Kind == SplitOrMerge {
+		p.splitOrMerge()
 	} else {
 		p.log("FAULT %s for %v", f.Kind, f.For)
 		p.counts["overloads"]++
@@ -224,6 +227,19 @@ func (p *performance) handOver(m *machine) {
 			p.orderLeader(desc, &wire.AdminOp{Table: desc.Table, Hash: desc.First, Kind: &wire.AdminOp_TransferToStore{TransferToStore: next.Store}}, "transfers")
 		}
 	}
+}
+
+func (p *performance) splitOrMerge() {
+	led := p.leaders(p.tables[0])
+	if len(led) == 0 {
+		return
+	}
+	desc := pick(p.world, led...).Route.Desc
+	op, kind := &wire.AdminOp{Table: desc.Table, Hash: desc.First, Kind: &wire.AdminOp_Merge{Merge: &wire.MergeOrder{}}}, "merges ordered"
+	if len(led) <= p.Scenario.Partitions && desc.First < desc.Last {
+		op.Hash, op.Kind, kind = desc.First+(desc.Last-desc.First)/2+1, &wire.AdminOp_Split{Split: &wire.Empty{}}, "splits ordered"
+	}
+	p.orderLeader(desc, op, kind)
 }
 
 func (p *performance) overload(f Fault, victim *machine) (undo func()) {

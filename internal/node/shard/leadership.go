@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/fairness/admission"
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/fairness/share"
 	"heatsink/internal/fairness/split"
@@ -193,10 +194,11 @@ func (l *leadership) divided(cmd *wire.SplitCommand, children []*group) {
 }
 
 // merged takes over the right side's hashes in admission.
-func (l *leadership) merged() {
+func (l *leadership) merged(plan *wire.Merge) {
 	st := l.g.replica.State()
 	l.g.table.admission.Configure(l.s.now, st.Settings)
 	l.g.table.admission.Merge(l.s.now, st.Desc, st.Pledge)
+	l.s.gate.ExpectSavings(l.s.now, l.g.name.Table, st.Desc.Id, admission.Tenure{Partition: plan.Right, Generation: plan.RightGeneration})
 	l.generation, l.splitReason = st.Desc.Generation, ""
 	l.maintainAt(l.s.now + maintenanceDelay)
 }
@@ -220,6 +222,7 @@ func (l *leadership) review() {
 		l.admitting, l.generation = true, st.Desc.Generation
 		admission.Configure(l.s.now, st.Settings)
 		admission.Lead(l.s.now, st.Desc, r.Takeover().Moment(l.s.now), wire.JoinPledges(st.Pledge, r.ReadOnly().Pledge()))
+		l.s.gate.ExpectSavings(l.s.now, l.g.name.Table, st.Desc.Id, l.tenure(l.term-1))
 		l.maintainAt(l.s.now)
 	case l.admitting && l.generation != st.Desc.Generation:
 		l.generation = st.Desc.Generation
@@ -261,8 +264,24 @@ func (l *leadership) abandon() {
 func (l *leadership) end() {
 	l.abandon()
 	if l.admitting {
+		l.passOnSavings()
 		l.g.table.admission.Resign(l.s.now, l.g.name.Partition)
 	}
+}
+
+// tenure names the leader of a term, if the partition was then as admission now knows it.
+func (l *leadership) tenure(term uint64) admission.Tenure {
+	return admission.Tenure{Partition: l.g.name.Partition, Generation: l.generation, Term: term}
+}
+
+// passOnSavings comes when the leader has minted for the last time.
+func (l *leadership) passOnSavings() {
+	ended := l.tenure(l.term)
+	// A FREEZE that it didn't apply as the leader may be a successor's, which has minted since.
+	if desc := l.g.applied(); merge.Frozen(desc) && desc.Generation == l.generation {
+		ended.Term = 0
+	}
+	l.s.gate.PassOnSavings(l.s.now, l.g.name.Table, ended)
 }
 
 func (l *leadership) maintainAt(at time.Duration) {

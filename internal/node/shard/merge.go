@@ -159,7 +159,10 @@ func (m *merger) Merged(plan *wire.Merge) {
 	if g.lead != nil && g.lead.admitting {
 		g.s.stats.Merges++
 		g.s.cfg.Log.Info("merged", append(g.logAttrs(), "with", keyspace.Format(plan.Right), "reason", plan.Reason)...)
-		g.lead.merged()
+		if right.lead != nil {
+			right.lead.passOnSavings()
+		}
+		g.lead.merged(plan)
 	}
 	right.dissolve(g.s.host.Batch(), merge.Ended(right.applied())) // the requests that it held find the joined partition
 }

@@ -21,7 +21,7 @@ func (s *Shard) Deliver(now time.Duration, from *wire.Identity, m *wire.PeerMess
 		case t == nil:
 		case am.Kind == wire.AdmissionMessage_CALL:
 			s.host.peers.noteUse(now, t)
-		case am.Kind == wire.AdmissionMessage_ASK && am.StandIn, am.Kind == wire.AdmissionMessage_BASELINES:
+		case am.Kind == wire.AdmissionMessage_ASK && am.StandIn, am.Kind == wire.AdmissionMessage_BASELINES, am.Kind == wire.AdmissionMessage_SAVINGS:
 			// It may lead nothing, and so not have been told the budgets.
 			for _, g := range t.ranges.Overlapping(keyspace.All) {
 				t.admission.Configure(now, g.replica.State().Settings)

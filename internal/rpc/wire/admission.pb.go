@@ -143,6 +143,7 @@ const (
 	AdmissionMessage_SURVEY    AdmissionMessage_Kind = 6 // a node that gathers for a large item, to any host
 	AdmissionMessage_DRAW      AdmissionMessage_Kind = 7 // the same, but it takes what it wants
 	AdmissionMessage_OFFER     AdmissionMessage_Kind = 8 // the answer to either
+	AdmissionMessage_SAVINGS   AdmissionMessage_Kind = 9 // a leader that has resigned, to the partition's other members
 )
 
 // Enum value maps for AdmissionMessage_Kind.
@@ -157,6 +158,7 @@ var (
 		6: "SURVEY",
 		7: "DRAW",
 		8: "OFFER",
+		9: "SAVINGS",
 	}
 	AdmissionMessage_Kind_value = map[string]int32{
 		"ASK":       0,
@@ -168,6 +170,7 @@ var (
 		"SURVEY":    6,
 		"DRAW":      7,
 		"OFFER":     8,
+		"SAVINGS":   9,
 	}
 )
 
@@ -195,7 +198,7 @@ func (x AdmissionMessage_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AdmissionMessage_Kind.Descriptor instead.
 func (AdmissionMessage_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_admission_proto_rawDescGZIP(), []int{2, 0}
+	return file_admission_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // A HeatHint tells a router what a leader knows of a busy key.
@@ -356,6 +359,92 @@ func (x *Baseline) GetSeconds() float32 {
 	return 0
 }
 
+// Savings are what a leader left unspent of its slice in its last 11 s. Its successor may advance them to a large item.
+type Savings struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Partition  uint64                 `protobuf:"fixed64,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Term       uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`         // zero if the partition is frozen for a merge
+	Settings   uint64                 `protobuf:"varint,4,opt,name=settings,proto3" json:"settings,omitempty"` // their version
+	// Seconds of the slice, added up backwards in steps of 100 ms. Empty for a budget that has had no large item.
+	Reads         []float32 `protobuf:"fixed32,5,rep,packed,name=reads,proto3" json:"reads,omitempty"`
+	Writes        []float32 `protobuf:"fixed32,6,rep,packed,name=writes,proto3" json:"writes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Savings) Reset() {
+	*x = Savings{}
+	mi := &file_admission_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Savings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Savings) ProtoMessage() {}
+
+func (x *Savings) ProtoReflect() protoreflect.Message {
+	mi := &file_admission_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Savings.ProtoReflect.Descriptor instead.
+func (*Savings) Descriptor() ([]byte, []int) {
+	return file_admission_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Savings) GetPartition() uint64 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *Savings) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Savings) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Savings) GetSettings() uint64 {
+	if x != nil {
+		return x.Settings
+	}
+	return 0
+}
+
+func (x *Savings) GetReads() []float32 {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+func (x *Savings) GetWrites() []float32 {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
 // An AdmissionMessage passes between two nodes that hold the same table.
 type AdmissionMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -391,13 +480,14 @@ type AdmissionMessage struct {
 	Mild          float32     `protobuf:"fixed32,43,opt,name=mild,proto3" json:"mild,omitempty"`
 	RefusedKeys   uint32      `protobuf:"varint,44,opt,name=refused_keys,json=refusedKeys,proto3" json:"refused_keys,omitempty"`
 	Baselines     []*Baseline `protobuf:"bytes,31,rep,name=baselines,proto3" json:"baselines,omitempty"` // BASELINES
+	Savings       *Savings    `protobuf:"bytes,50,opt,name=savings,proto3" json:"savings,omitempty"`     // SAVINGS
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdmissionMessage) Reset() {
 	*x = AdmissionMessage{}
-	mi := &file_admission_proto_msgTypes[2]
+	mi := &file_admission_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +499,7 @@ func (x *AdmissionMessage) String() string {
 func (*AdmissionMessage) ProtoMessage() {}
 
 func (x *AdmissionMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_admission_proto_msgTypes[2]
+	mi := &file_admission_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +512,7 @@ func (x *AdmissionMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmissionMessage.ProtoReflect.Descriptor instead.
 func (*AdmissionMessage) Descriptor() ([]byte, []int) {
-	return file_admission_proto_rawDescGZIP(), []int{2}
+	return file_admission_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AdmissionMessage) GetKind() AdmissionMessage_Kind {
@@ -607,6 +697,13 @@ func (x *AdmissionMessage) GetBaselines() []*Baseline {
 	return nil
 }
 
+func (x *AdmissionMessage) GetSavings() *Savings {
+	if x != nil {
+		return x.Savings
+	}
+	return nil
+}
+
 var File_admission_proto protoreflect.FileDescriptor
 
 const file_admission_proto_rawDesc = "" +
@@ -625,7 +722,16 @@ const file_admission_proto_rawDesc = "" +
 	"\bBaseline\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x16\n" +
 	"\x06visits\x18\x02 \x01(\x02R\x06visits\x12\x18\n" +
-	"\aseconds\x18\x03 \x01(\x02R\aseconds\"\xc9\x06\n" +
+	"\aseconds\x18\x03 \x01(\x02R\aseconds\"\xa5\x01\n" +
+	"\aSavings\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1a\n" +
+	"\bsettings\x18\x04 \x01(\x04R\bsettings\x12\x14\n" +
+	"\x05reads\x18\x05 \x03(\x02R\x05reads\x12\x16\n" +
+	"\x06writes\x18\x06 \x03(\x02R\x06writes\"\x86\a\n" +
 	"\x10AdmissionMessage\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".heatsink.v1.AdmissionMessage.KindR\x04kind\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\bR\x05write\x12\x12\n" +
@@ -652,7 +758,8 @@ const file_admission_proto_rawDesc = "" +
 	"\x06demand\x18* \x01(\x02R\x06demand\x12\x12\n" +
 	"\x04mild\x18+ \x01(\x02R\x04mild\x12!\n" +
 	"\frefused_keys\x18, \x01(\rR\vrefusedKeys\x123\n" +
-	"\tbaselines\x18\x1f \x03(\v2\x15.heatsink.v1.BaselineR\tbaselines\"k\n" +
+	"\tbaselines\x18\x1f \x03(\v2\x15.heatsink.v1.BaselineR\tbaselines\x12.\n" +
+	"\asavings\x182 \x01(\v2\x14.heatsink.v1.SavingsR\asavings\"x\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03ASK\x10\x00\x12\b\n" +
 	"\x04LOAN\x10\x01\x12\b\n" +
@@ -663,7 +770,8 @@ const file_admission_proto_rawDesc = "" +
 	"\n" +
 	"\x06SURVEY\x10\x06\x12\b\n" +
 	"\x04DRAW\x10\a\x12\t\n" +
-	"\x05OFFER\x10\bJ\x04\b\t\x10\n" +
+	"\x05OFFER\x10\b\x12\v\n" +
+	"\aSAVINGS\x10\tJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
 	"\x10\vJ\x04\b\x10\x10\x11*k\n" +
 	"\aRefusal\x12\x0f\n" +
@@ -692,24 +800,26 @@ func file_admission_proto_rawDescGZIP() []byte {
 }
 
 var file_admission_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_admission_proto_goTypes = []any{
 	(Refusal)(0),               // 0: heatsink.v1.Refusal
 	(Line)(0),                  // 1: heatsink.v1.Line
 	(AdmissionMessage_Kind)(0), // 2: heatsink.v1.AdmissionMessage.Kind
 	(*HeatHint)(nil),           // 3: heatsink.v1.HeatHint
 	(*Baseline)(nil),           // 4: heatsink.v1.Baseline
-	(*AdmissionMessage)(nil),   // 5: heatsink.v1.AdmissionMessage
+	(*Savings)(nil),            // 5: heatsink.v1.Savings
+	(*AdmissionMessage)(nil),   // 6: heatsink.v1.AdmissionMessage
 }
 var file_admission_proto_depIdxs = []int32{
 	1, // 0: heatsink.v1.HeatHint.line:type_name -> heatsink.v1.Line
 	2, // 1: heatsink.v1.AdmissionMessage.kind:type_name -> heatsink.v1.AdmissionMessage.Kind
 	4, // 2: heatsink.v1.AdmissionMessage.baselines:type_name -> heatsink.v1.Baseline
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 3: heatsink.v1.AdmissionMessage.savings:type_name -> heatsink.v1.Savings
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_admission_proto_init() }
@@ -723,7 +833,7 @@ func file_admission_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admission_proto_rawDesc), len(file_admission_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
