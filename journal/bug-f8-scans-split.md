@@ -12,9 +12,12 @@ All scans count as load, so partitions that are busy with them don't merge.
 
 **Cost** (reasoned). One `Scan` that isn't parallel is held to one ceiling at a time.
 
-**What is open.** Whole scans that follow each other closely count as parallel, and cause splits that they then move past. Two or four such, at 1.2 ceilings in all, cut one partition into 14 in a minute, and into 24 in three rounds. Four that were far apart made 3.
-The table's credit bounds those splits, and they merge again. `TestScansThatFollowEachOtherCloselyDoNotSplitAgainAndAgain` is marked as expected to fail.
-Comparing how far the pages go back with how far they advance would take a parallel `Scan` of more than 32 segments for one that moves (reasoned). Scans that nearly all begin at hash 0, and short ones that are repeated, made at most 3 pieces.
+**Scans that follow each other** still counted as parallel, and caused splits that they then moved past. Two or four such, at 1.2 ceilings in all, cut one partition into 14 in a minute, and into 24 in three rounds.
+A boundary helps only for as long as it has scans on both sides. So they must now also be far apart: span a quarter of the range, as a parallel `Scan`'s segments do, or the last must be where the first was over 5 s ago.
+Those that follow closely now cause no split (`TestScansThatFollowEachOtherCloselyDoNotSplitAgainAndAgain`).
+
+That has a cost: scans under 5 s apart share one ceiling, and others that span little of the range wait 5 to 15 s for a split. Scans that are further apart still split the table as they go, which does speed them up (reasoned). The table's credit bounds that.
+Comparing how far the pages go back with how far they advance was not tried: it would take a parallel `Scan` of more than 32 segments for one that moves.
 
 **Tests.** `TestScansThatAllStartAtOneHashDoNotSplitWithoutEnd` shows the bug, and `TestAPartitionThatIsHotWithTheSegmentsOfAScanSplits` that of the first fix.
 `TestScansSplitAPartitionOnlyAsFarAsThatDividesThem` and `TestAPartitionThatIsHotWithQueriesSplits` guard both sides.
