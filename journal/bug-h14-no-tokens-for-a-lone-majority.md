@@ -24,7 +24,7 @@ Such a lender now keeps no reserve while its own ordinary requests wait, and the
 
 **What is left.** A lone partition serves only its own slice. If the live slices come to less than a tenth of a request's price, it is still refused as `busy`. No fix can cover that for every partition, since a budget of 1 can't give each of twelve groups that are cut off from each other a unit in 10 s.
 And where narrow pieces have been cut again and again, all the survivors together may mint only 1 to 3 units a second. They serve those, but not every partition within 5 s.
-That failed 2 of 300 new seeds that reshape all the time, which is no clear gain on one in a hundred. Giving each piece at least 10 units a second, up to an equal part, failed 3 of 400, and was not kept.
+Before [the reserves were mended](#reserves-that-held-all-there-was), that failed 2 of 300 new seeds that reshape all the time, which is no clear gain on one in a hundred. Giving each piece at least 10 units a second, up to an equal part, failed 3 of 400, and was not kept.
 Nodes that gather at the same moment don't take turns, since hosts always prefer the same one. That may add to it, and was not traced.
 A narrow partition that release 0.2 cut out keeps its share of the hashes until it is merged.
 
@@ -47,4 +47,24 @@ But if the messages about tokens alone are late, so that nodes don't know it, al
 
 `TestNodesWhoseLoansAreSlowDoNotLendEachOtherWhatTheyWaitFor` showed that. So the rule now holds only for a lender that mints over half of the budget: there can be only one such. Two that each mint less can still starve a third (reasoned).
 
-The rule doesn't help if the lender's own requests are paid as they come and it still never passes its reserve, which is reckoned from the whole budget. In one seed, a lender that minted 2.8 of 150 units a second lent nothing for that reason.
+Somebody who didn't write the rule tried to make it pass the 110%, and couldn't. It only moves tokens that exist, with their expiry, and the instalments of a surcharge are taken before each loan.
+`TestLendingTheReserveKeepsToTheBudget` overloads a table that one node mostly leads, amid slow disks, stalls, cuts, crashes and late loans. In 150 seeds the rule answered about 30,000 calls, and the most in 10 s was 107.4%.
+
+## Reserves that held all there was
+
+A node's reserve was reckoned from the whole budget. If the survivors minted only a few units a second, each one's reserve was about all that it could ever hold.
+So they lent and offered each other next to nothing, and half of their tokens expired while requests waited. A new seed that reshapes all the time showed it: two nodes with 1.3 of 50 units a second each held half a token for 5 s.
+The reserve is now reckoned from what is being minted, which the pool now tells lenders as well as borrowers.
+
+| the survivors mint, and are asked for | served before | now | messages before | now |
+|---|--:|--:|--:|--:|
+| 1.3 units a second | 51% | 90 to 92% | 2,100 a second | 700 |
+| 3 | 57 to 59% | 100% | 1,900 | 440 |
+
+That is `TestSurvivorsServeWhatLittleTheyMint`, on gates alone. At three times that load they serve all that they mint, but unevenly: with 6 units a second, a node with next to no slice got as little as a fifteenth of it.
+
+## Why a lone partition can't have more
+
+The survivors can't tell four nodes that are down from four that are behind a cut, lead the other five partitions, and serve all that those slices allow.
+In `TestAPartitionWithAMajorityServesMoreThanItsOwnSlice` that is 90 units in one window, of the 110 that are allowed. To serve its write of 25 would pass the limit in a run that looks the same from the survivors' side.
+So any fix must take from the other side's service beforehand. It can divide the budget differently, but some side of some cut is always left with a small part.

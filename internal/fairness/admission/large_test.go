@@ -8,10 +8,12 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
+func logAtOnce(_, _ uint64, _ *wire.Pledge, logged func()) { logged() }
+
 // pledging is a lone node whose pledges are logged at once.
 func pledging(rate uint64) *lone {
 	n := newLone(rate, 10000)
-	n.gate = admission.New(admission.Config{Address: "a", Boot: 1, Pledge: func(_, _ uint64, _ *wire.Pledge, logged func()) { logged() }}, n)
+	n.gate = admission.New(admission.Config{Address: "a", Boot: 1, Pledge: logAtOnce}, n)
 	n.Table = n.gate.Table(1)
 	n.Configure(0, &wire.Settings{Version: 1, ReadBudget: rate, WriteBudget: rate, Ceiling: 10000})
 	n.Lead(0, whole, 0, nil)

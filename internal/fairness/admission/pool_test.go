@@ -54,7 +54,7 @@ func newLenders(seed, rate uint64, nodes int, ranges []keyspace.Range, delay tim
 	for _, name := range directory.Hosts {
 		n := &lender{lenders: c, name: name, alarm: budget.Never, arrival: map[string]time.Duration{}}
 		n.offset = time.Duration(c.random.Int64N(int64(time.Minute)))
-		n.gate, c.byName[name] = admission.New(admission.Config{Address: name, Boot: c.random.Uint64()}, n), n
+		n.gate, c.byName[name] = admission.New(admission.Config{Address: name, Boot: c.random.Uint64(), Pledge: logAtOnce}, n), n
 		n.gate.Table(1).SetDirectory(directory)
 		n.gate.Table(1).Configure(n.offset, &wire.Settings{Version: 1, ReadBudget: rate, WriteBudget: rate, Ceiling: 500, ReshapeOff: true})
 	}
@@ -161,6 +161,26 @@ func TestASmallLoanTroublesFewNodesHoweverSlowlyTheyAnswer(t *testing.T) {
 		thin.play(sim.Traffic{Duration: 30 * time.Second, Writes: 1, Hot: 1, HotKeys: 1}.Arrivals(0))
 		if each := thin.messages / thin.requests; each > most || thin.served < thin.requests {
 			t.Errorf("with a delay of %v, %d messages for each request served %d of %d", delay, each, thin.served, thin.requests)
+		}
+	}
+}
+
+// Of a budget of 50, only a few units a second have a leader, nearly all of them on one node. Three nodes are asked for just that much in all.
+func TestSurvivorsServeWhatLittleTheyMint(t *testing.T) {
+	const budget, seconds = 50, 30
+	for _, minted := range []float64{1.3, 3} {
+		for seed := range uint64(3) {
+			width := uint64(minted / budget * (1 << 64) / 32)
+			ranges := []keyspace.Range{{First: 0, Last: width - 1}, {First: width, Last: 31*width - 1}, {First: 31 * width, Last: 32*width - 1}}
+			c := newLenders(seed, budget, 5, ranges, 0)
+			var arrivals []sim.Request
+			for i := range uint64(seconds * minted) {
+				at := time.Duration((float64(i) + c.random.Float64()) / minted * float64(time.Second))
+				arrivals = append(arrivals, sim.Request{At: at, Hash: ranges[i%3].First + i})
+			}
+			if c.play(arrivals); c.served < c.requests*4/5 {
+				t.Errorf("seed %d: with %v units a second, %d of %d requests were served", seed, minted, c.served, c.requests)
+			}
 		}
 	}
 }

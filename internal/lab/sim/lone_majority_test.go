@@ -61,3 +61,23 @@ func TestNodesWhoseLoansAreSlowDoNotLendEachOtherWhatTheyWaitFor(t *testing.T) {
 		}
 	}
 }
+
+// One node leads most of the table, and so lends its reserve while ordinary requests wait everywhere. Its disk stalls, it is paused, and loans are late.
+func TestLendingTheReserveKeepsToTheBudget(t *testing.T) {
+	t.Parallel()
+	const end = 30 * time.Second
+	for seed := *first; seed < *first+*seeds/50; seed++ {
+		w := &world{rng: rand.New(rand.NewPCG(seed, 6))}
+		budget := pick(w, 10.0, 50)
+		s := scriptedTable(budget, 3+w.rng.IntN(4), end)
+		s.Seed, s.Nodes, s.Jitter, s.PoolOnly = seed, 3, pick(w, 0, 50*ms, 400*ms), true
+		s.Faults = []Fault{{Kind: Handover, Node: w.rng.IntN(s.Nodes)}}
+		for at := w.between(2*time.Second, 12*time.Second); at < end; at += w.between(3*time.Second, 12*time.Second) {
+			s.Faults = append(s.Faults, Fault{At: at, For: w.between(100*ms, 2*time.Second), Node: w.rng.IntN(s.Nodes), Kind: pick(w, "slow disk", "overload", Pause, Cut, Crash, Handover)})
+		}
+		r := playScripted(t, s, scriptedWrites(w.rng, 2*time.Second, end, pick(w, 1.1, 1.5, 3)*budget, 0, 1, Cold), NoBystanders)
+		if t.Logf("seed %d: %.1f%% of the budget", seed, 100*r.PeakShare()); r.PeakShare() > 1.1 {
+			t.Fail()
+		}
+	}
+}

@@ -471,7 +471,7 @@ type AdmissionMessage struct {
 	Tokens []float64 `protobuf:"fixed64,11,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
 	LifeNs int64     `protobuf:"varint,12,opt,name=life_ns,json=lifeNs,proto3" json:"life_ns,omitempty"`
 	// SPILL, OFFER: the lender's position when it was called.
-	Slice  float64 `protobuf:"fixed64,13,opt,name=slice,proto3" json:"slice,omitempty"`   // tokens minted a second. LOAN: by all that the pool can reach
+	Slice  float64 `protobuf:"fixed64,13,opt,name=slice,proto3" json:"slice,omitempty"`   // tokens minted a second. LOAN, CALL: by all that the pool can reach
 	Stock  float64 `protobuf:"fixed64,14,opt,name=stock,proto3" json:"stock,omitempty"`   // tokens held, less those owed or waited for
 	Spare  float64 `protobuf:"fixed64,15,opt,name=spare,proto3" json:"spare,omitempty"`   // tokens that it would have lent
 	Demand float32 `protobuf:"fixed32,42,opt,name=demand,proto3" json:"demand,omitempty"` // units asked of it since its last SPILL
