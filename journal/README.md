@@ -118,6 +118,8 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D23](bug-d23-settings-that-the-catalog-lost.md) | settings that the catalog had lost stayed in force, and time to live deleted items while it was `DISABLED` | fixed |
 | [D24](bug-d24-two-tables-under-one-name.md) | after the catalog had lost a table, two routers served two tables under its name | fixed |
 | [D26](bug-d26-a-peers-clock-after-a-pause.md) | sound UUIDv7s were rejected after a long pause of the nodes | fixed |
+| [D27](bug-d27-jobs-of-an-old-catalog.md) | an old catalog's jobs overwrote a restored table, and a finished backup | fixed |
+| [D28](bug-d28-a-folder-that-is-not-mounted.md) | while control's backup folder wasn't mounted, every backup was said not to exist | fixed |
 
 **Hangs, crashes, and majorities that don't serve**
 

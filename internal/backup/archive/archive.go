@@ -3,6 +3,7 @@
 //	tables/TABLE/ID   the summary: a SHA-256, and then the wire.Backup that it is of
 //	data/ID/NAME      the manifest, and the files of items and of request IDs that it lists
 //	deleted/ID        empty: the backup has been deleted, whatever a late writer does
+//	USED              empty: a backup has been published here
 //
 // The summary holds the manifest's checksum, and the manifest those of the files, so damage to any
 // byte is noticed. The summary is written last and deleted first: a backup exists while it does, and has no tombstone.
@@ -121,6 +122,17 @@ func (a *Archive) Seal(ctx context.Context, backup *wire.Backup, segments []*wir
 	return sealed, err
 }
 
+const usedName = "USED"
+
+// Used reports whether a backup has ever been published here, by a release after 0.2.
+func (a *Archive) Used(ctx context.Context) (bool, error) {
+	_, err := a.bucket.Get(ctx, usedName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
 // Publish makes a sealed backup exist, and deletes the files of attempts that came to nothing.
 func (a *Archive) Publish(ctx context.Context, backup *wire.Backup) error {
 	manifest, err := a.Manifest(ctx, backup)
@@ -129,6 +141,9 @@ func (a *Archive) Publish(ctx context.Context, backup *wire.Backup) error {
 	}
 	summary, _ := backup.MarshalVT()
 	if err := a.bucket.Put(ctx, summaryName(backup.FullName()), append(checksum(summary), summary...)); err != nil {
+		return err
+	}
+	if err := a.bucket.Put(ctx, usedName, nil); err != nil {
 		return err
 	}
 	keep := map[string]bool{dataName(backup.Id, backup.Manifest.Name): true}

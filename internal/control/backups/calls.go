@@ -45,6 +45,21 @@ func storeFailure(err error) error {
 	return status.Errorf(codes.Unavailable, "the store of backups: %v", err)
 }
 
+// checkMounted must pass before the archive is believed to lack something. A mount point looks like an empty archive,
+// and only the catalog knows better.
+func (m *Manager) checkMounted(ctx context.Context) error {
+	if used, err := m.store.Used(ctx); used || err != nil {
+		return err
+	}
+	return m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
+		if c.Backups.PublishedAt() == m.store.url {
+			return errors.New("it has held backups, and now shows no sign of them. Is it mounted on the elected control process's machine? " +
+				"If it was emptied on purpose, make a backup")
+		}
+		return nil
+	})
+}
+
 // change is decide for a call that may start or end a job.
 func (m *Manager) change(ctx context.Context, f func(*controller.Controller, time.Duration) error) error {
 	defer wait.Wake(m.wake)
@@ -100,6 +115,9 @@ func (m *Manager) find(ctx context.Context, name *wire.BackupName, job *wire.Bac
 		return nil, errNotFound
 	case job == nil:
 		backup, err := m.store.Summary(ctx, name)
+		if errors.Is(err, fs.ErrNotExist) {
+			err = cmp.Or(m.checkMounted(ctx), err)
+		}
 		return backup, storeFailure(err)
 	case job.Stage == wire.BackupJob_DELETING || job.Backup.Table.Name != name.Table: // the caller's rights are to that table
 		return nil, errNotFound
@@ -125,6 +143,9 @@ func (m *Manager) List(ctx context.Context, request *wire.ListBackupsRequest) (*
 		return &wire.BackupList{}, err
 	}
 	published, err := m.store.List(ctx, request.Table)
+	if err == nil && len(published) == 0 {
+		err = m.checkMounted(ctx)
+	}
 	if err != nil {
 		return nil, storeFailure(err)
 	}

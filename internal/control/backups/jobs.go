@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"sort"
 	"sync"
@@ -28,17 +29,27 @@ func (m *Manager) work(ctx context.Context, job *wire.BackupJob) (err error) {
 	commit := func(b *controller.Backups) { b.Finish(job) }
 	switch job.Stage {
 	case wire.BackupJob_WRITING:
+		// An old copy of the catalog may hold a job that has since ended. To write again would put later items in place of the backup's.
+		if _, err = m.store.Summary(ctx, job.Backup.FullName()); !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
 		var sealed *wire.Backup
 		sealed, err = m.write(ctx, job)
 		commit = func(b *controller.Backups) { b.Seal(job.Id, sealed) }
 	case wire.BackupJob_PUBLISHING:
 		err = m.store.Publish(ctx, job.Backup)
+		commit = func(b *controller.Backups) {
+			b.NotePublished(m.store.url)
+			b.Finish(job)
+		}
 	case wire.BackupJob_DELETING:
-		err = m.store.Delete(ctx, job.Backup.FullName())
+		if err = m.checkMounted(ctx); err == nil {
+			err = m.store.Delete(ctx, job.Backup.FullName())
+		}
 	case wire.BackupJob_RESTORING:
 		if err = m.load(ctx, job); err != nil {
-			if _, gone := m.leaders(ctx, job.Id); status.Code(gone) == codes.NotFound {
-				err = nil // deleting the table is how a restore is given up
+			if _, gone := m.leaders(ctx, job, job.Id); status.Code(gone) == codes.NotFound {
+				err = nil // deleting the table is how a restore is given up. Or it had ended, and an old catalog didn't know
 			}
 		}
 	}
@@ -113,9 +124,9 @@ func (m *Manager) startOver(ctx context.Context, job *wire.BackupJob, reason err
 	}), reason)
 }
 
-func (m *Manager) leaders(ctx context.Context, table uint64) (leaders *keyspace.Map[string], err error) {
+func (m *Manager) leaders(ctx context.Context, job *wire.BackupJob, table uint64) (leaders *keyspace.Map[string], err error) {
 	err = m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
-		leaders, err = c.Backups.Leaders(table)
+		leaders, err = c.Backups.Leaders(job, table)
 		return err
 	})
 	return leaders, err
@@ -147,7 +158,7 @@ func (m *Manager) cover(ctx context.Context, job *wire.BackupJob, table uint64, 
 		leaders: func(ctx context.Context) (leaders *keyspace.Map[string], err error) {
 			err = m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
 				c.Backups.Advance(job, unrecorded.take())
-				leaders, err = c.Backups.Leaders(table)
+				leaders, err = c.Backups.Leaders(job, table)
 				return err
 			})
 			return leaders, err

@@ -22,6 +22,7 @@ const backupPlaces = 100
 type Backups struct {
 	jobs     map[uint64]*wire.BackupJob        // replaced, never altered
 	progress map[uint64][]*wire.BackupManifest // by job: the records of what its present stage has copied
+	archive  *wire.ArchiveRecord
 
 	tables    *tableSet
 	lifecycle *lifecycle
@@ -208,9 +209,22 @@ func (b *Backups) Finish(done *wire.BackupJob) {
 	}
 }
 
-// Leaders returns who is thought to lead each of the table's hashes. It is NOT_FOUND once the table is being deleted.
-func (b *Backups) Leaders(table uint64) (*keyspace.Map[string], error) {
+// PublishedAt returns the URL of the archive in which a backup was last published, if any.
+func (b *Backups) PublishedAt() string { return b.archive.GetUrl() }
+
+// NotePublished takes the URL of an archive in which a backup has been published.
+func (b *Backups) NotePublished(url string) {
+	if url != b.PublishedAt() {
+		b.archive = &wire.ArchiveRecord{Url: url}
+		b.out.put(archiveKey, b.archive)
+	}
+}
+
+// Leaders returns who is thought to lead each hash of the job's table. It is NOT_FOUND once the table is being deleted, or the job is over.
+func (b *Backups) Leaders(job *wire.BackupJob, table uint64) (*keyspace.Map[string], error) {
 	switch t := b.tables.byID[table]; {
+	case !b.current(job):
+		return nil, status.Error(codes.NotFound, "the job is over")
 	case t == nil || t.Table.Status == wire.Table_DELETING:
 		return nil, status.Error(codes.NotFound, "the table has been deleted")
 	case t.Table.Status == wire.Table_CREATING:

@@ -18,6 +18,7 @@ import (
 const (
 	keyringKey           = "keys"
 	lostKey              = "lost"
+	archiveKey           = "archive"
 	forgottenKey         = "forgotten"
 	decisionsPrefix      = "decisions/"       // a batch's number
 	earlierWritesPrefix  = "earlier-writes/"  // a table's name
@@ -81,6 +82,9 @@ func (s *Controller) load(key string, value []byte) (err error) {
 	case key == lostKey:
 		var lost wire.LostStores
 		err, s.nodes.lost = lost.UnmarshalVT(value), lost.Stores
+	case key == archiveKey:
+		s.Backups.archive = new(wire.ArchiveRecord)
+		return s.Backups.archive.UnmarshalVT(value)
 	case key == forgottenKey:
 		return s.decisions.forgotten.UnmarshalVT(value)
 	case prefix+"/" == earlierDatesPrefix:

@@ -64,9 +64,8 @@ func (s *Controller) observeReported(now time.Duration, t *table, status *wire.P
 
 func (s *Controller) observe(now time.Duration, t *table, status *wire.PartitionStatus, reported bool) {
 	seen := s.partitions.observe(now, t, status, reported)
-	if lost := status.SettingsVersion - t.Settings.Version; seen.current && status.SettingsVersion > t.Settings.Version && lost < maxRollback {
-		hadTTL := s.lifecycle.overrule(t, status.SettingsVersion)
-		s.cfg.Log.Warn("the catalog has lost changes to a table; its earlier settings are put back, but for time to live", "table", t.Table.Name, "ttl_turned_off", hadTTL)
+	if seen.current {
+		s.noticeLostChanges(t, status)
 	}
 	if seen.current && t.Table.Status != wire.Table_ACTIVE {
 		s.lifecycle.wake(t)
@@ -79,6 +78,19 @@ func (s *Controller) observe(now time.Duration, t *table, status *wire.Partition
 	}
 	if seen.wantsCredit {
 		s.credit.want(t)
+	}
+}
+
+// noticeLostChanges is for a partition that is ahead of the catalog, which must then have gone back to an old copy.
+func (s *Controller) noticeLostChanges(t *table, status *wire.PartitionStatus) {
+	later := status.SettingsVersion > t.Settings.Version && status.SettingsVersion-t.Settings.Version < maxRollback
+	// No partition opens until all are loaded. Clients may have written since, so the old job must not load anything again.
+	if job := s.Backups.jobs[t.Table.Id]; status.Opened && job.GetStage() == wire.BackupJob_RESTORING {
+		s.Backups.Finish(job)
+	}
+	if later {
+		hadTTL := s.lifecycle.overrule(t, status.SettingsVersion)
+		s.cfg.Log.Warn("the catalog has lost changes to a table; its earlier settings are put back, but for time to live", "table", t.Table.Name, "ttl_turned_off", hadTTL)
 	}
 }
 

@@ -79,3 +79,25 @@ func TestAPartitionInTheMiddleOfAMoveIsBeyondRepairIfEitherHalfIs(t *testing.T) 
 		}
 	}
 }
+
+// Clients have written to it since, and the rest of the backup would be loaded over that.
+func TestARestoredTableThatHasOpenedIsNotLoadedAgainByAnOldCatalog(t *testing.T) {
+	w := newWorld(t, 3)
+	w.must(w.RestoreTable(w.clock, w.call(), 0, &wire.RestoreRequest{Table: "players"}, &wire.Backup{Id: "b", Table: spec("original", 500)}))
+	w.run(5 * time.Second)
+	job := w.Backups.Jobs()[0]
+	w.losing(func() {
+		w.Backups.Finish(job)
+		w.run(5 * time.Second)
+		w.wantStatus("players", wire.Table_ACTIVE)
+		w.deliver = func(c Command) bool {
+			if c.Op.GetConfigure().GetRestoring() {
+				t.Error("a partition is told to take loads again")
+			}
+			return true
+		}
+	})
+	if w.wantStatus("players", wire.Table_ACTIVE); len(w.Backups.Jobs()) > 0 {
+		t.Error("the job goes on")
+	}
+}

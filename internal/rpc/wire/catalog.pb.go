@@ -1101,6 +1101,51 @@ func (x *ForgottenDates) GetSigned() []*DateRange {
 	return nil
 }
 
+// An ArchiveRecord says where a backup was last published.
+type ArchiveRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveRecord) Reset() {
+	*x = ArchiveRecord{}
+	mi := &file_catalog_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveRecord) ProtoMessage() {}
+
+func (x *ArchiveRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveRecord.ProtoReflect.Descriptor instead.
+func (*ArchiveRecord) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ArchiveRecord) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
 type LostStores struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stores        []uint64               `protobuf:"fixed64,1,rep,packed,name=stores,proto3" json:"stores,omitempty"`
@@ -1110,7 +1155,7 @@ type LostStores struct {
 
 func (x *LostStores) Reset() {
 	*x = LostStores{}
-	mi := &file_catalog_proto_msgTypes[14]
+	mi := &file_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1167,7 @@ func (x *LostStores) String() string {
 func (*LostStores) ProtoMessage() {}
 
 func (x *LostStores) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[14]
+	mi := &file_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1180,7 @@ func (x *LostStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostStores.ProtoReflect.Descriptor instead.
 func (*LostStores) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{14}
+	return file_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LostStores) GetStores() []uint64 {
@@ -1244,7 +1289,9 @@ const file_catalog_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x123\n" +
 	"\tdecisions\x18\x02 \x03(\v2\x15.heatsink.v1.DecisionR\tdecisions\"@\n" +
 	"\x0eForgottenDates\x12.\n" +
-	"\x06signed\x18\x01 \x03(\v2\x16.heatsink.v1.DateRangeR\x06signed\"$\n" +
+	"\x06signed\x18\x01 \x03(\v2\x16.heatsink.v1.DateRangeR\x06signed\"!\n" +
+	"\rArchiveRecord\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\"$\n" +
 	"\n" +
 	"LostStores\x12\x16\n" +
 	"\x06stores\x18\x01 \x03(\x06R\x06stores2\xac\x02\n" +
@@ -1268,7 +1315,7 @@ func file_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_catalog_proto_goTypes = []any{
 	(BackupJob_Stage)(0),    // 0: heatsink.v1.BackupJob.Stage
 	(*CatalogStanding)(nil), // 1: heatsink.v1.CatalogStanding
@@ -1285,42 +1332,43 @@ var file_catalog_proto_goTypes = []any{
 	(*Decision)(nil),        // 12: heatsink.v1.Decision
 	(*DecisionBatch)(nil),   // 13: heatsink.v1.DecisionBatch
 	(*ForgottenDates)(nil),  // 14: heatsink.v1.ForgottenDates
-	(*LostStores)(nil),      // 15: heatsink.v1.LostStores
-	(*Table)(nil),           // 16: heatsink.v1.Table
-	(*Settings)(nil),        // 17: heatsink.v1.Settings
-	(*Directory)(nil),       // 18: heatsink.v1.Directory
-	(*Usage)(nil),           // 19: heatsink.v1.Usage
-	(*Backup)(nil),          // 20: heatsink.v1.Backup
-	(*Identity)(nil),        // 21: heatsink.v1.Identity
-	(*AccessKey)(nil),       // 22: heatsink.v1.AccessKey
-	(*Rejection)(nil),       // 23: heatsink.v1.Rejection
-	(*DateRange)(nil),       // 24: heatsink.v1.DateRange
-	(*Empty)(nil),           // 25: heatsink.v1.Empty
+	(*ArchiveRecord)(nil),   // 15: heatsink.v1.ArchiveRecord
+	(*LostStores)(nil),      // 16: heatsink.v1.LostStores
+	(*Table)(nil),           // 17: heatsink.v1.Table
+	(*Settings)(nil),        // 18: heatsink.v1.Settings
+	(*Directory)(nil),       // 19: heatsink.v1.Directory
+	(*Usage)(nil),           // 20: heatsink.v1.Usage
+	(*Backup)(nil),          // 21: heatsink.v1.Backup
+	(*Identity)(nil),        // 22: heatsink.v1.Identity
+	(*AccessKey)(nil),       // 23: heatsink.v1.AccessKey
+	(*Rejection)(nil),       // 24: heatsink.v1.Rejection
+	(*DateRange)(nil),       // 25: heatsink.v1.DateRange
+	(*Empty)(nil),           // 26: heatsink.v1.Empty
 }
 var file_catalog_proto_depIdxs = []int32{
 	4,  // 0: heatsink.v1.CatalogRoster.members:type_name -> heatsink.v1.CatalogMember
-	16, // 1: heatsink.v1.TableRecord.table:type_name -> heatsink.v1.Table
-	17, // 2: heatsink.v1.TableRecord.settings:type_name -> heatsink.v1.Settings
-	18, // 3: heatsink.v1.TableRecord.directory:type_name -> heatsink.v1.Directory
-	19, // 4: heatsink.v1.TableRecord.held:type_name -> heatsink.v1.Usage
+	17, // 1: heatsink.v1.TableRecord.table:type_name -> heatsink.v1.Table
+	18, // 2: heatsink.v1.TableRecord.settings:type_name -> heatsink.v1.Settings
+	19, // 3: heatsink.v1.TableRecord.directory:type_name -> heatsink.v1.Directory
+	20, // 4: heatsink.v1.TableRecord.held:type_name -> heatsink.v1.Usage
 	0,  // 5: heatsink.v1.BackupJob.stage:type_name -> heatsink.v1.BackupJob.Stage
-	20, // 6: heatsink.v1.BackupJob.backup:type_name -> heatsink.v1.Backup
-	21, // 7: heatsink.v1.NodeRecord.node:type_name -> heatsink.v1.Identity
-	22, // 8: heatsink.v1.Keyring.keys:type_name -> heatsink.v1.AccessKey
+	21, // 6: heatsink.v1.BackupJob.backup:type_name -> heatsink.v1.Backup
+	22, // 7: heatsink.v1.NodeRecord.node:type_name -> heatsink.v1.Identity
+	23, // 8: heatsink.v1.Keyring.keys:type_name -> heatsink.v1.AccessKey
 	11, // 9: heatsink.v1.Keyring.calls:type_name -> heatsink.v1.KeyCall
-	23, // 10: heatsink.v1.Decision.rejection:type_name -> heatsink.v1.Rejection
+	24, // 10: heatsink.v1.Decision.rejection:type_name -> heatsink.v1.Rejection
 	12, // 11: heatsink.v1.DecisionBatch.decisions:type_name -> heatsink.v1.Decision
-	24, // 12: heatsink.v1.ForgottenDates.signed:type_name -> heatsink.v1.DateRange
-	25, // 13: heatsink.v1.Catalog.Standing:input_type -> heatsink.v1.Empty
+	25, // 12: heatsink.v1.ForgottenDates.signed:type_name -> heatsink.v1.DateRange
+	26, // 13: heatsink.v1.Catalog.Standing:input_type -> heatsink.v1.Empty
 	3,  // 14: heatsink.v1.Catalog.Join:input_type -> heatsink.v1.CatalogJoin
 	4,  // 15: heatsink.v1.Catalog.Promote:input_type -> heatsink.v1.CatalogMember
-	25, // 16: heatsink.v1.Catalog.Verify:input_type -> heatsink.v1.Empty
+	26, // 16: heatsink.v1.Catalog.Verify:input_type -> heatsink.v1.Empty
 	2,  // 17: heatsink.v1.Catalog.Pledge:input_type -> heatsink.v1.CatalogPledge
 	1,  // 18: heatsink.v1.Catalog.Standing:output_type -> heatsink.v1.CatalogStanding
 	5,  // 19: heatsink.v1.Catalog.Join:output_type -> heatsink.v1.CatalogRoster
-	25, // 20: heatsink.v1.Catalog.Promote:output_type -> heatsink.v1.Empty
-	25, // 21: heatsink.v1.Catalog.Verify:output_type -> heatsink.v1.Empty
-	25, // 22: heatsink.v1.Catalog.Pledge:output_type -> heatsink.v1.Empty
+	26, // 20: heatsink.v1.Catalog.Promote:output_type -> heatsink.v1.Empty
+	26, // 21: heatsink.v1.Catalog.Verify:output_type -> heatsink.v1.Empty
+	26, // 22: heatsink.v1.Catalog.Pledge:output_type -> heatsink.v1.Empty
 	18, // [18:23] is the sub-list for method output_type
 	13, // [13:18] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
@@ -1342,7 +1390,7 @@ func file_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

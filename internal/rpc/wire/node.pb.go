@@ -1884,6 +1884,7 @@ type PartitionStatus struct {
 	SplitReason     string                 `protobuf:"bytes,10,opt,name=split_reason,json=splitReason,proto3" json:"split_reason,omitempty"`     // the latest decision to split, or not to
 	Recovering      bool                   `protobuf:"varint,21,opt,name=recovering,proto3" json:"recovering,omitempty"`                         // it waits because its disk may be an old copy
 	NeedsControl    bool                   `protobuf:"varint,20,opt,name=needs_control,json=needsControl,proto3" json:"needs_control,omitempty"` // it can't recover without control's descriptor
+	Opened          bool                   `protobuf:"varint,22,opt,name=opened,proto3" json:"opened,omitempty"`                                 // its settings say that it takes no loads from a backup
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1998,6 +1999,13 @@ func (x *PartitionStatus) GetRecovering() bool {
 func (x *PartitionStatus) GetNeedsControl() bool {
 	if x != nil {
 		return x.NeedsControl
+	}
+	return false
+}
+
+func (x *PartitionStatus) GetOpened() bool {
+	if x != nil {
+		return x.Opened
 	}
 	return false
 }
@@ -2533,7 +2541,7 @@ const file_node_proto_rawDesc = "" +
 	"\x0flatest_other_ms\x18\t \x01(\x03R\rlatestOtherMs\x12.\n" +
 	"\x06signed\x18\n" +
 	" \x03(\v2\x16.heatsink.v1.DateRangeR\x06signed\x124\n" +
-	"\tforgotten\x18\v \x03(\v2\x16.heatsink.v1.DateRangeR\tforgotten\"\x86\x03\n" +
+	"\tforgotten\x18\v \x03(\v2\x16.heatsink.v1.DateRangeR\tforgotten\"\x9e\x03\n" +
 	"\x0fPartitionStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.heatsink.v1.RouteR\x05route\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -2550,7 +2558,8 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"recovering\x18\x15 \x01(\bR\n" +
 	"recovering\x12#\n" +
-	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\"\x90\x06\n" +
+	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\x12\x16\n" +
+	"\x06opened\x18\x16 \x01(\bR\x06opened\"\x90\x06\n" +
 	"\n" +
 	"NodeReport\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +

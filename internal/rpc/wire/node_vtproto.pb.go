@@ -696,6 +696,7 @@ func (m *PartitionStatus) CloneVT() *PartitionStatus {
 	r.SplitReason = m.SplitReason
 	r.Recovering = m.Recovering
 	r.NeedsControl = m.NeedsControl
+	r.Opened = m.Opened
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2083,6 +2084,9 @@ func (this *PartitionStatus) EqualVT(that *PartitionStatus) bool {
 		return false
 	}
 	if this.Recovering != that.Recovering {
+		return false
+	}
+	if this.Opened != that.Opened {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4100,6 +4104,18 @@ func (m *PartitionStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Opened {
+		i--
+		if m.Opened {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Recovering {
 		i--
 		if m.Recovering {
@@ -5404,6 +5420,9 @@ func (m *PartitionStatus) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Recovering {
+		n += 3
+	}
+	if m.Opened {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -9719,6 +9738,26 @@ func (m *PartitionStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Recovering = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Opened", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Opened = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
