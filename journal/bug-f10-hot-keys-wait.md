@@ -9,7 +9,7 @@ This bug is partly open. A hot key's request should be refused within 30 ms, sin
 - After a failover or a restart, keys that were asked for 45 times a second waited up to 3.9 s.
 
 And with the fixes of F3 and F6, hot keys' longest wait in the tournament's `twice` and `retries` rose from 34–38 ms to 56–92 ms ([the figures](what-the-fixes-cost.md)).
-The third fix below was meant to mend that. Measured again after it, the medians were 167 and 210 ms, and 511 under `sudden`. Those waits have not been traced.
+The third fix below was meant to mend that. Measured again after it, the medians were 167 and 210 ms, and 511 under `sudden`: see [the last section](#new-keys-passed-for-mild).
 
 | cause | fix | test |
 |---|---|---|
@@ -48,6 +48,34 @@ It showed again on real processes, in 176 refusals after 0.8 to 4 s in two runs.
 Ten simulated surges didn't show it, but one leader does, once routers have been told that the key is hot (`TestASteadyKeyThatIsTakenForHotWaitsOutAHitchOfTheFollowers`).
 A leader now gives up only on keys that come over 25 times a second, which no baseline could excuse. Slower hot keys wait for silent followers, as they did before.
 
-**The longest wait grew again**, to [as much as a second in the tournament](what-the-fixes-cost.md). In the simulation of `sudden`, one seed of two has a wait of 130 ms, and neither has one over 100 ms once [mild keys](bug-f6-players-who-join.md) are given no class of their own.
-So keys of the surge that pass for mild are the likely cause on real processes too, though that wasn't traced there. We kept the rule, since without it hundreds of steady bystanders' requests are refused.
-`TestHotKeysAreAnsweredPromptlyInASuddenOpening` is marked as expected to fail.
+## New keys passed for mild
+
+**How it showed.** [Measuring what the fixes cost](what-the-fixes-cost.md) found that hot keys' longest wait had grown to as much as a second, and bystanders' under `shifting` from 13 to 117 ms. F6's rule for [mild keys](bug-f6-players-who-join.md) had caused both.
+
+**Cause.** We logged each wait of over 45 ms with its key's counts, in the simulation and on real processes. A count takes about 5 s to catch up with a rate, so every new key of a surge was mild at first, even at 100 requests a second.
+Together they drained the budget to a level of 0.2 to 0.4. Suspects and truly mild keys then waited for it to rise, and some of those were bystanders.
+After a split, a key at several hundred a second passed for mild with its new leader in the same way.
+
+**Fix.** A key isn't mild if its count, less two standard deviations and scaled by its age, is over the bar or over 25 a second ([`mildness.go`](../internal/fairness/heat/mildness.go)). Nothing changes for a key that is more than some seconds old.
+
+On real processes, with a fifth of the tournament's budget and keys on three shared cores, and seeds 95 and 96:
+
+| longest wait, ms | `8412c88` | before | after |
+|---|--:|--:|--:|
+| hot keys, `sudden` | 100, 49 | 407, 225 | 190, 67 |
+| hot keys, `shifting` | 595, 511 | 1,017, 1,146 | 647, 511 |
+| bystanders, `shifting` | 22, 234 | 106, 122 | 17, 32 |
+
+The 122 and the 234 were waits for tokens, and the 106 was one for the log. The tournament has not been run again at full size.
+In nine simulated seeds of a shifting surge, beside ten keys that joined at 3 a second, 10 of the bystanders' requests waited over 50 ms where 134 had, and the longest 183 ms for 1,048.
+With keys at 2 a second it was 9 for 39, but one still waited 879 ms.
+
+**Cost.** A new steady key that asks for clearly more than the bar gets a hot key's share a few seconds sooner. Ten keys that begin at 5 a second with 100 at 20 lost 5 requests in 40 seeds, and before 6.
+
+**What lost.** Letting the bar fall at once to what fits in half of the service shortened the waits a little more, but got steady keys refused as their table split.
+Setting the bar by the scaled counts too spared a third to a half of the steady keys' refusals in a shifting surge. But hot keys then waited up to 2.4 s on real processes, which is longer than before the fix.
+
+**What is left.** When the keys change, the new ones are suspects for some tenths of a second, and wait while the level is below 0.6. They did before F6's fix too, but mild keys keep the level lower.
+Their low counts also lower the bar (reasoned), and the keys that joined at 3 a second lose 126 requests in those nine seeds, where they lost 146.
+
+**Tests.** `TestHotKeysAreAnsweredPromptlyInASuddenOpening`, `TestKeysThatTakeOverASurgeSeldomWait` and `TestSteadyKeysAreServedPromptlyAsASurgeShifts`. `TestNoSteadyKeyIsRefusedOrKeptWaitingAsASurgeShifts` is marked as expected to fail, for F6.

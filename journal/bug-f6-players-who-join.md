@@ -42,6 +42,8 @@ A key with no past that sends 6 a second has the same count, and nothing else th
 **What is left.** Five keys at 2 a second that begin together with 300 at 5, on a budget of 250, lost 0 to 12 requests in four runs on real processes, where they had lost 4 to 13. Most were refused 3 to 4 s in, for the budget.
 All those keys are then suspects with counts of about 6 and 11, and their queue stands (reasoned). `TestKeysThatBeginWithACrowdOfSlowHotKeysAreServed` is marked as expected to fail.
 
+Keys that join a surge whose keys change every 3 s are [still refused at times](bug-f10-hot-keys-wait.md#new-keys-passed-for-mild), which was not traced further. `TestNoSteadyKeyIsRefusedOrKeptWaitingAsASurgeShifts` is marked for that.
+
 A key that begins with its table can also be refused by a new leader, for some tenths of a second. In one traced seed it sent 10 a second, was hot after 1 s for want of a baseline, and routers told its next leader so.
 That leader's ceiling went to a backlog, and the turns that are kept for busy keys went to others. It had no figure for mild keys yet, and no excess was present, so none of the rules above took part. That is not mended.
 

@@ -13,7 +13,7 @@ The fixes of F10 and H14 were narrowed afterwards, and that has not been measure
 - **Under `huge-items` it fell from 1,813 to 21 ms**, and now meets the target in every run.
 - **The peak's median is 7% lower, which is within the old runs' range.** A request costs no more CPU.
 
-Neither of the longer waits has been traced.
+The longer waits have since been [traced and shortened](bug-f10-hot-keys-wait.md#new-keys-passed-for-mild). The figures here are from before that.
 
 ## How it was measured
 

@@ -31,7 +31,7 @@ type Mildness struct {
 // watermark returns the highest that a key can be given, if it is mild. The less it asks, the lower that is,
 // since some keys of the surge pass for mild by chance. All are above most of the players who come back quickly.
 func (m Mildness) watermark(k *Key) (mark float64, mild bool) {
-	if k == nil || k.Outpaces() || k.wants() >= m.Asked {
+	if k == nil || k.Outpaces() || k.wants() >= m.Asked || k.outgrows(m.Asked) {
 		return 0, false
 	}
 	return HotWatermark * (leastMild + (mostMild-leastMild)*k.wants()/m.Asked), true
@@ -39,8 +39,20 @@ func (m Mildness) watermark(k *Key) (mark float64, mild bool) {
 
 // wants is what the key would have asked for within memory, had its leader been watching all that time.
 // Or a new leader's hot keys would all seem mild, and the keys that it has long led would not.
-func (k *Key) wants() float64 {
-	return k.asked / -math.Expm1(-float64(max(k.watched, recent))/float64(memory))
+func (k *Key) wants() float64 { return k.asked / counted(k.watched) }
+
+// outgrows reports whether the key is sure to pass this bar, or to outpace any steady key, if it goes on as it began.
+// Its counts take seconds to catch up with its rate. Until then, each new key of a surge would pass for mild, and together they would drain the limit.
+func (k *Key) outgrows(bar float64) bool {
+	// The root of a Poisson count has a standard deviation of a half, so this is two of them below the count.
+	root := max(0, math.Sqrt(k.requests)-1)
+	requests := root * root / counted(k.at-k.born)
+	return requests > maxBaseline*memory.Seconds() || requests*k.asked > bar*k.requests
+}
+
+// counted is the part of its final value that a steady count has reached after so long.
+func counted(after time.Duration) float64 {
+	return -math.Expm1(-float64(max(after, recent)) / float64(memory))
 }
 
 // mildnessAmong takes the busy keys that are suspects or hot, and leaves them in order of wants.

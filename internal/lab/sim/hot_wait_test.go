@@ -134,11 +134,8 @@ func TestAHotKeyThatDoesNotFloodIsNotKeptWaitingForAMajority(t *testing.T) {
 	}
 }
 
-// Some keys of a surge pass for mild at first, and then wait for tokens as a bystander would.
+// A surge's keys have low counts at first. If they passed for mild, they would wait for tokens as a bystander does.
 func TestHotKeysAreAnsweredPromptlyInASuddenOpening(t *testing.T) {
-	if knownbug.Fails(t, "F10") {
-		return
-	}
 	t.Parallel()
 	s := Presets()[slices.IndexFunc(Presets(), func(o Opening) bool { return o.Name == "sudden" })].Scenario
 	s.Traffic.Duration = s.Traffic.SurgeAt + 4*time.Second
@@ -152,5 +149,21 @@ func TestHotKeysAreAnsweredPromptlyInASuddenOpening(t *testing.T) {
 		if longest > 100*ms {
 			t.Errorf("seed %d: a hot key's request took %v", s.Seed, longest.Round(ms))
 		}
+	}
+}
+
+// When other keys turn hot, their counts are far below those of the keys before them. They must not pass for mild, and drain the budget to where suspects wait.
+func TestKeysThatTakeOverASurgeSeldomWait(t *testing.T) {
+	t.Parallel()
+	s := Presets()[slices.IndexFunc(Presets(), func(o Opening) bool { return o.Name == "changing" })].Scenario
+	s.Seed, s.Traffic.Duration = 1, s.Traffic.SurgeAt+5*time.Second
+	late := 0
+	for _, o := range Play(t, s).Outcomes {
+		if o.Class == Hot && o.Decided-o.At > 50*ms {
+			late++
+		}
+	}
+	if late > 400 {
+		t.Errorf("%d of hot keys' requests took over 50 ms", late)
 	}
 }
