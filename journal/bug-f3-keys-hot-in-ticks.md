@@ -48,4 +48,29 @@ Bystanders with large items are also refused in the first 5 s of a smooth surge 
 while hot keys that were not yet found held the budget's level at 0.20. It had waited 355 ms, short of a suspect's probation, when the ordinary queue stood and it was refused. That is F9 too.
 
 **Ticks that fall together.** 100 keys that each get 10 writes at one moment, every 0.95 s, are served 27% of the room that a ceiling leaves them (`TestKeysThatTickTogetherGetTheRoomThatOthersLeave`).
-On a budget of 300 they get 66%, and a bystander waits up to 2.7 s (`TestKeysThatTickTogetherKeepNoBystanderWaitingForASecond`). Both are marked as expected to fail, and no fix was tried.
+On a budget of 300 they got 66%. The test is marked as expected to fail, and no fix was tried. A ceiling saves up only half a second, so more than 55% could be had only by making the ticks wait (reasoned).
+
+## The first tick
+
+Two of the open cases had marked tests in the simulation, and logging each wait and refusal showed two causes.
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| When all ticks fell together on a budget of 300, a bystander waited 2.7 s. | A request counted toward what is usual only at the first limit that stopped it. A tick first meets the bound on work in flight, so the budget never learned what its queue asked for, and nobody there was modest. | It counts at each limit that it waits for. No bystander now waits half a second. | `TestKeysThatTickTogetherKeepNoBystanderWaitingForASecond` |
+| In the first tick of three to six writes, players who came alone were refused, and steady keys too. | One request is not under a quarter of so small a burst. | While over half of the requests that find no room closely follow another, a key that has asked for nothing else unexpected is modest. A burst's first request loses that when its second comes. | `TestKeysThatAreHotInSmallTicksRefuseNobodyWhoComesAlone` |
+
+Refused in eight simulated seeds, before and after, beside a surge of 900 writes a second:
+
+| writes in a tick | alone | steady | in bursts of eight |
+|---|--:|--:|--:|
+| 2, at a budget of 300 | 126, 27 | 131, 27 | 66, 88 |
+| 3 | 119, 0 | 117, 0 | 63, 61 |
+| 4 | 116, 0 | 101, 0 | 56, 55 |
+| 6 | 94, 0 | 93, 0 | 52, 52 |
+| 3, at a ceiling of 500 | 57, 0 | 49, 0 | 18, 25 |
+
+**Cost.** The keys in ticks are served up to 2% less. Players in bursts now come after those who come alone, and in two of these cases lose a third more.
+
+**What can't be told apart.** Until its second tick, a key with three writes a tick has sent just what a player with a burst of three has, and less than one with eight. A key with one write a second has sent what a lone player has.
+In that second the surge above asks for 900 units, and the budget has at most 540, savings included. So whatever the rule, players like its keys are refused or wait with them.
+Waiting was tried, by letting a queue grow for 1.2 s before it stands. It refused more players in bursts, not fewer (119 for 61), kept 15 bystanders waiting for over a second, and failed `TestOverloadIsRefusedPromptly`.

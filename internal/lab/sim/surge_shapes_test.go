@@ -218,6 +218,17 @@ func TestKeysThatAreHotInSmallTicksRefuseNoPlayer(t *testing.T) {
 	}
 }
 
+// Promise 6. The same keys have asked for more than a player who comes alone, and more than their past excuses, from their first tick on.
+func TestKeysThatAreHotInSmallTicksRefuseNobodyWhoComesAlone(t *testing.T) {
+	t.Parallel()
+	for name, s := range map[string]Scenario{"at a budget": scriptedTable(300, 4, 10*time.Second), "at a ceiling": scriptedTable(2000, 1, 10*time.Second)} {
+		s.Traffic = Traffic{Duration: 10 * time.Second, Writes: 1, Cold: 50, SteadyKeys: 6, SurgeAt: 6 * time.Second, Hot: 900, HotKeys: 300, Tick: time.Second}
+		if b := Play(t, s).Bystanders(); b.Refused > 0 {
+			t.Errorf("%s, %d of %d bystanders were refused", name, b.Refused, b.Requests)
+		}
+	}
+}
+
 // A surge of large writes lands on 150 keys. Some bystanders' items are large too, and all together they ask for two thirds of the budget.
 func surgeOfLargeWrites() Scenario {
 	s := scriptedTable(400, 4, 14*time.Second)
@@ -293,9 +304,6 @@ func TestKeysThatTickTogetherGetTheRoomThatOthersLeave(t *testing.T) {
 
 // Promise 6. The same, at over three times a budget.
 func TestKeysThatTickTogetherKeepNoBystanderWaitingForASecond(t *testing.T) {
-	if knownbug.Fails(t, "F3") {
-		return
-	}
 	t.Parallel()
 	if b := surgeInTicks(t, 300, 4, 100, 10, 10*ms, NoBystanders).Bystanders(); b.Longest > time.Second {
 		t.Errorf("one waited for %v", b.Longest)
