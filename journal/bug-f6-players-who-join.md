@@ -40,7 +40,11 @@ With 20 hot keys before full links, the node refuses later and less. Bystanders'
 A key with no past that sends 6 a second has the same count, and nothing else that is counted differs. So beside such a surge a steady key is safe up to about 5 a second, and beside any surge up to 25 at most. Above that it gets an equal share.
 
 **What is left.** Five keys at 2 a second that begin together with 300 at 5, on a budget of 250, lost 0 to 12 requests in four runs on real processes, where they had lost 4 to 13. Most were refused 3 to 4 s in, for the budget.
-All those keys are then suspects with counts of about 6 and 11, and their queue stands (reasoned). `TestKeysThatBeginWithACrowdOfSlowHotKeysAreServed` is marked as expected to fail.
+All those keys are then suspects with counts of about 6 and 11, and their queue stands (reasoned). That has not been run again.
+
+**The simulation of that case had another cause, which is mended.** Its refusals came 0.2 to 0.6 s into the surge, and cold players had as many. The first requests of 500 keys are all ordinary, and made the queue grow for the 0.2 s after which it stood.
+They run out by themselves, as the keys come again and turn suspect. So requests that come one by one must now make it grow for 0.5 s. In eight seeds none is refused, where 44 were (`TestKeysThatBeginWithACrowdOfSlowHotKeysAreServed`).
+It costs time: an overload of cold keys is first refused 0.3 s later, and in that case 24,600 of the hot keys' answers took over 250 ms, where 14,400 had. Giving bursts the longer time too got twice as many players refused beside keys in ticks.
 
 Keys that join a surge whose keys change every 3 s are [still refused at times](bug-f10-hot-keys-wait.md#new-keys-passed-for-mild), which was not traced further. `TestNoSteadyKeyIsRefusedOrKeptWaitingAsASurgeShifts` is marked for that.
 
