@@ -66,7 +66,7 @@ On real processes, with a fifth of the tournament's budget and keys on three sha
 | hot keys, `shifting` | 595, 511 | 1,017, 1,146 | 647, 511 |
 | bystanders, `shifting` | 22, 234 | 106, 122 | 17, 32 |
 
-The 122 and the 234 were waits for tokens, and the 106 was one for the log. The tournament has not been run again at full size.
+The 122 and the 234 were waits for tokens, and the 106 was one for the log. A second run, with the fixes of F3 and F6 that followed, gave 104 and 104, 700 and 572, and 37 and 23. The tournament has not been run again at full size.
 In nine simulated seeds of a shifting surge, beside ten keys that joined at 3 a second, 10 of the bystanders' requests waited over 50 ms where 134 had, and the longest 183 ms for 1,048.
 With keys at 2 a second it was 9 for 39, but one still waited 879 ms.
 
