@@ -68,6 +68,11 @@ A captured first attempt that was dated after the restore applied again, and so 
 So the table now refuses every write for 15 minutes after the backup's end, and retries for 25 (`TestAFastClocksCopySparesAnOldBackupOfAnotherCluster`, and on real processes `TestAFreshBackupOfRelease02ServesOnlyReadsInAnotherCluster`).
 That is the cost of a prompt move from 0.2 to a new cluster under the same names. Its splits, merges and moves by an operator are refused for those 15 minutes too. An upgrade in place pays nothing.
 
+**A tester then found two more**, on real processes, both after an upgrade in place. A client whose clock was 60 s fast retried after the bar had ended, and its write applied twice: 0.2 marked no write as fast, so a busy table lists none of those.
+The bar now runs from the latest date that the table's writes had, up to 15 minutes after the backup's end. That costs a table which was written after its backup up to 15 minutes more without retries (`TestAFastClocksLateRetrySparesABusyTablesOldBackup`).
+`TestABusyTablesOldBackupCostsOnlyRetriesAndOnlyTenMinutes` had such a write, and so demanded the bug. Its writes now end with the backup, and its limit is the same.
+And a UUIDv7 that was dated ahead of its own signature applied twice, since only signatures' dates were listed. Now the UUIDs' are too (`TestAnOldBackupForgetsAUUIDv7ThatWasDatedAheadOfItsSignature`).
+
 **What is still open** is a refusal, and no wrong answer. After a busy table, a client whose clock is over 2 s slow is refused until it has passed the deletion (`TestABusyTablesSuccessorServesASlowClock`).
 Its write differs from a late copy only by its ID, so serving it takes all the old IDs, which are millions. No list of bounded size can do that. Keeping the old partitions for 41 minutes, and asking them, could. That was not tried.
 A Bloom filter of the IDs would be smaller, and could only refuse too much. But it still takes over a byte for each of millions of writes, in the catalog and in every router, and so would only raise the limit (reasoned).

@@ -124,7 +124,10 @@ func (a *Archive) Seal(ctx context.Context, backup *wire.Backup, segments []*wir
 
 const usedName = "USED"
 
-// Used reports whether a backup has ever been published here, by a release after 0.2.
+// MarkUsed leaves a sign that outlasts every backup.
+func (a *Archive) MarkUsed(ctx context.Context) error { return a.bucket.Put(ctx, usedName, nil) }
+
+// Used reports whether the archive has that sign.
 func (a *Archive) Used(ctx context.Context) (bool, error) {
 	_, err := a.bucket.Get(ctx, usedName)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -141,9 +144,6 @@ func (a *Archive) Publish(ctx context.Context, backup *wire.Backup) error {
 	}
 	summary, _ := backup.MarshalVT()
 	if err := a.bucket.Put(ctx, summaryName(backup.FullName()), append(checksum(summary), summary...)); err != nil {
-		return err
-	}
-	if err := a.bucket.Put(ctx, usedName, nil); err != nil {
 		return err
 	}
 	keep := map[string]bool{dataName(backup.Id, backup.Manifest.Name): true}

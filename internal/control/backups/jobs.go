@@ -37,7 +37,9 @@ func (m *Manager) work(ctx context.Context, job *wire.BackupJob) (err error) {
 		sealed, err = m.write(ctx, job)
 		commit = func(b *controller.Backups) { b.Seal(job.Id, sealed) }
 	case wire.BackupJob_PUBLISHING:
-		err = m.store.Publish(ctx, job.Backup)
+		if err = m.store.Publish(ctx, job.Backup); err == nil {
+			err = m.store.MarkUsed(ctx)
+		}
 		commit = func(b *controller.Backups) {
 			b.NotePublished(m.store.url)
 			b.Finish(job)

@@ -56,6 +56,7 @@ func (t *table) take(writes *wire.RecentWrites) {
 		r.Fingerprints, r.TooMany = nil, true
 	}
 	r.LatestOtherMs = max(r.LatestOtherMs, cmp.Or(writes.LatestOtherMs, writes.LatestSignedMs))
+	r.NewestUuidMs = max(r.NewestUuidMs, writes.NewestUuidMs)
 	r.Fast = append(r.Fast, writes.Fast...)
 	if r.TooManyFast || writes.TooManyFast || len(r.Fast) > maxListedWrites {
 		r.Fast, r.TooManyFast = nil, true
@@ -83,6 +84,7 @@ func (e *earlierWrites) add(now time.Duration, name string, writes *wire.RecentW
 		AllUntilMs:     before.GetAllUntilMs(),
 		RetriesUntilMs: before.GetRetriesUntilMs(),
 		CopiesUntilMs:  before.GetCopiesUntilMs(),
+		NewestUuidMs:   max(before.GetNewestUuidMs(), writes.NewestUuidMs),
 		ListedUntilMs:  max(before.GetListedUntilMs(), writes.LatestSignedMs, date+int64(writes.AheadMs)), // a retry is signed anew
 	}
 	e.drop(name)
@@ -108,6 +110,9 @@ func (e *earlierWrites) barRetries(name string, unrecordedMs int64, fastOnesList
 	}
 	writes = writes.CloneVT()
 	lastSignedMs := unrecordedMs + wire.FastMs
+	for _, dates := range writes.Signed { // release 0.2 marked none as fast, so a later date may be that of an earlier write
+		lastSignedMs = max(lastSignedMs, min(dates.LastMs, unrecordedMs+wire.MaxSkewMs))
+	}
 	if !fastOnesListed {
 		lastSignedMs = unrecordedMs + wire.MaxSkewMs
 		writes.CopiesUntilMs = max(writes.CopiesUntilMs, lastSignedMs)
@@ -121,8 +126,8 @@ func (e *earlierWrites) barRetries(name string, unrecordedMs int64, fastOnesList
 // Such an ID is safe for ever, so the restored table must count it as forgotten.
 func (e *earlierWrites) latestUUID(name string, tookEffectMs int64) uint64 {
 	latest := tookEffectMs + wire.MaxUUIDLeadMs
-	if writes := e.byName[name]; writes.GetRetriesUntilMs() == 0 { // the table will serve such IDs at once, and the writers' clocks are known
-		latest = min(latest, max(e.date(), writes.GetListedUntilMs()))
+	if writes := e.byName[name]; writes.GetRetriesUntilMs() == 0 { // the table will serve such IDs at once, and their dates were listed
+		latest = min(latest, max(e.date(), writes.GetListedUntilMs(), int64(writes.GetNewestUuidMs())))
 	}
 	return uint64(latest)
 }

@@ -315,6 +315,9 @@ func TestARestoredTableRefusesRetriesOnlyWhileTheirIDsAreUnknown(t *testing.T) {
 
 func TestABusyTablesOldBackupCostsOnlyRetriesAndOnlyTenMinutes(t *testing.T) {
 	w := writtenWorld(t, maxListedWrites)
+	for _, g := range w.groups {
+		g.signedMs = someDateMs - 60_000 // a write that is dated after the backup's end could be a fast clock's, and in the backup
+	}
 	w.restoreBackup(&wire.Backup{Id: "b", Table: w.deleted("players"), EndedMs: someDateMs - 60_000})
 	if w.Routes("players").Earlier.BarsCopy(writeAt("a first attempt", barredDatesWait)) {
 		t.Error("a first attempt is refused")
@@ -370,5 +373,27 @@ func TestATableRestoredFromAnotherClusterBarsEarlierDates(t *testing.T) {
 	w.must(w.RestoreTable(w.clock, w.call(), 0, &wire.RestoreRequest{Table: "players"}, &wire.Backup{Id: "b", Table: spec("players", 1), HasRequestIds: true}))
 	if earlier := w.earlier.byName["players"]; !earlier.Bars(writeAt("any", -time.Minute)) || earlier.Bars(writeAt("any", time.Second)) {
 		t.Errorf("it bars %v", earlier)
+	}
+}
+
+// Release 0.2 marked no write as a fast clock's, so one that is dated after the backup's end may be in the backup.
+func TestAFastClocksLateRetrySparesABusyTablesOldBackup(t *testing.T) {
+	w := writtenWorld(t, maxListedWrites)
+	w.groups[0].signedMs = someDateMs + 5*60_000
+	old := w.deleted("players")
+	w.moveDate(5 * time.Minute) // until then the table wouldn't open
+	w.restoreBackup(&wire.Backup{Id: "b", Table: old, EndedMs: someDateMs})
+	w.wantBarred(true, writeAt("any", 14*time.Minute))
+	w.wantBarred(false, writeAt("any", 16*time.Minute))
+}
+
+func TestAnOldBackupForgetsAUUIDv7ThatWasDatedAheadOfItsSignature(t *testing.T) {
+	const ahead = someDateMs + 2*60_000
+	w := writtenWorld(t, 0)
+	w.amendListing = func(writes *wire.RecentWrites) { writes.NewestUuidMs = ahead }
+	backup := &wire.Backup{Id: "b", Table: w.deleted("players"), EndedMs: someDateMs}
+	w.must(w.RestoreTable(w.clock, w.call(), 0, &wire.RestoreRequest{Table: "players"}, backup))
+	if got := w.Backups.Jobs(); len(got) != 1 || got[0].ForgottenUuidMs != ahead {
+		t.Errorf("the jobs are %v", got)
 	}
 }

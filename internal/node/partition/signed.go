@@ -74,6 +74,7 @@ func ListWrites(st *wire.PartitionState) Listing {
 		if volume.KeepUntilMs != 0 {
 			l.spans = append(l.spans, volumeSpan(st.Desc, uint32(i)))
 			l.writes.AheadMs = max(l.writes.AheadMs, volume.SignedAheadMs)
+			l.writes.NewestUuidMs = max(l.writes.NewestUuidMs, volume.NewestUuidMs)
 			l.writes.LatestOtherMs = max(l.writes.LatestOtherMs, latestOther(volume))
 		}
 		l.writes.Signed = wire.JoinDates(l.writes.Signed, volume.Signed)

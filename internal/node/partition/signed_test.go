@@ -124,3 +124,11 @@ func TestAListingOfTooManyWritesStillHasThoseOfFastClocks(t *testing.T) {
 	got = ListWrites(p.state).Read(p.disk, 0, unlimited)
 	expect(t, got.LatestOtherMs, got.LatestSignedMs)
 }
+
+func TestAListingHasTheLatestDateOfAUUIDv7(t *testing.T) {
+	tb := newTable()
+	ahead := tb.now().Add(2 * time.Minute)
+	tb.do(increment(key).as(uuid7(ahead)).signed(tb.now()))
+	p := tb.at(hashOf(key))
+	expect(t, ListWrites(p.state).Read(p.disk, 0, unlimited).NewestUuidMs, uint64(ahead.UnixMilli()))
+}

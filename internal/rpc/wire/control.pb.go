@@ -1150,6 +1150,7 @@ type EarlierWrites struct {
 	Forgotten      []*DateRange           `protobuf:"bytes,6,rep,name=forgotten,proto3" json:"forgotten,omitempty"`                                    // the dates that are barred already: see BarsDate. Some may be of other names
 	RetriesUntilMs int64                  `protobuf:"varint,7,opt,name=retries_until_ms,json=retriesUntilMs,proto3" json:"retries_until_ms,omitempty"` // until then any retry may be of a write whose effect was restored without its request ID
 	CopiesUntilMs  int64                  `protobuf:"varint,8,opt,name=copies_until_ms,json=copiesUntilMs,proto3" json:"copies_until_ms,omitempty"`    // and a first attempt that is signed by then may be a copy of one, from a fast clock
+	NewestUuidMs   uint64                 `protobuf:"varint,9,opt,name=newest_uuid_ms,json=newestUuidMs,proto3" json:"newest_uuid_ms,omitempty"`       // the latest date of a UUIDv7 among their last writes
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1236,6 +1237,13 @@ func (x *EarlierWrites) GetRetriesUntilMs() int64 {
 func (x *EarlierWrites) GetCopiesUntilMs() int64 {
 	if x != nil {
 		return x.CopiesUntilMs
+	}
+	return 0
+}
+
+func (x *EarlierWrites) GetNewestUuidMs() uint64 {
+	if x != nil {
+		return x.NewestUuidMs
 	}
 	return 0
 }
@@ -3090,7 +3098,7 @@ const file_control_proto_rawDesc = "" +
 	"\vTableRoutes\x12(\n" +
 	"\x05table\x18\x01 \x01(\v2\x12.heatsink.v1.TableR\x05table\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.heatsink.v1.RouteR\x06routes\x124\n" +
-	"\aearlier\x18\x03 \x01(\v2\x1a.heatsink.v1.EarlierWritesR\aearlier\"\xd0\x02\n" +
+	"\aearlier\x18\x03 \x01(\v2\x1a.heatsink.v1.EarlierWritesR\aearlier\"\xf6\x02\n" +
 	"\rEarlierWrites\x12 \n" +
 	"\fall_until_ms\x18\x01 \x01(\x03R\n" +
 	"allUntilMs\x12&\n" +
@@ -3100,7 +3108,8 @@ const file_control_proto_rawDesc = "" +
 	"\x06signed\x18\x05 \x03(\v2\x16.heatsink.v1.DateRangeR\x06signed\x124\n" +
 	"\tforgotten\x18\x06 \x03(\v2\x16.heatsink.v1.DateRangeR\tforgotten\x12(\n" +
 	"\x10retries_until_ms\x18\a \x01(\x03R\x0eretriesUntilMs\x12&\n" +
-	"\x0fcopies_until_ms\x18\b \x01(\x03R\rcopiesUntilMs\"M\n" +
+	"\x0fcopies_until_ms\x18\b \x01(\x03R\rcopiesUntilMs\x12$\n" +
+	"\x0enewest_uuid_ms\x18\t \x01(\x04R\fnewestUuidMs\"M\n" +
 	"\rPartitionList\x12<\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1c.heatsink.v1.PartitionStatusR\n" +

@@ -340,6 +340,7 @@ func (m *EarlierWrites) CloneVT() *EarlierWrites {
 	r.StampMs = m.StampMs
 	r.RetriesUntilMs = m.RetriesUntilMs
 	r.CopiesUntilMs = m.CopiesUntilMs
+	r.NewestUuidMs = m.NewestUuidMs
 	if rhs := m.Fingerprints; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1423,6 +1424,9 @@ func (this *EarlierWrites) EqualVT(that *EarlierWrites) bool {
 		return false
 	}
 	if this.CopiesUntilMs != that.CopiesUntilMs {
+		return false
+	}
+	if this.NewestUuidMs != that.NewestUuidMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3169,6 +3173,11 @@ func (m *EarlierWrites) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NewestUuidMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestUuidMs))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.CopiesUntilMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopiesUntilMs))
@@ -5232,6 +5241,9 @@ func (m *EarlierWrites) SizeVT() (n int) {
 	}
 	if m.CopiesUntilMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CopiesUntilMs))
+	}
+	if m.NewestUuidMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewestUuidMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8472,6 +8484,25 @@ func (m *EarlierWrites) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CopiesUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestUuidMs", wireType)
+			}
+			m.NewestUuidMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewestUuidMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

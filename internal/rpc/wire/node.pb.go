@@ -1758,6 +1758,7 @@ type RecentWrites struct {
 	LatestOtherMs  int64                  `protobuf:"varint,9,opt,name=latest_other_ms,json=latestOtherMs,proto3" json:"latest_other_ms,omitempty"` // the latest date among the rest
 	Signed         []*DateRange           `protobuf:"bytes,10,rep,name=signed,proto3" json:"signed,omitempty"`                                      // when they were signed
 	Forgotten      []*DateRange           `protobuf:"bytes,11,rep,name=forgotten,proto3" json:"forgotten,omitempty"`                                // and when those were that it has forgotten
+	NewestUuidMs   uint64                 `protobuf:"varint,12,opt,name=newest_uuid_ms,json=newestUuidMs,proto3" json:"newest_uuid_ms,omitempty"`   // the latest date of a UUIDv7 among them
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1867,6 +1868,13 @@ func (x *RecentWrites) GetForgotten() []*DateRange {
 		return x.Forgotten
 	}
 	return nil
+}
+
+func (x *RecentWrites) GetNewestUuidMs() uint64 {
+	if x != nil {
+		return x.NewestUuidMs
+	}
+	return 0
 }
 
 // PartitionStatus is a replica's view of its partition. Health and load come only from leaders.
@@ -2528,7 +2536,7 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\x06FAILED\x10\x00\x12\x06\n" +
 	"\x02OK\x10\x01\x12\x10\n" +
-	"\fMISADDRESSED\x10\x02\"\x82\x03\n" +
+	"\fMISADDRESSED\x10\x02\"\xa8\x03\n" +
 	"\fRecentWrites\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\"\n" +
@@ -2541,7 +2549,8 @@ const file_node_proto_rawDesc = "" +
 	"\x0flatest_other_ms\x18\t \x01(\x03R\rlatestOtherMs\x12.\n" +
 	"\x06signed\x18\n" +
 	" \x03(\v2\x16.heatsink.v1.DateRangeR\x06signed\x124\n" +
-	"\tforgotten\x18\v \x03(\v2\x16.heatsink.v1.DateRangeR\tforgotten\"\x9e\x03\n" +
+	"\tforgotten\x18\v \x03(\v2\x16.heatsink.v1.DateRangeR\tforgotten\x12$\n" +
+	"\x0enewest_uuid_ms\x18\f \x01(\x04R\fnewestUuidMs\"\x9e\x03\n" +
 	"\x0fPartitionStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.heatsink.v1.RouteR\x05route\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +

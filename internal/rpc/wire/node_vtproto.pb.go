@@ -644,6 +644,7 @@ func (m *RecentWrites) CloneVT() *RecentWrites {
 	r.AheadMs = m.AheadMs
 	r.TooManyFast = m.TooManyFast
 	r.LatestOtherMs = m.LatestOtherMs
+	r.NewestUuidMs = m.NewestUuidMs
 	if rhs := m.Fingerprints; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2033,6 +2034,9 @@ func (this *RecentWrites) EqualVT(that *RecentWrites) bool {
 				return false
 			}
 		}
+	}
+	if this.NewestUuidMs != that.NewestUuidMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3982,6 +3986,11 @@ func (m *RecentWrites) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NewestUuidMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestUuidMs))
+		i--
+		dAtA[i] = 0x60
+	}
 	if len(m.Forgotten) > 0 {
 		for iNdEx := len(m.Forgotten) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Forgotten[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5372,6 +5381,9 @@ func (m *RecentWrites) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.NewestUuidMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewestUuidMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9419,6 +9431,25 @@ func (m *RecentWrites) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestUuidMs", wireType)
+			}
+			m.NewestUuidMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewestUuidMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
