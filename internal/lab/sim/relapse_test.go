@@ -70,9 +70,6 @@ func TestLinksThatBarelySufficeRefuseNothing(t *testing.T) {
 
 // Promises 8 and 9. Every node is paused for 11 s. The load is a fifth of what the links carry, and only the backlog is an excess.
 func TestThoseWhoComeAfterALongOutageAreNotRefusedForItsBacklog(t *testing.T) {
-	if knownbug.Fails(t, "F9") {
-		return
-	}
 	t.Parallel()
 	const from, to, end = 3 * time.Second, 14 * time.Second, 18 * time.Second
 	var faults []Fault

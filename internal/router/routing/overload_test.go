@@ -364,6 +364,24 @@ func TestWhatPilesUpInABlackoutIsNotSentAllAtOnce(t *testing.T) {
 	}
 }
 
+// The node has less than a third of its capacity to spare, so most of the backlog can't be served in time.
+func TestThoseWhoComeAfterABlackoutGoAheadOfWhatPiledUpInIt(t *testing.T) {
+	for _, piling := range []int{200, 1000} {
+		b := newBench(500)
+		table := b.table(1)
+		var before, after tally
+		b.run(time.Second, b.offer(table, 0, 350, &before))
+		b.deaf = true
+		b.run(3500*ms, b.offer(table, 0, piling, &before))
+		b.deaf = false
+		b.run(500*ms, b.offer(table, 0, 350, &before)) // the node works off what it was sent before it fell silent
+		b.run(5*time.Second, b.offer(table, 0, 350, &after))
+		if after.refused != nil || after.longest > 500*ms {
+			t.Errorf("after %d a second had piled up: %+v", piling, after)
+		}
+	}
+}
+
 func TestOnALateNetworkQuickAnswersDoNotHideTriesThatAreStuck(t *testing.T) {
 	b := newBench(10_000)
 	b.lateness, b.stuck = 150*ms, 1

@@ -94,10 +94,11 @@ func (w *window) waitingTo(last wire.Line) (n int) {
 }
 
 // place is that of the call in its line. Ordinary calls take turns by table, so that the table with the most loses.
-// The others do by key, and those that have asked for most lose.
+// An outage's backlog yields to those who came after it, as it does at its leader, and is the first to be cut.
+// In the other lines keys take turns, and those that have asked for most lose.
 func (c *call) place() queue.Request {
 	if c.rank.Line == wire.Line_ORDINARY {
-		return queue.Request{Flow: queue.Flow{ID: c.req.Table}, Cost: c.weight}
+		return queue.Request{Flow: queue.Flow{ID: c.req.Table, Hot: c.req.Stale}, Cost: c.weight}
 	}
 	return queue.Request{Flow: queue.Flow{ID: c.req.Table ^ c.req.Hash}, Cost: c.weight * int64(c.rank.Asked)}
 }
@@ -180,7 +181,10 @@ func (w *window) wait(now time.Duration, c *call, size int, congested bool) (ref
 		l.since, l.longest, l.moved = now, 0, 0
 	}
 	l.longest = max(l.longest, length)
-	l.since = min(l.since, c.began) // what an outage has piled up has stood already
+	// So much of what an outage has piled up has stood already. Less is given time to drain: the window starts small, and its first answers are slow.
+	if length > longQueue {
+		l.since = min(l.since, c.began)
+	}
 	room := min(size, places)/2 + standingRoom
 	tolerated := 2 * room
 	if w.waitingTo(c.rank.Line) < w.waiting() {
