@@ -45,12 +45,50 @@ had no baseline in a partition that is always at its ceiling. It was therefore h
 In 704292 a bystander was refused for a full disk, a third of a second after one had filled. The other follower couldn't log a merge, and the snapshot that it needed instead had failed once. That is the last row of the table above. The seed now passes only by chance.
 
 `TestASteadyKeyWithoutABaselineIsSoonServedByANewLeader` shows the gap in a steady key's writes: over 1.5 s in 7 seeds of 40, and 6 s or more in one. It is marked as expected to fail.
+The failover is not what does it. The key shares 12 units a second with ten others by chance, and before the fault it already has gaps of 1.4 to 4.4 s in those 40 seeds.
 
-**New requests after a long outage.** On real processes, all six nodes woke from a pause of 11 s, and one router of three refused 97 new requests as `busy` in the next 2.2 s. Its cores were about 85% busy. Earlier runs had 4, and 66 on full cores.
-The refusals began all at once, half a second in. A router's window starts small after a long silence, and a line that holds an outage's backlog counts as having stood already. So two slow rounds of answers have it cut, old requests and new alike (reasoned).
+## After an outage
 
-We suspected the fixes of [F15](bug-f15-onset-of-a-plateau.md), or the rule above for requests that were held under 250 ms. But the simulation, on links that carry about five times the load, refuses as many without them.
-Four seeds had 249 to 331 of about 2,400 refused, against 244 to 399 at `b1f29c4`. `TestThoseWhoComeAfterALongOutageAreNotRefusedForItsBacklog` is marked as expected to fail. No fix was tried.
+These four were worked on later. Each has a test that fails without its fix.
 
-**Once in the torture**, at full size with seed 2339239264, one attempt of a bystander was refused as `hot-key`, among 715,974 operations. A read of that key had just waited 3.7 s in an outage, and then its retry and three writes came within 0.4 s.
-So the key probably looked hot by those visits (reasoned from the history). No fix has been tried, and the torture is unchanged, so this can fail a run by chance.
+### A router refused a player as mildly hot
+
+**How it showed.** The torture at full size refused one bystander as `hot-key` with seed 2339239264, among 715,974 operations. Its read had waited 3.7 s in an outage, and then its retry and three writes came within 0.4 s.
+It did so again with seed 4163366468, while leaders were logging their evidence against bystanders.
+
+**Cause.** That key's evidence never passed 12.6, so no leader called it hot. But the outage's backlog had filled the routers' windows, so its leader was ranking keys, and 9 is enough to be ranked as mildly hot.
+A router refuses such a key's request after 400 ms in its line. Bystanders reach 9 about ten times in each run. The first seed fits this too, but was not traced.
+
+**Fix.** For 2 s after a request has arrived that was held up for half a second, only a hot key is ranked so. The others stay suspects, and wait (`TestAHandfulOfRequestsAfterAnOutageRanksNoKeyAsMildlyHot`).
+With no outage, a window that is overloaded can still refuse a player who has come five times in a second or so.
+
+**Wrong guess.** We first took it for the leader's refusal, which needs seven visits where the history showed five. That led to the next fix, with which the torture still failed.
+
+### A player was hot in an outage's wake
+
+The requests of several seconds are sent again within one, so a key then needs two more visits to be hot (`TestAPlayerWhoCatchesUpAfterAnOutageIsNotRefused`). Its requests wait meanwhile, where they were refused.
+At other times a player can still be hot by chance: on the classifier alone, with no baselines, in one visit of 200,000.
+
+### A router refused new requests along with the backlog
+
+**How it showed.** In the check of the promises, all six nodes woke from a pause of 11 s, and one router of three refused 97 new requests as `busy` in the next 2.2 s. The simulation refused 185 to 327 of about 2,400 in each of four seeds.
+
+**Cause.** A window starts small after a long silence, and a line that held an outage's backlog counted as having stood already. So two slow rounds of answers had it cut, from its end, where the new requests were.
+
+**Fix.** Only a line of over 1,024 counts as having stood. The backlog also yields to later requests there, as it does at a leader, and so is the first to be cut. Those four seeds now refuse none
+(`TestThoseWhoComeAfterALongOutageAreNotRefusedForItsBacklog`, `TestThoseWhoComeAfterABlackoutGoAheadOfWhatPiledUpInIt`). The pause of 11 s was not run again on real processes.
+
+**Cost.** Requests wait that were refused at once before. With no exception for a long line, a backlog of 6,650 still cost a refusal 2 s later.
+
+### A player's retry waited twice
+
+**How it showed.** In 10 of 120 seeds of the simulation that have a backlog, a bystander waited for over 1.5 s.
+
+**Cause.** Retries keep the queue for tokens about a second long. A player's second request waited half a second as a suspect. It was then put behind all the others, and half a second more, since only one request of each key kept its place by age.
+
+**Fix.** Four of a former suspect's do (`TestAPlayersRetriesWaitNoLongerThanOthersBehindABacklog`). Now 5 of those 120 seeds fail, so this is only improved.
+
+**Cost** (reasoned). Up to three more requests of each former suspect go ahead of later ones.
+
+**What was tried.** Giving four places to requests that routers had held, too, left 2 of the 120 failing. But a key that comes after a failover then waited behind four requests of each other key, and seed 13 had a gap of 1.6 s in its writes.
+In two of three failures that were then traced, retries kept the ordinary queue itself about 1.5 s long.

@@ -41,6 +41,7 @@ type visits struct {
 	run             int           // requests in that visit
 	runBefore       int           // and in the one before
 	retries         int           // that it is expected to make, through no fault of its own
+	beyondChance    bool          // see Tracker.needed; it holds until asCold is zero again
 
 	// The baseline is the past's visits a second. Nothing is learned at a limit,
 	// so the baselines of all keys add up to no more than can be served.
@@ -76,6 +77,9 @@ func (v *visits) add(now time.Duration, o Offer) {
 	}
 	since := now - v.visited
 	v.asCold, v.asUsual = cusum(v.asCold, n, since, coldRate), cusum(v.asUsual, n, since, v.expected())
+	if v.asCold == 0 {
+		v.beyondChance = false
+	}
 	if v.calm && since > 0 {
 		v.learn(n, since)
 		v.watched = o.Watched

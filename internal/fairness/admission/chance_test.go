@@ -1,0 +1,51 @@
+package admission_test
+
+import (
+	"testing"
+	"time"
+
+	"heatsink/internal/fairness/admission"
+	"heatsink/internal/rpc/wire"
+)
+
+// A new leader has an empty ceiling, a crowd of hot keys and a second's worth of backlog. A player's read was caught in the outage.
+// It is sent again and three writes follow, all within 0.4 s. Each reaches the leader twice, as when its router has to try again.
+func TestAPlayerWhoCatchesUpAfterAnOutageIsNotRefused(t *testing.T) {
+	const player, crowd = 7, 30
+	n := newLone(1e6, 100)
+	n.Lead(n.now, whole, n.now, nil)
+	for hash := range uint64(100) {
+		req := write(hash, 1)
+		req.WaitedMs, req.TimeoutMs = 200, 3800
+		if hash == player {
+			req.Kind, req.WaitedMs, req.Stale, req.TimeoutMs = wire.Request_GET, 3700, true, 300
+		}
+		n.offer(req)
+	}
+	var tickets []*admission.Ticket
+	for i := range 300 {
+		if i < 40 && i%5 == 0 {
+			tk, d := n.offer(write(player, 1))
+			tickets, n.resolved[tk] = append(tickets, tk), d
+		}
+		if i%10 == 0 {
+			for key := range uint64(crowd) {
+				req := write(500+key, 1)
+				req.Heat = 10
+				tk, _ := n.offer(req)
+				n.Finish(n.now, tk, 1)
+			}
+		}
+		n.pass(10 * time.Millisecond)
+		for tk, d := range n.resolved {
+			if d.Verdict == admission.Admitted {
+				n.Finish(n.now, tk, 1)
+			}
+		}
+	}
+	for i, tk := range tickets {
+		if d := n.resolved[tk]; d.Verdict != admission.Admitted {
+			t.Errorf("try %d: %+v", i, d)
+		}
+	}
+}

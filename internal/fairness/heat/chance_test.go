@@ -1,0 +1,58 @@
+package heat
+
+import (
+	"testing"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+)
+
+func TestAKeyIsHotAfterMoreVisitsIfTheyFollowAnOutage(t *testing.T) {
+	for _, c := range []struct {
+		name        string
+		gap, outage time.Duration // the latter ended this long before, if ever
+		visits      int
+	}{
+		{"ten a second", 100 * time.Millisecond, 0, 7},
+		{"three a second", time.Second / 3, 0, 9},
+		{"ten a second, in the wake of an outage", 100 * time.Millisecond, 1, 9},
+		{"ten a second, well after one", 100 * time.Millisecond, outageWake, 7},
+	} {
+		s := newScene()
+		if c.outage > 0 {
+			s.offer(Offer{Hash: 1, Waited: time.Second})
+			s.now += c.outage
+		}
+		visits := 1
+		for ; !s.offer(Offer{Hash: 7}).Hot && visits < 100; visits++ {
+			s.now += c.gap
+		}
+		if visits != c.visits {
+			t.Errorf("%s: hot at visit %d, want %d", c.name, visits, c.visits)
+		}
+	}
+}
+
+// A player's read is sent again after an outage, and four more requests follow within 0.4 s. Routers refuse a mildly hot key's request that has waited for that long.
+func TestAHandfulOfRequestsAfterAnOutageRanksNoKeyAsMildlyHot(t *testing.T) {
+	for _, c := range []struct {
+		name     string
+		waited   time.Duration // by another key's request, just before
+		requests int
+		line     wire.Line
+	}{
+		{"after an outage", 3 * time.Second, 5, wire.Line_SUSPECTS},
+		{"a key that keeps it up", 3 * time.Second, 12, wire.Line_MILDLY_HOT},
+		{"with no outage", 0, 5, wire.Line_MILDLY_HOT},
+	} {
+		s := newScene()
+		s.offer(Offer{Hash: 1, Waited: c.waited})
+		for range c.requests {
+			s.now += 100 * time.Millisecond
+			s.offer(Offer{Hash: 7})
+		}
+		if hints := s.Rank(s.now, 1, func(uint64) bool { return true }); len(hints) != 1 || hints[0].Line != c.line {
+			t.Errorf("%s: %v, want %v", c.name, hints, c.line)
+		}
+	}
+}
