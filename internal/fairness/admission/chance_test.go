@@ -49,3 +49,22 @@ func TestAPlayerWhoCatchesUpAfterAnOutageIsNotRefused(t *testing.T) {
 		}
 	}
 }
+
+// Cold keys keep a queue of a second. A player's request and two retries are suspects at first, and then take their places by age.
+func TestAPlayersRetriesWaitNoLongerThanOthersBehindABacklog(t *testing.T) {
+	n := newLone(1e6, 100)
+	served, refused, longest := n.outcomes(5*time.Second, func(ms int) (player, others []*wire.Request) {
+		switch {
+		case ms == 0:
+			others = n.piledUp(150, time.Second)
+		case ms%10 == 0:
+			others = n.piledUp(1, 0)
+		case ms == 105 || ms == 205 || ms == 305:
+			player = append(player, write(7, 1))
+		}
+		return player, others
+	})
+	if served != 3 || longest > 1200*time.Millisecond {
+		t.Errorf("%d of 3 were served, within %v; refused: %v", served, longest, refused)
+	}
+}
