@@ -68,6 +68,11 @@ With no outage, a window that is overloaded can still refuse a player who has co
 
 The requests of several seconds are sent again within one, so a key then needs two more visits to be hot (`TestAPlayerWhoCatchesUpAfterAnOutageIsNotRefused`). Its requests wait meanwhile, where they were refused.
 At other times a player can still be hot by chance: on the classifier alone, with no baselines, in one visit of 200,000.
+A run of the torture at full size has about 110,000, and in one a bystander's evidence did reach 16.4. It is refused only if a limit is near just then.
+
+**What was tried.** Nearly all such runs of visits take several seconds, where a surge's keys take about one. Asking two more visits for each second after the first left 25 of 641 false alarms.
+But 5.5% of bystanders then waited under `small-table`, where 4% may. With an exception for a crowd of more than 8 keys it was 3.8%. Seeds 22 and 9000000036 then failed, which were not traced, and so did
+`TestHotKeysThatFillTheNetworkRefuseNoOtherKey`. So it was left out. That test's scenario refuses bystanders in 12 of 32 seeds with the rule, and in 13 before any of these fixes.
 
 ### A router refused new requests along with the backlog
 
