@@ -143,6 +143,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [H20](bug-h20-failure-passes-for-success.md) | a failing backup went unseen, the systemd units couldn't write a backup folder, and `trust-disks` exited 0 though it may have missed nodes | fixed |
 | [H21](bug-h21-work-in-a-long-outage.md) | routers and nodes don't come to rest during a long outage | fixed |
 | [H24](bug-h24-a-right-clock-was-blamed.md) | a router whose clock was right rejected every signature while the nodes' clocks were ahead | fixed |
+| [H27](bug-h27-a-name-led-to-another-process.md) | after an IP address was reused, members stayed connected to the wrong process, and control could lose tables | fixed |
 | [H25](bug-h25-all-restart-with-clocks-ahead.md) | routers reject every sound signature after a restart of everything with the clocks ahead | **open** |
 | [H23](bug-h23-campaign-ended-by-an-answer.md) | an election that was about to be won was given up, and took half a second longer | fixed |
 | [H26](bug-h26-a-folder-that-was-mounted-late.md) | a backup never ended if control's folder was mounted only after it had begun | fixed |

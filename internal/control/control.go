@@ -82,7 +82,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	relay := new(relay)
-	server := link.NewServer(keys.TLS(secrets.Roles...), grpc.UnaryInterceptor(relay.intercept))
+	server := link.NewServer(link.AsOneOf(cfg.Control, cfg.Advertise, keys.TLS(secrets.Roles...)), grpc.UnaryInterceptor(relay.intercept))
 	member, err := catalog.New(catalog.Config{
 		Dir: cfg.Dir, Listen: cfg.Listen, Advertise: cfg.Advertise, Controls: cfg.Control, Secrets: keys, TrustDisk: cfg.TrustDisk,
 		Mark: cfg.Mark.Path(keys.ClusterID, cfg.Advertise), Remedy: wire.TrustAdvice(cfg.Secrets, cfg.Advertise), OutOfRoom: outOfRoom,

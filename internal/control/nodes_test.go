@@ -22,7 +22,10 @@ const (
 )
 
 func startFilled(t *testing.T, nodes int, controlFlags ...string) filled {
-	r := start(t, cluster.Config{Nodes: nodes, Flags: map[cluster.Role][]string{cluster.Control: controlFlags}})
+	return fill(t, start(t, cluster.Config{Nodes: nodes, Flags: map[cluster.Role][]string{cluster.Control: controlFlags}}))
+}
+
+func fill(t *testing.T, r *rig) filled {
 	manifest := r.Manifest()
 	f := filled{r, labclient.New([]string{r.Members(cluster.Router)[0].Address}, manifest.AccessKey, manifest.SecretKey)}
 	t.Cleanup(f.sdk.Close)

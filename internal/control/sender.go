@@ -142,7 +142,7 @@ func (s *sender) conn(address string) (conn *grpc.ClientConn, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if conn = s.conns[address]; conn == nil {
-		if conn, err = link.Dial(address, s.tls); err == nil {
+		if conn, err = link.Dial(address, link.To(address, s.tls)); err == nil {
 			s.conns[address] = conn
 		}
 	}

@@ -118,7 +118,7 @@ func (l *line[T]) connect() error {
 
 func (l *line[T]) dial() (*connection, error) {
 	ctx, hangUp := context.WithCancelCause(l.ctx)
-	stream, err := link.Peer.Open(ctx, l.address, l.node.secrets.TLS(secrets.Node))
+	stream, err := link.Peer.Open(ctx, l.address, link.To(l.address, l.node.secrets.TLS(secrets.Node)))
 	if err != nil {
 		hangUp(nil)
 		return nil, err

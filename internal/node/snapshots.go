@@ -106,7 +106,7 @@ func (s *snapshots) stream(snap *shard.Snapshot) error {
 	}
 	ctx, allow, done := impatient(s.node.life)
 	defer done()
-	stream, err := link.Snapshot.Open(ctx, snap.Address, s.node.secrets.TLS(secrets.Node))
+	stream, err := link.Snapshot.Open(ctx, snap.Address, link.To(snap.Address, s.node.secrets.TLS(secrets.Node)))
 	if err != nil {
 		return err
 	}

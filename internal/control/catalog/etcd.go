@@ -76,7 +76,7 @@ func (m *Member) start(c *embed.Config) (*etcd, error) {
 		listener.Close()
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
-	e := &etcd{Etcd: embedded, dir: c.Dir, marker: m.marker, peers: servePeers(listener, embedded, m.marker.advance, m.suspectLeader)}
+	e := &etcd{Etcd: embedded, dir: c.Dir, marker: m.marker, peers: servePeers(listener, embedded, m.isAnother, m.marker.advance, m.suspectLeader)}
 	if err := syncFolders(c.Dir); err != nil {
 		e.stop()
 		return nil, err

@@ -125,7 +125,7 @@ func New(cfg Config, server grpc.ServiceRegistrar) (*Member, error) {
 		if _, err := peerAddress(address); err != nil {
 			return nil, fmt.Errorf("--control: %w", err)
 		}
-		conn, err := link.Dial(address, cfg.Secrets.TLS(secrets.Control), quickReconnect)
+		conn, err := link.Dial(address, link.To(address, cfg.Secrets.TLS(secrets.Control)), quickReconnect)
 		if err != nil {
 			return nil, err
 		}

@@ -71,7 +71,7 @@ func (c timeoutConn) Write(p []byte) (int, error) {
 // it would post them instead, unseen, so posts are turned away; Raft takes them for lost. Snapshots are
 // still posted, and promise nothing: they hold only what is committed, and their receiver keeps it too.
 // Those are verified first (copies.go).
-func servePeers(listener net.Listener, e *embed.Etcd, beforeSending func(), onBadCopy func(error)) *http.Server {
+func servePeers(listener net.Listener, e *embed.Etcd, isAnother func(host string) bool, beforeSending func(), onBadCopy func(error)) *http.Server {
 	handler := etcdhttp.NewPeerHandler(e.GetLogger(), e.Server)
 	server := &http.Server{ReadTimeout: snapshotTimeout, ErrorLog: stdlog.New(io.Discard, "", 0)}
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
@@ -80,6 +80,12 @@ func servePeers(listener net.Listener, e *embed.Etcd, beforeSending func(), onBa
 		}
 	}
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if isAnother(r.Host) {
+			// As with link.To, the caller must look the name up again. etcd would keep this connection, and post its snapshots on it.
+			w.Header().Set("Connection", "close")
+			http.Error(w, "this is another process", http.StatusMisdirectedRequest)
+			return
+		}
 		switch w := (watchedWriter{w, beforeSending}); r.URL.Path {
 		case rafthttp.RaftPrefix:
 			http.Error(w, "use a stream", http.StatusServiceUnavailable)
@@ -97,6 +103,12 @@ func servePeers(listener net.Listener, e *embed.Etcd, beforeSending func(), onBa
 	})
 	go func() { _ = server.Serve(listener) }() // it returns only when it is closed
 	return server
+}
+
+// isAnother reports whether a request's host is the peer port of another process than this one.
+func (m *Member) isAnother(host string) bool {
+	i := m.indexOf("https://" + host)
+	return i >= 0 && i != m.self
 }
 
 type watchedWriter struct {

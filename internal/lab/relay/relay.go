@@ -21,6 +21,7 @@ type Network struct {
 	processes map[string]*process
 	cuts      map[[2]string]bool // from, to
 	healed    chan struct{}      // closed when the present cuts end
+	detours   sync.Map           // from the address that a route leads to, to where it leads for now
 }
 
 type process struct {
@@ -102,6 +103,13 @@ func (n *Network) Heal() {
 	}
 }
 
+// Misdirect makes the routes to one address lead to another, as a host name does whose IP address has been reused.
+// Connections that are open stay as they are, both now and after Redirect.
+func (n *Network) Misdirect(from, to string) { n.detours.Store(from, to) }
+
+// Redirect makes every route lead where it should again.
+func (n *Network) Redirect() { n.detours.Clear() }
+
 func (n *Network) accept(listener net.Listener, name string, p *process, address string) {
 	for {
 		in, err := listener.Accept()
@@ -115,6 +123,9 @@ func (n *Network) accept(listener net.Listener, name string, p *process, address
 
 func (n *Network) connect(in net.Conn, name string, p *process, address string) {
 	defer in.Close()
+	if detour, ok := n.detours.Load(address); ok {
+		address = detour.(string)
+	}
 	out, err := net.Dial("tcp", address)
 	if err != nil {
 		return

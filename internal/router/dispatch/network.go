@@ -39,7 +39,7 @@ type network struct {
 }
 
 func (n *network) Open(ctx context.Context, address string) (Stream, error) {
-	return link.Requests.Open(ctx, address, n.config)
+	return link.Requests.Open(ctx, address, link.To(address, n.config))
 }
 
 func (n *network) Admin(ctx context.Context, address string, request *wire.AdminRequest) (*wire.AdminResponse, error) {
@@ -54,7 +54,7 @@ func (n *network) admin(address string) (wire.NodeClient, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.admins[address] == nil {
-		conn, err := link.Dial(address, n.config, grpc.WithIdleTimeout(adminIdleAfter))
+		conn, err := link.Dial(address, link.To(address, n.config), grpc.WithIdleTimeout(adminIdleAfter))
 		if err != nil {
 			return nil, err
 		}
