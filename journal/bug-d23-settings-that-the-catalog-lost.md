@@ -12,6 +12,13 @@ A node says that it has dropped a table, and that ends the wait for a deletion.
 
 **Cost.** After such a step back, time to live must be turned on again for the tables whose settings had changed. An answer of the nodes has a new field.
 
-**What remains**, by reasoning. The lost settings hold until control has heard from the table's partitions, which takes about a second. A change that is made within that second can get the same version as a lost one, and then doesn't take effect.
+**What an attack on the fix found.** Another tester found three things, on real processes. The worst is [D27](bug-d27-jobs-of-an-old-catalog.md).
+And a change that was being retried as control came back got the version of a lost one, in five runs of six, and never took effect. We had thought that window too short to matter.
+Partitions now report a digest of their settings, and one that differs under the same version counts as lost too (`TestAChangeThatTakesALostOnesVersionStillTakesEffect`).
+
+**What is open.** The third: a partition may have moved wholly to nodes that the old catalog never gave the table. Control believes no report that the nodes which it knows don't confirm, so that a stolen certificate can't change the catalog.
+It then shows the partition as leaderless, new routers can't find it, and the lost settings stay in force, until `heatsink rebuild-map` is run. The documented steps and control's warning now say so.
+Having control rebuild the map by itself for a while after each founding was not tried. It would have to tell a step back from an ordinary power cut, or give up that protection after each
+(`TestLostSettingsDoNotStayInForceOnNodesThatTheOldCatalogNeverGaveTheTable`, expected to fail).
 
 **Tests.** `TestSettingsThatTheCatalogHasLostDoNotStayInForce`, `TestTimeToLiveThatWasTurnedOffDoesNotComeBackWithAnOldCatalog`, `TestATableWhoseDeletionTheCatalogHasLostCanBeDeletedAgain` and `TestANodeSaysThatItHasDroppedATable`.

@@ -43,7 +43,12 @@ func (t *table) agrees(status *wire.PartitionStatus) bool {
 		}
 	}
 	first, _ := t.partitions.Get(desc.First)
-	return status.SettingsVersion <= max(t.Settings.Version, first.settings)
+	return status.SettingsVersion <= max(t.Settings.Version, first.settings) && !t.contradicts(status)
+}
+
+// contradicts reports whether the partition has other settings than the table's, under the same version.
+func (t *table) contradicts(status *wire.PartitionStatus) bool {
+	return status.SettingsVersion == t.Settings.Version && status.SettingsDigest != 0 && status.SettingsDigest != t.Settings.Digest()
 }
 
 // hear takes a status from a node's report.
@@ -102,7 +107,7 @@ func (c *confirmations) conclude(now time.Duration, reporter *node, t *table, ke
 		return // the partition has changed again since, and its leaders will report that
 	}
 	if !reporter.behind {
-		c.log.Warn("no node that holds the table confirms a report; ignoring it", "table", t.Table.Name, "in_the_name_of", key.reporter)
+		c.log.Warn("no node that holds the table confirms a report; ignoring it. If the catalog has gone back to an old copy, run heatsink rebuild-map", "table", t.Table.Name, "in_the_name_of", key.reporter)
 	}
 	reporter.behind = true // if it was true, and only the question was lost, the node will say it again
 }

@@ -83,12 +83,12 @@ func (s *Controller) observe(now time.Duration, t *table, status *wire.Partition
 
 // noticeLostChanges is for a partition that is ahead of the catalog, which must then have gone back to an old copy.
 func (s *Controller) noticeLostChanges(t *table, status *wire.PartitionStatus) {
-	later := status.SettingsVersion > t.Settings.Version && status.SettingsVersion-t.Settings.Version < maxRollback
+	lost := t.contradicts(status) || status.SettingsVersion > t.Settings.Version && status.SettingsVersion-t.Settings.Version < maxRollback
 	// No partition opens until all are loaded. Clients may have written since, so the old job must not load anything again.
 	if job := s.Backups.jobs[t.Table.Id]; status.Opened && job.GetStage() == wire.BackupJob_RESTORING {
 		s.Backups.Finish(job)
 	}
-	if later {
+	if lost {
 		hadTTL := s.lifecycle.overrule(t, status.SettingsVersion)
 		s.cfg.Log.Warn("the catalog has lost changes to a table; its earlier settings are put back, but for time to live", "table", t.Table.Name, "ttl_turned_off", hadTTL)
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -99,5 +100,48 @@ func TestARestoredTableThatHasOpenedIsNotLoadedAgainByAnOldCatalog(t *testing.T)
 	})
 	if w.wantStatus("players", wire.Table_ACTIVE); len(w.Backups.Jobs()) > 0 {
 		t.Error("the job goes on")
+	}
+}
+
+// A client that has been retrying while control was down gets in before any node has reported.
+func TestAChangeThatTakesALostOnesVersionStillTakesEffect(t *testing.T) {
+	w := newWorld(t, 3)
+	w.activeTable("players", 500)
+	old := maps.Clone(w.catalog)
+	w.update(&wire.TableUpdate{TtlAttribute: new("expires")})
+	w.catalog = old
+	w.failOver()
+	w.update(&wire.TableUpdate{Billing: &wire.Billing{ReadUnits: 600, WriteUnits: 600}})
+	w.wantStatus("players", wire.Table_ACTIVE)
+	for _, g := range w.groups {
+		if g.settings.TtlAttribute != "" || g.settings.WriteBudget != 600 {
+			t.Fatalf("a partition goes by %v", g.settings)
+		}
+	}
+}
+
+func TestLostSettingsDoNotStayInForceOnNodesThatTheOldCatalogNeverGaveTheTable(t *testing.T) {
+	if knownbug.Fails(t, "D23") {
+		return
+	}
+	w := newWorld(t, 6)
+	id := w.activeTable("players", 1).Id
+	g := w.groups[0]
+	w.losing(func() {
+		w.update(&wire.TableUpdate{TtlAttribute: new("expires")})
+		old := g.desc
+		moved := g.amend()
+		moved.Members, g.created = nil, map[string]bool{}
+		for _, h := range w.hosts {
+			if old.MemberOn(h.id.Store) == nil {
+				moved.Members = append(moved.Members, &wire.Member{Replica: moved.NextReplica, Store: h.id.Store, Address: h.id.Address})
+				moved.NextReplica++
+				g.created[h.id.Address] = true
+			}
+		}
+		w.deliver = func(c Command) bool { return c.Op.Table != id || g.created[c.Address] } // the others know nothing of it
+	})
+	if g.settings.TtlAttribute != w.must(w.DescribeTable("players")).TtlAttribute {
+		t.Errorf("its partition goes by %v", g.settings)
 	}
 }

@@ -161,7 +161,7 @@ func (w *world) status(g *group, address string) *wire.PartitionStatus {
 	return &wire.PartitionStatus{
 		Route:   &wire.Route{Desc: g.desc, Leader: leader.GetReplica(), Term: g.term},
 		Leading: leader.GetAddress() == address, Healthy: len(w.working(g)) == 3, SettingsVersion: g.settings.Version, WantsCredit: g.wants, Load: g.load,
-		Opened: !g.settings.Restoring,
+		Opened: !g.settings.Restoring, SettingsDigest: g.settings.Digest(),
 	}
 }
 

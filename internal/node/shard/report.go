@@ -161,7 +161,7 @@ func (g *group) status() *wire.PartitionStatus {
 	status := &wire.PartitionStatus{
 		Route: g.route(), Leading: g.leads(), WaitingFor: wait.For, NeedsControl: wait.NeedsControl, Recovering: wait.Recovering,
 		SettingsVersion: st.GetSettings().GetVersion(), Bytes: st.GetBytes(), Items: st.GetItems(),
-		Opened: st.GetSettings().GetVersion() > 0 && !st.Settings.Restoring,
+		Opened: st.GetSettings().GetVersion() > 0 && !st.Settings.Restoring, SettingsDigest: st.GetSettings().Digest(),
 	}
 	if status.Leading {
 		admission := g.table.admission.Status(g.name.Partition)

@@ -1886,13 +1886,14 @@ type PartitionStatus struct {
 	SettingsVersion uint64                 `protobuf:"varint,4,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
 	Bytes           int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Items           int64                  `protobuf:"varint,6,opt,name=items,proto3" json:"items,omitempty"`
-	Load            float32                `protobuf:"fixed32,7,opt,name=load,proto3" json:"load,omitempty"`                                     // units admitted a second
-	WaitingFor      string                 `protobuf:"bytes,8,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`         // why this replica can't take part yet
-	WantsCredit     bool                   `protobuf:"varint,9,opt,name=wants_credit,json=wantsCredit,proto3" json:"wants_credit,omitempty"`     // it would split for heat, but has no credit left
-	SplitReason     string                 `protobuf:"bytes,10,opt,name=split_reason,json=splitReason,proto3" json:"split_reason,omitempty"`     // the latest decision to split, or not to
-	Recovering      bool                   `protobuf:"varint,21,opt,name=recovering,proto3" json:"recovering,omitempty"`                         // it waits because its disk may be an old copy
-	NeedsControl    bool                   `protobuf:"varint,20,opt,name=needs_control,json=needsControl,proto3" json:"needs_control,omitempty"` // it can't recover without control's descriptor
-	Opened          bool                   `protobuf:"varint,22,opt,name=opened,proto3" json:"opened,omitempty"`                                 // its settings say that it takes no loads from a backup
+	Load            float32                `protobuf:"fixed32,7,opt,name=load,proto3" json:"load,omitempty"`                                            // units admitted a second
+	WaitingFor      string                 `protobuf:"bytes,8,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`                // why this replica can't take part yet
+	WantsCredit     bool                   `protobuf:"varint,9,opt,name=wants_credit,json=wantsCredit,proto3" json:"wants_credit,omitempty"`            // it would split for heat, but has no credit left
+	SplitReason     string                 `protobuf:"bytes,10,opt,name=split_reason,json=splitReason,proto3" json:"split_reason,omitempty"`            // the latest decision to split, or not to
+	Recovering      bool                   `protobuf:"varint,21,opt,name=recovering,proto3" json:"recovering,omitempty"`                                // it waits because its disk may be an old copy
+	NeedsControl    bool                   `protobuf:"varint,20,opt,name=needs_control,json=needsControl,proto3" json:"needs_control,omitempty"`        // it can't recover without control's descriptor
+	Opened          bool                   `protobuf:"varint,22,opt,name=opened,proto3" json:"opened,omitempty"`                                        // its settings say that it takes no loads from a backup
+	SettingsDigest  uint64                 `protobuf:"fixed64,23,opt,name=settings_digest,json=settingsDigest,proto3" json:"settings_digest,omitempty"` // a catalog that has gone back to an old copy can give two settings one version
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2016,6 +2017,13 @@ func (x *PartitionStatus) GetOpened() bool {
 		return x.Opened
 	}
 	return false
+}
+
+func (x *PartitionStatus) GetSettingsDigest() uint64 {
+	if x != nil {
+		return x.SettingsDigest
+	}
+	return 0
 }
 
 // A NodeReport goes to control about once a second. Unless it is full, it names
@@ -2550,7 +2558,7 @@ const file_node_proto_rawDesc = "" +
 	"\x06signed\x18\n" +
 	" \x03(\v2\x16.heatsink.v1.DateRangeR\x06signed\x124\n" +
 	"\tforgotten\x18\v \x03(\v2\x16.heatsink.v1.DateRangeR\tforgotten\x12$\n" +
-	"\x0enewest_uuid_ms\x18\f \x01(\x04R\fnewestUuidMs\"\x9e\x03\n" +
+	"\x0enewest_uuid_ms\x18\f \x01(\x04R\fnewestUuidMs\"\xc7\x03\n" +
 	"\x0fPartitionStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.heatsink.v1.RouteR\x05route\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -2568,7 +2576,8 @@ const file_node_proto_rawDesc = "" +
 	"recovering\x18\x15 \x01(\bR\n" +
 	"recovering\x12#\n" +
 	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\x12\x16\n" +
-	"\x06opened\x18\x16 \x01(\bR\x06opened\"\x90\x06\n" +
+	"\x06opened\x18\x16 \x01(\bR\x06opened\x12'\n" +
+	"\x0fsettings_digest\x18\x17 \x01(\x06R\x0esettingsDigest\"\x90\x06\n" +
 	"\n" +
 	"NodeReport\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +

@@ -698,6 +698,7 @@ func (m *PartitionStatus) CloneVT() *PartitionStatus {
 	r.Recovering = m.Recovering
 	r.NeedsControl = m.NeedsControl
 	r.Opened = m.Opened
+	r.SettingsDigest = m.SettingsDigest
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2091,6 +2092,9 @@ func (this *PartitionStatus) EqualVT(that *PartitionStatus) bool {
 		return false
 	}
 	if this.Opened != that.Opened {
+		return false
+	}
+	if this.SettingsDigest != that.SettingsDigest {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4113,6 +4117,14 @@ func (m *PartitionStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SettingsDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SettingsDigest))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb9
+	}
 	if m.Opened {
 		i--
 		if m.Opened {
@@ -5436,6 +5448,9 @@ func (m *PartitionStatus) SizeVT() (n int) {
 	}
 	if m.Opened {
 		n += 3
+	}
+	if m.SettingsDigest != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9789,6 +9804,16 @@ func (m *PartitionStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Opened = bool(v != 0)
+		case 23:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettingsDigest", wireType)
+			}
+			m.SettingsDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SettingsDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
