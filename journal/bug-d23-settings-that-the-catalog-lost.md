@@ -16,9 +16,10 @@ A node says that it has dropped a table, and that ends the wait for a deletion.
 And a change that was being retried as control came back got the version of a lost one, in five runs of six, and never took effect. We had thought that window too short to matter.
 Partitions now report a digest of their settings, and one that differs under the same version counts as lost too (`TestAChangeThatTakesALostOnesVersionStillTakesEffect`).
 
-**What is open.** The third: a partition may have moved wholly to nodes that the old catalog never gave the table. Control believes no report that the nodes which it knows don't confirm, so that a stolen certificate can't change the catalog.
-It then shows the partition as leaderless, new routers can't find it, and the lost settings stay in force, until `heatsink rebuild-map` is run. The documented steps and control's warning now say so.
-Having control rebuild the map by itself for a while after each founding was not tried. It would have to tell a step back from an ordinary power cut, or give up that protection after each
-(`TestLostSettingsDoNotStayInForceOnNodesThatTheOldCatalogNeverGaveTheTable`, expected to fail).
+The third: a partition had moved wholly to nodes that the old catalog never gave the table. Control believes no report that the nodes which it knows don't confirm, so that a stolen certificate can't change the catalog.
+So it showed the partition as leaderless, and the lost settings stayed in force. Now, if most of the members that it knows say that they have nothing of the partition, it asks the reporter (`TestAnOldCatalogFindsAPartitionThatHasLeftAllItsNodes`). Nodes with new disks don't count for that.
+
+**What is open** is that case once the former nodes have been shut down (`TestAnOldCatalogFindsAPartitionWhoseFormerNodesAreGone`, expected to fail). Control then hears just what it would if three nodes were down and a thief claimed their partition,
+so it can't believe the one without the other. An operator can, by `heatsink rebuild-map`, and the documented steps and control's warning now say so.
 
 **Tests.** `TestSettingsThatTheCatalogHasLostDoNotStayInForce`, `TestTimeToLiveThatWasTurnedOffDoesNotComeBackWithAnOldCatalog`, `TestATableWhoseDeletionTheCatalogHasLostCanBeDeletedAgain` and `TestANodeSaysThatItHasDroppedATable`.

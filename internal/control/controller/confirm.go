@@ -23,6 +23,7 @@ func malformed(status *wire.PartitionStatus) bool {
 type confirmations struct {
 	held map[*table]map[claim]*wire.PartitionStatus // the latest of each, for as long as its question is out
 
+	nodes  *nodeSet
 	out    *outbox
 	log    *slog.Logger
 	accept func(time.Duration, *table, *wire.PartitionStatus)
@@ -69,23 +70,33 @@ func (c *confirmations) hear(now time.Duration, reporter *node, t *table, status
 }
 
 // ask calls the reporter if it leads and holds the table, which is the usual case, and otherwise the partition's known members.
+// If most of those have nothing of the partition, it calls the reporter after all.
 func (c *confirmations) ask(reporter *node, t *table, key claim) {
 	asked := c.held[t][key]
 	var witnesses []string
 	if slices.Contains(t.Directory.Hosts, key.reporter) {
 		witnesses = append(witnesses, key.reporter)
 	}
+	p, _ := t.partitions.Get(key.first)
 	if witnesses == nil || !asked.Leading {
-		p, _ := t.partitions.Get(key.first)
 		for _, m := range p.route.Desc.Members {
 			witnesses = append(witnesses, m.Address)
 		}
 	}
 	op := &wire.AdminOp{Table: t.Table.Id, Hash: key.first, Kind: &wire.AdminOp_Describe{Describe: &wire.Empty{}}}
-	pending := len(witnesses)
+	pending, denials := len(witnesses), 0
 	for _, address := range witnesses {
-		c.out.send(address, op, func(now time.Duration, _ *wire.AdminResult) {
-			if pending--; pending == 0 {
+		c.out.send(address, op, func(now time.Duration, result *wire.AdminResult) {
+			isMember := p.route.Desc.MemberOn(c.nodes.byAddress[address].identity().GetStore()) != nil // an empty disk denies everything
+			if succeeded(result) && len(result.Partitions) == 0 && isMember {
+				denials++
+			}
+			switch pending--; {
+			case pending > 0:
+			case denials > len(witnesses)/2 && t.Table.Status != wire.Table_CREATING && t.Table.Status != wire.Table_DELETING:
+				// The map is wrong by its own members' word, as after a step back to an old catalog, so there is nothing left to protect.
+				c.out.send(key.reporter, op, func(now time.Duration, _ *wire.AdminResult) { c.conclude(now, reporter, t, key, asked) })
+			default:
 				c.conclude(now, reporter, t, key, asked)
 			}
 		})

@@ -120,12 +120,10 @@ func TestAChangeThatTakesALostOnesVersionStillTakesEffect(t *testing.T) {
 	}
 }
 
-func TestLostSettingsDoNotStayInForceOnNodesThatTheOldCatalogNeverGaveTheTable(t *testing.T) {
-	if knownbug.Fails(t, "D23") {
-		return
-	}
+// loseAMove has the catalog lose a change of settings, and the move of a table's only partition to three other nodes.
+func loseAMove(t *testing.T, oldNodesStay bool) {
 	w := newWorld(t, 6)
-	id := w.activeTable("players", 1).Id
+	w.activeTable("players", 1)
 	g := w.groups[0]
 	w.losing(func() {
 		w.update(&wire.TableUpdate{TtlAttribute: new("expires")})
@@ -133,15 +131,27 @@ func TestLostSettingsDoNotStayInForceOnNodesThatTheOldCatalogNeverGaveTheTable(t
 		moved := g.amend()
 		moved.Members, g.created = nil, map[string]bool{}
 		for _, h := range w.hosts {
-			if old.MemberOn(h.id.Store) == nil {
-				moved.Members = append(moved.Members, &wire.Member{Replica: moved.NextReplica, Store: h.id.Store, Address: h.id.Address})
-				moved.NextReplica++
-				g.created[h.id.Address] = true
+			if old.MemberOn(h.id.Store) != nil {
+				h.down = !oldNodesStay
+				continue
 			}
+			moved.Members = append(moved.Members, &wire.Member{Replica: moved.NextReplica, Store: h.id.Store, Address: h.id.Address})
+			moved.NextReplica++
+			g.created[h.id.Address] = true
 		}
-		w.deliver = func(c Command) bool { return c.Op.Table != id || g.created[c.Address] } // the others know nothing of it
+		w.forgetful = true
 	})
 	if g.settings.TtlAttribute != w.must(w.DescribeTable("players")).TtlAttribute {
 		t.Errorf("its partition goes by %v", g.settings)
 	}
+	w.wantTrueMap("players")
+}
+
+func TestAnOldCatalogFindsAPartitionThatHasLeftAllItsNodes(t *testing.T) { loseAMove(t, true) }
+
+func TestAnOldCatalogFindsAPartitionWhoseFormerNodesAreGone(t *testing.T) {
+	if knownbug.Fails(t, "D23") {
+		return
+	}
+	loseAMove(t, false)
 }

@@ -27,6 +27,8 @@ type world struct {
 	sent, written int
 	// deliver, if set, says whether a command gets through.
 	deliver func(Command) bool
+	// forgetful nodes describe no partition that has left them.
+	forgetful bool
 	// amendListing, if set, changes what each partition says of its writes.
 	amendListing func(*wire.RecentWrites)
 }
@@ -197,7 +199,9 @@ func (w *world) perform(h *host, op *wire.AdminOp) *wire.AdminResult {
 			}
 		}
 	case *wire.AdminOp_Describe:
-		result.Partitions = append(result.Partitions, w.status(w.group(op.Table, op.Hash), address))
+		if g := w.group(op.Table, op.Hash); g.created[address] || !w.forgetful {
+			result.Partitions = append(result.Partitions, w.status(g, address))
+		}
 	case *wire.AdminOp_DescribeTable:
 		for _, g := range w.groups {
 			if g.desc.Table == op.Table && w.leader(g).GetAddress() == address {
