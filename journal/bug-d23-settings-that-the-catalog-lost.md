@@ -12,6 +12,14 @@ A node says that it has dropped a table, and that ends the wait for a deletion.
 
 **Cost.** After such a step back, time to live must be turned on again for the tables whose settings had changed. An answer of the nodes has a new field.
 
-**What remains**, by reasoning. The lost settings hold until control has heard from the table's partitions, which takes about a second. A change that is made within that second can get the same version as a lost one, and then doesn't take effect.
+**What an attack on the fix found.** Another tester found three things, on real processes. The worst is [D27](bug-d27-jobs-of-an-old-catalog.md).
+And a change that was being retried as control came back got the version of a lost one, in five runs of six, and never took effect. We had thought that window too short to matter.
+Partitions now report a digest of their settings, and one that differs under the same version counts as lost too (`TestAChangeThatTakesALostOnesVersionStillTakesEffect`).
+
+The third: a partition had moved wholly to nodes that the old catalog never gave the table. Control believes no report that the nodes which it knows don't confirm, so that a stolen certificate can't change the catalog.
+So it showed the partition as leaderless, and the lost settings stayed in force. Now, if most of the members that it knows say that they have nothing of the partition, it asks the reporter (`TestAnOldCatalogFindsAPartitionThatHasLeftAllItsNodes`). Nodes with new disks don't count for that.
+
+**What is open** is that case once the former nodes have been shut down (`TestAnOldCatalogFindsAPartitionWhoseFormerNodesAreGone`, expected to fail). Control then hears just what it would if three nodes were down and a thief claimed their partition,
+so it can't believe the one without the other. An operator can, by `heatsink rebuild-map`, and the documented steps and control's warning now say so.
 
 **Tests.** `TestSettingsThatTheCatalogHasLostDoNotStayInForce`, `TestTimeToLiveThatWasTurnedOffDoesNotComeBackWithAnOldCatalog`, `TestATableWhoseDeletionTheCatalogHasLostCanBeDeletedAgain` and `TestANodeSaysThatItHasDroppedATable`.

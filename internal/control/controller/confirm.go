@@ -23,6 +23,7 @@ func malformed(status *wire.PartitionStatus) bool {
 type confirmations struct {
 	held map[*table]map[claim]*wire.PartitionStatus // the latest of each, for as long as its question is out
 
+	nodes  *nodeSet
 	out    *outbox
 	log    *slog.Logger
 	accept func(time.Duration, *table, *wire.PartitionStatus)
@@ -43,7 +44,12 @@ func (t *table) agrees(status *wire.PartitionStatus) bool {
 		}
 	}
 	first, _ := t.partitions.Get(desc.First)
-	return status.SettingsVersion <= max(t.Settings.Version, first.settings)
+	return status.SettingsVersion <= max(t.Settings.Version, first.settings) && !t.contradicts(status)
+}
+
+// contradicts reports whether the partition has other settings than the table's, under the same version.
+func (t *table) contradicts(status *wire.PartitionStatus) bool {
+	return status.SettingsVersion == t.Settings.Version && status.SettingsDigest != 0 && status.SettingsDigest != t.Settings.Digest()
 }
 
 // hear takes a status from a node's report.
@@ -64,23 +70,33 @@ func (c *confirmations) hear(now time.Duration, reporter *node, t *table, status
 }
 
 // ask calls the reporter if it leads and holds the table, which is the usual case, and otherwise the partition's known members.
+// If most of those have nothing of the partition, it calls the reporter after all.
 func (c *confirmations) ask(reporter *node, t *table, key claim) {
 	asked := c.held[t][key]
 	var witnesses []string
 	if slices.Contains(t.Directory.Hosts, key.reporter) {
 		witnesses = append(witnesses, key.reporter)
 	}
+	p, _ := t.partitions.Get(key.first)
 	if witnesses == nil || !asked.Leading {
-		p, _ := t.partitions.Get(key.first)
 		for _, m := range p.route.Desc.Members {
 			witnesses = append(witnesses, m.Address)
 		}
 	}
 	op := &wire.AdminOp{Table: t.Table.Id, Hash: key.first, Kind: &wire.AdminOp_Describe{Describe: &wire.Empty{}}}
-	pending := len(witnesses)
+	pending, denials := len(witnesses), 0
 	for _, address := range witnesses {
-		c.out.send(address, op, func(now time.Duration, _ *wire.AdminResult) {
-			if pending--; pending == 0 {
+		c.out.send(address, op, func(now time.Duration, result *wire.AdminResult) {
+			isMember := p.route.Desc.MemberOn(c.nodes.byAddress[address].identity().GetStore()) != nil // an empty disk denies everything
+			if succeeded(result) && len(result.Partitions) == 0 && isMember {
+				denials++
+			}
+			switch pending--; {
+			case pending > 0:
+			case denials > len(witnesses)/2 && t.Table.Status != wire.Table_CREATING && t.Table.Status != wire.Table_DELETING:
+				// The map is wrong by its own members' word, as after a step back to an old catalog, so there is nothing left to protect.
+				c.out.send(key.reporter, op, func(now time.Duration, _ *wire.AdminResult) { c.conclude(now, reporter, t, key, asked) })
+			default:
 				c.conclude(now, reporter, t, key, asked)
 			}
 		})
@@ -102,7 +118,7 @@ func (c *confirmations) conclude(now time.Duration, reporter *node, t *table, ke
 		return // the partition has changed again since, and its leaders will report that
 	}
 	if !reporter.behind {
-		c.log.Warn("no node that holds the table confirms a report; ignoring it", "table", t.Table.Name, "in_the_name_of", key.reporter)
+		c.log.Warn("no node that holds the table confirms a report; ignoring it. If the catalog has gone back to an old copy, run heatsink rebuild-map", "table", t.Table.Name, "in_the_name_of", key.reporter)
 	}
 	reporter.behind = true // if it was true, and only the question was lost, the node will say it again
 }
