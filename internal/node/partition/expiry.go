@@ -104,9 +104,16 @@ func untilPass(x *wire.Expiry, clockMs uint64, wallMs int64) (ms int64, ok bool)
 type passStep struct {
 	stretch
 	wire.PassStep
+	wallMs, guessMs int64 // see Sweeper.Next
 }
 
-func (p *passStep) read(disk store.Reader, st *wire.PartitionState, wallMs, guessMs int64) {
+// deletes reports whether an item with this date is to go now.
+func (p *passStep) deletes(date int64) bool {
+	return date != never && dueMs(date) <= p.wallMs && max(p.wallMs, p.guessMs) < dueMs(date+maxOverdue)
+}
+
+func (p *passStep) read(disk store.Reader, st *wire.PartitionState) {
+	wallMs, guessMs := p.wallMs, p.guessMs
 	p.stretch = walk(disk, familySpan(store.Expiries, st.Desc), st.Expiry.Next, func(key, value []byte) int {
 		date := int64(binary.BigEndian.Uint64(value))
 		// The date that has surely passed may be years late, and then can't show that an item is not yet too old to delete.
@@ -128,7 +135,7 @@ func (p *passStep) read(disk store.Reader, st *wire.PartitionState, wallMs, gues
 		}
 		// If the item itself doesn't agree that it is due, only its entry goes.
 		old := load(disk, it.Place)
-		if date := expiryOf(st.Expiry.Attribute, old.item); date != never && dueMs(date) <= wallMs && wallMs < dueMs(date+maxOverdue) {
+		if p.deletes(expiryOf(st.Expiry.Attribute, old.item)) {
 			it.Size = uint32(old.size)
 		}
 		work += old.size
@@ -140,19 +147,19 @@ func (p *passStep) pass(date int64) {
 	p.EarliestPassed, p.Passed = earlier(p.EarliestPassed, date), p.Passed+1
 }
 
-// command leaves alone the items that have been written meanwhile, and those that it can't claim.
-func (p *passStep) command(written writtenItems, claim func(place []byte) bool) *wire.PassStep {
-	p.Next = p.next
+// command judges the items that have been written meanwhile as their writes leave them, since those come before it in the log.
+func (p *passStep) command(written writtenItems, claim func(place []byte)) *wire.PassStep {
+	p.Next, p.Due = p.next, slices.DeleteFunc(p.Due, written.has)
 	for _, it := range written.within(p.stretch, store.Expiries) {
-		p.pass(it.Expiry)
-	}
-	p.Due = slices.DeleteFunc(p.Due, func(it *wire.SweptItem) bool {
-		if written.has(it) || !claim(it.Place) {
+		if p.deletes(it.Expiry) {
+			p.Due = append(p.Due, it)
+		} else {
 			p.pass(it.Expiry)
-			return true
 		}
-		return false
-	})
+	}
+	for _, it := range p.Due {
+		claim(it.Place)
+	}
 	return &p.PassStep
 }
 

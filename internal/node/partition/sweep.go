@@ -93,8 +93,8 @@ func (s *Step) Read(disk store.Reader) {
 		s.census.read(disk, st)
 	}
 	if wait, ok := untilPass(st.Expiry, s.clockMs, s.wallMs); ok && wait <= 0 {
-		s.pass = new(passStep)
-		s.pass.read(disk, st, s.wallMs, s.guessMs)
+		s.pass = &passStep{wallMs: s.wallMs, guessMs: s.guessMs}
+		s.pass.read(disk, st)
 	}
 }
 
@@ -107,9 +107,9 @@ func (s *Step) Wrote(w *wire.WriteCommand) {
 	}
 }
 
-// Command returns what to log, after Read. It deletes an item only if claim agrees, which
-// promises that no write to the item is under way, or will be evaluated before the command has applied.
-func (s *Step) Command(claim func(place []byte) bool) *wire.SweepCommand {
+// Command returns what to log, after Read. It calls claim for each item that it deletes. From then on, the
+// caller may log only those writes to the item whose evaluation began after the command had applied.
+func (s *Step) Command(claim func(place []byte)) *wire.SweepCommand {
 	cmd := &wire.SweepCommand{Fence: s.state.Fence, Generation: s.state.Desc.Generation}
 	if s.census != nil {
 		cmd.Census = s.census.command(s.written)

@@ -170,9 +170,9 @@ func TestASweepAndAWriteToItsItemTakeEffectInSomeOrder(t *testing.T) {
 		write := holdJob[*writeJob](st, "a")
 		a.runJob(write)
 		a.giveBack(sweep)
-		st.wantCount(1, 1)
-		a.giveBack(write)
-		st.wantCount(1, 1001)
+		st.wantCount(1, 0)
+		a.giveBack(write) // what it made of the deleted item must not be logged
+		st.wantCount(1, 1000)
 	})
 	t.Run("the sweep is logged first", func(t *testing.T) {
 		st, sweep := expiring(t)
@@ -184,6 +184,40 @@ func TestASweepAndAWriteToItsItemTakeEffectInSomeOrder(t *testing.T) {
 		a.unstick()
 		st.run(time.Millisecond)
 		st.wantCount(1, 1000)
+	})
+}
+
+func TestAnExpiredItemIsDeletedThoughItIsBeingWritten(t *testing.T) {
+	// Between the sweep's read and its command, one write is logged, one is being evaluated and one waits.
+	amidWrites := func(t *testing.T, first func(*stage) *wire.Request) *stage {
+		st, sweep := expiring(t)
+		a := st.actors["a"]
+		for _, each := range st.actors {
+			each.stuck = true
+		}
+		sent := []*ticket{st.send("a", first(st))}
+		st.run(time.Millisecond)
+		sent = append(sent, st.send("a", st.increment(1)))
+		write := holdJob[*writeJob](st, "a")
+		a.runJob(write)
+		sent = append(sent, st.send("a", st.increment(1)))
+		a.giveBack(sweep)
+		a.giveBack(write)
+		for _, name := range st.names {
+			st.actors[name].unstick()
+		}
+		st.run(10 * time.Millisecond)
+		wantStatus(t, wire.Reply_DONE, sent...)
+		if n := len(st.holder("a", 1).lead.writes.byPlace); n > 0 {
+			t.Errorf("%d idle queues are left", n)
+		}
+		return st
+	}
+	t.Run("if the logged write leaves it due", func(t *testing.T) {
+		amidWrites(t, func(st *stage) *wire.Request { return st.increment(1) }).wantCount(1, 2)
+	})
+	t.Run("but not if that puts off its date", func(t *testing.T) {
+		amidWrites(t, (*stage).postpone).wantCount(1, 1003)
 	})
 }
 

@@ -61,19 +61,17 @@ func (s *sweep) finish() {
 	}
 }
 
-// claim holds back the writes to an item until the step ends. It fails if any is under way.
-func (s *sweep) claim(place []byte) bool {
-	if s.l.writes.byPlace[string(place)] != nil {
-		return false
-	}
+// claim holds back an item's writes until the step ends. Any that are being evaluated are then evaluated again:
+// if the sweep gave way to them, an item that is written without a pause would never expire.
+func (s *sweep) claim(place []byte) {
 	q := s.l.writes.queue(place)
-	q.busy, s.claimed = true, append(s.claimed, q)
-	return true
+	q.claimed, q.overtaken, s.claimed = true, true, append(s.claimed, q)
 }
 
 func (s *sweep) end() {
 	for _, q := range s.claimed {
-		q.release()
+		q.claimed = false
+		q.advance()
 	}
 	s.step, s.logged, s.claimed = nil, false, nil
 }

@@ -31,7 +31,9 @@ type itemQueue struct {
 	place []byte
 
 	waiting   []*call
-	busy      bool                 // with an evaluation that has yet to be logged, or with a sweep
+	busy      bool                 // with an evaluation that has yet to be logged
+	claimed   bool                 // by a sweep, which has yet to delete the item
+	overtaken bool                 // a sweep has claimed the item since the latest evaluation began
 	unapplied []*wire.WriteCommand // in log order, including those that nobody waits for any more
 }
 
@@ -81,7 +83,7 @@ func (q *itemQueue) turnAway(leaves func(*call) bool) {
 // advance follows any change to a queue. It has the next writes evaluated if they can be, and drops a queue that is idle.
 func (q *itemQueue) advance() {
 	switch s := q.w.l.s; {
-	case q.busy:
+	case q.busy || q.claimed:
 	case len(q.waiting) > 0 && !q.repeats(q.waiting[0], nil):
 		q.busy, s.runnable = true, append(s.runnable, q)
 	case len(q.waiting) == 0 && len(q.unapplied) == 0:
@@ -117,7 +119,8 @@ func (w *writeQueues) mayLog(c *call) bool {
 func (q *itemQueue) evaluate() {
 	l := q.w.l
 	j := &writeJob{queue: q}
-	for len(q.waiting) > 0 && len(j.calls) < maxWritesPerJob && !q.repeats(q.waiting[0], j.calls) {
+	q.overtaken = false
+	for !q.claimed && len(q.waiting) > 0 && len(j.calls) < maxWritesPerJob && !q.repeats(q.waiting[0], j.calls) {
 		c := q.waiting[0]
 		if q.waiting[0], q.waiting = nil, q.waiting[1:]; q.w.mayLog(c) {
 			j.calls, j.paid = append(j.calls, c), append(j.paid, c.ticket.Units)
@@ -206,9 +209,20 @@ func (j *writeJob) discard() {
 	j.queue.w.l.reroute(j.calls)
 }
 
+// redo puts the job's calls back at the head of their queue, and reports true, if a sweep may have deleted the item that it started from.
+func (j *writeJob) redo() bool {
+	q := j.queue
+	if !q.overtaken {
+		return false
+	}
+	q.waiting = slices.Insert(q.waiting, 0, j.calls...)
+	q.release()
+	return true
+}
+
 // propose logs together all that has been evaluated since the group's last turn.
 func (w *writeQueues) propose() {
-	l, jobs := w.l, w.evaluated
+	l, jobs := w.l, slices.DeleteFunc(w.evaluated, (*writeJob).redo)
 	w.evaluated = nil
 	var commands []*wire.Command
 	for _, j := range jobs {
