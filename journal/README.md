@@ -147,6 +147,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [H23](bug-h23-campaign-ended-by-an-answer.md) | an election that was about to be won was given up, and took half a second longer | fixed |
 | [H26](bug-h26-a-folder-that-was-mounted-late.md) | a backup never ended if control's folder was mounted only after it had begun | fixed |
 | [H28](bug-h28-an-item-that-is-being-written.md) | time to live skipped an item that was being written | fixed |
+| [a batch's retry](bug-retry-of-a-batch-with-too-large-an-item.md) | it got a 500 for ever if an item was too large for the budget | fixed |
 
 **Security**
 

@@ -91,7 +91,7 @@ func (c *call) sendEntry(t *table, e *entry, retries int, done func()) {
 		if c.costly() {
 			c.server.waste.note(time.Now(), a, reply, entryBytes+len(e.text))
 		}
-		if e.reply = reply; retries > 0 && reply.Status == wire.Reply_REFUSED && time.Until(c.deadline()) >= 2*insistencePause {
+		if e.reply = reply; retries > 0 && reply.Status == wire.Reply_REFUSED && reply.Least == 0 && time.Until(c.deadline()) >= 2*insistencePause {
 			time.AfterFunc(insistencePause, func() { c.sendEntry(t, e, retries-1, done) })
 		} else {
 			t.Counter().CountReply(compiled, reply)
@@ -180,6 +180,7 @@ func (c *call) batchGet() error {
 // If any item's outcome is unknown, so is the call's. And when an SDK says that this
 // is a retry, a refusal isn't enough: the earlier attempt may have written the item.
 // A call that could be a retry without saying so has its refused items' leaders bar any earlier attempt.
+// So has a retry whose only refused items are too large ever to be admitted, since no further retry would do better.
 func (c *call) batchWrite() error {
 	if err := c.enterBatch(Write); err != nil {
 		return err
@@ -203,7 +204,7 @@ func (c *call) batchWrite() error {
 	c.sendAll(parts, retries)
 
 	var rejected error
-	unsure := false
+	unsure, mayPass := false, false // whether an item's outcome is unknown, and whether one was refused only for now
 	for _, p := range parts {
 		for _, e := range p.entries {
 			e.err = c.written(&p.table, e.reply, new(wire.WriteResult))
@@ -213,6 +214,8 @@ func (c *call) batchWrite() error {
 				unsure = true
 			} else if e.reply.Status == wire.Reply_DONE {
 				rejected = cmp.Or(rejected, e.err)
+			} else if e.reply.Least == 0 {
+				mayPass = true
 			}
 		}
 	}
@@ -223,7 +226,7 @@ func (c *call) batchWrite() error {
 		return cmp.Or(rejected, firstError)
 	case rejected != nil: // a rejection would promise that nothing was written
 		return errUnknown("Some items of the batch were written, and at least one was rejected. For that item: " + rejected.Error())
-	case firstError != nil && (attempt == laterAttempt || attempt != onlyAttempt && !barRefused(parts, c.deadline())):
+	case firstError != nil && (attempt == laterAttempt && mayPass || attempt != onlyAttempt && !barRefused(parts, c.deadline())):
 		return errWriteUnknown
 	}
 	c.put("{")

@@ -62,6 +62,26 @@ func TestAnUnknownItemIsNeverCalledUnprocessed(t *testing.T) {
 	d.call("GetItem", getBob).is(`{}`)
 }
 
+// No number of retries gets such an item written, so the retry of its batch must not ask for another.
+func TestARetryOfABatchLeavesAnItemThatIsTooLargeUnprocessed(t *testing.T) {
+	d := openDoor(t)
+	retry := func(id, batch string) answer {
+		return d.call("BatchWriteItem", batch, "amz-sdk-invocation-id", id, "amz-sdk-request", "attempt=2; max=4")
+	}
+	retry("before the budget was lowered", putBoth).is(`{'UnprocessedItems':{}}`)
+	d.with(func() {
+		d.intercept = func(r *wire.Request) *wire.Reply {
+			if r.Hash != hashOf("bob") || r.Kind != wire.Request_WRITE {
+				return nil
+			}
+			return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_TABLE_BUDGET, Least: 40}
+		}
+	})
+	retry("before the budget was lowered", putBoth).fails(500, "InternalServerError", "")
+	retry("after", putBoth).is(`{'UnprocessedItems':{'players':[` + putBobEntry + `]}}`)
+	retry("alone", `{'RequestItems':{'players':[`+putBobEntry+`]}}`).fails(400, "ProvisionedThroughputExceededException", "This item is too large")
+}
+
 func TestABadBatchWritesNothing(t *testing.T) {
 	d := openDoor(t)
 	for rest, kind := range map[string]string{
