@@ -84,6 +84,9 @@ func (l *lifecycle) revise(t *table, meta *wire.Table) {
 		}
 		t.Lowered = t.Lowered || settings.ReadBudget < t.Settings.ReadBudget || settings.WriteBudget < t.Settings.WriteBudget
 		t.loggedAt = 0
+		if was := t.Settings.TtlAttribute; was != "" && was != settings.TtlAttribute {
+			meta.TtlStopping = true
+		}
 		if t.Settings = settings; meta.Status == wire.Table_ACTIVE {
 			meta.Status = wire.Table_UPDATING
 		}
@@ -120,7 +123,7 @@ func (l *lifecycle) advance(now time.Duration, t *table) {
 			return
 		}
 		t.Table, t.Lowered = t.Table.CloneVT(), false
-		t.Table.Status = wire.Table_ACTIVE
+		t.Table.Status, t.Table.TtlStopping = wire.Table_ACTIVE, false
 		if restore := t.Table.Restore; restore.GetStage() == wire.Restore_OPENING {
 			restore.Stage = wire.Restore_DONE
 		}

@@ -151,6 +151,31 @@ func TestAnUpdateWaitsForAPieceThatNobodyHasReported(t *testing.T) {
 	}
 }
 
+func TestTimeToLiveIsStoppingUntilEveryPartitionHasStopped(t *testing.T) {
+	w := newWorld(t, 3)
+	w.activeTable("players", 100)
+	w.must(w.UpdateTable(w.clock, &wire.TableUpdate{Name: "players", TtlAttribute: new("until")}))
+	if w.wantStatus("players", wire.Table_UPDATING).TtlStopping {
+		t.Error("it is stopping as it starts")
+	}
+	w.run(2 * RetryEvery)
+	piece := w.split(w.groups[0])
+	piece.created = nil // it has no leader yet
+	w.must(w.UpdateTable(w.clock, &wire.TableUpdate{Name: "players", TtlAttribute: new("")}))
+	w.run(5 * time.Second)
+	w.failOver()
+	w.must(w.UpdateTable(w.clock, &wire.TableUpdate{Name: "players", SetTags: map[string]string{reshapeTag: "off"}}))
+	w.run(5 * time.Second)
+	if !w.wantStatus("players", wire.Table_UPDATING).TtlStopping {
+		t.Errorf("it has stopped, though a piece deletes by %q", piece.settings.TtlAttribute)
+	}
+	piece.created = w.groups[0].created
+	w.run(2 * time.Second)
+	if w.wantStatus("players", wire.Table_ACTIVE).TtlStopping {
+		t.Error("it is still stopping")
+	}
+}
+
 func TestAChangedCeilingReachesOldTables(t *testing.T) {
 	w := newWorld(t, 3)
 	w.activeTable("players", 100)

@@ -171,9 +171,15 @@ func (t tableCalls) describeTimeToLive(ctx context.Context, scope Scope, _ *requ
 	return Object{"TimeToLiveDescription": timeToLive(table)}, err
 }
 
+// timeToLive calls a change complete only once no item can expire by the earlier setting.
 func timeToLive(table *wire.Table) Object {
-	if attribute := table.GetTtlAttribute(); attribute != "" {
+	switch attribute, stopping := table.GetTtlAttribute(), table.GetTtlStopping(); {
+	case attribute != "" && stopping:
+		return Object{"TimeToLiveStatus": "ENABLING", "AttributeName": attribute}
+	case attribute != "":
 		return Object{"TimeToLiveStatus": "ENABLED", "AttributeName": attribute}
+	case stopping:
+		return Object{"TimeToLiveStatus": "DISABLING"}
 	}
 	return Object{"TimeToLiveStatus": "DISABLED"}
 }

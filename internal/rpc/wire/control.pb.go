@@ -397,9 +397,10 @@ type Table struct {
 	Bytes       int64        `protobuf:"varint,14,opt,name=bytes,proto3" json:"bytes,omitempty"` // as last reported
 	Items       int64        `protobuf:"varint,15,opt,name=items,proto3" json:"items,omitempty"`
 	Partitions  uint32       `protobuf:"varint,16,opt,name=partitions,proto3" json:"partitions,omitempty"`
-	Load        float32      `protobuf:"fixed32,30,opt,name=load,proto3" json:"load,omitempty"`                              // units admitted a second
-	Restore     *Restore     `protobuf:"bytes,70,opt,name=restore,proto3" json:"restore,omitempty"`                          // if it was made from a backup
-	MapVersion  uint64       `protobuf:"varint,17,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"` // raised by RebuildMap: routes of an earlier version may be false, whatever their generation
+	Load        float32      `protobuf:"fixed32,30,opt,name=load,proto3" json:"load,omitempty"`                                 // units admitted a second
+	TtlStopping bool         `protobuf:"varint,18,opt,name=ttl_stopping,json=ttlStopping,proto3" json:"ttl_stopping,omitempty"` // some partitions may still delete items by an earlier ttl_attribute
+	Restore     *Restore     `protobuf:"bytes,70,opt,name=restore,proto3" json:"restore,omitempty"`                             // if it was made from a backup
+	MapVersion  uint64       `protobuf:"varint,17,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`    // raised by RebuildMap: routes of an earlier version may be false, whatever their generation
 	// Only in a list that asked for health.
 	Traffic             *TableTraffic `protobuf:"bytes,90,opt,name=traffic,proto3" json:"traffic,omitempty"` // a second
 	UnhealthyPartitions uint32        `protobuf:"varint,91,opt,name=unhealthy_partitions,json=unhealthyPartitions,proto3" json:"unhealthy_partitions,omitempty"`
@@ -561,6 +562,13 @@ func (x *Table) GetLoad() float32 {
 		return x.Load
 	}
 	return 0
+}
+
+func (x *Table) GetTtlStopping() bool {
+	if x != nil {
+		return x.TtlStopping
+	}
+	return false
 }
 
 func (x *Table) GetRestore() *Restore {
@@ -2985,7 +2993,7 @@ const file_control_proto_rawDesc = "" +
 	"\x04call\x18\x06 \x01(\x06R\x04call\"9\n" +
 	"\tRejection\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xb4\a\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xd7\a\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12>\n" +
 	"\rpartition_key\x18\x02 \x01(\v2\x19.heatsink.v1.KeyAttributeR\fpartitionKey\x124\n" +
@@ -3010,7 +3018,8 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x10 \x01(\rR\n" +
 	"partitions\x12\x12\n" +
-	"\x04load\x18\x1e \x01(\x02R\x04load\x12.\n" +
+	"\x04load\x18\x1e \x01(\x02R\x04load\x12!\n" +
+	"\fttl_stopping\x18\x12 \x01(\bR\vttlStopping\x12.\n" +
 	"\arestore\x18F \x01(\v2\x14.heatsink.v1.RestoreR\arestore\x12\x1f\n" +
 	"\vmap_version\x18\x11 \x01(\x04R\n" +
 	"mapVersion\x123\n" +

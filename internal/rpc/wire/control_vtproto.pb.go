@@ -90,6 +90,7 @@ func (m *Table) CloneVT() *Table {
 	r.Items = m.Items
 	r.Partitions = m.Partitions
 	r.Load = m.Load
+	r.TtlStopping = m.TtlStopping
 	r.Restore = m.Restore.CloneVT()
 	r.MapVersion = m.MapVersion
 	r.Traffic = m.Traffic.CloneVT()
@@ -1038,6 +1039,9 @@ func (this *Table) EqualVT(that *Table) bool {
 		return false
 	}
 	if this.MapVersion != that.MapVersion {
+		return false
+	}
+	if this.TtlStopping != that.TtlStopping {
 		return false
 	}
 	if this.Load != that.Load {
@@ -2454,6 +2458,18 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf5
+	}
+	if m.TtlStopping {
+		i--
+		if m.TtlStopping {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.MapVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
@@ -4945,6 +4961,9 @@ func (m *Table) SizeVT() (n int) {
 	if m.MapVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
 	}
+	if m.TtlStopping {
+		n += 3
+	}
 	if m.Load != 0 {
 		n += 6
 	}
@@ -6703,6 +6722,26 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TtlStopping", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TtlStopping = bool(v != 0)
 		case 30:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Load", wireType)
