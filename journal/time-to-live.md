@@ -20,6 +20,9 @@ wasted reading at about 200 entries a second for each partition, and makes the d
 for a thousand such items, 83 minutes for a million. DynamoDB allows itself days. As there, an expired item can be
 read until it is deleted, and deleting it costs no units.
 
+A pass also goes in steps, 50 ms apart, of about 60 small items or one large one, so that it doesn't crowd out clients' writes. Items that expire together therefore
+take longer: the last of 6,000 in one partition went 6.2 s after their date.
+
 ## Who walks
 
 The leader could walk alone and log a list of keys, for a third of the reading. But each new leader would start
