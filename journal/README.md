@@ -115,6 +115,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D20](bug-d20-a-late-batch-of-an-import.md) | an import that had ended overwrote the application's writes | fixed |
 | [D21](bug-d21-ids-of-the-sdk-for-java.md) | one in 64 writes of the SDK for Java was rejected | fixed |
 | [D22](bug-d22-a-leader-that-is-another-store.md) | `status` showed a leader for a partition that had lost its majority | fixed |
+| [D25](bug-d25-a-page-that-is-shorter-the-second-time.md) | boto3's paginators gave items twice | open in part |
 | [time to live's status](bug-disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |
 
 **Hangs, crashes, and majorities that don't serve**

@@ -32,6 +32,9 @@ func ReadRange(r store.Reader, desc *wire.Descriptor, req *wire.Request, maxUnit
 	if p.effortLeft < 0 {
 		return Outcome{}, false
 	}
+	if result.Stop == wire.ReadResult_PARTITION {
+		result.MaxUnits = maxUnits
+	}
 	return outcomeOf(result), true
 }
 

@@ -1,6 +1,8 @@
 package dynamo
 
 import (
+	"bytes"
+	"slices"
 	"strconv"
 	"time"
 
@@ -18,15 +20,25 @@ const (
 	pageJSON = 4 * pageBytes
 	// pageTime is how long it goes on. A shorter page is better than a late one.
 	pageTime = time.Second
+	// fixedPageTime is the same for a fixed page, which is better late than short. It leaves the last read some of itemTimeout.
+	fixedPageTime = 3 * time.Second
+	// leastPause comes before a refused read of a fixed page is sent again.
+	leastPause = 20 * time.Millisecond
 )
 
 // A pager fills one page from as many reads as it takes. Each read is admitted on
 // its own, is kept small by its leader, and stays within one partition.
+//
+// A caller that asksAgain gets a fixed page: the items that one read would return if the table had one partition.
+// That depends on the data and the settings, and not on load or splits. Most are one read, and so are admitted or
+// refused whole. Other callers may not follow LastEvaluatedKey, and get as much as there is time for.
 type pager struct {
 	*call
 	page   request.Page
 	cursor request.Cursor
 	cost   expr.Cost // of the filter
+	fixed  bool
+	size   uint32 // the bytes of items at which it is full
 
 	reads, scanned, matched uint32
 	bytes, units            uint32
@@ -43,7 +55,7 @@ func (c *call) readPage(kind wire.Request_Kind) error {
 	if err := c.enterLane(c.table.flow(), c.params.Work()); err != nil {
 		return err
 	}
-	p := pager{call: c}
+	p := pager{call: c, fixed: asksAgain(c.http.Header.Get("user-agent")), size: pageBytes}
 	var err error
 	p.page, err = c.params.Page(kind)
 	if err := c.opened(err); err != nil {
@@ -81,20 +93,37 @@ func (c *call) readPage(kind wire.Request_Kind) error {
 	return nil
 }
 
+// asksAgain reports whether the caller is a paginator of botocore, on which boto3 and the AWS CLI are built. To resume in the middle
+// of a page, that asks for the page again and drops the items that it has given out. If the page is shorter, it gives some out twice.
+// Its features are listed as in "m/D,C,Z", where C is for a paginator.
+func asksAgain(userAgent []byte) bool {
+	_, rest, _ := bytes.Cut(userAgent, []byte(" m/"))
+	features, _, _ := bytes.Cut(rest, []byte(" "))
+	return bytes.Contains(bytes.ToLower(userAgent), []byte("botocore/")) &&
+		slices.ContainsFunc(bytes.Split(features, []byte(",")), func(feature []byte) bool { return string(feature) == "C" })
+}
+
 func (p *pager) atLimit() bool {
 	return p.page.Limit > 0 && p.scanned >= p.page.Limit || p.stored >= pageBytes
 }
 
 // room returns about how many more bytes of items the page can take, so that few are read and paid for in vain.
 func (p *pager) room() uint32 {
-	if p.stored <= p.bytes {
-		return pageBytes - p.bytes
+	if p.stored <= p.bytes || p.fixed {
+		return p.size - p.bytes
 	}
 	return 1 + uint32(uint64(pageBytes-p.stored)*uint64(p.bytes)/uint64(p.stored))
 }
 
 func (p *pager) full() bool {
-	return p.atLimit() || p.bytes >= pageBytes || len(p.out) >= pageJSON || p.effort > expr.MaxEffort || p.reads > 0 && time.Since(p.start) > pageTime
+	return p.atLimit() || p.bytes >= p.size || len(p.out) >= pageJSON || p.effort > expr.MaxEffort || p.reads > 0 && p.timeLeft() < 0
+}
+
+func (p *pager) timeLeft() time.Duration {
+	if p.fixed {
+		return fixedPageTime - time.Since(p.start)
+	}
+	return pageTime - time.Since(p.start)
 }
 
 // hold reports whether the router has room to keep the page while it waits for another read.
@@ -124,6 +153,9 @@ func (p *pager) readOn() error {
 	if err := p.enterLane(p.table.flow(), min(work, expr.MaxEffort)); err != nil {
 		return err
 	}
+	if p.fixed {
+		p.fit(&result)
+	}
 	taken, err := p.take(result.Items)
 	if err != nil {
 		return err
@@ -137,16 +169,41 @@ func (p *pager) readOn() error {
 	return nil
 }
 
+// fit learns a fixed page's size from a read, and leaves out an item that passes it, as a leader would have.
+func (p *pager) fit(result *wire.ReadResult) {
+	if result.Stop == wire.ReadResult_PARTITION {
+		p.size = min(p.size, result.MaxUnits*item.ReadUnitBytes)
+		return
+	}
+	if n := len(result.Items); p.reads > 0 && p.bytes+result.Bytes > p.size && int(p.scanned)+n > 1 {
+		result.Items = result.Items[:n-1]
+	}
+	p.size = 0 // nothing more fits, or nothing is left
+}
+
 func (p *pager) await(compiled *wire.Request) *wire.Reply {
 	p.leaveLane()
 	replies, send := make(chan *wire.Reply, 1), p.table.send
 	if p.reads == 0 { // it has been screened
 		send = p.table.Send
 	}
-	send(compiled, p.deadline(), func(reply *wire.Reply) { replies <- reply })
-	reply := <-replies
-	p.table.Counter().CountReply(compiled, reply)
-	return reply
+	for {
+		sent := compiled.CloneVT() // Send keeps what it is given
+		send(sent, p.deadline(), func(reply *wire.Reply) { replies <- reply })
+		reply := <-replies
+		pause := max(leastPause, time.Duration(reply.RetryAfterMs)*time.Millisecond)
+		if !p.fixed || p.reads == 0 || !lacksTokens(reply) || pause > p.timeLeft() {
+			p.table.Counter().CountReply(sent, reply)
+			return reply
+		}
+		time.Sleep(pause)
+	}
+}
+
+// lacksTokens reports whether a read was refused only until there are tokens. An overloaded cluster isn't asked twice.
+func lacksTokens(reply *wire.Reply) bool {
+	return reply.Status == wire.Reply_REFUSED && reply.Least == 0 &&
+		(reply.Refusal == wire.Refusal_HOT_KEY || reply.Refusal == wire.Refusal_PARTITION_CEILING || reply.Refusal == wire.Refusal_TABLE_BUDGET)
 }
 
 // take filters items into the page for as long as its size and the filter's effort allow, and returns how many.

@@ -473,6 +473,7 @@ type ReadResult struct {
 	LastKey       []byte                 `protobuf:"bytes,4,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`      // of the last item; not set for a GET
 	NextHash      uint64                 `protobuf:"fixed64,5,opt,name=next_hash,json=nextHash,proto3" json:"next_hash,omitempty"` // where to address the next page, unless this is the END
 	Invalid       string                 `protobuf:"bytes,6,opt,name=invalid,proto3" json:"invalid,omitempty"`                     // if set, why the request was rejected
+	MaxUnits      uint32                 `protobuf:"varint,7,opt,name=max_units,json=maxUnits,proto3" json:"max_units,omitempty"`  // of a Scan that reached the end of the partition: the most that the read could have cost, by the table's settings
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,6 +550,13 @@ func (x *ReadResult) GetInvalid() string {
 	return ""
 }
 
+func (x *ReadResult) GetMaxUnits() uint32 {
+	if x != nil {
+		return x.MaxUnits
+	}
+	return 0
+}
+
 var File_item_proto protoreflect.FileDescriptor
 
 const file_item_proto_rawDesc = "" +
@@ -589,7 +597,7 @@ const file_item_proto_rawDesc = "" +
 	"\areverse\x18\x03 \x01(\bR\areverse\x12\x1b\n" +
 	"\tlast_hash\x18\x04 \x01(\x06R\blastHash\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1b\n" +
-	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\"\xe6\x01\n" +
+	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\"\x83\x02\n" +
 	"\n" +
 	"ReadResult\x12\x14\n" +
 	"\x05items\x18\x01 \x03(\fR\x05items\x12\x14\n" +
@@ -597,7 +605,8 @@ const file_item_proto_rawDesc = "" +
 	"\x04stop\x18\x03 \x01(\x0e2\x1c.heatsink.v1.ReadResult.StopR\x04stop\x12\x19\n" +
 	"\blast_key\x18\x04 \x01(\fR\alastKey\x12\x1b\n" +
 	"\tnext_hash\x18\x05 \x01(\x06R\bnextHash\x12\x18\n" +
-	"\ainvalid\x18\x06 \x01(\tR\ainvalid\"(\n" +
+	"\ainvalid\x18\x06 \x01(\tR\ainvalid\x12\x1b\n" +
+	"\tmax_units\x18\a \x01(\rR\bmaxUnits\"(\n" +
 	"\x04Stop\x12\a\n" +
 	"\x03END\x10\x00\x12\b\n" +
 	"\x04FULL\x10\x01\x12\r\n" +

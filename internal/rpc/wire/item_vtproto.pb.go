@@ -116,6 +116,7 @@ func (m *ReadResult) CloneVT() *ReadResult {
 	r.Stop = m.Stop
 	r.NextHash = m.NextHash
 	r.Invalid = m.Invalid
+	r.MaxUnits = m.MaxUnits
 	if rhs := m.Items; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -262,6 +263,9 @@ func (this *ReadResult) EqualVT(that *ReadResult) bool {
 		return false
 	}
 	if this.Invalid != that.Invalid {
+		return false
+	}
+	if this.MaxUnits != that.MaxUnits {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -503,6 +507,11 @@ func (m *ReadResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxUnits != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxUnits))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Invalid) > 0 {
 		i -= len(m.Invalid)
 		copy(dAtA[i:], m.Invalid)
@@ -655,6 +664,9 @@ func (m *ReadResult) SizeVT() (n int) {
 	l = len(m.Invalid)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MaxUnits != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxUnits))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1369,6 +1381,25 @@ func (m *ReadResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Invalid = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxUnits", wireType)
+			}
+			m.MaxUnits = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxUnits |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,150 @@
+package dynamo
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"testing"
+
+	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	botoPaginator = "Boto3/1.43.11 md/Botocore#1.43.11 ua/2.1 lang/python#3.11.7 m/D,N,e,b,C,Z,P cfg/retry-mode#legacy Botocore/1.43.11"
+	ofKeyP0       = `,'KeyConditionExpression':'pk = :p','ExpressionAttributeValues':{':p':{'S':'p0'}}`
+)
+
+// readInChunks reads as boto3's paginators do with MaxItems and StartingToken. To go on after a chunk they ask
+// for its last page again, and drop the items that they have given out, or the whole page if it has fewer.
+// It calls between after each chunk.
+func (d *door) readInChunks(agent, call, params string, maxItems int, between func()) (names []string) {
+	d.t.Helper()
+	for start, given, room := json.RawMessage("null"), 0, maxItems; start != nil; {
+		answer := d.call(call, fmt.Sprintf(`{'TableName':'bags','ExclusiveStartKey':%s%s}`, start, params), "User-Agent", agent)
+		if answer.header.Get("X-Heatsink-Refusal") != "" {
+			continue
+		}
+		if answer.status != 200 {
+			d.t.Fatal(answer.body)
+		}
+		var page pageAnswer
+		answer.decode(&page)
+		fresh := page.Items[min(given, len(page.Items)):]
+		for _, it := range fresh[:min(room, len(fresh))] {
+			names = append(names, it.PK.S+"/"+it.SK.N)
+		}
+		if len(fresh) > room {
+			given += room
+		} else {
+			start, given = page.LastEvaluatedKey, 0
+		}
+		if room -= len(fresh); room <= 0 {
+			room = maxItems
+			between()
+		}
+	}
+	return names
+}
+
+func wantEachOnce(t *testing.T, got, want []string) {
+	t.Helper()
+	if !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
+		t.Errorf("got %d items, want each of %d once: %v", len(got), len(want), got)
+	}
+}
+
+// refuseEveryOther admits the first read, refuses the second, and so on.
+func refuseEveryOther(retryAfterMs uint32) func(*wire.Request) *wire.Reply {
+	reads := 0
+	return func(r *wire.Request) *wire.Reply {
+		if r.Kind == wire.Request_PROBE {
+			return nil
+		}
+		if reads++; reads%2 == 1 {
+			return nil
+		}
+		return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_TABLE_BUDGET, RetryAfterMs: retryAfterMs}
+	}
+}
+
+func TestBotosPaginatorGetsEachItemOnceThoughReadsAreRefused(t *testing.T) {
+	for call, params := range map[string]string{"Query": ofKeyP0, "Scan": ""} {
+		t.Run(call, func(t *testing.T) {
+			d := openDoor(t)
+			want := d.fill(1, 60, 3000)
+			if call == "Scan" {
+				want = append(want, d.fill(20, 2, 3000)[2:]...)
+			}
+			d.with(func() { d.pageUnits = 4; d.tables["bags"].divide(7) })
+			wantEachOnce(t, d.readInChunks(botoPaginator, call, params, 13, func() {
+				d.with(func() { d.intercept = refuseEveryOther(1) })
+			}), want)
+		})
+	}
+}
+
+func TestOnlyBotosPaginatorsGetFixedPages(t *testing.T) {
+	d := openDoor(t)
+	d.fill(1, 20, 3000)
+	d.with(func() { d.pageUnits = 4 })
+	for agent, want := range map[string]int{
+		botoPaginator: 5,
+		"aws-cli/1.45.11 ua/2.1 m/C,Z botocore/1.43.11":         5,
+		"Boto3/1.43.11 ua/2.1 m/D,c,CA md/C,C Botocore/1.43.11": 20,
+		"aws-sdk-go-v2/1.41.0 ua/2.1 m/C,E":                     20,
+	} {
+		var page pageAnswer
+		if d.call("Query", `{'TableName':'bags'`+ofKeyP0+`}`, "User-Agent", agent).decode(&page); len(page.Items) != want {
+			t.Errorf("%s got %d items, want %d", agent, len(page.Items), want)
+		}
+	}
+}
+
+func TestBotosPaginatorGetsTheSamePagesWhateverThePartitions(t *testing.T) {
+	d := openDoor(t)
+	for pk := range 60 { // some are larger than a read
+		d.call("PutItem", fmt.Sprintf(`{'TableName':'bags','Item':{'pk':{'S':'p%d'},'sk':{'N':'0'},'pad':%s}}`, pk, text(pk*pk*pk/10))).is(`{}`)
+	}
+	pages := func(partitions int) (lengths []int) {
+		d.with(func() { d.pageUnits = 4; d.tables["bags"].divide(partitions) })
+		for start := json.RawMessage("null"); start != nil; {
+			var page pageAnswer
+			d.call("Scan", fmt.Sprintf(`{'TableName':'bags','ExclusiveStartKey':%s}`, start), "User-Agent", botoPaginator).decode(&page)
+			if start = page.LastEvaluatedKey; len(page.Items) > 0 {
+				lengths = append(lengths, len(page.Items))
+			}
+		}
+		return lengths
+	}
+	want := pages(1)
+	for _, partitions := range []int{2, 7, 40, 300} {
+		if got := pages(partitions); !slices.Equal(got, want) {
+			t.Errorf("in %d partitions the pages have %v items, want %v", partitions, got, want)
+		}
+	}
+}
+
+func TestBotosPaginatorGetsEachItemOnceThoughOthersKeepTheBudget(t *testing.T) {
+	if knownbug.Fails(t, "D25") {
+		return
+	}
+	d := openDoor(t)
+	want := d.fill(40, 1, 0)
+	d.with(func() { d.tables["bags"].divide(8) })
+	wantEachOnce(t, d.readInChunks(botoPaginator, "Scan", "", 30, func() {
+		d.with(func() { d.intercept = refuseEveryOther(10_000) })
+	}), want)
+}
+
+func TestAPaginatorThatDoesNotNameItselfGetsEachItemOnce(t *testing.T) {
+	if knownbug.Fails(t, "D25") {
+		return
+	}
+	d := openDoor(t)
+	want := d.fill(1, 60, 3000)
+	d.with(func() { d.pageUnits = 4 })
+	wantEachOnce(t, d.readInChunks("Boto3/1.26.27 Python/3.11.2 Botocore/1.29.27", "Query", ofKeyP0, 13, func() {
+		d.with(func() { d.intercept = refuseEveryOther(1) })
+	}), want)
+}
