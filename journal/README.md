@@ -120,6 +120,8 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D26](bug-d26-a-peers-clock-after-a-pause.md) | sound UUIDv7s were rejected after a long pause of the nodes | fixed |
 | [D27](bug-d27-jobs-of-an-old-catalog.md) | an old catalog's jobs overwrote a restored table, and a finished backup | fixed |
 | [D28](bug-d28-a-folder-that-is-not-mounted.md) | while control's backup folder wasn't mounted, every backup was said not to exist | fixed |
+| [D25](bug-d25-a-page-that-is-shorter-the-second-time.md) | boto3's paginators gave items twice | **partly open** |
+| [time to live's status](bug-disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |
 
 **Hangs, crashes, and majorities that don't serve**
 
@@ -154,6 +156,8 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [H26](bug-h26-a-folder-that-was-mounted-late.md) | a backup never ended if control's folder was mounted only after it had begun | fixed |
 | [H29](bug-h29-a-lost-move-could-not-be-deleted.md) | a table that lost two disks in the middle of a move could never be deleted | fixed |
 | [H30](bug-h30-the-tools-behind-a-load-balancer.md) | the tools failed behind a load balancer, and an import could succeed in vain | fixed |
+| [H28](bug-h28-an-item-that-is-being-written.md) | time to live skipped an item that was being written | fixed |
+| [a batch's retry](bug-retry-of-a-batch-with-too-large-an-item.md) | it got a 500 for ever if an item was too large for the budget | fixed |
 
 **Security**
 

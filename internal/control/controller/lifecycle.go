@@ -92,6 +92,9 @@ func (l *lifecycle) renewSettings(t *table, meta *wire.Table) {
 	}
 	t.Lowered = t.Lowered || settings.ReadBudget < t.Settings.ReadBudget || settings.WriteBudget < t.Settings.WriteBudget
 	t.loggedAt = 0
+	if was := t.Settings.TtlAttribute; was != "" && was != settings.TtlAttribute {
+		meta.TtlStopping = true
+	}
 	if t.Settings = settings; meta.Status == wire.Table_ACTIVE {
 		meta.Status = wire.Table_UPDATING
 	}
@@ -104,7 +107,7 @@ func (l *lifecycle) renewSettings(t *table, meta *wire.Table) {
 func (l *lifecycle) overrule(t *table, logged uint64) (hadTTL bool) {
 	const versionsApart = 1000 // another partition may have logged later ones, and must not pass for up to date
 	meta := t.Table.CloneVT()
-	hadTTL, meta.TtlAttribute, t.Lowered = meta.TtlAttribute != "", "", true
+	hadTTL, meta.TtlAttribute, meta.TtlStopping, t.Lowered = meta.TtlAttribute != "", "", true, true
 	t.Settings = t.Settings.CloneVT()
 	t.Settings.Version = logged + versionsApart
 	l.renewSettings(t, meta)
@@ -138,7 +141,7 @@ func (l *lifecycle) advance(now time.Duration, t *table) {
 			return
 		}
 		t.Table, t.Lowered = t.Table.CloneVT(), false
-		t.Table.Status = wire.Table_ACTIVE
+		t.Table.Status, t.Table.TtlStopping = wire.Table_ACTIVE, false
 		if restore := t.Table.Restore; restore.GetStage() == wire.Restore_OPENING {
 			restore.Stage = wire.Restore_DONE
 		}
