@@ -12,3 +12,10 @@ The router also no longer sends such an item ten times more.
 **Cost.** One entry in the log for each such item. If an earlier attempt did write it, under a larger budget, and the leader refuses the repeat, the call stays unknown, as it must.
 
 **Test.** `TestARetryOfABatchLeavesAnItemThatIsTooLargeUnprocessed`. On real processes both attempts now list the item.
+
+## Any throttled retry
+
+Another tester then showed the wider case. Four of boto3's `batch_writer`s loaded a table of 200 units, with three attempts for each call, and 5 of 12 died of a 500 with no fault. A first attempt was refused whole, and each later one that was partly served was unknown.
+
+Since [D19's fix](bug-d19-a-batch-that-is-delivered-twice.md) a first attempt has the same doubt, and settles it with bars. Now every attempt does, which also removes the exception above. The cost is those bars.
+The test is `TestARetryOfABatchLeavesUnprocessedWhatNoAttemptHasWritten`.

@@ -177,10 +177,8 @@ func (c *call) batchGet() error {
 //
 // A client sends unprocessed items in a new call, under a new ID, so an item is
 // called unprocessed only if it is sure never to have been written under this one.
-// If any item's outcome is unknown, so is the call's. And when an SDK says that this
-// is a retry, a refusal isn't enough: the earlier attempt may have written the item.
-// A call that could be a retry without saying so has its refused items' leaders bar any earlier attempt.
-// So has a retry whose only refused items are too large ever to be admitted, since no further retry would do better.
+// If any item's outcome is unknown, so is the call's. A refusal isn't enough either, since another attempt may write the item,
+// so the refused items' leaders must bar every earlier one. A known retry insists first, or a refused replay would leave it unknown.
 func (c *call) batchWrite() error {
 	if err := c.enterBatch(Write); err != nil {
 		return err
@@ -204,7 +202,7 @@ func (c *call) batchWrite() error {
 	c.sendAll(parts, retries)
 
 	var rejected error
-	unsure, mayPass := false, false // whether an item's outcome is unknown, and whether one was refused only for now
+	unsure := false
 	for _, p := range parts {
 		for _, e := range p.entries {
 			e.err = c.written(&p.table, e.reply, new(wire.WriteResult))
@@ -214,8 +212,6 @@ func (c *call) batchWrite() error {
 				unsure = true
 			} else if e.reply.Status == wire.Reply_DONE {
 				rejected = cmp.Or(rejected, e.err)
-			} else if e.reply.Least == 0 {
-				mayPass = true
 			}
 		}
 	}
@@ -226,7 +222,7 @@ func (c *call) batchWrite() error {
 		return cmp.Or(rejected, firstError)
 	case rejected != nil: // a rejection would promise that nothing was written
 		return errUnknown("Some items of the batch were written, and at least one was rejected. For that item: " + rejected.Error())
-	case firstError != nil && (attempt == laterAttempt && mayPass || attempt != onlyAttempt && !barRefused(parts, c.deadline())):
+	case firstError != nil && attempt != onlyAttempt && !barRefused(parts, c.deadline()):
 		return errWriteUnknown
 	}
 	c.put("{")

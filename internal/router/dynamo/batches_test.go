@@ -221,3 +221,11 @@ func TestAnItemWhoseTableSeemsGoneIsNotCalledUnprocessed(t *testing.T) {
 	})
 	d.call("BatchWriteItem", both, id, value).fails(500, "InternalServerError", "")
 }
+
+// A loader that is throttled has few attempts to spend, and its first is often refused whole.
+func TestARetryOfABatchLeavesUnprocessedWhatNoAttemptHasWritten(t *testing.T) {
+	d := openDoor(t)
+	d.with(func() { d.hot[hashOf("bob")] = true })
+	d.call("BatchWriteItem", putBoth, "amz-sdk-invocation-id", "one", "amz-sdk-request", "attempt=2; max=3").
+		is(`{'UnprocessedItems':{'players':[` + putBobEntry + `]}}`)
+}
