@@ -62,11 +62,18 @@ With both, twelve runs of twelve kept every promise that they check, and five of
 
 **Fix.** While a leader spares a full follower, it syncs first, and its appends say how far ([`syncfirst.go`](../internal/node/replica/syncfirst.go)). An entry of its term that the other follower has acknowledged is then
 committed by Raft's own rule, though the leader may never hear so. The follower uses that only if it comes to lead and finds itself read-only. It steps down, applies those entries, and is elected again.
-Using it sooner would be wrong: the old leader could still confirm reads with the full follower, in ignorance of a split that had been applied (reasoned).
+Using it sooner would be wrong: the old leader could still confirm reads with the full follower, in ignorance of a split that had been applied.
+
+A leader says nothing of its disk while its log holds a change of members that it hasn't applied. That is a precaution, and we found no history that needs it (reasoned).
+Raft counts by the members that the leader has applied, so an answer that came at once would have committed just the same entries. It stays because the argument is then about one set of voters.
 
 **Cost.** While one of a partition's followers is full, a write waits for two syncs in turn, where they used to overlap (not measured). Appends have one more field. The case takes one more election.
 
 **Tests.** `TestTheLastItemWrittenIsReadThoughNoFollowerHasRoom`, and for what must not be read, `TestAReadOnlyLeaderShowsNoWriteThatItsPredecessorHadNotSynced`.
+
+A tester found that the tests of full disks and read-only leaders passed without either of the last two rules, so each now has its own. If a follower uses what it knows at once, `TestAFollowerAppliesNoSplitBehindItsLeadersBack` gets a stale strong read.
+Its history has a move under way, a leader that never learnt how much the full follower has logged, and the loss of all that follower's answers but those to heartbeats.
+Without the precaution `TestALeaderVouchesForNoEntryWhileItsMembersAreChanging` fails, but it checks only what the appends say.
 
 ## What is open
 

@@ -27,6 +27,7 @@ func syncsBefore(l *Leader, m *raftpb.Message) bool {
 }
 
 // syncedIndex returns how far the leader's own log is durable, or zero while the voters may be changing.
+// That is a precaution, so that the claim is only ever about one set of voters.
 func syncedIndex(l *Leader) (index uint64) {
 	if l.state.Applied < l.log.lastMembership {
 		return 0
