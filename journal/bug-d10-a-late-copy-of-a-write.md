@@ -86,4 +86,5 @@ For clocks that are set back: `TestACopySparesTheNextTableHoweverLateItComes` an
 **Attacked, and held.** On real processes, 618 tables were deleted and made again amid 1,867 merges, while nodes and control processes were killed and paused. No call took 3 s, no copy applied, and clocks a minute slow or fast were served at once.
 A table with lost partitions was deleted too, and its successor refused a copy and served a new write.
 A table with 70,000 recent writes was backed up and restored while the control processes were killed in turn. None of 10,000 retries applied again.
+A fresh backup of 0.2 was restored in another cluster. Copies, retries and batches were refused, also after a restart of everything, after an `UpdateTable`, by way of a backup of the restored table, and with an empty table under the name in between. That tester didn't wait for the bars to end.
 While clocks are right, no signature that a router accepts can put a date on a shared record that bars another table's writes: the bar ends a minute before the oldest date that routers then accept (reasoned).

@@ -29,7 +29,7 @@ It takes a node that went down under 0.2 in the middle of a split, and had not c
 **Cost.** Such a replica may wait for control. Its own partition serves on two copies meanwhile. No format or message has changed.
 
 **Tests.** `TestAReplicaGetsPastASplitOfRelease02ThatWasNeverCommitted`, `TestControlAccountsForThePiecesOfASplitOfRelease02` and `TestOnlyALaterHolderOfItsFirstHashOrARivalAccountsForAPiece`.
-They propose splits as 0.2 did, and play control's part. No folder that a real 0.2 left in this state was tried.
+They propose splits as 0.2 did, and play control's part.
 
 **Attacked afterwards.** Control answered only with partitions that were healthy. So if another node was down, the replica's own partition took no writes until those had been repaired, though two of its three members were up.
 Control now answers at once (`TestANodeHearsWhatBecameOfAPieceThoughThatIsUnhealthy`). We found no descriptor that lets the last copy go. But 3,000 seeded runs with only 0.2's splits freed a replica this way just five times, so that rests mostly on the argument.
@@ -37,7 +37,10 @@ Control now answers at once (`TestANodeHearsWhatBecameOfAPieceThoughThatIsUnheal
 **Without control.** The same attack showed that the partition still took no writes if control was down too. Control only repeats what the nodes hold, so a replica now asks them as well.
 Whenever it refuses a snapshot, it asks every node in that snapshot's directory which partition holds each piece's first hash (`askForHolders` in `shard/lineage.go`). The answers count as any other descriptor does.
 That costs two new messages, which pass between nodes that don't ping each other, as loans do. While a replica waits it sends one to each of the table's nodes for each piece, about five times a second.
-The tests are `TestAMajorityWithASplitOfRelease02TakesWritesWithoutControl` and `TestNodesThatShareNoGroupCanAskWhoHoldsAHash`. It was not tried on real processes.
+The tests are `TestAMajorityWithASplitOfRelease02TakesWritesWithoutControl` and `TestNodesThatShareNoGroupCanAskWhoHoldsAHash`.
+
+A tester then tried it on real processes, with folders that a real 0.2 had left, three shards, and control and another replica dead. All writes were done in 1.8 s where the split had been lost, and in 1.4 s where it had been committed, and every counter was exact.
+An earlier build was still stuck after 25 s where it had been lost. The tester also took out the question, and then the rule that keeps the data, and a test failed each time.
 
 ## What is open
 

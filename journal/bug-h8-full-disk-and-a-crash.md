@@ -67,7 +67,8 @@ Using it sooner would be wrong: the old leader could still confirm reads with th
 A leader says nothing of its disk while its log holds a change of members that it hasn't applied. That is a precaution, and we found no history that needs it (reasoned).
 Raft counts by the members that the leader has applied, so an answer that came at once would have committed just the same entries. It stays because the argument is then about one set of voters.
 
-**Cost.** While one of a partition's followers is full, a write waits for two syncs in turn, where they used to overlap (not measured). Appends have one more field. The case takes one more election.
+**Cost.** While one of a partition's followers is full, a write waits for two syncs in turn, where they used to overlap. In two rough runs on real processes the median write took 2.3 and 2.4 ms, against 1.2 and 2.2 before, and four clients made about a fifth fewer requests.
+Appends have one more field. The case takes one more election.
 
 **Tests.** `TestTheLastItemWrittenIsReadThoughNoFollowerHasRoom`, and for what must not be read, `TestAReadOnlyLeaderShowsNoWriteThatItsPredecessorHadNotSynced`.
 
@@ -92,3 +93,10 @@ A successor could assume the largest pledge whenever a term has left no entry. B
 
 That refusal was the only new fault found. 1,900 seeded runs of shards under full disks, cuts, pauses, restarts, old disks, splits, merges and moves checked every strong read and scan against the writes acknowledged before it.
 Leaders that had committed nothing served about 16,000 of them, and none was stale. Bars, backups and sweeps were only read for this: each needs the log, and so waits or fails.
+
+A tester attacked [syncing first](#the-items-written-last) on real processes. One disk was left 6 to 200 MiB, and another node was killed, lost power, was paused, was cut off or had its disk frozen. Half the time the third was then paused as that one returned.
+Some runs added splits and merges, or a fourth node and moves. In 11 runs, of 414,496 operations, no promise that was checked was broken and nothing crashed. All 30 keys could be read 3 s after each of 156 faults.
+With one of those seeds, the build from before the fix left keys unreadable after four faults. In two more runs, with a line added to the log, a successor used what it had been told 34 times, though never with a split in doubt.
+The promises of service were not judged, since the cores were about 90% busy. Two of the runs probably left too much room to exhaust the disk.
+
+The tester also read that a full learner makes the leader sync first for both healthy followers, so that they can't overtake it and show that its own disk is slow. That was not tried.
