@@ -1,6 +1,6 @@
 # H25: routers reject every sound signature after a restart of everything with the clocks ahead
 
-This bug is open. Any fix would let captured requests be replayed.
+This bug is open. To accept those signatures, a router would have to accept month-old ones in another cluster that it can't tell from its own.
 
 **How it shows.** On real processes, every process was stopped and started again with its clock 30 days ahead. The machines stayed up, and the clients' clocks were right.
 No item expired early, but all routers rejected all signatures as expired, 1,008 attempts in one run, until the clocks were put right.
@@ -11,7 +11,7 @@ The cluster does know better: nodes [leave the date for their next run](bug-d8-c
 **What was tried.** On a fake clock, a router took the remembered date as its second opinion whenever the cluster's time differed from it. This bug's test then passed, and no item expired early.
 But `TestARouterAcceptsNoOldDateAfterAllMachinesWereFrozen` failed, so the change was undone.
 
-**Why no fix is safe.** Take two clusters whose processes all stop at noon.
+**Why no fix is safe without TLS.** Take two clusters whose processes all stop at noon.
 
 - The first starts again at once, with every clock a month ahead. Its clients, whose clocks are right, send requests that are dated noon.
 - The second's machines are frozen for a month, as by a hypervisor or by sleep, which their monotonic clocks don't count. Its clocks are then right.
@@ -27,4 +27,18 @@ The two tests have the same steps for that reason. A captured read would then gi
 | Count the time asleep too, by `CLOCK_BOOTTIME` | It need not count a hypervisor's pause. Nor does it help if all clocks started behind and were then put right. |
 | Answer with a 503, so that clients keep trying | Nothing more is served. And it is the rejection's `Date` header by which an SDK corrects its own dates. |
 
-**The test.** `TestARouterKnowsTheDateAfterAllHaveRestartedWithTheirClocksAhead`, on a fake clock, is marked as expected to fail.
+**Routers with TLS or `--private-network`.** This file used to say that no fix is safe anywhere. A tester pointed out that the argument needs an eavesdropper, and that these routers have none.
+They could accept the remembered date, and the first cluster's signatures would pass. So for them it is a choice. We weighed it, and didn't make the change (all reasoned):
+
+- **A late copy needs no eavesdropper.** A proxy or load balancer that was frozen too still holds requests from noon, and delivers them when it wakes. No write that has an ID would apply twice, since the table knows its ID or bars its date.
+  But one that never arrived would apply a month late, over whatever has been written since the thaw. Only the signature's 15 minutes bound that, and [an import that is begun anew](bug-d20-a-late-batch-of-an-import.md) relies on them.
+- **It would not end.** The remembered date [never catches up](bug-d8-clocks-jump.md#restarts) until an operator stops the whole cluster, since a late date is the safe one for time to live. For signatures it is the unsafe one.
+  After a freeze, or after clocks that began behind have been put right, every signature would be good a second time, a month after it was made. That includes any that a proxy has logged.
+- **A signature is good at every router.** One that was captured on its way to a router without TLS could be sent to one with it. No router knows how the others are set up.
+
+So the change would trade a refusal, which is plain to see and ends when the clocks are mended, for a broken promise that a signature lasts 15 minutes, in a cluster whose clocks are right.
+Accepting the remembered date only for a while after a start would answer the second point alone: that is just when a proxy's copies come, and the rejections would return afterwards.
+An operator can tell the two clusters apart, and could say so with a flag. But one who knows that the clocks are wrong can mend them, which needs no restart.
+
+**The test.** `TestARouterKnowsTheDateAfterAllHaveRestartedWithTheirClocksAhead`, on a fake clock, is marked as expected to fail. It can't pass while the test of frozen machines does.
+Both see only the clock, so a fix for some routers would need tests of its own.
