@@ -62,11 +62,19 @@ With both, twelve runs of twelve kept every promise that they check, and five of
 
 **Fix.** While a leader spares a full follower, it syncs first, and its appends say how far ([`syncfirst.go`](../internal/node/replica/syncfirst.go)). An entry of its term that the other follower has acknowledged is then
 committed by Raft's own rule, though the leader may never hear so. The follower uses that only if it comes to lead and finds itself read-only. It steps down, applies those entries, and is elected again.
-Using it sooner would be wrong: the old leader could still confirm reads with the full follower, in ignorance of a split that had been applied (reasoned).
+Using it sooner would be wrong: the old leader could still confirm reads with the full follower, in ignorance of a split that had been applied.
 
-**Cost.** While one of a partition's followers is full, a write waits for two syncs in turn, where they used to overlap (not measured). Appends have one more field. The case takes one more election.
+A leader says nothing of its disk while its log holds a change of members that it hasn't applied. That is a precaution, and we found no history that needs it (reasoned).
+Raft counts by the members that the leader has applied, so an answer that came at once would have committed just the same entries. It stays because the argument is then about one set of voters.
+
+**Cost.** While one of a partition's followers is full, a write waits for two syncs in turn, where they used to overlap. In two rough runs on real processes the median write took 2.3 and 2.4 ms, against 1.2 and 2.2 before, and four clients made about a fifth fewer requests.
+Appends have one more field. The case takes one more election.
 
 **Tests.** `TestTheLastItemWrittenIsReadThoughNoFollowerHasRoom`, and for what must not be read, `TestAReadOnlyLeaderShowsNoWriteThatItsPredecessorHadNotSynced`.
+
+A tester found that the tests of full disks and read-only leaders passed without either of the last two rules, so each now has its own. If a follower uses what it knows at once, `TestAFollowerAppliesNoSplitBehindItsLeadersBack` gets a stale strong read.
+Its history has a move under way, a leader that never learnt how much the full follower has logged, and the loss of all that follower's answers but those to heartbeats.
+Without the precaution `TestALeaderVouchesForNoEntryWhileItsMembersAreChanging` fails, but it checks only what the appends say.
 
 ## What is open
 
@@ -85,3 +93,10 @@ A successor could assume the largest pledge whenever a term has left no entry. B
 
 That refusal was the only new fault found. 1,900 seeded runs of shards under full disks, cuts, pauses, restarts, old disks, splits, merges and moves checked every strong read and scan against the writes acknowledged before it.
 Leaders that had committed nothing served about 16,000 of them, and none was stale. Bars, backups and sweeps were only read for this: each needs the log, and so waits or fails.
+
+A tester attacked [syncing first](#the-items-written-last) on real processes. One disk was left 6 to 200 MiB, and another node was killed, lost power, was paused, was cut off or had its disk frozen. Half the time the third was then paused as that one returned.
+Some runs added splits and merges, or a fourth node and moves. In 11 runs, of 414,496 operations, no promise that was checked was broken and nothing crashed. All 30 keys could be read 3 s after each of 156 faults.
+With one of those seeds, the build from before the fix left keys unreadable after four faults. In two more runs, with a line added to the log, a successor used what it had been told 34 times, though never with a split in doubt.
+The promises of service were not judged, since the cores were about 90% busy. Two of the runs probably left too much room to exhaust the disk.
+
+The tester also read that a full learner makes the leader sync first for both healthy followers, so that they can't overtake it and show that its own disk is slow. That was not tried.
