@@ -45,6 +45,13 @@ In the simulation, loads at 60% and 90% of a budget or a ceiling, in ticks of 0.
 - *Retries kept the excess up for good.* Players who came in bursts and retried at once, at 80% of a budget of 20, were still refused 18 s after an overload: whoever needed a loan was refused, and the retries were the excess.
   Now an excess makes a queue stand only while the level is at 0.6 or less, which is the first fix's rule. They are served whole after 4 s.
 
+**That held only for some seeds.** The simulation showed it when other fixes changed the test's run: in 16 of 32 seeds those players were still refused 10 s after the overload. Their retries looked like longer bursts, which did harm in two ways.
+They were the excess, while the load itself kept the level just under 0.6. And past a burst's 16th request they were evidence, so a key became hot, was refused for that, and stayed hot.
+Now a key remembers the length of its latest visit that met no refusal. If that was 16 requests or fewer, what follows a refusal is neither demand nor evidence from that length up to ten times it.
+None of the 32 seeds fails now. With the rule for demand alone, 5 did. To let a visit last until its latest refusal made no difference, and was left out.
+The cost (reasoned): a player whose bursts truly grow while it is being refused is found hot later, by its first visit that meets no refusal, or by passing ten times its usual length.
+`TestAPlayersRetriesAreNeitherDemandNorEvidence` shows the fix.
+
 **What is left.** Between ticks 3 s apart at twice the limit, or 2 s apart at 1.3 times, the mean falls within it, and they are queued. So is the excess of a budget of about 20 whose keys come back each second, since they are suspects.
 `TestAnOverloadThatComesEveryThreeSecondsIsRefusedAtOnce` is marked as expected to fail. At 90% of a ceiling in ticks of 3 s, the rule for a growing queue now and then refuses a burst, as it did before.
 

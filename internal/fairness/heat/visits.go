@@ -10,6 +10,8 @@ const (
 	// a key comes back: up to burstRequests, each within burstGap of the last, are one visit.
 	burstRequests = 16
 	burstGap      = 30 * time.Millisecond
+	// A client makes up to maxAttempts at a request that is refused.
+	maxAttempts = 10
 
 	// A key of which nothing is known is expected to make coldRate visits a second.
 	// A key is hot if it comes twice as often as expected, and hotRate more.
@@ -40,6 +42,8 @@ type visits struct {
 	calm            bool          // at that visit
 	run             int           // requests in that visit
 	runBefore       int           // and in the one before
+	refused         bool          // a request has been, since its latest visit began
+	runServed       int           // requests in its latest visit that met no refusal
 	retries         int           // that it is expected to make, through no fault of its own
 	beyondChance    bool          // see Tracker.needed; it holds until asCold is zero again
 
@@ -62,13 +66,16 @@ func (v *visits) add(now time.Duration, o Offer) {
 	n := o.Shed
 	now = max(now-o.Waited, v.seen) // one that has been overtaken joins the latest visit
 	if now-v.seen >= burstGap {
-		v.run, v.runBefore = 0, v.run
+		if !v.refused {
+			v.runServed = v.run
+		}
+		v.run, v.runBefore, v.refused = 0, v.run, false
 		if v.retries > 0 {
 			v.retries--
 		} else {
 			n++
 		}
-	} else if v.run >= burstRequests {
+	} else if v.run >= burstRequests && !v.isRetry(v.run+1) {
 		n += min(1, float64(v.run-burstRequests)/(2*burstRequests)) // at first it may only be a long burst
 	}
 	v.run, v.seen = v.run+1, now
@@ -85,6 +92,13 @@ func (v *visits) add(now time.Duration, o Offer) {
 		v.watched = o.Watched
 	}
 	v.visited, v.calm = now, o.Calm
+}
+
+// isRetry reports whether the nth request of the latest visit is likely to be another attempt at one that was refused.
+// Those who retry at once look like a longer burst, and their refusals would be their own cause. What tells them apart is that a player's
+// bursts are shorter while it is served. If they have truly grown, the first visit that meets no refusal shows it.
+func (v *visits) isRetry(n int) bool {
+	return v.refused && v.runServed <= burstRequests && v.runServed < n && n <= maxAttempts*v.runServed
 }
 
 // certainty caps a sum, so that a key is ordinary again within seconds of a flood's end.
