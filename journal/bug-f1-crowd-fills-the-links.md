@@ -120,4 +120,21 @@ These were tried on top of a suspects' line that is never cut, where 600 keys go
 The first two are the most promising. What probably defeats them is that every router hears every rank, at about 27 bytes: with 12 routers, ranks can take two thirds of these narrow links (reckoned, not measured).
 Most of those who are still refused are players who came three or four times in a few seconds, and waited until their time was up.
 
-**Still open.** As a surge on 600 keys begins, about 25 requests of returning players are refused, and about 240 wait for more than a second. With 300 keys some are refused in one run of five, and about 50 wait that long. `TestNoBystanderSuffersAsACrowdOfHotKeysBeginsToFillTheLinks` is marked as expected to fail.
+## Keys are suspected sooner
+
+`TestHotKeysPayFirstWhenASurgeOnHundredsOfKeysFillsTheLinks` failed in the simulation when other fixes changed its run. It had passed by its seed: with 300 keys, a key that came only once waited over 1.5 s in 10 of 32 seeds.
+The longest waits began as the ramp ended, while keys that had come twice still passed for ordinary. A key was ranked only if its first visit was under 0.43 s before a review. That is now 0.9 s.
+
+| | before | after |
+|---|--:|--:|
+| 300 keys, and no bystander returns: seeds of 32 with a wait of over 1.5 s | 10 | 3 |
+| the same: bystanders that waited over a second, in the median seed | 26 | 3 |
+| 300 keys, beside 1,000 players who return: refused in 24 seeds, and waited over a second | 16 and 1,153 | 14 and 1,500 |
+| 600 keys, likewise | 493 and 5,921 | 458 and 6,500 |
+| 300 keys by Zipf's law, beside ten tables: seeds of 32 with a refusal | 1 | 0 |
+
+So it is only improved, and the cost is that a tenth to a third more players who return are slow. In the first row's worst seed the longest wait was 2.3 s, and is now 3 s, with 4 refused. `TestAKeyThatHasComeTwiceWaitsBehindThoseThatHaveComeOnce` shows the rule.
+Ranking twice as many keys at a time, or new ones first, changed nothing. Going by the evidence at a key's latest visit left 8 seeds of 32. Allowing 0.7 s left 3 too, and slowed only half as many more players.
+But under Zipf's law it refused bystanders in 2 seeds of 32, one of them that of `TestHotKeysThatFillTheNetworkRefuseNoOtherKey`. That difference is within chance, so any change to the store can still fail either test.
+
+**Still open.** As a surge on 600 keys begins, about 20 requests of returning players are refused, and about 270 wait for more than a second. With 300 keys some are refused in one run of five, and about 60 wait that long. `TestNoBystanderSuffersAsACrowdOfHotKeysBeginsToFillTheLinks` is marked as expected to fail.
