@@ -75,6 +75,20 @@ A run of the torture at full size has about 110,000, and in one a bystander's ev
 But 5.5% of bystanders then waited under `small-table`, where 4% may. With an exception for a crowd of more than 8 keys it was 3.8%. Seeds 22 and 9000000036 then failed, which were not traced, and so did
 `TestHotKeysThatFillTheNetworkRefuseNoOtherKey`. So it was left out. That test's scenario refuses bystanders in 12 of 32 seeds with the rule, and in 13 before any of these fixes.
 
+It was tried again on top of later fixes. The whole simulation then passed, with seed 55 marked in place of 13, and in the tournament's openings hot keys waited as long as without it.
+But it costs where a few slow keys overload a small budget, since they are suspects for longer. These are sums of 12 seeds, with bystanders that use half of the budget:
+
+| hot keys, and the budget | their requests that waited over 500 ms, without the rule | with it | bystanders refused, without | with it |
+|---|--:|--:|--:|--:|
+| 4 at 3 a second, 8 | 260 | 460 | 0 | 0 |
+| 8 at 3 a second, 12 | 537 | 868 | 11 | 36 |
+| 20 at 3 a second, 30 | 1,228 | 1,643 | 57 | 85 |
+| 8 at 7.5 a second, 30 | 58 | 109 | 0 | 0 |
+| 4 at 15 a second, 30 | 4 | 4 | 0 | 0 |
+
+That trades one bystander's refusal for another's, so it was left out again. The bystanders that are refused without the rule were not traced.
+`TestPlayersWhoComeAtRandomAreHardlyEverHot` shows the bug, and is marked as expected to fail.
+
 ### A router refused new requests along with the backlog
 
 **How it showed.** In the check of the promises, all six nodes woke from a pause of 11 s, and one router of three refused 97 new requests as `busy` in the next 2.2 s. The simulation refused 185 to 327 of about 2,400 in each of four seeds.

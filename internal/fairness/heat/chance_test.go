@@ -1,11 +1,32 @@
 package heat
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
+
+// Each of 2,000 players comes every 3.5 s on average, for as many visits as forty runs of the torture. A limit is always near, so none earns a baseline.
+func TestPlayersWhoComeAtRandomAreHardlyEverHot(t *testing.T) {
+	if knownbug.Fails(t, "F9") {
+		return
+	}
+	t.Parallel()
+	const players, gap, visits, most = 2000, 3500 * time.Millisecond, 4_000_000, 3
+	s, rng, hot := newScene(), rand.New(rand.NewPCG(1, 1)), map[uint64]bool{}
+	for range visits {
+		s.now += time.Duration(rng.ExpFloat64() * float64(gap) / players)
+		if hash := rng.Uint64N(players); s.offer(Offer{Hash: hash}).Hot {
+			hot[hash] = true
+		}
+	}
+	if len(hot) > most {
+		t.Errorf("%d players were hot at some time", len(hot))
+	}
+}
 
 func TestAKeyIsHotAfterMoreVisitsIfTheyFollowAnOutage(t *testing.T) {
 	for _, c := range []struct {
