@@ -43,6 +43,7 @@ A mark excuses one promise of prompt service. The seed's checks of data and answ
 Of the gaps in writes after a failover that were traced, one was a late election ([H23](bug-h23-campaign-ended-by-an-answer.md)). In two (704294 and 705002, before these fixes) the key that measures the gap, at 10 writes a second,
 had no baseline in a partition that is always at its ceiling. It was therefore hot, and lost four draws in a row against the other hot keys at a new leader with no savings. To put it first would cost bystanders, so that was left.
 In 704292 a bystander was refused for a full disk, a third of a second after one had filled. The other follower couldn't log a merge, and the snapshot that it needed instead had failed once. That is the last row of the table above. The seed now passes only by chance.
+Seed 13 shows the table's first row. A leader is elected 1.04 s after the fault, and the key, which is ordinary, waits 0.4 s more for its empty ceiling. Seed 22 did the same for a while, after 0.2 s of waiting before the fault.
 
 `TestASteadyKeyWithoutABaselineIsSoonServedByANewLeader` shows the gap in a steady key's writes: over 1.5 s in 7 seeds of 40, and 6 s or more in one. It is marked as expected to fail.
 The failover is not what does it. The key shares 12 units a second with ten others by chance, and before the fault it already has gaps of 1.4 to 4.4 s in those 40 seeds.
@@ -73,6 +74,20 @@ A run of the torture at full size has about 110,000, and in one a bystander's ev
 **What was tried.** Nearly all such runs of visits take several seconds, where a surge's keys take about one. Asking two more visits for each second after the first left 25 of 641 false alarms.
 But 5.5% of bystanders then waited under `small-table`, where 4% may. With an exception for a crowd of more than 8 keys it was 3.8%. Seeds 22 and 9000000036 then failed, which were not traced, and so did
 `TestHotKeysThatFillTheNetworkRefuseNoOtherKey`. So it was left out. That test's scenario refuses bystanders in 12 of 32 seeds with the rule, and in 13 before any of these fixes.
+
+It was tried again on top of later fixes. The whole simulation then passed, with seed 55 marked in place of 13, and in the tournament's openings hot keys waited as long as without it.
+But it costs where a few slow keys overload a small budget, since they are suspects for longer. These are sums of 12 seeds, with bystanders that use half of the budget:
+
+| hot keys, and the budget | their requests that waited over 500 ms, without the rule | with it | bystanders refused, without | with it |
+|---|--:|--:|--:|--:|
+| 4 at 3 a second, 8 | 260 | 460 | 0 | 0 |
+| 8 at 3 a second, 12 | 537 | 868 | 11 | 36 |
+| 20 at 3 a second, 30 | 1,228 | 1,643 | 57 | 85 |
+| 8 at 7.5 a second, 30 | 58 | 109 | 0 | 0 |
+| 4 at 15 a second, 30 | 4 | 4 | 0 | 0 |
+
+That trades one bystander's refusal for another's, so it was left out again. The bystanders that are refused without the rule were not traced.
+`TestPlayersWhoComeAtRandomAreHardlyEverHot` shows the bug, and is marked as expected to fail.
 
 ### A router refused new requests along with the backlog
 
