@@ -111,6 +111,7 @@ func (c *choice) consider(other choice) {
 func (pl *plan) balance() {
 	nodes := slices.DeleteFunc(slices.Clone(pl.nodes), func(n *node) bool { return !n.condition.running() })
 	slices.SortStableFunc(nodes, func(a, b *node) int { return cmp.Compare(a.held.total(), b.held.total()) })
+	pl.reviewRelapses(nodes)
 	var targets []*node
 	inZone := map[string]int{}
 	for _, n := range nodes {
@@ -161,6 +162,7 @@ func (pl *plan) shedLeaders(n *node) {
 func (pl *plan) transfer(from *node, c choice) {
 	pl.take(Transfer, c.p, from, c.to, c.reason)
 	c.p.restUntil = pl.now + leaderRest
+	c.to.beginTrial(pl.now)
 }
 
 // mayLeadMore is false of a node that is busy with a repair, whose network is no better, or that a router can't reach.
@@ -179,7 +181,7 @@ func (pl *plan) bestTransfer(n *node) (best choice) {
 			}
 			if n.condition == Draining {
 				best.consider(choice{p, to, 1 / (1 + to.led.total()), "its node is being drained"})
-			} else if to.mayLeadMore(n, pl.now) && pl.now >= max(to.congestion.sparedUntil, to.badLinkUntil) {
+			} else if to.mayLeadMore(n, pl.now) && pl.now >= max(to.congestion.sparedUntil, to.relapses.backoffUntil, to.badLinkUntil) {
 				best.consider(choice{p, to, gain(p.ledWeight(), n.led, to.led), "its node leads more than its share"})
 			}
 		}

@@ -76,6 +76,7 @@ type node struct {
 	held, led        weight
 	traffic          int // of the moves that it sends or receives
 	congestion       congestion
+	relapses         relapses
 	outOfReachUntil  time.Duration // by some router's word
 	badLinkUntil     time.Duration // likewise
 	filledAt         float64       // its bulk when it last became Full
