@@ -50,7 +50,7 @@ The failover is not what does it. The key shares 12 units a second with ten othe
 
 ## After an outage
 
-These four were worked on later. Each has a test that fails without its fix.
+These four were worked on later. The first three are fixed, and each has a test that fails without its fix.
 
 ### A router refused a player as mildly hot
 
@@ -106,9 +106,9 @@ That trades one bystander's refusal for another's, so it was left out again. The
 
 **Cause.** Retries keep the queue for tokens about a second long. A player's second request waited half a second as a suspect. It was then put behind all the others, and half a second more, since only one request of each key kept its place by age.
 
-**Fix.** Four of a former suspect's do (`TestAPlayersRetriesWaitNoLongerThanOthersBehindABacklog`). Now 5 of those 120 seeds fail, so this is only improved.
-
-**Cost** (reasoned). Up to three more requests of each former suspect go ahead of later ones.
+**This is open: its fix was undone.** Four of a former suspect's requests kept their places, and 5 of those 120 seeds then failed. But a tester ran an opening on 200 keys, at 2.5 requests a second each, on real processes.
+Such keys are often acquitted with several old requests waiting, which then went ahead of bystanders: 544 of those were refused, against 87. That is worse than the wait.
+Applying the rule only while few keys are busy mended that case (103 refused), and was not tried further. `TestAPlayersRetriesWaitNoLongerThanOthersBehindABacklog` is marked as expected to fail.
 
 **What was tried.** Giving four places to requests that routers had held, too, left 2 of the 120 failing. But a key that comes after a failover then waited behind four requests of each other key, and seed 13 had a gap of 1.6 s in its writes.
 In two of three failures that were then traced, retries kept the ordinary queue itself about 1.5 s long.
