@@ -17,3 +17,6 @@ The deletion could instead have waited for that evaluation. But a step deletes m
 
 **Tests.** `TestAnExpiredItemIsDeletedThoughItIsBeingWritten`. One case of `TestASweepAndAWriteToItsItemTakeEffectInSomeOrder` now expects the other order.
 On real processes, six items that took 430 to 1,700 writes a second all went 1.0 or 1.1 s after their time. Before, the same run gave 1.0 to 16.1 s.
+
+**What an attack on the fix found.** A tester saw, in a test of the shard, that writes were never answered if their job had evaluated only some of its calls, and the leader was deposed while a sweep held the item.
+They were put back behind a claim that nobody would lift. They now go back to the start with the rest (`TestWritesThatAJobDidNotReachAreAnsweredThoughTheirItemStaysClaimed`).

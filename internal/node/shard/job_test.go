@@ -240,3 +240,34 @@ func TestAFollowerCatchesUpFromEntriesThatAJobHasRead(t *testing.T) {
 		t.Error("it was sent a snapshot")
 	}
 }
+
+// The sweep's claim is never lifted once its leader is deposed, so nothing may be left to wait behind it.
+func TestWritesThatAJobDidNotReachAreAnsweredThoughTheirItemStaysClaimed(t *testing.T) {
+	st, sweep := expiring(t)
+	a := st.actors["a"]
+	st.send("a", st.increment(1))
+	first := holdJob[*writeJob](st, "a")
+	sent := []*ticket{st.send("a", st.increment(1)), st.send("a", st.increment(1))}
+	st.run(time.Millisecond)
+	a.runJob(first)
+	a.jobs, a.holdsJob = nil, func(j *Job) bool { _, is := j.task.(*writeJob); return is && a.jobs == nil }
+	a.giveBack(first)
+	both := a.jobs[0]
+	a.holdsJob = nil
+	a.runJob(both)
+	j := both.task.(*writeJob)
+	j.evaluations = j.evaluations[:1] // as when the first write is costly
+
+	st.sever("a", "b", "c")
+	a.giveBack(sweep)
+	st.run(5 * time.Second)
+	st.heal("a", "b", "c")
+	st.run(2 * time.Second)
+	a.giveBack(both)
+	st.run(time.Minute)
+	for i, k := range sent {
+		if k.reply == nil {
+			t.Errorf("write %d was never answered", i)
+		}
+	}
+}

@@ -189,7 +189,8 @@ func (j *writeJob) finish() {
 	q, n := j.queue, len(j.evaluations)
 	l := q.w.l
 	l.s.host.disk.End(&j.item)
-	if j.calls, q.waiting = j.calls[:n], slices.Insert(q.waiting, 0, j.calls[n:]...); j.holds() {
+	if j.holds() {
+		j.calls, q.waiting = j.calls[:n], slices.Insert(q.waiting, 0, j.calls[n:]...)
 		q.w.evaluated = append(q.w.evaluated, j)
 		l.s.runQueue.add(l.g)
 	} else {
