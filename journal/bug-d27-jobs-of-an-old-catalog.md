@@ -14,3 +14,10 @@ Found by a tester, who was attacking [D23's fix](bug-d23-settings-that-the-catal
 **Cost.** One more read of the store as a backup begins, and a field in partitions' reports. By reasoning, a backup that had been deleted since is written again, stays unlisted, and leaves files under `data/`.
 
 **Tests.** `TestARestoredTableThatHasOpenedIsNotLoadedAgainByAnOldCatalog` and `TestAnOldCatalogsJobDoesNotWriteAPublishedBackupAgain`.
+
+**What attacks on the fix found**, by two more testers.
+
+- If control's folder was mounted only after the old job had looked for the summary, the backup was still overwritten. The job now looks again before it seals (`TestAnOldCatalogsJobSparesABackupInAFolderThatIsMountedLate`).
+- One false report under a stolen node certificate ended a restore, and the table opened with 171 of 3,000 items. Such a report must now be confirmed, like any other that changes the catalog (`TestAFalseReportEndsNoRestore`).
+
+None of 25 restores under faults ended early.

@@ -8,6 +8,9 @@ One tester suspected it, and another showed it.
 
 **Fix.** Publishing leaves an empty file, `USED`, and the catalog notes where. If that file is missing there, the archive isn't believed to lack anything: calls get a 503, and deletions wait.
 
-**Cost.** One more read of the store for each "not found". An archive that is emptied on purpose gives 503s until the next backup. A cluster that has yet to publish one with this release still can't tell.
+**Cost.** One more read of the store for each "not found". An archive that is emptied on purpose gives 503s, and takes no backup, until the operator has created that file. A cluster that has yet to publish one with this release still can't tell.
 
-**Test.** `TestAFolderThatIsNotMountedIsNotTakenForAnEmptyOne`.
+**What an attack on the fix found.** At first a new backup was the way to say that the archive had been emptied. A third tester unmounted it on a machine that ran control and a node, and a routine backup then became `AVAILABLE` beneath the mount point, and vanished with the mount.
+So backups wait too.
+
+**Tests.** `TestAFolderThatIsNotMountedIsNotTakenForAnEmptyOne` and `TestNoBackupIsWrittenInAFolderThatIsNotMounted`.

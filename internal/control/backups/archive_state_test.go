@@ -96,3 +96,51 @@ func TestAFolderThatIsNotMountedIsNotTakenForAnEmptyOne(t *testing.T) {
 		want("mounted again", name, codes.OK, codes.OK)
 	})
 }
+
+// A node on control's machine would see the same wrong folder, and the backup would vanish under the mount.
+func TestNoBackupIsWrittenInAFolderThatIsNotMounted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, folder := newCluster(t), t.TempDir()+"/backups"
+		c.check(os.Mkdir(folder, 0o700))
+		var err error
+		c.store, err = OpenStore(t.Context(), "file://"+folder)
+		c.check(err)
+		c.startBackup()
+		c.finishThroughElections("first backup")
+
+		c.check(errors.Join(os.Rename(folder, folder+"-elsewhere"), os.Mkdir(folder, 0o700)))
+		c.startBackup()
+		c.term(func(*Manager) { time.Sleep(2 * segmentsInTable * time.Second) })
+		if written, _ := os.ReadDir(folder); len(written) > 0 {
+			t.Fatalf("the mount point holds %v", written)
+		}
+		c.check(os.WriteFile(folder+"/USED", nil, 0o600)) // it was emptied on purpose
+		c.finishThroughElections("second backup")
+	})
+}
+
+// The catalog is from before its cluster's first backup had ended, and so can't tell that the folder isn't mounted.
+func TestAnOldCatalogsJobSparesABackupInAFolderThatIsMountedLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, folder := newCluster(t), t.TempDir()+"/backups"
+		c.check(os.Mkdir(folder, 0o700))
+		var err error
+		c.store, err = OpenStore(t.Context(), "file://"+folder)
+		c.check(err)
+		name := c.startBackup()
+		old := maps.Clone(c.catalog)
+		c.finishThroughElections("backup")
+		first, err := c.store.Summary(t.Context(), name)
+		c.check(errors.Join(err, os.Rename(folder, folder+"-elsewhere"), os.Mkdir(folder, 0o700)))
+
+		c.catalog = old
+		c.term(func(*Manager) {
+			time.Sleep(time.Second / 2)
+			c.check(errors.Join(os.RemoveAll(folder), os.Rename(folder+"-elsewhere", folder)))
+			time.Sleep(2 * segmentsInTable * time.Second)
+		})
+		if second, err := c.store.Summary(t.Context(), name); err != nil || !second.EqualVT(first) || c.recordsOfJobs() > 0 {
+			t.Errorf("it was %v, and is %v, with %d records of jobs: %v", first, second, c.recordsOfJobs(), err)
+		}
+	})
+}

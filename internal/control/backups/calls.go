@@ -54,7 +54,7 @@ func (m *Manager) checkMounted(ctx context.Context) error {
 	return m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
 		if c.Backups.PublishedAt() == m.store.url {
 			return errors.New("it has held backups, and now shows no sign of them. Is it mounted on the elected control process's machine? " +
-				"If it was emptied on purpose, make a backup")
+				"If it was emptied on purpose, put an empty file named USED in it")
 		}
 		return nil
 	})

@@ -29,13 +29,10 @@ func (m *Manager) work(ctx context.Context, job *wire.BackupJob) (err error) {
 	commit := func(b *controller.Backups) { b.Finish(job) }
 	switch job.Stage {
 	case wire.BackupJob_WRITING:
-		// An old copy of the catalog may hold a job that has since ended. To write again would put later items in place of the backup's.
-		if _, err = m.store.Summary(ctx, job.Backup.FullName()); !errors.Is(err, fs.ErrNotExist) {
-			break
-		}
 		var sealed *wire.Backup
-		sealed, err = m.write(ctx, job)
-		commit = func(b *controller.Backups) { b.Seal(job.Id, sealed) }
+		if sealed, err = m.write(ctx, job); sealed != nil {
+			commit = func(b *controller.Backups) { b.Seal(job.Id, sealed) }
+		}
 	case wire.BackupJob_PUBLISHING:
 		if err = m.store.Publish(ctx, job.Backup); err == nil {
 			err = m.store.MarkUsed(ctx)
@@ -65,8 +62,22 @@ func (m *Manager) work(ctx context.Context, job *wire.BackupJob) (err error) {
 	})
 }
 
+// published reports whether the job has ended before, as one in an old copy of the catalog may have.
+// To publish again would put later items in place of the backup's.
+func (m *Manager) published(ctx context.Context, job *wire.BackupJob) (bool, error) {
+	_, err := m.store.Summary(ctx, job.Backup.FullName())
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, m.checkMounted(ctx)
+	}
+	return err == nil, err
+}
+
+// write returns nil if the backup has been published already.
 func (m *Manager) write(ctx context.Context, job *wire.BackupJob) (*wire.Backup, error) {
 	id, table := job.Backup.Id, job.Backup.Table.Id
+	if done, err := m.published(ctx, job); done || err != nil {
+		return nil, err
+	}
 	if err := m.store.Begin(ctx, id); err != nil {
 		return nil, err
 	}
@@ -79,6 +90,9 @@ func (m *Manager) write(ctx context.Context, job *wire.BackupJob) (*wire.Backup,
 		return segment, err
 	})
 	if err != nil {
+		return nil, err
+	}
+	if done, err := m.published(ctx, job); done || err != nil { // the folder may have been mounted meanwhile
 		return nil, err
 	}
 	sealed, err := m.store.Seal(ctx, job.Backup, segments)

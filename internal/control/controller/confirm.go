@@ -44,7 +44,7 @@ func (t *table) agrees(status *wire.PartitionStatus) bool {
 		}
 	}
 	first, _ := t.partitions.Get(desc.First)
-	return status.SettingsVersion <= max(t.Settings.Version, first.settings) && !t.contradicts(status)
+	return status.SettingsVersion <= max(t.Settings.Version, first.settings) && !t.contradicts(status) && !(status.Opened && t.Settings.Restoring)
 }
 
 // contradicts reports whether the partition has other settings than the table's, under the same version.

@@ -155,3 +155,16 @@ func TestAnOldCatalogFindsAPartitionWhoseFormerNodesAreGone(t *testing.T) {
 	}
 	loseAMove(t, false)
 }
+
+func TestAFalseReportEndsNoRestore(t *testing.T) {
+	w := newWorld(t, 4)
+	w.must(w.RestoreTable(w.clock, w.call(), 0, &wire.RestoreRequest{Table: "players"}, &wire.Backup{Id: "b", Table: spec("original", 1)}))
+	w.run(5 * time.Second)
+	for _, h := range w.hosts {
+		w.Report(w.clock, &wire.NodeReport{Node: h.id, Led: []*wire.PartitionStatus{w.forge(w.groups[0], func(s *wire.PartitionStatus) { s.Opened = true })}})
+		w.run(time.Second)
+	}
+	if w.wantStatus("players", wire.Table_CREATING); len(w.Backups.Jobs()) != 1 {
+		t.Error("the job has ended")
+	}
+}
