@@ -19,3 +19,6 @@ Another tester then showed the wider case. Four of boto3's `batch_writer`s loade
 
 Since [D19's fix](bug-d19-a-batch-that-is-delivered-twice.md) a first attempt has the same doubt, and settles it with bars. Now every attempt does, which also removes the exception above. The cost is those bars.
 The test is `TestARetryOfABatchLeavesUnprocessedWhatNoAttemptHasWritten`.
+
+**That made a wrong answer possible**, which a third tester showed with the SDK for Go. It sets its clock by a load balancer's `Date`, so its retry was dated before its first attempt. That passed the bar, and overwrote a later write, five times in five.
+An SDK's bar now covers every date, so its unprocessed items must go under a new ID, as every SDK sends them (`TestAnSDKsRetryBarsAnAttemptThatIsDatedAfterIt`).

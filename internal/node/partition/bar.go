@@ -3,6 +3,7 @@ package partition
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
@@ -47,7 +48,11 @@ func (b Basis) evaluateBar(disk store.Reader, req *wire.Request) Evaluation {
 	if err := cmp.Or(b.checkDate(req), b.checkSigned(req.SignedMs)); err != nil {
 		return Evaluation{Outcome: Outcome{Body: marshal(invalid(err))}, Effort: lookupEffort}
 	}
-	cmd := b.command(q, req, 0, old.later(bar{req.Bar, req.SignedMs}).encode())
+	asked := bar{req.Bar, req.SignedMs}
+	if req.BarAnyDate {
+		asked.untilMs = math.MaxInt64
+	}
+	cmd := b.command(q, req, 0, old.later(asked).encode())
 	cmd.Bar = true
 	return Evaluation{Command: cmd, Effort: lookupEffort}
 }

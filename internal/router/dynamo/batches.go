@@ -222,7 +222,7 @@ func (c *call) batchWrite() error {
 		return cmp.Or(rejected, firstError)
 	case rejected != nil: // a rejection would promise that nothing was written
 		return errUnknown("Some items of the batch were written, and at least one was rejected. For that item: " + rejected.Error())
-	case firstError != nil && attempt != onlyAttempt && !barRefused(parts, c.deadline()):
+	case firstError != nil && attempt != onlyAttempt && !barRefused(parts, attempt != anyAttempt, c.deadline()):
 		return errWriteUnknown
 	}
 	c.put("{")
@@ -264,7 +264,8 @@ func attemptOf(header *httpd.Header) attempt {
 
 // barRefused reports whether no attempt so far has written, or ever will write, any item that wasn't processed.
 // One may still be on its way, so each leader must both find no result and log a bar up to this attempt's date.
-func barRefused(parts []*part, deadline time.Time) bool {
+// An SDK's dates can go back, since it sets its clock by the answers that it gets. But it takes a new ID for what is unprocessed, so any date can be barred.
+func barRefused(parts []*part, anyDate bool, deadline time.Time) bool {
 	var asking sync.WaitGroup
 	var doubt atomic.Bool
 	for _, p := range parts {
@@ -278,6 +279,7 @@ func barRefused(parts []*part, deadline time.Time) bool {
 			asking.Add(1)
 			probe := &wire.Request{Kind: wire.Request_PROBE, Hash: e.compiled.Hash, Key: e.compiled.Key, RequestId: e.compiled.RequestId}
 			probe.SignedMs, probe.RandomId, probe.Bar = e.compiled.SignedMs, e.compiled.RandomId, barFor(e.reply.Refusal)
+			probe.BarAnyDate = anyDate
 			p.table.Send(probe, deadline, func(reply *wire.Reply) {
 				if reply.Status != wire.Reply_DONE || len(reply.Body) > 0 {
 					doubt.Store(true)

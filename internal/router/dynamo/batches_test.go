@@ -197,12 +197,23 @@ func TestABarNeverSaysThatItsLeaderIsUnreachable(t *testing.T) {
 func TestACopyOfAnSDKsFirstAttemptCallsNoWrittenItemUnprocessed(t *testing.T) {
 	d := openDoor(t)
 	first := []string{"amz-sdk-invocation-id", "one", "amz-sdk-request", "attempt=1; max=4"}
-	d.with(func() { d.hot[hashOf("bob")] = true })
-	d.call("BatchWriteItem", putBoth, first...).is(`{'UnprocessedItems':{'players':[` + putBobEntry + `]}}`)
-
-	d.skew += time.Second // his date is barred
-	d.with(func() { clear(d.hot); d.hot[hashOf("ann")] = true })
+	d.call("BatchWriteItem", putBoth, first...).is(`{'UnprocessedItems':{}}`)
+	d.with(func() { d.hot[hashOf("ann")] = true })
 	d.call("BatchWriteItem", putBoth, first...).fails(500, "InternalServerError", "")
+}
+
+// An SDK sets its clock by the answers that it gets, so an earlier attempt that is still on its way can have a later date.
+func TestAnSDKsRetryBarsAnAttemptThatIsDatedAfterIt(t *testing.T) {
+	d := openDoor(t)
+	attempt := func(n string) answer {
+		return d.call("BatchWriteItem", putBoth, "amz-sdk-invocation-id", "one", "amz-sdk-request", "attempt="+n)
+	}
+	d.with(func() { d.hot[hashOf("bob")] = true })
+	attempt("2").is(`{'UnprocessedItems':{'players':[` + putBobEntry + `]}}`)
+	d.with(func() { clear(d.hot) })
+	d.skew += time.Minute
+	attempt("1")
+	d.call("GetItem", getBob).is(`{}`)
 }
 
 // A router that still knows a table's predecessor asks that one, which can't tell what its successor has written.

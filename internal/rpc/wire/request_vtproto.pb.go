@@ -122,6 +122,7 @@ func (m *Request) CloneVT() *Request {
 	r.SignedMs = m.SignedMs
 	r.RandomId = m.RandomId
 	r.Bar = m.Bar
+	r.BarAnyDate = m.BarAnyDate
 	r.Strong = m.Strong
 	r.Units = m.Units
 	r.Generation = m.Generation
@@ -472,6 +473,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.RandomId != that.RandomId {
+		return false
+	}
+	if this.BarAnyDate != that.BarAnyDate {
 		return false
 	}
 	if this.UnreachableReplica != that.UnreachableReplica {
@@ -893,6 +897,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.BarAnyDate {
+		i--
+		if m.BarAnyDate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.RandomId {
 		i--
@@ -1491,6 +1507,9 @@ func (m *Request) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Bar))
 	}
 	if m.RandomId {
+		n += 3
+	}
+	if m.BarAnyDate {
 		n += 3
 	}
 	if m.UnreachableReplica != 0 {
@@ -2612,6 +2631,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RandomId = bool(v != 0)
+		case 48:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BarAnyDate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BarAnyDate = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableReplica", wireType)
