@@ -73,6 +73,8 @@ The bar now runs from the latest date that the table's writes had, up to 15 minu
 `TestABusyTablesOldBackupCostsOnlyRetriesAndOnlyTenMinutes` had such a write, and so demanded the bug. Its writes now end with the backup, and its limit is the same.
 And a UUIDv7 that was dated ahead of its own signature applied twice, since only signatures' dates were listed. Now the UUIDs' are too (`TestAnOldBackupForgetsAUUIDv7ThatWasDatedAheadOfItsSignature`).
 
+On real processes, 12 tables with clocks up to 240 s fast then applied nothing twice. Not examined: a restore that 0.2 began, and this release finishes, seems by reading to get no bar.
+
 **What is still open** is a refusal, and no wrong answer. After a busy table, a client whose clock is over 2 s slow is refused until it has passed the deletion (`TestABusyTablesSuccessorServesASlowClock`).
 Its write differs from a late copy only by its ID, so serving it takes all the old IDs, which are millions. No list of bounded size can do that. Keeping the old partitions for 41 minutes, and asking them, could. That was not tried.
 A Bloom filter of the IDs would be smaller, and could only refuse too much. But it still takes over a byte for each of millions of writes, in the catalog and in every router, and so would only raise the limit (reasoned).

@@ -17,7 +17,7 @@ And a change that was being retried as control came back got the version of a lo
 Partitions now report a digest of their settings, and one that differs under the same version counts as lost too (`TestAChangeThatTakesALostOnesVersionStillTakesEffect`).
 
 The third: a partition had moved wholly to nodes that the old catalog never gave the table. Control believes no report that the nodes which it knows don't confirm, so that a stolen certificate can't change the catalog.
-So it showed the partition as leaderless, and the lost settings stayed in force. Now, if most of the members that it knows say that they have nothing of the partition, it asks the reporter (`TestAnOldCatalogFindsAPartitionThatHasLeftAllItsNodes`). Nodes with new disks don't count for that.
+So it showed the partition as leaderless, and the lost settings stayed in force. Now, if most of the members that it knows say that they have nothing of the partition, it asks the reporter (`TestAnOldCatalogFindsAPartitionThatHasLeftAllItsNodes`). Nodes with new disks don't count for that. By reading, a thief could still pass two new disks off as the old ones, since a node's store is known only from its reports.
 
 **What is open** is that case once the former nodes have been shut down (`TestAnOldCatalogFindsAPartitionWhoseFormerNodesAreGone`, expected to fail). Control then hears just what it would if three nodes were down and a thief claimed their partition,
 so it can't believe the one without the other. An operator can, by `heatsink rebuild-map`, and the documented steps and control's warning now say so.

@@ -42,6 +42,9 @@ And if only paginators get such pages, a split makes one shorter though the budg
 2. **A paginator that doesn't name itself gets pages as before.** We checked botocore 1.43.11. Older releases may not list their features.
 3. Lowering the read budget or the ceiling between two calls makes the page shorter. This one is only reasoned.
 
+A tester met the first with three clients, items of up to 390 KB and a budget of 2,000, in one walk of about 80. The short page was empty each time: its first read met the end of a partition, and the costly second was refused for 3 s.
+Refusing such a page would mend that case. It was not tried, since by reasoning a `Scan` whose second read always loses to other clients would then never get past that point.
+
 No fix is complete. A router can't tell the second request for a page from the first, so every answer to it must be as long, to within one item. Splits can put any number of partitions between two partition keys,
 and each costs a unit to read. So a page with the items of several keys can come to cost more than any call may spend. It must then be cut short, or be refused for ever. That leaves pages of one or two keys,
 which would cost a unit and a call for each small item, some 40 times as much for items of 100 bytes.
