@@ -21,4 +21,5 @@ One still skips by chance: `TestAStoreThatIsSetAsideLeavesRoomForItsRefill`, if 
 
 `TestOneCommandEndsTheWaitOfThreeOfFive` failed once under the race detector: control answered a call that was made just after one of a bare majority had been sent `SIGSTOP`.
 The signal takes effect only once one of the process's threads gets a core. On busy cores some thread was still running right after it in 18 of 30 runs, for up to about 30 ms.
-The test now waits until all have stopped, and then passed 28 runs of 28 under that load. The failure itself was not reproduced, so this cause is inferred, and nobody else has checked the change.
+The test now waits until all have stopped, and then passed 28 runs of 28 under that load. The failure itself was not reproduced, so this cause is inferred.
+A second reader accepted the change, and found the same race, by reading, in nine other places. So the wait is now in `Pause` itself, for at most 5 s (`TestAChildHasStoppedWhenPauseReturns`). Benchmarks start their clocks before they call it, and the one that throttles nodes by pausing them every 20 ms doesn't wait.

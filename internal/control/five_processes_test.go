@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/rpc/wire"
 )
@@ -41,7 +39,7 @@ func TestOneCommandEndsTheWaitOfThreeOfFive(t *testing.T) {
 	r.wantThreeOfFiveToServe(up...)
 
 	// Those three are a bare majority, so two of them must not serve.
-	r.pauseFully(up[0])
+	up[0].Pause()
 	r.wantNoAnswer()
 	up[0].Resume()
 	for _, m := range r.controls[:2] {
@@ -71,20 +69,4 @@ func TestThreeOfFiveServeThoughOneMissedTheOthersReboots(t *testing.T) {
 	cluster.Each(dead, (*cluster.Member).Kill)
 	r.must(stopped.Start())
 	r.wantThreeOfFiveToServe(r.controls[:3]...)
-}
-
-// pauseFully returns once every thread has stopped. The signal wakes one thread to stop the
-// others, and on a busy machine they can answer a call before that one gets a core.
-func (r *rig) pauseFully(m *cluster.Member) {
-	r.t.Helper()
-	m.Pause()
-	r.await("it has stopped", func() bool {
-		threads, _ := procfs.AllThreads(m.Pid()) // none, on a system that doesn't list them
-		for _, thread := range threads {
-			if stat, err := thread.Stat(); err == nil && stat.State != "T" {
-				return false
-			}
-		}
-		return true
-	})
 }

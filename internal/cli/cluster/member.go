@@ -115,8 +115,11 @@ func (m *Member) LoseMark() error {
 	return errors.Join(os.RemoveAll(mark.Config{}.Path(id, m.Address)), os.RemoveAll(mark.Config{}.DatePath(id, m.Address)))
 }
 
-// Pause freezes the member. Its connections stay open.
-func (m *Member) Pause() { m.current().Signal(syscall.SIGSTOP) }
+// Pause freezes the member, and waits for that to take effect. Its connections stay open.
+func (m *Member) Pause() { m.current().Pause() }
+
+// BeginPause is Pause without the wait, for a caller whose pauses are too brief to allow one.
+func (m *Member) BeginPause() { m.current().Signal(syscall.SIGSTOP) }
 
 // Resume wakes a paused member.
 func (m *Member) Resume() { m.current().Signal(syscall.SIGCONT) }

@@ -47,6 +47,29 @@ func TestStopEndsAPausedChild(t *testing.T) {
 	}
 }
 
+func TestAChildHasStoppedWhenPauseReturns(t *testing.T) {
+	p := mustStart(t, exec.Command("sleep", "600"), nil)
+	for range 100 {
+		p.Pause()
+		if status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.Pid())); !strings.Contains(string(status), "State:\tT") {
+			t.Fatalf("%v\n%s", err, status)
+		}
+		p.Signal(syscall.SIGCONT)
+	}
+}
+
+func TestPauseDoesNotWaitForAChildThatEnds(t *testing.T) {
+	p := mustStart(t, exec.Command("sleep", "600"), nil)
+	began := time.Now()
+	p.Signal(syscall.SIGKILL)
+	p.Pause()
+	<-p.Done()
+	p.Pause()
+	if took := time.Since(began); took >= pauseWait {
+		t.Errorf("it took %v", took)
+	}
+}
+
 func TestChildDiesWithItsParent(t *testing.T) {
 	const asParent = "PROCESS_TEST_PARENT"
 	if os.Getenv(asParent) != "" {

@@ -1,8 +1,8 @@
 // Package process runs child processes for tests and benchmarks: pinned to
 // chosen CPUs, metered, and never left behind.
 //
-// Pinning, metering and dying with the parent need Linux. Elsewhere a child
-// runs unpinned, and ends only when it is stopped.
+// Pinning, metering, waiting for a pause and dying with the parent need Linux.
+// Elsewhere a child runs unpinned, and ends only when it is stopped.
 package process
 
 import (
@@ -77,6 +77,26 @@ func (p *Process) Running() bool {
 
 // Signal sends a signal. It does nothing if the process has ended.
 func (p *Process) Signal(sig syscall.Signal) { _ = p.cmd.Process.Signal(sig) }
+
+// pauseWait bounds Pause, since a thread that waits for a stalled disk doesn't stop until the disk answers.
+const pauseWait = 5 * time.Second
+
+// Pause freezes the process, and waits until every thread has stopped or the process has ended. The signal alone wakes one
+// thread to stop the others, and on a busy machine they can answer a call before that one gets a core.
+func (p *Process) Pause() {
+	p.Signal(syscall.SIGSTOP)
+	for deadline := time.Now().Add(pauseWait); p.Running() && hasActiveThread(p.Pid()) && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func hasActiveThread(pid int) bool {
+	threads, _ := procfs.AllThreads(pid) // none, if it has ended or the system doesn't list them
+	return slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+		stat, err := thread.Stat()
+		return err == nil && !slices.Contains([]string{"T", "t", "Z", "X"}, stat.State) // stopped, stopped by a debugger, or ended
+	})
+}
 
 // Kill crashes the process and waits until it is gone.
 func (p *Process) Kill() {

@@ -136,7 +136,7 @@ func (s *cappedSite) squeeze(ctx context.Context, r *rig, machines []*netns.Mach
 	})
 	running := time.Duration(share * float64(throttlePeriod))
 	for ctx.Err() == nil {
-		cluster.Each(nodes, (*cluster.Member).Pause)
+		cluster.Each(nodes, (*cluster.Member).BeginPause)
 		time.Sleep(throttlePeriod - running)
 		cluster.Each(nodes, (*cluster.Member).Resume)
 		time.Sleep(running)
