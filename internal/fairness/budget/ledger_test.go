@@ -9,6 +9,12 @@ import (
 
 // A leader mints, lets tokens expire, advances all that it may, and is replaced by one that knows its pledge, and perhaps its savings.
 func TestNoSpanIsGivenMoreThanItsLength(t *testing.T) {
+	// Handing savings on thins out the other events, so faults in a pledge's arithmetic show more often without it.
+	t.Run("pledges alone", func(t *testing.T) { checkSpans(t, 3) })
+	t.Run("savings too", func(t *testing.T) { checkSpans(t, 4) })
+}
+
+func checkSpans(t *testing.T, lastEvent int) {
 	const step = 20 * time.Millisecond
 	rapid.Check(t, func(t *rapid.T) {
 		var (
@@ -27,7 +33,7 @@ func TestNoSpanIsGivenMoreThanItsLength(t *testing.T) {
 				ledger.Expired(now+step, now, (1-spent)*minted)
 				given, now = append(given, spent*minted), now+step
 			}
-			switch rapid.IntRange(0, 4).Draw(t, "event") {
+			switch rapid.IntRange(0, lastEvent).Draw(t, "event") {
 			case 0:
 				ledger = Inherit(now, pledge, remaining)
 			case 4: // after a gap, and on another clock
