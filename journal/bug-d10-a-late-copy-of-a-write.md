@@ -69,7 +69,7 @@ So the table now refuses every write for 15 minutes after the backup's end, and 
 That is the cost of a prompt move from 0.2 to a new cluster under the same names. Its splits, merges and moves by an operator are refused for those 15 minutes too. An upgrade in place pays nothing.
 
 **A tester then found two more**, on real processes, both after an upgrade in place. A client whose clock was 60 s fast retried after the bar had ended, and its write applied twice: 0.2 marked no write as fast, so a busy table lists none of those.
-The bar now runs from the latest date that the table's writes had, up to 15 minutes after the backup's end. That costs a table which was written after its backup up to 15 minutes more without retries (`TestAFastClocksLateRetrySparesABusyTablesOldBackup`).
+The bar now runs from the latest date that the table's writes had, up to 15 minutes after the backup's end. That costs a table which was written after its backup up to 15 minutes more without retries (`TestAFastClocksLateRetrySparesABusyTablesOldBackup`, `TestWritesLongAfterAnOldBackupBarRetriesForOnly25MinutesFromItsEnd`).
 `TestABusyTablesOldBackupCostsOnlyRetriesAndOnlyTenMinutes` had such a write, and so demanded the bug. Its writes now end with the backup, and its limit is the same.
 And a UUIDv7 that was dated ahead of its own signature applied twice, since only signatures' dates were listed. Now the UUIDs' are too (`TestAnOldBackupForgetsAUUIDv7ThatWasDatedAheadOfItsSignature`).
 

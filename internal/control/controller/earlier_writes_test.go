@@ -387,6 +387,16 @@ func TestAFastClocksLateRetrySparesABusyTablesOldBackup(t *testing.T) {
 	w.wantBarred(false, writeAt("any", 16*time.Minute))
 }
 
+// No write in a backup was signed over 15 minutes after its end, and none is retried over 10 minutes after that.
+func TestWritesLongAfterAnOldBackupBarRetriesForOnly25MinutesFromItsEnd(t *testing.T) {
+	w := writtenWorld(t, maxListedWrites)
+	w.groups[0].signedMs = someDateMs + 20*60_000
+	w.moveDate(20 * time.Minute)
+	w.restoreBackup(&wire.Backup{Id: "b", Table: w.deleted("players"), EndedMs: someDateMs})
+	w.wantBarred(true, writeAt("any", 25*time.Minute-time.Second))
+	w.wantBarred(false, writeAt("any", 25*time.Minute+time.Second))
+}
+
 func TestAnOldBackupForgetsAUUIDv7ThatWasDatedAheadOfItsSignature(t *testing.T) {
 	const ahead = someDateMs + 2*60_000
 	w := writtenWorld(t, 0)
