@@ -184,7 +184,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [F5](bug-f5-debts.md) | a hot key's debt takes bystanders' tokens, and a debt that was repaid returns with the next leader | fixed |
 | [F6](bug-f6-players-who-join.md) | players who join during a surge, or on a late network, were taken for hot | **partly open** |
 | [F7](bug-f7-waits-shut-the-window.md) | one table's wait for tokens shut a node to other tables, if the network was at all late | fixed |
-| [F8](bug-f8-scans-split.md) | scans split a partition again and again, and so put their table over its budget | fixed |
+| [F8](bug-f8-scans-split.md) | scans split a partition again and again, and so put their table over its budget | **partly open** |
 | [F9](bug-f9-bystanders-that-wait.md) | now and then a bystander waits for seconds, or is refused | **partly open** |
 | [F10](bug-f10-hot-keys-wait.md) | hot keys hold their clients' connections for seconds before they are refused | **partly open** |
 | [F11](bug-f11-a-delay-that-fills-nothing.md) | a delay that fills nothing gets half to three quarters of all requests refused | **partly open** |
