@@ -392,7 +392,10 @@ func TestAnAdvanceIsMadeUpForThoughLeadersKeepChanging(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	script := scriptedWrites(random, itemAt, itemAt+time.Second, 1, 0, 400, Steady)
 	script = append(script, scriptedWrites(random, itemAt+time.Second, end, 80, 0, 1, Cold)...)
-	if asked, refused := scriptedTally(playScripted(t, s, script, NoBystanders), Cold, from, end); refused > 0 {
+	r := playScripted(t, s, script, NoBystanders) // the item and the players together exceed the budget for a while
+	if asked, refused := scriptedTally(r, Cold, from, end); refused > 0 {
 		t.Errorf("%d of %d were refused, from %v after the item", refused, asked, from-itemAt)
+	} else if share := shareUnserved(r, from, end); share > 0 {
+		t.Errorf("%.1f%% took over a second, from %v after the item", 100*share, from-itemAt)
 	}
 }

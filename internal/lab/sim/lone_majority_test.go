@@ -56,7 +56,7 @@ func TestNodesWhoseLoansAreSlowDoNotLendEachOtherWhatTheyWaitFor(t *testing.T) {
 		s := scriptedTable(100, 6, end)
 		s.Seed, s.Jitter, s.PoolOnly = 1+seed, 400*ms, true
 		script := scriptedWrites(rand.New(rand.NewPCG(seed, 1)), 0, end, 80, 0, 1, Cold)
-		if asked, refused := scriptedTally(playScripted(t, s, script, NoBystanders), Cold, 0, end); refused > 0 {
+		if asked, refused := scriptedTally(playScripted(t, s, script), Cold, 0, end); refused > 0 {
 			t.Fatalf("seed %d: %d of %d were refused", s.Seed, refused, asked)
 		}
 	}

@@ -35,7 +35,7 @@ func onNarrowLinks(t *testing.T, seed uint64, bytes, rate float64, end time.Dura
 		Seed: seed, Cluster: Cluster{Nodes: 3, Routers: 3, Ceiling: 500, NodeLink: Link{Packets: 1e5, Bytes: bytes}},
 		ReadBudget: 4000, WriteBudget: 4000, Partitions: 24,
 		Traffic: Traffic{Duration: end, Writes: 0.3, Cold: rate}, Faults: faults,
-	}, NoBystanders) // the callers say which must be served
+	})
 }
 
 // Promise 9. One link stays too slow for its node's share, but not so late that the node gives up leading by itself. A quarter of the load is at stake.

@@ -297,7 +297,7 @@ func TestKeysThatTickTogetherGetTheRoomThatOthersLeave(t *testing.T) {
 		return
 	}
 	t.Parallel()
-	if share := surgeInTicks(t, 2000, 1, 100, 10, 10*ms, NoBystanders).HotShare(ticksAt + 3800*ms); share < 0.9 {
+	if share := surgeInTicks(t, 2000, 1, 100, 10, 10*ms).HotShare(ticksAt + 3800*ms); share < 0.9 {
 		t.Errorf("they got %.0f%% of it", 100*share)
 	}
 }
@@ -305,7 +305,7 @@ func TestKeysThatTickTogetherGetTheRoomThatOthersLeave(t *testing.T) {
 // Promise 6. The same, at over three times a budget.
 func TestKeysThatTickTogetherKeepNoBystanderWaitingForASecond(t *testing.T) {
 	t.Parallel()
-	if b := surgeInTicks(t, 300, 4, 100, 10, 10*ms, NoBystanders).Bystanders(); b.Longest > time.Second {
+	if b := surgeInTicks(t, 300, 4, 100, 10, 10*ms).Bystanders(); b.Longest > time.Second {
 		t.Errorf("one waited for %v", b.Longest)
 	}
 }
