@@ -60,3 +60,25 @@ Someone else then read this release's changes to tests, and listed what each exc
 | `TestLeadersThatAreAllEquallySlowStay` claimed to have no bystanders | Its load is light, and 115 requests were refused because one router's links were 700 ms late | Marked, as [F11](bug-f11-a-delay-that-fills-nothing.md) |
 | `TestNoItemPassesTheCeiling` judges large items only over a second or more | Stricter there, which is what is promised. Within a fifth of a second it allows up to 100 units more than the older test did | Kept |
 | The torture's `last-copy-*` uses `--trust-disk`, and not `trust-disks` | Stricter about who may wait. The torture now runs the command only after a power cut | Kept |
+
+## The last fixes' tests
+
+Three testers who had written none of these changes judged them, mostly by planting faults in the code.
+
+| what was changed | judgement | now |
+|---|---|---|
+| `TestATableRestoredFromAnotherClusterBarsEarlierDates` has another backup | As strict: its old input now means a backup of 0.2, which other tests cover | Kept |
+| `returnWithASplitOfRelease02` drops some answers | As strict: that restores its premise | Kept |
+| `loseLeaderAfter` restores the old doubt | As strict. But two guards of [H8](bug-h8-full-disk-and-a-crash.md)'s fix had no test | Kept, and both have one |
+| The test of [H25](bug-h25-all-restart-with-clocks-ahead.md) | As strict: it has the same steps, and fails for the same reason. But it wouldn't notice a fix in the router alone | Kept |
+| `TestNoSpanIsGivenMoreThanItsLength` got a fifth kind of event | Weaker: that thinned out the others. Three planted faults were caught by 56, 11 and 46 seeds of 60, and before by 60, 31 and 57. Neither version caught three more, in the margins and clearing of pages | It runs with and without that event |
+| The table of scans has more rows | As strict. But it missed a case, so [F8](bug-f8-scans-split.md#what-is-open) is open again | Kept |
+| The `lenders` harness logs pledges at once | As strict: the older tests count the same | Kept |
+| `TestControlRelievesANodeWhoseLinkStaysSlow` is new | Its limit of 10% is loose, but tells the fix (0%) from its absence (19%) | Kept |
+| A restored backup of 0.2 bars retries for longer ([D10](bug-d10-a-late-copy-of-a-write.md)) | As strict: a bar that is 5 s longer fails. But nothing tested the cap of 25 minutes | `TestWritesLongAfterAnOldBackupBarRetriesForOnly25MinutesFromItsEnd` |
+| A test waits for [a pause to take effect](tests-that-fail-by-chance.md#a-pause-that-had-not-yet-taken-effect) | As strict: it only waits for its premise. Other tests had the same race | `Pause` itself waits |
+| A test is skipped where relays aren't supported | As strict: on Linux it always runs | Kept |
+| `NoBystanders` in `onNarrowLinks`, in two tests of keys that tick together, and in that of slow loans | Not needed, and it could have hidden refusals | Removed |
+| `NoBystanders` in `TestASteadyKeyWithoutABaselineIsSoonServedByANewLeader` | Mislabelled: those refusals are [F9](bug-f9-bystanders-that-wait.md) | `OpenBug` |
+| `NoBystanders` in `TestAnAdvanceIsMadeUpForThoughLeadersKeepChanging` | Right, since the load exceeds the budget for a while. But later waits went unchecked | It checks them |
+| `NoBystanders` in `TestALargeItemIsServedInTheEndThoughLeadersKeepChanging` | Right: the load is twice the budget | Kept |
