@@ -54,10 +54,27 @@ No place came free until the turns had caught up, and a third address's new conn
 Now eviction is put off only while everybody in the lobby is from an address that already has somebody waiting for a first turn. The same attack then cost 0.5 s in three runs, which is the time that every stranger is spared.
 The rush of 8,000 from one address still lost none, in six runs. By reasoning, a rush from many addresses can lose its slowest clients, as it did before.
 
+**Strangers at many addresses still got honest newcomers evicted.** A tester found it. 8,000 connections from 250 addresses or more sent the first message of a handshake, and one more address kept 3,000 silent, so eviction was never put off.
+Only the first turn stopped a stranger's half second. An honest request over TLS needs several more, each behind a handshake from every other address, so its time ran out while it waited for the router, and it was closed as silent.
+Now each of a connection's first 32 turns stops that clock, until it has had an answer. Further ones don't, so a stranger can't keep its place by always wanting another.
+
+A real router with one turn, RSA 2048, and an address of its own for each honest client. Each cell is of about 49 first requests, in one run unless it has more figures:
+
+| beside the silent address | small requests evicted, before | after | requests of 40 KB evicted, before | after |
+|---|---|---|---|---|
+| 250 addresses | 4 | 0 | 44 | 0 |
+| 1,000 | 33, 19, 21 | 0, 0 | 47, 46, 47 | 0, 0 |
+| 1,000, which go on to send a byte every 100 ms | 34 | 0 | 47 | 0 |
+
+They are still slow: beside 1,000 addresses, about 2 s in the median for a small request and 4 to 5 s for a large one. In each run of the second row, 3 large ones ran out of time and got `unreachable`.
+A stranger can now keep its place for 31 more waits. With 8,000 that sent a byte every 100 ms from one address, an honest newcomer at that address waited 8.1 s in the median, where it had waited 7.8, and one at another 0.02 s, as before (one run each).
+By reasoning, a first request of some hundred KB, or one that arrives in many small pieces, needs more than 32 turns, and can still be evicted in such a flood.
+
 **What is left.** Strangers who share an address with honest clients, as behind a load balancer, can delay those clients' new connections, since nothing tells them apart until a signature has been checked.
 Nor can a forgery under a key's ID be told from that key's own large first request. Connections that are trusted don't wait for them. Accepting a connection takes no turn, but one goroutine does it.
 
 **Cost.** That of S3. And a rush of more connections than a router may have sees some closed with no answer, where the kernel would have had them try again.
 
 **Tests.** `TestStrangersHandshakesTakeTurnsAndHoldUpNoTrustedClient`, `TestNewcomersWhoWaitForATurnAreNotEvictedForOthers`, `TestAConnectionThatHasBegunGoesBeforeThoseThatHaveNot`,
+`TestAStrangerIsNotSilentWhileItWaitsForTheTurnsOfItsFirstRequest`, `TestAStrangerCannotKeepItsPlaceByAlwaysWantingAnotherTurn`,
 `TestNobodyIsEvictedForNewcomersWhoWouldOnlyWaitForATurn`, `TestHandshakesFromOneAddressDoNotKeepAnotherInTheLobby`, `TestThoseWhoPassTheLobbyCannotKeepItWaitingForGood` and `TestForgedBodiesDoNotKeepATrustedClientFromItsTurn`.

@@ -44,7 +44,7 @@ type conn struct {
 
 	sender       uint64        // who last proved that they use it or, until then, who last said so
 	hasTurn      bool          // see turns.go
-	hadTurn      bool          // ever
+	turnsHad     uint8         // up to sparedTurns
 	answeredOnce bool          // a response has been made for it
 	delayed      time.Duration // for how long the router has put off reading this request
 

@@ -112,3 +112,70 @@ func TestHandshakesFromOneAddressDoNotKeepAnotherInTheLobby(t *testing.T) {
 		}
 	})
 }
+
+// awaitTurn has a connection wait for so long, behind a turn that the caller holds and gets back. Then room is made for strangers.
+func awaitTurn(c *conn, wait time.Duration) (evicted bool) {
+	r := c.server.roster
+	go func() {
+		c.takeTurn(1)
+		c.leaveTurn()
+	}()
+	time.Sleep(wait)
+	r.evictSilent()
+	r.turns.Leave()
+	synctest.Wait()
+	r.turns.Enter(queue.Request{Cost: 1}, time.Time{})
+	r.evictSilent()
+	return c.evicted.Load() != nil
+}
+
+// newStranger is for a bubble. It holds the only turn. The stranger is spared for a second.
+func newStranger() *conn {
+	// The bubble's clock begins years before start, and the roster expects readings above zero.
+	time.Sleep(time.Until(start))
+	s := &Server{Limits: roomy}
+	s.Limits.FirstRequest, s.Limits.Turns = time.Second, 1
+	s.roster = newRoster(s.Limits, 1<<20)
+	near, _ := net.Pipe()
+	c := &conn{server: s, slot: <-s.roster.free, socket: near}
+	c.enter(idle)
+	s.roster.add(c)
+	s.roster.turns.Enter(queue.Request{Cost: 1}, time.Time{})
+	return c
+}
+
+// A first request over TLS takes several turns, and each can wait behind a handshake from every other address.
+func TestAStrangerIsNotSilentWhileItWaitsForTheTurnsOfItsFirstRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newStranger()
+		for turn := range 16 {
+			if awaitTurn(c, 2*time.Second) {
+				t.Fatalf("it was evicted at turn %d, and had waited only for the router", turn+1)
+			}
+		}
+		time.Sleep(time.Second)
+		if c.server.roster.evictSilent(); c.evicted.Load() == nil {
+			t.Error("it was still spared when it had been silent for all of its time")
+		}
+	})
+}
+
+func TestAStrangerCannotKeepItsPlaceByAlwaysWantingAnotherTurn(t *testing.T) {
+	for name, test := range map[string]struct {
+		answered bool
+		turns    int
+	}{"its request never ends": {false, 40}, "it has had an answer": {true, 2}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newStranger()
+				for range test.turns {
+					if awaitTurn(c, 2*time.Second) {
+						return
+					}
+					c.answeredOnce = test.answered
+				}
+				t.Errorf("it is still spared after %d turns", test.turns)
+			})
+		})
+	}
+}

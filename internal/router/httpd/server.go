@@ -38,7 +38,7 @@ type Handler func(*Exchange) (answered bool)
 type Limits struct {
 	Connections          int           // fewer, if the process may not open so many files
 	Strangers            int           // connections that have yet to be trusted
-	FirstRequest         time.Duration // for which a stranger isn't evicted to make room, besides its wait for a first turn: newer ones wait in the lobby
+	FirstRequest         time.Duration // for which a stranger isn't evicted to make room, besides its waits for its first turns: newer ones wait in the lobby
 	Turns                int           // strangers, pages and pipelined requests that may be computed at once; one at least
 	ConnectionsPerClient int           // from one IP address; zero for no limit
 	Body                 int           // bytes

@@ -53,6 +53,9 @@ const (
 	// handshakeCost is more than all the turns that follow, up to a small request. So in a rush
 	// those who have begun are finished about as fast as others begin, and only the first wait is long.
 	handshakeCost = 8
+	// sparedTurns are enough for a handshake and a first request of ordinary size. The wait for any further one
+	// counts as silence, or a stranger could keep its place by always wanting another.
+	sparedTurns = 32
 )
 
 // takeTurn waits for as long as it takes, to deal with so many bytes. The queue holds a connection at most once.
@@ -63,31 +66,41 @@ func (c *conn) takeTurn(bytes int) {
 	// An honest client is trusted after one request, so those that have had one and still need turns come last.
 	turn := queue.Request{Flow: queue.Flow{ID: c.sender, Hot: c.answeredOnce}, Cost: int64(1 + bytes/bytesPerCost)}
 	if !c.trusted.Load() {
-		turn.ID = maphash.Comparable(strangerSeed, stranger{network(c.client), c.sender, c.hadTurn})
+		turn.ID = maphash.Comparable(strangerSeed, stranger{network(c.client), c.sender, c.turnsHad > 0})
+	}
+	// Without TLS the first only reads a head, and until then one tenant's newcomers wait behind another's. So it is cheap.
+	if c.turnsHad == 0 {
+		if turn.Cost = 1; c.server.TLS != nil {
+			turn.Cost = handshakeCost
+		}
 	}
 	began := time.Now()
-	if c.hadTurn {
+	switch {
+	case c.turnsHad == 0:
+		c.waitSpared(turn, untilFirstTurn)
+	case c.turnsHad < sparedTurns && !c.answeredOnce:
+		c.waitSpared(turn, untilLaterTurn)
+	default:
 		c.hasTurn = c.server.roster.turns.Enter(turn, time.Time{})
-	} else {
-		c.takeFirstTurn(turn.Flow)
 	}
+	c.turnsHad = min(c.turnsHad+1, sparedTurns)
 	c.delayed += time.Since(began)
 }
 
-// takeFirstTurn stops the clock by which a stranger may be evicted, since it is the router that keeps it waiting.
-// Later turns don't, or a stranger could keep its place by always wanting another.
-func (c *conn) takeFirstTurn(flow queue.Flow) {
-	// Without TLS it only reads a head, and until then one tenant's newcomers wait behind another's. So it is cheap.
-	turn := queue.Request{Flow: flow, Cost: 1}
-	if c.server.TLS != nil {
-		turn.Cost = handshakeCost
-	}
-	began, spared := sinceStart(), c.sparedUntil.Swap(math.MaxInt64)
-	c.hasTurn, c.hadTurn = c.server.roster.turns.Enter(turn, time.Time{}), true
+// What sparedUntil holds while its clock is stopped. Neither time ever comes.
+const (
+	untilFirstTurn = math.MaxInt64 - iota
+	untilLaterTurn
+)
+
+// waitSpared stops the clock by which a stranger may be evicted, since it is the router that keeps it waiting.
+func (c *conn) waitSpared(turn queue.Request, until int64) {
+	began, spared := sinceStart(), c.sparedUntil.Swap(until)
+	c.hasTurn = c.server.roster.turns.Enter(turn, time.Time{})
 	c.sparedUntil.Store(spared + sinceStart() - began)
 }
 
-func (c *conn) awaitsFirstTurn() bool { return c.sparedUntil.Load() == math.MaxInt64 }
+func (c *conn) awaitsFirstTurn() bool { return c.sparedUntil.Load() == untilFirstTurn }
 
 func (c *conn) leaveTurn() {
 	if c.hasTurn {
