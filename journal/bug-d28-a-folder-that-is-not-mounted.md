@@ -11,6 +11,7 @@ One tester suspected it, and another showed it.
 **Cost.** One more read of the store for each "not found". An archive that is emptied on purpose gives 503s, and takes no backup, until the operator has created that file. A cluster that has yet to publish one with this release still can't tell.
 
 **What an attack on the fix found.** At first a new backup was the way to say that the archive had been emptied. A third tester unmounted it on a machine that ran control and a node, and a routine backup then became `AVAILABLE` beneath the mount point, and vanished with the mount.
-So backups wait too.
+So backups wait too. A fourth unmounted it in the middle of a backup, whose files then went beneath the mount point, since [H26's fix](bug-h26-a-folder-that-was-mounted-late.md) began it again there.
+That now waits as well (`TestABackupWritesNothingBeneathAFolderThatIsUnmountedMeanwhile`).
 
 **Tests.** `TestAFolderThatIsNotMountedIsNotTakenForAnEmptyOne` and `TestNoBackupIsWrittenInAFolderThatIsNotMounted`.

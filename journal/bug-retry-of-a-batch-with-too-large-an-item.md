@@ -22,3 +22,4 @@ The test is `TestARetryOfABatchLeavesUnprocessedWhatNoAttemptHasWritten`.
 
 **That made a wrong answer possible**, which a third tester showed with the SDK for Go. It sets its clock by a load balancer's `Date`, so its retry was dated before its first attempt. That passed the bar, and overwrote a later write, five times in five.
 An SDK's bar now covers every date, so its unprocessed items must go under a new ID, as every SDK sends them (`TestAnSDKsRetryBarsAnAttemptThatIsDatedAfterIt`).
+That has a cost, which a fourth tester showed. A program that gives boto3 its own ID, and sends unprocessed items under it again, is refused until the ID is forgotten if boto3 had retried by itself. The reference now says to take a new one.

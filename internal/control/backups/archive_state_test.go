@@ -144,3 +144,25 @@ func TestAnOldCatalogsJobSparesABackupInAFolderThatIsMountedLate(t *testing.T) {
 		}
 	})
 }
+
+func TestABackupWritesNothingBeneathAFolderThatIsUnmountedMeanwhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, folder := newCluster(t), t.TempDir()+"/backups"
+		c.check(os.Mkdir(folder, 0o700))
+		var err error
+		c.store, err = OpenStore(t.Context(), "file://"+folder)
+		c.check(err)
+		c.agents = carefulAgent{&c.agent, c.store}
+		c.startBackup()
+		c.finishThroughElections("first backup")
+		c.startBackup()
+		c.term(func(*Manager) {
+			time.Sleep(5*time.Second + time.Second/2)
+			c.check(errors.Join(os.Rename(folder, folder+"-elsewhere"), os.Mkdir(folder, 0o700)))
+			time.Sleep(time.Minute)
+		})
+		if written, _ := os.ReadDir(folder); len(written) > 0 {
+			t.Errorf("the mount point holds %v", written)
+		}
+	})
+}

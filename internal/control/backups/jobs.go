@@ -83,7 +83,7 @@ func (m *Manager) write(ctx context.Context, job *wire.BackupJob) (*wire.Backup,
 	}
 	segments, err := m.cover(ctx, job, table, func(ctx context.Context, agent wire.BackupAgentClient, hashes keyspace.Range) (*wire.BackupSegment, error) {
 		segment, err := agent.Export(ctx, &wire.ExportRequest{Url: m.store.url, Backup: id, Table: table, First: hashes.First, Last: hashes.Last})
-		if err != nil && ctx.Err() == nil {
+		if err != nil && ctx.Err() == nil && m.checkMounted(ctx) == nil {
 			// The node may not see what was begun, since control's folder wasn't mounted then. If this fails, so will the next step.
 			_ = m.store.Begin(ctx, id)
 		}
