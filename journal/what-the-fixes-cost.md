@@ -2,7 +2,7 @@
 
 The [bugs found after 0.2](README.md#bugs) were fixed without regard to speed. This page compares the store before those fixes (`8412c88`, "old")
 with the store after nearly all of them (`0baf4e7`, "new"). It measures them all together, so it can't say which fix costs what.
-The fixes of F10 and H14 were narrowed afterwards, and that has not been measured. [An earlier measurement](#the-earlier-measurement) is at the end.
+The fixes of F10 and H14 were narrowed afterwards, and that has not been measured. [A later, partial measurement](#a-later-partial-measurement) and [an earlier one](#the-earlier-measurement) are at the end.
 
 - **No bystander was refused**, nor any other key that wasn't hot, in 36 openings of each commit. No answer was wrong.
 - **Hot keys are served about as much as before**: 94 to 107% of the old figure, for every preset and seed.
@@ -93,6 +93,41 @@ What they were served is in units a second, once the surge has settled. In that 
 | `shifting` | 3,125 (2,999 to 3,182) | 3,214 (3,201 to 3,216) | 668 (613 to 711) | 1,012 (944 to 1,070) |
 | `crammed` | 324 (323 to 344) | 334 (329 to 343) | 2,501 (2,494 to 2,612) | 2,221 (2,149 to 2,236) |
 | `costly` | 2,915 (2,893 to 2,938) | 2,957 (2,918 to 2,970) | 360 (306 to 385) | 390 (297 to 410) |
+
+## A later, partial measurement
+
+`bee05a1` ("old") was compared with `e27b62a` ("new") in the same way, with seeds 111, 112 and 113. **A mistake in the script that summed up the reports lost most of the figures**:
+the peak's throughput, and the refusals and longest waits of all but five openings. Of the others we have the hot keys' share of their room, and how many targets were missed, but not which.
+An opening that missed none refused no bystander, and kept neither a bystander nor a hot key waiting over 50 ms. Each cell has the three seeds in order, and a dash is a lost figure.
+
+| opening | targets missed, old | new | hot keys' % of their room, old | new |
+|---|--:|--:|--:|--:|
+| `packed` | 2, 2, 0 | 0, 0, 0 | 99.4, 99.6, 99.8 | 100.0, 99.7, 99.7 |
+| `twice` | 1, 0, 1 | 0, 0, 0 | 98.6, 97.4, 96.9 | 98.6, 97.3, 99.7 |
+| `small-table` | 6, 2, 6 | 5, 1, 6 | 96.4, 99.4, 98.3 | 96.7, 98.6, 98.7 |
+| `large-items,packed` | 2, 1, 1 | 1, 1, - | 99.8, 99.6, 97.5 | 99.2, 98.2, - |
+| `sudden` | 0, -, 1 | 0, 1, - | 99.5, -, 99.5 | 99.7, 99.1, - |
+| `shifting` | 3, -, 3 | 2, 2, - | 102.2, -, 103.6 | 101.8, 103.4, - |
+| `crammed` | 1, 3, 2 | 1, 2, 2 | 95.6, 94.9, 95.3 | 95.6, 95.3, 95.0 |
+| `laptop,twice` with `--budget 500` | 5, 5, 5 | 6, 5, 5 | 95.6, 101.6, 100.1 | 94.7, 103.2, 100.8 |
+
+The five openings whose figures survived are those in which the generators sent late, so they are no fair sample, and no two share a preset and a seed. None refused a key that wasn't hot.
+
+| opening | commit, seed | bystanders' longest wait, ms | hot keys' | hot keys' units a second | generators' lag at p99, ms |
+|---|---|--:|--:|--:|--:|
+| `sudden` | old, 112 | 38 | 267 | 3,059 | 2.9 |
+| `sudden` | new, 113 | 16 | 52 | 2,981 | 1.5 |
+| `shifting` | old, 112 | 100 | 952 | 3,286 | 1.1 |
+| `shifting` | new, 113 | 14 | 558 | 3,057 | 1.0 |
+| `large-items,packed` | new, 113 | 473 | 1,909 | 7,453 | 412 |
+
+- **A throttled table had about a quarter fewer batches answered** under `bench neighbour --preset batches`: 34, 37 and 39 a second, where it had 50, 49 and 54. That counts batches and not their items, and the cause wasn't traced.
+  The quiet tables' longest wait was 60, 40 and 45 ms, where it was 58, 59 and 49.
+- **No bystander was refused in 10 of the 24 new openings and 5 of the 24 old. Of the rest we can't say.** No answer was wrong in any opening.
+- **A trial of the last preset refused 89 of 4,098 bystanders' requests** as `table-budget`, about 5 to 6 s into the surge, and kept one waiting 1.2 s. That was one run of the new commit, with seed 1, on four cores of a busy machine.
+  It wasn't traced, nor run on the old commit: `heatsink bench tournament --preset laptop,twice,quick --budget 500 --openings 1 --baseline-every 0 --seed 1`.
+
+The machine's CPUs waited for its host's for 82, 128 and 10 s in the old runs, and for 44, 13 and 185 s in the new, each of about 209 s. So the old commit was disturbed more with the first two seeds, which may be why it missed more targets.
 
 ## The earlier measurement
 
