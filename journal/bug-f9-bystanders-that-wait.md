@@ -43,7 +43,7 @@ A mark excuses one promise of prompt service. The seed's checks of data and answ
 Of the gaps in writes after a failover that were traced, one was a late election ([H23](bug-h23-campaign-ended-by-an-answer.md)). In two (704294 and 705002, before these fixes) the key that measures the gap, at 10 writes a second,
 had no baseline in a partition that is always at its ceiling. It was therefore hot, and lost four draws in a row against the other hot keys at a new leader with no savings. To put it first would cost bystanders, so that was left.
 In 704292 a bystander was refused for a full disk, a third of a second after one had filled. The other follower couldn't log a merge, and the snapshot that it needed instead had failed once. That is the last row of the table above. The seed now passes only by chance.
-Seed 13 shows the table's first row. A leader is elected 1.04 s after the fault, and the key, which is ordinary, waits 0.4 s more for its empty ceiling. Seed 22 did the same for a while, after 0.2 s of waiting before the fault.
+Seed 13 showed the table's first row, and now passes only by chance. A leader was elected 1.04 s after the fault, and the key, which was ordinary, waited 0.4 s more for its empty ceiling. Seed 22 did the same for a while, after 0.2 s of waiting before the fault.
 
 `TestASteadyKeyWithoutABaselineIsSoonServedByANewLeader` shows the gap in a steady key's writes: over 1.5 s in 7 seeds of 40, and 6 s or more in one. It is marked as expected to fail.
 The failover is not what does it. The key shares 12 units a second with ten others by chance, and before the fault it already has gaps of 1.4 to 4.4 s in those 40 seeds.

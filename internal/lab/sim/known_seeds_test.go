@@ -20,9 +20,7 @@ type knownFailure struct {
 
 // knownSeeds are those that fail for a bug in the README's known issues. Nearly any change to the store
 // reshuffles what a seed does, and a mark that no longer holds fails the run.
-var knownSeeds = map[uint64]knownFailure{
-	13: {"F9", StaysUp}, // a new leader has saved nothing, and an ordinary key waits 0.4 s for its ceiling
-}
+var knownSeeds = map[uint64]knownFailure{}
 
 // markable are the promises of prompt service. No mark covers lost data or a wrong answer.
 var markable = []history.Promise{StaysUp, MajorityHasTokens, NotKeptWaiting, history.NotRefused}
