@@ -48,6 +48,23 @@ Seed 13 showed the table's first row, and now passes only by chance. A leader wa
 `TestASteadyKeyWithoutABaselineIsSoonServedByANewLeader` shows the gap in a steady key's writes: over 1.5 s in 7 seeds of 40, and 6 s or more in one. It is marked as expected to fail.
 The failover is not what does it. The key shares 12 units a second with ten others by chance, and before the fault it already has gaps of 1.4 to 4.4 s in those 40 seeds.
 
+## Overtaken by modest requests
+
+**How it showed.** The simulation found it, in seed 9000000014. With no fault, in a table with a budget of 50 that was being reshaped all the time, a key's only request waited 2.9 s for tokens and was refused as `busy`.
+Three more such requests came to the same node after it, and were each served within 0.8 s.
+
+**Cause.** Whether a request is modest, and so goes first, was decided once, as it began to wait. This one came to a new leader among the first, and met its empty ceiling, where nothing was usual yet.
+It then waited for the budget, where busier keys soon made requests like it modest. Two steady keys were modest too, and asked for all of the 33 tokens a second that the node got. So 92 later requests went ahead of it.
+
+**Fix.** A request that has waited for half a second is asked again whether it is modest, and if so takes its place among those that are, by age. It must be no suspect, and the only one that its key has waiting.
+So neither a surge's first requests nor a steady key's backlog are put ahead of bystanders. A key with several requests waiting can still be overtaken in this way.
+
+**Cost** (reasoned). Modest requests wait behind at most one more request of each key that came before them.
+
+**Test.** `TestThoseWhoWaitedFirstAreNotOvertakenForEverByModestRequests`. Without the fix, its first ten requests wait for up to 2.45 s.
+
+**Wrong guess.** We suspected the latest changes to savings and reserves. But the whole budget was being minted, and the test fails in the same way at `bee05a1`, before them.
+
 ## After an outage
 
 These four were worked on later. The first three are fixed, and each has a test that fails without its fix.

@@ -260,3 +260,28 @@ func TestAStandingQueueOfLargeItemsCostsSmallOnesNothing(t *testing.T) {
 		t.Errorf("%d of 480 were served; refused: %v", served, refused)
 	}
 }
+
+// A few cold keys are the first to find no room, so none is modest. Then some keys send bursts, which makes
+// two steady keys modest. Those ask for all that there is, and must not go ahead of the first for ever.
+func TestThoseWhoWaitedFirstAreNotOvertakenForEverByModestRequests(t *testing.T) {
+	const first, bursting, burst = 10, 4, 16
+	n := newLone(30, 1e6)
+	n.drain(1, 100)
+	n.knowsSteady(20, 1, 2)
+	served, refused, longest := n.outcomes(4*time.Second, func(ms int) (counted, others []*wire.Request) {
+		switch {
+		case ms == 0:
+			counted = n.piledUp(first, 0)
+		case ms%500 == 1:
+			for i := range uint64(bursting * burst) {
+				others = append(others, write(100+i%bursting, 1))
+			}
+		case ms%25 == 10:
+			others = append(others, write(uint64(1+ms/25%2), 1))
+		}
+		return counted, others
+	})
+	if served != first || longest > 1500*time.Millisecond {
+		t.Errorf("%d of %d were served, within %v, and these refused: %v", served, first, longest, refused)
+	}
+}
