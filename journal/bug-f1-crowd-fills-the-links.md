@@ -120,10 +120,10 @@ These were tried on top of a suspects' line that is never cut, where 600 keys go
 The first two are the most promising. What probably defeats them is that every router hears every rank, at about 27 bytes: with 12 routers, ranks can take two thirds of these narrow links (reckoned, not measured).
 Most of those who are still refused are players who came three or four times in a few seconds, and waited until their time was up.
 
-## Keys are suspected sooner
+## Suspecting keys sooner was tried, and undone
 
 `TestHotKeysPayFirstWhenASurgeOnHundredsOfKeysFillsTheLinks` failed in the simulation when other fixes changed its run. It had passed by its seed: with 300 keys, a key that came only once waited over 1.5 s in 10 of 32 seeds.
-The longest waits began as the ramp ended, while keys that had come twice still passed for ordinary. A key was ranked only if its first visit was under 0.43 s before a review. That is now 0.9 s.
+The longest waits began as the ramp ended, while keys that had come twice still passed for ordinary. A key was ranked only if its first visit was under 0.43 s before a review. We tried 0.9 s.
 
 | | before | after |
 |---|--:|--:|
@@ -133,8 +133,10 @@ The longest waits began as the ramp ended, while keys that had come twice still 
 | 600 keys, likewise | 493 and 5,921 | 458 and 6,500 |
 | 300 keys by Zipf's law, beside ten tables: seeds of 32 with a refusal | 1 | 0 |
 
-So it is only improved, and the cost is that a tenth to a third more players who return are slow. In the first row's worst seed the longest wait was 2.3 s, and is now 3 s, with 4 refused. `TestAKeyThatHasComeTwiceWaitsBehindThoseThatHaveComeOnce` shows the rule.
+So it is only improved, and the cost is that a tenth to a third more players who return are slow. In the first row's worst seed the longest wait was 2.3 s, and is now 3 s, with 4 refused.
+With it 187 of 4,653 bystanders waited under `small-table`, where `TestHardlyAnyBystanderWaitsInAnyPreset` allows 186, and without it 174. So it was undone.
+The test of 300 keys now passes again, but only by its seed: the table's *before* is what holds.
 Ranking twice as many keys at a time, or new ones first, changed nothing. Going by the evidence at a key's latest visit left 8 seeds of 32. Allowing 0.7 s left 3 too, and slowed only half as many more players.
 But under Zipf's law it refused bystanders in 2 seeds of 32, one of them that of `TestHotKeysThatFillTheNetworkRefuseNoOtherKey`. That difference is within chance, so any change to the store can still fail either test.
 
-**Still open.** As a surge on 600 keys begins, about 20 requests of returning players are refused, and about 270 wait for more than a second. With 300 keys some are refused in one run of five, and about 60 wait that long. `TestNoBystanderSuffersAsACrowdOfHotKeysBeginsToFillTheLinks` is marked as expected to fail.
+**Still open.** As a surge on 600 keys begins, about 20 requests of returning players are refused, and about 250 wait for more than a second. With 300 keys some are refused in one run of five, and about 50 wait that long. `TestNoBystanderSuffersAsACrowdOfHotKeysBeginsToFillTheLinks` is marked as expected to fail.

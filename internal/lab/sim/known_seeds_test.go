@@ -20,7 +20,9 @@ type knownFailure struct {
 
 // knownSeeds are those that fail for a bug in the README's known issues. Nearly any change to the store
 // reshuffles what a seed does, and a mark that no longer holds fails the run.
-var knownSeeds = map[uint64]knownFailure{}
+var knownSeeds = map[uint64]knownFailure{
+	55: {"F9", StaysUp}, // a steady key that has no baseline is hot at a new leader
+}
 
 // markable are the promises of prompt service. No mark covers lost data or a wrong answer.
 var markable = []history.Promise{StaysUp, MajorityHasTokens, NotKeptWaiting, history.NotRefused}
