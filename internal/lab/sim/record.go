@@ -14,6 +14,7 @@ import (
 // An Outcome is what became of a request.
 type Outcome struct {
 	Request
+	Router   int // that its latest attempt went through
 	Admitted bool
 	Unknown  bool
 	Shed     bool          // refused by a router

@@ -25,6 +25,32 @@ type router struct {
 	shedder *heat.Shedder
 	tables  map[*table]*routing.Table
 	alarm   time.Duration
+
+	paused   bool
+	deferred []func() // until the pause ends
+}
+
+// run calls f, but not while the router is paused.
+func (r *router) run(f func()) {
+	if r.paused {
+		r.deferred = append(r.deferred, f)
+	} else {
+		f()
+	}
+}
+
+func (r *router) after(d time.Duration, f func()) { r.w.after(d, func() { r.run(f) }) }
+
+// pause holds back the router's timers, requests and replies. Pauses must not overlap.
+func (r *router) pause() (resume func()) {
+	r.paused = true
+	return func() {
+		deferred := r.deferred
+		r.paused, r.deferred = false, nil
+		for _, f := range deferred {
+			f()
+		}
+	}
 }
 
 func newRouter(w *world, index int) *router {
@@ -57,7 +83,7 @@ func (r *router) setAlarm() {
 		return
 	}
 	r.alarm = due
-	r.w.after(due-r.now(), func() {
+	r.after(due-r.now(), func() {
 		if r.alarm == due {
 			r.alarm = 0
 			r.core.Tick(r.now())
@@ -90,11 +116,13 @@ func (r *router) Refresh(t *routing.Table) {
 		routes = known.Routes
 		answer(known.SizeVT())
 	}, func(ok bool) {
-		if ok {
-			t.Learn(routes)
-		}
-		r.core.Refreshed(r.now(), t)
-		r.setAlarm()
+		r.run(func() {
+			if ok {
+				t.Learn(routes)
+			}
+			r.core.Refreshed(r.now(), t)
+			r.setAlarm()
+		})
 	})
 }
 
@@ -119,7 +147,7 @@ func (r *router) Dial(state *routing.Stream) routing.Outbox {
 	s := &stream{router: r, ordinary: map[uint64]bool{}, state: state, back: w.network.connect(m.host, r.host, replies)}
 	s.queue, s.conn, s.pack = outbox.New[uint64](outbox.Requests), w.network.connect(r.host, m.host, requests), s.packRequests
 	s.conn.back, s.back.back = s.back, s.conn
-	s.run = func(f func()) { f() }
+	s.run = r.run
 	s.due = true // until it is open
 	open := false
 	w.after(connectTimeout, func() {
@@ -179,7 +207,7 @@ func (s *stream) reset() { s.back.write(write{lose: s.fail, arrive: func() { s.f
 
 func (s *stream) fail(bool) {
 	r := s.router
-	r.w.after(r.w.network.latency(), func() {
+	r.after(r.w.network.latency(), func() {
 		r.core.Broken(r.now(), s.state)
 		r.setAlarm()
 	})
@@ -251,7 +279,9 @@ func (s *stream) packReplies(queued []*wire.Reply, large bool) (write, time.Dura
 		batch.Hints = p.hints.Since(p.now(), &s.cursor)
 	}
 	return write{bytes: frameBytes + batch.SizeVT(), lose: s.fail, arrive: func() {
-		r.core.Receive(r.now(), s.state, batch)
-		r.setAlarm()
+		r.run(func() {
+			r.core.Receive(r.now(), s.state, batch)
+			r.setAlarm()
+		})
 	}}, gap
 }

@@ -67,6 +67,7 @@ const (
 	Handover     = "handover"       // the node gives its partitions away
 	SplitOrMerge = "split or merge" // of any partition: a merge if the table has more than it began with
 	Retries      = "retries"        // it is sent at once as many writes in doubt as its inbox holds
+	RouterPause  = "router's pause" // of the first router, and of no node
 
 	// These leave too little capacity for the traffic.
 	Squeeze  = "squeeze"   // of every node's link
@@ -197,6 +198,9 @@ func (p *performance) inject(f Fault) {
 		p.faults.inject(allFaults[i], victim, f.For)
 	} else if f.Kind == Retries {
 		p.retryAll(victim)
+	} else if f.Kind == RouterPause {
+		p.log("FAULT %s for %v", f.Kind, f.For)
+		p.faults.later(f.For, p.routers[0].pause())
 	} else if f.Kind == Handover {
 		p.handOver(victim)
 	} else if f.Kind == SplitOrMerge {
@@ -278,7 +282,13 @@ func (p *performance) overload(f Fault, victim *machine) (undo func()) {
 
 // arrive makes one attempt at a request, through any router.
 func (p *performance) arrive(o *Outcome) {
-	r, t, kind := pick(p.world, p.routers...), p.tables[o.Table], history.StrongRead
+	r := pick(p.world, p.routers...)
+	o.Router = slices.Index(p.routers, r)
+	r.run(func() { p.attempt(o, r) })
+}
+
+func (p *performance) attempt(o *Outcome, r *router) {
+	t, kind := p.tables[o.Table], history.StrongRead
 	if o.Write {
 		kind = history.Put
 	}
