@@ -271,3 +271,19 @@ func TestWritesThatAJobDidNotReachAreAnsweredThoughTheirItemStaysClaimed(t *test
 		}
 	}
 }
+
+// A job that began now would start from the item that the sweep is about to delete, and would bring it back.
+func TestAWriteThatArrivesInTheSameTurnAsItsItemIsClaimedWaitsForTheSweep(t *testing.T) {
+	st, sweep := expiring(t)
+	a, write := st.actors["a"], new(ticket)
+	a.stuck = true
+	a.do(func() {
+		a.shard.Request(st.now, write, st.postpone())
+		a.shard.JobDone(st.now, sweep)
+	})
+	st.run(time.Millisecond)
+	a.unstick()
+	st.run(10 * time.Millisecond)
+	wantStatus(t, wire.Reply_DONE, write)
+	st.wantCount(1, 1000)
+}
