@@ -104,7 +104,7 @@ The earlier attempts changed who is served. This time we logged why each bystand
 | 1,400 keys at 1 a second | 429 | 400 | 541 | 652 | 1,160 | 3,650 |
 | 600 keys, and 12 routers in place of 3 | 311 | 264 | 928 | 1,068 | 2,540 | 3,410 |
 
-The last four columns are the cost: an excess that won't be found to be hot waits 4 s longer before it is refused at once. Nothing was measured on real processes.
+The last four columns are the cost: an excess that won't be found to be hot waits 4 s longer before it is refused at once. On real processes [one comparison showed no gain](#what-a-tester-tried).
 `TestBystandersOutwaitTheCoolestKeysOfASurgeThatFillsTheLinks` and `TestALineIsCutLaterWhileASurgesKeysAreBeingFound` show the fixes.
 
 These were tried on top of a suspects' line that is never cut, where 600 keys got about 22 refused:
@@ -138,3 +138,11 @@ Ranking twice as many keys at a time, or new ones first, changed nothing. Going 
 But under Zipf's law it refused bystanders in 2 seeds of 32, one of them that of `TestHotKeysThatFillTheNetworkRefuseNoOtherKey`. That difference is within chance, so any change to the store can still fail either test.
 
 **Still open.** As a surge on 600 keys begins, about 20 requests of returning players are refused, and about 270 wait for more than a second. With 300 keys some are refused in one run of five, and about 60 wait that long. `TestNoBystanderSuffersAsACrowdOfHotKeysBeginsToFillTheLinks` is marked as expected to fail.
+
+## What a tester tried
+
+A tester ran surges behind narrow links on real processes, after lines were given longer before they are cut (`ee9aa01`), and before keys were suspected sooner.
+On cores that weren't full the longest answer took 3.99 s, and service was whole within 5 s of each surge's end. A run on overloaded cores had answers of up to 7.4 s, which did not repeat.
+
+**One run with that change and one without showed no gain:** 25 bystanders were refused against 23, and 432 waited over a second against 389.
+With 900 slow keys, 6,900 of the surge's requests waited over a second against 2,800. That lasted for all 20 s of the surge, and not for 6. A line's age is reset as keys are moved, which may renew the 6 s again and again (reasoned).

@@ -79,3 +79,9 @@ Setting the bar by the scaled counts too spared a third to a half of the steady 
 Their low counts also lower the bar (reasoned), and the keys that joined at 3 a second lose 126 requests in those nine seeds, where they lost 146.
 
 **Tests.** `TestHotKeysAreAnsweredPromptlyInASuddenOpening`, `TestKeysThatTakeOverASurgeSeldomWait` and `TestSteadyKeysAreServedPromptlyAsASurgeShifts`. `TestNoSteadyKeyIsRefusedOrKeptWaitingAsASurgeShifts` is marked as expected to fail, for F6.
+
+## What a tester tried
+
+A tester ran openings on 120 to 300 slow keys on real processes, with and without the rule for new keys, and found no harm from it.
+An opening on 200 keys did refuse six times as many bystanders as before, but taking this rule out left 491 of those 544. The cause was [a fix of F9](bug-f9-bystanders-that-wait.md#a-players-retry-waited-twice), which was undone.
+Beside a router that keeps stalling, a crowd's own median wait was still 2.5 s from 5 to 12 s into one surge. That is probably [F17](bug-f17-a-router-that-keeps-stalling.md).

@@ -74,3 +74,8 @@ Refused in eight simulated seeds, before and after, beside a surge of 900 writes
 **What can't be told apart.** Until its second tick, a key with three writes a tick has sent just what a player with a burst of three has, and less than one with eight. A key with one write a second has sent what a lone player has.
 In that second the surge above asks for 900 units, and the budget has at most 540, savings included. So whatever the rule, players like its keys are refused or wait with them.
 Waiting was tried, by letting a queue grow for 1.2 s before it stands. It refused more players in bursts, not fewer (119 for 61), kept 15 bystanders waiting for over a second, and failed `TestOverloadIsRefusedPromptly`.
+
+## What a tester tried
+
+A tester compared builds with and without the rule for those who come alone, on real processes, and found no way to abuse it. Single players gained from it beside ticks.
+Players who send bursts were refused as before: 131 times against 125, in one run of each. Large items and batches were not tried.

@@ -82,3 +82,11 @@ It costs a new message of up to 900 bytes to each member at a change of leader, 
 
 Two ways were only reasoned. Followers could be told the savings all along, but they can't know how old the last report is, and all since then counts as spent.
 A leader could log a promise to withhold its slice, which would hold for its successors. But ordinary requests would then wait for the log to release it, and for tokens after that.
+
+## What a tester tried
+
+A tester attacked the savings that leaders pass on. On real processes, 14 small tables had items that cost 1.5 to 9 s of their budgets, amid handovers, moves, splits, merges, pauses, kills, cuts and changes of budget.
+In 11 runs no table passed 106.2% in 10 s, and in one run against the ceiling no partition passed 86.7% of what is allowed. No process exited by itself.
+In the simulation, 1,000 new seeds of `TestSavingsThatLeadersPassOnAreSpentOnlyOnce` reached 107.5%, and 4,000 of a harsher variant 107.2%.
+
+Hostile values were not sent. From reading the code, honest peers can't cause a NaN or a panic, but `Inherit` and `Adopt` don't check a peer's numbers.

@@ -53,3 +53,8 @@ That leader's ceiling went to a backlog, and the turns that are kept for busy ke
 
 **Tests.** `TestACrowdThatPassesForMildIsNotKeptWaitingForRefusals`, `TestPlayersWhoJoinDuringASurgeAreNotRefused`, `TestKeysThatTurnSteadyInASurgeAreNotThrottled`, `TestKeysThatAskALittleLessThanTheSurgesAreServedWhole`, `TestPlayersWhoJoinFarFromASurgeAreServedWhole`,
 `TestSteadyKeysThatBeginOnALateNetworkAreServed` and `TestSeedsWithOtherShapesOfSurge`.
+
+## What a tester tried
+
+A tester attacked the longer time that a queue may grow, on real processes. Overloads of cold keys, of bursts and of both still ended within 2 s, and left another table alone. They got bystanders of their own table refused, with the change and without.
+On a budget of 200, an opening of 500 writes a second refused no bystander if it fell on 120 keys, and about 600 if on 300, with the change or without. Its runs with players who join had saturated cores, and show nothing.

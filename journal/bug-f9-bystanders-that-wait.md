@@ -50,7 +50,7 @@ The failover is not what does it. The key shares 12 units a second with ten othe
 
 ## After an outage
 
-These four were worked on later. The first three are fixed, and each has a test that fails without its fix.
+These four were worked on later. The first two are fixed and the third is improved, and each of those has a test that fails without its fix.
 
 ### A router refused a player as mildly hot
 
@@ -96,7 +96,7 @@ That trades one bystander's refusal for another's, so it was left out again. The
 **Cause.** A window starts small after a long silence, and a line that held an outage's backlog counted as having stood already. So two slow rounds of answers had it cut, from its end, where the new requests were.
 
 **Fix.** Only a line of over 1,024 counts as having stood. The backlog also yields to later requests there, as it does at a leader, and so is the first to be cut. Those four seeds now refuse none
-(`TestThoseWhoComeAfterALongOutageAreNotRefusedForItsBacklog`, `TestThoseWhoComeAfterABlackoutGoAheadOfWhatPiledUpInIt`). The pause of 11 s was not run again on real processes.
+(`TestThoseWhoComeAfterALongOutageAreNotRefusedForItsBacklog`, `TestThoseWhoComeAfterABlackoutGoAheadOfWhatPiledUpInIt`). On real processes [a few are still refused](#what-a-tester-tried) now and then.
 
 **Cost.** Requests wait that were refused at once before. With no exception for a long line, a backlog of 6,650 still cost a refusal 2 s later.
 
@@ -112,3 +112,15 @@ Applying the rule only while few keys are busy mended that case (103 refused), a
 
 **What was tried.** Giving four places to requests that routers had held, too, left 2 of the 120 failing. But a key that comes after a failover then waited behind four requests of each other key, and seed 13 had a gap of 1.6 s in its writes.
 In two of three failures that were then traced, retries kept the ordinary queue itself about 1.5 s long.
+
+## What a tester tried
+
+A tester who wrote none of the fixes for an outage's wake compared builds with them (`ce94716`) and without (`bee05a1`), on real processes. The first still had the change that was undone.
+
+- **All nodes were paused for 11 s, 12 times on each build. After one of those pauses 16 new requests were still refused as `busy`.** They were reads through one router, begun within 0.26 s of the wake and refused after 3.75 s.
+  They may have been held long enough to yield as part of the backlog (reasoned). No test shows that. The older build refused 5 as `busy` after one pause, and 82 for the budget after another. Neither showed the burst of 97.
+- Waits of over a second after those pauses fell from 2,338 to 271.
+- With links capped at 600 kbit, in one run, refusals in the 3 s after two pauses fell from 3,506 to 227, and a quiet table's from 192 to none. Waits of over a second rose from 920 to 1,468.
+- With a router that stalls again and again, so that the wake never ends, surges on 5 and on 100 keys were still found and refused. On 100 keys about twice as many hot requests waited over a second at the onset. On 250 it showed [F17](bug-f17-a-router-that-keeps-stalling.md).
+
+No check of items broke in any of the 22 runs.

@@ -68,3 +68,7 @@ That is `TestSurvivorsServeWhatLittleTheyMint`, on gates alone. At three times t
 The survivors can't tell four nodes that are down from four that are behind a cut, lead the other five partitions, and serve all that those slices allow.
 In `TestAPartitionWithAMajorityServesMoreThanItsOwnSlice` that is 90 units in one window, of the 110 that are allowed. To serve its write of 25 would pass the limit in a run that looks the same from the survivors' side.
 So any fix must take from the other side's service beforehand. It can divide the budget differently, but some side of some cut is always left with a small part.
+
+## What a tester tried
+
+After reserves came to go by what is being minted, a tester cut off, paused or killed three of six nodes on real processes, with budgets of 10 to 100. No table passed 100.8% of its budget. How much the survivors served was not measured.
