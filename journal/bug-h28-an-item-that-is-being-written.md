@@ -15,7 +15,7 @@ The deletion could instead have waited for that evaluation. But a step deletes m
 
 **Cost.** Up to 16 writes to an expired item are evaluated twice, and wait for one entry of the log. A renewal that comes after the item's date, and is being evaluated just then, now finds the item gone. It always could, by coming a moment later.
 
-**Tests.** `TestAnExpiredItemIsDeletedThoughItIsBeingWritten`. One case of `TestASweepAndAWriteToItsItemTakeEffectInSomeOrder` now expects the other order.
+**Tests.** `TestAnExpiredItemIsDeletedThoughItIsBeingWritten`. One case of `TestASweepAndAWriteToItsItemTakeEffectInSomeOrder` now expects the other order. `TestAWriteThatArrivesInTheSameTurnAsItsItemIsClaimedWaitsForTheSweep` fails if a job may begin on a claimed item.
 On real processes, six items that took 430 to 1,700 writes a second all went 1.0 or 1.1 s after their time. Before, the same run gave 1.0 to 16.1 s.
 
 **What an attack on the fix found.** A tester saw, in a test of the shard, that writes were never answered if their job had evaluated only some of its calls, and the leader was deposed while a sweep held the item.
