@@ -3,11 +3,13 @@ package httpd
 import (
 	"math"
 	"net"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"heatsink/internal/fairness/queue"
+	"heatsink/internal/lab/knownbug"
 )
 
 type socketFrom struct {
@@ -178,4 +180,27 @@ func TestAStrangerCannotKeepItsPlaceByAlwaysWantingAnotherTurn(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The budget counts its memory as free from then on, and a turn can be seconds away.
+func TestAStrangerThatIsEvictedForItsMemoryWaitsForNoTurn(t *testing.T) {
+	if knownbug.Fails(t, "S10") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := newStranger()
+		r := c.server.roster
+		c.enter(r.bodies.during)
+		var woke atomic.Bool
+		go func() {
+			c.takeTurn(1)
+			woke.Store(true)
+		}()
+		time.Sleep(time.Second)
+		r.bodies.hold(c, int(r.bodies.most)+1)
+		if synctest.Wait(); c.evicted.Load() == nil || !woke.Load() || r.turns.Waiting() > 0 {
+			t.Errorf("evicted: %v; woken: %v; %d wait", c.evicted.Load() != nil, woke.Load(), r.turns.Waiting())
+		}
+		r.turns.Leave()
+	})
 }
