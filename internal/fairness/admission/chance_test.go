@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/admission"
+	"heatsink/internal/fairness/budget"
+	"heatsink/internal/fairness/heat"
 	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
@@ -70,5 +72,28 @@ func TestAPlayersRetriesWaitNoLongerThanOthersBehindABacklog(t *testing.T) {
 	})
 	if served != 3 || longest > 1200*time.Millisecond {
 		t.Errorf("%d of 3 were served, within %v; refused: %v", served, longest, refused)
+	}
+}
+
+// A router holds up to heat.Flood requests of one key through a failover, and may let them go before the new leader has its lease.
+func TestWhatARouterHeldIsNotRefusedForComingBeforeItsLeaderMints(t *testing.T) {
+	n := newLone(10_000, 50_000)
+	n.lease = 0
+	n.Lead(n.now, whole, n.now, nil)
+	served, refused, _ := n.outcomes(time.Second, func(ms int) (held, _ []*wire.Request) {
+		switch ms {
+		case 0:
+			for range heat.Flood {
+				req := write(7, 1)
+				req.WaitedMs = 470
+				held = append(held, req)
+			}
+		case 10:
+			n.lease = budget.Never
+		}
+		return held, nil
+	})
+	if served != heat.Flood {
+		t.Errorf("%d were served; refused: %v", served, refused)
 	}
 }

@@ -1,0 +1,14 @@
+# F18: what a router had held was refused as hot if it came before its new leader could mint
+
+Found by CI, where `TestARouterRefusesAStormAndHoldsItsBystanders` failed.
+
+**How it showed.** A router held 50 reads of one key through a failover, as it should. The new leader served one, and refused 49 as `hot-key`, on a table with plenty of budget. With 24 to 30 copies side by side, the test failed 4 times in 720.
+It passed 180 runs of an earlier commit, which is too few to say when this began.
+
+**Cause.** Fifty requests that come together make a key hot, and a hot key doesn't wait for an account that is low. The leader's was empty only because it had yet to get its lease. A print at the refusal showed that in all three failures.
+
+**Fix.** A request that a router has held waits up to half a second for its leader to begin minting, unless its key floods or is known to be hot.
+
+**Cost** (reasoned). Up to 50 requests of such a key wait that long where they were refused at once, also at a leader whose lease has lapsed. Nobody else has tried to break this fix.
+
+**Test.** `TestWhatARouterHeldIsNotRefusedForComingBeforeItsLeaderMints`, which without the fix serves one and refuses 49. The test on real processes is unchanged, and has since passed 900 runs of 900.
