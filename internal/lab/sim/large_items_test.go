@@ -399,3 +399,18 @@ func TestAnAdvanceIsMadeUpForThoughLeadersKeepChanging(t *testing.T) {
 		t.Errorf("%.1f%% took over a second, from %v after the item", 100*share, from-itemAt)
 	}
 }
+
+// shareUnserved is of the requests that arose in a span of time: those that were refused, or took over a second.
+func shareUnserved(r *Record, from, to time.Duration) float64 {
+	var asked, unserved float64
+	for _, o := range r.Outcomes {
+		if o.At < from || o.At >= to {
+			continue
+		}
+		asked++
+		if !o.Admitted || o.Decided-o.At > time.Second {
+			unserved++
+		}
+	}
+	return unserved / asked
+}
