@@ -19,7 +19,22 @@ Partitions now report a digest of their settings, and one that differs under the
 The third: a partition had moved wholly to nodes that the old catalog never gave the table. Control believes no report that the nodes which it knows don't confirm, so that a stolen certificate can't change the catalog.
 So it showed the partition as leaderless, and the lost settings stayed in force. Now, if most of the members that it knows say that they have nothing of the partition, it asks the reporter (`TestAnOldCatalogFindsAPartitionThatHasLeftAllItsNodes`). Nodes with new disks don't count for that. By reading, a thief could still pass two new disks off as the old ones, since a node's store is known only from its reports.
 
-**What is open** is that case once the former nodes have been shut down (`TestAnOldCatalogFindsAPartitionWhoseFormerNodesAreGone`, expected to fail). Control then hears just what it would if three nodes were down and a thief claimed their partition,
-so it can't believe the one without the other. An operator can, by `heatsink rebuild-map`, and the documented steps and control's warning now say so.
-
 **Tests.** `TestSettingsThatTheCatalogHasLostDoNotStayInForce`, `TestTimeToLiveThatWasTurnedOffDoesNotComeBackWithAnOldCatalog`, `TestATableWhoseDeletionTheCatalogHasLostCanBeDeletedAgain` and `TestANodeSaysThatItHasDroppedATable`.
+
+## When the former nodes have been shut down
+
+Control then hears just what it would if three nodes were down and a thief claimed their partition, so it can't believe the report. We first concluded that nothing could be done, and time to live went on deleting items while it showed `DISABLED`.
+That was wrong: control needn't believe a report to stop the harm.
+
+**Fix.** Whenever it holds back a report that names other settings than the catalog's, it tells the members that the report names that those settings are *disowned*, and no item expires by them.
+If the report was false, nothing that the catalog asks for has been stopped. A leader says when its settings are disowned, and control takes its word back if the catalog has come to have the very same.
+
+**Cost.** A new operation of the nodes, and a new field in their reports. A partition that splits or moves just as its settings change expires nothing until it has logged the new ones.
+By reading, items can still expire until control's word arrives, about a second after the first report, and so again if a leader's node restarts. While control is down they expire as they were last told to.
+
+**Tests.** `TestLostSettingsAreDisownedThoughNobodyCanConfirmThem`, `TestNoItemExpiresBySettingsThatControlHasDisowned` and `TestDisownedSettingsCountAgainOnceTheSameChangeIsMadeAgain`.
+
+## What is open
+
+Such a partition still shows as leaderless, and keeps its other lost settings, such as its budgets (`TestAnOldCatalogFindsAPartitionWhoseFormerNodesAreGone`, expected to fail).
+Only an operator can tell the report from a thief's, by `heatsink rebuild-map`. The documented steps and control's warning say so.

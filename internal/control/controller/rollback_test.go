@@ -121,7 +121,7 @@ func TestAChangeThatTakesALostOnesVersionStillTakesEffect(t *testing.T) {
 }
 
 // loseAMove has the catalog lose a change of settings, and the move of a table's only partition to three other nodes.
-func loseAMove(t *testing.T, oldNodesStay bool) {
+func loseAMove(t *testing.T, oldNodesStay bool) *world {
 	w := newWorld(t, 6)
 	w.activeTable("players", 1)
 	g := w.groups[0]
@@ -141,19 +141,45 @@ func loseAMove(t *testing.T, oldNodesStay bool) {
 		}
 		w.forgetful = true
 	})
-	if g.settings.TtlAttribute != w.must(w.DescribeTable("players")).TtlAttribute {
-		t.Errorf("its partition goes by %v", g.settings)
+	return w
+}
+
+func (w *world) wantPartitionFound() {
+	if g := w.groups[0]; g.settings.TtlAttribute != w.must(w.DescribeTable("players")).TtlAttribute {
+		w.t.Errorf("its partition goes by %v", g.settings)
 	}
 	w.wantTrueMap("players")
 }
 
-func TestAnOldCatalogFindsAPartitionThatHasLeftAllItsNodes(t *testing.T) { loseAMove(t, true) }
+func TestAnOldCatalogFindsAPartitionThatHasLeftAllItsNodes(t *testing.T) {
+	loseAMove(t, true).wantPartitionFound()
+}
 
 func TestAnOldCatalogFindsAPartitionWhoseFormerNodesAreGone(t *testing.T) {
 	if knownbug.Fails(t, "D23") {
 		return
 	}
-	loseAMove(t, false)
+	loseAMove(t, false).wantPartitionFound()
+}
+
+func TestLostSettingsAreDisownedThoughNobodyCanConfirmThem(t *testing.T) {
+	w := loseAMove(t, false)
+	g := w.groups[0]
+	for _, m := range g.desc.Members {
+		if !w.host(m.Address).disowned[g.settings.Digest()] {
+			t.Errorf("%s may expire items by %v", m.Address, g.settings)
+		}
+	}
+}
+
+func TestDisownedSettingsCountAgainOnceTheSameChangeIsMadeAgain(t *testing.T) {
+	w := loseAMove(t, false)
+	w.update(&wire.TableUpdate{TtlAttribute: new("expires")})
+	w.run(2 * resyncEvery)
+	g := w.groups[0]
+	if w.host(w.leader(g).Address).disowned[g.settings.Digest()] {
+		t.Error("its leader still expires nothing")
+	}
 }
 
 func TestAFalseReportEndsNoRestore(t *testing.T) {

@@ -40,6 +40,7 @@ type host struct {
 	diskFull    bool
 	directories map[uint64]*wire.Directory
 	collected   []uint64
+	disowned    map[uint64]bool // by digest
 }
 
 type group struct {
@@ -62,7 +63,7 @@ func newWorld(t testing.TB, nodes int) *world {
 	}}
 	for i := range uint64(nodes) {
 		id := &wire.Identity{Address: fmt.Sprintf("n%d", i), Store: 1000 + i, Boot: 1000 + i}
-		w.hosts = append(w.hosts, &host{id: id, full: true, directories: map[uint64]*wire.Directory{}})
+		w.hosts = append(w.hosts, &host{id: id, full: true, directories: map[uint64]*wire.Directory{}, disowned: map[uint64]bool{}})
 	}
 	w.failOver()
 	w.run(time.Second)
@@ -163,7 +164,7 @@ func (w *world) status(g *group, address string) *wire.PartitionStatus {
 	return &wire.PartitionStatus{
 		Route:   &wire.Route{Desc: g.desc, Leader: leader.GetReplica(), Term: g.term},
 		Leading: leader.GetAddress() == address, Healthy: len(w.working(g)) == 3, SettingsVersion: g.settings.Version, WantsCredit: g.wants, Load: g.load,
-		Opened: !g.settings.Restoring, SettingsDigest: g.settings.Digest(),
+		Opened: !g.settings.Restoring, SettingsDigest: g.settings.Digest(), SettingsDisowned: w.host(address).disowned[g.settings.Digest()],
 	}
 }
 
@@ -187,6 +188,8 @@ func (w *world) perform(h *host, op *wire.AdminOp) *wire.AdminResult {
 		delete(h.directories, op.Table)
 	case *wire.AdminOp_Collect:
 		h.collected = append(h.collected, kind.Collect.Id)
+	case *wire.AdminOp_JudgeSettings:
+		h.disowned[kind.JudgeSettings.Digest] = kind.JudgeSettings.Disowned
 	case *wire.AdminOp_ListWrites:
 		g := w.group(op.Table, op.Hash)
 		if result.Partitions = append(result.Partitions, w.status(g, address)); g.settings.Deleted {

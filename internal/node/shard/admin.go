@@ -36,6 +36,11 @@ func (s *Shard) Admin(now time.Duration, op *wire.AdminOp, done func(*wire.Admin
 	case *wire.AdminOp_Collect:
 		s.collect(kind.Collect, op.VouchedTo == s.cfg.Self.Boot)
 		done(&wire.AdminResult{Status: wire.AdminResult_OK})
+	case *wire.AdminOp_JudgeSettings:
+		if t := s.tables.byID[op.Table]; t != nil {
+			t.judgeSettings(kind.JudgeSettings)
+		}
+		done(&wire.AdminResult{Status: wire.AdminResult_OK})
 	case *wire.AdminOp_Describe:
 		c.conclude(nil)
 	case *wire.AdminOp_DescribeTable:

@@ -221,6 +221,27 @@ func TestAnExpiredItemIsDeletedThoughItIsBeingWritten(t *testing.T) {
 	})
 }
 
+func TestNoItemExpiresBySettingsThatControlHasDisowned(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	settings := st.holder("a", 1).replica.State().Settings.CloneVT()
+	settings.Version, settings.TtlAttribute = settings.Version+1, "n"
+	st.admin(1, &wire.AdminOp{Kind: &wire.AdminOp_Configure{Configure: settings}})
+	judge := func(disowned bool) {
+		st.admin(1, &wire.AdminOp{Kind: &wire.AdminOp_JudgeSettings{JudgeSettings: &wire.SettingsVerdict{Digest: settings.Digest(), Disowned: disowned}}})
+	}
+	judge(true)
+	st.do(st.increment(1))
+	st.admin(1, splitOp())
+	st.run(30 * time.Second)
+	st.wantCount(1, 1)
+	if !st.holder(st.leader(1), 1).status().SettingsDisowned {
+		t.Error("control isn't told, so it could never take its word back")
+	}
+	judge(false)
+	st.run(30 * time.Second)
+	st.wantCount(1, 0)
+}
+
 func TestAFollowerCatchesUpFromEntriesThatAJobHasRead(t *testing.T) {
 	st := newStage(t, "a", "b", "c")
 	st.sever("c", "a", "b")

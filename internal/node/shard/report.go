@@ -162,6 +162,7 @@ func (g *group) status() *wire.PartitionStatus {
 		Route: g.route(), Leading: g.leads(), WaitingFor: wait.For, NeedsControl: wait.NeedsControl, Recovering: wait.Recovering,
 		SettingsVersion: st.GetSettings().GetVersion(), Bytes: st.GetBytes(), Items: st.GetItems(),
 		Opened: st.GetSettings().GetVersion() > 0 && !st.Settings.Restoring, SettingsDigest: st.GetSettings().Digest(),
+		SettingsDisowned: g.table.disowns(st.GetSettings()),
 	}
 	if status.Leading {
 		admission := g.table.admission.Status(g.name.Partition)

@@ -39,8 +39,8 @@ func As(address string, config *tls.Config) *tls.Config {
 	return refusing(config, func(meant string) bool { return meant != own })
 }
 
-// AsOneOf is As for a server whose callers are configured with its address, and so may know it by an alias or
-// through a load balancer. It refuses only those who mean another process of its group.
+// AsOneOf is As for a server whose callers are configured with its address, and so may know it by an alias.
+// It refuses only those who mean another process of its group.
 func AsOneOf(group []string, address string, config *tls.Config) *tls.Config {
 	var others []string
 	for _, other := range group {

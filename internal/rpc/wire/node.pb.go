@@ -69,7 +69,7 @@ func (x AdminResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AdminResult_Status.Descriptor instead.
 func (AdminResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{17, 0}
+	return file_node_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // An Identity names one run of one store.
@@ -1174,6 +1174,7 @@ type AdminOp struct {
 	//	*AdminOp_DropTable
 	//	*AdminOp_Collect
 	//	*AdminOp_ListWrites
+	//	*AdminOp_JudgeSettings
 	//	*AdminOp_DescribeHeat
 	//	*AdminOp_Merge
 	Kind          isAdminOp_Kind `protobuf_oneof:"kind"`
@@ -1354,6 +1355,15 @@ func (x *AdminOp) GetListWrites() uint32 {
 	return 0
 }
 
+func (x *AdminOp) GetJudgeSettings() *SettingsVerdict {
+	if x != nil {
+		if x, ok := x.Kind.(*AdminOp_JudgeSettings); ok {
+			return x.JudgeSettings
+		}
+	}
+	return nil
+}
+
 func (x *AdminOp) GetDescribeHeat() *HeatQuestion {
 	if x != nil {
 		if x, ok := x.Kind.(*AdminOp_DescribeHeat); ok {
@@ -1424,6 +1434,10 @@ type AdminOp_ListWrites struct {
 	ListWrites uint32 `protobuf:"varint,15,opt,name=list_writes,json=listWrites,proto3,oneof"` // any replica that has logged the table's deletion: at most so many
 }
 
+type AdminOp_JudgeSettings struct {
+	JudgeSettings *SettingsVerdict `protobuf:"bytes,16,opt,name=judge_settings,json=judgeSettings,proto3,oneof"` // any host
+}
+
 type AdminOp_DescribeHeat struct {
 	DescribeHeat *HeatQuestion `protobuf:"bytes,30,opt,name=describe_heat,json=describeHeat,proto3,oneof"` // any host
 }
@@ -1455,6 +1469,8 @@ func (*AdminOp_DropTable) isAdminOp_Kind() {}
 func (*AdminOp_Collect) isAdminOp_Kind() {}
 
 func (*AdminOp_ListWrites) isAdminOp_Kind() {}
+
+func (*AdminOp_JudgeSettings) isAdminOp_Kind() {}
 
 func (*AdminOp_DescribeHeat) isAdminOp_Kind() {}
 
@@ -1496,6 +1512,59 @@ func (*Empty) Descriptor() ([]byte, []int) {
 	return file_node_proto_rawDescGZIP(), []int{13}
 }
 
+// A SettingsVerdict says whether settings that a partition has logged are the catalog's. No item expires by those that aren't.
+type SettingsVerdict struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digest        uint64                 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	Disowned      bool                   `protobuf:"varint,2,opt,name=disowned,proto3" json:"disowned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettingsVerdict) Reset() {
+	*x = SettingsVerdict{}
+	mi := &file_node_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettingsVerdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettingsVerdict) ProtoMessage() {}
+
+func (x *SettingsVerdict) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettingsVerdict.ProtoReflect.Descriptor instead.
+func (*SettingsVerdict) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SettingsVerdict) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *SettingsVerdict) GetDisowned() bool {
+	if x != nil {
+		return x.Disowned
+	}
+	return false
+}
+
 type CreateReplica struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Desc          *Descriptor            `protobuf:"bytes,1,opt,name=desc,proto3" json:"desc,omitempty"` // its first member campaigns at once
@@ -1507,7 +1576,7 @@ type CreateReplica struct {
 
 func (x *CreateReplica) Reset() {
 	*x = CreateReplica{}
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1588,7 @@ func (x *CreateReplica) String() string {
 func (*CreateReplica) ProtoMessage() {}
 
 func (x *CreateReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1601,7 @@ func (x *CreateReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateReplica.ProtoReflect.Descriptor instead.
 func (*CreateReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{14}
+	return file_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CreateReplica) GetDesc() *Descriptor {
@@ -1566,7 +1635,7 @@ type MergeOrder struct {
 
 func (x *MergeOrder) Reset() {
 	*x = MergeOrder{}
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1647,7 @@ func (x *MergeOrder) String() string {
 func (*MergeOrder) ProtoMessage() {}
 
 func (x *MergeOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1660,7 @@ func (x *MergeOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeOrder.ProtoReflect.Descriptor instead.
 func (*MergeOrder) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{15}
+	return file_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MergeOrder) GetRightGeneration() uint64 {
@@ -1618,7 +1687,7 @@ type MoveReplica struct {
 
 func (x *MoveReplica) Reset() {
 	*x = MoveReplica{}
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1699,7 @@ func (x *MoveReplica) String() string {
 func (*MoveReplica) ProtoMessage() {}
 
 func (x *MoveReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1712,7 @@ func (x *MoveReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplica.ProtoReflect.Descriptor instead.
 func (*MoveReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{16}
+	return file_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MoveReplica) GetFromStore() uint64 {
@@ -1674,7 +1743,7 @@ type AdminResult struct {
 
 func (x *AdminResult) Reset() {
 	*x = AdminResult{}
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1755,7 @@ func (x *AdminResult) String() string {
 func (*AdminResult) ProtoMessage() {}
 
 func (x *AdminResult) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1768,7 @@ func (x *AdminResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResult.ProtoReflect.Descriptor instead.
 func (*AdminResult) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{17}
+	return file_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AdminResult) GetStatus() AdminResult_Status {
@@ -1765,7 +1834,7 @@ type RecentWrites struct {
 
 func (x *RecentWrites) Reset() {
 	*x = RecentWrites{}
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1846,7 @@ func (x *RecentWrites) String() string {
 func (*RecentWrites) ProtoMessage() {}
 
 func (x *RecentWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1859,7 @@ func (x *RecentWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentWrites.ProtoReflect.Descriptor instead.
 func (*RecentWrites) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{18}
+	return file_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecentWrites) GetFirst() uint64 {
@@ -1879,28 +1948,29 @@ func (x *RecentWrites) GetNewestUuidMs() uint64 {
 
 // PartitionStatus is a replica's view of its partition. Health and load come only from leaders.
 type PartitionStatus struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Route           *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
-	Leading         bool                   `protobuf:"varint,2,opt,name=leading,proto3" json:"leading,omitempty"`
-	Healthy         bool                   `protobuf:"varint,3,opt,name=healthy,proto3" json:"healthy,omitempty"` // three voters are up and caught up
-	SettingsVersion uint64                 `protobuf:"varint,4,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
-	Bytes           int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Items           int64                  `protobuf:"varint,6,opt,name=items,proto3" json:"items,omitempty"`
-	Load            float32                `protobuf:"fixed32,7,opt,name=load,proto3" json:"load,omitempty"`                                            // units admitted a second
-	WaitingFor      string                 `protobuf:"bytes,8,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`                // why this replica can't take part yet
-	WantsCredit     bool                   `protobuf:"varint,9,opt,name=wants_credit,json=wantsCredit,proto3" json:"wants_credit,omitempty"`            // it would split for heat, but has no credit left
-	SplitReason     string                 `protobuf:"bytes,10,opt,name=split_reason,json=splitReason,proto3" json:"split_reason,omitempty"`            // the latest decision to split, or not to
-	Recovering      bool                   `protobuf:"varint,21,opt,name=recovering,proto3" json:"recovering,omitempty"`                                // it waits because its disk may be an old copy
-	NeedsControl    bool                   `protobuf:"varint,20,opt,name=needs_control,json=needsControl,proto3" json:"needs_control,omitempty"`        // it can't recover without control's descriptor
-	Opened          bool                   `protobuf:"varint,22,opt,name=opened,proto3" json:"opened,omitempty"`                                        // its settings say that it takes no loads from a backup
-	SettingsDigest  uint64                 `protobuf:"fixed64,23,opt,name=settings_digest,json=settingsDigest,proto3" json:"settings_digest,omitempty"` // a catalog that has gone back to an old copy can give two settings one version
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Route            *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
+	Leading          bool                   `protobuf:"varint,2,opt,name=leading,proto3" json:"leading,omitempty"`
+	Healthy          bool                   `protobuf:"varint,3,opt,name=healthy,proto3" json:"healthy,omitempty"` // three voters are up and caught up
+	SettingsVersion  uint64                 `protobuf:"varint,4,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	Bytes            int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Items            int64                  `protobuf:"varint,6,opt,name=items,proto3" json:"items,omitempty"`
+	Load             float32                `protobuf:"fixed32,7,opt,name=load,proto3" json:"load,omitempty"`                                                 // units admitted a second
+	WaitingFor       string                 `protobuf:"bytes,8,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`                     // why this replica can't take part yet
+	WantsCredit      bool                   `protobuf:"varint,9,opt,name=wants_credit,json=wantsCredit,proto3" json:"wants_credit,omitempty"`                 // it would split for heat, but has no credit left
+	SplitReason      string                 `protobuf:"bytes,10,opt,name=split_reason,json=splitReason,proto3" json:"split_reason,omitempty"`                 // the latest decision to split, or not to
+	Recovering       bool                   `protobuf:"varint,21,opt,name=recovering,proto3" json:"recovering,omitempty"`                                     // it waits because its disk may be an old copy
+	NeedsControl     bool                   `protobuf:"varint,20,opt,name=needs_control,json=needsControl,proto3" json:"needs_control,omitempty"`             // it can't recover without control's descriptor
+	Opened           bool                   `protobuf:"varint,22,opt,name=opened,proto3" json:"opened,omitempty"`                                             // its settings say that it takes no loads from a backup
+	SettingsDigest   uint64                 `protobuf:"fixed64,23,opt,name=settings_digest,json=settingsDigest,proto3" json:"settings_digest,omitempty"`      // a catalog that has gone back to an old copy can give two settings one version
+	SettingsDisowned bool                   `protobuf:"varint,24,opt,name=settings_disowned,json=settingsDisowned,proto3" json:"settings_disowned,omitempty"` // see SettingsVerdict
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +1982,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +1995,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{19}
+	return file_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -2026,6 +2096,13 @@ func (x *PartitionStatus) GetSettingsDigest() uint64 {
 	return 0
 }
 
+func (x *PartitionStatus) GetSettingsDisowned() bool {
+	if x != nil {
+		return x.SettingsDisowned
+	}
+	return false
+}
+
 // A NodeReport goes to control about once a second. Unless it is full, it names
 // only what has changed, so idle partitions cost nothing.
 type NodeReport struct {
@@ -2055,7 +2132,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2144,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2157,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{20}
+	return file_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeReport) GetNode() *Identity {
@@ -2235,7 +2312,7 @@ type NodeReportAck struct {
 
 func (x *NodeReportAck) Reset() {
 	*x = NodeReportAck{}
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2247,7 +2324,7 @@ func (x *NodeReportAck) String() string {
 func (*NodeReportAck) ProtoMessage() {}
 
 func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2260,7 +2337,7 @@ func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReportAck.ProtoReflect.Descriptor instead.
 func (*NodeReportAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{21}
+	return file_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeReportAck) GetRefillsToBegin() bool {
@@ -2351,7 +2428,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2440,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2453,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{22}
+	return file_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeList) GetAddresses() []string {
@@ -2491,7 +2568,7 @@ const file_node_proto_rawDesc = "" +
 	"list_nodes\x18` \x01(\bR\tlistNodes\"Y\n" +
 	"\rAdminResponse\x122\n" +
 	"\aresults\x18\x01 \x03(\v2\x18.heatsink.v1.AdminResultR\aresults\x12\x14\n" +
-	"\x05nodes\x18` \x03(\tR\x05nodes\"\xcb\x06\n" +
+	"\x05nodes\x18` \x03(\tR\x05nodes\"\x92\a\n" +
 	"\aAdminOp\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1e\n" +
@@ -2514,11 +2591,15 @@ const file_node_proto_rawDesc = "" +
 	"drop_table\x18\r \x01(\v2\x12.heatsink.v1.EmptyH\x00R\tdropTable\x123\n" +
 	"\acollect\x18\x0e \x01(\v2\x17.heatsink.v1.DescriptorH\x00R\acollect\x12!\n" +
 	"\vlist_writes\x18\x0f \x01(\rH\x00R\n" +
-	"listWrites\x12@\n" +
+	"listWrites\x12E\n" +
+	"\x0ejudge_settings\x18\x10 \x01(\v2\x1c.heatsink.v1.SettingsVerdictH\x00R\rjudgeSettings\x12@\n" +
 	"\rdescribe_heat\x18\x1e \x01(\v2\x19.heatsink.v1.HeatQuestionH\x00R\fdescribeHeat\x12/\n" +
 	"\x05merge\x182 \x01(\v2\x17.heatsink.v1.MergeOrderH\x00R\x05mergeB\x06\n" +
 	"\x04kind\"\a\n" +
-	"\x05Empty\"\xa5\x01\n" +
+	"\x05Empty\"E\n" +
+	"\x0fSettingsVerdict\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x1a\n" +
+	"\bdisowned\x18\x02 \x01(\bR\bdisowned\"\xa5\x01\n" +
 	"\rCreateReplica\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x124\n" +
@@ -2558,7 +2639,7 @@ const file_node_proto_rawDesc = "" +
 	"\x06signed\x18\n" +
 	" \x03(\v2\x16.heatsink.v1.DateRangeR\x06signed\x124\n" +
 	"\tforgotten\x18\v \x03(\v2\x16.heatsink.v1.DateRangeR\tforgotten\x12$\n" +
-	"\x0enewest_uuid_ms\x18\f \x01(\x04R\fnewestUuidMs\"\xc7\x03\n" +
+	"\x0enewest_uuid_ms\x18\f \x01(\x04R\fnewestUuidMs\"\xf4\x03\n" +
 	"\x0fPartitionStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.heatsink.v1.RouteR\x05route\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -2577,7 +2658,8 @@ const file_node_proto_rawDesc = "" +
 	"recovering\x12#\n" +
 	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\x12\x16\n" +
 	"\x06opened\x18\x16 \x01(\bR\x06opened\x12'\n" +
-	"\x0fsettings_digest\x18\x17 \x01(\x06R\x0esettingsDigest\"\x90\x06\n" +
+	"\x0fsettings_digest\x18\x17 \x01(\x06R\x0esettingsDigest\x12+\n" +
+	"\x11settings_disowned\x18\x18 \x01(\bR\x10settingsDisowned\"\x90\x06\n" +
 	"\n" +
 	"NodeReport\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +
@@ -2643,7 +2725,7 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
 	(*Identity)(nil),         // 1: heatsink.v1.Identity
@@ -2660,85 +2742,87 @@ var file_node_proto_goTypes = []any{
 	(*AdminResponse)(nil),    // 12: heatsink.v1.AdminResponse
 	(*AdminOp)(nil),          // 13: heatsink.v1.AdminOp
 	(*Empty)(nil),            // 14: heatsink.v1.Empty
-	(*CreateReplica)(nil),    // 15: heatsink.v1.CreateReplica
-	(*MergeOrder)(nil),       // 16: heatsink.v1.MergeOrder
-	(*MoveReplica)(nil),      // 17: heatsink.v1.MoveReplica
-	(*AdminResult)(nil),      // 18: heatsink.v1.AdminResult
-	(*RecentWrites)(nil),     // 19: heatsink.v1.RecentWrites
-	(*PartitionStatus)(nil),  // 20: heatsink.v1.PartitionStatus
-	(*NodeReport)(nil),       // 21: heatsink.v1.NodeReport
-	(*NodeReportAck)(nil),    // 22: heatsink.v1.NodeReportAck
-	(*NodeList)(nil),         // 23: heatsink.v1.NodeList
-	nil,                      // 24: heatsink.v1.NodeReport.DirectoriesEntry
-	(*RaftMessage)(nil),      // 25: heatsink.v1.RaftMessage
-	(*AdmissionMessage)(nil), // 26: heatsink.v1.AdmissionMessage
-	(*LogPosition)(nil),      // 27: heatsink.v1.LogPosition
-	(*Descriptor)(nil),       // 28: heatsink.v1.Descriptor
-	(*PartitionState)(nil),   // 29: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 30: heatsink.v1.Directory
-	(*Settings)(nil),         // 31: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 32: heatsink.v1.HeatQuestion
-	(*HeatReport)(nil),       // 33: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 34: heatsink.v1.DateRange
-	(*Route)(nil),            // 35: heatsink.v1.Route
+	(*SettingsVerdict)(nil),  // 15: heatsink.v1.SettingsVerdict
+	(*CreateReplica)(nil),    // 16: heatsink.v1.CreateReplica
+	(*MergeOrder)(nil),       // 17: heatsink.v1.MergeOrder
+	(*MoveReplica)(nil),      // 18: heatsink.v1.MoveReplica
+	(*AdminResult)(nil),      // 19: heatsink.v1.AdminResult
+	(*RecentWrites)(nil),     // 20: heatsink.v1.RecentWrites
+	(*PartitionStatus)(nil),  // 21: heatsink.v1.PartitionStatus
+	(*NodeReport)(nil),       // 22: heatsink.v1.NodeReport
+	(*NodeReportAck)(nil),    // 23: heatsink.v1.NodeReportAck
+	(*NodeList)(nil),         // 24: heatsink.v1.NodeList
+	nil,                      // 25: heatsink.v1.NodeReport.DirectoriesEntry
+	(*RaftMessage)(nil),      // 26: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 27: heatsink.v1.AdmissionMessage
+	(*LogPosition)(nil),      // 28: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 29: heatsink.v1.Descriptor
+	(*PartitionState)(nil),   // 30: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 31: heatsink.v1.Directory
+	(*Settings)(nil),         // 32: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 33: heatsink.v1.HeatQuestion
+	(*HeatReport)(nil),       // 34: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 35: heatsink.v1.DateRange
+	(*Route)(nil),            // 36: heatsink.v1.Route
 }
 var file_node_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
 	3,  // 1: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
 	2,  // 2: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
 	5,  // 3: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	25, // 4: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	26, // 4: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
 	6,  // 5: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
 	7,  // 6: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
-	26, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	27, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
-	28, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
-	27, // 10: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	28, // 11: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	28, // 12: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	27, // 13: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	27, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	28, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
+	29, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
+	28, // 10: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	29, // 11: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	29, // 12: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	28, // 13: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
 	1,  // 14: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	29, // 15: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	30, // 16: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	30, // 15: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	31, // 16: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
 	8,  // 17: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
 	13, // 18: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	18, // 19: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
-	15, // 20: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	31, // 21: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	19, // 19: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	16, // 20: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
+	32, // 21: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
 	14, // 22: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	17, // 23: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	18, // 23: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
 	14, // 24: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
 	14, // 25: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	30, // 26: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	31, // 26: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
 	14, // 27: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	28, // 28: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	32, // 29: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	16, // 30: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	28, // 31: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	31, // 32: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	30, // 33: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 34: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 35: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	20, // 36: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	33, // 37: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	19, // 38: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	34, // 39: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	34, // 40: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	35, // 41: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	1,  // 42: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	20, // 43: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	20, // 44: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	24, // 45: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	28, // 46: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	13, // 47: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	23, // 48: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	11, // 49: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	12, // 50: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	50, // [50:51] is the sub-list for method output_type
-	49, // [49:50] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	29, // 28: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	15, // 29: heatsink.v1.AdminOp.judge_settings:type_name -> heatsink.v1.SettingsVerdict
+	33, // 30: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	17, // 31: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	29, // 32: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	32, // 33: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	31, // 34: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 35: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 36: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	21, // 37: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	34, // 38: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	20, // 39: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	35, // 40: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	35, // 41: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	36, // 42: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	1,  // 43: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	21, // 44: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	21, // 45: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	25, // 46: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	29, // 47: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	13, // 48: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	24, // 49: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	11, // 50: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	12, // 51: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	51, // [51:52] is the sub-list for method output_type
+	50, // [50:51] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -2774,6 +2858,7 @@ func file_node_proto_init() {
 		(*AdminOp_DropTable)(nil),
 		(*AdminOp_Collect)(nil),
 		(*AdminOp_ListWrites)(nil),
+		(*AdminOp_JudgeSettings)(nil),
 		(*AdminOp_DescribeHeat)(nil),
 		(*AdminOp_Merge)(nil),
 	}
@@ -2783,7 +2868,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -515,6 +515,15 @@ func (m *AdminOp_ListWrites) CloneVT() isAdminOp_Kind {
 	return r
 }
 
+func (m *AdminOp_JudgeSettings) CloneVT() isAdminOp_Kind {
+	if m == nil {
+		return (*AdminOp_JudgeSettings)(nil)
+	}
+	r := new(AdminOp_JudgeSettings)
+	r.JudgeSettings = m.JudgeSettings.CloneVT()
+	return r
+}
+
 func (m *AdminOp_DescribeHeat) CloneVT() isAdminOp_Kind {
 	if m == nil {
 		return (*AdminOp_DescribeHeat)(nil)
@@ -546,6 +555,24 @@ func (m *Empty) CloneVT() *Empty {
 }
 
 func (m *Empty) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *SettingsVerdict) CloneVT() *SettingsVerdict {
+	if m == nil {
+		return (*SettingsVerdict)(nil)
+	}
+	r := new(SettingsVerdict)
+	r.Digest = m.Digest
+	r.Disowned = m.Disowned
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *SettingsVerdict) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -699,6 +726,7 @@ func (m *PartitionStatus) CloneVT() *PartitionStatus {
 	r.NeedsControl = m.NeedsControl
 	r.Opened = m.Opened
 	r.SettingsDigest = m.SettingsDigest
+	r.SettingsDisowned = m.SettingsDisowned
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1774,6 +1802,31 @@ func (this *AdminOp_ListWrites) EqualVT(thatIface isAdminOp_Kind) bool {
 	return true
 }
 
+func (this *AdminOp_JudgeSettings) EqualVT(thatIface isAdminOp_Kind) bool {
+	that, ok := thatIface.(*AdminOp_JudgeSettings)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.JudgeSettings, that.JudgeSettings; p != q {
+		if p == nil {
+			p = &SettingsVerdict{}
+		}
+		if q == nil {
+			q = &SettingsVerdict{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *AdminOp_DescribeHeat) EqualVT(thatIface isAdminOp_Kind) bool {
 	that, ok := thatIface.(*AdminOp_DescribeHeat)
 	if !ok {
@@ -1835,6 +1888,28 @@ func (this *Empty) EqualVT(that *Empty) bool {
 
 func (this *Empty) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Empty)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *SettingsVerdict) EqualVT(that *SettingsVerdict) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Digest != that.Digest {
+		return false
+	}
+	if this.Disowned != that.Disowned {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *SettingsVerdict) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SettingsVerdict)
 	if !ok {
 		return false
 	}
@@ -2095,6 +2170,9 @@ func (this *PartitionStatus) EqualVT(that *PartitionStatus) bool {
 		return false
 	}
 	if this.SettingsDigest != that.SettingsDigest {
+		return false
+	}
+	if this.SettingsDisowned != that.SettingsDisowned {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3639,6 +3717,27 @@ func (m *AdminOp_ListWrites) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x78
 	return len(dAtA) - i, nil
 }
+func (m *AdminOp_JudgeSettings) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *AdminOp_JudgeSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.JudgeSettings != nil {
+		size, err := m.JudgeSettings.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
+	}
+	return len(dAtA) - i, nil
+}
 func (m *AdminOp_DescribeHeat) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -3710,6 +3809,55 @@ func (m *Empty) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *SettingsVerdict) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SettingsVerdict) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SettingsVerdict) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Disowned {
+		i--
+		if m.Disowned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Digest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Digest))
+		i--
+		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -4116,6 +4264,18 @@ func (m *PartitionStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SettingsDisowned {
+		i--
+		if m.SettingsDisowned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.SettingsDigest != 0 {
 		i -= 8
@@ -5225,6 +5385,18 @@ func (m *AdminOp_ListWrites) SizeVT() (n int) {
 	n += 1 + protohelpers.SizeOfVarint(uint64(m.ListWrites))
 	return n
 }
+func (m *AdminOp_JudgeSettings) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.JudgeSettings != nil {
+		l = m.JudgeSettings.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *AdminOp_DescribeHeat) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5255,6 +5427,22 @@ func (m *Empty) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *SettingsVerdict) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Digest != 0 {
+		n += 9
+	}
+	if m.Disowned {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5451,6 +5639,9 @@ func (m *PartitionStatus) SizeVT() (n int) {
 	}
 	if m.SettingsDigest != 0 {
 		n += 10
+	}
+	if m.SettingsDisowned {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8377,6 +8568,47 @@ func (m *AdminOp) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Kind = &AdminOp_ListWrites{ListWrites: v}
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JudgeSettings", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*AdminOp_JudgeSettings); ok {
+				if err := oneof.JudgeSettings.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &SettingsVerdict{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &AdminOp_JudgeSettings{JudgeSettings: v}
+			}
+			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DescribeHeat", wireType)
@@ -8520,6 +8752,87 @@ func (m *Empty) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: Empty: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *SettingsVerdict) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SettingsVerdict: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SettingsVerdict: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
+			}
+			m.Digest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Digest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Disowned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Disowned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9814,6 +10127,26 @@ func (m *PartitionStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SettingsDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettingsDisowned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SettingsDisowned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
