@@ -121,6 +121,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D26](bug-d26-a-peers-clock-after-a-pause.md) | sound UUIDv7s were rejected after a long pause of the nodes | fixed |
 | [D27](bug-d27-jobs-of-an-old-catalog.md) | an old catalog's jobs overwrote a restored table, and a finished backup | fixed |
 | [D28](bug-d28-a-folder-that-is-not-mounted.md) | while control's backup folder wasn't mounted, every backup was said not to exist | fixed |
+| [D29](bug-d29-a-second-export.md) | the import of a second export left out the files that the first had too | fixed |
 | [D25](bug-d25-a-page-that-is-shorter-the-second-time.md) | boto3's paginators gave items twice | **partly open** |
 | [time to live's status](bug-disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |
 

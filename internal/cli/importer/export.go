@@ -11,6 +11,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
@@ -60,6 +61,16 @@ func Open(dir string) (*Export, error) {
 	}
 	export.Checked = true
 	return export, export.check(manifests[0])
+}
+
+// digest tells the export from others, wherever its folder is.
+func (e *Export) digest() string {
+	var sums []string
+	for _, f := range e.files {
+		sums = append(sums, f.md5)
+	}
+	slices.Sort(sums)
+	return fmt.Sprintf("%x", md5.Sum([]byte(strings.Join(sums, " "))))
 }
 
 func measure(path string) (file, error) {

@@ -57,6 +57,8 @@ type Import struct {
 
 type checkpoint struct {
 	TableID string           // a table that is made again has another, and is empty
+	Export  string           // its digest: another export may have some of the same files, and must write them again
+	Ended   bool             // so no batch is still in doubt
 	Prefix  string           // of the request IDs: every run gives a batch the same one
 	Written map[string]int64 // by a file's checksum, how many of its first items are in the table
 }
@@ -81,7 +83,8 @@ func (im *Import) Run(ctx context.Context) error {
 	} else if id != done.TableID {
 		return errors.New("the table was deleted and made again during the import, so it lacks items: run the command again")
 	}
-	return nil
+	done.Ended = true
+	return im.save(done)
 }
 
 func (im *Import) tableID(ctx context.Context) (string, error) {
@@ -103,8 +106,13 @@ func (im *Import) resume(ctx context.Context) (*checkpoint, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s: %w; delete it to start again", im.Checkpoint, err)
 	}
-	if done.TableID != id || done.Written == nil {
-		done = checkpoint{TableID: id, Written: map[string]int64{}}
+	export := im.Export.digest()
+	switch {
+	case done.TableID != id || done.Written == nil || done.Export != export && done.Ended:
+		done = checkpoint{TableID: id, Export: export, Written: map[string]int64{}}
+	case done.Export != export:
+		return nil, fmt.Errorf("%s is of an unfinished import of another export, or of an earlier release. A router may still hold one of its batches, "+
+			"which would overwrite these items: delete that file once the import has been stopped for 15 minutes", im.Checkpoint)
 	}
 	done.Prefix = cmp.Or(done.Prefix, cryptorand.Text())
 	return &done, im.save(&done)

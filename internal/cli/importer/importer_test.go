@@ -118,6 +118,29 @@ func TestAnImportGoesOnWhereItStopped(t *testing.T) {
 	}
 }
 
+func TestASecondExportIsImportedWholeThoughItSharesAFileWithTheFirst(t *testing.T) {
+	table := &flakyTable{id: "a", items: map[string]bool{}, room: 1000}
+	checkpoint := filepath.Join(t.TempDir(), "checkpoint")
+	run := func(lengths ...int) error {
+		dir, _ := writeExport(t, lengths...)
+		export, err := Open(dir)
+		check(t, err)
+		return (&Import{Export: export, Client: table, Table: "players", Checkpoint: checkpoint}).Run(t.Context())
+	}
+	check(t, run(100, 50))
+	clear(table.items)
+	if err := run(100, 60); err != nil || len(table.items) != 160 {
+		t.Errorf("the table has %d items of 160: %v", len(table.items), err)
+	}
+	if run(100, 2000) == nil {
+		t.Fatal("a rejected batch was passed over")
+	}
+	table.room = 5000
+	if err := run(100, 70); !strings.Contains(fmt.Sprint(err), "unfinished import") {
+		t.Errorf("while another export's batches may be on their way, it ended with %v", err)
+	}
+}
+
 func TestWhatIsNotAWholeExportIsRefused(t *testing.T) {
 	withoutManifest := func(path string) error { return os.Remove(filepath.Join(path, "..", "..", manifestName)) }
 	for _, c := range []struct {
