@@ -122,6 +122,8 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D27](bug-d27-jobs-of-an-old-catalog.md) | an old catalog's jobs overwrote a restored table, and a finished backup | fixed |
 | [D28](bug-d28-a-folder-that-is-not-mounted.md) | while control's backup folder wasn't mounted, every backup was said not to exist | fixed |
 | [D29](bug-d29-a-second-export.md) | the import of a second export left out the files that the first had too | fixed |
+| [D30](bug-d30-a-word-for-a-process-that-was-stopped.md) | `trust-disks` covered a control process that was started later on an old disk, and tables were lost | fixed |
+| [D31](bug-d31-a-leader-on-an-old-copy.md) | `status --check` passed for a partition with no majority, whose leader had come back on an old copy | fixed |
 | [D25](bug-d25-a-page-that-is-shorter-the-second-time.md) | boto3's paginators gave items twice | **partly open** |
 | [time to live's status](bug-disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |
 

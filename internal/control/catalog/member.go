@@ -69,7 +69,7 @@ type Config struct {
 	Secrets   *secrets.Secrets
 	Mark      string // the file for it
 	Remedy    string // tells an operator how to end a wait for a process that is down
-	// TrustDisk starts it as if Trust had been called, even on an empty disk.
+	// TrustDisk vouches for every process that takes part in its first wait, whenever that is started, and even for empty disks.
 	TrustDisk bool
 	// OutOfRoom is called when a write of etcd's finds the disk full. etcd can neither
 	// go on nor be stopped, so if this is nil or returns, the process exits.
@@ -87,8 +87,9 @@ type Member struct {
 	marker *marker
 	proven log // to resume; zero if there is none
 
-	id         atomic.Uint64 // of the etcd member that it runs, or is about to resume
-	trusted    atomic.Bool
+	id         atomic.Uint64                        // of the etcd member that it runs, or is about to resume
+	trusted    atomic.Bool                          // by Config.TrustDisk
+	vouched    atomic.Int32                         // a wire.Vouched
 	latest     atomic.Pointer[string]               // the folder of the last member that had a mark, in this process or the one before
 	etcd       atomic.Pointer[etcd]                 // nil while it waits
 	standing   atomic.Pointer[wire.CatalogStanding] // nil between waiting and running
@@ -159,16 +160,17 @@ func (m *Member) isLatest(dir string) bool {
 	return latest != nil && *latest == dir
 }
 
-// Trust lets a majority found the cluster anew without hearing from the rest, and reports whether
-// that was needed. If one of that majority has an old disk, the latest changes may be lost.
+// Trust vouches for this process alone, and reports whether that was needed. A majority that are vouched for or have proof
+// may found the cluster anew without hearing from the rest. If one of them has an old disk, the latest changes may be lost.
 func (m *Member) Trust() (waiting bool) {
 	if e := m.etcd.Load(); e != nil && m.Elected() != "" && m.redundant(e) {
 		return false
 	}
-	if s := m.standing.Load(); waits(s) && s.LastIndex == 0 { // nobody can vouch for an empty disk
+	if s := m.standing.Load(); waits(s) && s.LastIndex == 0 {
+		m.vouched.Store(int32(wire.Vouched_VOUCHED_EMPTY))
 		return false
 	}
-	m.trusted.Store(true)
+	m.vouched.Store(int32(wire.Vouched_VOUCHED_LATEST))
 	return true
 }
 
@@ -291,17 +293,18 @@ func (m *Member) run(e *etcd) {
 func (m *Member) enter(ctx context.Context) (*etcd, error) {
 	best, damaged := m.bestLog()
 	noRoom := checkRoom(m.cfg.Dir, best)
-	trusted := m.trusted.Load()
+	vouched := m.vouched.Load()
 	m.standing.Store(&wire.CatalogStanding{
 		Controls: m.cfg.Controls, Spell: rand.Uint64() | 1,
-		LastTerm: best.term, LastIndex: best.index, TrustDisk: trusted, NoRoom: noRoom != nil, Damaged: damaged,
+		LastTerm: best.term, LastIndex: best.index, NoRoom: noRoom != nil, Damaged: damaged,
+		TrustDisk: m.trusted.Load(), Vouched: wire.Vouched(vouched),
 		Proven: damaged == "" && m.isLatest(best.dir), LogMember: best.member, LogMembers: m.membersIn(best),
 	})
 	defer m.standing.Store(nil)
 	for before := (view)(nil); wait.For(ctx, lookEvery); {
 		if full := checkRoom(m.cfg.Dir, best) != nil; full != (noRoom != nil) {
 			return nil, errors.New("the room on its disk has changed") // a standing is fixed for its spell
-		} else if m.trusted.Load() != trusted {
+		} else if m.vouched.Load() != vouched {
 			return nil, errors.New("an operator has vouched for its disk")
 		} else if full {
 			m.waitsFor(noRoom.Error())
@@ -423,7 +426,7 @@ func (m *Member) look(ctx context.Context) view {
 func (m *Member) ownStanding() *wire.CatalogStanding {
 	s := m.standing.Load().CloneVT()
 	if s == nil {
-		s = &wire.CatalogStanding{Controls: m.cfg.Controls, Member: m.id.Load(), TrustDisk: m.trusted.Load()}
+		s = &wire.CatalogStanding{Controls: m.cfg.Controls, Member: m.id.Load(), TrustDisk: m.trusted.Load(), Vouched: wire.Vouched(m.vouched.Load())}
 		if e := m.etcd.Load(); e != nil {
 			s.Leading, s.LastTerm, s.Proven = e.leading(), e.Server.Term(), m.isLatest(e.dir)
 			m.showReach(s)

@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 
+	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/wait"
 )
 
@@ -75,7 +76,8 @@ func (m *Member) stay(ctx context.Context, e *etcd) error {
 func (m *Member) settle(e *etcd) {
 	m.marker.follow(e.dir)
 	m.latest.Store(&e.dir)
-	m.trusted.Store(false) // it was for one wait
+	m.trusted.Store(false) // an operator's word is for one wait
+	m.vouched.Store(int32(wire.Vouched_NOT_VOUCHED))
 	m.waitsFor("")
 }
 

@@ -82,16 +82,22 @@ func outranks(a, b *wire.CatalogStanding) bool {
 	return order > 0 || order == 0 && b.NoRoom && !a.NoRoom
 }
 
-// trusting reports whether those that are absent can be done without. Either an operator has said so,
-// or a majority have proof of their disks, and so hold every acknowledged change between them.
+// trusting reports whether those that are absent can be done without. A majority that have proof of their disks hold every
+// acknowledged change between them, and an operator's word stands in for proof. It covers only the processes that it has
+// reached: one that was stopped at the time may have been stopped because its disk is an old copy.
 func (v view) trusting() bool {
-	proven := 0
+	proven, covered, latest := 0, 0, false
 	for i, s := range v {
-		if s.GetProven() && !v.disproves(i) {
+		hasProof := s.GetProven() && !v.disproves(i)
+		if hasProof {
 			proven++
 		}
+		if hasProof || s.GetVouched() != wire.Vouched_NOT_VOUCHED {
+			covered++
+		}
+		latest = latest || s.GetVouched() == wire.Vouched_VOUCHED_LATEST
 	}
-	return proven > len(v)/2 || slices.ContainsFunc(v, (*wire.CatalogStanding).GetTrustDisk)
+	return proven > len(v)/2 || covered > len(v)/2 && latest || slices.ContainsFunc(v, (*wire.CatalogStanding).GetTrustDisk)
 }
 
 // disproves reports whether a later log knows a waiting process to have run another member than its own log is of.

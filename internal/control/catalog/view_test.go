@@ -36,6 +36,33 @@ func ran(s *wire.CatalogStanding, own uint64, all ...uint64) *wire.CatalogStandi
 
 func running(member uint64) *wire.CatalogStanding { return &wire.CatalogStanding{Member: member} }
 
+func TestAnOperatorsWordCoversOnlyTheProcessesThatItReached(t *testing.T) {
+	told := func(s *wire.CatalogStanding) *wire.CatalogStanding {
+		m := new(Member)
+		m.standing.Store(s)
+		m.Trust()
+		s.TrustDisk, s.Vouched = m.trusted.Load(), wire.Vouched(m.vouched.Load())
+		return s
+	}
+	const nobody = -1
+	for name, c := range map[string]struct {
+		view view
+		want int
+	}{
+		"both were told":                   {view{told(waiting(5, 8)), told(waiting(5, 9)), nil}, 1},
+		"the other has proof":              {view{told(waiting(5, 9)), proven(5, 8), nil}, 0},
+		"the other was told, and is empty": {view{told(waiting(5, 9)), told(waiting(0, 0)), nil}, 0},
+		"both are empty":                   {view{told(waiting(0, 0)), told(waiting(0, 0)), nil}, nobody},
+		"an old copy is started later":     {view{told(waiting(5, 9)), waiting(5, 1), nil}, nobody},
+		"an empty disk is started later":   {view{told(waiting(5, 9)), waiting(0, 0), nil}, nobody},
+		"two of five, and one later":       {view{told(waiting(5, 9)), told(waiting(5, 9)), waiting(5, 1), nil, nil}, nobody},
+	} {
+		if got := c.view.founder(); got != c.want {
+			t.Errorf("%s: the founder is %d, want %d", name, got, c.want)
+		}
+	}
+}
+
 func TestWhoMayFound(t *testing.T) {
 	const nobody = -1
 	for name, c := range map[string]struct {

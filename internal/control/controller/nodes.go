@@ -37,6 +37,7 @@ type node struct {
 	fullSince   time.Duration // while it is
 	waiting     string        // what one of its replicas waits for
 	refillsDue  time.Duration // by when they should have begun, if its store has changed
+	returnedAt  time.Duration // of its first full report after a restart or a silence, which lists all that it leads
 	version     string
 	condition   placement.Condition
 	// Every report of this run since then has asked whether its partitions are healthy.
@@ -200,6 +201,9 @@ func (ns *nodeSet) heard(now time.Duration, report *wire.NodeReport) *node {
 	n.synced = n.synced && n.up(now)
 	n.heard, n.unreachable, n.stopping, n.diskFull = now, false, report.Stopping, report.DiskFull
 	n.version = report.Version
+	if report.Full && !n.synced {
+		n.returnedAt = now
+	}
 	if report.Full {
 		n.synced, n.syncedAt, n.behind = true, now, false
 	}
@@ -277,10 +281,12 @@ func (ns *nodeSet) emptied(m *wire.Member) bool {
 	return m.Votes() && id != nil && id.Store != m.Store
 }
 
-// led reports whether the partition's last known leader is up. Another store at its address is not that leader, and won't say so.
+// led reports whether the partition's last known leader is up, and has been known to lead since it last came back.
+// A node that comes back on an old copy or another store doesn't know that it led, and so can't say that it has stopped.
 func (ns *nodeSet) led(now time.Duration, p *partition) bool {
 	leader := p.route.Desc.Member(p.route.Leader)
-	return ns.byAddress[leader.GetAddress()].up(now) && !ns.emptied(leader)
+	n := ns.byAddress[leader.GetAddress()]
+	return n.up(now) && !ns.emptied(leader) && p.ledAt >= n.returnedAt
 }
 
 // beyondRepair reports whether a majority of the partition's disks are gone for good, or of either half's in a joint configuration.

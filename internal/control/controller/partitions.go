@@ -20,6 +20,7 @@ type partition struct {
 	table *table
 	span  keyspace.Range
 	route *wire.Route
+	ledAt time.Duration // when the route was news, or its leader last said that it leads
 	// A version that it has logged. Pieces start with their parent's, so a placeholder's holds for them.
 	settings uint64
 	figures
@@ -93,6 +94,9 @@ func (m *partitionMap) observe(now time.Duration, t *table, status *wire.Partiti
 		if newer {
 			p.route = status.Route
 		}
+		if newer || status.Leading && status.Route.Term == p.route.Term {
+			p.ledAt = now
+		}
 		p.settings, seen.current = max(p.settings, status.SettingsVersion), true
 		if status.Leading && status.Route.Term == p.route.Term && (reported || newer) && !p.isPlaceholder() {
 			p.figures = figures{status.Healthy, status.WantsCredit, status.Bytes, status.Items, status.Load}
@@ -138,7 +142,7 @@ func (m *partitionMap) renew(now time.Duration, p *partition, desc *wire.Descrip
 
 // cut ends p just below a hash, and returns a placeholder for the rest of its span.
 func (m *partitionMap) cut(now time.Duration, p *partition, hash uint64) *partition {
-	rest := &partition{table: p.table, span: keyspace.Range{First: hash, Last: p.span.Last}, route: p.route, settings: p.settings}
+	rest := &partition{table: p.table, span: keyspace.Range{First: hash, Last: p.span.Last}, route: p.route, ledAt: p.ledAt, settings: p.settings}
 	p.span.Last, p.figures = hash-1, figures{}
 	p.history, rest.history = split.NewHistory(now), split.NewHistory(now)
 	p.table.partitions.Set(rest.span, rest)
@@ -238,7 +242,7 @@ func (m *partitionMap) replace(now time.Duration, t *table, led []*wire.Partitio
 	m.tables.touch(t)
 	for _, status := range led {
 		desc := status.Route.Desc
-		p := &partition{table: t, span: desc.Range(), route: status.Route, history: split.NewHistory(now)}
+		p := &partition{table: t, span: desc.Range(), route: status.Route, ledAt: now, history: split.NewHistory(now)}
 		t.partitions.Set(p.span, p)
 		m.out.put(partitionKey(p.id()), desc)
 		m.observe(now, t, status, true)

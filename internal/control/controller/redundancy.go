@@ -102,5 +102,7 @@ func (s *Controller) RefillsToBegin(now time.Duration, address string) bool {
 
 // healthy reports whether the partition has three replicas that are up and caught up.
 func (ns *nodeSet) healthy(now time.Duration, p *partition) bool {
-	return ns.led(now, p) && p.healthy && !slices.ContainsFunc(p.route.Desc.Members, ns.emptied)
+	// Its leader's word may be out of date, so it isn't enough.
+	failed := func(m *wire.Member) bool { return ns.emptied(m) || m.Votes() && !ns.byAddress[m.Address].up(now) }
+	return ns.led(now, p) && p.healthy && !slices.ContainsFunc(p.route.Desc.Members, failed)
 }

@@ -83,3 +83,24 @@ func TestALeaderThatHasComeBackAsAnotherStoreLeadsNothing(t *testing.T) {
 		t.Errorf("%d of %d partitions are leaderless, and %d tables unavailable", status.LeaderlessPartitions, status.Partitions, status.UnavailableTables)
 	}
 }
+
+func TestALeaderThatHasComeBackOnAnOldCopyLeadsNothing(t *testing.T) {
+	w := newWorld(t, 3)
+	w.activeTable("players", 1)
+	w.run(silence + time.Second)
+	g := w.groups[0]
+	leader, follower := w.host(w.leader(g).Address), w.host(g.desc.Members[1].Address)
+	leader.id, leader.full = &wire.Identity{Address: leader.id.Address, Store: leader.id.Store, Boot: 7}, true
+	g.created[leader.id.Address], follower.down = false, true
+	w.run(silence + time.Second)
+	status := new(wire.ClusterStatus)
+	if w.addTrouble(w.clock, status); status.LeaderlessPartitions != 1 || status.UnhealthyPartitions != 1 {
+		t.Errorf("%d partitions are leaderless and %d unhealthy", status.LeaderlessPartitions, status.UnhealthyPartitions)
+	}
+	g.created[leader.id.Address], follower.down, leader.full = true, false, true
+	w.run(2 * time.Second)
+	status = new(wire.ClusterStatus)
+	if w.addTrouble(w.clock, status); status.LeaderlessPartitions+status.UnhealthyPartitions != 0 {
+		t.Errorf("once all are back, %d partitions are leaderless and %d unhealthy", status.LeaderlessPartitions, status.UnhealthyPartitions)
+	}
+}

@@ -23,6 +23,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Vouched is what "heatsink trust-disks" found at a process, if it has reached it during its present wait.
+type Vouched int32
+
+const (
+	Vouched_NOT_VOUCHED    Vouched = 0
+	Vouched_VOUCHED_EMPTY  Vouched = 1 // it can be one of a majority, but not the reason to do without the rest
+	Vouched_VOUCHED_LATEST Vouched = 2
+)
+
+// Enum value maps for Vouched.
+var (
+	Vouched_name = map[int32]string{
+		0: "NOT_VOUCHED",
+		1: "VOUCHED_EMPTY",
+		2: "VOUCHED_LATEST",
+	}
+	Vouched_value = map[string]int32{
+		"NOT_VOUCHED":    0,
+		"VOUCHED_EMPTY":  1,
+		"VOUCHED_LATEST": 2,
+	}
+)
+
+func (x Vouched) Enum() *Vouched {
+	p := new(Vouched)
+	*p = x
+	return p
+}
+
+func (x Vouched) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Vouched) Descriptor() protoreflect.EnumDescriptor {
+	return file_catalog_proto_enumTypes[0].Descriptor()
+}
+
+func (Vouched) Type() protoreflect.EnumType {
+	return &file_catalog_proto_enumTypes[0]
+}
+
+func (x Vouched) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Vouched.Descriptor instead.
+func (Vouched) EnumDescriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{0}
+}
+
 type BackupJob_Stage int32
 
 const (
@@ -59,11 +109,11 @@ func (x BackupJob_Stage) String() string {
 }
 
 func (BackupJob_Stage) Descriptor() protoreflect.EnumDescriptor {
-	return file_catalog_proto_enumTypes[0].Descriptor()
+	return file_catalog_proto_enumTypes[1].Descriptor()
 }
 
 func (BackupJob_Stage) Type() protoreflect.EnumType {
-	return &file_catalog_proto_enumTypes[0]
+	return &file_catalog_proto_enumTypes[1]
 }
 
 func (x BackupJob_Stage) Number() protoreflect.EnumNumber {
@@ -84,7 +134,8 @@ type CatalogStanding struct {
 	Spell      uint64   `protobuf:"fixed64,4,opt,name=spell,proto3" json:"spell,omitempty"`                      // drawn anew each time that it starts waiting
 	LastTerm   uint64   `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"` // of the best log on its disk; while it runs, its present term
 	LastIndex  uint64   `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	TrustDisk  bool     `protobuf:"varint,7,opt,name=trust_disk,json=trustDisk,proto3" json:"trust_disk,omitempty"`             // also while it runs
+	TrustDisk  bool     `protobuf:"varint,7,opt,name=trust_disk,json=trustDisk,proto3" json:"trust_disk,omitempty"`             // also while it runs: it was started with the operator's word for every process
+	Vouched    Vouched  `protobuf:"varint,32,opt,name=vouched,proto3,enum=heatsink.v1.Vouched" json:"vouched,omitempty"`        // likewise at any time
 	NoRoom     bool     `protobuf:"varint,8,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`                      // while it waits: its disk is too full to run a member
 	Damaged    string   `protobuf:"bytes,9,opt,name=damaged,proto3" json:"damaged,omitempty"`                                   // while it waits: a folder on its disk with a log that can't be read
 	LogMember  uint64   `protobuf:"fixed64,30,opt,name=log_member,json=logMember,proto3" json:"log_member,omitempty"`           // while it waits: the member that wrote its best log
@@ -178,6 +229,13 @@ func (x *CatalogStanding) GetTrustDisk() bool {
 		return x.TrustDisk
 	}
 	return false
+}
+
+func (x *CatalogStanding) GetVouched() Vouched {
+	if x != nil {
+		return x.Vouched
+	}
+	return Vouched_NOT_VOUCHED
 }
 
 func (x *CatalogStanding) GetNoRoom() bool {
@@ -1195,7 +1253,7 @@ var File_catalog_proto protoreflect.FileDescriptor
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\rcatalog.proto\x12\vheatsink.v1\x1a\rcontrol.proto\x1a\n" +
-	"node.proto\x1a\x0fpartition.proto\"\xe4\x03\n" +
+	"node.proto\x1a\x0fpartition.proto\"\x94\x04\n" +
 	"\x0fCatalogStanding\x12\x1a\n" +
 	"\bcontrols\x18\x01 \x03(\tR\bcontrols\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x06R\x06member\x12\x18\n" +
@@ -1205,7 +1263,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12\x1d\n" +
 	"\n" +
-	"trust_disk\x18\a \x01(\bR\ttrustDisk\x12\x17\n" +
+	"trust_disk\x18\a \x01(\bR\ttrustDisk\x12.\n" +
+	"\avouched\x18  \x01(\x0e2\x14.heatsink.v1.VouchedR\avouched\x12\x17\n" +
 	"\ano_room\x18\b \x01(\bR\x06noRoom\x12\x18\n" +
 	"\adamaged\x18\t \x01(\tR\adamaged\x12\x1d\n" +
 	"\n" +
@@ -1294,7 +1353,11 @@ const file_catalog_proto_rawDesc = "" +
 	"\x03url\x18\x01 \x01(\tR\x03url\"$\n" +
 	"\n" +
 	"LostStores\x12\x16\n" +
-	"\x06stores\x18\x01 \x03(\x06R\x06stores2\xac\x02\n" +
+	"\x06stores\x18\x01 \x03(\x06R\x06stores*A\n" +
+	"\aVouched\x12\x0f\n" +
+	"\vNOT_VOUCHED\x10\x00\x12\x11\n" +
+	"\rVOUCHED_EMPTY\x10\x01\x12\x12\n" +
+	"\x0eVOUCHED_LATEST\x10\x022\xac\x02\n" +
 	"\aCatalog\x12<\n" +
 	"\bStanding\x12\x12.heatsink.v1.Empty\x1a\x1c.heatsink.v1.CatalogStanding\x12<\n" +
 	"\x04Join\x12\x18.heatsink.v1.CatalogJoin\x1a\x1a.heatsink.v1.CatalogRoster\x129\n" +
@@ -1314,66 +1377,68 @@ func file_catalog_proto_rawDescGZIP() []byte {
 	return file_catalog_proto_rawDescData
 }
 
-var file_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_catalog_proto_goTypes = []any{
-	(BackupJob_Stage)(0),    // 0: heatsink.v1.BackupJob.Stage
-	(*CatalogStanding)(nil), // 1: heatsink.v1.CatalogStanding
-	(*CatalogPledge)(nil),   // 2: heatsink.v1.CatalogPledge
-	(*CatalogJoin)(nil),     // 3: heatsink.v1.CatalogJoin
-	(*CatalogMember)(nil),   // 4: heatsink.v1.CatalogMember
-	(*CatalogRoster)(nil),   // 5: heatsink.v1.CatalogRoster
-	(*TableRecord)(nil),     // 6: heatsink.v1.TableRecord
-	(*TableTombstone)(nil),  // 7: heatsink.v1.TableTombstone
-	(*BackupJob)(nil),       // 8: heatsink.v1.BackupJob
-	(*NodeRecord)(nil),      // 9: heatsink.v1.NodeRecord
-	(*Keyring)(nil),         // 10: heatsink.v1.Keyring
-	(*KeyCall)(nil),         // 11: heatsink.v1.KeyCall
-	(*Decision)(nil),        // 12: heatsink.v1.Decision
-	(*DecisionBatch)(nil),   // 13: heatsink.v1.DecisionBatch
-	(*ForgottenDates)(nil),  // 14: heatsink.v1.ForgottenDates
-	(*ArchiveRecord)(nil),   // 15: heatsink.v1.ArchiveRecord
-	(*LostStores)(nil),      // 16: heatsink.v1.LostStores
-	(*Table)(nil),           // 17: heatsink.v1.Table
-	(*Settings)(nil),        // 18: heatsink.v1.Settings
-	(*Directory)(nil),       // 19: heatsink.v1.Directory
-	(*Usage)(nil),           // 20: heatsink.v1.Usage
-	(*Backup)(nil),          // 21: heatsink.v1.Backup
-	(*Identity)(nil),        // 22: heatsink.v1.Identity
-	(*AccessKey)(nil),       // 23: heatsink.v1.AccessKey
-	(*Rejection)(nil),       // 24: heatsink.v1.Rejection
-	(*DateRange)(nil),       // 25: heatsink.v1.DateRange
-	(*Empty)(nil),           // 26: heatsink.v1.Empty
+	(Vouched)(0),            // 0: heatsink.v1.Vouched
+	(BackupJob_Stage)(0),    // 1: heatsink.v1.BackupJob.Stage
+	(*CatalogStanding)(nil), // 2: heatsink.v1.CatalogStanding
+	(*CatalogPledge)(nil),   // 3: heatsink.v1.CatalogPledge
+	(*CatalogJoin)(nil),     // 4: heatsink.v1.CatalogJoin
+	(*CatalogMember)(nil),   // 5: heatsink.v1.CatalogMember
+	(*CatalogRoster)(nil),   // 6: heatsink.v1.CatalogRoster
+	(*TableRecord)(nil),     // 7: heatsink.v1.TableRecord
+	(*TableTombstone)(nil),  // 8: heatsink.v1.TableTombstone
+	(*BackupJob)(nil),       // 9: heatsink.v1.BackupJob
+	(*NodeRecord)(nil),      // 10: heatsink.v1.NodeRecord
+	(*Keyring)(nil),         // 11: heatsink.v1.Keyring
+	(*KeyCall)(nil),         // 12: heatsink.v1.KeyCall
+	(*Decision)(nil),        // 13: heatsink.v1.Decision
+	(*DecisionBatch)(nil),   // 14: heatsink.v1.DecisionBatch
+	(*ForgottenDates)(nil),  // 15: heatsink.v1.ForgottenDates
+	(*ArchiveRecord)(nil),   // 16: heatsink.v1.ArchiveRecord
+	(*LostStores)(nil),      // 17: heatsink.v1.LostStores
+	(*Table)(nil),           // 18: heatsink.v1.Table
+	(*Settings)(nil),        // 19: heatsink.v1.Settings
+	(*Directory)(nil),       // 20: heatsink.v1.Directory
+	(*Usage)(nil),           // 21: heatsink.v1.Usage
+	(*Backup)(nil),          // 22: heatsink.v1.Backup
+	(*Identity)(nil),        // 23: heatsink.v1.Identity
+	(*AccessKey)(nil),       // 24: heatsink.v1.AccessKey
+	(*Rejection)(nil),       // 25: heatsink.v1.Rejection
+	(*DateRange)(nil),       // 26: heatsink.v1.DateRange
+	(*Empty)(nil),           // 27: heatsink.v1.Empty
 }
 var file_catalog_proto_depIdxs = []int32{
-	4,  // 0: heatsink.v1.CatalogRoster.members:type_name -> heatsink.v1.CatalogMember
-	17, // 1: heatsink.v1.TableRecord.table:type_name -> heatsink.v1.Table
-	18, // 2: heatsink.v1.TableRecord.settings:type_name -> heatsink.v1.Settings
-	19, // 3: heatsink.v1.TableRecord.directory:type_name -> heatsink.v1.Directory
-	20, // 4: heatsink.v1.TableRecord.held:type_name -> heatsink.v1.Usage
-	0,  // 5: heatsink.v1.BackupJob.stage:type_name -> heatsink.v1.BackupJob.Stage
-	21, // 6: heatsink.v1.BackupJob.backup:type_name -> heatsink.v1.Backup
-	22, // 7: heatsink.v1.NodeRecord.node:type_name -> heatsink.v1.Identity
-	23, // 8: heatsink.v1.Keyring.keys:type_name -> heatsink.v1.AccessKey
-	11, // 9: heatsink.v1.Keyring.calls:type_name -> heatsink.v1.KeyCall
-	24, // 10: heatsink.v1.Decision.rejection:type_name -> heatsink.v1.Rejection
-	12, // 11: heatsink.v1.DecisionBatch.decisions:type_name -> heatsink.v1.Decision
-	25, // 12: heatsink.v1.ForgottenDates.signed:type_name -> heatsink.v1.DateRange
-	26, // 13: heatsink.v1.Catalog.Standing:input_type -> heatsink.v1.Empty
-	3,  // 14: heatsink.v1.Catalog.Join:input_type -> heatsink.v1.CatalogJoin
-	4,  // 15: heatsink.v1.Catalog.Promote:input_type -> heatsink.v1.CatalogMember
-	26, // 16: heatsink.v1.Catalog.Verify:input_type -> heatsink.v1.Empty
-	2,  // 17: heatsink.v1.Catalog.Pledge:input_type -> heatsink.v1.CatalogPledge
-	1,  // 18: heatsink.v1.Catalog.Standing:output_type -> heatsink.v1.CatalogStanding
-	5,  // 19: heatsink.v1.Catalog.Join:output_type -> heatsink.v1.CatalogRoster
-	26, // 20: heatsink.v1.Catalog.Promote:output_type -> heatsink.v1.Empty
-	26, // 21: heatsink.v1.Catalog.Verify:output_type -> heatsink.v1.Empty
-	26, // 22: heatsink.v1.Catalog.Pledge:output_type -> heatsink.v1.Empty
-	18, // [18:23] is the sub-list for method output_type
-	13, // [13:18] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	0,  // 0: heatsink.v1.CatalogStanding.vouched:type_name -> heatsink.v1.Vouched
+	5,  // 1: heatsink.v1.CatalogRoster.members:type_name -> heatsink.v1.CatalogMember
+	18, // 2: heatsink.v1.TableRecord.table:type_name -> heatsink.v1.Table
+	19, // 3: heatsink.v1.TableRecord.settings:type_name -> heatsink.v1.Settings
+	20, // 4: heatsink.v1.TableRecord.directory:type_name -> heatsink.v1.Directory
+	21, // 5: heatsink.v1.TableRecord.held:type_name -> heatsink.v1.Usage
+	1,  // 6: heatsink.v1.BackupJob.stage:type_name -> heatsink.v1.BackupJob.Stage
+	22, // 7: heatsink.v1.BackupJob.backup:type_name -> heatsink.v1.Backup
+	23, // 8: heatsink.v1.NodeRecord.node:type_name -> heatsink.v1.Identity
+	24, // 9: heatsink.v1.Keyring.keys:type_name -> heatsink.v1.AccessKey
+	12, // 10: heatsink.v1.Keyring.calls:type_name -> heatsink.v1.KeyCall
+	25, // 11: heatsink.v1.Decision.rejection:type_name -> heatsink.v1.Rejection
+	13, // 12: heatsink.v1.DecisionBatch.decisions:type_name -> heatsink.v1.Decision
+	26, // 13: heatsink.v1.ForgottenDates.signed:type_name -> heatsink.v1.DateRange
+	27, // 14: heatsink.v1.Catalog.Standing:input_type -> heatsink.v1.Empty
+	4,  // 15: heatsink.v1.Catalog.Join:input_type -> heatsink.v1.CatalogJoin
+	5,  // 16: heatsink.v1.Catalog.Promote:input_type -> heatsink.v1.CatalogMember
+	27, // 17: heatsink.v1.Catalog.Verify:input_type -> heatsink.v1.Empty
+	3,  // 18: heatsink.v1.Catalog.Pledge:input_type -> heatsink.v1.CatalogPledge
+	2,  // 19: heatsink.v1.Catalog.Standing:output_type -> heatsink.v1.CatalogStanding
+	6,  // 20: heatsink.v1.Catalog.Join:output_type -> heatsink.v1.CatalogRoster
+	27, // 21: heatsink.v1.Catalog.Promote:output_type -> heatsink.v1.Empty
+	27, // 22: heatsink.v1.Catalog.Verify:output_type -> heatsink.v1.Empty
+	27, // 23: heatsink.v1.Catalog.Pledge:output_type -> heatsink.v1.Empty
+	19, // [19:24] is the sub-list for method output_type
+	14, // [14:19] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -1389,7 +1454,7 @@ func file_catalog_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,

@@ -31,6 +31,7 @@ func (m *CatalogStanding) CloneVT() *CatalogStanding {
 	r.LastTerm = m.LastTerm
 	r.LastIndex = m.LastIndex
 	r.TrustDisk = m.TrustDisk
+	r.Vouched = m.Vouched
 	r.NoRoom = m.NoRoom
 	r.Damaged = m.Damaged
 	r.LogMember = m.LogMember
@@ -460,6 +461,9 @@ func (this *CatalogStanding) EqualVT(that *CatalogStanding) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Vouched != that.Vouched {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -969,6 +973,13 @@ func (m *CatalogStanding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Vouched != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Vouched))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.LogMembers) > 0 {
 		for iNdEx := len(m.LogMembers) - 1; iNdEx >= 0; iNdEx-- {
@@ -2037,6 +2048,9 @@ func (m *CatalogStanding) SizeVT() (n int) {
 	if len(m.LogMembers) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.LogMembers)*8)) + len(m.LogMembers)*8
 	}
+	if m.Vouched != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Vouched))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2758,6 +2772,25 @@ func (m *CatalogStanding) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LogMembers", wireType)
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Vouched", wireType)
+			}
+			m.Vouched = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Vouched |= Vouched(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -1,0 +1,15 @@
+# D30: `trust-disks` covered a control process that was stopped at the time
+
+Found by a tester.
+
+**How it showed.** Control processes B and C made a table and revoked a key while A was down. After a power cut C stayed down, and B's disk was an old copy. The operator kept B stopped, as the documents say, and ran `trust-disks`.
+When B was started later, A and B founded the catalog without C. The table was gone, and the revoked key worked again. An empty disk did the same.
+
+**Cause.** On nodes the operator's word is for one process. On control, one process that had the word let any majority do without the rest, for as long as it waited.
+
+**Fix.** Each process notes whether the command has reached it, and a majority must have that or proof. An empty disk that it has reached still counts toward one, beside a disk that isn't empty.
+The flag `--trust-disk` of control is unchanged: its help says that it vouches for every folder, and now the guide does too.
+
+**Cost.** The command must be run again if a majority wasn't up, or if one of it restarts before the catalog serves. A process's standing has a new field.
+
+**Test.** `TestAnOperatorsWordCoversOnlyTheProcessesThatItReached`.
