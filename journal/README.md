@@ -124,6 +124,8 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D29](bug-d29-a-second-export.md) | the import of a second export left out the files that the first had too | fixed |
 | [D30](bug-d30-a-word-for-a-process-that-was-stopped.md) | `trust-disks` covered a control process that was started later on an old disk, and tables were lost | fixed |
 | [D31](bug-d31-a-leader-on-an-old-copy.md) | `status --check` passed for a partition with no majority, whose leader had come back on an old copy | fixed |
+| [D32](bug-d32-a-list-destroyed-a-mirrors-copy.md) | listing a mirror's backups destroyed its copy of one that had been deleted | fixed |
+| [D33](bug-d33-a-slow-clock-beside-a-dead-node.md) | one slow clock beside a dead node had sound UUIDv7s rejected | fixed |
 | [D25](bug-d25-a-page-that-is-shorter-the-second-time.md) | boto3's paginators gave items twice | **partly open** |
 | [time to live's status](bug-disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |
 

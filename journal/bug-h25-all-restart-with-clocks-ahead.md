@@ -42,3 +42,9 @@ An operator can tell the two clusters apart, and could say so with a flag. But o
 
 **The test.** `TestARouterKnowsTheDateAfterAllHaveRestartedWithTheirClocksAhead`, on a fake clock, is marked as expected to fail. It can't pass while the test of frozen machines does.
 Both see only the clock, so a fix for some routers would need tests of its own.
+
+## It needs no restart
+
+Another tester stepped every member's clock by an hour, each way, with nothing restarted. Sound signatures were rejected from 1 to 2 s after each step until it was undone.
+A step forward looks like a freeze, as above. A step back doesn't, but it looks like clocks that began ahead being put right. A router that then accepted the remembered date would take signatures dated in the future for good,
+and each would bar honest writes when its date came. So that wasn't changed either (reasoned, not tried). `TestARouterKnowsTheDateAfterEveryMembersClockHasSteppedBack` is marked for it.

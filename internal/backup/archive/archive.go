@@ -202,7 +202,7 @@ func (a *Archive) Summary(ctx context.Context, name *wire.BackupName) (*wire.Bac
 	}
 	switch _, err := a.bucket.Get(ctx, tombstoneName(name.Id)); {
 	case err == nil:
-		return nil, cmp.Or(a.bucket.Delete(ctx, summaryName(name)), fs.ErrNotExist)
+		return nil, cmp.Or(a.deleteIfOrphaned(ctx, name), fs.ErrNotExist)
 	case !errors.Is(err, fs.ErrNotExist):
 		return nil, err
 	}
@@ -213,6 +213,14 @@ func (a *Archive) Summary(ctx context.Context, name *wire.BackupName) (*wire.Bac
 		return &wire.Backup{Id: name.Id, Table: &wire.Table{Name: name.Table}, Status: wire.Backup_DAMAGED, Problem: problem}, nil
 	}
 	return backup, nil
+}
+
+// deleteIfOrphaned spares a summary whose files are there. That is a mirror's, which gets tombstones and no deletions, and may be the last copy.
+func (a *Archive) deleteIfOrphaned(ctx context.Context, name *wire.BackupName) error {
+	if files, err := a.bucket.List(ctx, dataFolder(name.Id)); err != nil || len(files) > 0 {
+		return err
+	}
+	return a.bucket.Delete(ctx, summaryName(name))
 }
 
 // Ended returns a date, in Unix milliseconds, by which a published backup had copied its last item, or zero if it can't tell.

@@ -98,6 +98,18 @@ func TestDamageToAnyByteIsNoticed(t *testing.T) {
 	}
 }
 
+func TestLookingAtAMirrorDoesNotDestroyItsCopyOfADeletedBackup(t *testing.T) {
+	ctx := t.Context()
+	a, _, backup := begun(t)
+	sealed, err := a.Seal(ctx, backup, []*wire.BackupSegment{writeSegment(t, a, 0, math.MaxUint64)})
+	check(t, err)
+	check(t, errors.Join(a.Publish(ctx, sealed), a.bucket.Put(ctx, tombstoneName(backup.Id), nil)))
+	if _, err := a.Summary(ctx, testName); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("a backup with a tombstone gave %v", err)
+	}
+	check(t, errors.Join(a.bucket.Delete(ctx, tombstoneName(backup.Id)), readAll(ctx, a)))
+}
+
 func TestOnlyWhatCoversEveryHashOnceIsSealed(t *testing.T) {
 	const end = math.MaxUint64
 	a, _, backup := begun(t)

@@ -203,13 +203,14 @@ func uuidDate(text []byte, random bool) (ms uint64, ok bool) {
 // checkDate bars a UUIDv7 without a record if it might once have had one. That
 // compares only dates that clients wrote, so no clock of ours can let one apply twice.
 // The wall clock merely keeps a date far ahead from barring everybody's IDs later on.
+// The signature's date, which a router has checked, stands in for a voter whose clock is unknown.
 func (b Basis) checkDate(req *wire.Request) error {
 	switch date, ok := uuidDate(req.RequestId, req.RandomId); {
 	case !ok:
 		return nil
 	case date <= b.forgottenUUIDMs:
 		return errForgotten
-	case int64(date)-maxUUIDLeadMs > b.wallMs:
+	case int64(date)-maxUUIDLeadMs > max(b.wallMs, min(b.LatestWallMs, req.SignedMs)):
 		return errFuture
 	}
 	return nil

@@ -14,6 +14,8 @@ import (
 // A Basis is what evaluating a write needs of the state. It is a copy, so any goroutine may use it.
 type Basis struct {
 	Fence uint64
+	// LatestWallMs is what the group's wall time would be if the voters whose clocks are unknown were all ahead.
+	LatestWallMs int64
 
 	table           uint64
 	inUse           [volumes]bool

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -111,6 +112,11 @@ func (h *host) localWallClock() int64 { return h.cfg.Env.WallClock(h.cfg.Self.Ad
 // wallClock returns the wall clock that a majority of the group has reached, which one wrong clock can't move far.
 func (h *host) wallClock(desc *wire.Descriptor) int64 {
 	return replica.Majority(desc, func(m *wire.Member) int64 { return h.cfg.Env.WallClock(m.Address) })
+}
+
+// latestWallClock is wallClock if the members that haven't been heard are ahead, not behind. It differs only if the others disagree.
+func (h *host) latestWallClock(desc *wire.Descriptor) int64 {
+	return replica.Majority(desc, func(m *wire.Member) int64 { return cmp.Or(h.cfg.Env.WallClock(m.Address), math.MaxInt64) })
 }
 
 // passedDate returns a date that a majority of the group is sure has passed, or zero.

@@ -46,7 +46,8 @@ type actor struct {
 	due       time.Duration
 	stuck     bool // its syncs don't finish
 	ticket    uint64
-	lateness  time.Duration // that it reports to others
+	lateness  time.Duration    // that it reports to others
+	clocks    map[string]int64 // the wall clocks that it knows, where they aren't the stage's
 
 	cramped bool // no snapshot fits on its disk
 	slow    bool // its snapshots wait in sending
@@ -209,7 +210,12 @@ func (a *actor) Lateness() time.Duration { return 0 }
 
 func (a *actor) LatenessTo(address string) time.Duration { return a.st.actors[address].lateness }
 
-func (a *actor) WallClock(string) int64 { return a.st.now.Milliseconds() }
+func (a *actor) WallClock(address string) int64 {
+	if ms, ok := a.clocks[address]; ok {
+		return ms
+	}
+	return a.st.now.Milliseconds()
+}
 
 func (a *actor) PassedDate(string) int64 { return a.st.now.Milliseconds() }
 

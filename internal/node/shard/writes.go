@@ -134,6 +134,7 @@ func (q *itemQueue) evaluate() {
 	}
 	st := l.g.replica.State()
 	j.Job, j.holding, j.basis = jobFor(j.calls[0], j), holdingOf(l.g), partition.BasisOf(st, l.s.host.wallClock(st.Desc))
+	j.basis.LatestWallMs = l.s.host.latestWallClock(st.Desc)
 	j.item.Key = q.place
 	if j.item.Value, j.item.Known = q.logged(st.Fence); !j.item.Known {
 		l.s.host.disk.Begin(&j.item)

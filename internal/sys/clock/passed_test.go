@@ -333,6 +333,23 @@ func TestARouterAcceptsNoOldDateAfterAllMachinesWereFrozen(t *testing.T) {
 	}
 }
 
+// A bad time server can do this, with nothing restarted.
+func TestARouterKnowsTheDateAfterEveryMembersClockHasSteppedBack(t *testing.T) {
+	if knownbug.Fails(t, "H25") {
+		return
+	}
+	f := newFleet(t, 3)
+	f.run()
+	for _, p := range f.all() {
+		p.off = -time.Hour
+	}
+	f.run()
+	r := f.routers[0]
+	if date := r.date.Read(f.now(r)); !agree(date.Best, f.truth()) && !agree(date.Other, f.truth()) {
+		t.Errorf("its dates are off by %v and %v", date.Best.Sub(f.truth()), date.Other.Sub(f.truth()))
+	}
+}
+
 // The outage was short, and the clocks are wrong. A signature is accepted if it fits either of a router's two dates, and the clients' clocks are right.
 func TestARouterKnowsTheDateAfterAllHaveRestartedWithTheirClocksAhead(t *testing.T) {
 	if knownbug.Fails(t, "H25") {
