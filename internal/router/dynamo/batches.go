@@ -22,6 +22,8 @@ const (
 	entryBytes = 512
 	// A repeated BatchWriteItem sends a refused item this many times more, this far apart: see batchWrite.
 	insistence, insistencePause = 10, 100 * time.Millisecond
+	// It does so only with this much time left. A leader may keep a repeat for three quarters of that, and the bars need the rest.
+	timeToInsist = itemTimeout / 2
 )
 
 // A part is what a batch asks of one table, and what came of it.
@@ -91,7 +93,7 @@ func (c *call) sendEntry(t *table, e *entry, retries int, done func()) {
 		if c.costly() {
 			c.server.waste.note(time.Now(), a, reply, entryBytes+len(e.text))
 		}
-		if e.reply = reply; retries > 0 && reply.Status == wire.Reply_REFUSED && reply.Least == 0 && time.Until(c.deadline()) >= 2*insistencePause {
+		if e.reply = reply; retries > 0 && reply.Status == wire.Reply_REFUSED && reply.Least == 0 && time.Until(c.deadline()) >= timeToInsist {
 			time.AfterFunc(insistencePause, func() { c.sendEntry(t, e, retries-1, done) })
 		} else {
 			t.Counter().CountReply(compiled, reply)
@@ -222,7 +224,7 @@ func (c *call) batchWrite() error {
 		return cmp.Or(rejected, firstError)
 	case rejected != nil: // a rejection would promise that nothing was written
 		return errUnknown("Some items of the batch were written, and at least one was rejected. For that item: " + rejected.Error())
-	case firstError != nil && attempt != onlyAttempt && !barRefused(parts, attempt != anyAttempt, c.deadline()):
+	case firstError != nil && attempt != onlyAttempt && !barRefused(parts, attempt != anyAttempt, retries, c.deadline()):
 		return errWriteUnknown
 	}
 	c.put("{")
@@ -265,7 +267,7 @@ func attemptOf(header *httpd.Header) attempt {
 // barRefused reports whether no attempt so far has written, or ever will write, any item that wasn't processed.
 // One may still be on its way, so each leader must both find no result and log a bar up to this attempt's date.
 // An SDK's dates can go back, since it sets its clock by the answers that it gets. But it takes a new ID for what is unprocessed, so any date can be barred.
-func barRefused(parts []*part, anyDate bool, deadline time.Time) bool {
+func barRefused(parts []*part, anyDate bool, retries int, deadline time.Time) bool {
 	var asking sync.WaitGroup
 	var doubt atomic.Bool
 	for _, p := range parts {
@@ -280,7 +282,7 @@ func barRefused(parts []*part, anyDate bool, deadline time.Time) bool {
 			probe := &wire.Request{Kind: wire.Request_PROBE, Hash: e.compiled.Hash, Key: e.compiled.Key, RequestId: e.compiled.RequestId}
 			probe.SignedMs, probe.RandomId, probe.Bar = e.compiled.SignedMs, e.compiled.RandomId, barFor(e.reply.Refusal)
 			probe.BarAnyDate = anyDate
-			p.table.Send(probe, deadline, func(reply *wire.Reply) {
+			sendBar(&p.table, probe, retries, deadline, func(reply *wire.Reply) {
 				if reply.Status != wire.Reply_DONE || len(reply.Body) > 0 {
 					doubt.Store(true)
 				}
@@ -290,6 +292,17 @@ func barRefused(parts []*part, anyDate bool, deadline time.Time) bool {
 	}
 	asking.Wait()
 	return !doubt.Load()
+}
+
+// sendBar insists as sendEntry does. The repeats of an item can make its key hot, and its bar then has no better place than they had.
+func sendBar(t *table, probe *wire.Request, retries int, deadline time.Time, answer func(*wire.Reply)) {
+	t.Send(probe.CloneVT(), deadline, func(reply *wire.Reply) {
+		if retries > 0 && reply.Status == wire.Reply_REFUSED && time.Until(deadline) >= 2*insistencePause {
+			time.AfterFunc(insistencePause, func() { sendBar(t, probe, retries-1, deadline, answer) })
+		} else {
+			answer(reply)
+		}
+	})
 }
 
 // barFor returns what a barred attempt is to be told. A router that hears "unreachable" from a leader looks for another until its time is up.

@@ -240,3 +240,42 @@ func TestARetryOfABatchLeavesUnprocessedWhatNoAttemptHasWritten(t *testing.T) {
 	d.call("BatchWriteItem", putBoth, "amz-sdk-invocation-id", "one", "amz-sdk-request", "attempt=2; max=3").
 		is(`{'UnprocessedItems':{'players':[` + putBobEntry + `]}}`)
 }
+
+func TestARetryOfABatchIsNotUnknownForWantOfABar(t *testing.T) {
+	retry := func(t *testing.T, bob func(d *door, r *wire.Request) *wire.Reply) {
+		d := openDoor(t)
+		d.with(func() {
+			d.intercept = func(r *wire.Request) *wire.Reply {
+				if r.Hash != hashOf("bob") {
+					return nil
+				}
+				return bob(d, r)
+			}
+		})
+		d.call("BatchWriteItem", putBoth, "amz-sdk-invocation-id", "one", "amz-sdk-request", "attempt=2; max=3").
+			is(`{'UnprocessedItems':{'players':[` + putBobEntry + `]}}`)
+	}
+	t.Run("though its repeats wait for as long as they may", func(t *testing.T) {
+		retry(t, func(d *door, r *wire.Request) *wire.Reply {
+			if r.Kind == wire.Request_WRITE {
+				time.Sleep(time.Until(d.deadline) * 3 / 4)
+				return overBudget
+			} else if time.Until(d.deadline) < 100*time.Millisecond {
+				return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_UNREACHABLE}
+			}
+			return nil
+		})
+	})
+	t.Run("though they have made its key hot", func(t *testing.T) {
+		bars := 0
+		retry(t, func(_ *door, r *wire.Request) *wire.Reply {
+			if r.Kind == wire.Request_PROBE {
+				bars++
+			}
+			if bars < 2 {
+				return hotKeyReply
+			}
+			return nil
+		})
+	})
+}
