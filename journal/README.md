@@ -126,6 +126,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D31](bug-d31-a-leader-on-an-old-copy.md) | `status --check` passed for a partition with no majority, whose leader had come back on an old copy | fixed |
 | [D32](bug-d32-a-list-destroyed-a-mirrors-copy.md) | listing a mirror's backups destroyed its copy of one that had been deleted | fixed |
 | [D33](bug-d33-a-slow-clock-beside-a-dead-node.md) | one slow clock beside a dead node had sound UUIDv7s rejected | fixed |
+| [D34](bug-d34-mappers-trim-the-position.md) | a mapper's `Scan` started again after an empty page, and gave items twice | fixed |
 | [D25](bug-d25-a-page-that-is-shorter-the-second-time.md) | boto3's paginators gave items twice | **partly open** |
 | [time to live's status](bug-disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |
 
@@ -202,6 +203,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [F16](bug-f16-leaders-flap.md) | leaders flapped on and off a node whose link stayed slow | **partly open** |
 | [F17](bug-f17-a-router-that-keeps-stalling.md) | beside a router that keeps stalling, a crowd keeps bystanders waiting for seconds | **open** |
 | [F18](bug-f18-a-backlog-before-its-leader-mints.md) | what a router had held was refused as hot if it came before its new leader could mint | fixed |
+| [F19](bug-f19-a-bar-that-is-refused.md) | a throttled batch gets a 500, because its bars are refused | **partly open** |
 | [F20](bug-f20-messages-of-a-slow-key.md) | borrowing for one slow key costs more messages than its tests allow | **open** |
 
 **Tools**

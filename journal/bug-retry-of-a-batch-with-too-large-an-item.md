@@ -24,13 +24,4 @@ The test is `TestARetryOfABatchLeavesUnprocessedWhatNoAttemptHasWritten`.
 An SDK's bar now covers every date, so its unprocessed items must go under a new ID, as every SDK sends them (`TestAnSDKsRetryBarsAnAttemptThatIsDatedAfterIt`).
 That has a cost, which a fourth tester showed. A program that gives boto3 its own ID, and sends unprocessed items under it again, is refused until the ID is forgotten if boto3 had retried by itself. The reference now says to take a new one.
 
-## The bars themselves were refused
-
-A fifth tester found that throttled `batch_writer`s still died of 500s with no fault: 3 of 11, with items of 30 KB on a budget of 300. A retry's repeats waited for tokens until no time was left for the bars.
-Or they made the item's key hot, and the router turned its bar away with the other hot requests.
-
-Repeats now stop once half of the call's time has gone, and a retry's refused bar is sent again as its item was (`TestARetryOfABatchIsNotUnknownForWantOfABar`).
-Giving the repeats an earlier deadline was tried first, and left them unknown on real processes. Treating bars as ordinary requests would let a hot key's batches fill a leader's log (reasoned).
-
-So a bar can still be refused, and the call be unknown: a first attempt's, if its key is hot and the router's window is full, and a retry's after ten tries.
-A retry whose first try has waited 2 s no longer insists, and so is unknown if an earlier attempt wrote an item that is now refused. The SDK's next attempt settles either.
+[The bars themselves can be refused.](bug-f19-a-bar-that-is-refused.md)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -278,4 +279,25 @@ func TestARetryOfABatchIsNotUnknownForWantOfABar(t *testing.T) {
 			return nil
 		})
 	})
+}
+
+func TestABatchWithAHotKeyIsNotUnknownThoughItsBarIsTurnedAway(t *testing.T) {
+	if knownbug.Fails(t, "F19") {
+		return
+	}
+	d := openDoor(t)
+	bars := 0
+	d.with(func() {
+		d.hot[hashOf("bob")] = true
+		d.intercept = func(r *wire.Request) *wire.Reply {
+			if r.Bar != 0 {
+				if bars++; bars == 1 {
+					return hotKeyReply
+				}
+			}
+			return nil
+		}
+	})
+	d.call("BatchWriteItem", putBoth, "amz-sdk-invocation-id", "one", "amz-sdk-request", "attempt=1; max=3").
+		is(`{'UnprocessedItems':{'players':[` + putBobEntry + `]}}`)
 }

@@ -8,7 +8,6 @@ import (
 
 	"heatsink/internal/data/expr"
 	"heatsink/internal/data/item"
-	"heatsink/internal/data/keyspace"
 	"heatsink/internal/router/dynamo/request"
 	"heatsink/internal/rpc/wire"
 )
@@ -236,9 +235,7 @@ func (p *pager) putSummary() {
 	case p.lastKey != nil:
 		p.putItem(`"LastEvaluatedKey":`, p.table.schema.Attributes(p.lastKey))
 	default:
-		p.putItem(`"LastEvaluatedKey":`, item.Item{}.With(item.Attribute{
-			Name: request.ResumeAttribute, Value: item.String(keyspace.Format(p.cursor.Hash)),
-		}))
+		p.putItem(`"LastEvaluatedKey":`, request.ResumeKey(p.cursor.Hash, p.table.schema, p.table.seed))
 	}
 	p.finish(p.page.Capacity, p.table.name, p.units)
 }

@@ -14,10 +14,6 @@ import (
 // maxSegments is DynamoDB's limit on a parallel Scan.
 const maxSegments = 1_000_000
 
-// ResumeAttribute is the only attribute of the LastEvaluatedKey of a Scan that ran out
-// of time among empty partitions, and so has no item's key to give. It holds a hash.
-const ResumeAttribute = "heatsink:resume"
-
 // A Page is one call of Query or Scan.
 type Page struct {
 	Reading
@@ -130,11 +126,10 @@ func (page *Page) Start(schema item.Schema, seed keyspace.Seed) (Cursor, error) 
 
 func (page *Page) startScan(schema item.Schema, seed keyspace.Seed) (Cursor, error) {
 	c := Cursor{page: page, Hash: page.segment.First}
-	if resume := page.startKey.Get(ResumeAttribute); resume.Exists() && !schema.IsKey(ResumeAttribute) {
-		var err error
-		if c.Hash, err = keyspace.Parse(resume.Text()); err != nil {
-			return c, errStartKey(err)
-		}
+	if hash, ok, err := resumesAt(page.startKey, schema, seed); err != nil {
+		return c, errStartKey(err)
+	} else if ok {
+		c.Hash = hash
 	} else if page.startKey != nil {
 		key, err := schema.Key(page.startKey)
 		if err != nil {

@@ -1,0 +1,14 @@
+# D34: a mapper's `Scan` started again after an empty page
+
+Found by a tester.
+
+**How it showed.** With no fault, and 24 clients scanning one table, 6 of 62 walks through OneTable gave items twice, and 13 of 62 through ElectroDB failed. On a small budget OneTable never got past the first items.
+
+**Cause.** A page that ends without an item has no key to give, and gave only an attribute `heatsink:resume`. We expected applications to pass that back unread. These mappers keep only the table's key attributes, and so sent nothing, or an empty key.
+
+**Fix.** Such a position also has the table's key attributes. Its partition key is 38 digits: a mark that comes from the table's secret, the hash, and a check. Either form is enough.
+A real key whose hash lies in the stretch just read was rejected (reasoned): a page that gets only one read would never pass the end of a partition.
+
+**Cost.** A mapper that both trims the position and rounds a numeric key gets a `ValidationException`. An application that wrote an item under a made-up key, in the same table, would have a `Scan` that ends at that item go on from the wrong place.
+
+**Test.** `TestAScanResumesThoughAMapperKeepsOnlyTheKeyAttributes`.
