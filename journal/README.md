@@ -127,6 +127,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D32](bug-d32-a-list-destroyed-a-mirrors-copy.md) | listing a mirror's backups destroyed its copy of one that had been deleted | fixed |
 | [D33](bug-d33-a-slow-clock-beside-a-dead-node.md) | one slow clock beside a dead node had sound UUIDv7s rejected | fixed |
 | [D34](bug-d34-mappers-trim-the-position.md) | a mapper's `Scan` started again after an empty page, and gave items twice | fixed |
+| [D35](bug-d35-a-new-key-at-a-router-that-is-out-of-touch.md) | a router that was out of touch with control rejected a new access key | fixed |
 | [D25](bug-d25-a-page-that-is-shorter-the-second-time.md) | boto3's paginators gave items twice | **partly open** |
 | [time to live's status](bug-disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |
 
@@ -163,6 +164,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [H26](bug-h26-a-folder-that-was-mounted-late.md) | a backup never ended if control's folder was mounted only after it had begun | fixed |
 | [H29](bug-h29-a-lost-move-could-not-be-deleted.md) | a table that lost two disks in the middle of a move could never be deleted | fixed |
 | [H30](bug-h30-the-tools-behind-a-load-balancer.md) | the tools failed behind a load balancer, and an import could succeed in vain | fixed |
+| [H31](bug-h31-results-fill-the-disk.md) | disks that the results of writes had filled stayed full | fixed |
 | [H28](bug-h28-an-item-that-is-being-written.md) | time to live skipped an item that was being written | fixed |
 | [a batch's retry](bug-retry-of-a-batch-with-too-large-an-item.md) | it got a 500 for ever if an item was too large for the budget | fixed |
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	"heatsink/internal/router/dispatch"
@@ -28,9 +27,8 @@ var errStopping = errors.New("stopping")
 type backend struct {
 	*keys
 	*tables
-	date       clock.Clock
-	control    wire.ControlClient
-	outOfTouch atomic.Bool // with control
+	date    clock.Clock
+	control wire.ControlClient
 }
 
 // newBackend returns a backend that follows control until ctx ends.

@@ -20,10 +20,14 @@ const (
 // errNoKeys is a plain error, since /readyz shows it as it is. The front door takes it for UNAVAILABLE.
 var errNoKeys = errors.New("this router has not yet heard from control")
 
+// errKeysOld is a refusal too. A rejection would tell the client not to try another router.
+var errKeysOld = errors.New("this router knows no such access key, but it is out of touch with control")
+
 // keys are the valid access keys, as control last listed them.
 type keys struct {
-	current atomic.Pointer[keyring]
-	explain func(error) error // why there are none yet
+	current    atomic.Pointer[keyring]
+	explain    func(error) error // why there are none yet
+	outOfTouch atomic.Bool       // with control, so there may be newer ones
 }
 
 // A keyring never changes. The next one replaces it.
@@ -77,6 +81,9 @@ func (k *keys) AccessKey(id string) (*wire.AccessKey, error) {
 			ring = k.current.Load()
 		case <-timeout:
 			ring = k.current.Load()
+			if ring.byID[id] == nil && ring.ready() == nil && k.outOfTouch.Load() {
+				return nil, errKeysOld
+			}
 			return ring.byID[id], k.explain(ring.ready())
 		}
 	}

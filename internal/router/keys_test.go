@@ -19,3 +19,20 @@ func TestAKeyThatArrivesAsTheWaitEndsIsNotRejected(t *testing.T) {
 		}
 	})
 }
+
+func TestARouterThatIsOutOfTouchRejectsNoKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := newKeys()
+		k.replace([]*wire.AccessKey{{Id: "old"}})
+		if key, err := k.AccessKey("new"); key != nil || err != nil {
+			t.Errorf("while in touch, an unknown key gives %v, %v", key, err)
+		}
+		k.outOfTouch.Store(true)
+		if _, err := k.AccessKey("new"); err == nil {
+			t.Error("it says that there is no such key, which it can't know")
+		}
+		if key, err := k.AccessKey("old"); key == nil || err != nil {
+			t.Errorf("a known key gives %v, %v", key, err)
+		}
+	})
+}

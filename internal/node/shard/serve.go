@@ -204,12 +204,13 @@ func (s *server) refuseForRoom(g *group, c *call) {
 }
 
 // hasRoom lets a delete use the disks' reserves, since that is how room is made.
+// One that returns the item if its condition fails would free nothing, and leave a copy of it under its request ID.
 func hasRoom(r *replica.Leader, req *wire.Request) bool {
 	if r.HasRoom(wire.Fullness_FULL) {
 		return true
 	}
 	var write wire.Write
-	return r.HasRoom(wire.Fullness_SPENT) && write.UnmarshalVT(req.Body) == nil && write.Kind == wire.Write_DELETE
+	return r.HasRoom(wire.Fullness_SPENT) && write.UnmarshalVT(req.Body) == nil && write.Kind == wire.Write_DELETE && !write.ReturnOldOnFailure
 }
 
 // decided carries a call on from a decision on its price.

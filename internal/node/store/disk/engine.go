@@ -148,7 +148,7 @@ func (e *Engine) newBatch() *batch {
 type batch struct {
 	reader
 	writes *pebble.Batch
-	freed  []store.Span // the items that it deletes from a full disk
+	freed  []store.Span // what it deletes from a disk that needs the room at once
 }
 
 func (b *batch) Set(key, value []byte) { b.engine.check(b.writes.Set(key, value, nil)) }
@@ -173,6 +173,11 @@ func (b *batch) DeleteSpan(span store.Span) {
 		keys = append(keys, bytes.Clone(key))
 		return len(keys) <= maxPointDeletes
 	})
+	// The results of writes can hold whole items, and may be all that has filled the disk. This is also done
+	// while it is only near to full, since it may fill before any flush or compaction has come to them.
+	if r := b.engine.room; len(keys) > 0 && store.Family(span.Start[0]) == store.Requests && r.free.Load() < ballastBelow*r.reserve {
+		b.freed = append(b.freed, store.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)})
+	}
 	if len(keys) > maxPointDeletes {
 		b.DeleteLongSpan(span)
 		return

@@ -183,6 +183,29 @@ func TestACompactionThatDoesNotFitLeavesRoomToDelete(t *testing.T) {
 	}
 }
 
+func TestForgottenResultsOfWritesFreeAFullDisk(t *testing.T) {
+	e, fs := openSmall(t, 1000, 24)
+	for i := range uint64(28 * itemsPerMiB) {
+		value, b := make([]byte, 1<<20/itemsPerMiB), e.NewBatch()
+		rand.Read(value)
+		b.Set(store.Requests.Key(1, bits.Reverse64(i)), value)
+		b.Commit()
+	}
+	span := store.Under(store.Requests.Key(1))
+	e.check(e.db.Compact(t.Context(), span.Start, span.End, false))
+	hoard(t, e, 0)
+	if fs.shrink(20 << 20); !isFull(e) {
+		t.Fatal("not full")
+	}
+	finish(t, fs, "freeing", func() {
+		b := e.NewBatch()
+		b.DeleteSpan(span)
+		b.Commit()
+		e.Sync()
+		until(func() bool { return !isFull(e) })
+	})
+}
+
 func TestATableCanBeDeletedAfterSomebodyElseTookTheLastByte(t *testing.T) {
 	e, fs := openSmall(t, 100, 16)
 	hoard(t, e, 28*itemsPerMiB)
