@@ -11,4 +11,6 @@ On full disks, deletes that failed their conditions and returned their items als
 
 **Cost.** More compactions on a disk that is near to full (not measured). Such deletes are refused on full disks. By reading, a node that restarts just between the tombstone and its compaction keeps that room until something else is deleted.
 
+The tester's three scenarios now recover. One still finds that deletes with `ALL_OLD` free nothing *at once*. They can't: a retry must get the same item back.
+
 **Tests.** `TestForgottenResultsOfWritesFreeAFullDisk` and `TestADeleteThatMayOnlyCopyItsItemDoesNotUseTheReserve`.
