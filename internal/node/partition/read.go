@@ -25,15 +25,15 @@ func Get(stored []byte) Outcome {
 }
 
 // ReadRange answers a QUERY or a SCAN whose hash lies in the partition. It costs more than maxUnits
-// only if its first item alone does. It gives up if the page would take more than maxEffort steps.
-func ReadRange(r store.Reader, desc *wire.Descriptor, req *wire.Request, maxUnits uint32, maxEffort int) (o Outcome, ok bool) {
+// only if its first item alone does. It gives up if the page would take more than maxEffort steps. The budget is only passed on to the router.
+func ReadRange(r store.Reader, desc *wire.Descriptor, req *wire.Request, maxUnits uint32, readBudget uint64, maxEffort int) (o Outcome, ok bool) {
 	p := page{enoughBytes: maxPageBytes, paidBytes: int(maxUnits) * item.ReadUnitBytes, effortLeft: maxEffort}
 	result := p.read(r, desc, req)
 	if p.effortLeft < 0 {
 		return Outcome{}, false
 	}
 	if result.Stop == wire.ReadResult_PARTITION {
-		result.MaxUnits = maxUnits
+		result.MaxUnits, result.ReadBudget = maxUnits, readBudget
 	}
 	return outcomeOf(result), true
 }
@@ -50,6 +50,9 @@ func (p *page) read(r store.Reader, desc *wire.Descriptor, req *wire.Request) *w
 	if p.limit = int(read.Limit); read.MaxBytes != 0 {
 		p.enoughBytes = min(p.enoughBytes, int(read.MaxBytes))
 	}
+	if p.strict = read.Strict; p.strict {
+		p.paidBytes = min(p.paidBytes, p.enoughBytes)
+	}
 	start := placeOf(desc.Table, req.Hash, read.Start)
 	if req.Kind == wire.Request_QUERY {
 		p.fill(r, store.Span{Start: start, End: placeOf(desc.Table, req.Hash, read.End)}, read.Reverse)
@@ -64,9 +67,10 @@ func (p *page) read(r store.Reader, desc *wire.Descriptor, req *wire.Request) *w
 }
 
 type page struct {
-	limit       int // items; zero for no limit
-	enoughBytes int // the item that reaches this is the last
-	paidBytes   int // an item that would pass this is left out, unless it is the first
+	limit       int  // items; zero for no limit
+	enoughBytes int  // the item that reaches this is the last
+	paidBytes   int  // an item that would pass this is left out, unless it is the first
+	strict      bool // even then
 	effortLeft  int
 	result      wire.ReadResult
 }
@@ -82,7 +86,7 @@ func (p *page) fill(r store.Reader, span store.Span, reverse bool) {
 		}
 		next := decodeRow(value)
 		total := int(p.result.Bytes) + next.size
-		fits := last == nil || total <= p.paidBytes
+		fits := last == nil && !p.strict || total <= p.paidBytes
 		if fits {
 			p.result.Items, p.result.Bytes = append(p.result.Items, bytes.Clone(next.item)), uint32(total)
 			last = append(last[:0], key...)

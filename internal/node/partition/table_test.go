@@ -182,7 +182,7 @@ func (t *table) read(req *wire.Request, maxUnits uint32) (*wire.ReadResult, uint
 	stored, _ := p.disk.Get(Place(7, req.Hash, req.Key))
 	outcome := Get(stored)
 	if req.Kind != wire.Request_GET {
-		outcome, _ = ReadRange(p.disk, p.state.Desc, req, maxUnits, unlimited)
+		outcome, _ = ReadRange(p.disk, p.state.Desc, req, maxUnits, 0, unlimited)
 	}
 	return must(result, result.UnmarshalVT(outcome.Body)), outcome.Units
 }

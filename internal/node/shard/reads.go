@@ -30,7 +30,7 @@ func (s *server) read(c *call) {
 	if j.item.Key = place; place != nil {
 		s.host.disk.Begin(&j.item)
 	} else {
-		j.maxUnits = c.admitter.PageUnits()
+		j.maxUnits, j.budget = c.admitter.PageLimits()
 	}
 	c.watch.enter(s.now, phaseExecute)
 	c.wait(s.now, 0)
@@ -57,6 +57,7 @@ type readJob struct {
 	desc     *wire.Descriptor
 	item     cached.Lookup
 	maxUnits uint32
+	budget   uint64
 
 	outcome partition.Outcome
 	done    bool
@@ -66,7 +67,7 @@ func (j *readJob) run(disk store.Reader, effort int) bool {
 	if req := j.call.req; req.Kind == wire.Request_GET {
 		j.outcome, j.done = partition.Get(j.item.From(disk)), true
 	} else {
-		j.outcome, j.done = partition.ReadRange(disk, j.desc, req, j.maxUnits, effort)
+		j.outcome, j.done = partition.ReadRange(disk, j.desc, req, j.maxUnits, j.budget, effort)
 	}
 	return j.done
 }

@@ -43,6 +43,7 @@ type fakeCluster struct {
 	asked     int                             // whether to
 	intercept func(*wire.Request) *wire.Reply // answers in place of the partition, unless it returns nil
 	pageUnits uint32
+	budget    uint64 // for reads; it is reported, and not enforced
 	forgotten func(name string)
 	awaitKey  func(id string)
 	deadline  time.Time // of the latest request
@@ -58,7 +59,7 @@ type fakeTable struct {
 
 func newFakeCluster() *fakeCluster {
 	f := &fakeCluster{
-		disk: memory.New(), hot: map[uint64]bool{}, tables: map[string]*fakeTable{}, pageUnits: 64,
+		disk: memory.New(), hot: map[uint64]bool{}, tables: map[string]*fakeTable{}, pageUnits: 64, budget: 256,
 		keys:      map[string]*wire.AccessKey{},
 		intercept: func(*wire.Request) *wire.Reply { return nil },
 		forgotten: func(string) {},
@@ -191,7 +192,7 @@ func (t *fakeTable) serve(r *wire.Request) *wire.Reply {
 	} else if r.Kind == wire.Request_GET {
 		result = partition.Get(stored)
 	} else {
-		result, _ = partition.ReadRange(t.disk, state.Desc, r, t.pageUnits, math.MaxInt32)
+		result, _ = partition.ReadRange(t.disk, state.Desc, r, t.pageUnits, t.budget, math.MaxInt32)
 	}
 	if result.Refusal != 0 {
 		return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: result.Refusal}

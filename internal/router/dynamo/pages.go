@@ -2,6 +2,7 @@ package dynamo
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"strconv"
 	"time"
@@ -20,26 +21,36 @@ const (
 	pageJSON = 4 * pageBytes
 	// pageTime is how long it goes on. A shorter page is better than a late one.
 	pageTime = time.Second
-	// fixedPageTime is the same for a fixed page, which is better late than short. It leaves the last read some of itemTimeout.
+	// fixedPageTime is how long a fixed page goes on before it is refused. It leaves the last read some of itemTimeout.
 	fixedPageTime = 3 * time.Second
+	// A fixed page ends with the partition that takes its cost to fixedPageSeconds of the budget, or its reads to fixedPageReads.
+	// Each partition costs a unit and a round trip, so a page without these bounds might never be read in fixedPageTime.
+	fixedPageSeconds, fixedPageReads = 2, 256
 	// leastPause comes before a refused read of a fixed page is sent again.
 	leastPause = 20 * time.Millisecond
 )
+
+var errPageLate = &refusal{reason: wire.Refusal_BUSY, detail: "The page could not be read whole in time, and a paginator might give items twice after a shorter one"}
 
 // A pager fills one page from as many reads as it takes. Each read is admitted on
 // its own, is kept small by its leader, and stays within one partition.
 //
 // A caller that asksAgain gets a fixed page: the items that one read would return if the table had one partition.
-// That depends on the data and the settings, and not on load or splits. Most are one read, and so are admitted or
-// refused whole. Other callers may not follow LastEvaluatedKey, and get as much as there is time for.
+// That depends on the data and the settings, and not on load, nor on splits short of fixedPageSeconds and fixedPageReads.
+// If any of its reads fails it is refused, and never cut short, and the SDK's retry goes on with it.
+// Other callers may not follow LastEvaluatedKey, and get as much as there is time for.
 type pager struct {
 	*call
 	page   request.Page
 	cursor request.Cursor
 	cost   expr.Cost // of the filter
 	fixed  bool
-	size   uint32 // the bytes of items at which it is full
+	pageProgress
+}
 
+// pageProgress is what a page's reads have come to, but for the items and the cursor.
+type pageProgress struct {
+	size                    uint32 // the bytes of items at which it is full
 	reads, scanned, matched uint32
 	bytes, units            uint32
 	stored                  uint32 // the bytes of the items that were scanned, as DynamoDB counts them toward pageBytes
@@ -55,7 +66,7 @@ func (c *call) readPage(kind wire.Request_Kind) error {
 	if err := c.enterLane(c.table.flow(), c.params.Work()); err != nil {
 		return err
 	}
-	p := pager{call: c, fixed: asksAgain(c.http.Header.Get("user-agent")), size: pageBytes}
+	p := pager{call: c, fixed: asksAgain(c.http.Header.Get("user-agent")), pageProgress: pageProgress{size: pageBytes}}
 	var err error
 	p.page, err = c.params.Page(kind)
 	if err := c.opened(err); err != nil {
@@ -78,7 +89,22 @@ func (c *call) readPage(kind wire.Request_Kind) error {
 	if !p.page.CountOnly {
 		c.put(`"Items":[`)
 	}
-	for !p.ended && !p.full() && p.hold() {
+	fill := p.fill
+	if p.fixed {
+		fill = p.fillFixed
+	}
+	if err := fill(); err != nil {
+		return err
+	}
+	if !p.page.CountOnly {
+		c.putEnd("],")
+	}
+	p.putSummary()
+	return nil
+}
+
+func (p *pager) fill() error {
+	for !p.ended && !p.full() && (p.reads == 0 || time.Since(p.start) <= pageTime) && p.hold() {
 		if err := p.readOn(); err != nil {
 			if p.reads == 0 {
 				return err
@@ -86,10 +112,37 @@ func (c *call) readPage(kind wire.Request_Kind) error {
 			break // What was read has been paid for. If the trouble lasts, the next page reports it.
 		}
 	}
-	if !p.page.CountOnly {
-		c.putEnd("],")
+	return nil
+}
+
+// fillFixed goes on from the call's last attempt, and leaves what it can't finish to the next.
+func (p *pager) fillFixed() error {
+	id := p.http.Header.Get(sdkIDHeader)
+	if len(id) == 0 {
+		return p.readWhole()
 	}
-	p.putSummary()
+	key := string(digest([]byte(p.caller.Id), binary.AppendUvarint(nil, p.table.id), id, p.body))
+	if kept := p.server.unfinished.take(time.Now(), key); kept != nil {
+		p.pageProgress, p.out = kept.pageProgress, append(p.out[:0], kept.out...)
+		p.cursor.Advance(&wire.ReadResult{Stop: wire.ReadResult_PARTITION, NextHash: kept.nextHash})
+	}
+	err := p.readWhole()
+	if _, refused := err.(*refusal); refused && p.reads > 0 { // it is at the start of a partition, since any other read ends the page
+		p.lastKey = bytes.Clone(p.lastKey)
+		p.server.unfinished.keep(time.Now(), &unfinishedPage{key: key, pageProgress: p.pageProgress, nextHash: p.cursor.Hash, out: bytes.Clone(p.out)})
+	}
+	return err
+}
+
+func (p *pager) readWhole() error {
+	for began := p.reads; !p.ended && !p.full(); {
+		if p.reads > began && p.timeLeft() < 0 || !p.hold() {
+			return errPageLate
+		}
+		if err := p.readOn(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -116,15 +169,11 @@ func (p *pager) room() uint32 {
 }
 
 func (p *pager) full() bool {
-	return p.atLimit() || p.bytes >= p.size || len(p.out) >= pageJSON || p.effort > expr.MaxEffort || p.reads > 0 && p.timeLeft() < 0
+	return p.atLimit() || p.bytes >= p.size || len(p.out) >= pageJSON || p.effort > expr.MaxEffort
 }
 
-func (p *pager) timeLeft() time.Duration {
-	if p.fixed {
-		return fixedPageTime - time.Since(p.start)
-	}
-	return pageTime - time.Since(p.start)
-}
+// timeLeft is for a fixed page.
+func (p *pager) timeLeft() time.Duration { return fixedPageTime - time.Since(p.start) }
 
 // hold reports whether the router has room to keep the page while it waits for another read.
 func (p *pager) hold() bool {
@@ -137,7 +186,7 @@ func (p *pager) readOn() error {
 	if p.page.Limit > 0 {
 		items = p.page.Limit - p.scanned
 	}
-	compiled, err := p.cursor.Compile(items, p.room())
+	compiled, err := p.cursor.Compile(items, p.room(), p.fixed && p.scanned > 0)
 	if err != nil {
 		return err
 	}
@@ -154,7 +203,7 @@ func (p *pager) readOn() error {
 		return err
 	}
 	if p.fixed {
-		p.fit(&result)
+		p.fit(&result, reply.Units)
 	}
 	taken, err := p.take(result.Items)
 	if err != nil {
@@ -169,14 +218,14 @@ func (p *pager) readOn() error {
 	return nil
 }
 
-// fit learns a fixed page's size from a read, and leaves out an item that passes it, as a leader would have.
-func (p *pager) fit(result *wire.ReadResult) {
+// fit learns a fixed page's size from a read.
+func (p *pager) fit(result *wire.ReadResult, units uint32) {
 	if result.Stop == wire.ReadResult_PARTITION {
 		p.size = min(p.size, result.MaxUnits*item.ReadUnitBytes)
+		if uint64(p.units+units) >= fixedPageSeconds*result.ReadBudget || p.reads+1 >= fixedPageReads {
+			p.size = 0
+		}
 		return
-	}
-	if n := len(result.Items); p.reads > 0 && p.bytes+result.Bytes > p.size && int(p.scanned)+n > 1 {
-		result.Items = result.Items[:n-1]
 	}
 	p.size = 0 // nothing more fits, or nothing is left
 }

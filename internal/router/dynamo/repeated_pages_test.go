@@ -1,10 +1,14 @@
 package dynamo
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strconv"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
@@ -15,16 +19,24 @@ const (
 	ofKeyP0       = `,'KeyConditionExpression':'pk = :p','ExpressionAttributeValues':{':p':{'S':'p0'}}`
 )
 
+// callWithRetries makes up to ten attempts under one ID, as boto3 does.
+func (d *door) callWithRetries(agent, call, body string) (got answer) {
+	id := rand.Text()
+	for range 10 {
+		if got = d.call(call, body, "User-Agent", agent, sdkIDHeader, id); got.header.Get("X-Heatsink-Refusal") == "" {
+			break
+		}
+	}
+	return got
+}
+
 // readInChunks reads as boto3's paginators do with MaxItems and StartingToken. To go on after a chunk they ask
 // for its last page again, and drop the items that they have given out, or the whole page if it has fewer.
 // It calls between after each chunk.
 func (d *door) readInChunks(agent, call, params string, maxItems int, between func()) (names []string) {
 	d.t.Helper()
 	for start, given, room := json.RawMessage("null"), 0, maxItems; start != nil; {
-		answer := d.call(call, fmt.Sprintf(`{'TableName':'bags','ExclusiveStartKey':%s%s}`, start, params), "User-Agent", agent)
-		if answer.header.Get("X-Heatsink-Refusal") != "" {
-			continue
-		}
+		answer := d.callWithRetries(agent, call, fmt.Sprintf(`{'TableName':'bags','ExclusiveStartKey':%s%s}`, start, params))
 		if answer.status != 200 {
 			d.t.Fatal(answer.body)
 		}
@@ -126,14 +138,130 @@ func TestBotosPaginatorGetsTheSamePagesWhateverThePartitions(t *testing.T) {
 }
 
 func TestBotosPaginatorGetsEachItemOnceThoughOthersKeepTheBudget(t *testing.T) {
-	if knownbug.Fails(t, "D25") {
-		return
-	}
 	d := openDoor(t)
 	want := d.fill(40, 1, 0)
 	d.with(func() { d.tables["bags"].divide(8) })
 	wantEachOnce(t, d.readInChunks(botoPaginator, "Scan", "", 30, func() {
 		d.with(func() { d.intercept = refuseEveryOther(10_000) })
+	}), want)
+}
+
+func TestAFixedPageThatRunsOutOfTimeIsRefusedAndThenServedWhole(t *testing.T) {
+	d := openDoor(t)
+	want := d.fill(40, 1, 0)
+	d.with(func() {
+		d.tables["bags"].divide(2)
+		d.intercept = func(r *wire.Request) *wire.Reply {
+			if r.Hash == 0 { // so an attempt that began afresh would never get further
+				time.Sleep(fixedPageTime)
+			}
+			return nil
+		}
+	})
+	var page pageAnswer
+	if d.callWithRetries(botoPaginator, "Scan", `{'TableName':'bags'}`).decode(&page); len(page.Items) != len(want) {
+		t.Errorf("the page has %d items, want %d", len(page.Items), len(want))
+	}
+}
+
+func TestOnlyARetryOfTheSameCallGoesOnWithARefusedPage(t *testing.T) {
+	d := openDoor(t)
+	d.fill(40, 1, 0)
+	d.with(func() { d.tables["bags"].divide(2) })
+	const body = `{'TableName':'bags','ReturnConsumedCapacity':'TOTAL'}`
+	whole := d.call("Scan", body, "User-Agent", botoPaginator).body
+	reads := func(d *door, id, body string) (int32, string) {
+		var n atomic.Int32
+		d.with(func() { d.intercept = func(*wire.Request) *wire.Reply { n.Add(1); return nil } })
+		page := d.call("Scan", body, "User-Agent", botoPaginator, sdkIDHeader, id).body
+		return n.Load(), page
+	}
+	d.with(func() { d.intercept = refuseEveryOther(10_000) })
+	if got := d.call("Scan", body, "User-Agent", botoPaginator, sdkIDHeader, "a"); got.header.Get("X-Heatsink-Refusal") != "table-budget" {
+		t.Fatalf("half a page was read, and the answer is %s", got.body)
+	}
+	if n, _ := reads(d, "b", body); n != 2 {
+		t.Errorf("another call made %d reads", n)
+	}
+	if n, _ := reads(d, "a", `{'TableName':'bags','Select':'COUNT'}`); n != 2 {
+		t.Errorf("a call with other parameters made %d reads", n)
+	}
+	if n, _ := reads(d.as(&wire.AccessKey{Tables: []string{"*"}, Read: true}), "a", body); n != 2 {
+		t.Errorf("another access key's call made %d reads", n)
+	}
+	for _, want := range []int32{1, 2} { // what was kept is used once
+		if n, page := reads(d, "a", body); n != want || page != whole {
+			t.Errorf("a retry made %d reads, want %d, and got\n%s\nwant\n%s", n, want, page, whole)
+		}
+	}
+}
+
+func TestARouterKeepsOnlySoMuchOfRefusedPagesAndOnlySoLong(t *testing.T) {
+	var pages unfinishedPages
+	var now time.Time
+	out := make([]byte, unfinishedBytes/4-unfinishedOverhead)
+	for _, i := range []int{0, 1, 2, 3, 4, 4} {
+		pages.keep(now, &unfinishedPage{key: strconv.Itoa(i), out: out})
+	}
+	if pages.take(now, "0") != nil || pages.take(now.Add(unfinishedLife), "1") == nil {
+		t.Error("the oldest should have made room, and no other")
+	}
+	if pages.take(now.Add(unfinishedLife+1), "2") != nil || pages.weight != 0 || len(pages.byKey) != 0 {
+		t.Errorf("%d pages of %d bytes have outlived their calls", len(pages.byKey), pages.weight)
+	}
+}
+
+// A page that took longer than any attempt may would be refused for ever.
+func TestAFixedPageSpansNoMorePartitionsThanCanBeReadInTime(t *testing.T) {
+	d := openDoor(t)
+	for budget, want := range map[uint64]int{5: 10, 100_000: fixedPageReads} {
+		reads := 0
+		d.with(func() {
+			d.budget, d.intercept = budget, func(*wire.Request) *wire.Reply { reads++; return nil }
+			d.tables["bags"].divide(300)
+		})
+		var page pageAnswer
+		d.callWithRetries(botoPaginator, "Scan", `{'TableName':'bags'}`).decode(&page)
+		d.with(func() {
+			if reads != want || page.LastEvaluatedKey == nil {
+				t.Errorf("on a budget of %d it made %d reads, want %d, and goes on at %s", budget, reads, want, page.LastEvaluatedKey)
+			}
+		})
+	}
+}
+
+// Such an item may take seconds of the budget, and the page would be refused until it had had them.
+func TestAFixedPageDoesNotPayForALargeItemThatItLeavesOut(t *testing.T) {
+	d := openDoor(t)
+	d.fill(40, 1, 0)
+	for pk := range 8 {
+		d.call("PutItem", fmt.Sprintf(`{'TableName':'bags','Item':{'pk':{'S':'p%d'},'sk':{'N':'0'},'pad':%s}}`, pk, text(100_000))).is(`{}`)
+	}
+	d.with(func() { d.pageUnits = 4; d.tables["bags"].divide(100) })
+	var units float64
+	for start := json.RawMessage("null"); start != nil; {
+		var page struct {
+			LastEvaluatedKey json.RawMessage
+			ConsumedCapacity struct{ CapacityUnits float64 }
+		}
+		d.callWithRetries(botoPaginator, "Scan", fmt.Sprintf(`{'TableName':'bags','ReturnConsumedCapacity':'TOTAL','ExclusiveStartKey':%s}`, start)).decode(&page)
+		start, units = page.LastEvaluatedKey, units+page.ConsumedCapacity.CapacityUnits
+	}
+	t.Log(units)
+	if most := 8*25 + 2*100.0; units > most { // the large items once, and a partition twice if a page's last item lies before it
+		t.Errorf("the walk cost %v units, want at most %v", units, most)
+	}
+}
+
+func TestBotosPaginatorGetsEachItemOnceThoughASparseTableSplits(t *testing.T) {
+	if knownbug.Fails(t, "D25") {
+		return
+	}
+	d := openDoor(t)
+	want := d.fill(40, 1, 0)
+	d.with(func() { d.budget = 5; d.tables["bags"].divide(8) })
+	wantEachOnce(t, d.readInChunks(botoPaginator, "Scan", "", 30, func() {
+		d.with(func() { d.tables["bags"].divide(32) })
 	}), want)
 }
 

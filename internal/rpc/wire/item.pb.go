@@ -389,6 +389,7 @@ type RangeRead struct {
 	LastHash      uint64                 `protobuf:"fixed64,4,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"` // Scan only; inclusive
 	Limit         uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`                        // items; zero for no limit
 	MaxBytes      uint32                 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`  // the page ends with the item that reaches this; zero for 1 MiB
+	Strict        bool                   `protobuf:"varint,7,opt,name=strict,proto3" json:"strict,omitempty"`                      // an item that would pass max_bytes is left out instead, even if it is the first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -465,15 +466,23 @@ func (x *RangeRead) GetMaxBytes() uint32 {
 	return 0
 }
 
+func (x *RangeRead) GetStrict() bool {
+	if x != nil {
+		return x.Strict
+	}
+	return false
+}
+
 type ReadResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Items         [][]byte               `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`  // for a GET, one or none
 	Bytes         uint32                 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"` // their size, as DynamoDB counts it
 	Stop          ReadResult_Stop        `protobuf:"varint,3,opt,name=stop,proto3,enum=heatsink.v1.ReadResult_Stop" json:"stop,omitempty"`
-	LastKey       []byte                 `protobuf:"bytes,4,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`      // of the last item; not set for a GET
-	NextHash      uint64                 `protobuf:"fixed64,5,opt,name=next_hash,json=nextHash,proto3" json:"next_hash,omitempty"` // where to address the next page, unless this is the END
-	Invalid       string                 `protobuf:"bytes,6,opt,name=invalid,proto3" json:"invalid,omitempty"`                     // if set, why the request was rejected
-	MaxUnits      uint32                 `protobuf:"varint,7,opt,name=max_units,json=maxUnits,proto3" json:"max_units,omitempty"`  // of a Scan that reached the end of the partition: the most that the read could have cost, by the table's settings
+	LastKey       []byte                 `protobuf:"bytes,4,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`           // of the last item; not set for a GET
+	NextHash      uint64                 `protobuf:"fixed64,5,opt,name=next_hash,json=nextHash,proto3" json:"next_hash,omitempty"`      // where to address the next page, unless this is the END
+	Invalid       string                 `protobuf:"bytes,6,opt,name=invalid,proto3" json:"invalid,omitempty"`                          // if set, why the request was rejected
+	MaxUnits      uint32                 `protobuf:"varint,7,opt,name=max_units,json=maxUnits,proto3" json:"max_units,omitempty"`       // of a Scan that reached the end of the partition: the most that the read could have cost, by the table's settings
+	ReadBudget    uint64                 `protobuf:"varint,8,opt,name=read_budget,json=readBudget,proto3" json:"read_budget,omitempty"` // likewise: the table's, in units a second
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -557,6 +566,13 @@ func (x *ReadResult) GetMaxUnits() uint32 {
 	return 0
 }
 
+func (x *ReadResult) GetReadBudget() uint64 {
+	if x != nil {
+		return x.ReadBudget
+	}
+	return 0
+}
+
 var File_item_proto protoreflect.FileDescriptor
 
 const file_item_proto_rawDesc = "" +
@@ -590,14 +606,15 @@ const file_item_proto_rawDesc = "" +
 	"\x02OK\x10\x00\x12\x14\n" +
 	"\x10CONDITION_FAILED\x10\x01\x12\v\n" +
 	"\aINVALID\x10\x02\x12\f\n" +
-	"\bMISMATCH\x10\x03\"\x9d\x01\n" +
+	"\bMISMATCH\x10\x03\"\xb5\x01\n" +
 	"\tRangeRead\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x18\n" +
 	"\areverse\x18\x03 \x01(\bR\areverse\x12\x1b\n" +
 	"\tlast_hash\x18\x04 \x01(\x06R\blastHash\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1b\n" +
-	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\"\x83\x02\n" +
+	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\x12\x16\n" +
+	"\x06strict\x18\a \x01(\bR\x06strict\"\xa4\x02\n" +
 	"\n" +
 	"ReadResult\x12\x14\n" +
 	"\x05items\x18\x01 \x03(\fR\x05items\x12\x14\n" +
@@ -606,7 +623,9 @@ const file_item_proto_rawDesc = "" +
 	"\blast_key\x18\x04 \x01(\fR\alastKey\x12\x1b\n" +
 	"\tnext_hash\x18\x05 \x01(\x06R\bnextHash\x12\x18\n" +
 	"\ainvalid\x18\x06 \x01(\tR\ainvalid\x12\x1b\n" +
-	"\tmax_units\x18\a \x01(\rR\bmaxUnits\"(\n" +
+	"\tmax_units\x18\a \x01(\rR\bmaxUnits\x12\x1f\n" +
+	"\vread_budget\x18\b \x01(\x04R\n" +
+	"readBudget\"(\n" +
 	"\x04Stop\x12\a\n" +
 	"\x03END\x10\x00\x12\b\n" +
 	"\x04FULL\x10\x01\x12\r\n" +

@@ -86,6 +86,7 @@ func (m *RangeRead) CloneVT() *RangeRead {
 	r.LastHash = m.LastHash
 	r.Limit = m.Limit
 	r.MaxBytes = m.MaxBytes
+	r.Strict = m.Strict
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -117,6 +118,7 @@ func (m *ReadResult) CloneVT() *ReadResult {
 	r.NextHash = m.NextHash
 	r.Invalid = m.Invalid
 	r.MaxUnits = m.MaxUnits
+	r.ReadBudget = m.ReadBudget
 	if rhs := m.Items; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -225,6 +227,9 @@ func (this *RangeRead) EqualVT(that *RangeRead) bool {
 	if this.MaxBytes != that.MaxBytes {
 		return false
 	}
+	if this.Strict != that.Strict {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -266,6 +271,9 @@ func (this *ReadResult) EqualVT(that *ReadResult) bool {
 		return false
 	}
 	if this.MaxUnits != that.MaxUnits {
+		return false
+	}
+	if this.ReadBudget != that.ReadBudget {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -434,6 +442,16 @@ func (m *RangeRead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Strict {
+		i--
+		if m.Strict {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.MaxBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBytes))
 		i--
@@ -506,6 +524,11 @@ func (m *ReadResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReadBudget != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadBudget))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.MaxUnits != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxUnits))
@@ -632,6 +655,9 @@ func (m *RangeRead) SizeVT() (n int) {
 	if m.MaxBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBytes))
 	}
+	if m.Strict {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -667,6 +693,9 @@ func (m *ReadResult) SizeVT() (n int) {
 	}
 	if m.MaxUnits != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxUnits))
+	}
+	if m.ReadBudget != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReadBudget))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1184,6 +1213,26 @@ func (m *RangeRead) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Strict", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Strict = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1396,6 +1445,25 @@ func (m *ReadResult) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxUnits |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadBudget", wireType)
+			}
+			m.ReadBudget = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadBudget |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

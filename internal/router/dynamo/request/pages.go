@@ -186,11 +186,11 @@ type Cursor struct {
 	keys      item.KeyRange
 }
 
-// Compile returns the request that reads on from here, within these limits.
-func (c *Cursor) Compile(items, bytes uint32) (*wire.Request, error) {
+// Compile returns the request that reads on from here, within these limits. Unless it is strict, its last item may pass the bytes.
+func (c *Cursor) Compile(items, bytes uint32, strict bool) (*wire.Request, error) {
 	read := wire.RangeRead{
 		Start: c.keys.Start, End: c.keys.End, Reverse: c.page.reverse,
-		LastHash: c.page.segment.Last, Limit: items, MaxBytes: bytes,
+		LastHash: c.page.segment.Last, Limit: items, MaxBytes: bytes, Strict: strict,
 	}
 	body, err := read.MarshalVT()
 	return &wire.Request{Kind: c.page.kind, Hash: c.Hash, Key: c.partition, Body: body, Strong: c.page.Strong, Units: 1}, err
