@@ -73,7 +73,13 @@ The bar now runs from the latest date that the table's writes had, up to 15 minu
 `TestABusyTablesOldBackupCostsOnlyRetriesAndOnlyTenMinutes` had such a write, and so demanded the bug. Its writes now end with the backup, and its limit is the same.
 And a UUIDv7 that was dated ahead of its own signature applied twice, since only signatures' dates were listed. Now the UUIDs' are too (`TestAnOldBackupForgetsAUUIDv7ThatWasDatedAheadOfItsSignature`).
 
-On real processes, 12 tables with clocks up to 240 s fast then applied nothing twice. Not examined: a restore that 0.2 began, and this release finishes, seems by reading to get no bar.
+On real processes, 12 tables with clocks up to 240 s fast then applied nothing twice.
+
+**A restore that 0.2 began, and this release finished, had no bar**, since bars were set only as a restore began. That was found by reading. On real processes, with a restore that was held up across the upgrade, a retried `ADD 1` left 2.
+A restore now records that its bars are set, and control sets those of any unfinished one that lacks them, as it reads the catalog (`adoptRestore`). The same run then left 1.
+Under the table's own name, that costs what any backup of a table that 0.2 deleted does, counted from the start of the restore. Its loading also starts over, since it is loads that tell partitions which UUIDv7s to reject.
+The tests are `TestARestoreThatRelease02BeganBarsCopiesAndRetries` and `TestARestoreThatRelease02BeganUnderAnotherNameBarsNothing`.
+A table that 0.2 had finished restoring is left as 0.2 served it, with no bar. One that it had loaded and not yet opened gets the bars, but takes an old UUIDv7 for new once they have ended (reasoned).
 
 **What is still open** is a refusal, and no wrong answer. After a busy table, a client whose clock is over 2 s slow is refused until it has passed the deletion (`TestABusyTablesSuccessorServesASlowClock`).
 Its write differs from a late copy only by its ID, so serving it takes all the old IDs, which are millions. No list of bounded size can do that. Keeping the old partitions for 41 minutes, and asking them, could. That was not tried.

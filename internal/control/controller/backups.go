@@ -174,7 +174,7 @@ func (b *Backups) mayRestore(by string, backup *wire.Backup) error {
 // nor deletion protection. Of the tags it keeps Heatsink's own, which say how the table is to be served.
 func restoredTable(request *wire.RestoreRequest, backup *wire.Backup, dateMs int64) *wire.Table {
 	old := backup.Table
-	restore := &wire.Restore{Backup: backup.FullName(), BackupMs: backup.CreatedMs}
+	restore := &wire.Restore{Backup: backup.FullName(), BackupMs: backup.CreatedMs, BarsSet: true}
 	if request.Table == old.Name {
 		restore.UnrecordedMs = lastUnrecordedWrite(backup, dateMs)
 	}

@@ -407,3 +407,63 @@ func TestAnOldBackupForgetsAUUIDv7ThatWasDatedAheadOfItsSignature(t *testing.T) 
 		t.Errorf("the jobs are %v", got)
 	}
 }
+
+// begunBy02 leaves the catalog as release 0.2 would have, in the middle of a restore of "players" whose first hashes are loaded.
+func begunBy02(t *testing.T, from string, loaded bool) (*world, *wire.BackupJob) {
+	w := writtenWorld(t, 0)
+	old := w.deletedBy02("players")
+	old.Name = from
+	backup := &wire.Backup{Id: "b", Table: old}
+	meta := spec("players", 1)
+	meta.Restore = &wire.Restore{Backup: backup.FullName()}
+	job := &wire.BackupJob{Id: w.must(w.CreateTable(w.clock, w.call(), someDateMs, meta)).Id, Stage: wire.BackupJob_RESTORING, Backup: backup}
+	w.Backups.save(job)
+	w.run(time.Second)
+	w.Backups.Advance(job, []*wire.BackupSegment{{Last: 1}})
+	if loaded {
+		w.Backups.Finish(job)
+	}
+	w.commit()
+	w.failOver()
+	return w, job
+}
+
+func TestARestoreThatRelease02BeganBarsCopiesAndRetries(t *testing.T) {
+	for name, loaded := range map[string]bool{"loading": false, "opening": true} {
+		t.Run(name, func(t *testing.T) {
+			w, job := begunBy02(t, "players", loaded)
+			if !loaded {
+				if job = w.Backups.Jobs()[0]; job.ForgottenUuidMs < someDateMs || len(w.Backups.Progress(job)) != 0 {
+					t.Errorf("some partition would take an old UUIDv7 for new: the job is %v, and has loaded %v", job, w.Backups.Progress(job))
+				}
+				w.Backups.Advance(job, []*wire.BackupSegment{{Last: 1}})
+			}
+			w.moveDate(time.Minute)
+			w.failOver() // which must neither prolong the bar nor undo more work
+			w.run(5 * time.Second)
+			if !loaded && len(w.Backups.Progress(job)) != 1 {
+				t.Error("the restore starts over at every election")
+			}
+			w.Backups.Finish(job)
+			w.run(time.Second)
+			w.wantStatus("players", wire.Table_ACTIVE)
+			if !w.Routes("players").Earlier.BarsCopy(writeAt("a fast clock's first attempt", 15*time.Minute)) {
+				t.Error("a copy of a write that the backup holds would apply again")
+			}
+			w.wantBarred(true, writeAt("lower", -time.Second), writeAt("its retry", 25*time.Minute-time.Second))
+			w.wantBarred(false, writeAt("any", 25*time.Minute+time.Second))
+		})
+	}
+}
+
+func TestARestoreThatRelease02BeganUnderAnotherNameBarsNothing(t *testing.T) {
+	w, job := begunBy02(t, "saves", false)
+	w.run(5 * time.Second)
+	if len(w.Backups.Progress(job)) != 1 {
+		t.Error("it starts over")
+	}
+	w.Backups.Finish(job)
+	w.run(time.Second)
+	w.wantStatus("players", wire.Table_ACTIVE)
+	w.wantBarred(false, writeAt("any", 0))
+}

@@ -67,6 +67,7 @@ func Open(cfg Config, records map[string][]byte) (*Controller, error) {
 			s.partitions.tellPlacement(p)
 		}
 		s.directories.invalidate(t)
+		s.adoptRestore(t)
 		s.lifecycle.adopt(t)
 		s.Limits.adopt(t)
 		s.merger.consider(t)

@@ -62,18 +62,42 @@ func (s *Controller) RestoreTable(now time.Duration, call uint64, wallMs int64, 
 	job := &wire.BackupJob{Id: call, Stage: wire.BackupJob_RESTORING, Backup: backup, By: request.By, KeepsName: backup.Table.Name == table.Name}
 	// A table of another cluster, or of a catalog that was lost, has listed no writes here. Nor has one that release 0.2 deleted.
 	listed := s.tables.tombstones[backup.Table.Id].GetWritesListed()
-	if job.KeepsName && !listed {
+	if job.KeepsName {
+		job.ForgottenUuidMs = s.barRestoredWrites(now, table, listed)
+	}
+	s.Backups.save(job)
+	return table, nil
+}
+
+// barRestoredWrites is for a table that is restored under its own name. It returns the latest date of a UUIDv7 that the table must count as forgotten, or zero.
+func (s *Controller) barRestoredWrites(now time.Duration, table *wire.Table, listed bool) (forgottenUUIDMs uint64) {
+	if !listed {
 		s.earlier.add(now, table.Name, &wire.RecentWrites{TooMany: true})
 	}
 	if unrecorded := table.Restore.UnrecordedMs; unrecorded != 0 {
 		s.earlier.barRetries(table.Name, unrecorded, listed)
-		job.ForgottenUuidMs = s.earlier.latestUUID(table.Name, unrecorded)
+		forgottenUUIDMs = s.earlier.latestUUID(table.Name, unrecorded)
 	}
 	if notice := s.earlier.notice(table); notice != "" {
 		s.cfg.Log.Warn("a table that is being restored will refuse some writes", "table", table.Name, "why", notice)
 	}
-	s.Backups.save(job)
-	return table, nil
+	return forgottenUUIDMs
+}
+
+// adoptRestore sets the bars of an unfinished restore that release 0.2 began, which set none.
+// The backup had ended by the time the table was created. Loading starts over, since it is loads that tell partitions which UUIDv7s to refuse.
+func (s *Controller) adoptRestore(t *table) {
+	if meta := t.Table; !meta.Restoring() || meta.Restore.BarsSet || meta.Restore.Backup.GetTable() != meta.Name {
+		return
+	}
+	t.Table = t.Table.CloneVT()
+	t.Table.Restore.BarsSet, t.Table.Restore.UnrecordedMs = true, min(t.Table.CreatedMs, s.date())
+	s.tables.save(t)
+	forgotten := s.barRestoredWrites(0, t.Table, false)
+	if job := s.Backups.jobs[t.Table.Id].CloneVT(); job != nil {
+		job.KeepsName, job.ForgottenUuidMs = true, forgotten
+		s.Backups.save(job)
+	}
 }
 
 func (s *Controller) mayCreate(now time.Duration, meta *wire.Table) error {

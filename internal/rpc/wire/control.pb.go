@@ -2081,6 +2081,7 @@ type Restore struct {
 	BackupMs      int64                  `protobuf:"varint,3,opt,name=backup_ms,json=backupMs,proto3" json:"backup_ms,omitempty"`
 	Problem       string                 `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`                                // what holds it up, or which writes the restored table has to refuse for now
 	UnrecordedMs  int64                  `protobuf:"varint,5,opt,name=unrecorded_ms,json=unrecordedMs,proto3" json:"unrecorded_ms,omitempty"` // writes to its name that took effect by then may have been restored without their request IDs; zero if none
+	BarsSet       bool                   `protobuf:"varint,6,opt,name=bars_set,json=barsSet,proto3" json:"bars_set,omitempty"`                // on late copies of the writes that it restores. False if release 0.2 began it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2148,6 +2149,13 @@ func (x *Restore) GetUnrecordedMs() int64 {
 		return x.UnrecordedMs
 	}
 	return 0
+}
+
+func (x *Restore) GetBarsSet() bool {
+	if x != nil {
+		return x.BarsSet
+	}
+	return false
 }
 
 type AccessKey struct {
@@ -3196,13 +3204,14 @@ const file_control_proto_rawDesc = "" +
 	"\x06backup\x18\x01 \x01(\v2\x17.heatsink.v1.BackupNameR\x06backup\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12.\n" +
 	"\abilling\x18\x03 \x01(\v2\x14.heatsink.v1.BillingR\abilling\x12\x0e\n" +
-	"\x02by\x18P \x01(\tR\x02by\"\xf5\x01\n" +
+	"\x02by\x18P \x01(\tR\x02by\"\x90\x02\n" +
 	"\aRestore\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.heatsink.v1.Restore.StageR\x05stage\x12/\n" +
 	"\x06backup\x18\x02 \x01(\v2\x17.heatsink.v1.BackupNameR\x06backup\x12\x1b\n" +
 	"\tbackup_ms\x18\x03 \x01(\x03R\bbackupMs\x12\x18\n" +
 	"\aproblem\x18\x04 \x01(\tR\aproblem\x12#\n" +
-	"\runrecorded_ms\x18\x05 \x01(\x03R\funrecordedMs\"+\n" +
+	"\runrecorded_ms\x18\x05 \x01(\x03R\funrecordedMs\x12\x19\n" +
+	"\bbars_set\x18\x06 \x01(\bR\abarsSet\"+\n" +
 	"\x05Stage\x12\v\n" +
 	"\aLOADING\x10\x00\x12\v\n" +
 	"\aOPENING\x10\x01\x12\b\n" +

@@ -636,6 +636,7 @@ func (m *Restore) CloneVT() *Restore {
 	r.BackupMs = m.BackupMs
 	r.Problem = m.Problem
 	r.UnrecordedMs = m.UnrecordedMs
+	r.BarsSet = m.BarsSet
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1848,6 +1849,9 @@ func (this *Restore) EqualVT(that *Restore) bool {
 		return false
 	}
 	if this.UnrecordedMs != that.UnrecordedMs {
+		return false
+	}
+	if this.BarsSet != that.BarsSet {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4048,6 +4052,16 @@ func (m *Restore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BarsSet {
+		i--
+		if m.BarsSet {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.UnrecordedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnrecordedMs))
 		i--
@@ -5592,6 +5606,9 @@ func (m *Restore) SizeVT() (n int) {
 	}
 	if m.UnrecordedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnrecordedMs))
+	}
+	if m.BarsSet {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10586,6 +10603,26 @@ func (m *Restore) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BarsSet", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BarsSet = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
