@@ -20,6 +20,9 @@ That is a quarter of a second of the read budget or the ceiling, whichever is lo
 If many paginators overload a small budget, and their retries are few or go to other routers, most of the budget can go to pages that are then refused: see the second table.
 A router keeps up to 16 MiB of unfinished pages. A read has one new field, and its result two. A proxy must pass `User-Agent` on.
 
+**Version 2 of the AWS CLI got no fixed pages** at first, since its `User-Agent` doesn't name botocore. The author of the next fix found that in published headers. Its own name now counts too.
+Its source lists the paginator among its features as botocore's does, but it wasn't run (`TestOnlyBotosPaginatorsGetFixedPages`).
+
 ## What was tried
 
 Real processes, tables of 600 items of 900 bytes in 12 partitions, `MaxItems` of 100, and one run of 45 s for each row. Each cell has the items that were given twice, and in brackets the new ones.

@@ -148,12 +148,12 @@ func (p *pager) readWhole() error {
 
 // asksAgain reports whether the caller is a paginator of botocore, on which boto3 and the AWS CLI are built. To resume in the middle
 // of a page, that asks for the page again and drops the items that it has given out. If the page is shorter, it gives some out twice.
-// Its features are listed as in "m/D,C,Z", where C is for a paginator.
+// Its features are listed as in "m/D,C,Z", where C is for a paginator. Version 2 of the CLI has its own copy of botocore, and doesn't name it.
 func asksAgain(userAgent []byte) bool {
 	_, rest, _ := bytes.Cut(userAgent, []byte(" m/"))
 	features, _, _ := bytes.Cut(rest, []byte(" "))
-	return bytes.Contains(bytes.ToLower(userAgent), []byte("botocore/")) &&
-		slices.ContainsFunc(bytes.Split(features, []byte(",")), func(feature []byte) bool { return string(feature) == "C" })
+	botocore := bytes.Contains(bytes.ToLower(userAgent), []byte("botocore/")) || bytes.HasPrefix(userAgent, []byte("aws-cli/"))
+	return botocore && slices.ContainsFunc(bytes.Split(features, []byte(",")), func(feature []byte) bool { return string(feature) == "C" })
 }
 
 func (p *pager) atLimit() bool {

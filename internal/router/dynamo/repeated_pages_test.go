@@ -103,6 +103,8 @@ func TestOnlyBotosPaginatorsGetFixedPages(t *testing.T) {
 	for agent, want := range map[string]int{
 		botoPaginator: 5,
 		"aws-cli/1.45.11 ua/2.1 m/C,Z botocore/1.43.11":         5,
+		"aws-cli/2.27.0 ua/2.1 m/N,C md/command#dynamodb.query": 5,
+		"aws-cli/2.27.0 ua/2.1 m/N md/command#dynamodb.query":   20,
 		"Boto3/1.43.11 ua/2.1 m/D,c,CA md/C,C Botocore/1.43.11": 20,
 		"aws-sdk-go-v2/1.41.0 ua/2.1 m/C,E":                     20,
 	} {
