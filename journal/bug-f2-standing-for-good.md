@@ -52,7 +52,7 @@ None of the 32 seeds fails now. With the rule for demand alone, 5 did. To let a 
 The cost (reasoned): a player whose bursts truly grow while it is being refused is found hot later, by its first visit that meets no refusal, or by passing ten times its usual length.
 `TestAPlayersRetriesAreNeitherDemandNorEvidence` shows the fix.
 A tester measured that cost. Thirty keys whose bursts grew from 4 reads to 40 were not found for as long as the overload lasted, so 84% of their refusals said `table-budget` and not `hot-key`. No more bystanders were refused, in 8 pairs of runs.
-They send just what that test's player does, so a leader can't tell the two apart.
+They send just what that test's player does, so a leader can't tell the two apart. `TestKeysWhoseBurstsGrowDuringAnOverloadAreRefusedAsHot` shows that, and is marked as expected to fail. It passes if the bursts are long from the start.
 
 **What is left.** Between ticks 3 s apart at twice the limit, or 2 s apart at 1.3 times, the mean falls within it, and they are queued. So is the excess of a budget of about 20 whose keys come back each second, since they are suspects.
 `TestAnOverloadThatComesEveryThreeSecondsIsRefusedAtOnce` is marked as expected to fail. At 90% of a ceiling in ticks of 3 s, the rule for a growing queue now and then refuses a burst, as it did before.

@@ -135,7 +135,9 @@ In two of three failures that were then traced, retries kept the ordinary queue 
 A tester who wrote none of the fixes for an outage's wake compared builds with them (`ce94716`) and without (`bee05a1`), on real processes. The first still had the change that was undone.
 
 - **All nodes were paused for 11 s, 12 times on each build. After one of those pauses 16 new requests were still refused as `busy`.** They were reads through one router, begun within 0.26 s of the wake and refused after 3.75 s.
-  They may have been held long enough to yield as part of the backlog (reasoned). No test shows that. The older build refused 5 as `busy` after one pause, and 82 for the budget after another. Neither showed the burst of 97.
+  A router takes whatever it has held for over 250 ms for part of the backlog, and finding a leader takes longer if one must be elected. The backlog gets only what others leave, which its own retries use up.
+  The simulation shows that when one of three nodes stays paused: 1 to 6 reads in each of 8 seeds, at half of the budget, and none if all three wake. That the 16 had this cause is reasoned, from their 3.75 s.
+  `TestThoseWhoComeJustAsALongOutageEndsAreNotRefusedWithItsBacklog` is marked as expected to fail. No fix was tried. The older build refused 5 as `busy` after one pause, and 82 for the budget after another. Neither showed the burst of 97.
 - Waits of over a second after those pauses fell from 2,338 to 271.
 - With links capped at 600 kbit, in one run, refusals in the 3 s after two pauses fell from 3,506 to 227, and a quiet table's from 192 to none. Waits of over a second rose from 920 to 1,468.
 - With a router that stalls again and again, so that the wake never ends, surges on 5 and on 100 keys were still found and refused. On 100 keys about twice as many hot requests waited over a second at the onset. On 250 it showed [F17](bug-f17-a-router-that-keeps-stalling.md).

@@ -97,3 +97,41 @@ func TestWhatARouterHeldIsNotRefusedForComingBeforeItsLeaderMints(t *testing.T) 
 		t.Errorf("%d were served; refused: %v", served, refused)
 	}
 }
+
+// The same backlog, where that rule doesn't reach. Each table has the budget to serve all of it within a second of the lease.
+func TestWhatARouterHeldIsNotRefusedAsHotByALeaderThatBeginsWithNothing(t *testing.T) {
+	for name, c := range map[string]struct {
+		budget, keys   uint64
+		leaseMs, other int // other keys have one request each in the backlog
+	}{
+		"a lease that is 900 ms late": {budget: 10_000, keys: 1, leaseMs: 900},
+		"a small budget":              {budget: 200, keys: 1, leaseMs: 400, other: 60},
+		"a hundred such keys":         {budget: 10_000, keys: 100, leaseMs: 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if knownbug.Fails(t, "F18") {
+				return
+			}
+			n := newLone(c.budget, 50_000)
+			n.lease = 0
+			n.Lead(n.now, whole, n.now, nil)
+			served, refused, _ := n.outcomes(3*time.Second, func(ms int) (held, others []*wire.Request) {
+				switch ms {
+				case 0:
+					for i := range c.keys * heat.Flood {
+						req := write(10*(i%c.keys), 1)
+						req.WaitedMs = 470
+						held = append(held, req)
+					}
+					others = n.piledUp(c.other, 470*time.Millisecond)
+				case c.leaseMs:
+					n.lease = budget.Never
+				}
+				return held, others
+			})
+			if refused[wire.Refusal_HOT_KEY] > 0 {
+				t.Errorf("%d were served; refused: %v", served, refused)
+			}
+		})
+	}
+}

@@ -94,3 +94,25 @@ func TestThoseWhoComeAfterALongOutageAreNotRefusedForItsBacklog(t *testing.T) {
 		t.Errorf("%d of the %d that came after it were refused", refused, asked)
 	}
 }
+
+// Every node is paused for 11 s, and one stays so. The others must elect leaders for its partitions, which takes longer than routers allow for
+// when they tell the backlog from what came after it. The load is half of the budget, and clients try twice.
+func TestThoseWhoComeJustAsALongOutageEndsAreNotRefusedWithItsBacklog(t *testing.T) {
+	if knownbug.Fails(t, "F9") {
+		return
+	}
+	t.Parallel()
+	const from, to, end = 3 * time.Second, 14 * time.Second, 19 * time.Second
+	for seed := range uint64(4) {
+		r := Play(t, Scenario{
+			Seed: 1 + seed, Cluster: Cluster{Nodes: 3, Routers: 3, Ceiling: 500}, ReadBudget: 200, WriteBudget: 200, Partitions: 6,
+			Traffic: Traffic{Duration: end, Cold: 100, Patience: 1},
+			Faults:  []Fault{{Kind: Pause, At: from, For: end}, {Kind: Pause, At: from, For: to - from, Node: 1}, {Kind: Pause, At: from, For: to - from, Node: 2}},
+		})
+		for _, o := range r.Outcomes {
+			if o.At >= to && (!o.Admitted || o.Retries > 0) {
+				t.Fatalf("seed %d: a read that came %v after the outage was refused, having waited %v for tokens", 1+seed, o.At-to, o.Waited)
+			}
+		}
+	}
+}
