@@ -24,3 +24,6 @@ The same tester found three cases in which 49 of each key's 50 requests are stil
 | There are 100 such keys. | Their 5,000 requests overflow the queue of 4,096. Once a limit has refused anything, no hot key waits for its tokens. |
 
 `TestWhatARouterHeldIsNotRefusedAsHotByALeaderThatBeginsWithNothing` has all three, and is marked as expected to fail.
+
+**What was tried.** Waiting for the lease however late it is mends only the first case. Letting every held request of a key that doesn't flood wait for the budget mends the first two, and serves 4,096 of the third's 5,000.
+Both were left out. Those 50 requests would make the key hot with no failover too, and each rule has keys that truly are hot, at under 50 requests a second, wait up to 3 s more to be refused (reasoned). That is [F10](bug-f10-hot-keys-wait.md).
