@@ -80,6 +80,38 @@ Their low counts also lower the bar (reasoned), and the keys that joined at 3 a 
 
 **Tests.** `TestHotKeysAreAnsweredPromptlyInASuddenOpening`, `TestKeysThatTakeOverASurgeSeldomWait` and `TestSteadyKeysAreServedPromptlyAsASurgeShifts`. `TestNoSteadyKeyIsRefusedOrKeptWaitingAsASurgeShifts` is marked as expected to fail, for F6.
 
+## With a majority up
+
+The check of the promises found hot keys that waited up to 3 s to be refused, though their partitions had a majority. We ran its scenarios again, and logged each refusal that a leader gave after over 450 ms, with its key's counts.
+
+### An outage passed for a calm past
+
+**How it showed.** One of three nodes was dead, and another was restarted. In the next 2.5 s, 27 reads of keys that came 45 times a second each waited 3.0 s, and were refused as `table-budget`.
+
+**Cause.** Those keys had begun to flood shortly before, while the budget was calm. A baseline so young excuses nothing, so they were hot, and routers refused them during the outage.
+When their leader had its lease again, it added that silence to their baselines, which were then old enough to excuse them. They were only suspects, and waited behind the outage's backlog.
+
+**Fix.** If a router says that a key is hot, a silence that reaches back before its leader began, or regained its lease, is no part of its baseline ([`visits.go`](../internal/fairness/heat/visits.go)).
+
+**Cost** (reasoned). None for a key that routers don't take for hot. One that they do earns its baseline later, by the length of the outage.
+
+**Test.** `TestAHotKeyIsNotKeptWaitingByALeaderThatRegainsItsLease`. Without the fix the key waits 3 s in each of its ten seeds.
+
+**What lost.** Having the leader take the routers' word again after each lapse of its lease, as a new leader does, kept a key hot for good once it came too seldom for the lease to be renewed.
+Taking that word only against the baseline left waits in two seeds of ten.
+
+### What is open
+
+Each of these has a test that is marked as expected to fail. No fix was tried, since a leader can't tell these keys from ones that must be allowed to wait.
+
+| case | why it waits | test |
+|---|---|---|
+| A key has flooded within the limits for about 2 s or more before an outage. | Its baseline excuses it, so it waits behind the backlog as a steady key would, for up to 3 s. | `TestAFloodThatBeganInCalmIsNotKeptWaitingBehindABacklog` |
+| A key with items of 100 KiB comes two or three times a second. | That is too seldom to stay hot, and it may ask for less than 40% of a ceiling. The one that we traced also had a baseline of 2 s. A large suspect is never acquitted, so it waits up to 3 s. | `TestHotKeysWithLargeItemsAreNotKeptWaitingForARefusal` |
+| A key under 50 requests a second loses its leader while its table refuses nothing. | Routers haven't been told of it, and hold its requests as ordinary ones. They are refused 1 to 2 s later, once it is found hot. | `TestHotKeysThatRoutersDoNotKnowAreNotKeptWaitingThroughAFailover` |
+
+The last is probably also why hot keys wait amid overlapping faults. In one such run none of those waits was at a leader, and we didn't log them at the routers.
+
 ## What a tester tried
 
 A tester ran openings on 120 to 300 slow keys on real processes, with and without the rule for new keys, and found no harm from it.

@@ -87,7 +87,9 @@ func (v *visits) add(now time.Duration, o Offer) {
 	if v.asCold == 0 {
 		v.beyondChance = false
 	}
-	if v.calm && since > 0 {
+	// Routers refuse a hot key while it has no leader. That silence is no calm past, and would excuse the key as the outage's backlog arrives.
+	unseen := o.Heat > 0 && since > o.Watched
+	if v.calm && since > 0 && !unseen {
 		v.learn(n, since)
 		v.watched = o.Watched
 	}

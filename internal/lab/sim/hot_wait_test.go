@@ -167,3 +167,49 @@ func TestKeysThatTakeOverASurgeSeldomWait(t *testing.T) {
 		t.Errorf("%d of hot keys' requests took over 50 ms", late)
 	}
 }
+
+// keptWaiting counts the hot keys' requests from a given time on that were refused after over half a second, and gives the longest wait.
+func keptWaiting(r *Record, from time.Duration) (late int, longest time.Duration) {
+	for _, o := range r.Outcomes {
+		if waited := o.Decided - o.At; o.Class == Hot && o.At >= from && !o.Admitted && !o.Unknown && waited > 500*ms {
+			late, longest = late+1, max(longest, waited)
+		}
+	}
+	return late, longest
+}
+
+// Twenty keys are each sent 100 KiB twice a second, which is four times the budget. Some come too seldom to stay hot.
+func TestHotKeysWithLargeItemsAreNotKeptWaitingForARefusal(t *testing.T) {
+	if knownbug.Fails(t, "F10") {
+		return
+	}
+	t.Parallel()
+	const at = time.Second
+	for seed := range uint64(4) {
+		r := Play(t, Scenario{
+			Seed: 1 + seed, Cluster: Cluster{Nodes: 3, Routers: 3, Ceiling: 500}, ReadBudget: 1000, WriteBudget: 1000, Partitions: 4, Reshape: true,
+			Traffic: Traffic{Duration: 15 * time.Second, Writes: 1, Cold: 100, SurgeAt: at, SurgeFor: 10 * time.Second, Hot: 40, HotKeys: 20, HotUnits: 100, Packing: 0.1},
+		})
+		if late, longest := keptWaiting(r, at+3*time.Second); late > 0 {
+			t.Fatalf("seed %d: %d requests waited up to %v to be refused", 1+seed, late, longest)
+		}
+	}
+}
+
+// Ten keys come 45 times a second each, within every limit, so routers have been told of none when their leader stops.
+func TestHotKeysThatRoutersDoNotKnowAreNotKeptWaitingThroughAFailover(t *testing.T) {
+	if knownbug.Fails(t, "F10") {
+		return
+	}
+	t.Parallel()
+	const at = 2500 * ms
+	for seed := range uint64(4) {
+		r := Play(t, Scenario{
+			Seed: 1 + seed, Cluster: Cluster{Nodes: 3, Routers: 3, Ceiling: 500}, ReadBudget: 600, WriteBudget: 600, Partitions: 1,
+			Traffic: Traffic{Duration: at + 3*time.Second, Writes: 0.5, Cold: 30, Hot: 450, HotKeys: 10}, Faults: []Fault{{Kind: Pause, At: at, For: 3 * time.Second}},
+		})
+		if late, longest := keptWaiting(r, 3*time.Second); late > 0 {
+			t.Fatalf("seed %d: %d requests waited up to %v to be refused", 1+seed, late, longest)
+		}
+	}
+}
