@@ -40,9 +40,6 @@ The three were gaps in writes at a fault that came within a second of a cut's en
 
 With an earlier form of the fixes, 2 failed. Both were bystanders that waited 3.1 and 3.2 s, against a limit of 3: one under three faults at once, and one behind a shard whose turns were up to 3 s apart. Such seeds can still fail.
 
-**What is left.** A starved leader must get a turn to hand over, since its followers have promised not to desert a node that answers pings. If it gets none for 2.5 s in the middle of a turn, the node falls silent as for a stalled disk.
-With turns that are up to 15 s apart, 660 of 5,878 requests failed in half a minute. `TestALeaderThatSeldomGetsATurnIsReplacedBeforeRequestsFail` shows that, and is marked as expected to fail.
-
 One router with a bad network was also simulated: with late links to three, four or five nodes of six, cut off from four or five, and with links that lose packets, are thin, or are late by turns. Leaders didn't circle.
 
 ## A bug that the fixes caused: leaders circled
@@ -69,3 +66,37 @@ A link so slow that a ping is unanswered for 830 ms counts as silent, and can st
 - If a handover lands behind another bad link, or the new leader's link turns bad, that router is served slowly for up to a minute, even if the third member would suit everybody.
 - While every node has a bad link to some router, control doesn't even the leaders out.
 - Pings and requests to hand over have one more field each. Probes and routers' reports have two.
+
+## A leader that gets no turn
+
+**How it showed.** The author of the fixes above found it in the simulation. With one node's turns up to 15 s apart, 660 of 5,878 requests failed in half a minute.
+
+**Cause.** Its followers have promised not to desert a node that answers pings, so a starved leader had to hand over by itself, and that takes a turn.
+The node fell silent only if a shard made no progress at all for 2.5 s in the middle of a turn. Waiting for a turn didn't count, nor did a turn that crawled.
+
+**Fix.** A node whose shard has had work for 2 s without ending a turn answers no pings, if work waits under 150 ms at over two thirds of its peers ([`starvation.go`](../internal/node/peers/starvation.go)).
+Peers and routers then give it up in the usual way, so no promise or lease has changed. It stays silent until the turn ends, and for at least 1.2 s, and it counts as slow afterwards.
+Time in which the whole process was held up doesn't count, nor does a wait for a commit or for a snapshot's files to be installed.
+It falls silent only once for as long as it stays slow. Each silence makes work for every group on the node, and on a very full node that could be the next long turn (reasoned).
+
+These are the requests that failed in 12 simulated runs of half a minute, of about 71,000:
+
+| turns are up to | 3 nodes, before | now | 6 nodes, before | now |
+|---|--:|--:|--:|--:|
+| 3 s apart | 1,113 | 172 | 53 | 2 |
+| 5 s | 3,569 | 87 | 1,226 | 25 |
+| 15 s | 15,797 | 0 | 7,465 | 14 |
+
+With every node as late as that, the 72 runs asked for 4 votes in all, both before and now.
+
+**Cost.** A single turn of over 2 s now costs a failover of all that the node leads, on its other shards too. While it is silent it is no follower either, so a partition that has lost another replica waits.
+A starved shard goes unnoticed while a snapshot's files are being installed.
+
+**Tests.** `TestALeaderThatSeldomGetsATurnIsReplacedBeforeRequestsFail`, and on real nodes `TestANodeWhoseShardGetsNoFurtherTurnLosesItsLeaders`. Its limits are held by
+`TestANodeFallsSilentOnlyForALongWaitThatItsPeersDoNotShare`, `TestAPauseOfTheWholeProcessIsNoStuckShard` and `TestANodeFallsSilentOnceForAsLongAsItStaysSlow`. No test holds the exception for snapshots.
+
+## What is left
+
+Requests still failed in 9 of those 72 runs, against 56 before. The failures that we looked at were of requests from the fault's first second.
+A request takes several turns, so a wait that is just too short for silence, a second wait and the failover can add up to its 4 s (judged by their timing only).
+`TestNoRequestFailsAsALeadersTurnsBecomeASecondOrTwoApart` shows that, and is marked as expected to fail. Falling silent sooner would trade it for elections after single long turns, which `TestABusyShardCausesNoElection` forbids at 1.5 s.

@@ -106,8 +106,10 @@ func fullness(full, spent, exhausted bool) wire.Fullness {
 }
 
 // silent reports whether pings are to go unanswered, so that peers and routers give this node up. A leader
-// whose syncs hang hands over by itself, and sooner. This is for one that is stuck in the disk and can't.
-func (n *node) silent(frozen time.Duration) bool { return n.stalled.Load() || n.disk.Frozen(frozen) }
+// whose syncs hang hands over by itself, and sooner. This is for one that is stuck in the disk, or gets no turn, and can't.
+func (n *node) silent(frozen time.Duration) bool {
+	return n.stalled.Load() || n.stuck.Load() || n.disk.Frozen(frozen)
+}
 
 // ready says what keeps the node from doing its job, if anything.
 func (n *node) ready() error {

@@ -40,3 +40,16 @@ func TestANodeWhoseShardIsStarvedHandsOver(t *testing.T) {
 	c.eventually("it knows that it is slow", func() bool { return starved.currentConditions().Slow })
 	c.eventually("another leads", func() bool { return c.status(c.nodes[1]).GetLeading() || c.status(c.nodes[2]).GetLeading() })
 }
+
+// The turn gets on, and so is no stall, but it doesn't end.
+func TestANodeWhoseShardGetsNoFurtherTurnLosesItsLeaders(t *testing.T) {
+	c := newTrio(t)
+	c.handTo(c.nodes[0])
+	w := c.nodes[0].workerOf(testTable)
+	w.inbox.post(func(time.Duration) {
+		for wait.For(t.Context(), 10*time.Millisecond) {
+			w.Progress()
+		}
+	})
+	c.eventually("another leads", func() bool { return c.status(c.nodes[1]).GetLeading() || c.status(c.nodes[2]).GetLeading() })
+}

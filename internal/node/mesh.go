@@ -58,8 +58,10 @@ func (m *mesh) run() {
 		case <-timer.C:
 		}
 		var slow bool
+		wasStuck := m.node.stuck.Load()
 		m.track(func(now time.Duration) {
 			m.tracker.ShardsWaited(now, m.node.longestShardWait(now))
+			m.node.stuck.Store(m.tracker.Stuck())
 			m.tracker.RouterEchoed(time.Duration(m.echoed.Load()))
 			for address, l := range m.messages {
 				m.tracker.Overheard(address, time.Duration(l.heard.Load()))
@@ -72,6 +74,9 @@ func (m *mesh) run() {
 				m.sweep()
 			}
 		})
+		if m.node.stuck.Load() && !wasStuck {
+			slog.Warn("work has waited seconds for a shard; falling silent so that others lead")
+		}
 		if slow != m.node.currentConditions().Slow {
 			slog.Warn("the node's fitness to lead has changed", "much_slower_than_its_peers", slow)
 			m.node.changeConditions(func(c *shard.Conditions) { c.Slow = slow })

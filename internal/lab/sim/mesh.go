@@ -104,6 +104,9 @@ func (p *process) takeMessages(from *wire.Identity, batch *wire.PeerBatch) {
 // The three methods below make a process its tracker's peers.Env.
 
 func (p *process) Ping(address string, ping *wire.Ping) {
+	if p.tracker.Stuck() {
+		return
+	}
 	ping.WallMs = p.machine.wallMs()
 	p.sendNow(address, pings, ping.SizeVT(), func(to *process) { to.tracker.Receive(to.now(), p.self, ping) })
 }

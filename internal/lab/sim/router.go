@@ -247,7 +247,7 @@ func (s *stream) takeRequests(batch *wire.RequestBatch) {
 	p := s.process
 	s.echo.Hear(p.now(), batch)
 	p.echoed = max(p.echoed, time.Duration(batch.EchoNs))
-	if batch.Ping {
+	if batch.Ping && !p.tracker.Stuck() {
 		s.replies.Wake()
 	}
 	for _, notice := range batch.Notices {

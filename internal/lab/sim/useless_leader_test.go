@@ -62,6 +62,12 @@ func playLastingFault(t *testing.T, begin func(p *performance, victim *machine),
 		ReadBudget: 1000, WriteBudget: 1000, Partitions: 24,
 		Traffic: Traffic{Duration: 30 * time.Second, Writes: 0.5, Cold: 200},
 	}
+	p := playWithLastingFault(s, begin)
+	p.check(t, excuses...)
+	return p
+}
+
+func playWithLastingFault(s Scenario, begin func(p *performance, victim *machine)) *performance {
 	p := &performance{world: newWorld(s.Seed, nil), Record: &Record{Scenario: s}}
 	p.workLimit = 1 << 40
 	p.every(func() time.Duration { return 10 * ms }, func() bool {
@@ -73,7 +79,6 @@ func playLastingFault(t *testing.T, begin func(p *performance, victim *machine),
 		return waiting
 	})
 	p.Result = p.judge(p.play)
-	p.check(t, excuses...)
 	return p
 }
 
@@ -178,14 +183,29 @@ func TestALeaderThatIsALittleLateToAllAndVeryLateToARouterIsReplaced(t *testing.
 	}
 }
 
-// The node answers pings, so its followers don't desert it, and its shard's turns are seconds apart.
+// Its followers don't desert a node that answers pings, and its shard's turns are seconds apart.
 func TestALeaderThatSeldomGetsATurnIsReplacedBeforeRequestsFail(t *testing.T) {
-	if knownbug.Fails(t, "H18") {
-		return
-	}
 	t.Parallel()
 	p := playLastingFault(t, func(_ *performance, m *machine) { m.stall = 15 * time.Second })
 	if b := p.Bystanders(); b.Refused > 0 {
 		t.Errorf("%d of %d requests failed", b.Refused, b.Requests)
+	}
+}
+
+// A request takes several turns. So it can run out of time in waits that are each too short for the node to fall silent.
+func TestNoRequestFailsAsALeadersTurnsBecomeASecondOrTwoApart(t *testing.T) {
+	if knownbug.Fails(t, "H18") {
+		return
+	}
+	t.Parallel()
+	for seed := range uint64(60) {
+		s := Scenario{
+			Seed: seed + 1, Cluster: Cluster{Nodes: 3, Routers: 3, Ceiling: 500},
+			ReadBudget: 1000, WriteBudget: 1000, Partitions: 24,
+			Traffic: Traffic{Duration: 10 * time.Second, Writes: 0.5, Cold: 200},
+		}
+		if b := playWithLastingFault(s, func(_ *performance, m *machine) { m.stall = 3 * time.Second }).Bystanders(); b.Refused > 0 {
+			t.Fatalf("seed %d: %d of %d requests failed", s.Seed, b.Refused, b.Requests)
+		}
 	}
 }

@@ -12,6 +12,8 @@ const (
 	// It must also be in a long wait that began soon after another ended. A shard can hand over only once
 	// its wait is over, so after a single one, however long, that would cost a failover and cure nothing.
 	longWait, recursWithin = 250 * time.Millisecond, 2 * time.Second
+	// But a shard that has waited this long may get no turn before its requests fail, so the node falls silent, for long enough to be given up.
+	stuckAfter, shortestSilence = 2 * time.Second, deadAfter + 2*Interval
 )
 
 // shardWaits sum up how long work waits for a node's shards.
@@ -19,6 +21,7 @@ type shardWaits struct {
 	mean, latest time.Duration
 	sampled      time.Duration
 	longEnded    time.Duration // when a long wait last did, or zero
+	witnessed    time.Duration // as much of the latest as passed while the rest of the process ran
 }
 
 func (w *shardWaits) add(now, wait time.Duration) {
@@ -26,6 +29,7 @@ func (w *shardWaits) add(now, wait time.Duration) {
 		w.longEnded = now
 	}
 	w.mean = wait + time.Duration(float64(w.mean-wait)*math.Exp(-float64(now-w.sampled)/float64(waitMemory)))
+	w.witnessed = min(wait, w.witnessed+now-w.sampled)
 	w.latest, w.sampled = wait, now
 }
 
@@ -55,22 +59,44 @@ func (p *Pulse) Look(now time.Duration, turns uint64, hasWork bool) time.Duratio
 // ShardsWaited takes the longest wait that the shards' pulses show. Call it before each Tick.
 func (t *Tracker) ShardsWaited(now, wait time.Duration) {
 	if now-t.due > lateTick { // the whole process was held up, which its peers judge by its pings
-		t.waits = shardWaits{sampled: now}
-		return
+		t.waits = shardWaits{sampled: now, witnessed: min(wait, t.waits.witnessed)}
+	} else {
+		t.waits.add(now, wait)
 	}
-	t.waits.add(now, wait)
+	t.reviewSilence(now, t.waits.witnessed)
 }
+
+// reviewSilence has the node fall silent when a shard has waited far too long, and its peers' shards have not.
+//
+// That happens once for as long as the node stays slow. It leads nothing afterwards, and each
+// silence makes work for every group on the node, which could be the next long wait.
+func (t *Tracker) reviewSilence(now, wait time.Duration) {
+	switch {
+	case t.stuck:
+		t.stuck = wait >= stuckAfter || now < t.fellSilent+shortestSilence
+	case t.fellSilent != 0 && t.Slow():
+	case wait >= stuckAfter && t.peersWaitUnder(now, starvedAt):
+		t.stuck, t.fellSilent = true, now
+	default:
+		t.fellSilent = 0
+	}
+}
+
+// Stuck reports whether the node must answer no pings. Its followers have promised not to desert a node that does, and its shard can't hand over.
+func (t *Tracker) Stuck() bool { return t.stuck }
 
 // starved reports whether the node's shards are far slower to take up work than those of the peers that could lead in its place.
 func (t *Tracker) starved(now time.Duration) bool {
-	if !t.waits.chronic() {
-		return false
-	}
+	return t.stuck || t.waits.chronic() && t.peersWaitUnder(now, t.waits.mean/starvedRatio)
+}
+
+// peersWaitUnder reports whether work waits less than the limit at over two thirds of the live peers, and at two or more.
+func (t *Tracker) peersWaitUnder(now, limit time.Duration) bool {
 	var prompt, late int
 	for _, p := range t.peers {
 		switch {
 		case !p.Alive || now-p.heardAt > p.patience(now):
-		case p.shardWait < t.waits.mean/starvedRatio:
+		case p.shardWait < limit:
 			prompt++
 		default:
 			late++

@@ -34,6 +34,7 @@ type Engine struct {
 
 	committing atomic.Int32  // batches
 	committed  atomic.Uint64 // likewise
+	installing atomic.Int32  // snapshots that come as files
 	logCall    atomic.Int64  // when the write or sync of the log that is in progress began, or zero
 	plodded    atomic.Bool
 	reads      stall.Calls

@@ -17,9 +17,9 @@ func (e *Engine) Frozen(limit time.Duration) bool {
 	return began != 0 && e.committing.Load() > 0 && sinceStart()-time.Duration(began) > limit
 }
 
-// Commits returns how many commits have ended, and whether one is under way.
+// Commits returns how many commits have ended, and whether one is under way. A snapshot's installation counts as one.
 func (e *Engine) Commits() (ended uint64, underWay bool) {
-	return e.committed.Load(), e.committing.Load() > 0
+	return e.committed.Load(), e.committing.Load() > 0 || e.installing.Load() > 0
 }
 
 // slowSync is so long that the few syncs which one commit may wait for could pass for a stall.

@@ -162,6 +162,8 @@ func (s *staged) Install(also func(store.Writer)) {
 		b.Commit()
 		return
 	}
+	e.installing.Add(1)
+	defer e.installing.Add(-1)
 	defer e.pacer.hurry()() // data that was written lately must be flushed before it can be replaced
 	e.check(s.Finish())
 	also(b)
