@@ -76,10 +76,22 @@ A tester found that the tests of full disks and read-only leaders passed without
 Its history has a move under way, a leader that never learnt how much the full follower has logged, and the loss of all that follower's answers but those to heartbeats.
 Without the precaution `TestALeaderVouchesForNoEntryWhileItsMembersAreChanging` fails, but it checks only what the appends say.
 
+## A follower that restarts
+
+**How it showed.** The author of the last fix noted that a follower kept what it had been told only in memory. If it restarted as well, the items written last couldn't be read after all.
+
+**Fix.** The replica's record has the last entry that is on both disks, and is written in the same batch as the entries. It is used as before, only by a leader that finds itself read-only.
+The entry counts once it is logged in its own term, whether or not the acknowledgement was ever sent: the follower judges every later vote by it, and that vote reaches the disk after it.
+
+**Cost.** The record has one more field, in partitions that have spared a full follower. There is no further write or sync.
+
+**Tests.** `TestTheLastItemWrittenIsReadThoughItsFollowerHasRestartedToo` now restarts the follower. It used to imitate that by erasing the leader's word from its appends, and that history goes on as the open test below.
+`TestARestartedFollowerShowsOnlyWhatItsLeaderHadSynced` has what must not be read. It was not run on real processes.
+
 ## What is open
 
-The last entries are still in doubt if they were sent before the leader knew of the full disk, or during a change of members, or if the follower has restarted since: it keeps what it was told only in memory.
-Their items then can't be read until the full disk has room or the dead node is back (`TestTheLastItemWrittenIsReadThoughItsFollowerHasRestartedToo`, expected to fail). If the entries in doubt hold a split, a move or a change of settings, or a merge is under way, nothing of the partition is read.
+The last entries are still in doubt if they were sent before the leader knew of the full disk, or during a change of members. So they are if the follower had logged them before it was told, and has restarted since.
+Their items then can't be read until the full disk has room or the dead node is back (`TestTheLastItemWrittenIsReadThoughTheDiskHadOnlyJustFilled`, expected to fail). If the entries in doubt hold a split, a move or a change of settings, or a merge is under way, nothing of the partition is read.
 
 The two survivors can't tell whether the dead node logged such an entry. If it did, the write may have been acknowledged. If it didn't, it could be elected later and overwrite it.
 So either answer can be wrong, unless the entry is first committed with one known copy. We prefer the wait.

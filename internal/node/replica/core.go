@@ -49,6 +49,7 @@ func newCore(host Host, owner Owner, name Name, record *wire.ReplicaRecord, stat
 	c := &core{
 		host: host, name: name, stateMachine: stateMachine{owner: owner, state: state},
 		log: openLog(host, name, record), term: record.Term, commit: record.Commit,
+		shared: sharedLog{both: position{record.Shared.GetTerm(), record.Shared.GetIndex()}},
 	}
 	var err error
 	c.raft, err = raft.NewRawNode(&raft.Config{

@@ -298,6 +298,7 @@ func (r *Replica) persist(now time.Duration, m *raftpb.Message, mustSync bool) {
 	}
 	if mustSync {
 		r.log.append(m.Entries)
+		r.shared.save(r.term, r.log)
 		r.log.saveRecord(r.host.Batch())
 		r.unsynced.await(now, r.host.Sync(), m.Responses)
 	} else if !r.unsynced.join(m.Responses) {

@@ -40,11 +40,11 @@ func syncedIndex(l *Leader) (index uint64) {
 	return index
 }
 
-// A sharedLog is how much of its log a follower knows to be on its leader's disk too. It is kept only in memory.
+// A sharedLog is how much of its log a follower knows to be on its leader's disk too.
 // Each position has a leader's term, and counts only if the entry at its index is of that term.
 type sharedLog struct {
 	leaders position // what the leader has said that it has synced
-	both    position // as much of that as this replica has acknowledged in the leader's term
+	both    position // as much of that as this replica has logged in the leader's term
 }
 
 func (s *sharedLog) hear(m *wire.RaftMessage) {
@@ -58,7 +58,23 @@ func (s *sharedLog) answer(m *raftpb.Message) {
 	if m.GetType() != raftpb.MsgAppResp || m.GetReject() || m.GetTerm() != s.leaders.term {
 		return
 	}
-	if p := (position{s.leaders.term, min(s.leaders.index, m.GetIndex())}); s.both.before(p) {
+	s.reach(m.GetIndex())
+}
+
+// save comes between appending entries in a term and saving the record, so that a crash keeps both or neither.
+// An entry counts from then on, acknowledged or not: any later vote is judged by it, and reaches the disk after it.
+func (s *sharedLog) save(term uint64, l *raftLog) {
+	if term == s.leaders.term && l.last.term == term {
+		s.reach(l.last.index)
+	}
+	if s.both.index != 0 {
+		l.record.Shared = &wire.LogPosition{Term: s.both.term, Index: s.both.index}
+	}
+}
+
+// reach notes that the log agrees with the leader's up to the index.
+func (s *sharedLog) reach(index uint64) {
+	if p := (position{s.leaders.term, min(s.leaders.index, index)}); s.both.before(p) {
 		s.both = p
 	}
 }

@@ -18,7 +18,7 @@ func (st *stage) fallBehindForGood() {
 }
 
 // loseLeaderAfter has a commit something, and die before c has heard that it did. c is then elected, and can commit nothing.
-// Nor does it know what a had synced, as if it had restarted.
+// Nor does it know what a had synced, as if a had yet to hear of b's disk.
 func (st *stage) loseLeaderAfter(commit func()) {
 	st.t.Helper()
 	st.loseLeader(commit, func(m *wire.RaftMessage) { m.LeaderSynced = 0 })
@@ -175,8 +175,40 @@ func TestAReadOnlyLeaderShowsNoWriteThatItsPredecessorHadNotSynced(t *testing.T)
 	}
 }
 
-// a has acknowledged the write, and c can't tell that from one that a never logged, and that a later leader may overwrite.
 func TestTheLastItemWrittenIsReadThoughItsFollowerHasRestartedToo(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.fallBehindForGood()
+	st.loseLeader(func() {
+		st.do(st.increment(2))
+		st.kill("a")
+		st.resume("c")
+	}, func(*wire.RaftMessage) {})
+	st.wantCount(2, 1)
+	st.do(scanFrom(1))
+}
+
+// c was told that a had synced the first write, and not the second. Its restart must not confuse the two.
+func TestARestartedFollowerShowsOnlyWhatItsLeaderHadSynced(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.fallBehindForGood()
+	var synced uint64
+	st.loseLeader(func() {
+		st.do(st.increment(2))
+		synced = st.holder("a", 1).replica.State().Applied
+		st.do(st.increment(3))
+		st.kill("a")
+		st.resume("c")
+	}, func(m *wire.RaftMessage) {
+		if synced != 0 {
+			m.LeaderSynced, m.Commit = min(m.LeaderSynced, synced), min(m.Commit, synced-1)
+		}
+	})
+	st.wantCount(2, 1)
+	st.wantUnserved("c", get(3), "a write that a had not vouched for")
+}
+
+// a has acknowledged the write, and c can't tell that from one that a never logged, and that a later leader may overwrite.
+func TestTheLastItemWrittenIsReadThoughTheDiskHadOnlyJustFilled(t *testing.T) {
 	if knownbug.Fails(t, "H8") {
 		return
 	}

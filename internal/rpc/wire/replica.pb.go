@@ -305,6 +305,7 @@ type ReplicaRecord struct {
 	Heard         *Descriptor            `protobuf:"bytes,7,opt,name=heard,proto3" json:"heard,omitempty"`                                   // only while it has no state of its own
 	RecoveredIn   uint64                 `protobuf:"fixed64,21,opt,name=recovered_in,json=recoveredIn,proto3" json:"recovered_in,omitempty"` // a run of the node in which it was known to have forgotten nothing that matters
 	Floor         *LogPosition           `protobuf:"bytes,22,opt,name=floor,proto3" json:"floor,omitempty"`                                  // where its log ended when it gave up its data; it votes for no log that ends earlier
+	Shared        *LogPosition           `protobuf:"bytes,23,opt,name=shared,proto3" json:"shared,omitempty"`                                // an entry that it logged in that entry's term, whose leader had said that it had synced it too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,6 +399,13 @@ func (x *ReplicaRecord) GetRecoveredIn() uint64 {
 func (x *ReplicaRecord) GetFloor() *LogPosition {
 	if x != nil {
 		return x.Floor
+	}
+	return nil
+}
+
+func (x *ReplicaRecord) GetShared() *LogPosition {
+	if x != nil {
+		return x.Shared
 	}
 	return nil
 }
@@ -582,7 +590,7 @@ const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x02 \x01(\bR\n" +
 	"membership\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xb0\x02\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xe2\x02\n" +
 	"\rReplicaRecord\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -592,7 +600,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x0etruncated_term\x18\x06 \x01(\x04R\rtruncatedTerm\x12-\n" +
 	"\x05heard\x18\a \x01(\v2\x17.heatsink.v1.DescriptorR\x05heard\x12!\n" +
 	"\frecovered_in\x18\x15 \x01(\x06R\vrecoveredIn\x12.\n" +
-	"\x05floor\x18\x16 \x01(\v2\x18.heatsink.v1.LogPositionR\x05floor\"]\n" +
+	"\x05floor\x18\x16 \x01(\v2\x18.heatsink.v1.LogPositionR\x05floor\x120\n" +
+	"\x06shared\x18\x17 \x01(\v2\x18.heatsink.v1.LogPositionR\x06shared\"]\n" +
 	"\tTombstone\x12!\n" +
 	"\fnext_replica\x18\x01 \x01(\x04R\vnextReplica\x12-\n" +
 	"\x05proof\x18\x02 \x01(\v2\x17.heatsink.v1.DescriptorR\x05proof\"B\n" +
@@ -637,14 +646,15 @@ var file_replica_proto_depIdxs = []int32{
 	0, // 1: heatsink.v1.RaftMessage.fullness:type_name -> heatsink.v1.Fullness
 	7, // 2: heatsink.v1.ReplicaRecord.heard:type_name -> heatsink.v1.Descriptor
 	8, // 3: heatsink.v1.ReplicaRecord.floor:type_name -> heatsink.v1.LogPosition
-	7, // 4: heatsink.v1.Tombstone.proof:type_name -> heatsink.v1.Descriptor
-	7, // 5: heatsink.v1.RangeTombstones.ranges:type_name -> heatsink.v1.Descriptor
-	7, // 6: heatsink.v1.VacatedRanges.ranges:type_name -> heatsink.v1.Descriptor
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	8, // 4: heatsink.v1.ReplicaRecord.shared:type_name -> heatsink.v1.LogPosition
+	7, // 5: heatsink.v1.Tombstone.proof:type_name -> heatsink.v1.Descriptor
+	7, // 6: heatsink.v1.RangeTombstones.ranges:type_name -> heatsink.v1.Descriptor
+	7, // 7: heatsink.v1.VacatedRanges.ranges:type_name -> heatsink.v1.Descriptor
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }

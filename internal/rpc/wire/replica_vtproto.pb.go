@@ -98,6 +98,7 @@ func (m *ReplicaRecord) CloneVT() *ReplicaRecord {
 	r.Heard = m.Heard.CloneVT()
 	r.RecoveredIn = m.RecoveredIn
 	r.Floor = m.Floor.CloneVT()
+	r.Shared = m.Shared.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -305,6 +306,9 @@ func (this *ReplicaRecord) EqualVT(that *ReplicaRecord) bool {
 		return false
 	}
 	if !this.Floor.EqualVT(that.Floor) {
+		return false
+	}
+	if !this.Shared.EqualVT(that.Shared) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -621,6 +625,18 @@ func (m *ReplicaRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Shared != nil {
+		size, err := m.Shared.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xba
 	}
 	if m.Floor != nil {
 		size, err := m.Floor.MarshalToSizedBufferVT(dAtA[:i])
@@ -941,6 +957,10 @@ func (m *ReplicaRecord) SizeVT() (n int) {
 	}
 	if m.Floor != nil {
 		l = m.Floor.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Shared != nil {
+		l = m.Shared.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1713,6 +1733,42 @@ func (m *ReplicaRecord) UnmarshalVT(dAtA []byte) error {
 				m.Floor = &LogPosition{}
 			}
 			if err := m.Floor.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 23:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shared", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Shared == nil {
+				m.Shared = &LogPosition{}
+			}
+			if err := m.Shared.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
