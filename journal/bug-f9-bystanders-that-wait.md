@@ -29,20 +29,19 @@ With these and H23, none failed of about 950 new seeds, from 800001. That is too
 **What was tried.** Draining a waiting suspect's evidence three times as fast did better in that opening, at 0.99 s. But under `small-table` 5% of bystanders then had to wait, where 4% may. Six trial fixes of other bugs of fairness left 9 of the 7,800 seeds failing, which is within chance. [Backlogs](backlogs.md) has the earlier work.
 
 **Tests.** `TestASurgeOfLargeWritesKeepsNoBystanderWaitingForASecond` is marked as expected to fail. Those bystanders still wait for up to 2.7 s: until a hot key comes again, its write of 16 KiB is less suspect than theirs of 24.
-Three more causes have had no fix tried, and have a marked test each. The two in the simulation sum up four seeds.
+Two more causes have had no fix tried, and have a marked test each, which sums up four seeds.
 
 | cause | what it costs | test |
 |---|---|---|
 | A new leader has saved nothing, since it can't know what the old one spent. | At a ceiling of 60, bystanders wait up to 0.35 s more once the leader is found. | `TestBystandersDoNotWaitAgainOnceTheyHaveANewLeader` |
 | A leader that holds a backlog is moved, and the next starts with an empty ceiling. | After an outage of 3.5 s, 169 requests were refused instead of 113. | `TestMovingALeaderThatHoldsABacklogRefusesNoMoreOfIt` |
-| One follower's disk is full, and the other needs a snapshot. The leader counts no majority with room, and refuses writes. | They could have waited, if the snapshot is short. To hold them for a long one would tie up their connections for nothing. | `TestAWriteWaitsForAFollowerWithRoomThatIsAboutToCatchUp` |
 
 Such cases also show in seeds of the simulation. Any change to the store reshuffles what a seed does, so the seeds that show this don't stay the same. Any that CI runs are marked in [`knownSeeds`](../internal/lab/sim/known_seeds_test.go), and `TestSeedsThatShowOpenBugs` runs them.
 A mark excuses one promise of prompt service. The seed's checks of data and answers still count.
 
 Of the gaps in writes after a failover that were traced, one was a late election ([H23](bug-h23-campaign-ended-by-an-answer.md)). In two (704294 and 705002, before these fixes) the key that measures the gap, at 10 writes a second,
 had no baseline in a partition that is always at its ceiling. It was therefore hot, and lost four draws in a row against the other hot keys at a new leader with no savings. To put it first would cost bystanders, so that was left.
-In 704292 a bystander was refused for a full disk, a third of a second after one had filled. The other follower couldn't log a merge, and the snapshot that it needed instead had failed once. That is the last row of the table above. The seed now passes only by chance.
+In 704292 a bystander was refused for a full disk, a third of a second after one had filled. The other follower couldn't log a merge, and the snapshot that it needed instead had failed once. Such writes [now wait](#a-follower-with-room-that-needs-a-snapshot), though the seed no longer has that history.
 Seed 13 showed the table's first row, and now passes only by chance. A leader was elected 1.04 s after the fault, and the key, which was ordinary, waited 0.4 s more for its empty ceiling. Seed 22 did the same for a while, after 0.2 s of waiting before the fault.
 
 `TestASteadyKeyWithoutABaselineIsSoonServedByANewLeader` shows the gap in a steady key's writes: over 1.5 s in 7 seeds of 40, and 6 s or more in one. It is marked as expected to fail.
@@ -141,3 +140,15 @@ A tester who wrote none of the fixes for an outage's wake compared builds with t
 - With a router that stalls again and again, so that the wake never ends, surges on 5 and on 100 keys were still found and refused. On 100 keys about twice as many hot requests waited over a second at the onset. On 250 it showed [F17](bug-f17-a-router-that-keeps-stalling.md).
 
 No check of items broke in any of the 22 runs.
+
+## A follower with room that needs a snapshot
+
+**How it showed.** In seed 704292 of the simulation, above. One follower's disk was full, and the other was a moment from having caught up. The leader counted no majority with room, and refused writes as for full disks.
+
+**Fix.** If the live followers that have room make a majority with the leader, ordinary writes wait for the snapshot, before admission ([`room.go`](../internal/node/shard/room.go)).
+They wait until a second after the first of them came, and from then on are refused at once, as before. Hot keys' writes never wait. Nor does a write that had been admitted when the disk filled.
+
+**Cost.** If the snapshot takes longer, the writes of that first second are refused up to a second later than they were. No format or message has changed.
+
+**Tests.** `TestAWriteWaitsForAFollowerWithRoomThatIsAboutToCatchUp`. Its limits are held by `TestWritesWaitOnlyOnceForASnapshotThatTakesLong`, `TestAHotKeysWriteDoesNotWaitForRoom`
+and `TestAWriteStopsWaitingForRoomThatIsNoLongerComing`. It was not run on real processes.

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -137,9 +136,6 @@ func TestADeadReplicaIsReplacedThoughAnotherIsFullAndBehind(t *testing.T) {
 
 // a and b are up and have room, and b is a quarter of a second from having caught up. Only c's disk is full.
 func TestAWriteWaitsForAFollowerWithRoomThatIsAboutToCatchUp(t *testing.T) {
-	if knownbug.Fails(t, "F9") {
-		return
-	}
 	st := newStage(t, "a", "b", "c")
 	st.leaveBehindWithAFullDisk("b")
 	st.actors["a"].slow = true
@@ -160,5 +156,59 @@ func TestAWriteWaitsForAFollowerWithRoomThatIsAboutToCatchUp(t *testing.T) {
 	}
 	if r := st.ask("a", st.increment(3)); r.GetStatus() != wire.Reply_DONE {
 		t.Errorf("once b had caught up, a write got %v", r)
+	}
+}
+
+// awaitSnapshotBesideAFullDisk leaves b waiting for a snapshot, and a knowing that c's disk is full.
+func awaitSnapshotBesideAFullDisk(t *testing.T) *stage {
+	st := newStage(t, "a", "b", "c")
+	st.leaveBehindWithAFullDisk("b")
+	st.actors["a"].slow = true
+	st.tell(Conditions{}, "b")
+	st.tell(Conditions{Disk: wire.Fullness_FULL}, "c")
+	st.run(2 * time.Second)
+	return st
+}
+
+func TestWritesWaitOnlyOnceForASnapshotThatTakesLong(t *testing.T) {
+	st := awaitSnapshotBesideAFullDisk(t)
+	first := st.send("a", st.increment(2))
+	if st.run(roomPatience - time.Millisecond); first.reply != nil {
+		t.Fatalf("the first write got %v", first.reply)
+	}
+	if st.run(2 * time.Millisecond); !first.reply.GetDiskFull() {
+		t.Fatalf("after its wait, the first write got %v", first.reply)
+	}
+	st.run(5 * time.Second)
+	later := st.send("a", st.increment(2))
+	if st.run(time.Millisecond); !later.reply.GetDiskFull() {
+		t.Fatalf("a later write got %v", later.reply)
+	}
+}
+
+func TestAHotKeysWriteDoesNotWaitForRoom(t *testing.T) {
+	st := awaitSnapshotBesideAFullDisk(t)
+	req := st.increment(2)
+	req.Heat = 1
+	k := st.send("a", req)
+	if st.run(time.Millisecond); k.reply.GetStatus() != wire.Reply_REFUSED {
+		t.Fatalf("it got %v", k.reply)
+	}
+}
+
+func TestAWriteStopsWaitingForRoomThatIsNoLongerComing(t *testing.T) {
+	for name, fault := range map[string]func(*stage){
+		"the follower dies":     func(st *stage) { st.kill("b") },
+		"the leader is cut off": func(st *stage) { st.sever("a", "b", "c") },
+	} {
+		st := awaitSnapshotBesideAFullDisk(t)
+		k := st.send("a", st.increment(2))
+		if st.run(10 * time.Millisecond); k.reply != nil {
+			t.Fatalf("it should wait, and got %v", k.reply)
+		}
+		fault(st)
+		if st.run(10 * time.Millisecond); k.reply == nil || k.reply.Status == wire.Reply_DONE {
+			t.Errorf("%s: it got %v", name, k.reply)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"heatsink/internal/data/keyspace"
@@ -25,7 +26,7 @@ const (
 )
 
 // A leadership holds the requests that wait on a group for one term as its leader.
-// Admission bounds all its queues but held, and the probes among reads and writes, which have bounds of their own.
+// Admission bounds all its queues but held, room, and the probes among reads and writes, which have bounds of their own.
 type leadership struct {
 	s     *server
 	g     *group
@@ -38,6 +39,7 @@ type leadership struct {
 	awaitsCatchUp [urgencies]bool // it is in that queue of the server's catchUps
 
 	held       queue.Queue[*call]
+	room       roomWait
 	writes     writeQueues
 	proposed   []proposal // in log order
 	reads      []pendingRead
@@ -65,7 +67,7 @@ type pendingRead struct {
 
 func newLeadership(g *group, term uint64) *leadership {
 	l := &leadership{g: g, s: g.s.server, term: term, since: g.s.now}
-	l.writes.l, l.sweep.l, l.impatience.l = l, l, l
+	l.writes.l, l.sweep.l, l.impatience.l, l.room.l = l, l, l, l
 	return l
 }
 
@@ -232,6 +234,7 @@ func (l *leadership) review() {
 		l.maintain()
 	}
 	l.impatience.review()
+	l.room.review()
 	if l.held.Len() > 0 && (l.open() || l.admitting && !wasAdmitting) {
 		l.reroute(l.held.Drain())
 	}
@@ -253,7 +256,7 @@ func (l *leadership) abandon() {
 			l.s.leaveInDoubt(p.call, wire.Refusal_NOT_REFUSED)
 		}
 	}
-	calls := append(l.held.Drain(), l.writes.takeWaiting()...)
+	calls := slices.Concat(l.held.Drain(), l.room.take(), l.writes.takeWaiting())
 	for _, r := range l.reads {
 		calls = append(calls, r.call)
 	}

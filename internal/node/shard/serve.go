@@ -172,7 +172,9 @@ func (s *server) admit(g *group, c *call) {
 		return
 	}
 	if c.req.Kind == wire.Request_WRITE && !hasRoom(g.replica.AsLeader(), c.req) {
-		s.refuseForRoom(g, c)
+		if !g.lead.room.holds(c) {
+			s.refuseForRoom(g, c)
+		}
 		return
 	}
 	c.admitter = g.table.admission
