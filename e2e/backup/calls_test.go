@@ -178,6 +178,30 @@ func TestImportingAnExport(t *testing.T) {
 	sameItems(t, s.scan("scores"), want)
 }
 
+func TestAnImportThatHasNothingLeftToWriteSaysHowToStartAgain(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Config{}), t.TempDir()
+	s.createTable("scores", 1)
+	var stored bytes.Buffer
+	lines := gzip.NewWriter(&stored)
+	fmt.Fprintln(lines, `{"Item":{"pk":{"S":"player"},"sk":{"N":"1"}}}`)
+	check(t, errors.Join(lines.Close(), os.WriteFile(filepath.Join(dir, "items.json.gz"), stored.Bytes(), 0o600)))
+	writes := func() {
+		t.Helper()
+		if out := s.command("import", "scores", dir); !strings.Contains(out, "Imported 1 items") || strings.Contains(out, "Nothing was written") {
+			t.Fatal(out)
+		}
+	}
+
+	writes()
+	const checkpoint = "scores.import.json"
+	if out := s.command("import", "scores", dir); !strings.Contains(out, "Nothing was written") || !strings.Contains(out, "delete "+checkpoint) {
+		t.Fatal(out)
+	}
+	check(t, os.Remove(filepath.Join(s.Dir(), checkpoint)))
+	writes()
+}
+
 func TestOneKeysBackupsDoNotShutOutAnothers(t *testing.T) {
 	t.Parallel()
 	_, cfg := inFolder(t)
