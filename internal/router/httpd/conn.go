@@ -8,6 +8,8 @@ import (
 	"net/netip"
 	"sync/atomic"
 	"time"
+
+	"heatsink/internal/sys/wait"
 )
 
 // The phases of a connection. In all but serving, the router waits for the client.
@@ -42,6 +44,8 @@ type conn struct {
 	attended bool      // by a goroutine, which may wait for the socket
 	finished chan struct{}
 
+	interrupt chan struct{} // ends a wait for a turn, once it has been evicted for its memory
+
 	sender       uint64        // who last proved that they use it or, until then, who last said so
 	hasTurn      bool          // see turns.go
 	turnsHad     uint8         // up to sparedTurns
@@ -71,6 +75,11 @@ func (c *conn) evict(why error) {
 	// Even reading may wait to write: "100 Continue", or an answer of TLS's.
 	if c.phase.Load() != serving && why != ErrStopping && !c.hurried.Swap(true) {
 		_ = c.socket.SetWriteDeadline(time.Now().Add(lastWordsTimeout))
+	}
+	// The budget counts its memory as free already. Others wait for their turns: were their places
+	// freed at once, strangers would be replaced faster than an honest one can send a large body.
+	if why == ErrNoMemory {
+		wait.Wake(c.interrupt)
 	}
 	if c.polled != nil && c.polled.signal() {
 		go c.attend()
@@ -133,8 +142,8 @@ func (c *conn) serve() bool {
 		c.releaseBody()
 		x.Page = nil
 	}
-	if x.Page != nil { // its handler may ask for no signature, so trust earns it nothing
-		c.takeTurn(0)
+	if x.Page != nil && !c.takeTurn(0) { // its handler may ask for no signature, so trust earns it nothing
+		x.Err, x.Page = *c.evicted.Load(), nil
 	}
 	x.Arrived = time.Now().Add(-c.delayed) // all of it may have been in the socket meanwhile
 	if !c.handle() {
@@ -197,6 +206,10 @@ func (c *conn) write() (err error) {
 
 func (c *conn) linger() {
 	if err := c.x.Err; err != nil && err != ErrCrowded && err != ErrGreedyClient && err != ErrStopping {
+		select {
+		case <-c.interrupt: // that was for the request, like the deadline
+		default:
+		}
 		_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
 		_, _ = io.CopyN(io.Discard, c.stream, 4*int64(c.server.Limits.Body))
 	}

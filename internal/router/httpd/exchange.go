@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"sync"
 	"time"
+	"weak"
 )
 
 // BufferBytes is what a connection may hold of its own, each way. It is also the limit on a request's head.
@@ -169,18 +170,23 @@ func (x *Exchange) reset() {
 
 // buffers holds large ones, by the power of two that they have room for. Were they left to
 // the collector, a few clients with large items would have it running all the time, for everybody.
+//
+// It holds them weakly, until the next collection. No budget counts them, and clients can fill it with a whole budget's worth
+// of one size after another. If those were live, the collector would allow as much garbage again.
 var buffers [bits.UintSize]sync.Pool
 
 // borrow returns an empty buffer with room for so many bytes.
 func borrow(bytes int) *[]byte {
 	power := bits.Len(uint(bytes - 1))
-	if buffer, ok := buffers[power].Get().(*[]byte); ok {
-		return buffer
+	for spare := buffers[power].Get(); spare != nil; spare = buffers[power].Get() {
+		if buffer := spare.(weak.Pointer[[]byte]).Value(); buffer != nil {
+			return buffer
+		}
 	}
 	return new(make([]byte, 0, 1<<power))
 }
 
 func giveBack(buffer *[]byte) {
 	*buffer = (*buffer)[:0]
-	buffers[bits.Len(uint(cap(*buffer)))-1].Put(buffer)
+	buffers[bits.Len(uint(cap(*buffer)))-1].Put(weak.Make(buffer))
 }

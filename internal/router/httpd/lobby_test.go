@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/queue"
-	"heatsink/internal/lab/knownbug"
 )
 
 type socketFrom struct {
@@ -139,7 +138,7 @@ func newStranger() *conn {
 	s.Limits.FirstRequest, s.Limits.Turns = time.Second, 1
 	s.roster = newRoster(s.Limits, 1<<20)
 	near, _ := net.Pipe()
-	c := &conn{server: s, slot: <-s.roster.free, socket: near}
+	c := &conn{server: s, slot: <-s.roster.free, socket: near, interrupt: make(chan struct{}, 1)}
 	c.enter(idle)
 	s.roster.add(c)
 	s.roster.turns.Enter(queue.Request{Cost: 1}, time.Time{})
@@ -184,9 +183,6 @@ func TestAStrangerCannotKeepItsPlaceByAlwaysWantingAnotherTurn(t *testing.T) {
 
 // The budget counts its memory as free from then on, and a turn can be seconds away.
 func TestAStrangerThatIsEvictedForItsMemoryWaitsForNoTurn(t *testing.T) {
-	if knownbug.Fails(t, "S10") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		c := newStranger()
 		r := c.server.roster

@@ -124,7 +124,7 @@ func clientOf(socket net.Conn) netip.Addr {
 }
 
 func (s *Server) admit(n newcomer, loops *loops) {
-	c := &conn{server: s, slot: n.slot, client: clientOf(n.socket), socket: n.socket, finished: make(chan struct{}, 1)}
+	c := &conn{server: s, slot: n.slot, client: clientOf(n.socket), socket: n.socket, finished: make(chan struct{}, 1), interrupt: make(chan struct{}, 1)}
 	if err := loops.adopt(c); err != nil {
 		slog.Debug("can't accept a connection", "err", err)
 		s.roster.free <- n.slot

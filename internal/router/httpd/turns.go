@@ -12,6 +12,7 @@ import (
 	"math"
 	"net"
 	"net/netip"
+	"os"
 	"time"
 
 	"heatsink/internal/fairness/queue"
@@ -30,8 +31,9 @@ func (t turnTaker) Read(into []byte) (int, error) {
 		c.delayed = 0
 	}
 	n, err := t.Conn.Read(into)
-	if n > 0 && !c.trusted.Load() {
-		c.takeTurn(n)
+	if n > 0 && !c.trusted.Load() && !c.takeTurn(n) {
+		// As any read of an evicted connection. TLS keeps the bytes undecrypted, so that the reason can still be sent and the rest drained.
+		return n, os.ErrDeadlineExceeded
 	}
 	return n, err
 }
@@ -58,10 +60,11 @@ const (
 	sparedTurns = 32
 )
 
-// takeTurn waits for as long as it takes, to deal with so many bytes. The queue holds a connection at most once.
-func (c *conn) takeTurn(bytes int) {
+// takeTurn waits for a turn in which to deal with so many bytes. The queue holds a connection at most once.
+// It returns false only if the connection is evicted for its memory, which is wanted now, while a turn can be seconds away.
+func (c *conn) takeTurn(bytes int) bool {
 	if c.hasTurn {
-		return
+		return true
 	}
 	// An honest client is trusted after one request, so those that have had one and still need turns come last.
 	turn := queue.Request{Flow: queue.Flow{ID: c.sender, Hot: c.answeredOnce}, Cost: int64(1 + bytes/bytesPerCost)}
@@ -81,10 +84,11 @@ func (c *conn) takeTurn(bytes int) {
 	case c.turnsHad < sparedTurns && !c.answeredOnce:
 		c.waitSpared(turn, untilLaterTurn)
 	default:
-		c.hasTurn = c.server.roster.turns.Enter(turn, time.Time{})
+		c.hasTurn = c.server.roster.turns.EnterUnless(turn, c.interrupt)
 	}
 	c.turnsHad = min(c.turnsHad+1, sparedTurns)
 	c.delayed += time.Since(began)
+	return c.hasTurn
 }
 
 // What sparedUntil holds while its clock is stopped. Neither time ever comes.
@@ -96,7 +100,7 @@ const (
 // waitSpared stops the clock by which a stranger may be evicted, since it is the router that keeps it waiting.
 func (c *conn) waitSpared(turn queue.Request, until int64) {
 	began, spared := sinceStart(), c.sparedUntil.Swap(until)
-	c.hasTurn = c.server.roster.turns.Enter(turn, time.Time{})
+	c.hasTurn = c.server.roster.turns.EnterUnless(turn, c.interrupt)
 	c.sparedUntil.Store(spared + sinceStart() - began)
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/queue"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/router/lane"
 )
 
@@ -187,6 +188,14 @@ func TestAConnectionThatHasBegunGoesBeforeThoseThatHaveNot(t *testing.T) {
 func TestOneAddressCannotKeepAnothersNewConnectionsWaiting(t *testing.T) {
 	t.Run("the flood has slots", func(t *testing.T) { floodBesideAnotherAddress(t, roomy.Connections) })
 	t.Run("the flood wants every slot", func(t *testing.T) { floodBesideAnotherAddress(t, 16) })
+}
+
+// A router that may open few files has fewer slots than places for strangers, so nobody ever waits in its lobby.
+func TestOneAddressCannotKeepAnotherWaitingThoughFilesAreFew(t *testing.T) {
+	if knownbug.FailsSlowly(t, "S10") {
+		return
+	}
+	floodBesideAnotherAddress(t, 8)
 }
 
 func floodBesideAnotherAddress(t *testing.T, connections int) {

@@ -23,21 +23,44 @@ func New(width int, backlog int64) *Lane {
 // Enter waits for a place, which the caller must Leave. It returns false if there
 // is no room to wait, or when it is time to give up, which with the zero time it never is.
 func (l *Lane) Enter(r queue.Request, giveUp time.Time) bool {
+	admitted := l.join(r)
+	if admitted == nil {
+		return true
+	}
+	if !giveUp.IsZero() {
+		defer time.AfterFunc(time.Until(giveUp), func() { l.withdraw(admitted) }).Stop()
+	}
+	return <-admitted
+}
+
+// EnterUnless is Enter for a caller that gives up when it is interrupted.
+func (l *Lane) EnterUnless(r queue.Request, interrupt <-chan struct{}) bool {
+	admitted := l.join(r)
+	if admitted == nil {
+		return true
+	}
+	select {
+	case in := <-admitted:
+		return in
+	case <-interrupt:
+		l.withdraw(admitted)
+		return <-admitted // it may have got in meanwhile
+	}
+}
+
+// join takes a free place and returns nil, or else queues the caller and returns where it will be told.
+func (l *Lane) join(r queue.Request) chan bool {
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	if l.free > 0 {
 		l.free--
-		l.mu.Unlock()
-		return true
+		return nil
 	}
 	admitted := make(chan bool, 1)
 	for _, evicted := range l.waiting.Push(r, admitted) {
 		evicted <- false
 	}
-	l.mu.Unlock()
-	if !giveUp.IsZero() {
-		defer time.AfterFunc(time.Until(giveUp), func() { l.withdraw(admitted) }).Stop()
-	}
-	return <-admitted
+	return admitted
 }
 
 func (l *Lane) withdraw(admitted chan bool) {
