@@ -70,6 +70,21 @@ and about as much is garbage and freed pages. A leader's queue for each peer tha
 A bound on that sum was weighed, and not tried. It wouldn't lower the 721 MiB, which are the follower's. And a full queue drops messages, so with one allowance for all, a slow peer would get a healthy one's appends dropped, and bystanders would wait.
 It would take evicting from the longest queue, across queues that each have their own lock, or a leader that holds back its appends by the room in the peer's queue (reasoned).
 
+**Profiled again**, once a second through the test's catch-up, in the released build on four cores. Nothing in the follower grew with the number of partitions: it peaked at 730 MiB, and at 744 with twice as many partitions and items, each updated half as often (one run each).
+
+| in the follower | MiB |
+|---|---|
+| Pebble's cache and memtables | 290 to 330 |
+| entries | 30 to 65 |
+| the buffers of flushes and compactions | up to 85 |
+| garbage: a fifth of all that, and the heap's floor | about 150 |
+| freed pages that Go has yet to return | 100 to 200 |
+| the program's file | 44 |
+
+The peaks don't all coincide. It allocated over 2 GiB a second, nine tenths of that inside Pebble, for blocks that each hold one large item. So the follower takes its cache and about 500 MiB, which is three times the cache only because this one is small.
+The leaders, at 600 to 630 MiB, had about 60 MiB of entries in the one profile that was read. Nothing was changed. What could still be saved is garbage, at the price of collections that already come many times a second.
+The sum of a leader's queues still has no bound of its own, and no run had more than one peer catching up.
+
 ## Compactions' debt
 
 **How it showed.** Once 200 flushes wait for a compaction, Pebble stalls every write of every partition, and nothing was refused before that.
