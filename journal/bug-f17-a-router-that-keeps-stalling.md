@@ -1,6 +1,6 @@
 # F17: beside a router that keeps stalling, a crowd keeps bystanders waiting for seconds
 
-**Open.** No answer is wrong. Requests wait for 2 to 3 s, though they come through sound routers.
+**Open.** No answer is wrong. Requests wait for 2 to 3 s, though they come through sound routers. The [refusals that came with no stall](#bystanders-were-refused-with-no-stall) are mostly mended.
 
 **How it showed.** A tester who was attacking the fixes of [F9](bug-f9-bystanders-that-wait.md) paused one router of three for 0.7 s in every 1.7 s, on real processes. 500 writes a second then fell on 250 keys, in a table with a budget of 200.
 Of about 2,450 attempts by bystanders through the other two routers, 874 and 834 waited for over a second in two seeds, the longest for 4.8 s. In one run without the pauses 147 did.
@@ -22,9 +22,55 @@ The tester reasoned this. A throwaway patch that took the exemption away confirm
 **Why that is no fix.** It trades waits for refusals. With 150 keys it got 160 bystanders refused, where the stalls alone get none refused. The backlog of a real outage also needs the exemption (reasoned).
 A fix might leave only the late requests out of a line's count. That was not tried, and would probably make the same trade.
 
-The first row is a fault too: with no stalls, such a crowd gets one bystander in twenty refused. Its keys come so seldom that they take seconds to be found (reasoned), as in [F10](bug-f10-hot-keys-wait.md).
+The first row was a fault too, which the last section is about. The table is from before its fix.
 
 **Wrong guesses.** It is not mainly the rule that asks for more evidence in an outage's wake: without that, 821 waited on real processes.
 Admission alone didn't show it, with a third of the requests held in the same rhythm: the longest wait was 99 ms. Why not was not traced.
 
 **Tests.** `TestARouterThatKeepsStallingKeepsNoOtherRoutersBystandersWaiting` is marked as expected to fail. `TestFewBystandersWaitBesideACrowdThatOverloadsTheBudget` is its control, without the stalls. Both limit only the waits.
+
+## Bystanders were refused with no stall
+
+**How it showed.** With no fault, the crowd above got one bystander in twenty refused. The author of its test found that, and [the check of the promises](promises-checked-a-third-time.md) met it on real processes.
+[Measuring what the fixes cost](what-the-fixes-cost.md) found 2% refused in the `laptop` tournament with a budget of 500, which was listed under [F6](bug-f6-players-who-join.md). The two had one cause.
+
+**Cause.** We logged each refusal of a bystander in the simulation, with its key's counts and the state of every line. Those that we read were of a key's first visit, or of a steady key that kept to its baseline. Their watermark was 0, or next to it.
+The demand of such keys was within the budget. They were refused because the line that they waited in stood, and the crowd had made it stand, in one of two ways:
+
+- Its keys were suspects for some seconds, and suspects count towards a line that hasn't drained in 3 s. In the tournament this also made the busy keys' line stand, which steady keys share with the crowd.
+- Its suspects turned ordinary whenever their keys had been quiet for a while, and so made the ordinary line grow.
+
+A line that stands refuses all who are in it, and all who find no room for a second or more.
+
+**Fix.** A standing line should cost only those who are its excess. A request is *innocent* if nothing has spoken against its key since it began to wait. The innocent are counted once more, in a line of their own, and are refused only if that stands too
+([`pressure.go`](../internal/fairness/admission/pressure.go)). It is judged only while they are at least half of those who wait. In an overload of cold keys all are innocent, so that is refused as before. Nobody's place in the queue changes.
+
+These are sums of 16 simulated seeds. The first five rows have a limit of 200 writes a second, a surge of 500, and about 66 by bystanders.
+
+| | bystanders' requests | refused, before | after | waited over a second, before | after |
+|---|--:|--:|--:|--:|--:|
+| 150 keys | 10,431 | 0 | 0 | 0 | 0 |
+| 250 keys | 12,810 | 703 | 0 | 145 | 405 |
+| 500 keys | 17,107 | 1,556 | 480 | 23 | 788 |
+| 200 keys, beside steady keys and players who return and retry | 16,105 | 807 | 182 | 540 | 616 |
+| 250 keys at a ceiling, beside steady keys and players who return | 15,915 | 966 | 293 | 38 | 83 |
+| The tournament, with a budget of 500 | 45,408 | 388 | 0 | 3 | 12 |
+| 300 keys at 5 a second on a budget of 250, with five steady keys that begin with them | 11,548 | 0 | 0 | 10 | 10 |
+
+REAL
+
+**Cost.** Many of those who were refused now wait for over a second. Hot keys are served up to 3% less. With 500 keys, twice as many of their requests wait for over half a second, since many are innocent. In the other rows that rose by 4% at most.
+
+**What lost.**
+
+- Putting the innocent first in the queue spared most of those waits. But they then overtook an outage's backlog and players who had come back quickly, and five tests of admission failed.
+- Judging their line at all times left 13 refused with 250 keys, and about 100 in the tournament. Stuck behind the crowd, it stood at the same moment as the crowd's.
+- Asking also that a key has had no more requests lately than a cold one did no better with 500 keys, and refused more players who return.
+
+**What is left.** A player who comes twice in a second has sent just what a hot key has at its second visit, and is refused with the suspects.
+And one visit's evidence drains in a second, so a key that comes once a second is often innocent. Five hundred such keys keep the innocent line from draining for 3 s, and it stands.
+Their first visits can't be told from new players'. Their later ones could be, by a longer memory, which would also count against players who return (reasoned).
+At a ceiling, what is left was not traced again after the last change to the fix. Before it, it was mostly players who had come back.
+
+**Tests.** `TestACrowdOfSlowKeysGetsNoNewPlayerRefused` and `TestAnOpeningOnASmallBudgetRefusesNoBystander` fail without the fix.
+`TestACrowdOfSlowKeysGetsNoReturningPlayerRefused` and `TestACrowdOfKeysThatComeOnceASecondGetsNoPlayerRefused` show what is left, and are marked as expected to fail.

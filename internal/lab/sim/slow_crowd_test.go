@@ -11,18 +11,12 @@ import (
 
 // Promise 6, with no fault. 250 keys send two writes a second each, and bystanders use a third of the budget.
 func TestACrowdOfSlowKeysGetsNoNewPlayerRefused(t *testing.T) {
-	if knownbug.Fails(t, "F17") {
-		return
-	}
 	t.Parallel()
 	wantNoBystanderRefused(t, slowCrowd(250))
 }
 
 // The tournament under laptop and twice, with a budget of 500. Most of its 300 hot keys come less than once a second.
 func TestAnOpeningOnASmallBudgetRefusesNoBystander(t *testing.T) {
-	if knownbug.Fails(t, "F6") {
-		return
-	}
 	t.Parallel()
 	wantNoBystanderRefused(t, Scenario{
 		Cluster: Cluster{Nodes: 3, Routers: 1, Ceiling: 500}, ReadBudget: 308, WriteBudget: 192, Partitions: 2,
