@@ -135,7 +135,7 @@ The longest waits began as the ramp ended, while keys that had come twice still 
 
 So it is only improved, and the cost is that a tenth to a third more players who return are slow. In the first row's worst seed the longest wait was 2.3 s, and is now 3 s, with 4 refused.
 With it 187 of 4,653 bystanders waited under `small-table`, where `TestHardlyAnyBystanderWaitsInAnyPreset` allows 186, and without it 174. So it was undone.
-The test of 300 keys now passes again, but only by its seed: the table's *before* is what holds.
+The test of 300 keys now passes again, but only by its seed: the table's *before* is what holds. `TestNoSeedKeepsABystanderWaitingAsASurgeOn300KeysFillsTheLinks` tries other seeds until one fails, and is marked as expected to fail.
 Ranking twice as many keys at a time, or new ones first, changed nothing. Going by the evidence at a key's latest visit left 8 seeds of 32. Allowing 0.7 s left 3 too, and slowed only half as many more players.
 But under Zipf's law it refused bystanders in 2 seeds of 32, one of them that of `TestHotKeysThatFillTheNetworkRefuseNoOtherKey`. That difference is within chance, so any change to the store can still fail either test.
 
