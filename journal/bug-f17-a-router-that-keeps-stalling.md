@@ -1,6 +1,6 @@
 # F17: beside a router that keeps stalling, a crowd keeps bystanders waiting for seconds
 
-**Open.** No answer is wrong. Requests wait for 2 to 3 s, though they come through sound routers. The [refusals that came with no stall](#bystanders-were-refused-with-no-stall) are mostly mended.
+**Open.** No answer is wrong. Requests wait for 2 to 3 s, though they come through sound routers. The [refusals that came with no stall](#bystanders-were-refused-with-no-stall) are partly mended.
 
 **How it showed.** A tester who was attacking the fixes of [F9](bug-f9-bystanders-that-wait.md) paused one router of three for 0.7 s in every 1.7 s, on real processes. 500 writes a second then fell on 250 keys, in a table with a budget of 200.
 Of about 2,450 attempts by bystanders through the other two routers, 874 and 834 waited for over a second in two seeds, the longest for 4.8 s. In one run without the pauses 147 did.
@@ -32,7 +32,7 @@ Admission alone didn't show it, with a third of the requests held in the same rh
 ## Bystanders were refused with no stall
 
 **How it showed.** With no fault, the crowd above got one bystander in twenty refused. The author of its test found that, and [the check of the promises](promises-checked-a-third-time.md) met it on real processes.
-[Measuring what the fixes cost](what-the-fixes-cost.md) found 2% refused in the `laptop` tournament with a budget of 500, which was listed under [F6](bug-f6-players-who-join.md). The two had one cause.
+[Measuring what the fixes cost](what-the-fixes-cost.md) found 2% refused in the `laptop` tournament with a budget of 500, which was listed under [F6](bug-f6-players-who-join.md). The two share a cause.
 
 **Cause.** We logged each refusal of a bystander in the simulation, with its key's counts and the state of every line. Those that we read were of a key's first visit, or of a steady key that kept to its baseline. Their watermark was 0, or next to it.
 The demand of such keys was within the budget. They were refused because the line that they waited in stood, and the crowd had made it stand, in one of two ways:
@@ -54,10 +54,14 @@ These are sums of 16 simulated seeds. The first five rows have a limit of 200 wr
 | 500 keys | 17,107 | 1,556 | 480 | 23 | 788 |
 | 200 keys, beside steady keys and players who return and retry | 16,105 | 807 | 182 | 540 | 616 |
 | 250 keys at a ceiling, beside steady keys and players who return | 15,915 | 966 | 293 | 38 | 83 |
-| The tournament, with a budget of 500 | 45,408 | 388 | 0 | 3 | 12 |
+| The tournament with a budget of 500, if no player returns | 45,408 | 388 | 0 | 3 | 12 |
+| The same, if seven visits in ten are returns (6 seeds) | 17,045 | 347 | 229 | 21 | 45 |
 | 300 keys at 5 a second on a budget of 250, with five steady keys that begin with them | 11,548 | 0 | 0 | 10 | 10 |
 
-REAL
+**On real processes the tournament gained little.** With seeds 1 to 3 it refused 71, 44 and 72 of about 4,100 before, and 43, 34 and 68 after.
+In a further run with seed 3, which refused 74, we logged every refusal of a key that wasn't hot. None was of an innocent request.
+The tournament's reads go only to players that it has written, which on this budget are about a thousand. So each is read every 6 s or so, and about one read in six follows another within a second (reckoned).
+Its two hundred coolest hot keys send 0.35 to 1 a second. At its second visit, such a player has sent just what they have. Our first simulation of the tournament had left that out.
 
 **Cost.** Many of those who were refused now wait for over a second. Hot keys are served up to 3% less. With 500 keys, twice as many of their requests wait for over half a second, since many are innocent. In the other rows that rose by 4% at most.
 
@@ -66,11 +70,13 @@ REAL
 - Putting the innocent first in the queue spared most of those waits. But they then overtook an outage's backlog and players who had come back quickly, and five tests of admission failed.
 - Judging their line at all times left 13 refused with 250 keys, and about 100 in the tournament. Stuck behind the crowd, it stood at the same moment as the crowd's.
 - Asking also that a key has had no more requests lately than a cold one did no better with 500 keys, and refused more players who return.
+- Taking a request as innocent if its key has come back quickly only once. In 6 seeds, refusals beside players who return and retry fell from 65 to 7. But with 500 keys they rose from 159 to 586, and at the ceiling from 126 to 271.
+- Letting such requests wait with the innocent, without counting them. That left 7 again, and 168 in the tournament for 229. But with 500 keys 325 were refused, and twice as many requests waited long, of bystanders and of hot keys. It is the most promising.
 
 **What is left.** A player who comes twice in a second has sent just what a hot key has at its second visit, and is refused with the suspects.
 And one visit's evidence drains in a second, so a key that comes once a second is often innocent. Five hundred such keys keep the innocent line from draining for 3 s, and it stands.
 Their first visits can't be told from new players'. Their later ones could be, by a longer memory, which would also count against players who return (reasoned).
-At a ceiling, what is left was not traced again after the last change to the fix. Before it, it was mostly players who had come back.
+What is left at a ceiling was traced only with the innocent put first. It was then mostly players who had come back.
 
-**Tests.** `TestACrowdOfSlowKeysGetsNoNewPlayerRefused` and `TestAnOpeningOnASmallBudgetRefusesNoBystander` fail without the fix.
-`TestACrowdOfSlowKeysGetsNoReturningPlayerRefused` and `TestACrowdOfKeysThatComeOnceASecondGetsNoPlayerRefused` show what is left, and are marked as expected to fail.
+**Tests.** `TestACrowdOfSlowKeysGetsNoNewPlayerRefused` and `TestAnOpeningOnASmallBudgetRefusesNoNewPlayerOrSteadyKey` fail without the fix.
+`TestAnOpeningOnASmallBudgetRefusesNoReturningPlayer`, `TestACrowdOfSlowKeysGetsNoReturningPlayerRefused` and `TestACrowdOfKeysThatComeOnceASecondGetsNoPlayerRefused` show what is left, and are marked as expected to fail.

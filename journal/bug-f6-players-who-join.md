@@ -51,7 +51,8 @@ Keys that join a surge whose keys change every 3 s are [still refused at times](
 A key that begins with its table can also be refused by a new leader, for some tenths of a second. In one traced seed it sent 10 a second, was hot after 1 s for want of a baseline, and routers told its next leader so.
 That leader's ceiling went to a backlog, and the turns that are kept for busy keys went to others. It had no figure for mild keys yet, and no excess was present, so none of the rules above took part. That is not mended.
 
-The bystanders that the `laptop` tournament refused on a budget of 500 had [another cause, which is mended](bug-f17-a-router-that-keeps-stalling.md#bystanders-were-refused-with-no-stall).
+The bystanders that the `laptop` tournament refused on a budget of 500 had [another cause, which is partly mended](bug-f17-a-router-that-keeps-stalling.md#bystanders-were-refused-with-no-stall).
+Players who come twice in a second still are refused there, and `TestAnOpeningOnASmallBudgetRefusesNoReturningPlayer` is marked for that.
 
 **Tests.** `TestACrowdThatPassesForMildIsNotKeptWaitingForRefusals`, `TestPlayersWhoJoinDuringASurgeAreNotRefused`, `TestKeysThatTurnSteadyInASurgeAreNotThrottled`, `TestKeysThatAskALittleLessThanTheSurgesAreServedWhole`, `TestPlayersWhoJoinFarFromASurgeAreServedWhole`,
 `TestSteadyKeysThatBeginOnALateNetworkAreServed` and `TestSeedsWithOtherShapesOfSurge`.

@@ -125,7 +125,7 @@ The five openings whose figures survived are those in which the generators sent 
   The quiet tables' longest wait was 60, 40 and 45 ms, where it was 58, 59 and 49.
 - **No bystander was refused in 10 of the 24 new openings and 5 of the 24 old. Of the rest we can't say.** No answer was wrong in any opening.
 - **A trial of the last preset refused 89 of 4,098 bystanders' requests** as `table-budget`, about 5 to 6 s into the surge, and kept one waiting 1.2 s. That was one run of the new commit, with seed 1, on four cores of a busy machine.
-  It was [traced and mended later](bug-f17-a-router-that-keeps-stalling.md#bystanders-were-refused-with-no-stall). Run again on nine cores, the old commit refused 77 and the new one 85, so these fixes didn't cause it: `heatsink bench tournament --preset laptop,twice,quick --budget 500 --openings 1 --baseline-every 0 --seed 1`.
+  It was [traced later, and partly mended](bug-f17-a-router-that-keeps-stalling.md#bystanders-were-refused-with-no-stall). Run again on nine cores, the old commit refused 77 and the new one 85, so these fixes didn't cause it: `heatsink bench tournament --preset laptop,twice,quick --budget 500 --openings 1 --baseline-every 0 --seed 1`.
 
 The machine's CPUs waited for its host's for 82, 128 and 10 s in the old runs, and for 44, 13 and 185 s in the new, each of about 209 s. So the old commit was disturbed more with the first two seeds, which may be why it missed more targets.
 

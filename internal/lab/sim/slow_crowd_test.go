@@ -15,16 +15,20 @@ func TestACrowdOfSlowKeysGetsNoNewPlayerRefused(t *testing.T) {
 	wantNoBystanderRefused(t, slowCrowd(250))
 }
 
-// The tournament under laptop and twice, with a budget of 500. Most of its 300 hot keys come less than once a second.
-func TestAnOpeningOnASmallBudgetRefusesNoBystander(t *testing.T) {
+func TestAnOpeningOnASmallBudgetRefusesNoNewPlayerOrSteadyKey(t *testing.T) {
 	t.Parallel()
-	wantNoBystanderRefused(t, Scenario{
-		Cluster: Cluster{Nodes: 3, Routers: 1, Ceiling: 500}, ReadBudget: 308, WriteBudget: 192, Partitions: 2,
-		Traffic: Traffic{
-			Duration: 17 * time.Second, Writes: 0.3, Cold: 245, Crowd: 41, BurstShare: 0.2, BurstSize: 8, SteadyKeys: 6, ColdUnits: []uint32{1, 1, 1, 1, 1, 1, 1, 1, 2, 6},
-			SurgeAt: 7 * time.Second, Ramp: 2 * time.Second, Hot: 651, HotKeys: 300, Skew: 1,
-		},
-	})
+	wantNoBystanderRefused(t, smallOpening())
+}
+
+// The tournament's reads go to the few players that it has written so far. So each comes every few seconds, as the coolest hot keys do.
+func TestAnOpeningOnASmallBudgetRefusesNoReturningPlayer(t *testing.T) {
+	if knownbug.Fails(t, "F6") {
+		return
+	}
+	t.Parallel()
+	s := smallOpening()
+	s.Traffic.Returning = 0.7
+	wantNoBystanderRefused(t, s)
 }
 
 // Players come back every 10 s or more on average, and so now and then twice in a second, as the crowd's keys do.
@@ -45,6 +49,17 @@ func TestACrowdOfKeysThatComeOnceASecondGetsNoPlayerRefused(t *testing.T) {
 	}
 	t.Parallel()
 	wantNoBystanderRefused(t, slowCrowd(500))
+}
+
+// smallOpening is the tournament under laptop and twice, with a budget of 500. Most of its 300 hot keys come less than once a second.
+func smallOpening() Scenario {
+	return Scenario{
+		Cluster: Cluster{Nodes: 3, Routers: 1, Ceiling: 500}, ReadBudget: 308, WriteBudget: 192, Partitions: 2,
+		Traffic: Traffic{
+			Duration: 17 * time.Second, Writes: 0.3, Cold: 245, Crowd: 41, BurstShare: 0.2, BurstSize: 8, SteadyKeys: 6, ColdUnits: []uint32{1, 1, 1, 1, 1, 1, 1, 1, 2, 6},
+			SurgeAt: 7 * time.Second, Ramp: 2 * time.Second, Hot: 651, HotKeys: 300, Skew: 1,
+		},
+	}
 }
 
 // slowCrowd spreads 500 writes a second over so many keys, on a budget of 200.
