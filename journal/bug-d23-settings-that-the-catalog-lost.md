@@ -29,8 +29,10 @@ That was wrong: control needn't believe a report to stop the harm.
 **Fix.** Whenever it holds back a report that names other settings than the catalog's, it tells the members that the report names that those settings are *disowned*, and no item expires by them.
 If the report was false, nothing that the catalog asks for has been stopped. A leader says when its settings are disowned, and control takes its word back if the catalog has come to have the very same.
 
-**Cost.** A new operation of the nodes, and a new field in their reports. A partition that splits or moves just as its settings change expires nothing until it has logged the new ones.
-By reading, items can still expire until control's word arrives, about a second after the first report, and so again if a leader's node restarts. While control is down they expire as they were last told to.
+At first the nodes kept that word only in memory. A tester restarted them, and the new leader deleted all 500 items that had fallen due before control could repeat it. It is now stored.
+
+**Cost.** A new operation of the nodes, a new field in their reports, and a new record in their stores. A partition that splits or moves just as its settings change expires nothing until it has logged the new ones.
+By reading, items can still expire until control's word arrives, about a second after the first report. While control is down they expire as they were last told to.
 
 **Tests.** `TestLostSettingsAreDisownedThoughNobodyCanConfirmThem`, `TestNoItemExpiresBySettingsThatControlHasDisowned` and `TestDisownedSettingsCountAgainOnceTheSameChangeIsMadeAgain`.
 

@@ -8,6 +8,8 @@ Found by a tester.
 
 **Fix.** The checkpoint also has a digest of the whole export. Another export starts afresh, under new request IDs. If the last import didn't finish it is refused, since [a router may still hold one of that import's batches](bug-d20-a-late-batch-of-an-import.md).
 
+Our first fix then forgot the earlier export. Another tester ran a script with two imports twice, and the second run undid the application's writes. The checkpoint now lists every export that has ended.
+
 **Cost.** An import that 0.2 began must start again, since its checkpoint names no export. So must one whose folder has gained or lost a file.
 
 **Test.** `TestASecondExportIsImportedWholeThoughItSharesAFileWithTheFirst`.

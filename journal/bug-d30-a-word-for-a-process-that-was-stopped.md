@@ -10,6 +10,9 @@ When B was started later, A and B founded the catalog without C. The table was g
 **Fix.** Each process notes whether the command has reached it, and a majority must have that or proof. An empty disk that it has reached still counts toward one, beside a disk that isn't empty.
 The flag `--trust-disk` of control is unchanged: its help says that it vouches for every folder, and now the guide does too.
 
+**The fix made it possible to lose every table**, which another tester found, in 4 runs of 13. An empty process that the command reached twice was between two spells of waiting the second time, and didn't pass for empty. Two of them then founded an empty catalog.
+A process now remembers whether it has a log.
+
 **Cost.** The command must be run again if a majority wasn't up, or if one of it restarts before the catalog serves. A process's standing has a new field.
 
 **Test.** `TestAnOperatorsWordCoversOnlyTheProcessesThatItReached`.

@@ -6,8 +6,10 @@ Found by a tester.
 
 **Cause.** [The fix of D16](bug-d16-a-deleted-backup.md) had whoever met a summary with a tombstone remove it.
 
-**Fix.** It is removed only if the backup has no files left. Otherwise it is only hidden, and removing the tombstone brings the backup back.
+**Fix.** Such a summary is only hidden, and removing the tombstone brings the backup back.
 
-**Cost.** Each listing of a mirror takes one more call for each such backup.
+Our first fix left it in the archive's list of names. Another tester found that `ListBackups` then failed for good on such a mirror, since it took the backup for one that was just being deleted.
+
+**Cost.** Each listing also lists the tombstones, which on S3 is one call for each thousand backups that were ever deleted.
 
 **Test.** `TestLookingAtAMirrorDoesNotDestroyItsCopyOfADeletedBackup`.

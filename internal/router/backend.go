@@ -80,6 +80,7 @@ func (b *backend) watch(ctx context.Context) {
 		steady.Hear(clock.Now(), changes.NodesReachedMs)
 		remembered.Hear(clock.Now(), changes.AgreedMs)
 		b.apply(changes)
+		b.heardAt.Store(new(time.Now()))
 	}
 }
 

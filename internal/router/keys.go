@@ -13,6 +13,8 @@ const (
 	// newKeyGrace is how long an unknown key is waited for: it may have been created a moment
 	// ago, through another router. Asking control instead would let strangers load it.
 	newKeyGrace = 250 * time.Millisecond
+	// overdueAfter is when a router takes control's silence for a fault, since control answers a Watch even if it has no news.
+	overdueAfter = client.WatchHold + 500*time.Millisecond
 	// firstKeysGrace is how long a request waits for a router that has only just started.
 	firstKeysGrace = 2 * time.Second
 )
@@ -26,8 +28,9 @@ var errKeysOld = errors.New("this router knows no such access key, but it is out
 // keys are the valid access keys, as control last listed them.
 type keys struct {
 	current    atomic.Pointer[keyring]
-	explain    func(error) error // why there are none yet
-	outOfTouch atomic.Bool       // with control, so there may be newer ones
+	explain    func(error) error         // why there are none yet
+	outOfTouch atomic.Bool               // the last call to control failed
+	heardAt    atomic.Pointer[time.Time] // when one last succeeded
 }
 
 // A keyring never changes. The next one replaces it.
@@ -59,6 +62,11 @@ func (ring *keyring) ready() error {
 	return nil
 }
 
+func (k *keys) mayBeOld() bool {
+	heard := k.heardAt.Load()
+	return k.outOfTouch.Load() || heard != nil && time.Since(*heard) > overdueAfter
+}
+
 // KnownKey implements dynamo.Backend.
 func (k *keys) KnownKey(id []byte) *wire.AccessKey { return k.current.Load().byID[string(id)] }
 
@@ -81,7 +89,7 @@ func (k *keys) AccessKey(id string) (*wire.AccessKey, error) {
 			ring = k.current.Load()
 		case <-timeout:
 			ring = k.current.Load()
-			if ring.byID[id] == nil && ring.ready() == nil && k.outOfTouch.Load() {
+			if ring.byID[id] == nil && ring.ready() == nil && k.mayBeOld() {
 				return nil, errKeysOld
 			}
 			return ring.byID[id], k.explain(ring.ready())

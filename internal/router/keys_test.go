@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -35,4 +36,32 @@ func TestARouterThatIsOutOfTouchRejectsNoKey(t *testing.T) {
 			t.Errorf("a known key gives %v, %v", key, err)
 		}
 	})
+}
+
+// rejectsAfterSilence reports whether a key that control has made meanwhile is rejected, so long after control's last answer.
+func rejectsAfterSilence(t *testing.T, silence time.Duration) (rejected bool) {
+	synctest.Test(t, func(t *testing.T) {
+		k := newKeys()
+		k.replace([]*wire.AccessKey{{Id: "old"}})
+		k.heardAt.Store(new(time.Now()))
+		time.Sleep(silence)
+		key, err := k.AccessKey("new")
+		rejected = key == nil && err == nil
+	})
+	return rejected
+}
+
+func TestARouterWhoseLinkToControlHasFallenSilentRejectsNoKey(t *testing.T) {
+	if rejectsAfterSilence(t, 3*time.Second) {
+		t.Error("it says that there is no such key, which it can't know")
+	}
+}
+
+func TestANewKeyIsNotRejectedJustAsControlFallsSilent(t *testing.T) {
+	if knownbug.Fails(t, "D35") {
+		return
+	}
+	if rejectsAfterSilence(t, time.Second) {
+		t.Error("it says that there is no such key, which it can't know")
+	}
 }

@@ -58,7 +58,7 @@ type Import struct {
 type checkpoint struct {
 	TableID string           // a table that is made again has another, and is empty
 	Export  string           // its digest: another export may have some of the same files, and must write them again
-	Ended   bool             // so no batch is still in doubt
+	Ended   map[string]int64 // by digest, the items of each export that is wholly in the table, and must not be written again
 	Prefix  string           // of the request IDs: every run gives a batch the same one
 	Written map[string]int64 // by a file's checksum, how many of its first items are in the table
 }
@@ -68,6 +68,10 @@ func (im *Import) Run(ctx context.Context) error {
 	done, err := im.resume(ctx)
 	if err != nil {
 		return err
+	}
+	if items, ok := done.Ended[im.Export.digest()]; ok {
+		im.Skipped.Store(items)
+		return nil
 	}
 	for _, f := range im.Export.files {
 		if err := im.load(ctx, f, done); err != nil {
@@ -83,7 +87,7 @@ func (im *Import) Run(ctx context.Context) error {
 	} else if id != done.TableID {
 		return errors.New("the table was deleted and made again during the import, so it lacks items: run the command again")
 	}
-	done.Ended = true
+	done.Ended[done.Export] = im.Written.Load() + im.Skipped.Load()
 	return im.save(done)
 }
 
@@ -107,10 +111,15 @@ func (im *Import) resume(ctx context.Context) (*checkpoint, error) {
 		return nil, fmt.Errorf("%s: %w; delete it to start again", im.Checkpoint, err)
 	}
 	export := im.Export.digest()
+	_, thisEnded := done.Ended[export]
+	_, lastEnded := done.Ended[done.Export]
 	switch {
-	case done.TableID != id || done.Written == nil || done.Export != export && done.Ended:
-		done = checkpoint{TableID: id, Export: export, Written: map[string]int64{}}
-	case done.Export != export:
+	case done.TableID != id || done.Written == nil:
+		done = checkpoint{TableID: id, Export: export, Ended: map[string]int64{}, Written: map[string]int64{}}
+	case done.Export == export || thisEnded:
+	case lastEnded:
+		done.Export, done.Prefix, done.Written = export, "", map[string]int64{}
+	default:
 		return nil, fmt.Errorf("%s is of an unfinished import of another export, or of an earlier release. A router may still hold one of its batches, "+
 			"which would overwrite these items: delete that file once the import has been stopped for 15 minutes", im.Checkpoint)
 	}

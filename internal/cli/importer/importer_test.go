@@ -132,6 +132,10 @@ func TestASecondExportIsImportedWholeThoughItSharesAFileWithTheFirst(t *testing.
 	if err := run(100, 60); err != nil || len(table.items) != 160 {
 		t.Errorf("the table has %d items of 160: %v", len(table.items), err)
 	}
+	clear(table.items)
+	if err := run(100, 50); err != nil || len(table.items) > 0 {
+		t.Errorf("the first export's command wrote %d items again: %v", len(table.items), err)
+	}
 	if run(100, 2000) == nil {
 		t.Fatal("a rejected batch was passed over")
 	}

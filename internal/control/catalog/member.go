@@ -90,6 +90,7 @@ type Member struct {
 	id         atomic.Uint64                        // of the etcd member that it runs, or is about to resume
 	trusted    atomic.Bool                          // by Config.TrustDisk
 	vouched    atomic.Int32                         // a wire.Vouched
+	hasLog     atomic.Bool                          // as it last began to wait, or since it has served. Its standing can't say, since it has none between two spells.
 	latest     atomic.Pointer[string]               // the folder of the last member that had a mark, in this process or the one before
 	etcd       atomic.Pointer[etcd]                 // nil while it waits
 	standing   atomic.Pointer[wire.CatalogStanding] // nil between waiting and running
@@ -146,6 +147,7 @@ func (m *Member) prove() (err error) {
 	// On a database that claims to be ahead of its log, etcd would skip the entries that are to come.
 	if last, err := readLog(dir); err == nil && last.applied <= last.index {
 		m.proven = last
+		m.hasLog.Store(true)
 		m.id.Store(last.member)
 		m.latest.Store(&dir)
 	} else {
@@ -166,7 +168,7 @@ func (m *Member) Trust() (waiting bool) {
 	if e := m.etcd.Load(); e != nil && m.Elected() != "" && m.redundant(e) {
 		return false
 	}
-	if s := m.standing.Load(); waits(s) && s.LastIndex == 0 {
+	if !m.hasLog.Load() {
 		m.vouched.Store(int32(wire.Vouched_VOUCHED_EMPTY))
 		return false
 	}
@@ -293,6 +295,7 @@ func (m *Member) run(e *etcd) {
 func (m *Member) enter(ctx context.Context) (*etcd, error) {
 	best, damaged := m.bestLog()
 	noRoom := checkRoom(m.cfg.Dir, best)
+	m.hasLog.Store(best.index > 0)
 	vouched := m.vouched.Load()
 	m.standing.Store(&wire.CatalogStanding{
 		Controls: m.cfg.Controls, Spell: rand.Uint64() | 1,

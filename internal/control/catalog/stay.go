@@ -76,6 +76,7 @@ func (m *Member) stay(ctx context.Context, e *etcd) error {
 func (m *Member) settle(e *etcd) {
 	m.marker.follow(e.dir)
 	m.latest.Store(&e.dir)
+	m.hasLog.Store(true)
 	m.trusted.Store(false) // an operator's word is for one wait
 	m.vouched.Store(int32(wire.Vouched_NOT_VOUCHED))
 	m.waitsFor("")

@@ -39,7 +39,10 @@ func running(member uint64) *wire.CatalogStanding { return &wire.CatalogStanding
 func TestAnOperatorsWordCoversOnlyTheProcessesThatItReached(t *testing.T) {
 	told := func(s *wire.CatalogStanding) *wire.CatalogStanding {
 		m := new(Member)
+		m.hasLog.Store(s.LastIndex > 0)
 		m.standing.Store(s)
+		m.Trust()
+		m.standing.Store(nil) // the word ends its spell, and the command asks again
 		m.Trust()
 		s.TrustDisk, s.Vouched = m.trusted.Load(), wire.Vouched(m.vouched.Load())
 		return s

@@ -38,9 +38,9 @@ func (s *Shard) Admin(now time.Duration, op *wire.AdminOp, done func(*wire.Admin
 		done(&wire.AdminResult{Status: wire.AdminResult_OK})
 	case *wire.AdminOp_JudgeSettings:
 		if t := s.tables.byID[op.Table]; t != nil {
-			t.judgeSettings(kind.JudgeSettings)
+			s.tables.judgeSettings(t, kind.JudgeSettings)
 		}
-		done(&wire.AdminResult{Status: wire.AdminResult_OK})
+		s.host.afterSync(func() { done(&wire.AdminResult{Status: wire.AdminResult_OK}) })
 	case *wire.AdminOp_Describe:
 		c.conclude(nil)
 	case *wire.AdminOp_DescribeTable:

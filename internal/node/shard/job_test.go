@@ -227,12 +227,21 @@ func TestNoItemExpiresBySettingsThatControlHasDisowned(t *testing.T) {
 	settings.Version, settings.TtlAttribute = settings.Version+1, "n"
 	st.admin(1, &wire.AdminOp{Kind: &wire.AdminOp_Configure{Configure: settings}})
 	judge := func(disowned bool) {
-		st.admin(1, &wire.AdminOp{Kind: &wire.AdminOp_JudgeSettings{JudgeSettings: &wire.SettingsVerdict{Digest: settings.Digest(), Disowned: disowned}}})
+		op := &wire.AdminOp{Table: testTable, Kind: &wire.AdminOp_JudgeSettings{JudgeSettings: &wire.SettingsVerdict{Digest: settings.Digest(), Disowned: disowned}}}
+		for _, name := range st.names {
+			a := st.actors[name]
+			a.do(func() { a.shard.Admin(st.now, op, func(*wire.AdminResult) {}) })
+		}
 	}
 	judge(true)
 	st.do(st.increment(1))
 	st.admin(1, splitOp())
 	st.run(30 * time.Second)
+	st.wantCount(1, 1)
+	for _, name := range st.names {
+		st.restart(name, nil)
+		st.run(10 * time.Second)
+	}
 	st.wantCount(1, 1)
 	if !st.holder(st.leader(1), 1).status().SettingsDisowned {
 		t.Error("control isn't told, so it could never take its word back")

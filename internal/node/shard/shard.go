@@ -141,7 +141,7 @@ func Open(now time.Duration, cfg Config) *Shard {
 	s.tables = &tableSet{host: s.host, gate: s.server.gate, byID: map[uint64]*table{}}
 	s.server.tables, s.server.sharing.s = s.tables, s.server
 	mine := func(table uint64) bool { return Of(table, cfg.Count) == cfg.Index }
-	s.tables.loadDirectories(mine)
+	s.tables.loadRecords(mine)
 	for _, id := range slices.Sorted(maps.Keys(s.tables.byID)) {
 		s.collector.watch(now, s.tables.byID[id])
 	}

@@ -18,6 +18,7 @@ import (
 const (
 	kindDirectory       = 'd'
 	kindIngestion       = 'i' // one for each range, whose first hash comes before this
+	kindDisowned        = 'o'
 	kindRangeTombstones = 'r'
 	kindSplits          = 's'
 	kindVacated         = 'v'
@@ -94,8 +95,11 @@ func (t *table) sorted() []*group { return slices.SortedFunc(maps.Values(t.group
 
 func compareGroups(a, b *group) int { return cmp.Compare(a.name.Partition, b.name.Partition) }
 
-// judgeSettings takes control's verdict. It is kept only in memory, since control repeats it whenever such settings are reported.
-func (t *table) judgeSettings(verdict *wire.SettingsVerdict) {
+// judgeSettings takes control's verdict. It is stored, since a leader that restarts would expire items before control could repeat it.
+func (ts *tableSet) judgeSettings(t *table, verdict *wire.SettingsVerdict) {
+	if slices.Contains(t.disowned, verdict.Digest) == verdict.Disowned {
+		return
+	}
 	unused := func(digest uint64) bool {
 		return !slices.ContainsFunc(t.sorted(), func(g *group) bool { return g.replica.State().GetSettings().Digest() == digest })
 	}
@@ -103,6 +107,9 @@ func (t *table) judgeSettings(verdict *wire.SettingsVerdict) {
 	if verdict.Disowned {
 		t.disowned = append(t.disowned, verdict.Digest)
 	}
+	record, err := binary.Append(nil, binary.BigEndian, t.disowned)
+	must(err)
+	ts.host.Batch().Set(tableKey(t.id, kindDisowned), record)
 }
 
 func (t *table) disowns(settings *wire.Settings) bool {
@@ -127,13 +134,18 @@ func (ts *tableSet) dropped(table uint64) bool {
 	return dropped
 }
 
-func (ts *tableSet) loadDirectories(mine func(table uint64) bool) {
+func (ts *tableSet) loadRecords(mine func(table uint64) bool) {
 	ts.host.Reader().Scan(store.Under(store.Tables.Key()), false, func(key, value []byte) bool {
 		if id := binary.BigEndian.Uint64(key[1:]); key[len(key)-1] == kindDirectory && mine(id) {
 			t := ts.open(id)
 			t.directory = new(wire.Directory)
 			must(t.directory.UnmarshalVT(value))
 			t.admission.SetDirectory(t.directory)
+		} else if key[len(key)-1] == kindDisowned && mine(id) {
+			t := ts.open(id)
+			for digest := range slices.Chunk(value, 8) {
+				t.disowned = append(t.disowned, binary.BigEndian.Uint64(digest))
+			}
 		}
 		return true
 	})
@@ -165,6 +177,7 @@ func (ts *tableSet) drop(now time.Duration, id uint64) {
 	}
 	ts.gate.Drop(now, id)
 	batch.Delete(tableKey(id, kindDirectory))
+	batch.Delete(tableKey(id, kindDisowned))
 	batch.Delete(tableKey(id, kindSplits))
 	batch.Delete(tableKey(id, kindVacated))
 	batch.Delete(tableKey(id, kindRangeTombstones))

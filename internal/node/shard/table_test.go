@@ -13,7 +13,7 @@ func TestTheNewestDirectoryAndADeletionBothOutliveARestart(t *testing.T) {
 	open := func() *tableSet {
 		host := newHost(&Config{Engine: engine, Env: new(actor)})
 		ts := &tableSet{host: host, gate: admission.New(admission.Config{}, nil), byID: map[uint64]*table{}}
-		ts.loadDirectories(func(uint64) bool { return true })
+		ts.loadRecords(func(uint64) bool { return true })
 		return ts
 	}
 	ts := open()
