@@ -6,14 +6,10 @@ Found by a tester.
 
 **Cause.** A router waited 250 ms for an unknown key, and then said that there was none, even if its last call to control had failed.
 
-**Fix.** It then refuses the request with a 503. Another tester found that a link which fell silent was noticed only after 10 s, so the same now goes once control's answer is half a second overdue, 2.5 s after its last.
+**Fix.** A router rejects a key only once control has answered a call that began after the request came. It gives its long poll up for a short one, which all such requests share. If no answer comes in 2 s, it refuses with a 503.
 
-**Cost.** While control is down, a mistyped or revoked key gets a 503 too, and its SDK retries.
+**Wrong guess.** We first gave the 503 only once a call had failed. Another tester paused the elected control process, and a third of the uses of new keys were still rejected, for about a second. Behind a link that fell silent, that lasted 9 s.
 
-**Tests.** `TestARouterThatIsOutOfTouchRejectsNoKey` and `TestARouterWhoseLinkToControlHasFallenSilentRejectsNoKey`.
+**Cost.** While control is down, a mistyped or revoked key gets a 503 too, and its SDK retries. A rejection takes 200 to 400 ms, where it took 250. Strangers can make a router call control five times a second, ten times its idle rate.
 
-## What is open
-
-A key that is made and used within those 2.5 s is still rejected. That tester paused the elected control process, and a third of the uses of new keys were rejected, from 1.0 to 1.9 s after the pause began.
-To be sure, a router must hear from control after the request came. Waiting for the next answer would hold each stranger's connection for 2 s, not a quarter of one, and asking at once would let strangers load control. Neither was tried.
-`TestANewKeyIsNotRejectedJustAsControlFallsSilent` is marked as expected to fail.
+**Tests.** `TestARouterThatIsOutOfTouchRejectsNoKey` and `TestStrangersAreSoonRejectedAndCannotLoadControl`.

@@ -53,24 +53,22 @@ func (b *backend) watch(ctx context.Context) {
 	var steady clock.Steady
 	var remembered clock.Memory
 	voter := rand.Uint64()
-	for ctx.Err() == nil {
-		pollCtx, cancel := context.WithTimeout(ctx, watchTimeout)
-		asked := clock.Now()
+	for hurried := false; ctx.Err() == nil; {
+		began := time.Now()
+		asked := clock.At(began)
 		request := &wire.WatchRequest{
 			Cursor: cursor, NodesDigest: nodesDigest, Founding: founding,
-			WantsTime: !b.date.Read(asked).Checked, Voter: voter, SteadyMs: steady.Vote(asked), RememberedMs: remembered.Ms(asked),
+			WantsTime: hurried || !b.date.Read(asked).Checked, Voter: voter, SteadyMs: steady.Vote(asked), RememberedMs: remembered.Ms(asked),
 		}
-		changes, err := b.control.Watch(pollCtx, request)
-		cancel()
-		if err != nil {
+		changes, err := b.poll(ctx, request)
+		if hurried = err == errKeyDoubted; hurried {
+			continue
+		} else if err != nil {
 			if !b.outOfTouch.Swap(true) && ctx.Err() == nil {
 				slog.Warn("out of touch with control; known tables and keys still work", "err", err)
 			}
 			wait.For(ctx, watchPause)
 			continue
-		}
-		if b.outOfTouch.Swap(false) {
-			slog.Info("in touch with control")
 		}
 		if founding != 0 && founding != changes.Founding {
 			wait.Wake(b.refounded)
@@ -80,8 +78,42 @@ func (b *backend) watch(ctx context.Context) {
 		steady.Hear(clock.Now(), changes.NodesReachedMs)
 		remembered.Hear(clock.Now(), changes.AgreedMs)
 		b.apply(changes)
-		b.heardAt.Store(new(time.Now()))
+		b.hear(began, changes.Keys)
+		if b.outOfTouch.Swap(false) {
+			slog.Info("in touch with control")
+		}
+		select {
+		case <-b.doubted:
+			hurried = true
+		default:
+		}
 	}
+}
+
+var errKeyDoubted = errors.New("a request waits for news of its key")
+
+// poll gives a long poll up if a request's key is unknown, so that a short one can follow. Control holds that for a
+// fifth of a second, like any that wants the time, so no number of strangers makes a router call it more often.
+func (b *backend) poll(ctx context.Context, request *wire.WatchRequest) (*wire.Changes, error) {
+	ctx, cancel := context.WithTimeout(ctx, watchTimeout)
+	defer cancel()
+	if request.WantsTime {
+		return b.control.Watch(ctx, request)
+	}
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	go func() {
+		select {
+		case <-b.doubted:
+			giveUp(errKeyDoubted)
+		case <-ctx.Done():
+		}
+	}()
+	changes, err := b.control.Watch(ctx, request)
+	if err != nil && context.Cause(ctx) == errKeyDoubted {
+		return nil, errKeyDoubted
+	}
+	return changes, err
 }
 
 func (b *backend) apply(changes *wire.Changes) {
@@ -97,8 +129,5 @@ func (b *backend) apply(changes *wire.Changes) {
 	}
 	if len(changes.Nodes) > 0 {
 		b.dispatcher.SetNodes(changes.Nodes)
-	}
-	if changes.Keys != nil {
-		b.replace(changes.Keys.Keys)
 	}
 }

@@ -202,6 +202,9 @@ func TestAccessKeys(t *testing.T) {
 		if key, err := b.AccessKey("new"); key == nil {
 			t.Fatalf("a key used before its announcement came: %v", err)
 		}
+		for i := range 2 { // as control answers a call that was under way, and the next, though it has no news
+			time.AfterFunc(time.Duration(i+1)*100*time.Millisecond, func() { c.changes <- new(wire.Changes) })
+		}
 		if key, err := b.AccessKey("old"); key != nil || err != nil {
 			t.Fatalf("a revoked key: %v, %v", key, err)
 		}

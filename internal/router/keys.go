@@ -1,54 +1,54 @@
 package router
 
 import (
+	"cmp"
 	"errors"
 	"sync/atomic"
 	"time"
 
 	"heatsink/internal/control/client"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/wait"
 )
 
-const (
-	// newKeyGrace is how long an unknown key is waited for: it may have been created a moment
-	// ago, through another router. Asking control instead would let strangers load it.
-	newKeyGrace = 250 * time.Millisecond
-	// overdueAfter is when a router takes control's silence for a fault, since control answers a Watch even if it has no news.
-	overdueAfter = client.WatchHold + 500*time.Millisecond
-	// firstKeysGrace is how long a request waits for a router that has only just started.
-	firstKeysGrace = 2 * time.Second
+// keyPatience is how long a request with an unknown key waits to hear from control. That usually takes a quarter of a second.
+const keyPatience = 2 * time.Second
+
+// These are plain errors, since /readyz shows the first as it is. The front door takes them for UNAVAILABLE.
+var (
+	errNoKeys  = errors.New("this router has not yet heard from control")
+	errKeysOld = errors.New("this router knows no such access key, but it is out of touch with control")
 )
-
-// errNoKeys is a plain error, since /readyz shows it as it is. The front door takes it for UNAVAILABLE.
-var errNoKeys = errors.New("this router has not yet heard from control")
-
-// errKeysOld is a refusal too. A rejection would tell the client not to try another router.
-var errKeysOld = errors.New("this router knows no such access key, but it is out of touch with control")
 
 // keys are the valid access keys, as control last listed them.
 type keys struct {
 	current    atomic.Pointer[keyring]
-	explain    func(error) error         // why there are none yet
-	outOfTouch atomic.Bool               // the last call to control failed
-	heardAt    atomic.Pointer[time.Time] // when one last succeeded
+	explain    func(error) error // why there are none yet
+	outOfTouch atomic.Bool       // the last call to control failed
+	doubted    chan struct{}     // a request waits for news
 }
 
 // A keyring never changes. The next one replaces it.
 type keyring struct {
 	byID     map[string]*wire.AccessKey // nil until control has been heard
+	asOf     time.Time                  // it has every key that was made before this
 	replaced chan struct{}
 }
 
 func newKeys() *keys {
-	k := &keys{explain: func(err error) error { return err }}
+	k := &keys{explain: func(err error) error { return err }, doubted: make(chan struct{}, 1)}
 	k.current.Store(&keyring{replaced: make(chan struct{})})
 	return k
 }
 
-func (k *keys) replace(list []*wire.AccessKey) {
-	ring := &keyring{make(map[string]*wire.AccessKey, len(list)), make(chan struct{})}
-	for _, key := range list {
-		ring.byID[key.Id] = key
+// hear takes control's answer to a call that began at that time. The list is nil if it hasn't changed.
+func (k *keys) hear(asked time.Time, list *wire.AccessKeyList) {
+	ring := &keyring{k.current.Load().byID, asked, make(chan struct{})}
+	if list != nil {
+		ring.byID = make(map[string]*wire.AccessKey, len(list.Keys))
+		for _, key := range list.Keys {
+			ring.byID[key.Id] = key
+		}
 	}
 	close(k.current.Swap(ring).replaced)
 }
@@ -62,37 +62,31 @@ func (ring *keyring) ready() error {
 	return nil
 }
 
-func (k *keys) mayBeOld() bool {
-	heard := k.heardAt.Load()
-	return k.outOfTouch.Load() || heard != nil && time.Since(*heard) > overdueAfter
-}
-
 // KnownKey implements dynamo.Backend.
 func (k *keys) KnownKey(id []byte) *wire.AccessKey { return k.current.Load().byID[string(id)] }
 
-// AccessKey implements dynamo.Backend.
+// AccessKey implements dynamo.Backend. A key may have been made a moment ago, and a rejection tells
+// the client not to retry. So it says that there is none only on news that is later than the request.
 func (k *keys) AccessKey(id string) (*wire.AccessKey, error) {
-	ring := k.current.Load()
+	ring, came := k.current.Load(), time.Now()
 	if key := ring.byID[id]; key != nil {
 		return key, nil
 	}
-	grace := newKeyGrace
 	if err := k.explain(ring.ready()); errors.Is(err, client.ErrWrongSecrets) { // no wait will mend that
 		return nil, err
-	} else if err != nil {
-		grace = firstKeysGrace
+	} else if err == nil && k.outOfTouch.Load() {
+		return nil, errKeysOld
 	}
-	timeout := time.After(grace)
-	for ring.byID[id] == nil {
+	timeout := time.After(keyPatience)
+	for ring.byID[id] == nil && !ring.asOf.After(came) {
+		wait.Wake(k.doubted)
 		select {
 		case <-ring.replaced:
 			ring = k.current.Load()
 		case <-timeout:
-			ring = k.current.Load()
-			if ring.byID[id] == nil && ring.ready() == nil && k.mayBeOld() {
-				return nil, errKeysOld
+			if ring = k.current.Load(); ring.byID[id] == nil {
+				return nil, cmp.Or(k.explain(ring.ready()), errKeysOld)
 			}
-			return ring.byID[id], k.explain(ring.ready())
 		}
 	}
 	return ring.byID[id], nil

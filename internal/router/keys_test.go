@@ -1,11 +1,16 @@
 package router
 
 import (
+	"context"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"heatsink/internal/lab/knownbug"
+	"google.golang.org/grpc"
+
+	"heatsink/internal/control/client"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -13,7 +18,7 @@ import (
 func TestAKeyThatArrivesAsTheWaitEndsIsNotRejected(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		k := newKeys()
-		// This is replace, held up before it wakes those who wait.
+		// This is hear, held up before it wakes those who wait.
 		time.AfterFunc(time.Second, func() { k.current.Store(&keyring{byID: map[string]*wire.AccessKey{"valid": {}}}) })
 		if key, err := k.AccessKey("valid"); key == nil && err == nil {
 			t.Error("there is no such key")
@@ -21,47 +26,74 @@ func TestAKeyThatArrivesAsTheWaitEndsIsNotRejected(t *testing.T) {
 	})
 }
 
+// A watchedControl lists one key, and then has no news. It holds each Watch for as long as control would, or for good while it is silent.
+type watchedControl struct {
+	wire.ControlClient
+	silent atomic.Bool
+	calls  atomic.Int64
+}
+
+func (c *watchedControl) Watch(ctx context.Context, request *wire.WatchRequest, _ ...grpc.CallOption) (*wire.Changes, error) {
+	c.calls.Add(1)
+	changes, hold := &wire.Changes{Cursor: 1, ClusterMs: time.Now().UnixMilli()}, client.WatchHold
+	if request.Cursor == 0 {
+		changes.Keys, hold = &wire.AccessKeyList{Keys: []*wire.AccessKey{{Id: "old"}}}, 0
+	} else if request.WantsTime {
+		hold = 200 * time.Millisecond
+	}
+	select {
+	case <-time.After(hold):
+		if !c.silent.Load() {
+			return changes, nil
+		}
+	case <-ctx.Done():
+	}
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func withWatchedControl(t *testing.T, play func(*testing.T, *backend, *watchedControl)) {
+	synctest.Test(t, func(t *testing.T) {
+		control := new(watchedControl)
+		b := &backend{keys: newKeys(), control: control}
+		var watching sync.WaitGroup
+		watching.Go(func() { b.watch(t.Context()) })
+		t.Cleanup(watching.Wait)
+		time.Sleep(5 * time.Second)
+		play(t, b, control)
+	})
+}
+
 func TestARouterThatIsOutOfTouchRejectsNoKey(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		k := newKeys()
-		k.replace([]*wire.AccessKey{{Id: "old"}})
-		if key, err := k.AccessKey("new"); key != nil || err != nil {
-			t.Errorf("while in touch, an unknown key gives %v, %v", key, err)
+	for _, silence := range []time.Duration{0, time.Second, 3 * time.Second, time.Minute} {
+		withWatchedControl(t, func(t *testing.T, b *backend, control *watchedControl) {
+			control.silent.Store(true)
+			time.Sleep(silence)
+			if _, err := b.AccessKey("new"); err == nil {
+				t.Errorf("after %v of silence it says that there is no such key, which it can't know", silence)
+			}
+			if key, err := b.AccessKey("old"); key == nil || err != nil {
+				t.Errorf("a known key gives %v, %v", key, err)
+			}
+		})
+	}
+}
+
+func TestStrangersAreSoonRejectedAndCannotLoadControl(t *testing.T) {
+	withWatchedControl(t, func(t *testing.T, b *backend, control *watchedControl) {
+		before := control.calls.Load()
+		var strangers sync.WaitGroup
+		for range 10_000 {
+			time.Sleep(time.Millisecond)
+			strangers.Go(func() {
+				came := time.Now()
+				if key, err := b.AccessKey("nobody"); key != nil || err != nil || time.Since(came) > 500*time.Millisecond {
+					t.Errorf("got %v, %v after %v", key, err, time.Since(came))
+				}
+			})
 		}
-		k.outOfTouch.Store(true)
-		if _, err := k.AccessKey("new"); err == nil {
-			t.Error("it says that there is no such key, which it can't know")
-		}
-		if key, err := k.AccessKey("old"); key == nil || err != nil {
-			t.Errorf("a known key gives %v, %v", key, err)
+		if strangers.Wait(); control.calls.Load()-before > 55 {
+			t.Errorf("control was called %d times in 10 s", control.calls.Load()-before)
 		}
 	})
-}
-
-// rejectsAfterSilence reports whether a key that control has made meanwhile is rejected, so long after control's last answer.
-func rejectsAfterSilence(t *testing.T, silence time.Duration) (rejected bool) {
-	synctest.Test(t, func(t *testing.T) {
-		k := newKeys()
-		k.replace([]*wire.AccessKey{{Id: "old"}})
-		k.heardAt.Store(new(time.Now()))
-		time.Sleep(silence)
-		key, err := k.AccessKey("new")
-		rejected = key == nil && err == nil
-	})
-	return rejected
-}
-
-func TestARouterWhoseLinkToControlHasFallenSilentRejectsNoKey(t *testing.T) {
-	if rejectsAfterSilence(t, 3*time.Second) {
-		t.Error("it says that there is no such key, which it can't know")
-	}
-}
-
-func TestANewKeyIsNotRejectedJustAsControlFallsSilent(t *testing.T) {
-	if knownbug.Fails(t, "D35") {
-		return
-	}
-	if rejectsAfterSilence(t, time.Second) {
-		t.Error("it says that there is no such key, which it can't know")
-	}
 }
