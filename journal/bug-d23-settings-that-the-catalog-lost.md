@@ -38,5 +38,8 @@ By reading, items can still expire until control's word arrives, about a second 
 
 ## What is open
 
-Such a partition still shows as leaderless, and keeps its other lost settings, such as its budgets (`TestAnOldCatalogFindsAPartitionWhoseFormerNodesAreGone`, expected to fail).
+**Items still expire if the leader's node can't reach control**, as a tester showed: all 500, twice (`TestALeaderThatIsCutFromControlExpiresNothingByDisownedSettings`, expected to fail). Only leaders report their settings, so control never hears of them.
+Followers would have to report theirs too, and pass the verdict on to their leader. That was not tried. If control can reach none of the three, no fix is possible but to expire nothing while control is away.
+
+A partition whose former nodes are gone still shows as leaderless, and keeps its other lost settings, such as its budgets (`TestAnOldCatalogFindsAPartitionWhoseFormerNodesAreGone`, expected to fail).
 Only an operator can tell the report from a thief's, by `heatsink rebuild-map`. The documented steps and control's warning say so.

@@ -15,3 +15,7 @@ Or they made the item's key hot, and the router turned its bar away with the oth
 
 **What is open.** A first attempt's bar can still be refused, if its key is hot, and so can a retry's after ten tries. Treating bars as ordinary requests would let a hot key's batches fill a leader's log,
 and insisting on a first attempt would keep every such batch waiting (both reasoned). `TestABatchWithAHotKeyIsNotUnknownThoughItsBarIsTurnedAway` is marked as expected to fail.
+
+Another tester showed a worse case. Once an attempt has written a large item and its answer is lost, every retry must replay that item, which is throttled like any write. Its bar then finds a result, and the call is unknown again.
+With items of 140 to 390 KB, a client used up all ten attempts in 9 of 12 runs (`TestARetryOfABatchEndsThoughAnItemThatItHasWrittenIsRefused`, expected to fail).
+The item could count as written if the probe carried the write's digest, and its leader compared that. This was not tried.

@@ -93,6 +93,8 @@ The entry counts once it is logged in its own term, whether or not the acknowled
 The last entries are still in doubt if they were sent before the leader knew of the full disk, or during a change of members. So they are if the follower had logged them before it was told, and has restarted since.
 Their items then can't be read until the full disk has room or the dead node is back (`TestTheLastItemWrittenIsReadThoughTheDiskHadOnlyJustFilled`, expected to fail). If the entries in doubt hold a split, a move or a change of settings, or a merge is under way, nothing of the partition is read.
 
+A tester found the same when it is the follower with room that dies, and the leader then restarts: 4 to 8 of 40 items couldn't be read (`TestTheLastItemWrittenIsReadThoughTheLeaderHasRestartedBesideADeadFollower`, expected to fail).
+
 The two survivors can't tell whether the dead node logged such an entry. If it did, the write may have been acknowledged. If it didn't, it could be elected later and overwrite it.
 So either answer can be wrong, unless the entry is first committed with one known copy. We prefer the wait.
 

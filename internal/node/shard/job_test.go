@@ -6,6 +6,7 @@ import (
 
 	"heatsink/internal/data/expr"
 	"heatsink/internal/data/item"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -249,6 +250,24 @@ func TestNoItemExpiresBySettingsThatControlHasDisowned(t *testing.T) {
 	judge(false)
 	st.run(30 * time.Second)
 	st.wantCount(1, 0)
+}
+
+// Its followers hear from control, and go on giving it the date. Only its own node doesn't.
+func TestALeaderThatIsCutFromControlExpiresNothingByDisownedSettings(t *testing.T) {
+	if knownbug.Fails(t, "D23") {
+		return
+	}
+	st := newStage(t, "a", "b", "c")
+	settings := st.holder("a", 1).replica.State().Settings.CloneVT()
+	settings.Version, settings.TtlAttribute = settings.Version+1, "n"
+	st.admin(1, &wire.AdminOp{Kind: &wire.AdminOp_Configure{Configure: settings}})
+	op := &wire.AdminOp{Table: testTable, Kind: &wire.AdminOp_JudgeSettings{JudgeSettings: &wire.SettingsVerdict{Digest: settings.Digest(), Disowned: true}}}
+	for _, a := range []*actor{st.actors["b"], st.actors["c"]} {
+		a.do(func() { a.shard.Admin(st.now, op, func(*wire.AdminResult) {}) })
+	}
+	st.do(st.increment(1))
+	st.run(30 * time.Second)
+	st.wantCount(1, 1)
 }
 
 func TestAFollowerCatchesUpFromEntriesThatAJobHasRead(t *testing.T) {

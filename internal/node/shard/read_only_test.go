@@ -218,6 +218,22 @@ func TestTheLastItemWrittenIsReadThoughTheDiskHadOnlyJustFilled(t *testing.T) {
 	st.wantCount(2, 1)
 }
 
+// After its restart, a can't tell whether c had acknowledged that write before it died.
+func TestTheLastItemWrittenIsReadThoughTheLeaderHasRestartedBesideADeadFollower(t *testing.T) {
+	if knownbug.Fails(t, "H8") {
+		return
+	}
+	st := newStage(t, "a", "b", "c")
+	st.fallBehindForGood()
+	st.do(st.increment(2))
+	st.kill("c")
+	st.send("a", st.increment(2))
+	st.run(10 * time.Millisecond)
+	st.resume("a")
+	st.run(2 * time.Second)
+	st.do(get(2))
+}
+
 // An item that costs a second's worth of its budget or ceiling is served ahead of them, once the log has a pledge to make up for that.
 func TestALargeItemIsReadThoughNoFollowerHasRoom(t *testing.T) {
 	if knownbug.Fails(t, "H8") {

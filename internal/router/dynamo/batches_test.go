@@ -301,3 +301,13 @@ func TestABatchWithAHotKeyIsNotUnknownThoughItsBarIsTurnedAway(t *testing.T) {
 	d.call("BatchWriteItem", putBoth, "amz-sdk-invocation-id", "one", "amz-sdk-request", "attempt=1; max=3").
 		is(`{'UnprocessedItems':{'players':[` + putBobEntry + `]}}`)
 }
+
+func TestARetryOfABatchEndsThoughAnItemThatItHasWrittenIsRefused(t *testing.T) {
+	if knownbug.Fails(t, "F19") {
+		return
+	}
+	d := openDoor(t)
+	d.call("BatchWriteItem", putBoth, "amz-sdk-invocation-id", "one", "amz-sdk-request", "attempt=1; max=10").is(`{'UnprocessedItems':{}}`)
+	d.with(func() { d.hot[hashOf("ann")] = true })
+	d.call("BatchWriteItem", putBoth, "amz-sdk-invocation-id", "one", "amz-sdk-request", "attempt=2; max=10").is(`{'UnprocessedItems':{}}`)
+}

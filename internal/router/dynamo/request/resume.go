@@ -34,7 +34,8 @@ func madeUp(a item.KeyAttribute, digits string) item.Attribute {
 	value := item.String(digits)
 	switch a.Type {
 	case item.N:
-		value, _ = item.Number(digits) // they are few enough
+		// As a whole number, JavaScript's SDK would make a BigInt of it, which can't be written as JSON.
+		value, _ = item.Number("0." + digits)
 	case item.B:
 		value = item.Binary([]byte(digits))
 	}
@@ -44,7 +45,7 @@ func madeUp(a item.KeyAttribute, digits string) item.Attribute {
 // resumeDigits depend on the table's secret, so no application's key is taken for a made-up one.
 func resumeDigits(hash uint64, seed keyspace.Seed) string {
 	mark := 1e11 + seed.Hash([]byte(ResumeAttribute))%9e11
-	check := seed.Hash(binary.BigEndian.AppendUint64([]byte(ResumeAttribute), hash)) % 1e6
+	check := seed.Hash(binary.BigEndian.AppendUint64([]byte(ResumeAttribute), hash))%1e5*10 + 1 // a fraction would lose a last zero
 	return fmt.Sprintf("%d%0*d%0*d", mark, hashDigits, hash, checkDigits, check)
 }
 
@@ -57,12 +58,14 @@ func resumesAt(key item.Item, schema item.Schema, seed keyspace.Seed) (hash uint
 	value := key.Get(schema.Partition.Name)
 	digits := string(value.Bytes())
 	if value.Type == item.N {
-		digits = value.Text()
+		digits = strings.TrimPrefix(value.Text(), "0.")
 	}
-	if len(digits) != markDigits+hashDigits+checkDigits || !strings.HasPrefix(digits, resumeDigits(0, seed)[:markDigits]) {
+	// Only a fraction is rounded. A whole number or a text of another length may be an application's own.
+	mayBeMadeUp := len(digits) == markDigits+hashDigits+checkDigits || value.Type == item.N && digits != value.Text()
+	if !mayBeMadeUp || !strings.HasPrefix(digits, resumeDigits(0, seed)[:markDigits]) {
 		return 0, false, nil
 	}
-	hash, _ = strconv.ParseUint(digits[markDigits:][:hashDigits], 10, 64)
+	hash, _ = strconv.ParseUint(digits[markDigits:min(len(digits), markDigits+hashDigits)], 10, 64)
 	if digits != resumeDigits(hash, seed) {
 		return 0, true, errors.New("it has been changed, as by rounding; pass LastEvaluatedKey back as it came")
 	}

@@ -34,8 +34,12 @@ func TestAScanResumesThoughAMapperKeepsOnlyTheKeyAttributes(t *testing.T) {
 	}
 
 	numbers := item.Schema{Partition: item.KeyAttribute{Name: "pk", Type: item.N}}
-	double, _ := strconv.ParseFloat(resumeDigits(1<<62, seed), 64)
-	rounded := madeUp(numbers.Partition, strconv.FormatFloat(double, 'e', -1, 64))
+	double, _ := strconv.ParseFloat(ResumeKey(1<<62, numbers, seed).Get("pk").Text(), 64)
+	if double >= 1<<53 {
+		t.Errorf("JavaScript's SDK would make a BigInt of %v", double)
+	}
+	value, _ := item.Number(strconv.FormatFloat(double, 'e', -1, 64))
+	rounded := item.Attribute{Name: "pk", Value: value}
 	if c, err := start(ResumeKey(1<<62, numbers, seed).With(rounded), numbers); err != nil || c.Hash != 1<<62 {
 		t.Errorf("a whole key that was rounded goes on at %x: %v", c.Hash, err)
 	}
