@@ -71,6 +71,8 @@ An earlier count of 435 for the calm table didn't come back, and the cooled key 
 | Hot keys queued as ordinary, by the shard; by the router | looking at the queue | 1 of 3 each |
 
 At `ca400fb` all nine were caught again, but the pool's loop by only 1 seed of 10, and the router's queue by nearly every seed.
+At `a34bdfb` none of the 10 caught the pool's loop. The patch still planted it, and 4 of the next 20 seeds did, but on those links the storm of asks mostly dies down within the 6 s allowed.
+So `TestSeedsWithOverloadOnNarrowLinks` was added, whose links carry 1,050 packets a second instead of 1,250. With the bug 12 of 12 seeds fail, and without it none of 120.
 
 Only the pool's loop keeps the simulated cluster down by itself. With the other two, pacing and the windows still bring it back, so they are caught by their traffic.
 The last two bugs are caught by their mechanism: we wrote no scenario in which they harm a bystander.

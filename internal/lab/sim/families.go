@@ -12,6 +12,7 @@ const (
 	firstColdSeed     = 4_000_000_000
 	firstBacklogSeed  = 5_000_000_000
 	firstShapeSeed    = 12_000_000_000
+	firstNarrowSeed   = 13_000_000_000
 )
 
 // scenarioOf draws the seed's scenario, if it is of a family that has them.
@@ -28,6 +29,8 @@ func scenarioOf(seed uint64) (s Scenario, ok bool) {
 		s = draw.backlog(seed - firstBacklogSeed)
 	case among(seed, firstShapeSeed):
 		s = draw.shape(seed - firstShapeSeed)
+	case among(seed, firstNarrowSeed):
+		s = draw.narrowOverload(seed - firstNarrowSeed)
 	default:
 		return s, false
 	}
@@ -103,6 +106,18 @@ func (w *world) overload(n uint64) Scenario {
 		Neighbours: Neighbours{Tables: 100, Partitions: 400, Rate: 500},
 		Faults:     []Fault{f},
 	}
+}
+
+// narrowOverload leaves the links less to spare, and lasts long enough for every table to run out of tokens. Asks for more,
+// if nothing bounded them, would then keep the links full for good. On overload's own links they mostly die down in time.
+func (w *world) narrowOverload(n uint64) Scenario {
+	const length, checked = 4 * time.Second, 3 * time.Second
+	kinds := []string{Squeeze, Lag, Outage}
+	s := w.overload(n)
+	f := &s.Faults[0]
+	f.Kind, f.For, f.Share = kinds[n%uint64(len(kinds))], length, 0.1
+	s.NodeLink.Packets, s.Traffic.Duration = 1050, f.At+length+overloadLimit+checked
+	return s
 }
 
 // coldDisk gives a table more work for the disk than that can do, in each of three ways in turn. Another table's data is all in memory.

@@ -149,6 +149,10 @@ func TestSeedsWithOtherShapesOfSurge(t *testing.T) { runAll(t, firstShapeSeed+*f
 
 func TestSeedsWithOverload(t *testing.T) { runAll(t, firstOverloadSeed+*first, (*seeds+19)/20) }
 
+func TestSeedsWithOverloadOnNarrowLinks(t *testing.T) {
+	runAll(t, firstNarrowSeed+*first, (*seeds+69)/70)
+}
+
 func TestSeedsWithABacklog(t *testing.T) { runAll(t, firstBacklogSeed+*first, (*seeds+9)/10) }
 
 func TestSeedsWithAColdDisk(t *testing.T) { runAll(t, firstColdSeed+*first, (*seeds+69)/70) }
