@@ -72,6 +72,10 @@ var cores = make(chan struct{}, runtime.GOMAXPROCS(0))
 // runAll returns the sums of the runs' counts.
 func runAll(t *testing.T, first, seeds uint64) map[string]int {
 	t.Parallel() // so that no family leaves cores idle for its last few seeds
+	// A seed beyond its family plays one of TestSeedsThatShareReads, and would pass under the wrong name. One alone may be a replay.
+	if family := first - first%1_000_000_000; seeds > 1 && family > firstSharingSeed && !among(first+seeds-1, family) {
+		t.Fatalf("seed %d is beyond its family, which has a million: choose a lower -first", first+seeds-1)
+	}
 	var out io.Writer
 	if *trace {
 		out = os.Stdout
@@ -108,6 +112,7 @@ func runAll(t *testing.T, first, seeds uint64) map[string]int {
 }
 
 func tally(totals map[string]int, r Result) {
+	totals["runs"]++
 	totals["replays"] += r.Replays
 	for name, n := range r.Counts {
 		totals[name] += n
