@@ -188,5 +188,6 @@ func borrow(bytes int) *[]byte {
 
 func giveBack(buffer *[]byte) {
 	*buffer = (*buffer)[:0]
+	//lint:ignore SA6002 a weak pointer is one word, and goes into an interface without an allocation
 	buffers[bits.Len(uint(cap(*buffer)))-1].Put(weak.Make(buffer))
 }
