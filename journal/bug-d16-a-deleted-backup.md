@@ -7,7 +7,7 @@
 
 **The cause.** The catalog fences a deposed process, but the store of backups doesn't. And only a restore's job kept its backup from being deleted, which left the check before it unprotected.
 
-**The fix.** A deletion ends by writing an empty tombstone, `deleted/ID`. A summary that has one counts for nothing. (At first whoever read it removed it, [which was wrong](bug-d32-a-list-destroyed-a-mirrors-copy.md).) The tombstone comes last, so that a full store can still be emptied.
+**The fix.** A deletion ends by writing an empty tombstone, `deleted/ID`. A summary that has one counts for nothing, and whoever reads it removes it, [if its files are gone](bug-d32-a-list-destroyed-a-mirrors-copy.md). The tombstone comes last, so that a full store can still be emptied.
 A restore holds its backup from before the check, and a deletion meanwhile gets `BackupInUseException`. The hold is only in memory, which is enough, since a call's check and its start are in one term.
 
 Only reasoned: the late writer could look again after it has written, but it can die in between.

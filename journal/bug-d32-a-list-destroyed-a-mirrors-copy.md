@@ -6,10 +6,11 @@ Found by a tester.
 
 **Cause.** [The fix of D16](bug-d16-a-deleted-backup.md) had whoever met a summary with a tombstone remove it.
 
-**Fix.** Such a summary is only hidden, and removing the tombstone brings the backup back.
+**Fix.** It is removed only if the backup has no files left. Otherwise it is only hidden, and removing the tombstone brings the backup back. A page of `ListBackups` is filled from the backups that follow.
 
-Our first fix left it in the archive's list of names. Another tester found that `ListBackups` then failed for good on such a mirror, since it took the backup for one that was just being deleted.
+**Wrong guesses**, each found by another tester. At first `ListBackups` took a hidden backup for one that was just being deleted, and so failed for good on such a mirror.
+We then listed all tombstones first. That took longer with every backup that had ever been deleted, and over 15 s with 200,000.
 
-**Cost.** Each listing also lists the tombstones, which on S3 is one call for each thousand backups that were ever deleted.
+**Cost.** A listing takes three more calls for each hidden backup that it passes, so one of a mirror with many thousands is slow (reasoned). Name the table, or a lower bound of time.
 
-**Test.** `TestLookingAtAMirrorDoesNotDestroyItsCopyOfADeletedBackup`.
+**Tests.** `TestLookingAtAMirrorDoesNotDestroyItsCopyOfADeletedBackup` and `TestAMirrorsBackupsAreListedBesideThoseThatHaveTombstones`.

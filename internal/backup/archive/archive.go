@@ -35,8 +35,7 @@ const (
 	// format covers the layout, and the binary forms of keys and items.
 	format = 1
 	// marker is the name of an empty file that lies among a backup's own while it is being written.
-	marker          = "writing"
-	tombstoneFolder = "deleted"
+	marker = "writing"
 	// deletesAtOnce hides a remote store's latency.
 	deletesAtOnce = 8
 )
@@ -66,7 +65,7 @@ func Open(ctx context.Context, location string) (*Archive, error) {
 }
 
 func summaryName(name *wire.BackupName) string { return "tables/" + name.Table + "/" + name.Id }
-func tombstoneName(id string) string           { return tombstoneFolder + "/" + id }
+func tombstoneName(id string) string           { return "deleted/" + id }
 func dataFolder(id string) string              { return "data/" + id }
 func dataName(id, file string) string          { return dataFolder(id) + "/" + file }
 
@@ -186,13 +185,8 @@ func (a *Archive) deleteData(ctx context.Context, id string, keep map[string]boo
 // List names the published backups of a table, or of all tables, in no order.
 func (a *Archive) List(ctx context.Context, table string) (names []*wire.BackupName, _ error) {
 	found, err := a.bucket.List(ctx, strings.TrimSuffix("tables/"+table, "/"))
-	if err != nil {
-		return nil, err
-	}
-	tombstones, err := a.bucket.List(ctx, tombstoneFolder)
 	for path := range found {
-		parts := strings.Split(path, "/")
-		if _, deleted := tombstones[tombstoneName(parts[len(parts)-1])]; len(parts) == 3 && ValidID(parts[2]) && !deleted {
+		if parts := strings.Split(path, "/"); len(parts) == 3 && ValidID(parts[2]) {
 			names = append(names, &wire.BackupName{Table: parts[1], Id: parts[2]})
 		}
 	}
@@ -200,8 +194,7 @@ func (a *Archive) List(ctx context.Context, table string) (names []*wire.BackupN
 }
 
 // Summary returns a published backup, or fs.ErrNotExist. One that can't be read is
-// returned as DAMAGED, so that it can still be listed and deleted.
-// One that has a tombstone is left alone: a mirror gets tombstones and no deletions, and may have the last copy.
+// returned as DAMAGED, so that it can still be listed and deleted. A summary that has outlived its backup is removed.
 func (a *Archive) Summary(ctx context.Context, name *wire.BackupName) (*wire.Backup, error) {
 	data, err := a.bucket.Get(ctx, summaryName(name))
 	if err != nil {
@@ -209,7 +202,7 @@ func (a *Archive) Summary(ctx context.Context, name *wire.BackupName) (*wire.Bac
 	}
 	switch _, err := a.bucket.Get(ctx, tombstoneName(name.Id)); {
 	case err == nil:
-		return nil, fs.ErrNotExist
+		return nil, cmp.Or(a.deleteIfOrphaned(ctx, name), fs.ErrNotExist)
 	case !errors.Is(err, fs.ErrNotExist):
 		return nil, err
 	}
@@ -220,6 +213,14 @@ func (a *Archive) Summary(ctx context.Context, name *wire.BackupName) (*wire.Bac
 		return &wire.Backup{Id: name.Id, Table: &wire.Table{Name: name.Table}, Status: wire.Backup_DAMAGED, Problem: problem}, nil
 	}
 	return backup, nil
+}
+
+// deleteIfOrphaned spares a summary whose files are there. That is a mirror's, which gets tombstones and no deletions, and may be the last copy.
+func (a *Archive) deleteIfOrphaned(ctx context.Context, name *wire.BackupName) error {
+	if files, err := a.bucket.List(ctx, dataFolder(name.Id)); err != nil || len(files) > 0 {
+		return err
+	}
+	return a.bucket.Delete(ctx, summaryName(name))
 }
 
 // Ended returns a date, in Unix milliseconds, by which a published backup had copied its last item, or zero if it can't tell.

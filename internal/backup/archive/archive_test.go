@@ -107,9 +107,6 @@ func TestLookingAtAMirrorDoesNotDestroyItsCopyOfADeletedBackup(t *testing.T) {
 	if _, err := a.Summary(ctx, testName); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("a backup with a tombstone gave %v", err)
 	}
-	if names, err := a.List(ctx, ""); err != nil || len(names) > 0 { // or ListBackups would fail for good, as if it were just being deleted
-		t.Errorf("the archive lists %v, %v", names, err)
-	}
 	check(t, errors.Join(a.bucket.Delete(ctx, tombstoneName(backup.Id)), readAll(ctx, a)))
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"os"
 	"testing"
 	"testing/synctest"
@@ -164,5 +165,29 @@ func TestABackupWritesNothingBeneathAFolderThatIsUnmountedMeanwhile(t *testing.T
 		if written, _ := os.ReadDir(folder); len(written) > 0 {
 			t.Errorf("the mount point holds %v", written)
 		}
+	})
+}
+
+func TestAMirrorsBackupsAreListedBesideThoseThatHaveTombstones(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, folder := newCluster(t), t.TempDir()
+		var err error
+		c.store, err = OpenStore(t.Context(), "file://"+folder)
+		c.check(err)
+		c.check(os.Mkdir(folder+"/deleted", 0o700))
+		for i := range int64(5) {
+			backup := &wire.Backup{Id: archive.NewID(i+1, 0), Table: &wire.Table{Name: "players"}}
+			sealed, err := c.store.Seal(t.Context(), backup, []*wire.BackupSegment{{Last: math.MaxUint64}})
+			c.check(errors.Join(err, c.store.Publish(t.Context(), sealed)))
+			if i < 2 {
+				c.check(os.WriteFile(folder+"/deleted/"+backup.Id, nil, 0o600))
+			}
+		}
+		c.term(func(m *Manager) {
+			list, err := m.List(t.Context(), &wire.ListBackupsRequest{Limit: 2, Patterns: []string{"*"}})
+			if err != nil || len(list.Backups) != 2 || list.Backups[0].Id != archive.NewID(3, 0) || !list.More {
+				t.Errorf("got %v, %v", list, err)
+			}
+		})
 	})
 }

@@ -150,18 +150,36 @@ func (m *Manager) List(ctx context.Context, request *wire.ListBackupsRequest) (*
 		return nil, storeFailure(err)
 	}
 	names, limit := listed(request, published, jobs), min(int(cmp.Or(request.Limit, maxListed)), maxListed)
-	list := &wire.BackupList{Backups: make([]*wire.Backup, min(len(names), limit)), More: len(names) > limit}
+	list := new(wire.BackupList)
+	for len(names) > 0 && len(list.Backups) < limit {
+		n := min(len(names), limit-len(list.Backups))
+		found, err := m.findAll(ctx, names[:n], jobs)
+		if err != nil {
+			return nil, err
+		}
+		list.Backups, names = append(list.Backups, found...), names[n:]
+	}
+	list.More = len(names) > 0
+	return list, nil
+}
+
+// findAll leaves out those that have been deleted since they were listed, or whose summaries have outlived them, as in a mirror.
+func (m *Manager) findAll(ctx context.Context, names []*wire.BackupName, jobs map[string]*wire.BackupJob) ([]*wire.Backup, error) {
+	found := make([]*wire.Backup, len(names))
 	var reads errgroup.Group
 	reads.SetLimit(readsAtOnce)
-	for i, name := range names[:len(list.Backups)] {
-		reads.Go(func() (err error) {
-			if list.Backups[i], err = m.find(ctx, name, jobs[name.Id]); err == errNotFound {
-				return status.Error(codes.Unavailable, "backups are being deleted") // so the caller asks again
+	for i, name := range names {
+		reads.Go(func() error {
+			backup, err := m.find(ctx, name, jobs[name.Id])
+			if err == errNotFound {
+				return nil
 			}
+			found[i] = backup
 			return err
 		})
 	}
-	return list, reads.Wait()
+	err := reads.Wait()
+	return slices.DeleteFunc(found, func(b *wire.Backup) bool { return b == nil }), err
 }
 
 // listed returns, in order, the backups that the request asks for.

@@ -34,21 +34,25 @@ func TestFewBystandersWaitBesideACrowdThatOverloadsTheBudget(t *testing.T) {
 func wantFewWaitsBesideASlowCrowd(t *testing.T, faults []Fault) {
 	const surgeAt, mostPercent = 6 * time.Second, 15
 	var asked, slow int
+	var excuses []Excuse
+	if faults != nil { // the stalling router's own requests are late or refused
+		excuses = append(excuses, OpenBug("F17", NotKeptWaiting, history.NotRefused))
+	}
 	for seed := range uint64(3) {
 		r := Play(t, Scenario{
 			Seed: seed, Cluster: Cluster{Nodes: 3, Routers: 3, Ceiling: 500},
 			ReadBudget: 200, WriteBudget: 200, Partitions: 4, Faults: faults,
 			Traffic: Traffic{Duration: 18 * time.Second, Writes: 1, Cold: 66, BurstShare: 0.55, BurstSize: 3, SurgeAt: surgeAt, Hot: 500, HotKeys: 250},
-		}, OpenBug("F17", NotKeptWaiting, history.NotRefused))
+		}, excuses...)
 		for _, o := range r.Outcomes {
 			if o.Class != Hot && o.Router != 0 && o.At > surgeAt {
-				if asked++; o.Decided-o.At > time.Second {
+				if asked++; o.Decided-o.At > time.Second || !o.Admitted {
 					slow++
 				}
 			}
 		}
 	}
-	if t.Logf("%d of the bystanders' %d writes waited for over a second", slow, asked); 100*slow > mostPercent*asked {
+	if t.Logf("%d of the bystanders' %d writes were refused, or waited for over a second", slow, asked); 100*slow > mostPercent*asked {
 		t.Errorf("that is over %d%%", mostPercent)
 	}
 }
