@@ -9,8 +9,9 @@ Found by a tester.
 **Fix.** Such a position also has the table's key attributes. Its partition key is 38 digits: a mark that comes from the table's secret, the hash, and a check. Either form is enough.
 A real key whose hash lies in the stretch just read was rejected (reasoned): a page that gets only one read would never pass the end of a partition.
 
-A numeric key is a fraction. At first it was a whole number, and another tester found that JavaScript's SDK made a `BigInt` of it, so that `JSON.stringify` of the position threw.
+The point comes after the mark. At first the key was a whole number, and another tester found that JavaScript's SDK made a `BigInt` of it, so that `JSON.stringify` of the position threw.
+We then made it all a fraction. A third found that a cursor of `int(key)` became 0, which passed for a real key, and items were skipped silently.
 
-**Cost.** A mapper that both trims the position and rounds a numeric key, as JavaScript's do, gets a `ValidationException`. No fix is possible there: a double can't hold a hash. An application that wrote an item under a made-up key, in the same table, would have a `Scan` that ends at that item go on from the wrong place.
+**Cost.** A mapper that both trims the position and rounds a numeric key, as JavaScript's do, or an application that makes an integer of it, gets a `ValidationException`. No fix is possible there: a double can't hold a hash. An application that wrote an item under a made-up key, in the same table, would have a `Scan` that ends at that item go on from the wrong place.
 
 **Test.** `TestAScanResumesThoughAMapperKeepsOnlyTheKeyAttributes`.

@@ -14,8 +14,8 @@ import (
 // ResumeAttribute holds a hash, in the LastEvaluatedKey of a Scan's page that has no item's key to give.
 const ResumeAttribute = "heatsink:resume"
 
-// A made-up partition key is the most digits that a number may have: a mark that is the table's own, the hash, and a check.
-const markDigits, hashDigits, checkDigits = 12, 20, 6
+// A made-up partition key is the most digits that a number may have: a mark of 14 that is the table's own, a point, the hash, and a check.
+const hashDigits, checkDigits = 20, 4
 
 // ResumeKey returns a LastEvaluatedKey from which a Scan goes on at the hash.
 //
@@ -23,30 +23,34 @@ const markDigits, hashDigits, checkDigits = 12, 20, 6
 // Other clients round long numbers, so ResumeAttribute counts if it comes back.
 func ResumeKey(hash uint64, schema item.Schema, seed keyspace.Seed) item.Item {
 	key := item.Item{}.With(item.Attribute{Name: ResumeAttribute, Value: item.String(keyspace.Format(hash))})
-	key = key.With(madeUp(schema.Partition, resumeDigits(hash, seed)))
+	key = key.With(madeUp(schema.Partition, resumeText(hash, seed)))
 	if schema.HasSort() {
 		key = key.With(madeUp(schema.Sort, "0"))
 	}
 	return key
 }
 
-func madeUp(a item.KeyAttribute, digits string) item.Attribute {
-	value := item.String(digits)
+func madeUp(a item.KeyAttribute, text string) item.Attribute {
+	value := item.String(text)
 	switch a.Type {
 	case item.N:
-		// As a whole number, JavaScript's SDK would make a BigInt of it, which can't be written as JSON.
-		value, _ = item.Number("0." + digits)
+		value, _ = item.Number(text) // its digits are few enough
 	case item.B:
-		value = item.Binary([]byte(digits))
+		value = item.Binary([]byte(text))
 	}
 	return item.Attribute{Name: a.Name, Value: value}
 }
 
-// resumeDigits depend on the table's secret, so no application's key is taken for a made-up one.
-func resumeDigits(hash uint64, seed keyspace.Seed) string {
-	mark := 1e11 + seed.Hash([]byte(ResumeAttribute))%9e11
-	check := seed.Hash(binary.BigEndian.AppendUint64([]byte(ResumeAttribute), hash))%1e5*10 + 1 // a fraction would lose a last zero
-	return fmt.Sprintf("%d%0*d%0*d", mark, hashDigits, hash, checkDigits, check)
+// markOf depends on the table's secret, so no application's key is taken for a made-up one.
+func markOf(seed keyspace.Seed) string {
+	return strconv.FormatUint(1e13+seed.Hash([]byte(ResumeAttribute))%9e13, 10)
+}
+
+// resumeText has the mark as its whole part. That is small enough for JavaScript's SDK, which makes a BigInt of a larger number.
+// And it is what remains if a client rounds the number or makes an integer of it, so that is noticed.
+func resumeText(hash uint64, seed keyspace.Seed) string {
+	check := seed.Hash(binary.BigEndian.AppendUint64([]byte(ResumeAttribute), hash))%1e3*10 + 1 // a fraction would lose a last zero
+	return fmt.Sprintf("%s.%0*d%0*d", markOf(seed), hashDigits, hash, checkDigits, check)
 }
 
 // resumesAt reports whether the key is a ResumeKey, and returns its hash.
@@ -56,17 +60,16 @@ func resumesAt(key item.Item, schema item.Schema, seed keyspace.Seed) (hash uint
 		return hash, true, err
 	}
 	value := key.Get(schema.Partition.Name)
-	digits := string(value.Bytes())
+	text := string(value.Bytes())
 	if value.Type == item.N {
-		digits = strings.TrimPrefix(value.Text(), "0.")
+		text = value.Text()
 	}
-	// Only a fraction is rounded. A whole number or a text of another length may be an application's own.
-	mayBeMadeUp := len(digits) == markDigits+hashDigits+checkDigits || value.Type == item.N && digits != value.Text()
-	if !mayBeMadeUp || !strings.HasPrefix(digits, resumeDigits(0, seed)[:markDigits]) {
+	mark, rest, _ := strings.Cut(text, ".")
+	if mark != markOf(seed) {
 		return 0, false, nil
 	}
-	hash, _ = strconv.ParseUint(digits[markDigits:min(len(digits), markDigits+hashDigits)], 10, 64)
-	if digits != resumeDigits(hash, seed) {
+	hash, _ = strconv.ParseUint(rest[:min(len(rest), hashDigits)], 10, 64)
+	if text != resumeText(hash, seed) {
 		return 0, true, errors.New("it has been changed, as by rounding; pass LastEvaluatedKey back as it came")
 	}
 	return hash, true, nil

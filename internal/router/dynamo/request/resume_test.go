@@ -43,7 +43,9 @@ func TestAScanResumesThoughAMapperKeepsOnlyTheKeyAttributes(t *testing.T) {
 	if c, err := start(ResumeKey(1<<62, numbers, seed).With(rounded), numbers); err != nil || c.Hash != 1<<62 {
 		t.Errorf("a whole key that was rounded goes on at %x: %v", c.Hash, err)
 	}
-	if c, err := start(item.Item{}.With(rounded), numbers); err == nil {
-		t.Errorf("one that was also trimmed goes on at %x", c.Hash)
+	for _, changed := range []item.Attribute{rounded, {Name: "pk", Value: item.Int(int64(double))}} {
+		if c, err := start(item.Item{}.With(changed), numbers); err == nil {
+			t.Errorf("%s, alone, goes on at %x", changed.Value.Text(), c.Hash)
+		}
 	}
 }
