@@ -9,4 +9,6 @@ This bug is open, in that nobody knows whether it is still there.
 **What was tried.** [Lateness now reduces traffic](lateness.md), and a request takes [fewer packets](packets.md). On 72 nodes and 108 routers, where 0.2 had collapsed at 31,000 requests a second, the store served 42,000 and recovered from overload.
 That was at `0378abd`. The transport, the window and the choice of leaders have changed since, and the full size has not been run again.
 
+At `a34bdfb` the simulation ran production's shape in full, once: 1.5 million requests a second for three simulated seconds. It broke no promise, and a request took 5.3 packets. That says nothing of what real machines do at their limit.
+
 **Test.** None, since it takes hundreds of machines. `heatsink bench fleet` is the way to run it.
