@@ -1,4 +1,4 @@
-# H31: disks that the results of writes had filled stayed full
+# H31: disks stayed full though what had filled them was gone
 
 Found by a tester.
 
@@ -11,6 +11,35 @@ On full disks, deletes that failed their conditions and returned their items als
 
 **Cost.** More compactions on a disk that is near to full (not measured). Such deletes are refused on full disks. By reading, a node that restarts just between the tombstone and its compaction keeps that room until something else is deleted.
 
-The tester's three scenarios now recover. One still finds that deletes with `ALL_OLD` free nothing *at once*. They can't: a retry must get the same item back.
-
 **Tests.** `TestForgottenResultsOfWritesFreeAFullDisk` and `TestADeleteThatMayOnlyCopyItsItemDoesNotUseTheReserve`.
+
+## Its other cases
+
+Two testers then found more. A full disk takes no writes, so whatever is dead on it must be let go and compacted without waiting for one.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A full node had all 16 of its replicas moved off, and stayed full. | Only a replica of 16 MiB or more was compacted away. | On a full disk any is. | `TestASmallReplicaThatLeavesAFullDiskFreesItsRoom` |
+| An empty table of 100 partitions kept three disks full, with 234 MiB of logs on one. So did the logs kept for a node, after it was back. | A log was cut only as entries were applied, and kept 4 to 8 MiB. | A full disk cuts each log, idle or not, up to what every member has logged. A leader tells its followers how far that is, in the field that said only how far it had cut. | `TestAFullDiskCutsAnIdleLog`, `TestFullDisksCutWhatTheyKeptForANodeOnceItHasCaughtUp` |
+| The same. | A cut was only a tombstone. | A disk that is near to full remembers one span for each log that is cut, and compacts those once it is full. | `TestLogsThatAreCutFreeAFullDisk` |
+| Deletes with `ALL_OLD` used up the reserve. | Each copies its item into the log and under its ID. | They count as any other write. | `TestADeleteThatReturnsItsItemDoesNotUseTheReserve` |
+| After that, no ID was ever forgotten. | No sweep was logged on disks too full for deletes. | One that only forgets IDs is. | `TestDisksThatAreTooFullForDeletesForgetRequestIDsInTime` |
+
+The first of those tests hung, which showed a bug of its own. A full follower and its replacement lacked the same entry. The leader read it for the replacement, but the full one answered first, so it was taken for that one, withheld, and read again, without a pause.
+Now nothing is read for a follower that is spared, nor is it sent the heartbeat that ends a read. We first blamed the test.
+
+The testers' scenarios now recover, but for one that deletes only with `ALL_OLD`, which is refused. The node with small replicas now gets room from its logs before any is moved.
+
+**Cost.** A delete that returns its item is refused on full disks. A full disk compacts more (not measured). A member that loses entries which it had synced needs a snapshot from a full disk, which has no spare ones.
+
+## What is open
+
+A full leader keeps what a member that is down or behind lacks: up to 32 MiB, or a quarter of the partition. If that has filled two disks, writes are refused until the member has caught up or been replaced (`TestFullDisksCutWhatTheyKeepForANodeThatStaysDown`).
+Cutting it was considered, and not tried. The member would need a snapshot, which it refuses if its own disk is nearly out of room, and the partition could then lose its reads too ([H8](bug-h8-full-disk-and-a-crash.md)).
+
+Only reasoned:
+
+- An exhausted disk cuts and forgets nothing, since it needs its last bytes for votes. Delete a table, or give it room.
+- A follower that restarts, or whose leader last spoke before every member had logged the end, cuts only as far as it has been told.
+- The spans that wait for a compaction are forgotten in a restart.
+- A leader may still read the same entries over and over for a follower that is needed, but too full for its backlog.

@@ -49,6 +49,15 @@ func (s *Sweeper) Next(st *wire.PartitionState, clockMs uint64, wallMs, guessMs 
 	return &Step{state: st.CloneVT(), clockMs: clockMs, wallMs: wallMs, guessMs: guessMs, written: writtenItems{}}, stepGapMs * time.Millisecond
 }
 
+// Forget returns a step that only lets old request IDs be forgotten, or nil if none are old enough. It adds nothing to a disk but its own entry.
+func Forget(st *wire.PartitionState, clockMs uint64) *Step {
+	due := func(v *wire.Dedup_Volume) bool { return v.KeepUntilMs != 0 && clockMs >= v.KeepUntilMs }
+	if !slices.ContainsFunc(st.Dedup.GetVolumes(), due) {
+		return nil
+	}
+	return &Step{state: &wire.PartitionState{Desc: st.Desc.CloneVT(), Fence: st.Fence}, written: writtenItems{}}
+}
+
 // untilSweep returns how long it is until a sweep would do something, if one ever would.
 func untilSweep(st *wire.PartitionState, clockMs uint64, wallMs int64) (ms int64, ok bool) {
 	if ttlSettingChanged(st) {

@@ -49,7 +49,7 @@ func (r *Replica) memoryWanted() uint64 {
 	return r.lead.followers.memoryWanted()
 }
 
-// logWanted returns the index after which the log must be kept. A follower keeps what its leader does. Should it take
+// logWanted returns the index after which the log must be kept. A follower keeps what its leader may have to send. Should it take
 // over, the other follower may be behind, and the group would have no majority until that one had been sent a snapshot.
 func (r *Replica) logWanted() uint64 {
 	switch {
@@ -58,8 +58,21 @@ func (r *Replica) logWanted() uint64 {
 	case r.host.Fullness() != wire.Fullness_ROOMY:
 		return math.MaxUint64
 	default:
-		return r.leaderTruncated
+		return r.leaderDoneWith
 	}
+}
+
+// shedLog lets go of the entries that no member will be sent, if the disk is full. Such a disk takes no writes, so
+// the trim that follows them would never come. An exhausted one is left alone: it needs its last bytes for votes.
+func (r *Replica) shedLog() {
+	if fullness := r.host.Fullness(); fullness == wire.Fullness_ROOMY || fullness == wire.Fullness_EXHAUSTED {
+		return
+	}
+	doneWith := r.leaderDoneWith
+	if r.lead != nil {
+		doneWith = r.lead.followers.doneWith()
+	}
+	r.log.shed(min(doneWith, r.state.GetApplied()))
 }
 
 func (r *Replica) applyMembership(now time.Duration, e *raftpb.Entry) {

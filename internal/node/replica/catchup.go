@@ -109,11 +109,12 @@ func (fs *followers) dropUnwantedReads() {
 	})
 }
 
-// awaits reports whether the entry is the next to be sent to a follower that answers.
+// awaits reports whether the entry is the next to be sent to a follower that answers. One whose full disk is spared
+// doesn't count: what was read would be withheld, and the heartbeat that ends each read would ask for another, without a pause.
 func (fs *followers) awaits(index uint64) (awaited bool) {
 	fs.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		f := fs.find(id)
-		awaited = awaited || f != nil && p.Next == index && !f.silent && fs.alive(fs.member(f))
+		awaited = awaited || f != nil && p.Next == index && !f.silent && !fs.needless(f) && fs.alive(fs.member(f))
 	})
 	return awaited && index > fs.log.record.Truncated
 }
@@ -158,5 +159,9 @@ func (l *Leader) TakeLogRead() *LogRead {
 // LogWasRead ends what TakeLogRead began. The caller must Flush.
 func (l *Leader) LogWasRead(read *LogRead) {
 	read.done, read.holds = true, read.run.bytes
+	// A follower that is spared may lack the same entries. If it answered first they would be taken for it, withheld, and read again.
+	for _, f := range l.followers.list {
+		f.passedOver = f.passedOver || l.followers.needless(f)
+	}
 	l.raft.Tick()
 }

@@ -304,6 +304,15 @@ func (fs *followers) logWanted() uint64 {
 	return wanted
 }
 
+// doneWith returns the index up to which the leader will send no entry again: it has cut them off, or every member has logged them.
+func (fs *followers) doneWith() uint64 {
+	logged := fs.state.Applied
+	for _, f := range fs.list {
+		logged = min(logged, f.match)
+	}
+	return max(logged, fs.log.record.Truncated)
+}
+
 // memoryWanted keeps applied entries in memory for a replay that is near its end.
 // Or else more would be applied during each read, and on a busy leader there would always be another to make.
 func (fs *followers) memoryWanted() uint64 {

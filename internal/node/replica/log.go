@@ -31,6 +31,8 @@ var DefaultLogLimits = LogLimits{Cut: 1024, Spare: 128, Bytes: 32 << 20, InFligh
 
 const (
 	cutBytes = 4 << 20
+	// A full disk cuts a log for this little. It may hold thousands that are idle.
+	shedBytes = 16 << 10
 	// While a snapshot is sent, hot keys may make the log this long, or as large as the partition.
 	snapshotLogBytes = 512 << 20
 	// Entries that wait to be applied are kept in memory up to this size. A follower that replays can log far ahead.
@@ -66,6 +68,7 @@ type raftLog struct {
 	tail      []*raftpb.Entry
 	tailBytes uint64
 	bytes     uint64 // an estimate, which leaves out what was written before this run
+	inherited uint64 // the last entry that was written before this run
 	// The index of the latest change of membership appended in this run.
 	lastMembership uint64
 }
@@ -76,7 +79,7 @@ func openLog(disk logDisk, name Name, record *wire.ReplicaRecord) *raftLog {
 		l.last = position{e.GetTerm(), e.GetIndex()}
 		return false
 	})
-	l.runStart = l.last.index
+	l.runStart, l.inherited = l.last.index, l.last.index
 	return l
 }
 
@@ -192,6 +195,15 @@ func (l *raftLog) trim(applied, wanted uint64) {
 		return
 	}
 	l.cut(to)
+}
+
+// shed is trim for a full disk. It keeps no spare entries, so those up to the index must be of no use to any member.
+func (l *raftLog) shed(to uint64) {
+	cut := to - min(to, l.record.Truncated)
+	sizeUnknown := l.record.Truncated < l.inherited
+	if sizeUnknown || cut > l.disk.LogLimits().Spare || cut*l.bytesPerEntry() >= shedBytes {
+		l.cut(to)
+	}
 }
 
 // cut drops the entries up to an index, which must have been applied.

@@ -87,7 +87,7 @@ func (r *Replica) receiveRaft(now time.Duration, from uint64, m *wire.RaftMessag
 	}
 	if fromLeader(raftpb.MessageType(m.Type)) {
 		r.election.renewGrant(now, from, m)
-		r.leaderTruncated = m.Truncated
+		r.leaderDoneWith = m.Truncated
 		r.shared.hear(m)
 	}
 	in := messageFromWire(from, r.name.Replica, m)
@@ -148,7 +148,7 @@ func (r *Replica) sendRaft(now time.Duration, m *raftpb.Message) {
 		out.Entries = nil
 	}
 	if r.lead != nil && fromLeader(m.GetType()) && m.GetTerm() == r.term {
-		out.Round, out.Truncated = r.lead.followers.round, r.log.record.Truncated
+		out.Round, out.Truncated = r.lead.followers.round, r.lead.followers.doneWith()
 	} else {
 		out.Round = r.election.grant.roundOf(m)
 	}

@@ -56,7 +56,7 @@ type Replica struct {
 	recovery *recovery // nil once nothing that it may have forgotten can matter
 	lead     *Leader   // nil unless it leads
 
-	leaderTruncated uint64 // how far its leader had cut the log, when last heard
+	leaderDoneWith uint64 // its leader's followers.doneWith, when last heard
 
 	askers   []asker   // to answer at the next Flush
 	incoming *incoming // the snapshot being installed
@@ -128,6 +128,7 @@ func (r *Replica) Flush(now time.Duration) (more bool) {
 	}
 	r.respond()
 	r.followUp(now)
+	r.shedLog()
 	return r.raft.HasReady() || r.proven.index != 0
 }
 

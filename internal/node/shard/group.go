@@ -186,8 +186,9 @@ func (g *group) destroy(proof *wire.Descriptor) {
 }
 
 // reclaim has the disk give back the room of data that has been discarded.
+// A full disk takes no writes, so no ordinary compaction would ever come to even a small replica.
 func (g *group) reclaim(st *wire.PartitionState) {
-	if st.Bytes >= reclaimBytes {
+	if st.Bytes >= reclaimBytes || g.s.host.conditions.DiskFull() {
 		g.s.host.reclaim = append(g.s.host.reclaim, partition.Spans(st)...)
 	}
 }

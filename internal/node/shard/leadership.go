@@ -331,7 +331,13 @@ func (l *leadership) maintain() {
 		return
 	case !l.s.host.MayLead():
 		// If every disk is full it goes on, since sweeps make room.
-		if l.transferToAny(maintenanceDelay) || !r.HasRoom(wire.Fullness_SPENT) {
+		if l.transferToAny(maintenanceDelay) {
+			return
+		}
+		if !r.HasRoom(wire.Fullness_SPENT) {
+			if r.HasRoom(wire.Fullness_EXHAUSTED) && !st.Settings.Deleted {
+				l.sweep.forget()
+			}
 			return
 		}
 	}

@@ -206,13 +206,14 @@ func (s *server) refuseForRoom(g *group, c *call) {
 }
 
 // hasRoom lets a delete use the disks' reserves, since that is how room is made.
-// One that returns the item if its condition fails would free nothing, and leave a copy of it under its request ID.
+// One that may return its item makes none: it copies the item into the log, and under its request ID.
 func hasRoom(r *replica.Leader, req *wire.Request) bool {
 	if r.HasRoom(wire.Fullness_FULL) {
 		return true
 	}
 	var write wire.Write
-	return r.HasRoom(wire.Fullness_SPENT) && write.UnmarshalVT(req.Body) == nil && write.Kind == wire.Write_DELETE && !write.ReturnOldOnFailure
+	return r.HasRoom(wire.Fullness_SPENT) && write.UnmarshalVT(req.Body) == nil && write.Kind == wire.Write_DELETE &&
+		write.Returns == wire.Write_NONE && !write.ReturnOldOnFailure
 }
 
 // decided carries a call on from a decision on its price.

@@ -33,9 +33,25 @@ func (s *sweep) start() (again time.Duration) {
 		passed = 0 // the table may show time to live as off, so no item is due
 	}
 	s.step, again = s.sweeper.Next(st, l.g.replica.AsLeader().Clock(l.s.now), passed, host.wallClock(st.Desc))
-	if s.step == nil {
-		return again
+	if s.step != nil {
+		s.begin()
 	}
+	return again
+}
+
+// forget is start for disks that are too full for deletes. Records of requests may be all that is left on them.
+func (s *sweep) forget() {
+	if s.step != nil {
+		return
+	}
+	r := s.l.g.replica
+	if s.step = partition.Forget(r.State(), r.AsLeader().Clock(s.l.s.now)); s.step != nil {
+		s.begin()
+	}
+}
+
+func (s *sweep) begin() {
+	l := s.l
 	for _, q := range l.writes.byPlace {
 		for _, w := range q.unapplied {
 			s.step.Wrote(w)
@@ -43,7 +59,6 @@ func (s *sweep) start() (again time.Duration) {
 	}
 	s.job = Job{Terms{Flow: queue.Flow{ID: l.g.name.Table, Hot: true}, Long: true}, s} // no client waits for it
 	l.s.jobs = append(l.s.jobs, &s.job)
-	return again
 }
 
 func (s *sweep) wrote(w *wire.WriteCommand) {

@@ -43,6 +43,7 @@ type Engine struct {
 
 	// Items are many, and must not crowd a whole table out of the queue for compaction.
 	deletedSpans, deletedItems reclaims
+	cutLogs                    cutLogs
 	deleted                    atomic.Bool // something was queued since restLoop last flushed
 
 	stop       context.CancelFunc
@@ -150,6 +151,7 @@ type batch struct {
 	reader
 	writes *pebble.Batch
 	freed  []store.Span // what it deletes from a disk that needs the room at once
+	cut    []store.Span // from logs
 }
 
 func (b *batch) Set(key, value []byte) { b.engine.check(b.writes.Set(key, value, nil)) }
@@ -176,7 +178,7 @@ func (b *batch) DeleteSpan(span store.Span) {
 	})
 	// The results of writes can hold whole items, and may be all that has filled the disk. This is also done
 	// while it is only near to full, since it may fill before any flush or compaction has come to them.
-	if r := b.engine.room; len(keys) > 0 && store.Family(span.Start[0]) == store.Requests && r.free.Load() < ballastBelow*r.reserve {
+	if len(keys) > 0 && store.Family(span.Start[0]) == store.Requests && b.engine.room.nearlyFull() {
 		b.freed = append(b.freed, store.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)})
 	}
 	if len(keys) > maxPointDeletes {
@@ -186,10 +188,21 @@ func (b *batch) DeleteSpan(span store.Span) {
 	for _, key := range keys {
 		b.Delete(key)
 	}
+	if len(keys) > 0 {
+		b.noteCut(span)
+	}
 }
 
 func (b *batch) DeleteLongSpan(span store.Span) {
 	b.engine.check(b.writes.DeleteRange(span.Start, span.End, nil))
+	b.noteCut(span)
+}
+
+// noteCut remembers a span that is deleted from a log, in case the disk fills before a compaction has come to it.
+func (b *batch) noteCut(span store.Span) {
+	if store.Family(span.Start[0]) == store.Log && b.engine.room.nearlyFull() {
+		b.cut = append(b.cut, store.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)})
+	}
 }
 
 func (b *batch) Commit() {
@@ -201,6 +214,9 @@ func (b *batch) Commit() {
 	}
 	if b.freed != nil {
 		b.engine.reclaim(&b.engine.deletedItems, b.freed)
+	}
+	for _, span := range b.cut {
+		b.engine.cutLogs.add(span)
 	}
 	b.engine.check(b.writes.Close())
 	*b = batch{} // Pebble reuses the batch, so a late call must not reach it

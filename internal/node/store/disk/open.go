@@ -84,6 +84,7 @@ func Open(o Options) (*Engine, error) {
 	}
 	e := &Engine{options: o, room: newRoom(o), debt: debt{changed: make(chan struct{}, 1)}}
 	e.deletedSpans.queue, e.deletedItems.queue = make(chan []store.Span, maxReclaims), make(chan []store.Span, maxReclaims)
+	e.cutLogs.wanted = make(chan struct{}, 1)
 	e.fs, e.pacer.room = guardedFS{o.fs, e}, e.room
 	if err := e.claimFolder(); err != nil {
 		return nil, err
@@ -104,6 +105,7 @@ func Open(o Options) (*Engine, error) {
 	e.stop = stop
 	e.background.Go(func() { e.reclaimLoop(ctx, &e.deletedSpans) })
 	e.background.Go(func() { e.reclaimLoop(ctx, &e.deletedItems) })
+	e.background.Go(func() { e.cutLogs.freeLoop(ctx, e) })
 	e.background.Go(func() { e.restLoop(ctx) })
 	e.background.Go(func() { e.debt.watch(ctx, e.db, e.room.changed) })
 	return e, nil

@@ -85,6 +85,9 @@ func (e *Engine) Fullness() (full, spent bool) {
 	if full = e.room.full.Load() || spent; !full && free < ballastBelow*e.room.reserve {
 		e.room.takeBallast()
 	}
+	if full {
+		wait.Wake(e.cutLogs.wanted)
+	}
 	return full || e.debt.full.Load(), spent || e.debt.spent.Load()
 }
 
@@ -132,6 +135,9 @@ func (r *room) wrote(bytes int) {
 		r.look()
 	}
 }
+
+// nearlyFull reports whether, at the last look, the disk could fill before ordinary compactions have freed what is deleted now.
+func (r *room) nearlyFull() bool { return r.free.Load() < ballastBelow*r.reserve }
 
 // scarce reports whether the disk is near enough to full that room should be given back at once.
 func (r *room) scarce() bool { return r.look() < ballastBelow*r.reserve+deadBehind }

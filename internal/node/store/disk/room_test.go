@@ -206,6 +206,44 @@ func TestForgottenResultsOfWritesFreeAFullDisk(t *testing.T) {
 	})
 }
 
+func TestLogsThatAreCutFreeAFullDisk(t *testing.T) {
+	const logs, entries = 7, 4 * itemsPerMiB
+	for name, cutFirst := range map[string]bool{"cut once it is full": false, "cut just before it fills": true} {
+		t.Run(name, func(t *testing.T) {
+			e, fs := openSmall(t, 1000, 24)
+			for i := range uint64(logs * entries) {
+				value, b := make([]byte, 1<<20/itemsPerMiB), e.NewBatch()
+				rand.Read(value)
+				b.Set(store.Log.Key(1, i%logs, i/logs), value)
+				b.Commit()
+			}
+			all := store.Under(store.Log.Key())
+			e.check(e.db.Compact(t.Context(), all.Start, all.End, false))
+			hoard(t, e, 0)
+			cut := func() {
+				for i := range uint64(logs * entries) {
+					b := e.NewBatch()
+					b.DeleteLongSpan(store.Span{Start: store.Log.Key(1, i%logs, i/logs), End: store.Log.Key(1, i%logs, i/logs+1)})
+					b.Commit()
+				}
+				e.Sync()
+			}
+			if fs.shrink(40 << 20); !isFull(e) && cutFirst {
+				cut()
+			}
+			if fs.shrink(14 << 20); !isFull(e) {
+				t.Fatal("not full")
+			}
+			finish(t, fs, "freeing", func() {
+				if !cutFirst {
+					cut()
+				}
+				until(func() bool { return !isFull(e) })
+			})
+		})
+	}
+}
+
 func TestATableCanBeDeletedAfterSomebodyElseTookTheLastByte(t *testing.T) {
 	e, fs := openSmall(t, 100, 16)
 	hoard(t, e, 28*itemsPerMiB)

@@ -1,0 +1,141 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/node/partition"
+	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/wire"
+)
+
+// A watchedEngine notes what it is asked to free.
+type watchedEngine struct {
+	store.Engine
+	reclaimed []store.Span
+}
+
+func (e *watchedEngine) Reclaim(spans []store.Span) { e.reclaimed = append(e.reclaimed, spans...) }
+
+func TestASmallReplicaThatLeavesAFullDiskFreesItsRoom(t *testing.T) {
+	st := newStage(t, "a", "b", "c", "d")
+	st.do(st.increment(1))
+	cfg := st.actors["c"].shard.host.cfg
+	engine := &watchedEngine{Engine: cfg.Engine}
+	cfg.Engine = engine
+	st.tell(Conditions{Disk: wire.Fullness_FULL}, "c")
+	st.admin(1, st.moveOp("c", "d"))
+	if st.wantSettled(1, "a", "b", "d"); len(engine.reclaimed) == 0 {
+		t.Error("its data stays on the disk until some write sets off a compaction")
+	}
+}
+
+// stored returns how many keys of a family the node's disk holds.
+func (st *stage) stored(name string, family store.Family) (n int) {
+	st.actors[name].disk.Scan(store.Under(family.Key()), false, func(_, _ []byte) bool { n++; return true })
+	return n
+}
+
+func TestAFullDiskCutsAnIdleLog(t *testing.T) {
+	for name, c := range map[string]struct {
+		full     []string
+		fullness wire.Fullness
+		restart  bool
+	}{
+		"of a follower":       {[]string{"b"}, wire.Fullness_FULL, false},
+		"of every member":     {[]string{"a", "b", "c"}, wire.Fullness_FULL, false},
+		"too full to delete":  {[]string{"a", "b", "c"}, wire.Fullness_SPENT, false},
+		"from an earlier run": {[]string{"b"}, wire.Fullness_FULL, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			st, writes := newStage(t, "a", "b", "c"), 300
+			if c.restart {
+				writes = 10 // too few to be cut for their number
+			}
+			st.write(writes)
+			if st.run(5 * time.Second); c.restart {
+				st.resume("b")
+			}
+			st.tell(Conditions{Disk: c.fullness}, c.full...)
+			st.run(5 * time.Second)
+			for _, name := range c.full {
+				if n := st.stored(name, store.Log); n > 2 {
+					t.Errorf("%s keeps %d entries that every member has", name, n)
+				}
+			}
+			if n := st.stored("c", store.Log); len(c.full) == 1 && n < writes {
+				t.Errorf("a disk with room keeps only %d entries", n)
+			}
+			st.tell(Conditions{}, c.full...)
+			st.do(st.increment(1))
+			st.wantSettled(1, "a", "b", "c")
+		})
+	}
+}
+
+// fillWhileAway leaves a and b with full disks, and logs of what c has missed.
+func fillWhileAway(t *testing.T) *stage {
+	st := newStage(t, "a", "b", "c")
+	st.write(10)
+	st.kill("c")
+	st.write(300)
+	st.tell(Conditions{Disk: wire.Fullness_FULL}, "a", "b")
+	st.run(5 * time.Second)
+	return st
+}
+
+func TestFullDisksCutWhatTheyKeptForANodeOnceItHasCaughtUp(t *testing.T) {
+	st := fillWhileAway(t)
+	st.resume("c")
+	st.run(10 * time.Second)
+	if n := st.actors["c"].shard.stats.Snapshots; n != 0 {
+		t.Errorf("it needed %d snapshots", n)
+	}
+	for _, name := range []string{"a", "b"} {
+		if n := st.stored(name, store.Log); n > 2 {
+			t.Errorf("%s keeps %d entries that every member has", name, n)
+		}
+	}
+}
+
+func TestFullDisksCutWhatTheyKeepForANodeThatStaysDown(t *testing.T) {
+	if knownbug.Fails(t, "H31") {
+		return
+	}
+	st := fillWhileAway(t)
+	st.run(10 * time.Minute)
+	if n := st.stored("a", store.Log); n >= 300 {
+		t.Errorf("writes are refused for the sake of %d entries that a snapshot could replace", n)
+	}
+}
+
+func TestADeleteThatReturnsItsItemDoesNotUseTheReserve(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	st.tell(Conditions{Disk: wire.Fullness_FULL}, "a", "b", "c")
+	st.run(2 * time.Second)
+	req := st.increment(1)
+	req.Body, _ = (&wire.Write{Kind: wire.Write_DELETE, Returns: wire.Write_ALL_OLD}).MarshalVT()
+	if r := st.ask("a", req); !r.GetDiskFull() {
+		t.Errorf("got %v", r)
+	}
+}
+
+func TestDisksThatAreTooFullForDeletesForgetRequestIDsInTime(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.write(10)
+	st.tell(Conditions{Disk: wire.Fullness_SPENT}, "a", "b", "c")
+	if st.run(wire.RetrySpanMs * time.Millisecond); st.stored("a", store.Requests) != 10 {
+		t.Fatal("they were forgotten too soon")
+	}
+	st.run(partition.IDLife)
+	for _, name := range st.names {
+		if n := st.stored(name, store.Requests); n != 0 {
+			t.Errorf("%s keeps %d records", name, n)
+		}
+	}
+	if n := st.stored("a", store.Log); n > 20 {
+		t.Errorf("it took %d entries", n)
+	}
+}
