@@ -7,11 +7,11 @@ On full disks, deletes that failed their conditions and returned their items als
 
 **Cause.** A write's result is kept under its ID, with any item that it returned. Forgetting those only wrote a tombstone, and a full disk takes no writes that would set off a compaction. And any delete could use the reserve, even one that only added such a result.
 
-**Fix.** Once fewer than eight reserves are free, forgotten results are compacted away at once, as deleted items are on a full disk. A delete that returns its item on failure counts as any other write.
+**Fix.** Once fewer than eight reserves are free, forgotten results are compacted away at once, as deleted items are on a full disk.
 
-**Cost.** More compactions on a disk that is near to full (not measured). Such deletes are refused on full disks. By reading, a node that restarts just between the tombstone and its compaction keeps that room until something else is deleted.
+**Cost.** More compactions on a disk that is near to full (not measured). By reading, a node that restarts just between the tombstone and its compaction keeps that room until something else is deleted.
 
-**Tests.** `TestForgottenResultsOfWritesFreeAFullDisk` and `TestADeleteThatMayOnlyCopyItsItemDoesNotUseTheReserve`.
+**Tests.** `TestForgottenResultsOfWritesFreeAFullDisk`.
 
 ## Its other cases
 
@@ -22,15 +22,16 @@ Two testers then found more. A full disk takes no writes, so whatever is dead on
 | A full node had all 16 of its replicas moved off, and stayed full. | Only a replica of 16 MiB or more was compacted away. | On a full disk any is. | `TestASmallReplicaThatLeavesAFullDiskFreesItsRoom` |
 | An empty table of 100 partitions kept three disks full, with 234 MiB of logs on one. So did the logs kept for a node, after it was back. | A log was cut only as entries were applied, and kept 4 to 8 MiB. | A full disk cuts each log, idle or not, up to what every member has logged. A leader tells its followers how far that is, in the field that said only how far it had cut. | `TestAFullDiskCutsAnIdleLog`, `TestFullDisksCutWhatTheyKeptForANodeOnceItHasCaughtUp` |
 | The same. | A cut was only a tombstone. | A disk that is near to full remembers one span for each log that is cut, and compacts those once it is full. | `TestLogsThatAreCutFreeAFullDisk` |
-| Deletes with `ALL_OLD` used up the reserve. | Each copies its item into the log and under its ID. | They count as any other write. | `TestADeleteThatReturnsItsItemDoesNotUseTheReserve` |
-| After that, no ID was ever forgotten. | No sweep was logged on disks too full for deletes. | One that only forgets IDs is. | `TestDisksThatAreTooFullForDeletesForgetRequestIDsInTime` |
+| Once deletes that return their items had used up the reserve, no ID was ever forgotten. | No sweep was logged on disks too full for deletes. | One that only forgets IDs is. | `TestDisksThatAreTooFullForDeletesForgetRequestIDsInTime` |
 
 The first of those tests hung, which showed a bug of its own. A full follower and its replacement lacked the same entry. The leader read it for the replacement, but the full one answered first, so it was taken for that one, withheld, and read again, without a pause.
 Now nothing is read for a follower that is spared, nor is it sent the heartbeat that ends a read. We first blamed the test.
 
-The testers' scenarios now recover, but for one that deletes only with `ALL_OLD`, which is refused. The node with small replicas now gets room from its logs before any is moved.
+For a while we refused such deletes on full disks. That broke the promise that deletes go on, for every client that asks for its item back, so it was undone (`TestADeleteThatReturnsItsItemIsServedOnFullDisks`). They can use up the reserve, but no longer for good.
 
-**Cost.** A delete that returns its item is refused on full disks. A full disk compacts more (not measured). A member that loses entries which it had synced needs a snapshot from a full disk, which has no spare ones.
+The node with small replicas now gets room from its logs before any is moved.
+
+**Cost.** A full disk compacts more (not measured). A member that loses entries which it had synced needs a snapshot from a full disk, which has no spare ones.
 
 ## What is open
 

@@ -53,3 +53,8 @@ With 4,096 files, honest newcomers at other addresses waited 9 s in the median b
 The last fix of S8 lengthened that wait, from 1.9 s at most to 8.2 in the tester's runs. It was kept, since without it honest newcomers are evicted.
 
 `TestOneAddressCannotKeepAnotherWaitingThoughFilesAreFew` shows it, and is marked as expected to fail.
+
+## What an attack on the fix found
+
+No body or answer was lost or mixed up. But beside 3,000 stalling strangers at 1,000 addresses, 6% of honest first requests of 17 to 390 KB were refused for memory, against 1% before. Evicted strangers now come back sooner (reasoned).
+With 6,000 connections over TLS the router reached 2.0 GB, against 3.0.

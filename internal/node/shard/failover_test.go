@@ -240,18 +240,6 @@ func TestFullDisksRefuseWritesUntilThereIsRoom(t *testing.T) {
 	st.wantSettled(1, "a", "b", "c")
 }
 
-func TestADeleteThatMayOnlyCopyItsItemDoesNotUseTheReserve(t *testing.T) {
-	st := newStage(t, "a", "b", "c")
-	st.do(st.increment(1))
-	st.tell(Conditions{Disk: wire.Fullness_FULL}, "a", "b", "c")
-	st.run(2 * time.Second)
-	req := st.increment(1)
-	req.Body, _ = (&wire.Write{Kind: wire.Write_DELETE, ReturnOldOnFailure: true}).MarshalVT()
-	if r := st.ask("a", req); !r.GetDiskFull() {
-		t.Errorf("got %v", r)
-	}
-}
-
 func TestDeletesMayUseTheReserveButNotTheLastOfIt(t *testing.T) {
 	st := newStage(t, "a", "b", "c")
 	set := func(c Conditions, names ...string) {

@@ -110,16 +110,15 @@ func TestFullDisksCutWhatTheyKeepForANodeThatStaysDown(t *testing.T) {
 	}
 }
 
-func TestADeleteThatReturnsItsItemDoesNotUseTheReserve(t *testing.T) {
+func TestADeleteThatReturnsItsItemIsServedOnFullDisks(t *testing.T) {
 	st := newStage(t, "a", "b", "c")
 	st.do(st.increment(1))
 	st.tell(Conditions{Disk: wire.Fullness_FULL}, "a", "b", "c")
 	st.run(2 * time.Second)
 	req := st.increment(1)
-	req.Body, _ = (&wire.Write{Kind: wire.Write_DELETE, Returns: wire.Write_ALL_OLD}).MarshalVT()
-	if r := st.ask("a", req); !r.GetDiskFull() {
-		t.Errorf("got %v", r)
-	}
+	req.Body, _ = (&wire.Write{Kind: wire.Write_DELETE, Returns: wire.Write_ALL_OLD, ReturnOldOnFailure: true}).MarshalVT()
+	st.do(req)
+	st.wantCount(1, 0)
 }
 
 func TestDisksThatAreTooFullForDeletesForgetRequestIDsInTime(t *testing.T) {

@@ -206,14 +206,13 @@ func (s *server) refuseForRoom(g *group, c *call) {
 }
 
 // hasRoom lets a delete use the disks' reserves, since that is how room is made.
-// One that may return its item makes none: it copies the item into the log, and under its request ID.
+// One that returns its item makes it only once its request ID is forgotten, but clients are promised that deletes go on.
 func hasRoom(r *replica.Leader, req *wire.Request) bool {
 	if r.HasRoom(wire.Fullness_FULL) {
 		return true
 	}
 	var write wire.Write
-	return r.HasRoom(wire.Fullness_SPENT) && write.UnmarshalVT(req.Body) == nil && write.Kind == wire.Write_DELETE &&
-		write.Returns == wire.Write_NONE && !write.ReturnOldOnFailure
+	return r.HasRoom(wire.Fullness_SPENT) && write.UnmarshalVT(req.Body) == nil && write.Kind == wire.Write_DELETE
 }
 
 // decided carries a call on from a decision on its price.
