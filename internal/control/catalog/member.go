@@ -140,14 +140,17 @@ func New(cfg Config, server grpc.ServiceRegistrar) (*Member, error) {
 // prove comes before the others can ask. They would give up on a member that seemed to be gone.
 func (m *Member) prove() (err error) {
 	var dir string
-	if m.marker, dir, err = openMarker(m.cfg.Dir, m.cfg.Mark); err != nil || dir == "" {
+	var resumes bool
+	if m.marker, dir, resumes, err = openMarker(m.cfg.Dir, m.cfg.Mark); err != nil || dir == "" {
 		return err
 	}
 	// On a database that claims to be ahead of its log, etcd would skip the entries that are to come.
 	if last, err := readLog(dir); err == nil && last.applied <= last.index {
-		m.proven = last
-		m.id.Store(last.member)
 		m.latest.Store(&dir)
+		if resumes {
+			m.proven = last
+			m.id.Store(last.member)
+		}
 	} else {
 		m.marker.withdraw()
 	}

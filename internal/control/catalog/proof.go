@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 
+	"heatsink/internal/rpc/link"
 	"heatsink/internal/sys/mark"
 )
 
@@ -23,6 +24,12 @@ type logPosition struct {
 	Member, Segment string // the names of a folder and of a file
 	Offset          int64
 	Checksum        uint32
+}
+
+// A markText is what the mark holds.
+type markText struct {
+	logPosition
+	Version int // of the protocol between the processes of the member's cluster; release 0.2 wrote none
 }
 
 // A marker keeps the end of the running member's log in the mark, so that the next process can prove
@@ -40,23 +47,30 @@ type marker struct {
 	marked bool        // the file says so too
 }
 
-// openMarker also returns the folder of the member that may resume, or "".
-func openMarker(root, path string) (*marker, string, error) {
+// openMarker also returns the folder that the mark proves to be the latest, or "", and whether its member may resume.
+//
+// One that ran under another version may not. etcd's peer port knows nothing of our versions, so a process that was missed
+// in an upgrade would go on voting beside it, and could be elected. A cluster that is founded anew has
+// another ID, and etcd refuses every message between the two.
+func openMarker(root, path string) (_ *marker, latest string, resumes bool, _ error) {
 	file, last, err := mark.Open(path)
 	if err != nil {
-		return nil, "", err
+		return nil, "", false, err
 	}
 	m := &marker{root: root, file: file}
-	var want logPosition
+	var want markText
 	if json.Unmarshal(last, &want) == nil {
 		start := logPosition{Member: want.Member, Segment: want.Segment}
-		if reached, _ := m.read(start, want.Offset); reached == want {
-			m.at, m.marked = want, true
-			return m, filepath.Join(root, want.Member), nil
+		if reached, _ := m.read(start, want.Offset); reached == want.logPosition {
+			latest = filepath.Join(root, want.Member)
 		}
 	}
-	m.withdraw()
-	return m, "", nil
+	if latest == "" || want.Version != link.Version {
+		m.withdraw()
+		return m, latest, false, nil
+	}
+	m.at, m.marked = want.logPosition, true
+	return m, latest, true, nil
 }
 
 // follow marks the member in the folder from now on.
@@ -91,7 +105,7 @@ func (m *marker) advanceLocked() {
 	for range tries {
 		if end, err := m.end(); err == nil {
 			if end != m.at || !m.marked {
-				text, _ := json.Marshal(end) // it can't fail
+				text, _ := json.Marshal(markText{end, link.Version}) // it can't fail
 				m.file.Set(text)
 			}
 			m.at, m.marked = end, true

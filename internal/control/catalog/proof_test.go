@@ -24,7 +24,7 @@ func TestOnlyALogThatHasReachedTheMarkResumes(t *testing.T) {
 	w, err := wal.Create(zap.NewNop(), datadir.ToWALDir(dir), nil)
 	must(err)
 	defer w.Close()
-	running, _, err := openMarker(root, path)
+	running, _, _, err := openMarker(root, path)
 	must(err)
 	running.follow(dir)
 
@@ -33,10 +33,13 @@ func TestOnlyALogThatHasReachedTheMarkResumes(t *testing.T) {
 		must(err)
 		leftBehind := filepath.Join(t.TempDir(), "mark")
 		must(os.WriteFile(leftBehind, text, 0o600))
-		m, dir, err := openMarker(root, leftBehind)
+		m, dir, mayResume, err := openMarker(root, leftBehind)
 		must(err)
 		m.file.Close()
-		return dir != ""
+		if mayResume != (dir != "") {
+			t.Fatalf("the mark proves %q, and its member may resume: %v", dir, mayResume)
+		}
+		return mayResume
 	}
 	for i := range uint64(20) { // over several segments
 		old := t.TempDir()

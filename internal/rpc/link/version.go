@@ -17,9 +17,9 @@ import (
 // releases if clusters are to be upgraded while they serve: the first only widens what
 // is understood, and the second speaks it.
 const (
-	Version = 3
+	Version = 4
 
-	oldestUnderstood, newestUnderstood = 3, 3
+	oldestUnderstood, newestUnderstood = 4, 4
 )
 
 // versionHeader goes with every call.

@@ -36,3 +36,10 @@ func TestOtherVersionsAreTurnedAway(t *testing.T) {
 		}
 	}
 }
+
+// Builds that write the formats of release 0.2, and can't read this one's, speak versions 2 and 3.
+func TestNoBuildWithTheOldFormatsIsUnderstood(t *testing.T) {
+	if oldestUnderstood <= 3 {
+		t.Errorf("version %d is understood", oldestUnderstood)
+	}
+}
