@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"testing"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
+
 	"heatsink/internal/sys/mark"
 )
 
@@ -31,5 +33,22 @@ func TestAnUpgradeLeavesTheClusterThatRelease02Ran(t *testing.T) {
 	}
 	if run() != upgraded {
 		t.Error("a member of this release's cluster doesn't resume")
+	}
+}
+
+// A process that joins asks every member for the cluster's ID, and a missed process would give it that of the old one.
+func TestAStandInNamesItsProcessAndDoesNotLeadToIt(t *testing.T) {
+	cfg := soleConfig(t)
+	m := &Member{cfg: Config{Controls: []string{cfg.Advertise, "missed:7000", "other:7000"}}}
+	if !runSoleMember(t, cfg, func(e *etcd) {
+		must(0, m.addStandIns(t.Context(), e, 0))
+		id := types.ID(m.voters(e)[1])
+		if id == 0 || !standsIn(id) {
+			t.Errorf("the missed process has the voter %v", id)
+		} else if url := e.Server.Cluster().Member(id).PeerURLs[0]; url == peerURL("missed:7000") {
+			t.Errorf("its stand-in is asked at %s", url)
+		}
+	}) {
+		t.Fatal("the catalog took no write")
 	}
 }
