@@ -166,6 +166,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [H29](bug-h29-a-lost-move-could-not-be-deleted.md) | a table that lost two disks in the middle of a move could never be deleted | fixed |
 | [H30](bug-h30-the-tools-behind-a-load-balancer.md) | the tools failed behind a load balancer, and an import could succeed in vain | fixed |
 | [H31](bug-h31-results-fill-the-disk.md) | disks that the results of writes had filled stayed full | fixed |
+| [H32](bug-h32-the-way-back-during-a-refill.md) | the way back from two stores that were set aside left a partition waiting for an operator | **partly open** |
 | [H28](bug-h28-an-item-that-is-being-written.md) | time to live skipped an item that was being written | fixed |
 | [a batch's retry](bug-retry-of-a-batch-with-too-large-an-item.md) | it got a 500 for ever if an item was too large for the budget | fixed |
 

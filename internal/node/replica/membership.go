@@ -89,7 +89,8 @@ func (l *Leader) settleLearner(now time.Duration, learner *wire.Member) {
 	switch {
 	case learner.Replaces == 0 || restarted || stuck:
 		l.proposeMembership(removeLearner(l.state.Desc, learner))
-	case l.followers.caughtUp(f):
+	// A stranded leader's entry would wait in its log, and might give a vote to a newcomer that had gone by then.
+	case l.followers.caughtUp(f) && !l.Stranded():
 		l.proposeMembership(enterJoint(l.state.Desc, learner))
 	}
 }
