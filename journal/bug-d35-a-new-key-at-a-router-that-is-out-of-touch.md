@@ -6,9 +6,10 @@ Found by a tester.
 
 **Cause.** A router waited 250 ms for an unknown key, and then said that there was none, even if its last call to control had failed.
 
-**Fix.** It then refuses the request with a 503.
+**Fix.** A router rejects a key only once control has answered a call that began after the request came. It gives its long poll up for a short one, which all such requests share. If no answer comes in 2 s, it refuses with a 503.
 
-**Cost.** While control is down, a mistyped or revoked key gets a 503 too, and its SDK retries. A link that falls silent is noticed only after up to 10 s, and until then a new key is still rejected there.
-Asking control about each unknown key would close that, and let strangers load it.
+**Wrong guess.** We first gave the 503 only once a call had failed. Another tester paused the elected control process, and a third of the uses of new keys were still rejected, for about a second. Behind a link that fell silent, that lasted 9 s.
 
-**Test.** `TestARouterThatIsOutOfTouchRejectsNoKey`.
+**Cost.** While control is down, a mistyped or revoked key gets a 503 too, and its SDK retries. A rejection takes 200 to 400 ms, where it took 250. Strangers can make a router call control five times a second, ten times its idle rate.
+
+**Tests.** `TestARouterThatIsOutOfTouchRejectsNoKey` and `TestStrangersAreSoonRejectedAndCannotLoadControl`.

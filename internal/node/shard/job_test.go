@@ -6,6 +6,7 @@ import (
 
 	"heatsink/internal/data/expr"
 	"heatsink/internal/data/item"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -227,12 +228,21 @@ func TestNoItemExpiresBySettingsThatControlHasDisowned(t *testing.T) {
 	settings.Version, settings.TtlAttribute = settings.Version+1, "n"
 	st.admin(1, &wire.AdminOp{Kind: &wire.AdminOp_Configure{Configure: settings}})
 	judge := func(disowned bool) {
-		st.admin(1, &wire.AdminOp{Kind: &wire.AdminOp_JudgeSettings{JudgeSettings: &wire.SettingsVerdict{Digest: settings.Digest(), Disowned: disowned}}})
+		op := &wire.AdminOp{Table: testTable, Kind: &wire.AdminOp_JudgeSettings{JudgeSettings: &wire.SettingsVerdict{Digest: settings.Digest(), Disowned: disowned}}}
+		for _, name := range st.names {
+			a := st.actors[name]
+			a.do(func() { a.shard.Admin(st.now, op, func(*wire.AdminResult) {}) })
+		}
 	}
 	judge(true)
 	st.do(st.increment(1))
 	st.admin(1, splitOp())
 	st.run(30 * time.Second)
+	st.wantCount(1, 1)
+	for _, name := range st.names {
+		st.restart(name, nil)
+		st.run(10 * time.Second)
+	}
 	st.wantCount(1, 1)
 	if !st.holder(st.leader(1), 1).status().SettingsDisowned {
 		t.Error("control isn't told, so it could never take its word back")
@@ -240,6 +250,24 @@ func TestNoItemExpiresBySettingsThatControlHasDisowned(t *testing.T) {
 	judge(false)
 	st.run(30 * time.Second)
 	st.wantCount(1, 0)
+}
+
+// Its followers hear from control, and go on giving it the date. Only its own node doesn't.
+func TestALeaderThatIsCutFromControlExpiresNothingByDisownedSettings(t *testing.T) {
+	if knownbug.Fails(t, "D23") {
+		return
+	}
+	st := newStage(t, "a", "b", "c")
+	settings := st.holder("a", 1).replica.State().Settings.CloneVT()
+	settings.Version, settings.TtlAttribute = settings.Version+1, "n"
+	st.admin(1, &wire.AdminOp{Kind: &wire.AdminOp_Configure{Configure: settings}})
+	op := &wire.AdminOp{Table: testTable, Kind: &wire.AdminOp_JudgeSettings{JudgeSettings: &wire.SettingsVerdict{Digest: settings.Digest(), Disowned: true}}}
+	for _, a := range []*actor{st.actors["b"], st.actors["c"]} {
+		a.do(func() { a.shard.Admin(st.now, op, func(*wire.AdminResult) {}) })
+	}
+	st.do(st.increment(1))
+	st.run(30 * time.Second)
+	st.wantCount(1, 1)
 }
 
 func TestAFollowerCatchesUpFromEntriesThatAJobHasRead(t *testing.T) {
