@@ -129,7 +129,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D34](bug-d34-mappers-trim-the-position.md) | a mapper's `Scan` started again after an empty page, and gave items twice | fixed |
 | [D35](bug-d35-a-new-key-at-a-router-that-is-out-of-touch.md) | a router that was out of touch with control rejected a new access key | fixed |
 | [D25](bug-d25-a-page-that-is-shorter-the-second-time.md) | boto3's paginators gave items twice | **partly open** |
-| [D36](bug-d36-a-process-that-was-missed-in-the-upgrade.md) | a control process that was missed in the upgrade made every copy of the catalog pass for damaged | fixed |
+| [D36](bug-d36-a-process-that-was-missed-in-the-upgrade.md) | a control process that was missed in the upgrade made every copy of the catalog pass for damaged | **partly open** |
 | [time to live's status](bug-disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |
 
 **Hangs, crashes, and majorities that don't serve**

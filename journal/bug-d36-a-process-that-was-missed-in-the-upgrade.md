@@ -24,5 +24,10 @@ By hand, on real processes, with `8412c88` and with a build of wire version 2: i
 **Wrong guesses.** The founding alone was tried first. `8412c88` then asked to join the new cluster, was let in, and did the same harm in 4 runs of 4.
 A version in the peer port's handshake would close only one direction: etcd's own client makes the calls, and can be given neither a header nor a protocol's name.
 
-**What attacking the fix found.** With five processes, a missed one gets a stand-in, which had its peer URL. A joining etcd takes its cluster's ID from the first member that answers, so a process that rebooted joined the old cluster, and panicked.
-A stand-in's URL now names its process and leads nowhere (`standInURL`). `TestAStandInNamesItsProcessAndDoesNotLeadToIt`, and two runs by hand.
+## What is open
+
+With five processes, a missed one may get a stand-in, which has its peer URL. A joining etcd takes its cluster's ID from the first member that answers, so while the missed process runs, another may join the old cluster in place of the new.
+It then doesn't become ready, and in one run it panicked. Three processes have no stand-ins. `TestAStandInNamesItsProcessAndDoesNotLeadToIt` is marked.
+
+**Tried.** A stand-in's URL that leads nowhere (`unixs://`) cured it in 2 runs of 2, and was undone: `TestThreeOfFiveServeThoughOneMissedTheOthersReboots` then failed once on a busy machine, with three of five up and no leader.
+Most likely (reasoned) a promotion added a stand-in for a process just as that joined, which made six voters. Only etcd's refusal of a second member with the same URL prevents that.

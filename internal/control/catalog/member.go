@@ -257,7 +257,7 @@ func (m *Member) Bytes() int64 {
 func (m *Member) redundant(e *etcd) bool { return redundant(len(e.voters()), len(m.cfg.Controls)) }
 
 func (m *Member) indexOf(url string) int {
-	return slices.IndexFunc(m.cfg.Controls, func(address string) bool { return peerURL(address) == url || standInURL(address) == url })
+	return slices.IndexFunc(m.cfg.Controls, func(address string) bool { return peerURL(address) == url })
 }
 
 func (m *Member) waitsFor(what string) {

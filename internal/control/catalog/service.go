@@ -152,14 +152,15 @@ func (m *Member) makeRoom(ctx context.Context, e *etcd, url string) error {
 // addStandIns makes the quorum a majority of the processes, even after so many voters have left. Three voters of five processes
 // have a quorum of two, and four have one of three. So a process that has no member gets a voter that never runs, until it joins.
 func (m *Member) addStandIns(ctx context.Context, e *etcd, leaving int) error {
-	for i, address := range m.cfg.Controls {
+	for _, address := range m.cfg.Controls {
 		if redundant(len(e.voters())-leaving, len(m.cfg.Controls)) {
 			return nil
 		}
-		if slices.ContainsFunc(e.Server.Cluster().Members(), func(member *membership.Member) bool { return m.indexOf(member.PeerURLs[0]) == i }) {
+		url := peerURL(address)
+		if slices.ContainsFunc(e.Server.Cluster().Members(), func(m *membership.Member) bool { return m.PeerURLs[0] == url }) {
 			continue
 		}
-		standIn := membership.Member{ID: newStandInID(), RaftAttributes: membership.RaftAttributes{PeerURLs: []string{standInURL(address)}}}
+		standIn := membership.Member{ID: newStandInID(), RaftAttributes: membership.RaftAttributes{PeerURLs: []string{url}}}
 		if _, err := e.Server.AddMember(ctx, standIn); err != nil {
 			return err
 		}

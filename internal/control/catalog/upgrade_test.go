@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/sys/mark"
 )
 
@@ -38,6 +39,9 @@ func TestAnUpgradeLeavesTheClusterThatRelease02Ran(t *testing.T) {
 
 // A process that joins asks every member for the cluster's ID, and a missed process would give it that of the old one.
 func TestAStandInNamesItsProcessAndDoesNotLeadToIt(t *testing.T) {
+	if knownbug.Fails(t, "D36") {
+		return
+	}
 	cfg := soleConfig(t)
 	m := &Member{cfg: Config{Controls: []string{cfg.Advertise, "missed:7000", "other:7000"}}}
 	if !runSoleMember(t, cfg, func(e *etcd) {
