@@ -13,6 +13,8 @@ The flag `--trust-disk` of control is unchanged: its help says that it vouches f
 **The fix made it possible to lose every table**, which another tester found, in 4 runs of 13. An empty process that the command reached twice was between two spells of waiting the second time, and didn't pass for empty. Two of them then founded an empty catalog.
 A process now remembers whether it has a log.
 
+It also missed a process that had been started a moment before, and wasn't listening yet, which failed a test once. While control waits, the command now keeps asking all its processes (`TestTrustDisksTellsAControlProcessThatWasStillStarting`).
+
 **Cost.** The command must be run again if a majority wasn't up, or if one of it restarts before the catalog serves. A process's standing has a new field.
 
 **Test.** `TestAnOperatorsWordCoversOnlyTheProcessesThatItReached`.

@@ -134,6 +134,7 @@ func (s *search) worthAskingAgain() []string {
 	for address, answer := range s.told {
 		if answer.AskAgain && !s.electedAnswered() {
 			again = append(again, address)
+			again = append(again, answer.Others...) // control's other processes, one of which may only be starting
 		}
 	}
 	return distinct(again)

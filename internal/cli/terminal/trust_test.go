@@ -28,6 +28,24 @@ func TestNodesAreFoundThroughAControlThatWasWaitingToo(t *testing.T) {
 	}
 }
 
+// The operator's word covers only the control processes that it reaches, and one may have been started a moment ago.
+func TestTrustDisksTellsAControlProcessThatWasStillStarting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var out strings.Builder
+		began, told := time.Now(), false
+		err := trustAll(t.Context(), &out, []string{"first"}, func(address string) (*wire.DiskTrusted, error) {
+			if address == "second" && time.Since(began) < time.Second {
+				return nil, errors.New("connection refused")
+			}
+			told = told || address == "second"
+			return &wire.DiskTrusted{Elected: told, AskAgain: !told, Others: []string{"first", "second"}}, nil
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 // A control process that is not elected knows no node. A script sees the exit status, and not the warning.
 func TestTrustDisksFailsIfItMayHaveMissedNodes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
