@@ -10,6 +10,9 @@ Found by a tester.
 
 **Wrong guess.** We first gave the 503 only once a call had failed. Another tester paused the elected control process, and a third of the uses of new keys were still rejected, for about a second. Behind a link that fell silent, that lasted 9 s.
 
-**Cost.** While control is down, a mistyped or revoked key gets a 503 too, and its SDK retries. A rejection takes 200 to 400 ms, where it took 250. Strangers can make a router call control five times a second, ten times its idle rate.
+**Cost.** While control is down, a mistyped or revoked key gets a 503 too, and its SDK retries. A rejection takes 200 to 400 ms, where it took 250. Strangers can make a router call control about nine times a second, counting the long polls that it gives up.
+If the elected control process has just been paused, a stranger's request starts the router's wait for it again, and a revocation reaches that router about a second later.
 
-**Tests.** `TestARouterThatIsOutOfTouchRejectsNoKey` and `TestStrangersAreSoonRejectedAndCannotLoadControl`.
+A third tester found that 9,000 strangers who waited so kept a newcomer at their address out for over 5 s. At most 1,024 now wait, and the rest get a 503 at once.
+
+**Tests.** `TestARouterThatIsOutOfTouchRejectsNoKey`, `TestOnlySoManyStrangersWaitForASilentControl` and `TestStrangersAreSoonRejectedAndCannotLoadControl`.

@@ -93,7 +93,7 @@ func (b *backend) watch(ctx context.Context) {
 var errKeyDoubted = errors.New("a request waits for news of its key")
 
 // poll gives a long poll up if a request's key is unknown, so that a short one can follow. Control holds that for a
-// fifth of a second, like any that wants the time, so no number of strangers makes a router call it more often.
+// fifth of a second, like any that wants the time, so no number of strangers makes a router ask more often.
 func (b *backend) poll(ctx context.Context, request *wire.WatchRequest) (*wire.Changes, error) {
 	ctx, cancel := context.WithTimeout(ctx, watchTimeout)
 	defer cancel()

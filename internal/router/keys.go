@@ -14,10 +14,14 @@ import (
 // keyPatience is how long a request with an unknown key waits to hear from control. That usually takes a quarter of a second.
 const keyPatience = 2 * time.Second
 
+// maxKeyWaiters bounds such requests. Each keeps its connection's place, even once that is wanted for a newcomer.
+const maxKeyWaiters = 1024
+
 // These are plain errors, since /readyz shows the first as it is. The front door takes them for UNAVAILABLE.
 var (
-	errNoKeys  = errors.New("this router has not yet heard from control")
-	errKeysOld = errors.New("this router knows no such access key, but it is out of touch with control")
+	errNoKeys   = errors.New("this router has not yet heard from control")
+	errKeysOld  = errors.New("this router knows no such access key, but it is out of touch with control")
+	errKeyCrowd = errors.New("this router knows no such access key, and too many requests wait for news of theirs")
 )
 
 // keys are the valid access keys, as control last listed them.
@@ -26,6 +30,7 @@ type keys struct {
 	explain    func(error) error // why there are none yet
 	outOfTouch atomic.Bool       // the last call to control failed
 	doubted    chan struct{}     // a request waits for news
+	waiters    atomic.Int32
 }
 
 // A keyring never changes. The next one replaces it.
@@ -76,6 +81,10 @@ func (k *keys) AccessKey(id string) (*wire.AccessKey, error) {
 		return nil, err
 	} else if err == nil && k.outOfTouch.Load() {
 		return nil, errKeysOld
+	}
+	defer k.waiters.Add(-1)
+	if k.waiters.Add(1) > maxKeyWaiters && ring.ready() == nil { // at a start, honest clients wait too
+		return nil, errKeyCrowd
 	}
 	timeout := time.After(keyPatience)
 	for ring.byID[id] == nil && !ring.asOf.After(came) {

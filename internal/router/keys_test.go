@@ -97,3 +97,19 @@ func TestStrangersAreSoonRejectedAndCannotLoadControl(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlySoManyStrangersWaitForASilentControl(t *testing.T) {
+	withWatchedControl(t, func(t *testing.T, b *backend, control *watchedControl) {
+		control.silent.Store(true)
+		var strangers sync.WaitGroup
+		for range maxKeyWaiters {
+			strangers.Go(func() { b.AccessKey("nobody") })
+		}
+		synctest.Wait()
+		came := time.Now()
+		if _, err := b.AccessKey("nobody"); err == nil || time.Since(came) > 0 {
+			t.Errorf("one more got %v after %v", err, time.Since(came))
+		}
+		strangers.Wait()
+	})
+}
