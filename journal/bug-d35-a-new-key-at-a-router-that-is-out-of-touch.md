@@ -13,6 +13,7 @@ Found by a tester.
 **Cost.** While control is down, a mistyped or revoked key gets a 503 too, and its SDK retries. A rejection takes 200 to 400 ms, where it took 250. Strangers can make a router call control about nine times a second, counting the long polls that it gives up.
 If the elected control process has just been paused, a stranger's request starts the router's wait for it again, and a revocation reaches that router about a second later.
 
-A third tester found that 9,000 strangers who waited so kept a newcomer at their address out for over 5 s. At most 1,024 now wait, and the rest get a 503 at once.
+A third tester found that 9,000 strangers who waited so kept a newcomer at their address out for over 5 s. At most 1,024 now wait so long, and the rest 250 ms, as all used to. Refusing the rest at once didn't help.
+In one run on a busy machine, with control paused, that newcomer's longest wait was then 4.2 s, against 1.2 s before any of this.
 
-**Tests.** `TestARouterThatIsOutOfTouchRejectsNoKey`, `TestOnlySoManyStrangersWaitForASilentControl` and `TestStrangersAreSoonRejectedAndCannotLoadControl`.
+**Tests.** `TestARouterThatIsOutOfTouchRejectsNoKey`, `TestOnlySoManyStrangersWaitLongForASilentControl` and `TestStrangersAreSoonRejectedAndCannotLoadControl`.

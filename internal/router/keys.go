@@ -14,14 +14,14 @@ import (
 // keyPatience is how long a request with an unknown key waits to hear from control. That usually takes a quarter of a second.
 const keyPatience = 2 * time.Second
 
-// maxKeyWaiters bounds such requests. Each keeps its connection's place, even once that is wanted for a newcomer.
-const maxKeyWaiters = 1024
+// Each keeps its connection's place, even once that is wanted for a newcomer. So beyond maxKeyWaiters they wait only
+// for crowdPatience. Refused at once, they would come back so fast that newcomers waited just as long.
+const maxKeyWaiters, crowdPatience = 1024, 250 * time.Millisecond
 
 // These are plain errors, since /readyz shows the first as it is. The front door takes them for UNAVAILABLE.
 var (
-	errNoKeys   = errors.New("this router has not yet heard from control")
-	errKeysOld  = errors.New("this router knows no such access key, but it is out of touch with control")
-	errKeyCrowd = errors.New("this router knows no such access key, and too many requests wait for news of theirs")
+	errNoKeys  = errors.New("this router has not yet heard from control")
+	errKeysOld = errors.New("this router knows no such access key, but has yet to hear from control whether it is new")
 )
 
 // keys are the valid access keys, as control last listed them.
@@ -82,11 +82,12 @@ func (k *keys) AccessKey(id string) (*wire.AccessKey, error) {
 	} else if err == nil && k.outOfTouch.Load() {
 		return nil, errKeysOld
 	}
+	patience := keyPatience
 	defer k.waiters.Add(-1)
 	if k.waiters.Add(1) > maxKeyWaiters && ring.ready() == nil { // at a start, honest clients wait too
-		return nil, errKeyCrowd
+		patience = crowdPatience
 	}
-	timeout := time.After(keyPatience)
+	timeout := time.After(patience)
 	for ring.byID[id] == nil && !ring.asOf.After(came) {
 		wait.Wake(k.doubted)
 		select {

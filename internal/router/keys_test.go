@@ -98,7 +98,7 @@ func TestStrangersAreSoonRejectedAndCannotLoadControl(t *testing.T) {
 	})
 }
 
-func TestOnlySoManyStrangersWaitForASilentControl(t *testing.T) {
+func TestOnlySoManyStrangersWaitLongForASilentControl(t *testing.T) {
 	withWatchedControl(t, func(t *testing.T, b *backend, control *watchedControl) {
 		control.silent.Store(true)
 		var strangers sync.WaitGroup
@@ -107,7 +107,7 @@ func TestOnlySoManyStrangersWaitForASilentControl(t *testing.T) {
 		}
 		synctest.Wait()
 		came := time.Now()
-		if _, err := b.AccessKey("nobody"); err == nil || time.Since(came) > 0 {
+		if _, err := b.AccessKey("nobody"); err == nil || time.Since(came) > crowdPatience {
 			t.Errorf("one more got %v after %v", err, time.Since(came))
 		}
 		strangers.Wait()

@@ -28,7 +28,7 @@ func TestAnOpeningOnASmallBudgetRefusesNoReturningPlayer(t *testing.T) {
 	t.Parallel()
 	s := smallOpening()
 	s.Traffic.Returning = 0.7
-	wantNoBystanderRefused(t, s)
+	wantNoBystanderRefused(t, s, OpenBug("F17", NotKeptWaiting))
 }
 
 // Players come back every 10 s or more on average, and so now and then twice in a second, as the crowd's keys do.
@@ -39,7 +39,7 @@ func TestACrowdOfSlowKeysGetsNoReturningPlayerRefused(t *testing.T) {
 	t.Parallel()
 	s := slowCrowd(250)
 	s.Traffic.Players = 300
-	wantNoBystanderRefused(t, s)
+	wantNoBystanderRefused(t, s, OpenBug("F17", NotKeptWaiting))
 }
 
 // At one request a second, the crowd's keys often have no evidence against them.
@@ -48,7 +48,7 @@ func TestACrowdOfKeysThatComeOnceASecondGetsNoPlayerRefused(t *testing.T) {
 		return
 	}
 	t.Parallel()
-	wantNoBystanderRefused(t, slowCrowd(500))
+	wantNoBystanderRefused(t, slowCrowd(500), OpenBug("F17", NotKeptWaiting))
 }
 
 // smallOpening is the tournament under laptop and twice, with a budget of 500. Most of its 300 hot keys come less than once a second.
@@ -70,10 +70,10 @@ func slowCrowd(keys int) Scenario {
 	}
 }
 
-// wantNoBystanderRefused plays three seeds. Those bystanders still wait too long at times, which is excused.
-func wantNoBystanderRefused(t *testing.T, s Scenario) {
+// wantNoBystanderRefused plays three seeds.
+func wantNoBystanderRefused(t *testing.T, s Scenario, excuses ...Excuse) {
 	for s.Seed = range uint64(3) {
-		if b := Play(t, s, OpenBug("F17", NotKeptWaiting)).Bystanders(); b.Refused > 0 {
+		if b := Play(t, s, excuses...).Bystanders(); b.Refused > 0 {
 			t.Errorf("seed %d: %d of the bystanders' %d requests were refused", s.Seed, b.Refused, b.Requests)
 		}
 	}

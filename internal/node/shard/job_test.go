@@ -233,6 +233,7 @@ func TestNoItemExpiresBySettingsThatControlHasDisowned(t *testing.T) {
 			a := st.actors[name]
 			a.do(func() { a.shard.Admin(st.now, op, func(*wire.AdminResult) {}) })
 		}
+		st.admin(1, op)
 	}
 	judge(true)
 	st.do(st.increment(1))
