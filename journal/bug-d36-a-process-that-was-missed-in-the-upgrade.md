@@ -15,6 +15,9 @@ Once elected, the old process began its term with a write that had no stamp. The
 **Fix.** A control process's mark now has the wire version. A member whose mark has another, or none, doesn't resume, though the mark still proves its disk. So a majority that have been upgraded found the catalog anew, without waiting for the rest.
 The new cluster has another ID, and etcd refuses Raft's messages between two clusters, in both directions. The wire version is now 4, which shuts out old nodes and routers too. The check for damage is as it was.
 
+**The fix could lose tables**, as another tester showed. 0.2 had done without one process, whose log had the higher term. When all three were upgraded, that log won the founding. 0.2's terms can't be compared between foundings,
+so among its logs a majority with proof now chooses from its own (`TestAnUpgradePrefersAProvenMajorityToALogThatRelease02DidWithout`). After a reboot there is no proof, and such a log can still win, as it could under 0.2: `status --check` must pass before the upgrade.
+
 **Cost.** One founding, a second or two, at the first start. A process that comes later keeps its old copy as `overruled-*`. One that is restarted again before the founding has lost its proof, as after a reboot.
 A control process that is upgraded alone isn't ready until a majority are, so a rolling update stops there, and the old ones go on serving.
 

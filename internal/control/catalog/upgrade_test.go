@@ -56,3 +56,12 @@ func TestAStandInNamesItsProcessAndDoesNotLeadToIt(t *testing.T) {
 		t.Fatal("the catalog took no write")
 	}
 }
+
+func TestAnUpgradePrefersAProvenMajorityToALogThatRelease02DidWithout(t *testing.T) {
+	if got := (view{waiting(9, 7), proven(5, 40), proven(5, 41)}).founder(); got != 2 {
+		t.Errorf("the founder is %d", got)
+	}
+	if later := firstTerm(1); (view{waiting(later+4, 7), proven(later, 40), proven(later, 41)}).founder() != 0 {
+		t.Error("this release's terms can be compared, and the best log was passed over")
+	}
+}

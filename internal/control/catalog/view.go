@@ -57,7 +57,7 @@ func (v view) onlyCopy() int {
 // It takes everyone, unless the view is trusting. Whoever is absent might hold the only copy of a change, if the
 // disk of the other that held it has been replaced; and nobody can tell that it has.
 func (v view) founder() int {
-	best, waiting := -1, 0
+	best, waiting, onlyProven := -1, 0, v.upgradesWithProof()
 	for i, s := range v {
 		if s == nil {
 			continue
@@ -66,7 +66,7 @@ func (v view) founder() int {
 			return -1
 		}
 		waiting++
-		if best < 0 || outranks(s, v[best]) {
+		if (s.Proven || !onlyProven) && (best < 0 || outranks(s, v[best])) {
 			best = i
 		}
 	}
@@ -74,6 +74,20 @@ func (v view) founder() int {
 		return best
 	}
 	return -1
+}
+
+// upgradesWithProof reports whether all logs are release 0.2's, and a majority have proof. Those hold every acknowledged change.
+// 0.2 didn't number its foundings, so a log without proof may have a higher term, and yet be of a cluster that the others did without.
+func (v view) upgradesWithProof() bool {
+	proven := 0
+	for _, s := range v {
+		if foundingOf(s.GetLastTerm()) > 0 {
+			return false
+		} else if s.GetProven() {
+			proven++
+		}
+	}
+	return proven > len(v)/2
 }
 
 // outranks goes by the logs, and between equal ones prefers a process that has room to found.
