@@ -38,6 +38,9 @@ The node with small replicas now gets room from its logs before any is moved.
 A full leader keeps what a member that is down or behind lacks: up to 32 MiB, or a quarter of the partition. If that has filled two disks, writes are refused until the member has caught up or been replaced (`TestFullDisksCutWhatTheyKeepForANodeThatStaysDown`).
 Cutting it was considered, and not tried. The member would need a snapshot, which it refuses if its own disk is nearly out of room, and the partition could then lose its reads too ([H8](bug-h8-full-disk-and-a-crash.md)).
 
+Deletes that return their items can still use up the reserve: 933 that failed their conditions did, on real processes, and no delete was served until their IDs were forgotten (`TestDeletesThatFailAndReturnTheirItemDoNotUseUpTheReserve`).
+Refusing all such deletes was tried, as above. Refusing only those whose items turn out to be large was not.
+
 Only reasoned:
 
 - An exhausted disk cuts and forgets nothing, since it needs its last bytes for votes. Delete a table, or give it room.

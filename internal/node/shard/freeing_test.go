@@ -1,9 +1,12 @@
 package shard
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"heatsink/internal/data/expr"
+	"heatsink/internal/data/item"
 	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store"
@@ -136,5 +139,34 @@ func TestDisksThatAreTooFullForDeletesForgetRequestIDsInTime(t *testing.T) {
 	}
 	if n := st.stored("a", store.Log); n > 20 {
 		t.Errorf("it took %d entries", n)
+	}
+}
+
+// Each leaves a copy of the item under its request ID. Enough of them stop the deletes that would have made room.
+func TestDeletesThatFailAndReturnTheirItemDoNotUseUpTheReserve(t *testing.T) {
+	if knownbug.Fails(t, "H31") {
+		return
+	}
+	const size = 10_000
+	st := newStage(t, "a", "b", "c")
+	write := func(w *wire.Write) {
+		req := st.increment(1)
+		req.Body, _ = w.MarshalVT()
+		req.Units = 20
+		st.do(req)
+	}
+	write(&wire.Write{Item: item.Item(nil).With(item.Attribute{Name: "pk", Value: item.String(strings.Repeat("k", size))})})
+	st.tell(Conditions{Disk: wire.Fullness_FULL}, "a", "b", "c")
+	st.run(2 * time.Second)
+	for range 20 {
+		write(&wire.Write{Kind: wire.Write_DELETE, Condition: expr.New(expr.Exists, expr.Attr("absent")).Compile(), ReturnOldOnFailure: true})
+	}
+	var bytes int
+	st.actors["a"].disk.Scan(store.Under(store.Requests.Key()), false, func(_, value []byte) bool {
+		bytes += len(value)
+		return true
+	})
+	if bytes > 2*size {
+		t.Errorf("they have added %d bytes to a full disk", bytes)
 	}
 }
