@@ -41,6 +41,12 @@ Cutting it was considered, and not tried. The member would need a snapshot, whic
 Deletes that return their items can still use up the reserve: 933 that failed their conditions did, on real processes, and no delete was served until their IDs were forgotten (`TestDeletesThatFailAndReturnTheirItemDoNotUseUpTheReserve`).
 Refusing all such deletes was tried, as above. Refusing only those whose items turn out to be large was not.
 
+A tester who attacked the fix found two more, on real processes. Neither loses data, and neither was tried.
+
+- A follower whose disk fills before the others' is sent nothing, not even the entry that makes it forget, so with no fourth node it stays full (`TestADiskThatAloneIsFullForgetsRequestIDsInTime`).
+- **The fix caused this one.** With all three disks full, one is put back from a copy that lacks 1 MB. The logs have been cut, and the snapshot doesn't fit, so deletes stop once another node is down (`TestDeletesGoOnThoughAFullDiskHasBeenPutBackFromACopy`).
+  We kept the fix: this takes three faults, and the disks used to stay full with none.
+
 Only reasoned:
 
 - An exhausted disk cuts and forgets nothing, since it needs its last bytes for votes. Delete a table, or give it room.

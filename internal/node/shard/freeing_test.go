@@ -170,3 +170,42 @@ func TestDeletesThatFailAndReturnTheirItemDoNotUseUpTheReserve(t *testing.T) {
 		t.Errorf("they have added %d bytes to a full disk", bytes)
 	}
 }
+
+// A follower whose disk is full is sent nothing while the others are a majority, not even the entry that would free it.
+func TestADiskThatAloneIsFullForgetsRequestIDsInTime(t *testing.T) {
+	if knownbug.Fails(t, "H31") {
+		return
+	}
+	st := newStage(t, "a", "b", "c")
+	st.write(10)
+	st.tell(Conditions{Disk: wire.Fullness_FULL}, "c")
+	if st.run(3 * partition.IDLife); st.stored("c", store.Requests) != st.stored("a", store.Requests) {
+		t.Errorf("it keeps %d records, and its leader %d", st.stored("c", store.Requests), st.stored("a", store.Requests))
+	}
+}
+
+// The full disks have cut what the old copy lacks, and it has no room for a snapshot.
+func TestDeletesGoOnThoughAFullDiskHasBeenPutBackFromACopy(t *testing.T) {
+	if knownbug.Fails(t, "H31") {
+		return
+	}
+	st := newStage(t, "a", "b", "c")
+	st.write(10)
+	old := st.actors["c"].disk.Clone()
+	st.write(5)
+	for _, name := range st.names { // so that they don't know how small their logs are
+		st.resume(name)
+		st.run(2 * time.Second)
+	}
+	st.tell(Conditions{Disk: wire.Fullness_FULL}, "a", "b", "c")
+	st.run(5 * time.Second)
+	st.restart("c", old)
+	st.actors["c"].cramped = true
+	st.tell(Conditions{Disk: wire.Fullness_FULL}, "c")
+	st.run(5 * time.Second)
+	st.kill("b")
+	st.run(5 * time.Second)
+	req := st.increment(1)
+	req.Body, _ = (&wire.Write{Kind: wire.Write_DELETE}).MarshalVT()
+	st.do(req)
+}
