@@ -34,3 +34,6 @@ It then doesn't become ready, and in one run it panicked. Three processes have n
 
 **Tried.** A stand-in's URL that leads nowhere (`unixs://`) cured it in 2 runs of 2, and was undone: `TestThreeOfFiveServeThoughOneMissedTheOthersReboots` then failed once on a busy machine, with three of five up and no leader.
 Most likely (reasoned) a promotion added a stand-in for a process just as that joined, which made six voters. Only etcd's refusal of a second member with the same URL prevents that.
+
+A tester also showed that the proof is lost if a process is restarted again before the founding, which lasts until a majority have been upgraded (`TestAProcessKeepsItsProofThoughItIsRestartedAgainDuringAnUpgrade`, marked).
+The old mark could be left until a new member starts. That was not tried, since it wouldn't cover a pledge made meanwhile, and the wait is safe.

@@ -65,3 +65,27 @@ func TestAnUpgradePrefersAProvenMajorityToALogThatRelease02DidWithout(t *testing
 		t.Error("this release's terms can be compared, and the best log was passed over")
 	}
 }
+
+func TestAProcessKeepsItsProofThoughItIsRestartedAgainDuringAnUpgrade(t *testing.T) {
+	if knownbug.Fails(t, "D36") {
+		return
+	}
+	cfg := soleConfig(t)
+	if !runSoleMember(t, cfg, func(*etcd) {}) {
+		t.Fatal("the catalog took no write")
+	}
+	file, text, err := mark.Open(cfg.Mark)
+	must(0, err)
+	var unversioned logPosition
+	must(0, json.Unmarshal(text, &unversioned))
+	file.Set(must(json.Marshal(unversioned)))
+	file.Close()
+
+	for start := range 2 {
+		m, latest, _, err := openMarker(cfg.Dir, cfg.Mark)
+		must(0, err)
+		if m.file.Close(); latest == "" {
+			t.Errorf("it has no proof at start %d", start+1)
+		}
+	}
+}
