@@ -14,6 +14,7 @@ The flag `--trust-disk` of control is unchanged: its help says that it vouches f
 A process now remembers whether it has a log.
 
 It also missed a process that had been started a moment before, and wasn't listening yet, which failed a test once. While control waits, the command now keeps asking all its processes (`TestTrustDisksTellsAControlProcessThatWasStillStarting`).
+So it vouches for an old copy that is started while it still runs, which can be for 30 s. Its help and the guide say to wait for its end.
 
 **Cost.** The command must be run again if a majority wasn't up, or if one of it restarts before the catalog serves. A process's standing has a new field.
 
