@@ -2,7 +2,7 @@
 
 The [bugs found after 0.2](README.md#bugs) were fixed without regard to speed. This page compares the store before those fixes (`8412c88`, "old")
 with the store after nearly all of them (`0baf4e7`, "new"). It measures them all together, so it can't say which fix costs what.
-The fixes of F10 and H14 were narrowed afterwards, and that has not been measured. [A later, partial measurement](#a-later-partial-measurement) and [an earlier one](#the-earlier-measurement) are at the end.
+The fixes of F10 and H14 were narrowed afterwards, and that has not been measured. [The last set of fixes](#the-last-set), [a later, partial measurement](#a-later-partial-measurement) and [an earlier one](#the-earlier-measurement) are at the end.
 
 - **No bystander was refused**, nor any other key that wasn't hot, in 36 openings of each commit. No answer was wrong.
 - **Hot keys are served about as much as before**: 94 to 107% of the old figure, for every preset and seed.
@@ -128,6 +128,28 @@ The five openings whose figures survived are those in which the generators sent 
   It was [traced later, and partly mended](bug-f17-a-router-that-keeps-stalling.md#bystanders-were-refused-with-no-stall). Run again on nine cores, the old commit refused 77 and the new one 85, so these fixes didn't cause it: `heatsink bench tournament --preset laptop,twice,quick --budget 500 --openings 1 --baseline-every 0 --seed 1`.
 
 The machine's CPUs waited for its host's for 82, 128 and 10 s in the old runs, and for 44, 13 and 185 s in the new, each of about 209 s. So the old commit was disturbed more with the first two seeds, which may be why it missed more targets.
+
+## The last set
+
+`f0dee7f`, which has the last fixes to the store, was compared with `a34bdfb` in the same way, with seeds 141, 142 and 143. Each cell has the three seeds in order.
+
+- **No bystander or other key that wasn't hot was refused in 27 openings of each**, no answer was wrong, and no table passed 104% of its budget. Hot keys got 95 to 102% of their room, within two points of before.
+- **Under `crammed` a bystander's longest wait doubled, and passed a second in two runs.** That wasn't traced. The likeliest cause is [F17's fix](bug-f17-a-router-that-keeps-stalling.md), which lets wait those who used to be refused.
+- The peak was 111,482, 108,720 and 113,946 a second, within the old runs' range of 102,674 to 121,035. A request took 118 µs of CPU, against 113 to 125.
+
+| opening | bystanders' longest wait, ms: old | new | hot keys', old | new |
+|---|--:|--:|--:|--:|
+| `packed` | 6, 7, 7 | 10, 6, 8 | 60, 36, 36 | 50, 43, 36 |
+| `warm,packed` | 10, 7, 7 | 9, 46, 9 | 38, 116, 53 | 39, 187, 38 |
+| `twice` | 10, 10, 9 | 17, 11, 10 | 35, 86, 34 | 35, 36, 35 |
+| `retries` | 12, 12, 14 | 13, 25, 14 | 36, 35, 36 | 37, 145, 51 |
+| `sudden` | 24, 15, 20 | 15, 18, 12 | 105, 66, 40 | 38, 88, 34 |
+| `shifting` | 12, 49, 12 | 272, 19, 13 | 654, 813, 634 | 918, 716, 693 |
+| `small-table` | 192, 5, 233 | 84, 30, 187 | 2,387, 1,877, 2,659 | 2,301, 1,716, 2,670 |
+| `large-items,packed` | 6, 7, 10 | 6, 6, 11 | 1,518, 2,145, 1,594 | 1,552, 1,657, 1,856 |
+| `crammed` | 507, 837, 475 | **520, 1,119, 1,465** | 2,261, 2,680, 2,297 | 2,018, 2,679, 2,296 |
+
+The machine's CPUs waited for its host's for 55, 15 and 52 s in the old runs, and for 13, 8 and 11 s in the new. Every run of `retries`, and two old ones of `sudden`, came with a warning.
 
 ## The earlier measurement
 

@@ -3,6 +3,7 @@ package terminal
 import (
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -32,13 +33,17 @@ func TestNodesAreFoundThroughAControlThatWasWaitingToo(t *testing.T) {
 func TestTrustDisksTellsAControlProcessThatWasStillStarting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var out strings.Builder
-		began, told := time.Now(), false
+		var told atomic.Bool
+		began := time.Now()
 		err := trustAll(t.Context(), &out, []string{"first"}, func(address string) (*wire.DiskTrusted, error) {
 			if address == "second" && time.Since(began) < time.Second {
 				return nil, errors.New("connection refused")
 			}
-			told = told || address == "second"
-			return &wire.DiskTrusted{Elected: told, AskAgain: !told, Others: []string{"first", "second"}}, nil
+			elected := told.Load()
+			if address == "second" {
+				told.Store(true)
+			}
+			return &wire.DiskTrusted{Elected: elected, AskAgain: !elected, Others: []string{"first", "second"}}, nil
 		})
 		if err != nil {
 			t.Error(err)
