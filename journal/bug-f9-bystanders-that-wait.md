@@ -154,3 +154,8 @@ They wait until a second after the first of them came, and from then on are refu
 
 **Tests.** `TestAWriteWaitsForAFollowerWithRoomThatIsAboutToCatchUp`. Its limits are held by `TestWritesWaitOnlyOnceForASnapshotThatTakesLong`, `TestAHotKeysWriteDoesNotWaitForRoom`
 and `TestAWriteStopsWaitingForRoomThatIsNoLongerComing`. It was not run on real processes.
+
+## The rate at the end
+
+At `6ea5554`, 94 of 20,466 simulated runs with new seeds failed. In 81 a bystander waited over 1.5 s, and 78 of those were among the 900 runs that have a backlog. In 3 a bystander was refused. Three more were H14's.
+In 7 a key's writes stopped for 1.5 to 1.6 s after one fault; seed 1000620092 is marked for that. None was traced anew.
