@@ -131,6 +131,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D35](bug-d35-a-new-key-at-a-router-that-is-out-of-touch.md) | a router that was out of touch with control rejected a new access key | fixed |
 | [D25](bug-d25-a-page-that-is-shorter-the-second-time.md) | boto3's paginators gave items twice | **partly open** |
 | [D36](bug-d36-a-process-that-was-missed-in-the-upgrade.md) | a control process that was missed in the upgrade made every copy of the catalog pass for damaged | **partly open** |
+| [D37](bug-d37-two-updates-at-once.md) | of two changes to a table at the same moment, one was acknowledged and lost | fixed |
 | [time to live's status](bug-disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |
 
 **Hangs, crashes, and majorities that don't serve**

@@ -279,3 +279,25 @@ func TestALowerBudgetIsActiveOnlyOnceTheOldTokensHaveExpired(t *testing.T) {
 		w.wantStatus("players", wire.Table_ACTIVE)
 	}
 }
+
+func TestAnUpdateThatAnotherHasOvertakenIsRejected(t *testing.T) {
+	w := newWorld(t, 3)
+	w.activeTable("players", 100)
+	seen := w.wantStatus("players", wire.Table_ACTIVE)
+	billing := func(units uint64) *wire.TableUpdate {
+		return &wire.TableUpdate{Name: "players", Billing: &wire.Billing{ReadUnits: units, WriteUnits: units}, BillingWas: seen.Billing}
+	}
+	timeToLive := func(attribute string) *wire.TableUpdate {
+		return &wire.TableUpdate{Name: "players", TtlAttribute: &attribute, TtlAttributeWas: &seen.TtlAttribute}
+	}
+	w.must(w.UpdateTable(w.clock, billing(7)))
+	w.must(w.UpdateTable(w.clock, timeToLive("until"))) // it doesn't depend on the billing
+	for _, late := range []*wire.TableUpdate{billing(8), timeToLive("expires")} {
+		if _, err := w.UpdateTable(w.clock, late); status.Code(err) != codes.FailedPrecondition {
+			t.Errorf("%v gave the error %v", late, err)
+		}
+	}
+	if table := w.wantStatus("players", wire.Table_UPDATING); table.ReadBudget != 7 || table.TtlAttribute != "until" {
+		t.Errorf("the table is %v", table)
+	}
+}

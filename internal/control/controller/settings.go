@@ -120,6 +120,12 @@ func initialPartitions(t *wire.Table, settings *wire.Settings, bytes int64) int 
 	return max(split.InitialPartitions(settings, 1), min(int(2*uint64(bytes)/settings.SplitBytes)+1, MaxPartitions))
 }
 
+// overtaken reports whether a setting has changed since the router read it to make the update, which would then undo that change.
+func overtaken(update *wire.TableUpdate, meta *wire.Table) bool {
+	return update.BillingWas != nil && !update.BillingWas.EqualVT(meta.Billing) ||
+		update.TtlAttributeWas != nil && *update.TtlAttributeWas != meta.TtlAttribute
+}
+
 func apply(update *wire.TableUpdate, meta *wire.Table) {
 	meta.Billing = cmp.Or(update.Billing, meta.Billing)
 	// Time to live deletes expired items at no cost in units; what that saves was not measured. It is off by default, as in DynamoDB,

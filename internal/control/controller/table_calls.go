@@ -126,6 +126,9 @@ func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*
 	if err != nil {
 		return nil, err
 	}
+	if overtaken(update, t.Table) {
+		return nil, status.Errorf(codes.FailedPrecondition, "Attempt to change a resource which is still in use: another call has just changed the same setting of table %s. This call had no effect", update.Name)
+	}
 	meta := t.Table.CloneVT()
 	if n, set := update.SetTags[partitionsTag]; set && n != meta.Tags[partitionsTag] {
 		return nil, invalid("the tag %s can be set only when a table is created", partitionsTag)

@@ -767,10 +767,13 @@ type TableUpdate struct {
 	TtlAttribute       *string                `protobuf:"bytes,5,opt,name=ttl_attribute,json=ttlAttribute,proto3,oneof" json:"ttl_attribute,omitempty"`
 	DeletionProtection *bool                  `protobuf:"varint,6,opt,name=deletion_protection,json=deletionProtection,proto3,oneof" json:"deletion_protection,omitempty"`
 	// The router has found that the change doesn't fit the table as it is. Control makes that final, unless another attempt came first.
-	Rejection     *Rejection `protobuf:"bytes,7,opt,name=rejection,proto3" json:"rejection,omitempty"`
-	By            string     `protobuf:"bytes,80,opt,name=by,proto3" json:"by,omitempty"` // an access key, whose limits apply
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rejection *Rejection `protobuf:"bytes,7,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	// What the router saw of the settings that it changes, and made their new values from. If they are others by now, control rejects the update.
+	BillingWas      *Billing `protobuf:"bytes,8,opt,name=billing_was,json=billingWas,proto3" json:"billing_was,omitempty"`
+	TtlAttributeWas *string  `protobuf:"bytes,9,opt,name=ttl_attribute_was,json=ttlAttributeWas,proto3,oneof" json:"ttl_attribute_was,omitempty"`
+	By              string   `protobuf:"bytes,80,opt,name=by,proto3" json:"by,omitempty"` // an access key, whose limits apply
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TableUpdate) Reset() {
@@ -850,6 +853,20 @@ func (x *TableUpdate) GetRejection() *Rejection {
 		return x.Rejection
 	}
 	return nil
+}
+
+func (x *TableUpdate) GetBillingWas() *Billing {
+	if x != nil {
+		return x.BillingWas
+	}
+	return nil
+}
+
+func (x *TableUpdate) GetTtlAttributeWas() string {
+	if x != nil && x.TtlAttributeWas != nil {
+		return *x.TtlAttributeWas
+	}
+	return ""
 }
 
 func (x *TableUpdate) GetBy() string {
@@ -3077,7 +3094,7 @@ const file_control_proto_rawDesc = "" +
 	"\vwrite_units\x18\x03 \x01(\x04R\n" +
 	"writeUnits\"\x1f\n" +
 	"\tTableName\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xc0\x03\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xbe\x04\n" +
 	"\vTableUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\abilling\x18\x02 \x01(\v2\x14.heatsink.v1.BillingR\abilling\x12@\n" +
@@ -3086,13 +3103,17 @@ const file_control_proto_rawDesc = "" +
 	"removeTags\x12(\n" +
 	"\rttl_attribute\x18\x05 \x01(\tH\x00R\fttlAttribute\x88\x01\x01\x124\n" +
 	"\x13deletion_protection\x18\x06 \x01(\bH\x01R\x12deletionProtection\x88\x01\x01\x124\n" +
-	"\trejection\x18\a \x01(\v2\x16.heatsink.v1.RejectionR\trejection\x12\x0e\n" +
+	"\trejection\x18\a \x01(\v2\x16.heatsink.v1.RejectionR\trejection\x125\n" +
+	"\vbilling_was\x18\b \x01(\v2\x14.heatsink.v1.BillingR\n" +
+	"billingWas\x12/\n" +
+	"\x11ttl_attribute_was\x18\t \x01(\tH\x02R\x0fttlAttributeWas\x88\x01\x01\x12\x0e\n" +
 	"\x02by\x18P \x01(\tR\x02by\x1a:\n" +
 	"\fSetTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x10\n" +
 	"\x0e_ttl_attributeB\x16\n" +
-	"\x14_deletion_protection\"\xb6\x01\n" +
+	"\x14_deletion_protectionB\x14\n" +
+	"\x12_ttl_attribute_was\"\xb6\x01\n" +
 	"\x11ListTablesRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1e\n" +
@@ -3414,88 +3435,89 @@ var file_control_proto_depIdxs = []int32{
 	8,  // 7: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
 	41, // 8: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
 	5,  // 9: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
-	6,  // 10: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
-	15, // 11: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
-	6,  // 12: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	43, // 13: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
-	16, // 14: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
-	44, // 15: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
-	44, // 16: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
-	45, // 17: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
-	20, // 18: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
-	32, // 19: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
-	1,  // 20: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
-	6,  // 21: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
-	46, // 22: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
-	24, // 23: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
-	22, // 24: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
-	8,  // 25: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
-	2,  // 26: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
-	22, // 27: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
-	30, // 28: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
-	29, // 29: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	34, // 30: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	47, // 31: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	48, // 32: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
-	49, // 33: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	3,  // 34: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	50, // 35: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	51, // 36: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	6,  // 37: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	10, // 38: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	9,  // 39: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	9,  // 40: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	11, // 41: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	13, // 42: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	9,  // 43: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	18, // 44: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	29, // 45: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	52, // 46: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	31, // 47: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	21, // 48: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	22, // 49: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	25, // 50: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	23, // 51: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	27, // 52: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	52, // 53: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	53, // 54: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	35, // 55: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	36, // 56: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	37, // 57: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	9,  // 58: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	37, // 59: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	38, // 60: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	54, // 61: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	52, // 62: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.Empty
-	6,  // 63: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	6,  // 64: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	6,  // 65: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	6,  // 66: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	12, // 67: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	14, // 68: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	17, // 69: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	19, // 70: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	29, // 71: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	32, // 72: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	52, // 73: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	24, // 74: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	24, // 75: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	26, // 76: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	24, // 77: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	6,  // 78: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	33, // 79: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	55, // 80: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	34, // 81: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	52, // 82: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	52, // 83: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	6,  // 84: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	52, // 85: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	39, // 86: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	61, // [61:87] is the sub-list for method output_type
-	35, // [35:61] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	8,  // 10: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
+	6,  // 11: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
+	15, // 12: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
+	6,  // 13: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
+	43, // 14: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	16, // 15: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
+	44, // 16: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
+	44, // 17: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
+	45, // 18: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	20, // 19: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
+	32, // 20: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
+	1,  // 21: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
+	6,  // 22: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
+	46, // 23: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
+	24, // 24: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
+	22, // 25: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
+	8,  // 26: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
+	2,  // 27: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
+	22, // 28: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
+	30, // 29: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
+	29, // 30: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	34, // 31: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	47, // 32: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	48, // 33: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	49, // 34: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	3,  // 35: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	50, // 36: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	51, // 37: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	6,  // 38: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	10, // 39: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	9,  // 40: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	9,  // 41: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	11, // 42: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	13, // 43: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	9,  // 44: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	18, // 45: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	29, // 46: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	52, // 47: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	31, // 48: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	21, // 49: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	22, // 50: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	25, // 51: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	23, // 52: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	27, // 53: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	52, // 54: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	53, // 55: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	35, // 56: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	36, // 57: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	37, // 58: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	9,  // 59: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	37, // 60: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	38, // 61: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	54, // 62: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	52, // 63: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.Empty
+	6,  // 64: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	6,  // 65: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	6,  // 66: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	6,  // 67: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	12, // 68: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	14, // 69: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	17, // 70: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	19, // 71: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	29, // 72: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	32, // 73: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	52, // 74: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	24, // 75: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	24, // 76: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	26, // 77: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	24, // 78: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	6,  // 79: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	33, // 80: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	55, // 81: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	34, // 82: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	52, // 83: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	52, // 84: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	6,  // 85: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	52, // 86: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	39, // 87: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	62, // [62:88] is the sub-list for method output_type
+	36, // [36:62] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

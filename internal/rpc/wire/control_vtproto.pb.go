@@ -180,6 +180,7 @@ func (m *TableUpdate) CloneVT() *TableUpdate {
 	r.Name = m.Name
 	r.Billing = m.Billing.CloneVT()
 	r.Rejection = m.Rejection.CloneVT()
+	r.BillingWas = m.BillingWas.CloneVT()
 	r.By = m.By
 	if rhs := m.SetTags; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
@@ -200,6 +201,10 @@ func (m *TableUpdate) CloneVT() *TableUpdate {
 	if rhs := m.DeletionProtection; rhs != nil {
 		tmpVal := *rhs
 		r.DeletionProtection = &tmpVal
+	}
+	if rhs := m.TtlAttributeWas; rhs != nil {
+		tmpVal := *rhs
+		r.TtlAttributeWas = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1179,6 +1184,12 @@ func (this *TableUpdate) EqualVT(that *TableUpdate) bool {
 		return false
 	}
 	if !this.Rejection.EqualVT(that.Rejection) {
+		return false
+	}
+	if !this.BillingWas.EqualVT(that.BillingWas) {
+		return false
+	}
+	if p, q := this.TtlAttributeWas, that.TtlAttributeWas; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	if this.By != that.By {
@@ -2798,6 +2809,23 @@ func (m *TableUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x82
+	}
+	if m.TtlAttributeWas != nil {
+		i -= len(*m.TtlAttributeWas)
+		copy(dAtA[i:], *m.TtlAttributeWas)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.TtlAttributeWas)))
+		i--
+		dAtA[i] = 0x4a
+	}
+	if m.BillingWas != nil {
+		size, err := m.BillingWas.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x42
 	}
 	if m.Rejection != nil {
 		size, err := m.Rejection.MarshalToSizedBufferVT(dAtA[:i])
@@ -5121,6 +5149,14 @@ func (m *TableUpdate) SizeVT() (n int) {
 	}
 	if m.Rejection != nil {
 		l = m.Rejection.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BillingWas != nil {
+		l = m.BillingWas.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TtlAttributeWas != nil {
+		l = len(*m.TtlAttributeWas)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.By)
@@ -7609,6 +7645,75 @@ func (m *TableUpdate) UnmarshalVT(dAtA []byte) error {
 			if err := m.Rejection.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BillingWas", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.BillingWas == nil {
+				m.BillingWas = &Billing{}
+			}
+			if err := m.BillingWas.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TtlAttributeWas", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			s := string(dAtA[iNdEx:postIndex])
+			m.TtlAttributeWas = &s
 			iNdEx = postIndex
 		case 80:
 			if wireType != 2 {

@@ -325,7 +325,7 @@ func (r *UpdateTable) Build(table *wire.Table) (*wire.TableUpdate, error) {
 		return nil, item.Invalidf("The provisioned throughput for the table will not change. The requested value equals the current value. "+
 			"Current ReadCapacityUnits provisioned for the table: %d. Current WriteCapacityUnits provisioned for the table: %d.", billing.ReadUnits, billing.WriteUnits)
 	}
-	update.Billing = billing
+	update.Billing, update.BillingWas = billing, table.Billing
 	return update, nil
 }
 
@@ -403,5 +403,5 @@ func (r *UpdateTimeToLive) Build(table *wire.Table) (*wire.TableUpdate, error) {
 	case !enable:
 		attribute = ""
 	}
-	return &wire.TableUpdate{Name: table.Name, TtlAttribute: &attribute}, nil
+	return &wire.TableUpdate{Name: table.Name, TtlAttribute: &attribute, TtlAttributeWas: &table.TtlAttribute}, nil
 }
