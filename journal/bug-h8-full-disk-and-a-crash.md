@@ -52,6 +52,9 @@ We suspected the first fix of this bug. But the binary from before that fix lost
 At first the log took its room only as it wrote. Two runs of six still stalled, since it was the flush that waited, and the log was idle while there was room.
 With both, twelve runs of twelve kept every promise that they check, and five of them lost the ballast. `TestALogThatWasBegunOnAFullDiskTakesVotesOnceTheLastByteIsGone`.
 
+**A third order**, found by a tester in one run of 13: the write that waited was the old log's last. The ballast's room went to that log, which was then closed, and the new one was idle until the election.
+A log now takes its room as it is begun on a full disk, and at every look at one (`TestAnIdleLogOnAFullDiskTakesRoomForVotesWhileThereIsSome`). The order was read from the node's log.
+
 **Cost.** That much of the reserve. A program that takes freed room faster than the node can, or a file system that can't set room aside, still leaves the node stalled.
 
 ## The items written last

@@ -87,6 +87,7 @@ func (e *Engine) Fullness() (full, spent bool) {
 	}
 	if full {
 		wait.Wake(e.cutLogs.wanted)
+		e.room.holdForLog()
 	}
 	return full || e.debt.full.Load(), spent || e.debt.spent.Load()
 }
@@ -186,8 +187,16 @@ type roomAhead struct {
 // newLog takes the file that is to be the log from now on.
 func (r *room) newLog(file vfs.File) vfs.File {
 	log := &roomAhead{File: file, room: r}
-	r.log.Store(log)
+	if r.log.Store(log); r.full.Load() {
+		log.hold() // what the last one held has just been given back, and this one may not be written to for long
+	}
 	return log
+}
+
+func (r *room) holdForLog() {
+	if log := r.log.Load(); log != nil {
+		log.hold()
+	}
 }
 
 func (f *roomAhead) Write(p []byte) (int, error) {
@@ -252,9 +261,7 @@ func (r *room) dropBallast() {
 	defer r.mu.Unlock()
 	if r.ballast > 0 {
 		err := r.fs.Remove(r.ballastPath())
-		if log := r.log.Load(); log != nil { // at once, whichever write was waiting: the rest may be gone in a moment
-			log.hold()
-		}
+		r.holdForLog() // at once, whichever write was waiting: the rest may be gone in a moment
 		slog.Warn("the disk has run out of room; giving up the ballast", "mib", r.ballast>>20, "err", err)
 		r.ballast = 0
 	}

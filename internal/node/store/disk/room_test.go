@@ -335,6 +335,32 @@ func TestALogThatWasBegunOnAFullDiskTakesVotesOnceTheLastByteIsGone(t *testing.T
 	}
 }
 
+// A full disk is sent no entries, so its log may be idle from the moment it is begun until an election.
+func TestAnIdleLogOnAFullDiskTakesRoomForVotesWhileThereIsSome(t *testing.T) {
+	for name, begunWithoutRoom := range map[string]bool{"as it is begun": false, "when some turns up": true} {
+		t.Run(name, func(t *testing.T) {
+			fs := takenFS{&smallFS{FS: vfs.NewMem(), size: 20 << 20}, new(atomic.Bool)}
+			o := options(fs)
+			o.Reserve = 64 << 20
+			e := open(t, o)
+			defer e.Close()
+			if !isFull(e) {
+				t.Fatal("not full")
+			}
+			put(e, 0)
+			e.check(e.db.Flush()) // it begins another log
+			if begunWithoutRoom {
+				log := e.room.log.Load()
+				log.held, log.File.(*takenFile).held = 0, 0
+				e.Fullness()
+			}
+			fs.taken.Store(true)
+			defer fs.taken.Store(false)
+			finish(t, fs.smallFS, "voting", func() { e.put(scattered(1), make([]byte, 100)) })
+		})
+	}
+}
+
 // A heldFS holds up compactions until the channel is closed.
 type heldFS struct {
 	vfs.FS
